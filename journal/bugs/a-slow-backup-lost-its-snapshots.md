@@ -11,3 +11,5 @@
 **Cost.** One more route. An upload that hangs is sent again after 400 s, not 100 s, and the stores keep their snapshots meanwhile.
 
 **Tests.** `an_upload_that_outlasts_an_idle_snapshot_ends_no_backup`, `a_backup_starts_again_in_a_bucket_that_cannot_delete`.
+
+**Seen to fail.** Both fail in a build that renews nothing and ends at a failure to delete. In the first, the attempt is lost during the upload.

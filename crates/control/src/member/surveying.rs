@@ -123,8 +123,11 @@ mod tests {
         member
     }
 
-    /// How many stores each answer names as fenced, and how many takeovers are ordered.
-    fn conclusion(member: &mut Member, now: Millis) -> (Vec<(u64, Result<usize, ErrorCode>)>, usize) {
+    /// By the question's number, how many stores are named as fenced.
+    type Answers = Vec<(u64, Result<usize, ErrorCode>)>;
+
+    /// With how many takeovers are ordered.
+    fn conclusion(member: &mut Member, now: Millis) -> (Answers, usize) {
         member.tick(now, Activity::default);
         let (mut answers, mut takeovers) = (Vec::new(), 0);
         for action in member.take_actions() {
