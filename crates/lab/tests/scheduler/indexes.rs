@@ -166,20 +166,63 @@ fn a_turn_sends_the_wave_that_its_handlers_index_waits_for() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: writes wait for the scan")]
-fn known_issue_a_handler_that_waits_for_a_new_index_holds_direct_writes() {
+/// The scan takes some seconds.
+fn with_a_slow_scan(derived: Vec<(&str, Vec<Op>)>) -> World {
     let mut world = World::default();
-    fill(&mut world, 20_000);
+    fill(&mut world, 4_000);
+    world.deploy_plain(&["writer"]);
     world.evict();
     world.fault("docs/", LoadFault::Delay(500));
-    world.deploy_indexed("p", INDEX, Vec::new());
-    let event = world.post("p", vec![get("hot"), count()]);
-    let (mut prompt, mut held) = (0, 0);
-    while !world.is_done(&event) && prompt + held < 200 {
-        let write = world.put("hot", world.now);
-        world.run_for(100);
-        *(if world.answers.contains_key(&write) { &mut prompt } else { &mut held }) += 1;
+    world.deploy_indexed("p", INDEX, derived);
+    world
+}
+
+#[test]
+fn a_handler_that_waits_for_a_new_index_holds_no_writes() {
+    let reads = vec![get("hot"), count()];
+    // The second is starved before it gets to the index.
+    let slow = vec![get("hot"), Op::Spin(200), count()];
+    for ops in [reads.clone(), slow, vec![get("@p/v")], vec![set("bill"), get("@p/v")]] {
+        for is_direct in [true, false] {
+            let mut world = with_a_slow_scan(vec![("v", reads.clone())]);
+            let (event, began) = (world.post("p", ops.clone()), world.now);
+            let mut writes = Vec::new();
+            while !world.is_done(&event) {
+                assert!(world.now - began < 60_000, "the handler starves");
+                let sent = world.now;
+                if is_direct {
+                    let write = world.put("hot", sent);
+                    world.answer(write).unwrap();
+                } else {
+                    world.run("writer", increment("hot"));
+                }
+                writes.push(world.now - sent);
+                world.run_for(50);
+            }
+            let held = Vec::from_iter(writes.iter().filter(|took| **took >= 400));
+            assert!(writes.len() > 20 && held.is_empty(), "of {} writes, some took {held:?}", writes.len());
+            assert!(world.result(&event) >= 4_000 + 4_000 * 249 / 2, "it has counted all documents");
+        }
     }
-    assert!(held <= prompt, "known issue: writes wait for the scan, {held} did and {prompt} did not");
+}
+
+#[test]
+fn a_handler_gets_through_a_scan_and_its_last_batch_though_their_documents_keep_changing() {
+    // The writes fall into a batch of the scan, or behind all of them.
+    for written in ["docs/1", "docs/new/"] {
+        let mut world = World::new(Setup { max_delay: 5, ..Setup::default() });
+        fill(&mut world, 2_000);
+        world.evict();
+        world.fault("docs/", LoadFault::Delay(100));
+        world.fault("@#", LoadFault::Delay(100));
+        world.deploy_indexed("p", INDEX, Vec::new());
+        let (event, began) = (world.post("p", vec![get("hot"), count()]), world.now);
+        while !world.is_done(&event) {
+            assert!(world.now - began < 60_000, "the handler starves");
+            world.put("hot", world.now);
+            world.put(&format!("{written}{}", world.now), 100);
+            world.run_for(20);
+        }
+        world.finish();
+    }
 }

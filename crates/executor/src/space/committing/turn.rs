@@ -8,6 +8,7 @@
 //! bounded time, and the job still gets through in the end. A turn waits as long as the shields that it began with.
 //! A derived value that a handler waits for is treated like that handler, and they count their losses together.
 //! Once it has waited a while for loads, other programs' runs commit in waves that do not end it.
+//! An index's scan keeps its progress, so nothing is held for those who wait for one, and their losses start anew.
 //! Reads may come faster than they finish, so of the jobs that only read, a turn waits just for the oldest loser.
 //!
 //! A space with a backlog cannot afford to lose runs at all, so one that loses them twice in a short
@@ -27,7 +28,7 @@ use crate::cache::JobId;
 use crate::context::{Context, Purpose};
 use crate::space::Space;
 use crate::space::deriving::graph::{Cause, downstream};
-use crate::space::running::job::{Task, Wait};
+use crate::space::running::job::{Losses, Task, Wait};
 
 const LOSSES_ALLOWED: u32 = 3;
 const CONTENDED_FOR: Millis = 100;
@@ -141,7 +142,11 @@ impl Space {
             job.losses.count = job.losses.count.max(earlier) + 1;
             job.losses.to_clients |= cause == Cause::Client;
         }
-        if let Wait::Rest(until) = job.wait {
+        if job.losses.count >= LOSSES_ALLOWED && self.waits_for_scan(id) {
+            self.job(id).losses = Losses::default();
+            self.lift_shield(id);
+        }
+        if let Wait::Rest(until) = self.job(id).wait {
             self.on_held_query_spoiled(id, until);
         }
         self.withdrawn_runs += 1;
@@ -210,11 +215,18 @@ impl Space {
 
     /// A turn must not keep its wave back for a job that waits for that wave, even through others.
     fn is_worth_the_wait(&self, id: JobId) -> bool {
-        self.end_of_waits(id).is_some_and(|(_, wait)| match wait {
+        let can_go_on = self.end_of_waits(id).is_some_and(|(_, wait)| match wait {
             Wait::Nothing => true,
             Wait::Wave => false,
             _ => self.contention.awaits_loads_until.is_some(),
-        })
+        });
+        can_go_on && !self.waits_for_scan(id)
+    }
+
+    /// Not while a batch of the scan is itself starved, and not for the batches that catch up after it.
+    fn waits_for_scan(&self, id: JobId) -> bool {
+        let last = self.end_of_waits(id).filter(|(last, _)| *last != id).map(|(last, _)| &self.jobs[&last]);
+        last.is_some_and(|job| job.is_scanning && job.shield.is_none())
     }
 
     /// The job itself, or the one that it waits for in the end.
@@ -260,7 +272,9 @@ impl Space {
         self.contention.awaits_loads_until.take_if(|until| *until <= now);
         while let Some(&(_, id)) = self.contention.shields.first().filter(|(until, _)| *until <= now) {
             let job = &self.jobs[&id];
-            if self.ready_for(id).is_some() {
+            if self.waits_for_scan(id) {
+                self.lift_shield(id);
+            } else if self.ready_for(id).is_some() {
                 self.shield(id, now + FIRST_SHIELD);
             } else if self.works_for_a_handler(id)
                 && now < job.shield_limit
@@ -297,7 +311,8 @@ impl Space {
         let mut first = id;
         downstream(&self.cache, self.jobs[&id].attempt.writes.keys(), |reader| {
             let job = &self.jobs[&reader];
-            if job.shield.is_some() && (job.is_writer() || reader < id) && rank(reader) < rank(first) {
+            let goes_first = job.shield.is_some() && (job.is_writer() || reader < id);
+            if goes_first && rank(reader) < rank(first) && !self.waits_for_scan(reader) {
                 first = reader;
             }
         });

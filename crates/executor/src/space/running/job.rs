@@ -156,6 +156,8 @@ pub struct Job {
     pub code: Option<Arc<Code>>,
     /// The documents that its run is making an index's entries for.
     pub to_index: Vec<(DocId, Json)>,
+    /// Its index's present batch is of a scan.
+    pub is_scanning: bool,
     /// What its attempts have loaded stays, so that each gets further than the last.
     pub held_cells: BTreeSet<CellIx>,
     pub held_spans: HeldSpans,
@@ -218,6 +220,7 @@ impl Space {
             on_stale: OnStale::Evaluate,
             code: None,
             to_index: Vec::new(),
+            is_scanning: false,
             held_cells: BTreeSet::new(),
             held_spans: HeldSpans::default(),
             holding: Holding::default(),

@@ -163,8 +163,11 @@ impl Space {
         let (batch, is_demanded) = (self.node(index).batch.into(), self.jobs[&id].demanded);
         let rows = Rows::of(&self.cache[index].id);
         let mut view = self.view(id);
-        let batch = pick_batch(&mut view, &rows, &Goal { range, code, batch, is_demanded });
+        let scanned = scanned_through(&mut view, &rows, &code);
+        let is_scanning = matches!(scanned, Ok(Some(_)));
+        let batch = pick_batch(&mut view, &rows, &Goal { range, code, batch, is_demanded }, scanned);
         let lacks = view.lacks;
+        self.job(id).is_scanning = is_scanning;
         let Ok(batch) = batch else {
             self.on_blocked(cx, id, lacks);
             return None;
@@ -269,17 +272,25 @@ impl Space {
     }
 }
 
-fn pick_batch(view: &mut View<'_>, rows: &Rows, goal: &Goal) -> Result<Batch, Blocked> {
-    let state = view.get_rows(&[rows.row(Section::State, "")]);
+/// The id that the scan for this code has reached. `None` if it has ended.
+fn scanned_through(view: &mut View<'_>, rows: &Rows, code: &str) -> Result<Option<Text>, Blocked> {
+    let state = view.get_rows(&[rows.row(Section::State, "")])?.remove(0);
+    Ok(match state.and_then(|row| serde_json::from_slice(row.as_bytes()).ok()) {
+        Some::<(String, _)>((scanned_for, scanned)) if scanned_for == code => scanned,
+        _ => Some(Text::default()),
+    })
+}
+
+fn pick_batch(
+    view: &mut View<'_>,
+    rows: &Rows,
+    goal: &Goal,
+    scanned: Result<Option<Text>, Blocked>,
+) -> Result<Batch, Blocked> {
     // A new `t` row disturbs no one, so this is true only at this instant, or for as long as the batch is racing.
     let todo = view.list_rows(rows.range(Section::Todo, ""), goal.batch + 1, false);
-    let state = state?.remove(0).and_then(|row| serde_json::from_slice(row.as_bytes()).ok());
-    let scanned: Option<Text> = match state {
-        Some::<(String, _)>((code, scanned)) if code == goal.code => scanned,
-        _ => Some(Text::default()),
-    };
     let mut batch = Batch { docs: Vec::new(), state: None, is_last: false, is_racing: false };
-    let ids: Vec<_> = if let Some(scanned) = scanned {
+    let ids: Vec<_> = if let Some(scanned) = scanned? {
         let ids = next_to_scan(view, rows, goal, scanned)?;
         batch.state = Some(Json::of(&(&goal.code, ids.get(goal.batch - 1))));
         ids
