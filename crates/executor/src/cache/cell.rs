@@ -152,6 +152,8 @@ pub struct Node {
     pub batch: u16,
     /// How many waves in a row have found its new value out of date, if a trigger follows it.
     pub missed_waves: u8,
+    /// No value of it that is stored, or that a run may have seen, is longer. 0 once all those have been doubted.
+    pub longest: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -1,11 +1,13 @@
 //! A derived value that is too large for its triggers is an error to all who compute or read it.
 
-use tidewell_model::EventErrorCode;
-use tidewell_model::request::{Response, Selection};
+use tidewell_model::feed::FeedItem;
+use tidewell_model::request::{Request, Response, Selection};
+use tidewell_model::watch::Target;
+use tidewell_model::{EventErrorCode, Message, Seq};
 
-use crate::language::{Op, get, id, set};
+use crate::language::{Op, get, id, name, set};
 use crate::queries::query;
-use crate::user::SPACE;
+use crate::user::{SPACE, code};
 use crate::world::World;
 
 /// `@p/v` takes longer than a wave waits, and is large if `n` is even. The model has no limits to replay.
@@ -128,21 +130,129 @@ fn a_deploy_that_adds_a_trigger_reaches_a_value_that_is_under_way() {
     );
 }
 
-#[test]
-#[should_panic(expected = "known issue: the handler has failed on a value that is no error")]
-fn known_issue_a_handler_gets_an_error_that_a_value_which_gained_triggers_never_held() {
+/// `@p/v` is stored, is large, and has as many triggers as it can bear. `@p/w` reads it.
+fn with_a_stored_value() -> World {
     let mut world = World::default();
-    let (zero, large) =
-        (vec![get("n"), Op::Spin(100), Op::Times(0)], vec![get("@p/zero"), Op::Pad(1_000_000)]);
-    world.deploy("p", vec![("zero", zero), ("v", large)]);
+    let zero = vec![get("n"), Op::Spin(100), Op::Times(0)];
+    let (large, reader) = (vec![get("@p/zero"), Op::Pad(1_000_000)], vec![get("@p/v")]);
+    world.deploy("p", vec![("zero", zero), ("v", large), ("w", reader)]);
+    (0..16).for_each(|n| _ = world.deploy_following(&format!("ear{n}"), &["@p/v"], Vec::new()));
     world.settle();
-    (0..20).for_each(|n| _ = world.deploy_following(&format!("ear{n}"), &["@p/v"], Vec::new()));
-    world.settle();
-    world.put("n", 1);
-    let event = world.post("p", vec![set("bill"), get("@p/v")]);
-    let outcome = world.outcome(&event);
-    assert!(
-        outcome.is_ok() == world.read("@p/v").unwrap().is_ok(),
-        "known issue: the handler has failed on a value that is no error"
-    );
+    world
+}
+
+#[track_caller]
+fn assert_all_readers_agree(world: &mut World, is_ok: bool) {
+    for doc in ["@p/v", "@p/w"] {
+        assert_eq!(world.read(doc).unwrap().is_ok(), is_ok, "a read of {doc}");
+        let mut answer = world.try_read(SPACE, query(world, vec![get(doc)], None)).unwrap();
+        assert_eq!(answer.docs.remove(0).1.unwrap().value.is_ok(), is_ok, "a query of {doc}");
+        let watch = Selection::Targets(vec![Target::Id(id(doc))]);
+        let mut state = world.try_read(SPACE, watch).unwrap();
+        assert_eq!(state.docs.remove(0).1.unwrap().value.is_ok(), is_ok, "a watch of {doc}");
+        for ops in [vec![get(doc)], vec![set("bill"), get(doc)]] {
+            world.put("n", world.now);
+            let event = world.post("p", ops);
+            assert_eq!(world.outcome(&event).is_ok(), is_ok, "a handler's read of {doc}");
+        }
+    }
+}
+
+#[test]
+fn all_readers_agree_on_a_stored_value_that_gains_and_loses_a_trigger() {
+    // The lease moves before the deploy, at some step after it, or not at all.
+    for moves_at in 0..14 {
+        let mut world = with_a_stored_value();
+        for is_ok in [false, true, false] {
+            if moves_at == 0 {
+                world.evict();
+                world.run("p", Vec::new());
+            }
+            let change = match is_ok {
+                true => world.request(SPACE, Request::RemoveProgram(name("last"))),
+                false => world.deploy_following("last", &["@p/v"], Vec::new()),
+            };
+            if (1..13).contains(&moves_at) {
+                (1..moves_at * moves_at / 2).for_each(|_| world.step());
+                world.evict();
+            }
+            world.answer(change).unwrap();
+            assert_all_readers_agree(&mut world, is_ok);
+            world.settle();
+            assert_eq!(world.read("@p/v").unwrap().is_ok(), is_ok, "as stored");
+        }
+    }
+}
+
+#[test]
+fn a_holder_that_opens_a_space_judges_the_values_that_an_unseen_deploy_follows() {
+    let mut world = with_a_stored_value();
+    world.nodes.iter_mut().for_each(|node| node.paused_until = world.now + 50);
+    let deploy = world.deploy_following("last", &["@"], Vec::new());
+    world.answer(deploy).unwrap();
+    (0..world.nodes.len()).for_each(|node| world.restart_executor(node));
+    assert_all_readers_agree(&mut world, false);
+}
+
+#[test]
+fn an_upgrade_that_adds_triggers_reaches_a_stored_value() {
+    let mut world = with_a_stored_value();
+    let (narrow, wide) = (code(&["run"], &[], &["@p/v"], &[]), code(&["run"], &[], &["@p/", "@p/v"], &[]));
+    for (from, to, is_ok) in [(&narrow, &wide, false), (&wide, &narrow, true)] {
+        world.upgrade(from, to);
+        assert_all_readers_agree(&mut world, is_ok);
+    }
+}
+
+/// That of the last wave with a run.
+fn last_runs_seq(world: &World, feeds: &[Message]) -> Seq {
+    let wave = world.history.waves.values().rfind(|wave| !wave.handled.is_empty()).unwrap();
+    let seq_in = |message: &Message| match message {
+        Message::Feed(feed) if feed.epoch == wave.epoch => feed.items.iter().find_map(|item| match item {
+            FeedItem::Wave(fate) if fate.number == wave.number => Some(fate.seq),
+            _ => None,
+        }),
+        _ => None,
+    };
+    feeds.iter().find_map(seq_in).unwrap()
+}
+
+#[test]
+fn no_run_commits_on_a_stored_value_after_the_deploy_that_makes_it_an_error() {
+    for writes in [Vec::new(), vec![set("bill")]] {
+        let mut failed = 0;
+        for steps in 0..30 {
+            let mut world = with_a_stored_value();
+            let feeds = world.record(|message| matches!(message, Message::Feed(_)));
+            let event = world.post("p", [vec![get("@p/w"), Op::Spin(20)], writes.clone()].concat());
+            (0..steps).for_each(|_| world.step());
+            let deploy = world.deploy_following("last", &["@p/v"], Vec::new());
+            let Ok(Response::Deployed { seq: deployed, .. }) = world.answer(deploy) else {
+                panic!("it deploys")
+            };
+            let has_failed = world.outcome(&event).is_err();
+            assert_eq!(has_failed, last_runs_seq(&world, &feeds.borrow()) > deployed, "after {steps} steps");
+            failed += usize::from(has_failed);
+        }
+        assert!((1..30).contains(&failed), "the deploys fall on both sides of the commit: {failed}");
+    }
+}
+
+#[test]
+fn a_deploy_computes_again_only_what_it_may_have_made_too_large() {
+    let mut world = with_a_stored_value();
+    let follow = |world: &mut World, programs: std::ops::Range<u32>| {
+        world.take_started();
+        for n in programs {
+            world.deploy_following(&format!("more{n}"), &["@p/zero"], Vec::new());
+            world.settle();
+        }
+        world.take_started()
+    };
+    assert_eq!(follow(&mut world, 0..20), [""; 0]);
+    // A new holder does not know its length.
+    world.evict();
+    world.run("p", Vec::new());
+    assert_eq!(follow(&mut world, 20..40), ["@p/zero"]);
+    world.finish();
 }

@@ -4,12 +4,15 @@
 //! It refuses such a wave whole, and the next is smaller, until one run is left. That fails.
 //!
 //! A derived value is judged as it is computed, by its own size and its triggers, so no one sees one that is too large.
+//! So its triggers are like an input: a deploy that may change the judgement makes it dirty.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewell_model::wave::{DerivedUpdate, DerivedValue, IdRange, Verdict, Wave};
-use tidewell_model::{DocId, EventError, EventErrorCode, Seq, limits, mark};
+use tidewell_model::{DocId, EventError, EventErrorCode, Seq, Text, limits, mark};
 
+use crate::cache::span::Span;
 use crate::cache::{CellIx, Edge};
 use crate::context::Context;
 use crate::space::Space;
@@ -25,9 +28,7 @@ pub struct Oversize {
     fewer_values: Option<usize>,
     /// The same for all its updates and logs of derived values.
     fewer_items: Option<usize>,
-    /// The greatest length of a value that has passed. It only spares most deploys from withdrawing runs.
-    longest: usize,
-    /// The last deploy that made that length too large for some value.
+    /// The last deploy that may have made a value too large.
     outgrown_at: Seq,
 }
 
@@ -89,7 +90,9 @@ impl Space {
             inputs.push(Edge::Range(Arc::new(IdRange::under(TRIGGERS))));
             return Err(too_many_triggers("value"));
         }
-        self.oversize.longest = self.oversize.longest.max(length);
+        if let Some(node) = self.cache.node(ix) {
+            node.longest = node.longest.max(length as u32);
+        }
         value
     }
 
@@ -102,20 +105,28 @@ impl Space {
         self.disturb(&DocId::new(TRIGGERS).expect("it is an id"), Cause::Client);
     }
 
-    /// A deploy has added triggers, for which a value that has yet to commit may be too large.
-    pub(in crate::space) fn judge_again(&mut self, cx: &mut Context, seq: Seq) {
-        let members = self.graph.members.iter();
-        let doubted = members.filter(|(id, _)| self.is_too_large(cx, id, self.oversize.longest));
-        let doubted = Vec::from_iter(doubted.map(|(_, ix)| *ix));
-        if doubted.is_empty() {
-            return;
-        }
-        for ix in doubted {
-            let cell = &self.cache[ix];
-            if matches!(cell.pending(), Some(Some(Ok(value))) if self.is_too_large(cx, &cell.id, value.byte_len()))
-            {
-                self.make_dirty(ix);
+    /// Makes dirty the values that may be too large for new triggers on these prefixes. True if there are any.
+    pub(in crate::space) fn doubt_values_under(&mut self, cx: &Context, prefixes: BTreeSet<Text>) -> bool {
+        let mut has_doubts = false;
+        for prefix in prefixes {
+            let members = self.graph.members.range::<str, _>(Span::of(&IdRange::under(prefix)).bounds());
+            for ix in Vec::from_iter(members.map(|(_, ix)| *ix)) {
+                let cell = &self.cache[ix];
+                let longest = cell.node.as_ref().map_or(0, |node| node.longest as usize);
+                if longest > 0 && self.is_too_large(cx, &cell.id, longest) {
+                    self.cache.node(ix).into_iter().for_each(|node| node.longest = 0);
+                    self.make_dirty(ix);
+                    has_doubts = true;
+                }
             }
+        }
+        has_doubts
+    }
+
+    /// The deploy at `seq` has added triggers on these prefixes.
+    pub(in crate::space) fn judge_again(&mut self, cx: &mut Context, prefixes: BTreeSet<Text>, seq: Seq) {
+        if !self.doubt_values_under(cx, prefixes) {
+            return;
         }
         // Any run may have read it, or made it for itself. Those in flight follow when their wave is refused.
         let makers = self.jobs.iter().filter(|(_, job)| job.attempt.overlay.is_some());

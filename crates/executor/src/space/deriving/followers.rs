@@ -66,12 +66,18 @@ impl Followers {
 }
 
 impl Space {
-    /// Whether the deploy of these programs would add a trigger on derived values.
-    pub(in crate::space) fn adds_followers(&self, programs: &[(Name, Option<Program>)]) -> bool {
-        programs.iter().any(|(name, new)| {
+    /// The prefixes of derived values to which the deploy of these programs would add a trigger.
+    pub(in crate::space) fn newly_followed(&self, programs: &[(Name, Option<Program>)]) -> BTreeSet<Text> {
+        let added = programs.iter().flat_map(|(name, new)| {
             let old = BTreeSet::from_iter(prefixes_of(self.programs.get(name)));
-            prefixes_of(new.as_ref()).any(|prefix| !old.contains(prefix))
-        })
+            prefixes_of(new.as_ref()).filter(move |prefix| !old.contains(prefix))
+        });
+        added.cloned().collect()
+    }
+
+    /// The prefixes of derived values that these programs follow.
+    pub(in crate::space) fn followed_by(&self, names: &BTreeSet<Name>) -> BTreeSet<Text> {
+        names.iter().flat_map(|name| prefixes_of(self.programs.get(name))).cloned().collect()
     }
 
     /// Whether the wave that is being cut leaves nothing to tell triggers, but of values that cannot be computed.

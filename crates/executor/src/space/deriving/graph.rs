@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 use tidewell_model::event::LogLine;
 use tidewell_model::hops::Hops;
 use tidewell_model::wave::{DerivedValue, GraphNode, Input};
-use tidewell_model::{DocId, EventError, EventErrorCode, HashSet, Millis};
+use tidewell_model::{DocId, EventError, EventErrorCode, HashSet, Millis, limits};
 
 use super::index::upkeep::{FIRST_BATCH, UnsentRows};
 use crate::backoff::backoff;
@@ -296,8 +296,10 @@ impl Space {
             self.cache.link(edge, Reader::Node(ix));
         }
         self.graph.members.insert(id.clone(), ix);
+        // The graph does not tell how long the stored value is.
+        let longest = if id.is_index() { 0 } else { limits::DOC_BYTES as u32 };
         let cell = &mut self.cache[ix];
-        cell.node = Some(Box::new(Node { inputs, ..new_node(id) }));
+        cell.node = Some(Box::new(Node { inputs, longest, ..new_node(id) }));
         cell.ledger.stored = if stored.stale { StoredNode::Stale } else { StoredNode::Fresh };
         if id.is_index() {
             // It has no value to load.

@@ -141,11 +141,9 @@ impl Space {
             *new = new.take().zip(self.programs.get(name)).map(|(new, old)| new.with_settings_of(old));
         }
         self.note_deploys(&change.programs, change.seq);
-        let adds_followers = self.adds_followers(&change.programs);
+        let followed = self.newly_followed(&change.programs);
         self.deploy(change.programs);
-        if adds_followers {
-            self.judge_again(cx, change.seq);
-        }
+        self.judge_again(cx, followed, change.seq);
     }
 
     pub(in crate::space) fn repair_if_due(&mut self, now: Millis) {

@@ -168,6 +168,7 @@ impl Space {
             self.recompute_all();
             self.waves.send_no_later_than(cx.now);
         }
+        self.doubt_values_under(cx, self.followed_by(&opening.changed_programs));
         if !self.followers.is_empty() && !self.waves.is_quiet() {
             // Writes may be waiting to hear that the followed values are current.
             self.waves.send_no_later_than(cx.now + MARKS_LINGER);

@@ -94,9 +94,10 @@ impl Edit<'_> {
     }
 
     /// A later holder tells from the change rows alone whether a new value's inputs have changed since its deploy.
+    /// And a deploy's triggers may have made an error of a value that a run has read.
     fn misses_a_deploy(&mut self, wave: &Wave) -> Result<bool> {
         let programs = ReadSet { all_programs: true, ..ReadSet::default() };
-        Ok(!wave.writes.is_empty()
+        Ok(!(wave.writes.is_empty() && wave.handled.is_empty())
             && self.follows_derived_values()?
             && self.conflicts(wave.seen, &programs)?)
     }
