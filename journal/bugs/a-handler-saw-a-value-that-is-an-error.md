@@ -6,7 +6,7 @@
 
 **Fix.** The holder judges every evaluation, shared or private, by the value's size and its triggers, with the weight function that the store uses (`Audience`). It remembers no refusal. A deploy that adds triggers makes it judge the values that have yet to commit again, and withdraws the uncommitted runs if a value that it has passed may now be too large. The store answers a wave that has missed such a deploy with a plain conflict.
 
-**Cost.** Such a value is an error also where it would have fired nothing: as a first, muted or unchanged value, or between a handler's writes. A deploy that adds a trigger looks at each derived value of its space once. A stored value that gains triggers is not computed again for that, so it stays until its next evaluation.
+**Cost.** Such a value is an error also where it would have fired nothing: as a first, muted or unchanged value, or between a handler's writes. At first a stored value that gained triggers was not computed again, which was [another bug](a-handler-gets-an-error-that-a-value-never-held.md).
 
 **What failed.**
 

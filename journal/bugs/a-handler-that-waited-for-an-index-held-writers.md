@@ -1,9 +1,11 @@
-# A handler that waits for a new index holds its space's direct writes
+# A handler that waited for a new index held its space's direct writes
 
 **Found by** a tester of the core, as a lead. A handler read a document that a client kept writing, and then an index that was being built with slowed loads. On three nodes, writes were held for 6 s of the scan's 10, up to 2 s each. With another document in the handler, none was held. docs/indexes.md promises that only the index's readers wait.
 
-**Cause** (by reading). The handler loses to the writes and takes turns. A turn waits for the loads of all that the handler waits for, though an index keeps its progress without one.
+**Cause.** The handler lost to the writes and took turns. A turn waited for the loads of all that the handler waited for, though an index keeps its progress without one. Its shield put other handlers off in the same way.
 
-**Still open.** No fix was tried, for lack of time to test one. A turn could pass over a handler that waits for a scan, but it must still wait for an index's last batch, or that handler could starve. No answer is wrong, and the wait ends with the scan.
+**Fix.** Turns and shields pass over a job that waits for a scan, directly or through derived values, and its losses start anew. They still wait while a batch of the scan is itself starved, and for the batches that catch up after the scan, so the handler cannot starve there.
 
-**Test.** `known_issue_a_handler_that_waits_for_a_new_index_holds_direct_writes` in the scheduler's tests.
+**Cost.** After the scan the handler may have to lose three times again before it gets a turn. Writes to the documents of the batch that is being scanned can still be held for that batch.
+
+**Tests.** `a_handler_that_waits_for_a_new_index_holds_no_writes`, and against starving, `a_handler_gets_through_a_scan_and_its_last_batch_…`, in `scheduler/indexes.rs`.
