@@ -2,7 +2,7 @@
 
 use serde_json::{Map, json};
 
-use crate::support::{Space, assert_contains, eventually};
+use crate::support::{Space, assert_contains, eventually, source};
 
 const COUNT: &str = "(ctx) => ctx.set('fired', (ctx.get('fired') ?? 0) + 1)";
 
@@ -102,11 +102,30 @@ fn each_trigger_that_a_derived_values_old_value_is_too_large_for_is_listed() {
     let space = Space::running_alone(SIZED);
     space.put("size", 1_000_000);
     space.doc("@p/text");
-    add_triggers(&space, "@p/text", 40);
+    // All at once, or the value would become an error while its events still fit.
+    let codes = Vec::from_iter((0..40).map(|number| space.deploy(&format!("t{number}"), "on: {}")));
+    let following = source(&format!("onChange: {{ '@p/text': {COUNT} }}"));
+    space.send("POST upgrade", json!({ "from": codes[0], "source": following })).is(200);
+    space.get("docs/@p/text").is(422);
     space.put("size", 1);
+    assert_eq!(space.doc("@p/length"), 1);
+    assert_fired(&space, 40);
     for failure in space.wait_for_failures(40) {
-        assert_eq!(failure["payload"], json!({ "id": "@p/text", "after": "x" }));
+        assert_eq!(failure["payload"], json!({ "id": "@p/text" }));
         space.send(&format!("POST failures/{}/retry", failure["id"].as_str().unwrap()), "");
     }
-    assert_fired(&space, 40);
+    assert_fired(&space, 80);
+}
+
+#[test]
+fn a_stored_value_is_an_error_from_the_deploy_that_adds_one_trigger_too_many() {
+    let space = Space::running_alone(SIZED);
+    space.put("size", 1_000_000);
+    assert_eq!(space.doc("@p/length"), 1_000_000);
+    add_triggers(&space, "@p/text", 17);
+    space.get("docs/@p/length").is(422);
+    assert_fired(&space, 17);
+    space.delete("programs/t0").is(200);
+    assert_eq!(space.doc("@p/length"), 1_000_000);
+    assert_fired(&space, 17 + 16);
 }
