@@ -1,11 +1,10 @@
 //! What a store keeps of the cluster in its data folder, so that it can start while the control group is down.
 
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use atomic_write_file::AtomicWriteFile;
 use tidewell_control::{Allegiance, Atlas, AtlasError};
 use tidewell_model::NodeId;
 use tidewell_replica::disk::DataFolder;
@@ -62,12 +61,6 @@ impl Saved {
     }
 
     pub fn write_map(&self, bytes: &[u8]) -> Result<()> {
-        let file = self.map_file();
-        let write = || {
-            let mut new = AtomicWriteFile::open(&file)?;
-            new.write_all(bytes)?;
-            new.commit()
-        };
-        write().with_context(|| format!("cannot write {}", file.display()))
+        self.0.replace(MAP_FILE, bytes).with_context(|| format!("cannot write {}", self.map_file().display()))
     }
 }

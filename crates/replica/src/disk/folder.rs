@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use atomic_write_file::AtomicWriteFile;
 use walkdir::WalkDir;
 
+use super::full::outlasting_a_full_disk;
 use super::label::{FORMAT, Label};
 
 const LABEL: &str = "LABEL";
@@ -228,7 +229,16 @@ impl DataFolder {
     /// The folder must have a label.
     pub fn set_allegiance(&self, line: &str) -> Result<(), OpenError> {
         self.raise_format()?;
-        Ok(self.write_durably(LABEL, &Label::new(&self.name, Some(line.into())).to_text())?)
+        Ok(self.replace(LABEL, Label::new(&self.name, Some(line.into())).to_text().as_bytes())?)
+    }
+
+    /// Replaces a file of a running store, which waits a while for room rather than stop.
+    pub fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.replace_with(name, |file| file.write_all(bytes))
+    }
+
+    fn replace_with(&self, name: &str, mut fill: impl FnMut(&mut File) -> io::Result<()>) -> io::Result<()> {
+        outlasting_a_full_disk(|| self.write_file(name, &mut fill))
     }
 
     /// Replaces a missing or damaged label, for data that must not be set aside. It has no allegiance then.
@@ -271,8 +281,12 @@ impl DataFolder {
     }
 
     fn write_durably(&self, name: &str, text: &str) -> io::Result<()> {
+        self.write_file(name, |file| file.write_all(text.as_bytes()))
+    }
+
+    fn write_file(&self, name: &str, fill: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
         let mut file = AtomicWriteFile::open(self.path.join(name))?;
-        file.write_all(text.as_bytes())?;
+        fill(file.as_file_mut())?;
         file.commit()
     }
 }
@@ -280,4 +294,25 @@ impl DataFolder {
 pub(super) fn bytes_in(folder: &Path) -> u64 {
     let files = WalkDir::new(folder).into_iter().flatten().filter_map(|entry| entry.metadata().ok());
     files.map(|file| file.len()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_replaced_whole_once_a_full_disk_has_room_again() {
+        let path = tempfile::tempdir().unwrap();
+        let (folder, map) = (DataFolder::lock(path.path(), "store").unwrap(), path.path().join("map"));
+        folder.replace("map", b"old").unwrap();
+        let mut results = [Err(rustix::io::Errno::NOSPC.into()), Ok(())].into_iter();
+        let fill = |file: &mut File| {
+            assert_eq!(fs::read(&map)?, b"old");
+            file.write_all(b"new")?;
+            results.next().unwrap()
+        };
+        folder.replace_with("map", fill).unwrap();
+        assert_eq!(fs::read(&map).unwrap(), b"new");
+        assert_eq!(fs::read_dir(path.path()).unwrap().count(), 1, "an attempt has left its file");
+    }
 }

@@ -9,6 +9,7 @@ mod buffer;
 mod engine;
 mod entries;
 mod folder;
+mod full;
 mod give_up;
 mod label;
 mod layers;

@@ -5,18 +5,15 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use tidewell_model::storage::Table;
 
+use super::full::outlasting_a_full_disk;
 use super::layers::SharedBuffer;
 use super::rocks::{Rocks, RocksSnapshot, Shrinkage};
 use super::worker::Worker;
 use crate::{EngineWrite, WriteError};
-
-const WAITS_FOR_ROOM: usize = 60;
-const WAIT_FOR_ROOM: Duration = Duration::from_millis(500);
 
 pub type Flushed = Box<dyn FnOnce(Result<(), WriteError>) + Send>;
 /// RocksDB just after a buffer went in, and what that deleted.
@@ -74,33 +71,5 @@ impl WriteBack {
             buffer.net_writes().filter(is_needed).inspect(|write| shrinkage.count(&self.rocks, write)),
         )?;
         Ok((self.rocks.snapshot(), shrinkage))
-    }
-}
-
-/// A compaction that does not fit fills the disk, reserve and all, until it fails and its files are deleted.
-fn outlasting_a_full_disk<T>(mut write: impl FnMut() -> Result<T, WriteError>) -> Result<T, WriteError> {
-    for _ in 0..WAITS_FOR_ROOM {
-        match write() {
-            Err(WriteError(error)) if error.contains("No space left on device") => {
-                tracing::warn!(%error, "waiting for room on the disk");
-                std::thread::sleep(WAIT_FOR_ROOM);
-            }
-            result => return result,
-        }
-    }
-    write()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_lack_of_room_is_waited_out() {
-        let error = |errno| Err(WriteError(format!("state: {}", io::Error::from(errno))));
-        let (full, broken) = (error(rustix::io::Errno::NOSPC), error(rustix::io::Errno::IO));
-        let mut results = [full, Ok(1), broken.clone(), Ok(2)].into_iter();
-        assert_eq!(outlasting_a_full_disk(|| results.next().unwrap()), Ok(1));
-        assert_eq!(outlasting_a_full_disk(|| results.next().unwrap()), broken);
     }
 }

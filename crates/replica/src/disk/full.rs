@@ -1,0 +1,38 @@
+//! A compaction that does not fit fills the disk, reserve and all, until it fails and its files are deleted.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+const WAITS_FOR_ROOM: usize = 60;
+const WAIT_FOR_ROOM: Duration = Duration::from_millis(500);
+
+/// `write` must begin a new file each time, since a failed sync leaves the old one in doubt.
+pub(super) fn outlasting_a_full_disk<T, E: Display>(mut write: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+    for _ in 0..WAITS_FOR_ROOM {
+        match write() {
+            Err(error) if error.to_string().contains("No space left on device") => {
+                tracing::warn!(%error, "waiting for room on the disk");
+                std::thread::sleep(WAIT_FOR_ROOM);
+            }
+            result => return result,
+        }
+    }
+    write()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use super::*;
+    use crate::WriteError;
+
+    #[test]
+    fn only_a_lack_of_room_is_waited_out() {
+        let error = |errno| Err(WriteError(format!("state: {}", io::Error::from(errno))));
+        let (full, broken) = (error(rustix::io::Errno::NOSPC), error(rustix::io::Errno::IO));
+        let mut results = [full, Ok(1), broken.clone(), Ok(2)].into_iter();
+        assert_eq!(outlasting_a_full_disk(|| results.next().unwrap()), Ok(1));
+        assert_eq!(outlasting_a_full_disk(|| results.next().unwrap()), broken);
+    }
+}
