@@ -1,11 +1,13 @@
-# A fenced store runs with its old log
+# A fenced store ran with its old log
 
-**Open. Found by** a tester of the disks.
+**Found by** a tester of the disks.
 
-**How it shows.** A store was named as lost and has yet to hear of it. It starts with `DAMAGED` for its state and no `map`. It sets the state aside, keeps its log, joins and leads shards, in 3 of 3 runs. After its state is moved back it still runs, and `cluster salvage` says that it is not fenced. No loss or wrong answer was seen. A forked log was not tried.
+**How it showed.** A store was named as lost and had yet to hear of it. It started with `DAMAGED` for its state and no `map`. It set the state aside, kept its log, joined and led shards, in 3 of 3 runs. After its state was moved back it still ran, and `cluster salvage` said that it was not fenced. No loss or wrong answer was seen. A forked log was not tried.
 
-**Cause.** `held_copies` counts only states, so the store's badge calls it empty beside a kept log.
+**Cause.** `held_copies` counted only states, so the store's badge called it empty beside a kept log.
 
-**Left to try.** No fix has been tried, for lack of time. A kept log could count for the badge. The same flag also decides about founding, so it cannot simply be widened.
+**Fix.** A group's log counts too, and so do partial rows. The same flag has three other uses, and each is right for a log as well. The store stays bound to the cluster and the fences in its label. `cluster init` founds nothing over it. And seeds that have all lost their maps redraw one with it, which founds no group.
 
-**Test.** `known_issue_a_fenced_store_without_map_and_state_keeps_its_log`.
+**Cost.** None known.
+
+**Tests.** `a_store_without_map_and_state_is_fenced_for_its_log`, with and without the groups' records, and `a_store_without_map_and_state_comes_back_if_it_is_not_fenced`.

@@ -14,8 +14,12 @@
 
 **Rejected.** To keep such copies while the map's leader of the other half is down. That store may have come back empty, or with other shards.
 
-**What remains.** A store that is started before it has been named as lost is an ordinary member, and drops a copy from before a split as ever. The manual's first step says to name it first, and the README lists the issue. It takes the loss of all three copies of the new shard.
+**A third hole.** A store that was started before it had been named as lost was an ordinary member, and dropped its copy from before the split, by removal or for a snapshot. So did one that had only been cut off.
 
-A fix is left to try, and was not attempted. Every copy that is wider than its group's newer layout could be kept as a salvaged one is, until the control group has heard a leader for each of its hashes since that store's start. That needs a new report from the controller, since the map names dead leaders. A kept copy also cannot be refilled, so each store that missed a split would stay out of the old shard while the other half or the control group is down. That changes ordinary restarts, and needs more testing than there was time for.
+Now no copy drops rows on the word of a narrower one until it has heard, within the last 4.5 s, of a later state for each of its other hashes (`group/split_off.rs`). It asks the members of its group and those of the shards that have split off, as its own map and theirs name them. A copy that waits so is an ancestor like any other to `cluster recover`.
 
-**Tests.** `a_salvaged_copy_outlasts_restarts_…`, `a_salvaged_copy_that_no_shard_needs_…`, `a_copy_is_superseded_once_all_of_its_range_is_led`, `the_members_of_a_shard_with_no_survivor_are_fenced_…`; `known_issue_a_store_that_returns_unfenced_…`.
+The first plan was to wait until the controller had heard a leader for each hash. That would have kept a store out while the control group was down, and a new shard might have needed that very store to elect a leader. One running copy with a state is as good a proof, and needs neither.
+
+It costs two messages, and a round trip or two before such a copy is refilled. While all copies of a new shard are down, a store that missed its split is not ready and stays out of the old shard, which has one copy fewer meanwhile. The rows that come back are those that the store had when it left.
+
+**Tests.** `a_salvaged_copy_outlasts_restarts_…`, `a_salvaged_copy_that_no_shard_needs_…`, `a_copy_is_superseded_once_all_of_its_range_is_led`, `the_members_of_a_shard_with_no_survivor_are_fenced_…`. For the third hole: `a_store_that_returns_unfenced_keeps_…`, the three `a_store_that_missed_…` and, with whole nodes, `a_shard_with_no_copy_left_comes_back_from_a_running_store_…`.

@@ -96,6 +96,11 @@ fn splits_that_only_the_map_remembers_are_made_again_at_the_operators_word() {
 }
 
 #[test]
+fn a_shard_with_no_copy_left_comes_back_from_a_running_store_that_missed_its_split() {
+    run_all(0..8, tidewell_lab::sim::run_return_after_missed_splits);
+}
+
+#[test]
 fn snapshots_from_both_sides_of_retirements_or_splits_lose_no_write_but_those_between() {
     run_all(0..12, run_straddled_restore);
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::storage::HashRange;
-use tidewell_model::{Millis, NodeId, ShardId};
+use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
 
 use crate::group_log::StoredEntries;
 use crate::layout::{Layout, Record, Rumour};
@@ -81,7 +81,9 @@ pub(crate) struct Context<T> {
     pub dirty: Vec<ShardId>,
     pub offspring: Vec<(ShardId, Offspring)>,
     pub rumours: BTreeMap<ShardId, Rumour>,
-    /// They include all that the control group knew at some moment after this start.
+    /// Where each shard in the map begins, which never changes.
+    pub first_hashes: BTreeMap<ShardId, SpaceHash>,
+    /// The rumours include all that the control group knew at some moment after this start.
     pub is_map_current: bool,
     /// Every store has told this one what it knows of the control group, since that last had a leader.
     pub is_roll_called: bool,
@@ -124,6 +126,7 @@ impl<T> Context<T> {
             dirty: Vec::new(),
             offspring: Vec::new(),
             rumours: BTreeMap::new(),
+            first_hashes: BTreeMap::new(),
             is_map_current: false,
             is_roll_called: false,
             orphans: BTreeMap::new(),
@@ -176,6 +179,12 @@ impl<T> Context<T> {
 
     pub fn rumour(&self, group: ShardId) -> Rumour {
         self.rumours.get(&group).cloned().unwrap_or_default()
+    }
+
+    /// The members of the shards in the map that have split off from `range`.
+    pub fn members_of_later_shards(&self, range: HashRange) -> BTreeSet<NodeId> {
+        let later = self.first_hashes.iter().filter(|&(_, &first)| range.is_divided_at(first));
+        later.flat_map(|(&shard, _)| self.rumour(shard).members).collect()
     }
 
     /// True if it is news.

@@ -4,8 +4,11 @@
 //! empty one is the heartbeat between a pair of nodes. None is compressed: it mixes spaces, and its size would tell one
 //! tenant of another's data.
 
+use std::collections::BTreeSet;
+
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
+use tidewell_model::storage::HashRange;
 use tidewell_model::{BootId, NodeId, ShardId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -81,6 +84,22 @@ pub(crate) enum Message {
     },
     /// Answers a heartbeat, from a copy that is recovering and has forgotten nothing.
     CatchingUp,
+    /// From a copy of this range that has missed a split. The receiver need not know the group.
+    SeekLaterCopies {
+        nonce: u64,
+        range: HashRange,
+    },
+    LaterCopies(Box<LaterCopies>),
+}
+
+/// What a store knows of the shards that have split off from a range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LaterCopies {
+    pub nonce: u64,
+    /// Those of which it has a state.
+    pub held: Vec<HashRange>,
+    /// The members of all that are in its map.
+    pub mapped: BTreeSet<NodeId>,
 }
 
 /// The sender has dropped an envelope, since it listens to another start of that store.

@@ -99,18 +99,41 @@ async fn a_fence_neither_lapses_nor_returns_with_the_loss_of_the_map() -> Result
     cluster.check_health()
 }
 
+fn lose_map_and_state(cluster: &mut LocalCluster, store: &str) -> Result<()> {
+    lose_map(cluster, store)?;
+    Ok(fs::write(cluster.node(store).data.join("DAMAGED"), "state: a file has a bad block")?)
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue: a fenced store runs with its old log")]
-async fn known_issue_a_fenced_store_without_map_and_state_keeps_its_log() {
-    let mut cluster = start(3, &[]).await.unwrap();
-    fence_node_3(&mut cluster).await.unwrap();
-    let data = cluster.node("node-3").data.clone();
-    fs::remove_file(data.join("map")).unwrap();
-    fs::write(data.join("DAMAGED"), "state: a file has a bad block").unwrap();
-    cluster.restart("node-3").unwrap();
-    await_ready(&cluster, "node-3").await.unwrap();
-    assert!(data.join("corrupt-1/state").exists());
-    assert!(data.join("corrupt-1/log").exists(), "known issue: a fenced store runs with its old log");
+async fn a_store_without_map_and_state_is_fenced_for_its_log() -> Result<()> {
+    for has_records in [true, false] {
+        let mut cluster = start(3, &[]).await?;
+        fence_node_3(&mut cluster).await?;
+        lose_map_and_state(&mut cluster, "node-3")?;
+        let data = cluster.node("node-3").data.clone();
+        if !has_records {
+            fs::remove_file(data.join("state/CURRENT"))?;
+        }
+        cluster.restart("node-3")?;
+        ensure!(await_exit(&mut cluster, "node-3").await?.contains("error: this store was named as lost"));
+        ensure!(data.join("corrupt-1/state").exists());
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_store_without_map_and_state_comes_back_if_it_is_not_fenced() -> Result<()> {
+    let mut cluster = start(3, &[]).await?;
+    // An old fence, which it has met while it was empty, does not count.
+    fence_node_3(&mut cluster).await?;
+    cluster.wipe("node-3")?;
+    cluster.restart("node-3")?;
+    await_ready(&cluster, "node-3").await?;
+    lose_map_and_state(&mut cluster, "node-3")?;
+    cluster.restart("node-3")?;
+    await_ready(&cluster, "node-3").await?;
+    ensure!(client_of(&cluster, "node-3")?.get("shop", "note").await? == "kept");
+    cluster.check_health()
 }
 
 #[tokio::test]

@@ -32,17 +32,9 @@ impl Salvage {
         let all = all.filter(|(_, copy)| {
             self.acts && self.remedy == Remedy::TakeOver && copy.route.shard != CONTROL_GROUP
         });
-        let mut led =
+        let led =
             Vec::from_iter(all.clone().filter(|(_, copy)| copy.leads).map(|(_, copy)| copy.route.range));
-        led.sort_by_key(|range| range.first);
-        let is_led = |copy: &Route| {
-            let first_gap = led.iter().try_fold(copy.range.first, |hash, range| match range.contains(hash) {
-                true => range.last.checked_add(1),
-                false => Some(hash),
-            });
-            first_gap.is_none_or(|hash| hash > copy.range.last)
-        };
-        all.filter(|(_, copy)| copy.is_recovering && is_led(&copy.route))
+        all.filter(|(_, copy)| copy.is_recovering && copy.route.range.is_covered_by(led.iter().copied()))
             .map(|(store, copy)| (store, copy.route.shard))
             .collect()
     }

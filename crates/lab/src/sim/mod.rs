@@ -11,6 +11,7 @@ mod fleet;
 mod last_word;
 mod lost_majority;
 mod machine;
+mod missed_splits;
 mod stays_away;
 mod straddled;
 mod summary;
@@ -31,6 +32,7 @@ pub use self::last_word::{run_power_loss_at_a_retirement, run_restore_of_a_retir
 pub use self::lost_majority::{
     run_copies_behind_the_map, run_lost_majority, run_lost_splits, run_newest_state_lost,
 };
+pub use self::missed_splits::run_return_after_missed_splits;
 pub use self::stays_away::{run_missed_roll_call, run_store_stays_away};
 pub use self::straddled::{run_restore_of_strangers, run_straddled_restore};
 pub use self::summary::Summary;

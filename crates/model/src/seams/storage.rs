@@ -86,6 +86,21 @@ impl HashRange {
     pub fn overlaps(self, other: HashRange) -> bool {
         self.first <= other.last && other.first <= self.last
     }
+
+    /// Whether a shard that begins at `first` has split off from this range.
+    pub fn is_divided_at(self, first: SpaceHash) -> bool {
+        self.first < first && first <= self.last
+    }
+
+    pub fn is_covered_by(self, parts: impl IntoIterator<Item = HashRange>) -> bool {
+        let mut parts = Vec::from_iter(parts);
+        parts.sort_by_key(|part| part.first);
+        let first_gap = parts.iter().try_fold(self.first, |hash, part| match part.contains(hash) {
+            true => part.last.checked_add(1),
+            false => Some(hash),
+        });
+        first_gap.is_none_or(|hash| hash > self.last)
+    }
 }
 
 /// This copy cannot read a row. Never to be taken for absence.

@@ -72,7 +72,7 @@ impl Steering {
             }
         }
         for route in &change.routes {
-            groups.note_mapped(route.shard, route.generation, &route.replicas);
+            groups.note_route(route);
             groups.note_orphan(route.shard, route.leader.is_none().then_some(route.range));
             self.router.learn(route);
         }

@@ -49,7 +49,7 @@ pub(crate) fn start(
     let (bad_files, voucher) = (BadFiles::of(&disk), Voucher::of(&disk));
     let wiper = Wiper::of(&disk, tidewell_store::holds_plain_secret)?;
     let mut host = StoreHost::open(config, disk.log.clone(), disk.engine, clock.elapsed())?;
-    let held_copies = host.replicas().status().iter().any(|copy| copy.has_state);
+    let held_copies = host.replicas().holds_copies();
     let start_number = host.replicas().start_number();
     let mailbox = Mailbox::sharing(inbox_room);
     let inbox =

@@ -19,6 +19,7 @@ mod retention;
 mod rollback;
 mod slow_disk;
 mod spare;
+mod split_off;
 mod succession;
 mod takeover;
 mod witness;
@@ -35,7 +36,7 @@ use self::recover::Recovery;
 use crate::Role;
 use crate::context::{Context, Fetch};
 use crate::group_log::GroupLog;
-use crate::layout::{Contents, Record, Standing, node_id};
+use crate::layout::{Contents, Position, Record, Standing, node_id};
 use crate::peers::PeerChange;
 use crate::tickets::Ticket;
 use crate::wire::{Message, RaftMessage};
@@ -103,6 +104,11 @@ impl<T> Group<T> {
     /// The range whose rows in the engine are this group's.
     pub fn claim(&self) -> Option<HashRange> {
         (self.record.contents != Contents::Absent).then_some(self.record.layout.range)
+    }
+
+    /// Whether the disk has nothing of the group's history, neither rows nor a log.
+    pub fn is_empty(&self) -> bool {
+        self.claim().is_none() && self.log().last() == Position::default()
     }
 
     fn leader(&self) -> Option<NodeId> {
@@ -174,7 +180,12 @@ impl<T> Group<T> {
                 self.begin_repair(context, from)
             }
             Message::Hurry => context.pace.hurry(&context.config),
-            Message::Pull(_) | Message::Chunk(_) | Message::Refusal(_) | Message::Repair { .. } => {}
+            Message::LaterCopies(copies) => self.on_later_copies(context, from, *copies),
+            Message::Pull(_)
+            | Message::Chunk(_)
+            | Message::Refusal(_)
+            | Message::Repair { .. }
+            | Message::SeekLaterCopies { .. } => {}
         }
     }
 

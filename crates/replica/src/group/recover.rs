@@ -28,6 +28,7 @@ use tidewell_model::{Millis, NodeId, ShardId, mark};
 use super::birth::is_founding;
 use super::fetch::Goal;
 use super::install::{Install, Rewrite};
+use super::split_off::Search;
 use super::{Election, Group, Phase};
 use crate::context::{Context, Offspring};
 use crate::layout::{Contents, Layout, MAX_MEMBERS, Position, Record};
@@ -49,6 +50,7 @@ pub(super) struct Recovery {
     pub answers: BTreeMap<NodeId, Answer>,
     /// Nodes that are asked although no known layout has them.
     contacts: BTreeSet<NodeId>,
+    pub search: Search,
     /// Set by the operator: the only copies that are left.
     pub survivors: Option<Vec<NodeId>>,
     /// Likewise, for a copy from before some splits: the shards that are to go on from its rows.
@@ -113,6 +115,7 @@ impl<T> Group<T> {
             step: Step::Probing,
             answers: BTreeMap::new(),
             contacts,
+            search: Search::default(),
             survivors,
             parts,
             lagged_in,
@@ -296,8 +299,11 @@ impl<T> Group<T> {
     /// A store with a bad file vouches only for the copies that it has read since, and a silent one for none.
     pub fn sound_sources(&self, context: &Context<T>) -> usize {
         let Phase::Recovering(recovery) = &self.phase else { return 0 };
-        let is_sound =
-            |it: &&Answer| it.record.contents == Contents::Whole && it.last.index >= self.log().base().index;
+        let is_sound = |it: &&Answer| {
+            let lacks_rows =
+                matches!(recovery.step, Step::Probing) && self.may_hold_orphans(context, &it.record.layout);
+            it.record.contents == Contents::Whole && it.last.index >= self.log().base().index && !lacks_rows
+        };
         let trusted = recovery.answers.iter().filter(|&(&node, answer)| {
             !context.peers.is_silent(node) && context.peers.is_readable(node, answer.vouch)
         });
@@ -325,6 +331,7 @@ impl<T> Group<T> {
                     );
                 }
                 nodes.into_iter().for_each(|node| self.send_probe(context, node, Some(nonce)));
+                self.seek_later_copies(context);
                 wait = context.config.heartbeat_ms;
             }
             Step::Installing(goal, install) => {

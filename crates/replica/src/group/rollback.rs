@@ -86,7 +86,11 @@ impl<T> Group<T> {
         let is_orphan = |(&shard, range): (_, &HashRange)| shard != self.id && range.overlaps(own);
         let is_in_doubt =
             self.may_be_old() && (!context.is_map_current || context.orphans.iter().any(is_orphan));
-        self.record.has_state() && newer.range != own && (is_in_doubt || context.tickets.is_salvaged(self.id))
+        self.record.has_state()
+            && newer.range != own
+            && (is_in_doubt
+                || context.tickets.is_salvaged(self.id)
+                || !self.has_later_copies(context, newer.range))
     }
 
     /// Proof of a removal is not enough, since the members that it names may have come back from before it.

@@ -23,7 +23,7 @@ use crate::peers::PeerChange;
 use crate::sources::{Sources, State};
 use crate::starts::STARTS;
 use crate::tickets::TICKETS;
-use crate::wire::{self, Answer, Message};
+use crate::wire::{self, Answer, LaterCopies, Message};
 use crate::{Config, Engine, Intent, Log, Ousted, Output, WriteError};
 
 /// The driver feeds it messages, ticks and finished writes, lets the cores above use [`Leader`](crate::Leader)s, and
@@ -143,6 +143,9 @@ impl<E: Engine, T> Replicas<E, T> {
     }
 
     fn deliver(&mut self, from: NodeId, id: ShardId, message: Message) {
+        if let Message::SeekLaterCopies { nonce, range } = message {
+            return self.tell_of_later_copies(from, id, nonce, range);
+        }
         let is_taken =
             matches!(&message, Message::Chunk(chunk) if self.is_taken(id, chunk.record.layout.range));
         if let Message::PullEnded { nonce } = message {
@@ -174,6 +177,14 @@ impl<E: Engine, T> Replicas<E, T> {
             }
             (None, _) => {}
         }
+    }
+
+    fn tell_of_later_copies(&mut self, to: NodeId, id: ShardId, nonce: u64, range: HashRange) {
+        let states = self.groups.values().filter(|group| group.record().has_state() && !group.is_rewriting());
+        let held =
+            states.filter_map(|group| group.claim()).filter(|it| range.is_divided_at(it.first)).collect();
+        let copies = LaterCopies { nonce, held, mapped: self.context.members_of_later_shards(range) };
+        self.context.peers.send(to, id, &Message::LaterCopies(Box::new(copies)));
     }
 
     /// To be called every few milliseconds under load, and at least twice a heartbeat when idle.

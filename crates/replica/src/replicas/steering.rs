@@ -26,6 +26,11 @@ impl<E: Engine, T> Replicas<E, T> {
         self.groups.values().filter(|group| !group.is_dormant()).filter_map(|group| group.route())
     }
 
+    /// A copy that has lost its rows counts too, since its log still votes.
+    pub fn holds_copies(&self) -> bool {
+        !self.groups.values().all(|group| group.is_empty())
+    }
+
     /// A group's members, if this node leads it.
     pub fn copies(&self, group: ShardId) -> Vec<CopyStatus> {
         self.groups.get(&group).map(|group| group.copies(&self.context)).unwrap_or_default()
@@ -57,8 +62,14 @@ impl<E: Engine, T> Replicas<E, T> {
             .collect()
     }
 
-    /// To be given every group in the cluster's map, the control group too: the saved map before the first
-    /// message, and each later change. See `group/witness.rs`. Nothing is deleted on its word.
+    /// To be given every shard in the cluster's map: the saved map before the first message, and each later change.
+    /// See `group/witness.rs`. Nothing is deleted on its word.
+    pub fn note_route(&mut self, route: &Route) {
+        self.context.first_hashes.insert(route.shard, route.range.first);
+        self.note_mapped(route.shard, route.generation, &route.replicas);
+    }
+
+    /// Likewise for the control group, which has no route.
     pub fn note_mapped(&mut self, id: ShardId, generation: u64, members: &[NodeId]) {
         // The first map is laid out before the groups are founded, with their first members.
         let generation = generation.max(1);

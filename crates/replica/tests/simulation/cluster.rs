@@ -155,9 +155,7 @@ impl Cluster {
             let disk = self.nodes[node].disk.clone();
             let mut core =
                 Replicas::open(config, Arc::new(disk.log.clone()), disk.engine.clone(), self.now).unwrap();
-            disk.map
-                .iter()
-                .for_each(|route| core.note_mapped(route.shard, route.generation, &route.replicas));
+            disk.map.iter().for_each(|route| core.note_route(route));
             self.nodes[node] = Node { disk, core: Some(core), ..Node::default() };
         }
     }
@@ -276,9 +274,7 @@ impl Cluster {
     pub fn fetch_map(&mut self, node: usize) {
         if let Node { core: Some(core), disk, .. } = &mut self.nodes[node] {
             disk.map = self.map.values().cloned().collect();
-            disk.map
-                .iter()
-                .for_each(|route| core.note_mapped(route.shard, route.generation, &route.replicas));
+            disk.map.iter().for_each(|route| core.note_route(route));
             core.note_map_is_current();
         }
     }
