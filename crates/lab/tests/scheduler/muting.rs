@@ -7,7 +7,7 @@ use tidewell_model::request::{LoadFault, Refusal, Request, Response};
 use tidewell_model::wave::Wave;
 use tidewell_model::{ErrorCode, Json, Message};
 
-use crate::followers::{NOTHING, following, told};
+use crate::followers::{NOTHING, following, slow_down_waves, told};
 use crate::language::{Op, get, id, increment, list, name};
 use crate::user::SPACE;
 use crate::world::World;
@@ -88,6 +88,23 @@ fn a_value_that_cannot_be_computed_after_an_import_holds_up_no_handler() {
     let mut world = after_an_import_beside_a_failed_load();
     assert_eq!(world.run("p", increment("other")), 1);
     world.finish();
+}
+
+#[test]
+fn a_value_that_gets_stuck_after_a_withdrawn_run_holds_up_no_handler() {
+    for delay in 0..8 {
+        let mut world = following(vec![get("a"), Op::IfEven(vec![get("broken")])]);
+        world.fault("broken", LoadFault::Fail);
+        world.evict();
+        world.put("a", 2);
+        world.run_for(300);
+        slow_down_waves(&mut world, delay);
+        import(&mut world, "a", 4).unwrap();
+        let event = world.post("p", increment("a"));
+        world.run_for(2_000);
+        assert!(world.is_done(&event), "{delay}");
+        assert_eq!(told_once_mended(world), 1);
+    }
 }
 
 #[test]

@@ -124,6 +124,10 @@ impl Space {
 
     /// Its inputs changed between its evaluation and the cut. Only a dirty node counts as stale.
     pub(in crate::space) fn on_value_withheld(&mut self, ix: CellIx) {
+        // A mark would start a stuck node again, and no wave would ever find it at rest.
+        if self.node(ix).stuck && self.status_of(ix) == Status::Dirty {
+            return;
+        }
         self.mark(ix, Status::Dirty, None);
         let is_followed = self.followers.follow(&self.cache[ix].id);
         let node = self.node(ix);
