@@ -384,17 +384,16 @@ impl<T> Group<T> {
             return self.weigh_claim(context, &survey);
         }
         let is_complete = match &recovery.survivors {
-            Some(survivors) => survivors.iter().all(has_answered),
+            Some(survivors) if !survivors.iter().all(has_answered) => false,
+            Some(_) if self.can_others_go_on(context, recovery, &survey) => {
+                return self.call_off_takeover(context);
+            }
+            Some(_) => true,
             None if recovery.can_do_without_the_rest() => {
                 mark!("a copy that only lags does without a voter's answer");
                 true
             }
-            None => {
-                self.unheard(context, recovery, &survey).next().is_none()
-                    && survey.last_generation >= context.rumour(self.id).generation
-                    && !self.is_majority_lost(context, recovery, &survey)
-                    && !self.awaits_all_layouts(context, recovery, &survey)
-            }
+            None => self.has_all_answers(context, recovery, &survey),
         };
         let term = self.term_to_resume_in(context, recovery, &survey);
         if is_complete && recovery.survivors.is_none() && is_founding(survey.last_generation, survey.term) {
@@ -411,6 +410,14 @@ impl<T> Group<T> {
             self.spend_vote(context, term);
             self.pursue_best_log(context);
         }
+    }
+
+    /// Whether it could recover without the operator.
+    pub(super) fn has_all_answers(&self, context: &Context<T>, recovery: &Recovery, survey: &Survey) -> bool {
+        self.unheard(context, recovery, survey).next().is_none()
+            && survey.last_generation >= context.rumour(self.id).generation
+            && !self.is_majority_lost(context, recovery, survey)
+            && !self.awaits_all_layouts(context, recovery, survey)
     }
 
     /// Then the others may lack acknowledged writes, and only the operator can accept that. Before its

@@ -9,11 +9,35 @@ use tidewell_model::{NodeId, ShardId, mark};
 
 use super::Group;
 use super::install::Then;
+use super::recover::{Recovery, Survey};
 use crate::command::Territory;
 use crate::context::{Context, Offspring};
 use crate::layout::{Contents, Layout, Position, Record, Standing};
 
 impl<T> Group<T> {
+    /// A takeover stops only the heir. If the others are a majority that serves, or is about to, it would drop
+    /// what they acknowledge after their answers.
+    pub(super) fn can_others_go_on(
+        &self,
+        context: &Context<T>,
+        recovery: &Recovery,
+        survey: &Survey,
+    ) -> bool {
+        let layout = &survey.newest.layout;
+        let voters = || layout.voters().filter_map(|node| recovery.answers.get(&node));
+        voters().filter(|answer| answer.contender_since.is_some()).count() >= layout.quorum()
+            || voters().filter(|answer| answer.record.has_state()).count() >= layout.quorum()
+                && self.has_all_answers(context, recovery, survey)
+    }
+
+    pub(super) fn call_off_takeover(&mut self, context: &mut Context<T>) {
+        tracing::warn!(group = self.id, "no members are forced after all: the group has a majority");
+        if let Some(recovery) = self.recovery() {
+            (recovery.survivors, recovery.parts) = (None, Vec::new());
+        }
+        self.start_recovery(context);
+    }
+
     pub(super) fn take_over(&mut self, context: &mut Context<T>) {
         self.learn_commit(context, self.log().last());
         while self.apply(context) {}

@@ -184,6 +184,7 @@ impl<E: Engine, T> Replicas<E, T> {
     /// The operator's remedy for a lost majority, to be used once, on one surviving copy. It takes the best log
     /// among `survivors` and becomes the only voter, with them as learners. Writes that only the lost
     /// copies had are gone. Those copies must not be running; if one starts later, it is removed.
+    /// Nothing is taken over if the other survivors turn out to be a majority.
     pub fn force(&mut self, group: ShardId, survivors: &[NodeId]) -> Result<(), Refused> {
         self.force_parts(group, survivors, &[])
     }

@@ -8,6 +8,7 @@ mod chaos;
 mod cluster;
 mod fuzz;
 mod history;
+mod late_takeovers;
 mod pace;
 mod recovery;
 mod rest;

@@ -1,0 +1,45 @@
+//! The operator's remedy reaches a group that can go on by itself after all.
+
+use crate::cluster::{Cluster, id};
+use crate::serving::usual;
+
+fn write_for(cluster: &mut Cluster, steps: u64) {
+    for _ in 0..steps {
+        cluster.offer_write(0);
+        cluster.step();
+    }
+}
+
+#[test]
+fn a_takeover_of_a_group_that_has_all_its_copies_loses_nothing_whenever_it_comes() {
+    for (heir, steps) in (0..3).flat_map(|heir| (0..60).map(move |steps| (heir, steps))) {
+        let mut cluster = Cluster::new(steps, 3, 1, usual);
+        cluster.write(0);
+        (0..3).for_each(|node| cluster.crash(node));
+        (0..3).for_each(|node| cluster.start(node));
+        write_for(&mut cluster, steps);
+        // It is refused while the copy is being rewritten.
+        while cluster.core(heir).force(1, &[0, 1, 2].map(id)).is_err() {
+            write_for(&mut cluster, 1);
+        }
+        write_for(&mut cluster, 200);
+        cluster.check();
+    }
+}
+
+#[test]
+fn a_takeover_loses_nothing_if_the_other_survivors_are_a_majority() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(seed, 5, 1, usual);
+        cluster.set_members(1, &[0, 1, 2, 3, 4]);
+        cluster.write(0);
+        let leader = cluster.leader(1).unwrap();
+        let (heir, lost) = ((leader + 1) % 5, (leader + 2) % 5);
+        cluster.crash(lost);
+        let survivors = Vec::from_iter((0..5).filter(|&node| node != lost).map(id));
+        cluster.core(heir).force(1, &survivors).unwrap();
+        write_for(&mut cluster, 200);
+        cluster.start(lost);
+        cluster.check();
+    }
+}
