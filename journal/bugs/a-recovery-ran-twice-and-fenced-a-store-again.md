@@ -21,6 +21,8 @@
 
 **Rejected.** A stamp that follows from the earlier fences around the store, so that two recoveries make the same fence. Survivors that were restored from snapshots would make a fence again that the lost store already carries, and it would go on serving its old groups.
 
+No other rule for the store can do better. In both cases it carries one fence and is shown another, whose maker did not know the first, and it must stop in one case and go on in the other. Nor can the maker rule the case out: a recovery has no majority to decide by, so whichever node holds a fence first may be cut off with it. To stop is the safe side, since the folder stays whole. No fix is left to try.
+
 **Tests.** `a_repeat_that_has_crossed_its_answer_…`, `every_request_that_has_joined_a_survey_gets_its_answer`, `a_node_that_has_stalled_does_not_act_on_its_old_survey`; `known_issue_a_fence_that_spreads_late_…`.
 
 **Seen to fail.** Each of the first three fails without its part of the fix. With the fix, the first script passed 100 of 100 runs, no second fence was logged in 60, and the stall did no harm in 5.
