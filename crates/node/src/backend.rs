@@ -6,7 +6,7 @@ use futures_util::future::BoxFuture;
 use tidewell_gateway::{Backend, CompileError};
 use tidewell_model::cluster::{Answer, Question};
 use tidewell_model::program::Code;
-use tidewell_model::{ApiError, ErrorCode, Message, Name, NodeId, Now};
+use tidewell_model::{ApiError, ErrorCode, Message, Name, NodeId, Now, Proven};
 use tidewell_sandbox::Sandbox;
 
 use crate::clock::Clock;
@@ -25,7 +25,13 @@ impl Backend for NodeBackend {
     }
 
     fn now(&self) -> Now {
-        self.clock.now()
+        // Without a map the clock takes this machine for the only one, which is not known yet.
+        let has_map = self.switchboard.parts().membership.has_map();
+        let mut now = self.clock.now();
+        if !has_map {
+            now.doubt.proven = Proven::Neither;
+        }
+        now
     }
 
     fn name_of(&self, node: NodeId) -> Option<Name> {

@@ -3,9 +3,10 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::json;
-use tidewell_lab::local::LocalCluster;
+use tidewell_lab::client::Client;
+use tidewell_lab::local::{LocalCluster, Options};
 
-use crate::support::{Space, eventually, options};
+use crate::support::{Space, assert_contains, eventually, options};
 
 pub const DAY_MS: u64 = 86_400_000;
 
@@ -13,16 +14,16 @@ pub fn now() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64
 }
 
-/// Takes effect at the first node's next start. Returns its name.
-fn set_days_ahead(cluster: &mut LocalCluster) -> String {
+/// Takes effect at the node's next start. Returns its name.
+fn set_days_ahead(cluster: &mut LocalCluster, node: usize) -> String {
     let faked = [
         "env",
         "FAKETIME=+3d",
         "FAKETIME_DONT_FAKE_MONOTONIC=1",
         "LD_PRELOAD=/usr/$LIB/faketime/libfaketime.so.1",
     ];
-    cluster.nodes[0].command.splice(0..0, faked.map(String::from));
-    cluster.nodes[0].name.clone()
+    cluster.nodes[node].command.splice(0..0, faked.map(String::from));
+    cluster.nodes[node].name.clone()
 }
 
 fn fresh_key() -> String {
@@ -33,7 +34,7 @@ fn fresh_key() -> String {
 #[test]
 fn a_leader_whose_clock_is_days_ahead_fires_no_timer_early_and_takes_fresh_keys() {
     let mut cluster = LocalCluster::start(options("")).unwrap();
-    let name = set_days_ahead(&mut cluster);
+    let name = set_days_ahead(&mut cluster, 0);
     let first = Space::once_ready(cluster, "first");
     let program =
         "on: { later: (ctx, delayMs) => (ctx.send('p/_due', 1, { delayMs }), Date.now()), _due() {} }";
@@ -61,7 +62,7 @@ fn a_leader_whose_clock_is_days_ahead_fires_no_timer_early_and_takes_fresh_keys(
 #[test]
 fn two_machines_that_start_with_different_times_take_fresh_keys_and_honour_cancels() {
     let mut cluster = LocalCluster::start(options("")).unwrap();
-    let name = set_days_ahead(&mut cluster);
+    let name = set_days_ahead(&mut cluster, 0);
     let first = Space::once_ready(cluster, "first");
     let program = "on: {
         later(ctx, delayMs) { ctx.send('p/_due', 1, { delayMs, key: 'k' }); },
@@ -96,4 +97,50 @@ fn two_machines_that_start_with_different_times_take_fresh_keys_and_honour_cance
     space.send(&format!("DELETE timers/{}", listed["id"].as_str().unwrap()), "").is(200);
     space.run("later", 100);
     eventually("its event", || (space.send("GET docs/fired", "").status == 200).then_some(()));
+}
+
+/// Of one attempt at a route that needs nothing but a good token. `None` if nothing listens.
+fn status_at(url: &str, token: &str) -> Option<u16> {
+    let request = ureq::get(format!("{url}/metrics")).header("authorization", format!("Bearer {token}"));
+    let request = request.config().http_status_as_error(false).proxy(None).build();
+    request.call().ok().map(|reply| reply.status().as_u16())
+}
+
+/// A store knows the other machines from its disk, and an executor knows none until it reaches one.
+#[tokio::test]
+async fn a_node_that_starts_days_ahead_refuses_no_good_token_for_good() {
+    let space = Space::once_ready(LocalCluster::start(options("").apart()).unwrap(), "s");
+    let [good, expired] = ["1h", "1s"].map(|life| space.token(&["--admin", "--expires", life]));
+    let mut cluster = space.into_cluster();
+    let nodes = [0, cluster.nodes.len() - 1];
+    cluster.kill_all().unwrap();
+    for node in nodes {
+        let name = set_days_ahead(&mut cluster, node);
+        cluster.restart(&name).unwrap();
+        let url = &cluster.nodes[node].url;
+        assert_eq!(eventually(&name, || status_at(url, &good)), 503, "{name}");
+        assert_eq!(status_at(url, &format!("{good}x")), Some(401));
+        let refusal = Client::new(&cluster.urls(), &good).unwrap().connect(node).await.err().unwrap();
+        assert_contains(refusal, "4503: the token has expired by this node's time");
+        cluster.kill(&name).unwrap();
+    }
+
+    cluster.restart_killed().unwrap();
+    for url in nodes.map(|node| &cluster.nodes[node].url) {
+        assert_eq!(eventually("a verdict", || status_at(url, &good).filter(|&it| it != 503)), 200);
+        eventually("the other token to expire", || status_at(url, &expired).filter(|&it| it == 401));
+    }
+}
+
+#[test]
+fn the_only_machine_judges_tokens_by_its_own_clock() {
+    let space = Space::once_ready(LocalCluster::start(Options { stores: 1, ..options("") }).unwrap(), "s");
+    let [short, long] = ["1h", "100h"].map(|life| space.token(&["--admin", "--expires", life]));
+    let mut cluster = space.into_cluster();
+    let name = set_days_ahead(&mut cluster, 0);
+    cluster.restart(&name).unwrap();
+    let space = Space::once_ready(cluster, "s");
+    let url = &space.cluster.nodes[0].url;
+    eventually("a verdict", || status_at(url, &short).filter(|&it| it == 401));
+    assert_eq!(status_at(url, &long), Some(200));
 }

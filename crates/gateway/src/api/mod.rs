@@ -121,7 +121,7 @@ async fn respond(
 
 fn authenticate(gateway: &Gateway, head: &Head<'_>) -> Result<Arc<Claims>, ApiError> {
     match head.credentials {
-        Credentials::Header(header) => gateway.tokens.authenticate(header, gateway.backend.now().wall),
+        Credentials::Header(header) => gateway.tokens.authenticate(header, gateway.backend.now()),
         Credentials::Checked(claims) => Ok(claims.clone()),
     }
 }

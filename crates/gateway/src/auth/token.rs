@@ -7,7 +7,7 @@ use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
 use tidewell_model::ids::excerpt;
 use tidewell_model::message::Issued;
-use tidewell_model::{ApiError, ErrorCode, Name, Text, UnixMs, limits};
+use tidewell_model::{ApiError, ErrorCode, Name, Now, Text, UnixMs, limits};
 
 use super::{Right, Rights};
 
@@ -133,15 +133,22 @@ impl Claims {
         }
     }
 
-    pub(crate) fn check_time(&self, now: UnixMs) -> Result<(), ApiError> {
-        let now_s = now as f64 / 1000.0;
-        if self.exp.as_f64().is_none_or(|exp| now_s >= exp) {
-            return Err(unauthorized("the token has expired"));
+    /// Clients take a 401 as final, so in a doubt it needs a flaw that holds at every possible time.
+    pub(crate) fn check_time(&self, now: Now) -> Result<(), ApiError> {
+        let Some(flaw) = self.flaw_between(now.wall, now.wall) else { return Ok(()) };
+        if now.doubt.is_wide() && self.flaw_between(now.floor(), now.doubt.ceiling(now.wall)).is_none() {
+            let message = format!("{flaw} by this node's time, but too few machines have confirmed that");
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
-        if self.nbf.is_some_and(|nbf| now_s < nbf) {
-            return Err(unauthorized("the token is not valid yet"));
+        Err(unauthorized(flaw))
+    }
+
+    fn flaw_between(&self, earliest: UnixMs, latest: UnixMs) -> Option<&'static str> {
+        let seconds = |time: UnixMs| time as f64 / 1000.0;
+        if self.exp.as_f64().is_none_or(|exp| seconds(earliest) >= exp) {
+            return Some("the token has expired");
         }
-        Ok(())
+        self.nbf.is_some_and(|nbf| seconds(latest) < nbf).then_some("the token is not valid yet")
     }
 
     pub(crate) fn time_left(&self, now: UnixMs) -> Duration {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hyper::header::HeaderValue;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use tidewell_model::{ApiError, UnixMs};
+use tidewell_model::{ApiError, Now};
 
 use super::token::unauthorized;
 use super::{Claims, TokenKey};
@@ -35,7 +35,7 @@ impl Verifier {
     }
 
     /// Takes the value of an `Authorization` header.
-    pub fn authenticate(&self, header: Option<&HeaderValue>, now: UnixMs) -> Result<Arc<Claims>, ApiError> {
+    pub fn authenticate(&self, header: Option<&HeaderValue>, now: Now) -> Result<Arc<Claims>, ApiError> {
         let header = header.map(HeaderValue::as_bytes).unwrap_or_default();
         match header.split_at_checked(SCHEME.len()) {
             Some((scheme, token)) if scheme.eq_ignore_ascii_case(SCHEME) => {
@@ -45,7 +45,7 @@ impl Verifier {
         }
     }
 
-    fn verify(&self, token: &[u8], now: UnixMs) -> Result<Arc<Claims>, ApiError> {
+    fn verify(&self, token: &[u8], now: Now) -> Result<Arc<Claims>, ApiError> {
         let claims = match self.signed.get(token) {
             Some(claims) => claims,
             None => {
@@ -65,6 +65,7 @@ mod tests {
     use jsonwebtoken::{Algorithm, EncodingKey, Header};
     use serde_json::{Value, json};
     use tidewell_model::message::Issued;
+    use tidewell_model::{Doubt, ErrorCode, Proven, UnixMs};
 
     use super::*;
 
@@ -72,17 +73,41 @@ mod tests {
         TokenKey::from_cluster_secret(b"a secret for tests")
     }
 
+    fn at(wall: UnixMs) -> Now {
+        Now { mono: 0, wall, doubt: Doubt::NONE }
+    }
+
     fn accepts(algorithm: Algorithm, claims: &Value) -> bool {
         let secret = EncodingKey::from_secret(key().reveal().as_bytes()).unwrap();
         let token = jsonwebtoken::encode(&Header::new(algorithm), claims, &secret).unwrap();
-        Verifier::new(key()).verify(token.as_bytes(), 50_000).is_ok()
+        Verifier::new(key()).verify(token.as_bytes(), at(50_000)).is_ok()
     }
 
     #[test]
     fn a_remembered_token_still_expires() {
         let (verifier, token) = (Verifier::new(key()), key().sign(&Claims::admin(100)));
-        assert!(verifier.verify(token.as_bytes(), 99_999).is_ok());
-        assert!(verifier.verify(token.as_bytes(), 100_000).is_err());
+        assert!(verifier.verify(token.as_bytes(), at(99_999)).is_ok());
+        assert!(verifier.verify(token.as_bytes(), at(100_000)).is_err());
+    }
+
+    #[test]
+    fn in_a_doubt_a_refusal_is_final_only_if_it_holds_at_every_possible_time() {
+        let claims: Claims = serde_json::from_str(r#"{"sub":"a","nbf":100,"exp":200}"#).unwrap();
+        let (is_final, is_open) = (Some(ErrorCode::Unauthorized), Some(ErrorCode::Unavailable));
+        for (wall, apart, proven, expected) in [
+            (150_000, 90_000, Proven::Neither, None),
+            (200_000, Doubt::SLACK, Proven::Both, is_final),
+            (210_000, 10_000, Proven::Both, is_final),
+            (210_000, 10_001, Proven::Both, is_open),
+            (210_000, 0, Proven::Earliest, is_final),
+            (210_000, 0, Proven::Neither, is_open),
+            (90_000, 9_999, Proven::Both, is_final),
+            (90_000, 10_000, Proven::Both, is_open),
+            (90_000, 0, Proven::Earliest, is_open),
+        ] {
+            let now = Now { doubt: Doubt { earlier: apart, later: apart, proven }, ..at(wall) };
+            assert_eq!(claims.check_time(now).err().map(|error| error.code), expected, "{now:?}");
+        }
     }
 
     #[test]
@@ -95,7 +120,7 @@ mod tests {
     #[test]
     fn refuses_another_clusters_token() {
         let token = TokenKey::from_cluster_secret(b"another").sign(&Claims::admin(100));
-        assert!(Verifier::new(key()).verify(token.as_bytes(), 0).is_err());
+        assert!(Verifier::new(key()).verify(token.as_bytes(), at(0)).is_err());
     }
 
     #[test]
@@ -107,7 +132,7 @@ mod tests {
         };
         let header = format!(r#"{{"alg":"HS256","x":{}}}"#, (0..200).fold("1".into(), nest));
         let token = format!("{}.e30.AAAA", BASE64_URL_SAFE_NO_PAD.encode(header));
-        let refusal = Verifier::new(key()).verify(token.as_bytes(), 0).unwrap_err();
+        let refusal = Verifier::new(key()).verify(token.as_bytes(), at(0)).unwrap_err();
         assert!(refusal.message.contains("not signed for this cluster"), "{refusal:?}");
     }
 

@@ -63,7 +63,11 @@ impl End {
                 &format!("a message did not arrive within {READ_TIMEOUT:?}"),
             )),
             Self::Refused(error) => {
-                let code = if error.code == ErrorCode::Unauthorized { 4401 } else { 4400 };
+                let code = match error.code {
+                    ErrorCode::Unauthorized => 4401,
+                    ErrorCode::Unavailable => 4503,
+                    _ => 4400,
+                };
                 let reason = &error.message[..error.message.floor_char_boundary(REASON_BYTES)];
                 Some(Message::close(CloseCode::try_from(code).ok(), reason))
             }

@@ -128,8 +128,8 @@ impl<'a> Session<'a> {
     /// How long the token is still good for, if there is one.
     pub fn check_token(&self) -> Result<Option<Duration>, ApiError> {
         let Some(claims) = &self.token else { return Ok(None) };
-        let now = self.gateway.backend.now().wall;
-        claims.check_time(now).map(|()| Some(claims.time_left(now)))
+        let now = self.gateway.backend.now();
+        claims.check_time(now).map(|()| Some(claims.time_left(now.wall)))
     }
 
     pub fn is_backed_up(&self) -> bool {
@@ -178,7 +178,7 @@ impl<'a> Session<'a> {
     }
 
     fn on_token(&mut self, id: u64, header: HeaderValue) -> Result<Arc<Claims>, ApiError> {
-        let claims = self.gateway.tokens.authenticate(Some(&header), self.gateway.backend.now().wall)?;
+        let claims = self.gateway.tokens.authenticate(Some(&header), self.gateway.backend.now())?;
         self.answers.push_back(wire::message(id, json_reply(StatusCode::OK, &serde_json::json!({}))));
         let uncovered =
             self.watches.by_id.iter().filter_map(|(&id, (_, watched))| {

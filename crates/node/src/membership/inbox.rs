@@ -65,15 +65,16 @@ impl Membership {
         let mut directory = self.directory.write();
         directory.extend(change.nodes.iter().map(|it| (it.id(), it.clone())));
         change.retired.iter().for_each(|node| drop(directory.remove(node)));
-        self.has_map.store(true, Ordering::Relaxed);
+        self.has_map.store(true, Ordering::Release);
     }
 
     pub(super) fn on_move(&self, info: NodeInfo) {
         self.directory.write().entry(info.id()).and_modify(|known| *known = info);
     }
 
-    pub(super) fn has_map(&self) -> bool {
-        self.has_map.load(Ordering::Relaxed)
+    /// If so, the node's other parts have got it too.
+    pub fn has_map(&self) -> bool {
+        self.has_map.load(Ordering::Acquire)
     }
 
     pub fn name_of(&self, node: NodeId) -> Option<Name> {

@@ -2,7 +2,7 @@ use tidewell_model::event::{EventId, LogLevel, LogLine};
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::storage::Table;
 use tidewell_model::wave::Handled;
-use tidewell_model::{ErrorCode, EventErrorCode, Message, limits};
+use tidewell_model::{ErrorCode, EventErrorCode, Message, Proven, limits};
 
 use crate::expect;
 use crate::shorthand::*;
@@ -311,6 +311,20 @@ fn a_key_that_outlives_its_outcome_does_not_call_the_event_pending() {
     world.pass(RETENTION * 3 / 2);
     assert_eq!(code_of(world.call("a", post("1", Some(&key), 0))), ErrorCode::KeyExpired);
     assert_eq!(world.pending("a"), []);
+}
+
+#[test]
+fn a_leader_that_has_heard_too_few_clocks_calls_no_key_expired() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    let fresh = uuid_v7(world.now.wall);
+    world.now.wall += 10 * RETENTION;
+    for (proven, refusal) in
+        [(Proven::Neither, ErrorCode::Unavailable), (Proven::Both, ErrorCode::KeyExpired)]
+    {
+        world.now.doubt.proven = proven;
+        assert_eq!(code_of(world.call("a", post("1", Some(&fresh), 0))), refusal);
+    }
 }
 
 #[test]

@@ -103,7 +103,7 @@ impl Edit<'_> {
         if is_young_at(now.latest()) {
             return Ok(());
         }
-        if is_young_at(now.earliest()) {
+        if is_young_at(now.floor()) {
             // A key that was just made by the earlier time shows that the client's clock sides with that.
             let is_fresh = made_at.abs_diff(now.earliest()) <= FRESH_FOR.min(self.reach_of_keys() / 10);
             return if is_fresh { Ok(()) } else { Err(Problem::time_in_doubt()) };
