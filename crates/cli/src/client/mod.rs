@@ -16,6 +16,7 @@ use ureq::tls::{RootCerts, TlsConfig};
 
 pub use self::reply::{NoAnswer, Refusal, Reply, is_refusal};
 pub use self::request::{Request, encode, fresh_key};
+use crate::output;
 
 /// How long a request that is safe to repeat is tried.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -30,6 +31,7 @@ const SLOWEST_LINK: u64 = 20_000;
 /// ...up to the time that a node gives it.
 const LONGEST_UPLOAD_SECONDS: u64 = 60;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const OUTAGE_PAUSE: Duration = Duration::from_millis(500);
 
 pub struct Client {
     agent: Agent,
@@ -83,6 +85,24 @@ impl Client {
     /// Sends a request, and fails unless it succeeds.
     pub fn call(&self, request: &Request) -> Result<Reply> {
         self.send(request)?.success()
+    }
+
+    /// For a command that has begun to follow the cluster. Only a final refusal ends it.
+    pub fn call_through_outages(&self, request: &Request) -> Result<Reply> {
+        let mut told = String::new();
+        loop {
+            match self.call(request) {
+                Err(error) if !error.is::<Refusal>() || error.is::<NoAnswer>() => {
+                    let cause = output::one_line(&error.root_cause().to_string());
+                    if cause != told {
+                        eprintln!("{cause}; still trying");
+                        told = cause;
+                    }
+                }
+                reply => return reply,
+            }
+            std::thread::sleep(OUTAGE_PAUSE);
+        }
     }
 
     /// Tries node after node until one gives a final answer, but only while that is safe.

@@ -8,7 +8,7 @@ use tidewell_model::{Json, Name, UnixMs};
 use ureq::http::Method;
 
 use super::connection::InSpace;
-use crate::client::{Client, Request};
+use crate::client::{Reply, Request};
 use crate::output;
 
 const POLL: Duration = Duration::from_millis(500);
@@ -31,7 +31,7 @@ struct Page {
     next: Option<u64>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct Line {
     number: u64,
     at: UnixMs,
@@ -48,31 +48,51 @@ impl Logs {
             Some(program) if *program != line.program => Ok(()),
             _ => line.print(self.place.connection.json),
         };
-        let mut after = 0;
+        let (space, mut reader) = (&self.place.space, Reader::default());
+        reader.read(|request| client.call(request), space, print)?;
+        if !self.follow {
+            return Ok(());
+        }
         loop {
-            after = read(&client, &self.place.space, after, print)?;
-            if !self.follow {
-                return Ok(());
-            }
             std::thread::sleep(POLL);
+            reader.read(|request| client.call_through_outages(request), space, print)?;
         }
     }
 }
 
-/// Visits the lines after that number, and returns the number of the last.
-pub fn read(
-    client: &Client,
-    space: &Name,
-    mut after: u64,
-    visit: impl Fn(&Line) -> Result<()>,
-) -> Result<u64> {
-    loop {
-        let request = Request::new(Method::GET, format!("/v1/spaces/{space}/logs?after={after}"));
-        let page: Page = client.call(&request)?.parse()?;
-        after = page.logs.last().map_or(after, |line| line.number);
-        page.logs.iter().try_for_each(&visit)?;
-        if page.next.is_none() {
-            return Ok(after);
+/// How far a space's lines have been read.
+#[derive(Default)]
+pub struct Reader {
+    last: Option<Line>,
+}
+
+impl Reader {
+    /// Visits the new lines.
+    pub fn read(
+        &mut self,
+        call: impl Fn(&Request) -> Result<Reply>,
+        space: &Name,
+        visit: impl Fn(&Line) -> Result<()>,
+    ) -> Result<()> {
+        let page_after = |number: u64| -> Result<Page> {
+            call(&Request::new(Method::GET, format!("/v1/spaces/{space}/logs?after={number}")))?.parse()
+        };
+        // The last line is asked for again. If it is gone or another, the numbers may have started over.
+        let mut page = page_after(self.last.as_ref().map_or(0, |last| last.number.saturating_sub(1)))?;
+        if let Some(last) = &self.last {
+            if page.logs.first() == Some(last) {
+                page.logs.remove(0);
+            } else {
+                page = page_after(0)?;
+                self.last = None;
+            }
+        }
+        loop {
+            for line in page.logs {
+                visit(self.last.insert(line))?;
+            }
+            let Some(next) = page.next else { return Ok(()) };
+            page = page_after(next)?;
         }
     }
 }

@@ -10,7 +10,7 @@ use ureq::http::Method;
 
 use super::connection::InSpace;
 use super::docs::Doc;
-use crate::client::{NoAnswer, Refusal, encode};
+use crate::client::{Refusal, encode};
 use crate::output;
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(500);
@@ -54,20 +54,8 @@ impl Watch {
             let cause = self.print_all(reply.stream.context("the answer is no stream of events")?)?;
             eprintln!("{}; reconnecting", output::one_line(&cause));
             client.try_another_node();
-            let mut told = String::new();
-            reply = loop {
-                std::thread::sleep(RECONNECT_PAUSE);
-                match client.call(&request) {
-                    Err(error) if !error.is::<Refusal>() || error.is::<NoAnswer>() => {
-                        let cause = output::one_line(&error.root_cause().to_string());
-                        if cause != told {
-                            eprintln!("{cause}; still trying");
-                            told = cause;
-                        }
-                    }
-                    reply => break reply?,
-                }
-            };
+            std::thread::sleep(RECONNECT_PAUSE);
+            reply = client.call_through_outages(&request)?;
         }
     }
 

@@ -25,7 +25,7 @@ pub struct Session {
 /// How far a space's logs and failures have been shown.
 #[derive(Default)]
 struct Seen {
-    log_line: u64,
+    logs: logs::Reader,
     failures: failures::Seen,
 }
 
@@ -81,10 +81,11 @@ impl Session {
     /// Passes over what earlier runs have left.
     fn follow(&mut self, space: &Name) -> Result<()> {
         if !self.seen.contains_key(space) {
-            let log_line = logs::read(&self.client, space, 0, |_| Ok(()))?;
+            let mut logs = logs::Reader::default();
+            logs.read(|request| self.client.call(request), space, |_| Ok(()))?;
             let mut failures = failures::Seen::default();
             failures.update(&self.client, space, |_| Ok(()))?;
-            self.seen.insert(space.clone(), Seen { log_line, failures });
+            self.seen.insert(space.clone(), Seen { logs, failures });
         }
         Ok(())
     }
@@ -103,7 +104,7 @@ impl Session {
 
 impl Seen {
     fn print_news(&mut self, client: &Client, space: &Name, as_json: bool) -> Result<()> {
-        self.log_line = logs::read(client, space, self.log_line, |line| line.print(as_json))?;
+        self.logs.read(|request| client.call(request), space, |line| line.print(as_json))?;
         self.failures.update(client, space, |failure| failures::print_in_full(failure, as_json))
     }
 }

@@ -16,6 +16,7 @@ mod documents;
 mod effects;
 mod events;
 mod failed_restores;
+mod following;
 mod full_disk;
 mod globals;
 mod guards;
