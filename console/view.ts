@@ -1,6 +1,7 @@
 // What every view is made of: panels that keep themselves current, and say so when they cannot.
 import { type Api, ApiError, pause } from "./api.js";
 import { type Child, empty, h } from "./dom.js";
+import { redraw } from "./focus.js";
 
 /** `space` is the path of the chosen space in the API. */
 export type View = (api: Api, space: string, name: string) => Node[];
@@ -24,7 +25,7 @@ export class Panel {
   /** Redraws only if the data differs, so that selected text and opened details stay. */
   show<Data>(data: Data, draw: (data: Data) => Node): void {
     const text = JSON.stringify(data);
-    if (text !== this.#shown) this.#body.replaceChildren(draw(data));
+    if (text !== this.#shown) redraw(this.#body, () => draw(data));
     this.#shown = text;
     this.#problem.textContent = "";
   }

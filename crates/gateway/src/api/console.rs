@@ -44,6 +44,7 @@ static SCRIPTS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
         "documents",
         "dom",
         "failures",
+        "focus",
         "graph",
         "json",
         "logs",

@@ -1,0 +1,41 @@
+// A redraw takes the focus from all that it replaces or moves, and scrolls tables back.
+
+/** No buttons: the focus must never land on one that acts on something else. */
+const FOCUSABLE = "a, summary, pre, .scroll";
+
+/** A row or an article is known by its first text, which is its name or id. */
+function nameOf(element: Element) {
+  const item = element.closest("tr, article");
+  return item && document.createTreeWalker(item, NodeFilter.SHOW_TEXT).nextNode()?.nodeValue;
+}
+
+/** Returns a function that gives the focus to what stands for the focused element after a redraw. */
+function rememberFocus(area: Element): () => void {
+  const focused = document.activeElement;
+  if (!focused?.matches(FOCUSABLE) || !area.contains(focused)) return () => {};
+  const name = nameOf(focused);
+  const alike = () =>
+    [...area.querySelectorAll<HTMLElement>(FOCUSABLE)].filter(
+      (element) => element.tagName === focused.tagName && nameOf(element) === name,
+    );
+  const place = alike().indexOf(focused as HTMLElement);
+  const [wasOpen, { scrollTop }] = [focused.closest("details")?.open, focused];
+  return () => {
+    const heir = alike()[place];
+    if (!heir) return;
+    if (wasOpen) heir.closest("details")?.setAttribute("open", "");
+    heir.focus({ preventScroll: true });
+    heir.scrollTop = scrollTop;
+  };
+}
+
+/** `draw` may move elements out of `area`, so it is called only once their state is noted. */
+export function redraw(area: Element, draw: () => Node): void {
+  const restoreFocus = rememberFocus(area);
+  const scrolled = [...area.querySelectorAll(".scroll")].map((element) => element.scrollLeft);
+  area.replaceChildren(draw());
+  for (const [place, element] of area.querySelectorAll(".scroll").entries()) {
+    if (scrolled[place]) element.scrollLeft = scrolled[place];
+  }
+  restoreFocus();
+}
