@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import type { ServerResponse } from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { knownIssue } from "../../sdk/test/known-issue.js";
 import { pretendNode } from "../../sdk/test/pretend.js";
 import { eventually, PATIENCE_MS } from "../../sdk/test/support.js";
 import { browse, servePage } from "./browser.js";
@@ -132,3 +133,34 @@ test("an upload whose probes get no connection, as beside other tabs, asks by We
   await eventually("three probes, or a second attempt", () => knocks >= 3 || writes.length > 1);
   assert.equal(writes.length, 1);
 });
+
+knownIssue(
+  "known_issue_tabs_without_a_websocket_starve_their_probes",
+  /cut off while 6 held all connections/,
+  async (t) => {
+    const writes = new Set<ServerResponse>();
+    let probes = 0;
+    let heldAtCut: number | undefined;
+    const { url, sockets } = await pretendNode(t, (request, response) => {
+      if (request.url === "/") return servePage(response, "sdk/src/index.ts");
+      if (request.url === "/healthz") probes++;
+      if (request.method !== "POST") return void response.end();
+      request.resume();
+      writes.add(response);
+      response.on("close", () => {
+        heldAtCut ??= writes.size;
+      });
+    });
+    // The proxy now passes an upgrade on as a plain request.
+    sockets.close();
+    const open = await browse(t);
+    const tabs = [await open(url), await open(url)];
+    // By their size and their timeout, these would be waited for over seven minutes.
+    const write = `
+    const client = new loaded.Client({ url: "${url}", space: "s", token: "t", timeoutMs: ${10 * PATIENCE_MS} });
+    for (let n = 0; n < 3; n++) void client.put("d" + n, "x".repeat(3e6)).catch(() => {})`;
+    await Promise.all(tabs.map((tab) => tab.evaluate(write)));
+    await eventually("a cut, or ten probes for each", () => heldAtCut !== undefined || probes >= 60);
+    assert.equal(heldAtCut, undefined, `an upload was cut off while ${heldAtCut} held all connections`);
+  },
+);

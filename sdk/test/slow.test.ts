@@ -10,6 +10,7 @@ import { probeDuringUpload } from "../src/body.js";
 import { Link } from "../src/link.js";
 import type { WebSocketClass } from "../src/socket.js";
 import { after, Stop } from "../src/timing.js";
+import { knownIssue } from "./known-issue.js";
 import { pretendNode } from "./pretend.js";
 import { eventually, PATIENCE_MS, ROOT, Service } from "./support.js";
 
@@ -200,3 +201,33 @@ test("a shared socket's messages are short, and its silence is a timeout", async
   assert.deepEqual(new Set(await Promise.all(asked)), new Set(["TimeoutError"]));
   assert.ok(lengths.length > 0 && Math.max(...lengths) < 21_000, `${lengths}`);
 });
+
+knownIssue(
+  "known_issue_uploads_that_need_most_of_their_timeout_are_cut_off",
+  /a steady upload was cut off/,
+  async (t) => {
+    // Twenty bodies of 40 kB share 30 kB/s, so each is through after 27 s of its 30.
+    const sentAt = Date.now();
+    let [probes, cutAfterMs] = [0, Infinity];
+    const fetch = async (url: unknown, init?: RequestInit) => {
+      if (`${url}`.endsWith("/healthz")) return new Response(`${++probes}`);
+      const signal = init?.signal ?? undefined;
+      signal?.addEventListener("abort", () => (cutAfterMs = Math.min(cutAfterMs, Date.now() - sentAt)));
+      return sleep(27_000, Response.json({ seq: 1 }), { signal });
+    };
+    const client = new Client({
+      url: "http://127.0.0.1:1",
+      space: "s",
+      token: "t",
+      fetch,
+      timeoutMs: 30_000,
+    });
+    t.after(() => client.close());
+    await Promise.all(Array.from({ length: 20 }, (_, n) => client.put(`d${n}`, "x".repeat(40_000)))).catch(
+      (error) => {
+        const isThisIssue = error.name === "UnavailableError" && probes > 0 && cutAfterMs < Infinity;
+        throw isThisIssue ? new Error(`a steady upload was cut off after ${cutAfterMs} ms`) : error;
+      },
+    );
+  },
+);
