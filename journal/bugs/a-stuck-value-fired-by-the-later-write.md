@@ -12,14 +12,14 @@
 
 **Limits.** If both kinds of write changed its inputs, it fires once for both: no state between them could be computed.
 
-**A wave without room for its inputs.** The store cannot follow an input that is still marked stale, so the value fired. The real executor made such waves in the scheduler's tests, with 100 or 400 bytes of room, whenever a client read the value. Now a followed value that has been stuck, or was stale at a handover, takes room only after all that it rests on (`committing/overdue.rs`). A read of it can wait some waves longer. It loses that place only if a wave has left it out and a commit that fires triggers then changes what it read: it will fire anyway, and steady writes could starve it.
+**A wave without room for its inputs.** The store could not follow an input that was still marked stale, so the value fired. The real executor made such waves in the scheduler's tests, with 100 or 400 bytes of room, whenever a client read the value. Now a followed value that has been stuck, or was stale at a handover, takes room only after all that it rests on (`committing/overdue.rs`). A read of it can wait some waves longer. It loses that place only if a wave has left it out and a commit that fires triggers then changes what it read: it will fire anyway, and steady writes could starve it.
 
 **A second import just before its wave.** At first any change cost the value that place, so it went ahead of its inputs and fired for the two imports. Now it keeps it. So steady imports that fill every wave with its inputs can keep a read of it waiting until they pause.
 
 **A wave without room for the marks of others.** The store could not trust the graph, so the value fired. Now the wave names the values whose part of the graph it leaves up to date, and the store follows those.
 
-**Still open: a cycle that a full wave splits.** No order puts each value of a cycle after the others, so the first to go reads one that is still marked stale, and fires for the import. `known_issue_a_muted_value_in_a_cycle_that_a_full_wave_splits_fires` shows it with the real executor. To let a cycle exceed the wave's room would leave waves without a bound, and to mute in doubt would lose ordinary writes' triggers. A fix is left to try: send the new inputs of all the cycle's members first, over several waves and under a mark that tells the store that they are up to date, and only then the values.
+**A cycle that a full wave splits.** No order puts each value of a cycle after the others, so the first to go read one that was still marked stale, and fired for the import. To let a cycle exceed the wave's room would leave waves without a bound, and to mute in doubt would lose ordinary writes' triggers. But the store needs only the lists of inputs, not the values. So a member that precedes new inputs of its cycle now sends its own list alone, under its stale mark, and its value in a later wave. The wave names the values for which the store has every list, and for those the store follows stale nodes too. Nothing about this is stored, so a handover between the waves only makes the next holder begin again. Such a cycle takes at least one more wave. Interrupting those waves showed [another bug](a-value-stored-before-its-inputs-fires-for-a-later-import.md), and the random histories for that [a third](a-second-import-hid-a-write.md).
 
 **A write that overtook its wave.** The store found the note of a write that the value did not hold yet, and fired for the import alone. Now it refuses that wave as a conflict, and the value is computed again. Under steady writes the holder takes a turn.
 
-**Tests.** `a_value_that_cannot_be_computed_after_an_import_fires_only_for_…`, `an_import_does_not_mute_a_value_that_could_not_be_computed_after_a_write`, and `a_value_that_cannot_be_computed_stays_muted_through_…`, which are two, and `…_stays_muted_though_what_it_reads_fills_many_waves`. `overdue::a_muted_value_…` and `a_write_that_overtakes_…` show the last three cases with the real executor. The scheduler's random histories now demand every ordinary write's trigger also where loads fail.
+**Tests.** `a_value_that_cannot_be_computed_after_an_import_fires_only_for_…`, `an_import_does_not_mute_a_value_that_could_not_be_computed_after_a_write`, and `a_value_that_cannot_be_computed_stays_muted_through_…`, which are two, and `…_stays_muted_though_what_it_reads_fills_many_waves`. `overdue::a_muted_value_…`, `a_write_that_overtakes_…` and `split_waves::a_muted_cycle_…` show the last four cases with the real executor. The scheduler's random histories now demand every ordinary write's trigger also where loads fail.

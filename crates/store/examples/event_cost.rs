@@ -103,6 +103,8 @@ fn event(round: u64) -> [Request; 2] {
         takes_turn: false,
         keeps_turn: false,
         traceable: Default::default(),
+        vouched: Vec::new(),
+        is_first: false,
         awaits_first_values: false,
         spares_followed: false,
         untouched: Vec::new(),

@@ -26,6 +26,7 @@ mod queries;
 mod random;
 mod reference;
 mod scale;
+mod split_waves;
 mod stale;
 mod strained;
 mod told;

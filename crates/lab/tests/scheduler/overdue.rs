@@ -11,12 +11,12 @@ use crate::muting::{import, told_once_mended, write};
 use crate::user::SPACE;
 use crate::world::{Setup, World};
 
-fn with_small_waves(derived_bytes: usize) -> World {
+pub fn with_small_waves(derived_bytes: usize) -> World {
     World::new(Setup { executor: Config { derived_bytes, ..Config::new(0, 0) }, ..Setup::default() })
 }
 
 /// Leaves `@p/v` muted, and then writes a document.
-fn mute(world: &mut World, doc: &str) {
+pub fn mute(world: &mut World, doc: &str) {
     world.settle();
     world.fault("broken", LoadFault::Fail);
     world.evict();
@@ -52,7 +52,7 @@ fn compute_until_a_wave_is_cut(world: &mut World) {
     world.run_until("a value is in a wave", |_| !waves.borrow().is_empty());
 }
 
-const WRITES: [(&str, usize); 2] = [("other", 0), ("written", 1)];
+pub const WRITES: [(&str, usize); 2] = [("other", 0), ("written", 1)];
 
 #[test]
 fn a_value_that_cannot_be_computed_stays_muted_though_what_it_reads_fills_many_waves() {
@@ -229,60 +229,29 @@ fn a_first_value_that_lists_derived_values_fires_for_no_unrelated_deploy() {
     assert_eq!(told, [[0, 0, 0, 1]; 2]);
 }
 
-/// How often two followed values fire, which an import has put in a cycle while they could not be computed.
-fn told_of_a_muted_cycle(derived_bytes: usize) -> usize {
-    let mut world = with_small_waves(derived_bytes);
-    let reading = |other| {
-        vec![get("broken"), get("imported"), Op::Modulo(99), Op::Add(1), Op::IfEven(vec![get(other)])]
-    };
-    world.deploy_following("p", &["@p/"], vec![("v", reading("@p/w")), ("w", reading("@p/v"))]);
-    mute(&mut world, "other");
-    told_once_mended(world)
-}
-
-#[test]
-fn a_muted_cycle_that_fits_in_a_wave_stays_muted() {
-    assert_eq!(told_of_a_muted_cycle(4 << 20), 0);
-}
-
-#[test]
-#[should_panic(expected = "known issue: the import fires")]
-fn known_issue_a_muted_value_in_a_cycle_that_a_full_wave_splits_fires() {
-    assert_eq!(told_of_a_muted_cycle(100), 0, "known issue: the import fires");
-}
-
-/// How often values fire for an import that comes once the lease has moved, and they cannot be computed.
-fn told_of_an_import_after_a_handover(mut world: World) -> usize {
+/// The value reads the document that `imported` names. While it cannot be computed, an import has it read `late/{named}`,
+/// a client writes that, and a second import has it read another.
+fn told_of_a_write_between_imports(named: u64) -> Vec<(Option<u64>, Option<u64>)> {
+    let mut world = following(vec![get("imported"), Op::Follow("late/"), get("broken"), get("more")]);
     world.fault("broken", LoadFault::Fail);
     world.evict();
-    world.run_for(5_000);
-    let before = told(&world).len();
-    import(&mut world, "imported", 101).unwrap();
-    told_once_mended(world) - before
-}
-
-/// Returns once `@p/v` has told of a write. In small waves, what it reads is not all stored by then.
-fn told_of_a_write(derived_bytes: usize) -> World {
-    let mut world = with_small_waves(derived_bytes);
-    let names = Vec::from_iter((0..20).map(|n| format!("inner{n}")));
-    let reads = ["broken", "imported", "written"].map(get).to_vec();
-    world.deploy("q", names.iter().map(|name| (name.as_str(), reads.clone())).collect());
-    let sum = names.iter().map(|name| get(&format!("@q/{name}"))).chain([get("first")]);
-    world.deploy_following("p", &["@p/v"], vec![("v", sum.collect())]);
+    import(&mut world, "imported", named).unwrap();
+    import(&mut world, "more", 10).unwrap();
+    write(&mut world, &format!("late/{named}"), false);
+    import(&mut world, "imported", 100).unwrap();
+    world.run_for(100);
+    world.clear_faults();
     world.settle();
-    slow_down_waves(&mut world, 20);
-    world.put_all(["first", "written"].into_iter().map(|doc| (doc.into(), Json::of(&1))));
-    world.run_until("the write is told", |world| told(world) != NOTHING);
-    world
+    told(&world)
 }
 
 #[test]
-fn a_value_that_is_stored_with_its_inputs_does_not_fire_for_an_import_after_a_handover() {
-    assert_eq!(told_of_an_import_after_a_handover(told_of_a_write(4 << 20)), 0);
+fn a_second_import_does_not_hide_a_write_to_what_a_muted_value_last_read() {
+    assert_eq!(told_of_a_write_between_imports(0), [(Some(0), Some(110))]);
 }
 
 #[test]
-#[should_panic(expected = "known issue: the import fires")]
-fn known_issue_a_value_that_is_stored_before_its_inputs_fires_for_a_later_import() {
-    assert_eq!(told_of_an_import_after_a_handover(told_of_a_write(1)), 0, "known issue: the import fires");
+#[should_panic(expected = "known issue: the write is not told")]
+fn known_issue_a_write_to_what_a_muted_value_reads_only_between_two_imports_is_not_told() {
+    assert_ne!(told_of_a_write_between_imports(7), NOTHING, "known issue: the write is not told");
 }

@@ -324,6 +324,37 @@ fn follow_and_harm(seed: u64, has_outages: bool) {
 }
 
 #[test]
+fn triggers_hear_of_each_write_through_handovers_between_full_waves() {
+    for seed in seeds(0..100) {
+        let mut dice = Dice { has_indexes: seed.is_multiple_of(3), derived_reads: 0.5, ..Dice::new(seed) };
+        let mut setup = dice.setup(seed);
+        setup.executor.derived_bytes = dice.pick(&[1, 100, 400]);
+        let mut world = World::new(setup);
+        world.deploy_plain(&["sink", "away:sink"]);
+        world.deploy_following("ear", &[dice.pick(&["@", "@p0/", "@p1/x"])], Vec::new());
+        PROGRAMS.iter().for_each(|program| dice.deploy(&mut world, program));
+        for _ in 0..15 {
+            world.clear_faults();
+            world.run_for(dice.pick(&[50, 3_000]));
+            world.commit(SPACE, dice.writes());
+            for _ in 0..8 {
+                world.run_for(dice.pick(&[0, 2, 5, 10, 40]));
+                match dice.below(8) {
+                    0..2 => dice.act(&mut world),
+                    2..4 => drop(world.commit_as(SPACE, dice.writes(), true)),
+                    4..6 => world.evict(),
+                    _ => {
+                        world.fault(dice.pick(&["a/", "a/1", "b/"]), LoadFault::Fail);
+                        world.evict();
+                    }
+                }
+            }
+        }
+        world.finish();
+    }
+}
+
+#[test]
 fn a_derived_value_runs_once_and_only_if_something_that_it_read_has_changed() {
     let mut recomputed = 0;
     for seed in seeds(0..100) {

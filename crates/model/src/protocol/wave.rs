@@ -166,9 +166,15 @@ pub struct Wave {
     /// The followed values that no mark or change bore on when the holder found that all values count as stale.
     /// If an upgrade made them so, any change of these is its correction. Sorted.
     pub untouched: Vec<DocId>,
-    /// Those of its values that the store may have to follow through the graph, and whose part of it the wave leaves up to
-    /// date. A first value of which the holder cannot say whether it is initial has the seq of its deploy.
+    /// Those of its values that the store may have to follow through the graph, and in whose part of it the wave leaves all
+    /// inputs up to date, even those of nodes that stay marked stale. A first value of which the holder cannot say whether it
+    /// is initial has the seq of its deploy.
     pub traceable: BTreeMap<DocId, Option<Seq>>,
+    /// If it has no room for all that has been computed: the stretches of values that it leaves right, whatever marks those
+    /// that they read have. Each is given by its first and last id. Sorted.
+    pub vouched: Vec<(DocId, DocId)>,
+    /// No wave has committed since the holder opened the space.
+    pub is_first: bool,
     /// Some value that its own program follows has yet to be stored for the first time, so writes must still be noted.
     pub awaits_first_values: bool,
     /// In the order in which they ran.

@@ -11,7 +11,9 @@ use tidewell_model::outbox::{HttpRequest, Letter, Mark, OutboxRow, Parcel, Place
 use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::{LogEntry, Secret};
 use tidewell_model::wave::{GraphNode, WaveFate};
-use tidewell_model::{CodeHash, Doubt, Epoch, EventError, Json, Leadership, Millis, Name, Seq, Text, UnixMs};
+use tidewell_model::{
+    CodeHash, DocId, Doubt, Epoch, EventError, Json, Leadership, Millis, Name, Seq, Text, UnixMs,
+};
 
 use super::rows::*;
 use super::{Header, Row, Secrets, format_2, whole};
@@ -195,6 +197,8 @@ impl Row for FailureRow {
 impl Row for Upgraded {}
 
 impl Row for Joining {}
+
+impl Row for Vec<(DocId, DocId)> {}
 
 impl Row for TimerKey {}
 

@@ -93,6 +93,10 @@ pub struct Header {
     /// The last deploy of a program that follows a value of its own, or 0 once all such values have been stored. Writes
     /// are noted until then.
     pub first_values_since: Seq,
+    /// The key under which the last wave has vouched for values, or 0.
+    pub vouched_at: Seq,
+    /// What earlier holders have vouched for still counts. Writes are noted meanwhile.
+    pub has_inherited: bool,
     pub has_noted_writes: bool,
     /// `None` if no timer is held.
     pub stopwatch: Option<Stopwatch>,
@@ -245,6 +249,11 @@ impl Header {
 
     pub fn followed_values(&self) -> Followed {
         if self.derived_values_are_current() { Followed::Current } else { self.followed }
+    }
+
+    /// Whether a value with a stale mark may be behind a commit that skipped triggers.
+    pub fn has_skipped(&self) -> bool {
+        self.muted_since != 0 || self.followed_values().is_muted()
     }
 
     pub fn is_leased_at(&self, epoch: Epoch) -> bool {

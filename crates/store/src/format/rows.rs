@@ -24,7 +24,10 @@ pub const INDEXES: Family<DocId, Versioned> = Family::new(Data, b'i', "row of an
 pub const GRAPH: Family<DocId, GraphRow> = Family::new(Data, b'g', "graph node");
 /// The seq of the last write that fired triggers, while a muted value was stale or a first value was awaited.
 /// A deploy is under `@program/`. A derived value's id says that an upgrade's correction of it must fire.
+/// With another `@` in front, it says that its mark is muted.
 pub const WRITTEN: Family<Text, Seq> = Family::new(Data, b'a', "note of a write");
+/// What a holder's last wave has vouched for, by the seq at which those values were right.
+pub const VOUCHED: Family<Seq, Vec<(DocId, DocId)>> = Family::new(Data, b'b', "list of current values");
 /// It counts only while the header says `Joining`.
 pub const JOINING: Family<(), Joining> = Family::new(Data, b'j', "list of new triggers");
 /// Read these through [`Reader::program`](super::Reader::program) or its like, which add the last upgrade.

@@ -403,8 +403,7 @@ fn a_muted_value_is_spared_only_if_the_store_can_follow_its_inputs() {
         });
         world.pending("a").len()
     });
-    // A holder sends the last two for a value whose input another write has changed, where firing is right. It also
-    // does for one in a cycle that a full wave splits, which is a known issue.
+    // A holder sends the last two for a value whose input another write has changed, where firing is right.
     assert_eq!(fired, [0, 0, 1, 1]);
 }
 

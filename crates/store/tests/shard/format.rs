@@ -55,6 +55,7 @@ fn write_values_and_logs(world: &mut World) {
         wave.derived_logs.push((id("@p/d"), levels.map(|level| LogLine { level, text: "hi".into() }).into()));
         wave.derived.push(DerivedUpdate::Row { id: id("@#p/#i/dx"), value: Some(json("[[1],2]")) });
         wave.stale_count = 1;
+        wave.vouched.push((id("@p/a"), id("@p/c")));
     });
     let keyed = |key: &str| {
         let expect = vec![(id("x"), Expect::Version(0))];
@@ -99,7 +100,7 @@ fn the_stored_format_has_not_changed() {
 
     let rows = &world.disk.tables.0;
     let families: BTreeSet<_> = rows.keys().map(|(table, key)| (table, key.get(10))).collect();
-    assert_eq!(families.len(), 33, "the header and every family of rows");
+    assert_eq!(families.len(), 34, "the header and every family of rows");
     let mut dump = String::new();
     for ((table, key), row) in rows {
         writeln!(dump, "{table:?} {} {}", key.escape_ascii(), row.escape_ascii()).unwrap();

@@ -201,6 +201,8 @@ impl World {
             takes_turn: false,
             keeps_turn: false,
             traceable: Default::default(),
+            vouched: Vec::new(),
+            is_first: false,
             awaits_first_values: false,
         }
     }

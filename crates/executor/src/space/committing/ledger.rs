@@ -65,7 +65,8 @@ impl Space {
         self.graph.unsent_bytes = 0;
         self.on_rows_sent();
         let (unsent, mut overdue) = (std::mem::take(&mut self.graph.unsent), Vec::new());
-        for ix in self.with_inputs_first(unsent) {
+        let (unsent, early) = self.with_inputs_first(unsent);
+        for ix in unsent {
             self.drop_unchanged_value(ix);
             let (before, logs) = (self.cache[ix].ledger, part.logs.len());
             let update = if self.cache[ix].id.is_index_row() {
@@ -79,7 +80,11 @@ impl Space {
                     false if awaited.contains(&ix) => max_bytes + for_awaited,
                     _ => max_bytes,
                 };
-                let update = self.node_update(ix, &mut part, max_bytes);
+                let update = if is_overdue && early.contains(&ix) {
+                    self.inputs_alone(ix, &mut part, max_bytes)
+                } else {
+                    self.node_update(ix, &mut part, max_bytes)
+                };
                 part.items -= usize::from(update.is_some() || part.logs.len() > logs);
                 update
             };
@@ -127,6 +132,25 @@ impl Space {
             is_marked_so || part.fits_mark(cell.id.size() + ledger.stored_bytes as usize)
         };
         if fits { self.update(ix, part) } else { self.postponement(ix, part) }
+    }
+
+    /// For a value that waits until the store knows what the rest of its cycle reads.
+    fn inputs_alone(
+        &mut self,
+        ix: CellIx,
+        part: &mut DerivedPart,
+        max_bytes: usize,
+    ) -> Option<DerivedUpdate> {
+        if !(self.cache[ix].ledger.inputs_changed && part.bytes < max_bytes && part.items > 0) {
+            return self.postponement(ix, part);
+        }
+        let node = Some(self.sent_node(ix, true, part));
+        let (id, ledger) = (self.cache[ix].id.clone(), &mut self.cache[ix].ledger);
+        (ledger.stored, ledger.inputs_changed) = (StoredNode::Stale, false);
+        part.bytes += id.size();
+        // The node carries the mark.
+        self.postponement(ix, part);
+        Some(DerivedUpdate::Set { id, value: None, node, hops: Hops::NONE, is_initial: false })
     }
 
     /// It may have changed and changed back.
@@ -234,24 +258,22 @@ impl Space {
         if value.is_none() && !before.inputs_changed {
             return mark_changed.then_some(DerivedUpdate::Mark { id, stale });
         }
-        let node =
-            (before.inputs_changed || mark_changed).then(|| GraphNode { inputs: self.inputs_of(ix), stale });
-        if let Some(node) = &node {
-            self.cache[ix].ledger.stored_bytes = node.inputs.size() as u32;
-            part.bytes += node.inputs.size();
-        }
+        let node = (before.inputs_changed || mark_changed).then(|| self.sent_node(ix, stale, part));
         part.bytes += id.size() + value.size();
         let is_initial = value.is_some() && self.newborn.vouches_for(ix, &self.cache);
         Some(DerivedUpdate::Set { id, value, node, hops: before.hops.unwrap_or_default(), is_initial })
     }
 
-    fn inputs_of(&self, ix: CellIx) -> Vec<Input> {
+    fn sent_node(&mut self, ix: CellIx, stale: bool, part: &mut DerivedPart) -> GraphNode {
         let edges = self.cache[ix].node.iter().flat_map(|node| &node.inputs);
         let input_of = |edge: &Edge| match edge {
             Edge::Cell(ix) => Input::Doc(self.cache[*ix].id.clone()),
             Edge::Range(range) => Input::Range(Box::new((**range).clone())),
         };
-        edges.map(input_of).collect()
+        let inputs: Vec<_> = edges.map(input_of).collect();
+        self.cache[ix].ledger.stored_bytes = inputs.size() as u32;
+        part.bytes += inputs.size();
+        GraphNode { inputs, stale }
     }
 
     pub(super) fn commit_derived(&mut self, updates: &[DerivedUpdate], undo: &[(CellIx, Ledger)], seq: Seq) {

@@ -3,7 +3,7 @@
 //! `journal` holds them, each with its `footprint`, until a `wave` commits them with the `ledger` of
 //! derived values. `turn` keeps conflicts from starving anyone, `oversize` makes the next wave smaller than
 //! one that did not fit, `causes` counts a run's hops, and `gate` keeps in what has yet to commit.
-//! `overdue` orders the ledger so that the store can tell which values fire.
+//! `overdue` orders the ledger so that the store can tell which values fire, and `vouching` keeps that so through a handover.
 
 pub mod causes;
 pub mod footprint;
@@ -13,4 +13,5 @@ mod ledger;
 mod overdue;
 pub mod oversize;
 pub mod turn;
+mod vouching;
 pub mod wave;

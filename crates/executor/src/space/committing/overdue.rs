@@ -1,7 +1,8 @@
 //! A followed value that could not be computed for a while takes a wave's room only after all that it rests on.
 //!
-//! The store follows its inputs to tell whether it fires, and takes one that is still marked stale for written. The same
-//! goes for a first value that the witness has left to the store.
+//! The store follows its inputs to tell whether it fires, so it must know what each of those reads. The same goes for a
+//! first value that the witness has left to the store. No order puts each value of a cycle after the others, so there the
+//! lists of inputs go first.
 
 use std::collections::BTreeMap;
 
@@ -30,10 +31,15 @@ impl Space {
         if sent.is_empty() {
             return BTreeMap::new();
         }
-        // No order puts each value of a cycle after the others.
-        let early = downstream(cache, self.graph.unsent.iter().map(|ix| &cache[*ix].id), |_| {});
+        let early = self.above_unsent_inputs();
         let ids = sent.iter().filter(|ix| !early.contains(ix)).map(|ix| &cache[*ix].id);
         ids.map(|id| (id.clone(), self.newborn.left_to_store.get(id).copied())).collect()
+    }
+
+    /// Comes after a cut. Gives the nodes that the store cannot follow, as they rest on one whose inputs it lacks.
+    pub(super) fn above_unsent_inputs(&self) -> HashSet<CellIx> {
+        let unsent = self.graph.unsent.iter().map(|ix| &self.cache[*ix]);
+        downstream(&self.cache, unsent.filter(|cell| cell.ledger.inputs_changed).map(|cell| &cell.id), |_| {})
     }
 
     /// These have committed. A value that has read one will fire anyway, so it need not risk starving behind its inputs.
@@ -50,28 +56,40 @@ impl Space {
         }
     }
 
-    /// Moves what such values rest on in front of them.
-    pub(super) fn with_inputs_first(&self, unsent: Vec<CellIx>) -> Vec<CellIx> {
+    /// Moves what such values rest on in front of them. Also gives those that still precede new inputs of their cycle.
+    pub(super) fn with_inputs_first(&self, unsent: Vec<CellIx>) -> (Vec<CellIx>, HashSet<CellIx>) {
+        let mut early = HashSet::default();
         if !unsent.iter().any(|ix| self.goes_after_its_inputs(*ix)) {
-            return unsent;
+            return (unsent, early);
         }
         let mut unplaced = HashSet::from_iter(unsent.iter().copied());
-        let (mut order, mut seen) = (Vec::new(), HashSet::default());
+        let (mut order, mut seen, mut path) = (Vec::new(), HashSet::default(), HashSet::default());
         for ix in unsent {
+            let (start, mut has_cycle) = (order.len(), false);
             let mut next = vec![(ix, self.goes_after_its_inputs(ix))];
             while let Some((ix, awaits_inputs)) = next.pop() {
                 if !awaits_inputs {
+                    path.remove(&ix);
                     order.extend(unplaced.take(&ix));
                 } else if seen.insert(ix) {
+                    path.insert(ix);
                     next.push((ix, false));
                     let edges = self.cache[ix].node.iter().flat_map(|node| &node.inputs);
                     next.extend(edges.filter_map(|edge| match edge {
                         Edge::Cell(ix) if self.cache[*ix].id.is_derived() => Some((*ix, true)),
                         _ => None,
                     }));
+                } else {
+                    has_cycle |= path.contains(&ix);
                 }
             }
+            let placed = &order[start..];
+            if has_cycle
+                && let Some(last) = placed.iter().rposition(|ix| self.cache[*ix].ledger.inputs_changed)
+            {
+                early.extend(placed[..last].iter().filter(|ix| self.goes_after_its_inputs(**ix)));
+            }
         }
-        order
+        (order, early)
     }
 }

@@ -45,6 +45,9 @@ pub struct Waves {
     /// When a wave must go, even with nothing in it.
     send_by: Option<Millis>,
     change_bytes: usize,
+    has_committed: bool,
+    /// The stored graph lacked some of its marks when the space opened.
+    pub found_all_stale: bool,
     /// What the last wave said.
     pub said_all_stale: bool,
     pub said_followed_are_current: bool,
@@ -112,6 +115,9 @@ impl Space {
             return;
         }
         self.followers.has_a_value_to_catch = false;
+        if !self.waves.has_committed {
+            self.mark_doubted_values();
+        }
         let derived = self.cut_derived(cx.config.derived_bytes);
         let followed_are_current = derived.stale_count == 0 || self.followed_are_current();
         let has_news = (std::mem::replace(&mut self.waves.said_all_stale, derived.stale_count == ALL_STALE))
@@ -145,6 +151,8 @@ impl Space {
             untouched: self.followers.untouched.clone(),
             awaits_first_values: self.awaits_first_values(&derived.updates),
             traceable: derived.traceable,
+            vouched: self.vouched_values(),
+            is_first: !self.waves.has_committed,
             writes,
             derived: derived.updates,
             stale_count: derived.stale_count,
@@ -209,6 +217,7 @@ impl Space {
         match fate.verdict {
             Verdict::Committed if !flight.doomed => {
                 cx.stats.waves_committed += 1;
+                self.waves.has_committed = true;
                 self.commit_runs(cx, fate.seq);
                 self.commit_derived(&flight.wave.derived, &flight.undo, fate.seq);
                 self.on_firing_writes(flight.wave.writes.iter().map(|write| &write.id));

@@ -249,7 +249,7 @@ impl Space {
     }
 
     /// Writes may go on without it.
-    fn mark_overdue(&mut self, ix: CellIx) {
+    pub(in crate::space) fn mark_overdue(&mut self, ix: CellIx) {
         if self.status_of(ix) == Status::Suspect && !self.cache[ix].is_index() {
             // So it gets a stale mark of its own.
             self.mark(ix, Status::Dirty, None);

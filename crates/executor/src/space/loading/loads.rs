@@ -122,7 +122,10 @@ impl Space {
             self.loader.requeue(want);
         }
         self.quota.on_count(reply.outbox_rows, batch.effects_committed);
-        self.opening.iter_mut().for_each(|opening| opening.all_stale |= reply.all_stale);
+        if let Some(opening) = &mut self.opening {
+            opening.all_stale |= reply.all_stale;
+            self.waves.found_all_stale = opening.all_stale;
+        }
         // What moves the space's seq cannot wait for it.
         let answers = std::mem::take(&mut batch.wants).into_iter().zip(std::mem::take(&mut reply.loaded));
         for (want, loaded) in answers {

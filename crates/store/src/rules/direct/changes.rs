@@ -9,8 +9,9 @@ use std::ops::Bound;
 use tidewell_model::feed::{Change, FeedItem};
 use tidewell_model::program::Program;
 use tidewell_model::wave::{IdRange, ReadSet};
-use tidewell_model::{DocId, ErrorCode, HashSet, Json, Name, Seq};
+use tidewell_model::{DocId, ErrorCode, HashSet, Json, Name, Seq, Text};
 
+use super::muting::keys_of_notes;
 use crate::format::rows::CHANGES;
 use crate::format::{Span, decode, number_in};
 use crate::problem::{Problem, Result};
@@ -19,6 +20,9 @@ use crate::rules::Edit;
 /// Direct writes are refused while this much is unconsumed.
 const MAX_WEIGHT: u64 = 64 << 20;
 const ENTRY_WEIGHT: usize = 256;
+
+/// A change's seq, and the keys under which it is noted.
+type Notes = (Seq, Vec<Text>);
 
 /// What a change touched, without its values.
 #[derive(Debug)]
@@ -135,6 +139,16 @@ impl Edit<'_> {
 
     pub(super) fn has_skipping_change(&mut self) -> Result<bool> {
         Ok(self.header.change_weight > 0 && self.changes()?.rows.iter().any(|change| change.skips_triggers))
+    }
+
+    /// Those of each change that fired triggers. It is `None` if a row cannot be read.
+    pub(super) fn firing_changes(&mut self) -> Result<Option<Vec<Notes>>> {
+        if self.header.change_weight == 0 {
+            return Ok(Some(Vec::new()));
+        }
+        let rows = self.changes()?.rows.iter().filter(|change| change.unknown || !change.skips_triggers);
+        let keys = |change: &Touched| keys_of_notes(change.docs.iter(), change.programs.iter()).collect();
+        Ok(rows.map(|change| (!change.unknown).then(|| (change.seq, keys(change)))).collect())
     }
 
     /// Deletes the change rows up to `seen`.

@@ -20,8 +20,7 @@ impl Edit<'_> {
         if self.header.restoring.is_some() || self.header.derived_values_are_current() {
             return Ok(None);
         }
-        let has_skipped = self.header.muted_since != 0 || self.header.followed_values().is_muted();
-        let marks_matter = has_skipped && self.header.stale_count > 0;
+        let marks_matter = self.header.has_skipped() && self.header.stale_count > 0;
         let mut prefixes = Vec::new();
         for prefix in new.triggers.iter().filter(|prefix| prefix.starts_with('@')) {
             if !self.is_followed(prefix)? {
@@ -81,7 +80,7 @@ impl Edit<'_> {
             ids.append(&mut self.values_under(prefix)?);
         }
         for id in self.joining_values(ids.iter())? {
-            self.mute_mark(id)?;
+            self.mute_mark(id, self.header.seq, |row| row.node.stale)?;
         }
         self.delete(&JOINING, &());
         Ok(())

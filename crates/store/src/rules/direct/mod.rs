@@ -1,5 +1,5 @@
 //! What clients change directly: `commit`, `deploy` and `faults`, with the `changes` that they leave and
-//! the `triggers` that they fire, or are `skipping` and `muting`.
+//! the `triggers` that they fire, or are `skipping` and `muting`. `vouching` carries that over a handover.
 
 pub mod changes;
 mod commit;
@@ -12,3 +12,4 @@ mod muting;
 mod put_back;
 pub(super) mod skipping;
 pub mod triggers;
+mod vouching;

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::feed::Change;
 use tidewell_model::ids::INDEX_ROWS;
 use tidewell_model::wave::{ALL_STALE, DerivedUpdate, GraphNode, IdRange, Input, Wave};
-use tidewell_model::{DocId, Seq, Text, mark};
+use tidewell_model::{DocId, Name, Seq, Text, mark};
 
 use super::changes::holds_any;
 use crate::format::rows::{GRAPH, GraphRow, WRITTEN};
@@ -32,6 +32,7 @@ pub(super) struct Spared<'w> {
 }
 
 /// What a wave is about to change.
+#[derive(Default)]
 struct Pending<'a> {
     nodes: BTreeMap<&'a DocId, &'a DerivedUpdate>,
     writes: BTreeSet<&'a str>,
@@ -65,6 +66,18 @@ fn key_of_program(name: &str) -> Text {
     format!("@{name}/").into()
 }
 
+/// Its note lets a muted mark be found without a scan of the graph.
+fn key_of_muted(id: &str) -> Text {
+    format!("@{id}").into()
+}
+
+pub(super) fn keys_of_notes<'a>(
+    docs: impl Iterator<Item = &'a DocId>,
+    programs: impl Iterator<Item = &'a Name>,
+) -> impl Iterator<Item = Text> {
+    docs.map(|id| id.as_str().into()).chain(programs.map(|name| key_of_program(name)))
+}
+
 impl Edit<'_> {
     /// It is `None` if one of them would fire for a write that the wave has not seen, and so does not hold.
     pub(super) fn spared_values<'w>(&mut self, wave: &'w Wave) -> Result<Option<Spared<'w>>> {
@@ -80,12 +93,17 @@ impl Edit<'_> {
                 continue;
             }
             let row = self.graph_row(id)?.unwrap_or_default();
-            let is_traceable = wave.stale_count != ALL_STALE || wave.traceable.contains_key(id);
+            let is_named = wave.traceable.contains_key(id);
+            let is_traceable = is_named || wave.stale_count != ALL_STALE;
+            // A row that could not be read has lost its inputs.
+            let is_unknown = |node: &GraphNode| node.stale && (!is_named || node.inputs.is_empty());
             let is_muted = match row.stale_since {
                 since if is_muted_wave && since.is_none_or(|seq| seq >= self.header.muted_since) => true,
-                Some(since) if row.is_muted && value.is_some() && is_traceable => {
+                Some(since)
+                    if row.is_muted && self.header.has_skipped() && value.is_some() && is_traceable =>
+                {
                     mark!("a muted value is computed after other writes");
-                    self.is_spared(id, since, pending.get_or_insert_with(|| Pending::of(wave)))?
+                    self.is_spared(id, since, is_unknown, pending.get_or_insert_with(|| Pending::of(wave)))?
                 }
                 _ => false,
             };
@@ -93,7 +111,7 @@ impl Edit<'_> {
                 spared.muted.insert(id);
             } else if let Some(&Some(since)) = wave.traceable.get(id)
                 && self.header.first_values_since != 0
-                && self.is_spared(id, since, pending.get_or_insert_with(|| Pending::of(wave)))?
+                && self.is_spared(id, since, is_unknown, pending.get_or_insert_with(|| Pending::of(wave)))?
             {
                 spared.initial.insert(id);
             }
@@ -115,7 +133,13 @@ impl Edit<'_> {
     }
 
     /// Whether nothing that a value rests on has had a write that fires triggers after `since`. In doubt it has.
-    fn is_spared(&self, id: &DocId, since: Seq, pending: &mut Pending<'_>) -> Result<bool> {
+    fn is_spared(
+        &self,
+        id: &DocId,
+        since: Seq,
+        is_unknown: impl Fn(&GraphNode) -> bool,
+        pending: &mut Pending<'_>,
+    ) -> Result<bool> {
         let (mut next, mut seen) = (vec![id.clone()], BTreeSet::new());
         while let Some(id) = next.pop() {
             if pending.spared.contains(&(since, id.clone())) || !seen.insert((since, id.clone())) {
@@ -123,7 +147,7 @@ impl Edit<'_> {
             }
             let program = id.derived_parts().map_or("", |(program, _)| program);
             let node = self.node_after(&id, pending)?;
-            if node.stale || pending.counts(self.last_write(key_of_program(program))?, since) {
+            if is_unknown(&node) || pending.counts(self.last_write(key_of_program(program))?, since) {
                 return Ok(false);
             }
             for input in node.inputs {
@@ -203,18 +227,19 @@ impl Edit<'_> {
 
     pub(super) fn note_change(&mut self, change: &Change) {
         if !change.skips_triggers {
-            let programs = change.programs.iter().map(|(name, _)| key_of_program(name));
-            self.note(change.docs.iter().map(|(id, _)| id.as_str().into()).chain(programs), change.seq);
+            let programs = change.programs.iter().map(|(name, _)| name);
+            self.note(keys_of_notes(change.docs.iter().map(|(id, _)| id), programs), change.seq);
         }
     }
 
     fn takes_notes(&self) -> bool {
         self.header.muted_marks > 0
             || self.header.first_values_since != 0
+            || self.header.has_inherited
             || self.header.followed_values() == Followed::Correcting
     }
 
-    fn note(&mut self, keys: impl Iterator<Item = Text>, seq: Seq) {
+    pub(super) fn note(&mut self, keys: impl Iterator<Item = Text>, seq: Seq) {
         if self.takes_notes() {
             for key in keys {
                 self.put(&WRITTEN, &key, &seq);
@@ -225,6 +250,7 @@ impl Edit<'_> {
 
     /// Comes after the wave's marks. Notes that are left over do no harm, as they are older than any later mark or deploy.
     pub(in crate::rules) fn note_wave(&mut self, wave: &Wave, seq: Seq) -> Result<()> {
+        self.renew_vouching(wave, seq)?;
         if wave.stale_count == 0 {
             // A malformed row is not counted off.
             self.header.muted_marks = 0;
@@ -248,13 +274,51 @@ impl Edit<'_> {
         Ok(())
     }
 
-    /// If the value is stale, only writes from now on make it fire.
-    pub(super) fn mute_mark(&mut self, id: &DocId) -> Result<()> {
-        if let Some(row) = absent_if_malformed(self.get(&GRAPH, id))?.filter(|row| row.node.stale) {
-            self.header.muted_marks += u64::from(!row.is_muted);
-            self.put(&GRAPH, id, &GraphRow { stale_since: Some(self.header.seq), is_muted: true, ..row });
+    /// If the value has such a mark, only writes after `since` make it fire.
+    pub(super) fn mute_mark(
+        &mut self,
+        id: &DocId,
+        since: Seq,
+        is_such: impl Fn(&GraphRow) -> bool,
+    ) -> Result<()> {
+        if let Some(row) = absent_if_malformed(self.get(&GRAPH, id))?.filter(is_such) {
+            self.count_muted(id, row.is_muted, true);
+            self.put(&GRAPH, id, &GraphRow { stale_since: Some(since), is_muted: true, ..row });
         }
         Ok(())
+    }
+
+    /// Comes before a run of commits that skip triggers. These may change what a value reads, and so hide an earlier write to
+    /// what it has read until now.
+    pub(super) fn unmute_written_values(&mut self) -> Result<()> {
+        if self.header.muted_marks == 0 {
+            return Ok(());
+        }
+        let (mut ids, mut pending) = (Vec::new(), Pending::default());
+        self.stored.scan(&WRITTEN, &Span::under(&key_of_muted("@")), |key, _| {
+            ids.extend(str::from_utf8(&key[1..]).ok().and_then(|id| DocId::new(id).ok()));
+            Ok(true)
+        })?;
+        for id in ids {
+            if let Some(row @ GraphRow { stale_since: Some(since), is_muted: true, .. }) =
+                self.graph_row(&id)?
+                && !self.is_spared(&id, since, |_| false, &mut pending)?
+            {
+                self.count_muted(&id, true, false);
+                self.put(&GRAPH, &id, &GraphRow { is_muted: false, ..row });
+            }
+        }
+        Ok(())
+    }
+
+    fn count_muted(&mut self, id: &DocId, was_muted: bool, is_muted: bool) {
+        self.header.muted_marks =
+            (self.header.muted_marks + u64::from(is_muted)).saturating_sub(was_muted.into());
+        match (was_muted, is_muted) {
+            (false, true) => self.note([key_of_muted(id)].into_iter(), 0),
+            (true, false) => self.delete(&WRITTEN, &key_of_muted(id)),
+            _ => {}
+        }
     }
 
     /// Stores a node, or with `None` removes it. The header must still say where followed values stood before the wave.
@@ -274,8 +338,7 @@ impl Edit<'_> {
         };
         let is_skipped = stale_since == Some(self.header.seq) && self.is_muted_wave(wave);
         let is_muted = is_stale && old.is_muted || is_skipped && self.is_followed(id)?;
-        self.header.muted_marks =
-            (self.header.muted_marks + u64::from(is_muted)).saturating_sub(old.is_muted.into());
+        self.count_muted(id, old.is_muted, is_muted);
         match node {
             Some(node) => self.put(&GRAPH, id, &GraphRow { node, stale_since, is_muted }),
             None => self.delete(&GRAPH, id),

@@ -38,6 +38,7 @@ impl Edit<'_> {
         } else {
             self.check_followed_values(skips_triggers)?;
             if skips_triggers && !self.header.followed_values().is_muted() {
+                self.unmute_written_values()?;
                 self.header.muted_since = self.header.seq + 1;
             } else if !skips_triggers {
                 self.remember_skipping();

@@ -1,0 +1,269 @@
+//! Followed values that a full wave stores before some of those that they read.
+
+use tidewell_model::request::LoadFault;
+use tidewell_model::{Json, SpaceHash};
+
+use crate::followers::{NOTHING, slow_down_waves, told};
+use crate::language::{Op, get, increment};
+use crate::muting::{import, told_once_mended, write};
+use crate::overdue::{WRITES, mute, with_small_waves};
+use crate::user::SPACE;
+use crate::world::World;
+
+const ROOMS: [usize; 4] = [1, 100, 400, 4 << 20];
+
+/// Lets this many more waves reach the store, unless the holder has fewer to send.
+fn pass_waves(world: &mut World, count: usize) {
+    let (goal, until) = (world.history.waves.len() + count, world.now + 3_000);
+    world.run_until("the waves have passed", |world| world.history.waves.len() >= goal || world.now > until);
+}
+
+fn break_and_move(world: &mut World) {
+    world.fault("broken", LoadFault::Fail);
+    world.evict();
+}
+
+/// An import has put followed values in a ring while they could not be computed. Another write has followed.
+fn muted_cycle(derived_bytes: usize, size: usize, doc: &str) -> World {
+    let mut world = with_small_waves(derived_bytes);
+    let names = Vec::from_iter((0..size).map(|n| format!("v{n}")));
+    let reading = |n: usize| {
+        let mut next = vec![get(&format!("@p/{}", names[(n + 1) % size]))];
+        // Only the ring leads the others to this.
+        next.splice(..0, (n == 1).then(|| get("written")));
+        vec![get("broken"), get("imported"), Op::Modulo(99), Op::Add(1), Op::IfEven(next)]
+    };
+    world.deploy_following("p", &["@p/"], (0..size).map(|n| (names[n].as_str(), reading(n))).collect());
+    mute(&mut world, doc);
+    world
+}
+
+#[test]
+fn a_muted_cycle_fires_only_for_a_write_to_what_it_reads_though_full_waves_split_it() {
+    for derived_bytes in ROOMS {
+        for (doc, changes) in WRITES {
+            for size in [2, 5] {
+                let told = told_once_mended(muted_cycle(derived_bytes, size, doc));
+                assert_eq!(told, changes * size, "{derived_bytes} {doc} {size}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_muted_cycle_stays_muted_through_a_handover_after_any_of_its_waves() {
+    for derived_bytes in ROOMS {
+        for waves in 0..10 {
+            for (doc, changes) in WRITES {
+                for breaks_again in [false, true] {
+                    let mut world = muted_cycle(derived_bytes, 3, doc);
+                    slow_down_waves(&mut world, 20);
+                    world.clear_faults();
+                    pass_waves(&mut world, waves);
+                    if breaks_again {
+                        break_and_move(&mut world);
+                        world.run_for(1_000);
+                        // This opens the ring again.
+                        import(&mut world, "imported", 101).unwrap();
+                    } else {
+                        world.evict();
+                    }
+                    // Once the ring is open, no value that is still to be told reads what was written.
+                    let told = told_once_mended(world);
+                    let is_right = if breaks_again { told <= changes * 3 } else { told == changes * 3 };
+                    assert!(is_right, "{told}: {derived_bytes} {waves} {doc} {breaks_again}");
+                }
+            }
+        }
+    }
+}
+
+fn plain_reads() -> Vec<Op> {
+    ["broken", "imported", "written", "later"].map(get).to_vec()
+}
+
+/// `@p/v` adds up `first` and what fills several small waves, and then does `rest`. It is computed before those are sent.
+fn above_many(derived_bytes: usize, reads: Vec<Op>, rest: Vec<Op>) -> World {
+    let mut world = with_small_waves(derived_bytes);
+    let names = Vec::from_iter((0..8).map(|n| format!("inner{n}")));
+    world.deploy("q", names.iter().map(|name| (name.as_str(), reads.clone())).collect());
+    let sum = names.iter().map(|name| get(&format!("@q/{name}"))).chain([get("first")]).chain(rest);
+    let apart = ["broken", "imported", "later"].map(get).to_vec();
+    world.deploy_following("p", &["@p/"], vec![("apart", apart), ("v", sum.collect())]);
+    world.settle();
+    slow_down_waves(&mut world, 20);
+    world
+}
+
+/// Returns once a wave has left the followed values current. If it is small, what `@p/v` reads is not all stored by then.
+fn write_to_all(world: &mut World, by_handler: bool) {
+    let before = world.history.waves.len();
+    if by_handler {
+        world.post("p", [increment("first"), increment("written")].concat());
+    } else {
+        world.put_all(["first", "written"].into_iter().map(|doc| (doc.into(), Json::of(&1))));
+    }
+    world.run_until("they are current", |world| {
+        world.history.waves.values().skip(before).any(|wave| wave.followed_are_current)
+    });
+}
+
+fn told_of_a_write(derived_bytes: usize, by_handler: bool) -> World {
+    let mut world = above_many(derived_bytes, plain_reads(), Vec::new());
+    write_to_all(&mut world, by_handler);
+    assert_ne!(told(&world), NOTHING);
+    world
+}
+
+fn told_of_an_import(mut world: World) -> usize {
+    world.run_for(1_000);
+    let before = told(&world).len();
+    import(&mut world, "imported", 101).unwrap();
+    told_once_mended(world) - before
+}
+
+#[test]
+fn a_value_that_is_stored_before_its_inputs_does_not_fire_for_an_import_after_a_handover() {
+    for derived_bytes in ROOMS {
+        for waves in 0..10 {
+            for by_handler in [false, true] {
+                let mut world = told_of_a_write(derived_bytes, by_handler);
+                pass_waves(&mut world, waves);
+                break_and_move(&mut world);
+                assert_eq!(told_of_an_import(world), 0, "{derived_bytes} {waves} {by_handler}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_value_that_its_unsent_inputs_leave_as_it_was_does_not_fire_for_an_import_after_a_handover() {
+    for derived_bytes in ROOMS {
+        for waves in 0..10 {
+            let mut world = above_many(derived_bytes, plain_reads(), vec![Op::Times(0), get("imported")]);
+            write_to_all(&mut world, false);
+            pass_waves(&mut world, waves);
+            break_and_move(&mut world);
+            assert_eq!(told_of_an_import(world), 0, "{derived_bytes} {waves}");
+        }
+    }
+}
+
+#[test]
+fn a_value_that_is_stored_before_its_inputs_is_told_under_steady_writes_after_a_handover() {
+    for [imports, by_handler] in [[false, false], [false, true], [true, false], [true, true]] {
+        let mut world = told_of_a_write(100, false);
+        break_and_move(&mut world);
+        world.run_for(1_000);
+        if imports {
+            import(&mut world, "imported", 101).unwrap();
+        }
+        world.clear_faults();
+        let before = told(&world).len();
+        for count in 1..=300 {
+            if by_handler {
+                world.post("p", [increment("written"), vec![get("@p/v")]].concat());
+            } else {
+                world.put("written", count);
+                world.post("p", vec![get("@p/v")]);
+            }
+            world.run_for(10);
+        }
+        assert!(told(&world).len() > before, "{imports} {by_handler}");
+        world.finish();
+    }
+}
+
+#[test]
+fn a_value_that_is_stored_before_its_inputs_fires_for_a_write_at_any_step_of_two_handovers() {
+    for derived_bytes in [1, 100] {
+        for waves in 0..4 {
+            for (doc, changes) in [("other", 0), ("later", 2)] {
+                for step in 0..5 {
+                    let mut world = told_of_a_write(derived_bytes, false);
+                    let write_at = |world: &mut World, at| {
+                        if step == at {
+                            write(world, doc, at == 4);
+                        }
+                    };
+                    // The first holder's waves no longer arrive, so that only the change rows tell of this write.
+                    slow_down_waves(&mut world, 5_000);
+                    world.fault("broken", LoadFault::Fail);
+                    write_at(&mut world, 0);
+                    world.evict();
+                    slow_down_waves(&mut world, 20);
+                    write_at(&mut world, 1);
+                    pass_waves(&mut world, waves);
+                    write_at(&mut world, 2);
+                    world.change_leader();
+                    world.evict();
+                    write_at(&mut world, 3);
+                    write_at(&mut world, 4);
+                    assert_eq!(told_of_an_import(world), changes, "{derived_bytes} {waves} {doc} {step}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn full_waves_make_the_store_note_writes_only_from_a_handover_until_the_values_are_stored() {
+    let has_rows = |world: &World, tag: u8| {
+        world.tables.0.keys().any(|(_, key)| key.get(size_of::<SpaceHash>() + SPACE.len() + 1) == Some(&tag))
+    };
+    let (notes, vouched) = (b'a', b'b');
+    let mut world = told_of_a_write(1, false);
+    write(&mut world, "probe", false);
+    assert!(has_rows(&world, vouched) && !has_rows(&world, notes));
+    break_and_move(&mut world);
+    world.run_for(1_000);
+    write(&mut world, "probe", true);
+    assert!(has_rows(&world, notes));
+    world.clear_faults();
+    world.settle();
+    assert!(!has_rows(&world, vouched) && !has_rows(&world, notes));
+    world.finish();
+}
+
+/// Reads `later` only until the import.
+fn until_the_import() -> Vec<Op> {
+    vec![get("broken"), get("imported"), Op::IfEven(vec![get("later")]), get("written")]
+}
+
+#[test]
+fn an_import_that_changes_what_a_value_reads_does_not_hide_a_write_from_before_a_handover() {
+    for derived_bytes in ROOMS {
+        for is_before in [true, false] {
+            let mut world = above_many(derived_bytes, until_the_import(), Vec::new());
+            write_to_all(&mut world, false);
+            slow_down_waves(&mut world, 5_000);
+            if is_before {
+                write(&mut world, "later", false);
+            }
+            break_and_move(&mut world);
+            slow_down_waves(&mut world, 20);
+            if !is_before {
+                world.run_for(1_000);
+                write(&mut world, "later", true);
+            }
+            // `@p/apart` is the other.
+            assert_eq!(told_of_an_import(world), 2, "{derived_bytes} {is_before}");
+        }
+    }
+}
+
+/// The write also changes which documents the inputs of `@p/v` read.
+fn told_of_an_import_above_new_inputs(derived_bytes: usize) -> usize {
+    let reads = vec![get("written"), Op::Follow("notes/"), get("broken"), get("imported")];
+    let mut world = above_many(derived_bytes, reads, Vec::new());
+    write_to_all(&mut world, false);
+    break_and_move(&mut world);
+    told_of_an_import(world)
+}
+
+#[test]
+#[should_panic(expected = "known issue: the import fires")]
+fn known_issue_a_value_that_is_stored_before_its_inputs_new_reads_fires_for_a_later_import() {
+    assert_eq!(told_of_an_import_above_new_inputs(4 << 20), 0);
+    assert_eq!(told_of_an_import_above_new_inputs(1), 0, "known issue: the import fires");
+}
