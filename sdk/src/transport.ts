@@ -130,6 +130,8 @@ export class Transport {
     const needsPlace = (request.body ?? "").length > LONGEST_SHARED_BODY && hasFewConnections();
     for (let failures = 0; ; failures++) {
       const { place, token, renewAt } = await (needsPlace ? this.#placeAndToken(stop) : this.#token(stop));
+      // A stop may have come during that `await`, and the caller was then told that nothing was sent.
+      stop.throwIfStopped();
       const url = place?.url ?? this.nodes.current;
       const wasUnanswered = trail.unanswered;
       const patienceMs = attemptMs + (request.waitMs ?? 0);

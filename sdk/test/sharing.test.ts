@@ -171,3 +171,20 @@ test("a client refuses requests beyond 100,000 under way", async () => {
   assert.deepEqual(new Set(await waiting), new Set(["JWTInvalid"]));
   await assert.rejects(sample.post("nothing"), { name: "JWTInvalid" });
 });
+
+test("a write that throws a plain abort is never sent, whenever the abort comes", async () => {
+  const { sample } = await open({ WebSocket });
+  let mayHaveRun = 0;
+  for (let turns = 0; turns < 12; turns++) {
+    const abort = new AbortController();
+    // These make the next share a socket.
+    const others = times(8, () => sample.call("nothing"));
+    const call = sample.call("add", { by: 1 }, { signal: abort.signal }).catch((error) => error);
+    for (let turn = 0; turn < turns; turn++) await null;
+    abort.abort();
+    if ((await call) !== abort.signal.reason) mayHaveRun++;
+    await others;
+  }
+  assert.equal(mayHaveRun, 0);
+  assert.equal(await sample.call("add", { by: 1 }), 1);
+});
