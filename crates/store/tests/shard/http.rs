@@ -227,6 +227,12 @@ fn retry_after_is_honoured_in_each_of_its_forms_also_by_a_new_leader() {
         (&[("retry-after", "1.5")], 1_500),
         (&[("retry-after", later)], 300_000),
         (&[("retry-after", now), ("date", "Fri, 15 Jan 2027 07:59:50 GMT")], 10_000),
+        (
+            &[("retry-after", "Mon, 1 Feb 2027 08:00:20 GMT"), ("date", "Mon, 1 Feb 2027 08:00:00 GMT")],
+            20_000,
+        ),
+        (&[("retry-after", "Fri, 15 Jan 2027 09:05:00 +0100")], 300_000),
+        (&[("retry-after", "Fri Jan 15 08:05:00 2027")], 300_000),
         (&[("retry-after", now)], 250),
         (&[("retry-after", "soon")], 250),
     ];

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
+use jiff::fmt::rfc2822::DateTimeParser;
 use serde::Serialize;
 use tidewell_model::event::Source;
 use tidewell_model::ids::excerpt;
@@ -116,14 +117,19 @@ impl Edit<'_> {
 /// The wait that `Retry-After` asks for, in seconds or until a date.
 fn retry_after(headers: &[(String, String)], now: UnixMs) -> Option<Millis> {
     let header = |wanted| Some(headers.iter().find(|(name, _)| name.eq_ignore_ascii_case(wanted))?.1.trim());
-    let date = |text| {
-        Some(httpdate::parse_http_date(text).ok()?.duration_since(UNIX_EPOCH).ok()?.as_millis() as UnixMs)
-    };
     let value = header("retry-after")?;
     match value.parse::<f64>() {
         // Some servers give fractions.
         Ok(seconds) => Some((seconds * 1e3).ceil() as Millis),
         // The server's own clock says how far off that is.
         Err(_) => Some(date(value)?.saturating_sub(header("date").and_then(date).unwrap_or(now))),
+    }
+}
+
+/// In one of HTTP's forms, or in the looser one of mail, which many servers write.
+fn date(text: &str) -> Option<UnixMs> {
+    match httpdate::parse_http_date(text) {
+        Ok(time) => Some(time.duration_since(UNIX_EPOCH).ok()?.as_millis() as UnixMs),
+        Err(_) => DateTimeParser::new().parse_timestamp(text).ok()?.as_millisecond().try_into().ok(),
     }
 }
