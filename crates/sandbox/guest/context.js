@@ -29,6 +29,18 @@ class Secret {
   }
 }
 
+/** Refuses a body whose content JSON would not carry. The host refuses a `Map` and a `Set`, as in any value. */
+function checkBody(body) {
+  if (typeof body !== "object" || body === null) return;
+  const isBytes = ArrayBuffer.isView(body) || /ArrayBuffer$/.test(body[Symbol.toStringTag]);
+  const isLeftToHost = Array.isArray(body) || [Map, Set, String].some((type) => body instanceof type);
+  const isHidden = !isLeftToHost && Symbol.iterator in body && !body.toJSON && Object.keys(body).length === 0;
+  if (isBytes || isHidden) {
+    const kind = body[Symbol.toStringTag] ?? "this iterable";
+    throw new TypeError(`\`body\` is a string or JSON, so turn ${kind} into one of those first`);
+  }
+}
+
 const askEvent = host(Call.Event);
 const askUser = host(Call.User);
 const get = host(Call.Get);
@@ -78,6 +90,7 @@ const ctx = {
   reject: host(Call.Reject),
   request(url, given = {}) {
     const { method, headers, body, replyTo, context } = options(given, "ctx.request", REQUEST_OPTIONS);
+    checkBody(body);
     const pairs = Symbol.iterator in (headers ?? {}) ? [...headers] : Object.entries(headers ?? {});
     const passed = pairs
       .filter((pair) => pair[1] !== undefined)

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use serde_json::json;
 use tidewell_lab::local::LocalCluster;
 
+use crate::command_links::address_of;
 use crate::support::{Space, assert_contains, eventually, options};
 
 pub const CALLER: &str = "on: {
@@ -233,4 +234,24 @@ fn secrets_are_write_only_and_need_the_right_to_deploy() {
     space.delete("secrets/api").is(200);
     space.run("call", json!({ "url": "http://127.0.0.1:1/", "secret": "api" }));
     assert_contains(&space.wait_for_items("replies", 1)[0]["error"]["message"], "no secret");
+}
+
+#[test]
+fn a_body_that_json_would_empty_or_garble_is_refused() {
+    let space = Space::running(
+        "on: { judge(ctx, url: string) {
+            class Fields { *[Symbol.iterator]() { yield ['a', '1']; } }
+            class Tags extends Fields { toJSON() { return [...this]; } }
+            const bytes = new Uint8Array(2);
+            const bad = [new URLSearchParams('a=1'), bytes, bytes.buffer, new DataView(bytes.buffer), new Fields(), [1].values()];
+            const good = ['', 0, null, {}, [], new String(''), new Date(0), new Tags(), Object.assign(new Fields(), { a: 1 })];
+            const isRefused = (body) => {
+                try { ctx.request(url, { body }); } catch (error) { return /`body` is a string or JSON/.test(error) || `${error}`; }
+                return false;
+            };
+            return [bad.map(isRefused), good.map(isRefused)];
+        } }",
+    );
+    let url = json!(format!("http://{}/", address_of(|_, _| ())));
+    assert_eq!(space.run("judge", url), json!([vec![true; 6], vec![false; 9]]));
 }
