@@ -118,6 +118,17 @@ fn a_space_that_does_not_exist_cannot_be_exported_but_an_empty_one_can() {
     shell.space.put("a", 1);
     shell.prints("delete a");
     assert_eq!(shell.prints("export"), "");
+    let name = &shell.space.name;
+    let reader = shell.space.token(&["--space", name, "--user", "ada", "--can", "read"]);
+    assert_eq!(shell.prints(&format!("export --token {reader}")), "");
+
+    Space::on(shell.space.cluster.clone(), &format!("{name}-b")).put("a", 1);
+    shell.prints(&format!("spaces delete {name} --yes"));
+    for line in ["export", "export --no-snapshot"] {
+        assert_contains(stderr(&shell.run(line)), "there is no space");
+    }
+    shell.space.put("a", 2);
+    assert_eq!(shell.prints("export --prefix b"), "");
 }
 
 #[test]
