@@ -137,6 +137,12 @@ fn parse() -> Result<Command> {
 }
 
 fn run(command: Command) -> Result<()> {
+    if matches!(
+        command,
+        Command::List(_) | Command::Export(_) | Command::Watch(_) | Command::Logs(_) | Command::Dev(_)
+    ) {
+        output::end_when_reader_leaves();
+    }
     match command {
         Command::Init(command) => command.run(),
         Command::Dev(command) => command.run(),

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
@@ -17,10 +18,20 @@ const YEAR_10_000: UnixMs = 253_402_300_800_000;
 #[error("standard output was closed")]
 pub struct ReaderLeft;
 
+static ENDS_WITH_READER: AtomicBool = AtomicBool::new(false);
+
+/// For a command that is run for its output alone. Any other goes on unread, since it may have more to write, or a
+/// failure to end with.
+pub fn end_when_reader_leaves() {
+    ENDS_WITH_READER.store(true, Ordering::Relaxed);
+}
+
 /// In one write, or a reader that has had all the text could leave before the line's end.
 pub fn line(text: impl Display) -> Result<()> {
     match io::stdout().write_all(format!("{text}\n").as_bytes()) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(ReaderLeft.into()),
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+            if ENDS_WITH_READER.load(Ordering::Relaxed) { Err(ReaderLeft.into()) } else { Ok(()) }
+        }
         written => Ok(written?),
     }
 }

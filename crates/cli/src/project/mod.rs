@@ -7,13 +7,14 @@ mod program;
 mod settings;
 mod source;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tidewell_model::{Json, Name, limits};
+use tidewell_gateway::Pairs;
+use tidewell_model::{Json, Name, Text, limits};
 
 pub use self::bundler::Bundler;
 pub use self::program::{Deployed, Origin, Program};
@@ -27,7 +28,7 @@ pub const FILE: &str = "tidewell.json";
 struct ProjectFile {
     space: String,
     page: Option<PathBuf>,
-    programs: BTreeMap<String, Entry>,
+    programs: Pairs<Entry>,
 }
 
 #[derive(Deserialize)]
@@ -43,7 +44,7 @@ pub struct Project {
     pub space: Name,
     /// The folder that `tidewell dev` serves.
     pub page: Option<PathBuf>,
-    programs: BTreeMap<String, Entry>,
+    programs: Vec<(Text, Entry)>,
 }
 
 impl Project {
@@ -58,8 +59,9 @@ impl Project {
             path.exists(),
             "this folder has no {FILE}: go to a project, or make one with `tidewell init`"
         );
-        let ProjectFile { space, page, programs } =
+        let ProjectFile { space, page, programs: Pairs(mut programs) } =
             serde_json::from_str(&input::text(path)?).context(FILE)?;
+        programs.sort_by(|a, b| a.0.as_str().cmp(b.0.as_str()));
         Ok(Self { space: Name::new(&space).context("`space`").context(FILE)?, page, programs })
     }
 
@@ -81,6 +83,10 @@ impl Project {
         let programs = self.programs.iter().map(|(address, entry)| {
             program(address, entry).with_context(|| format!("{FILE}: the program {address:?}"))
         });
-        programs.collect()
+        let (programs, mut seen) = (programs.collect::<Result<Vec<_>>>()?, BTreeSet::new());
+        for Program { space, name, .. } in &programs {
+            ensure!(seen.insert((space, name)), "{FILE}: the program {space}/{name} is named twice");
+        }
+        Ok(programs)
     }
 }

@@ -1,11 +1,12 @@
 //! The commands of daily work.
 
+use std::io::Write;
 use std::process::Command;
 
 use serde_json::{Value, json};
 
 use crate::shell::Shell;
-use crate::support::{BINARY, COUNTER, assert_contains, source, stderr, stdout};
+use crate::support::{BINARY, COUNTER, assert_contains, each, source, stderr, stdout};
 
 #[test]
 fn deploy_then_post_then_get() {
@@ -244,4 +245,39 @@ fn an_imported_text_is_checked_whatever_its_mark_or_suffix() {
     shell.write("mail.txt", "\u{feff}café");
     shell.prints("deploy p.ts");
     assert_contains(shell.prints("post p/go"), "\"café\"");
+}
+
+#[test]
+fn a_closed_output_ends_only_the_commands_that_just_print() {
+    let shell = Shell::new();
+    let unread = |line: &str| {
+        let (_, mut writer) = std::io::pipe().unwrap();
+        // A process that another test is starting may hold the other end for a moment.
+        while writer.write(b" ").is_ok() {}
+        let mut command = shell.space.command(&line.split(' ').collect::<Vec<_>>());
+        command.current_dir(&shell.folder).stdout(writer).output().unwrap()
+    };
+    let programs = || each(&shell.space.get("programs").is(200)["programs"], "name");
+    shell.write("p.ts", source("on: { boom() { throw new Error('boom'); } }"));
+    let entry = json!({ "source": "p.ts" });
+    shell.write("tidewell.json", json!({ "space": "s", "programs": { "a": entry, "b": entry } }).to_string());
+    stdout(&unread("deploy"));
+    assert_eq!(programs(), json!(["a", "b"]));
+    assert_contains(stderr(&unread("post --json a/boom")), "boom");
+    stdout(&unread("programs remove a b"));
+    assert_eq!(programs(), json!([]));
+    stdout(&unread("watch"));
+}
+
+#[test]
+fn a_project_that_names_a_program_twice_is_refused() {
+    let shell = Shell::new();
+    shell.write("p.ts", source(COUNTER));
+    for again in ["a".into(), format!("{}/a", shell.space.name)] {
+        let entry = r#"{ "source": "p.ts" }"#;
+        let programs = format!(r#"{{ "a": {entry}, "b": {entry}, "{again}": {entry} }}"#);
+        shell.write("tidewell.json", format!(r#"{{ "space": "s", "programs": {programs} }}"#));
+        assert_contains(stderr(&shell.run("deploy")), "/a is named twice");
+    }
+    assert_eq!(shell.space.get("programs").is(200)["programs"], json!([]));
 }
