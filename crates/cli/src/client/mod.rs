@@ -107,11 +107,17 @@ impl Client {
 
     /// Tries node after node until one gives a final answer, but only while that is safe.
     pub fn send(&self, request: &Request) -> Result<Reply> {
-        let deadline = Instant::now() + if request.is_impatient { SHORT_PATIENCE } else { PATIENCE };
+        let patience = if request.is_impatient { SHORT_PATIENCE } else { PATIENCE };
+        let (mut unasked, mut deadline) = (self.urls.len(), None);
         // The last two are of nodes that never got the request, and of those that may have.
         let (mut refusals, mut obstacle, mut last_failure) = (0, None, None);
         let mut first_to_refuse_token = None;
         loop {
+            // One attempt can outlast all patience, so that starts only with the last node's turn.
+            unasked = unasked.saturating_sub(1);
+            if unasked == 0 {
+                deadline.get_or_insert(Instant::now() + patience);
+            }
             let url = &self.urls[self.current.get()];
             let failure = match self.attempt(url, request) {
                 // A node whose clock is wrong refuses good tokens, so it takes another to agree.
@@ -143,8 +149,11 @@ impl Client {
                 Err(error) => Some(anyhow!(error).context(url.clone())),
             };
             self.try_another_node();
-            last_failure = failure.or(last_failure);
-            let is_over = !request.may_repeat() || Instant::now() >= deadline;
+            // One node's silence must not hide another's reason.
+            let has_reason =
+                request.is_impatient && last_failure.as_ref().is_some_and(anyhow::Error::is::<Refusal>);
+            last_failure = failure.filter(|it| !has_reason || it.is::<Refusal>()).or(last_failure);
+            let is_over = !request.may_repeat() || deadline.is_some_and(|at| Instant::now() >= at);
             if let Some(mut failure) = last_failure.take_if(|_| is_over) {
                 if let Some(obstacle) = obstacle {
                     failure = failure.context(format!("{obstacle:#}"));

@@ -116,3 +116,39 @@ fn a_watch_takes_more_ids_than_fit_in_a_url() {
     watch.kill().and_then(|()| watch.wait()).unwrap();
     assert_contains(first, "\"last\"");
 }
+
+#[test]
+fn a_first_node_that_uses_up_all_patience_is_left_for_the_next() {
+    let stalled = || {
+        address_of(|mut stream, _| {
+            let _ = std::io::copy(&mut stream, &mut std::io::sink());
+        })
+    };
+    let node = |status, body| {
+        address_of(move |mut stream, _| {
+            read_head(&stream);
+            stream.write_all(&response(status, body)).unwrap();
+            stream.shutdown(Shutdown::Write).unwrap();
+            let _ = std::io::copy(&mut stream, &mut std::io::sink());
+        })
+    };
+    let good = || node("200 OK", r#"{"seq":1}"#);
+    let refusing =
+        node("503 Service Unavailable", r#"{"error":{"code":"unavailable","message":"no majority"}}"#);
+    let mut document = tempfile::NamedTempFile::new().unwrap();
+    write!(document, "\"{}\"", "x".repeat(220_000)).unwrap();
+    let put = ["put", "--json", "--space", "s", "a", &format!("@{}", document.path().display())];
+    let status = ["status", "--json"];
+    let start = |first: String, second: String, arguments: &[&str]| {
+        let mut command = command_at(&format!("http://{first},http://{second}"), arguments);
+        command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    };
+    let [put, status, refused] = [
+        start(stalled(), good(), &put),
+        start(stalled(), good(), &status),
+        start(refusing, stalled(), &status),
+    ]
+    .map(|child| child.wait_with_output().unwrap());
+    assert_eq!([stdout(&put), stdout(&status)], ["{\"seq\":1}\n"; 2]);
+    assert_contains(stderr(&refused), "no majority");
+}
