@@ -224,6 +224,15 @@ fn a_file_that_is_imported_as_bytes_may_hold_any() {
 }
 
 #[test]
+fn a_file_whose_only_import_is_a_call_is_bundled() {
+    let shell = shell_with_esbuild();
+    shell.write("word.ts", "export const word = 'found';");
+    shell.write("p.ts", source("on: { go: async () => (await import('./word')).word }"));
+    shell.prints("deploy p.ts");
+    assert_contains(shell.prints("post p/go"), "found");
+}
+
+#[test]
 fn an_imported_file_that_is_not_utf_8_is_refused() {
     let shell = shell_with_esbuild();
     shell.write("p.ts", format!("import word from './word.json';\n{}", source("on: { go: () => word }")));

@@ -143,7 +143,8 @@ impl<'a> Visit<'a> for Rules {
             AstKind::ExportAllDeclaration(it) => self.check_import(&it.source, it.export_kind),
             AstKind::ImportExpression(_) | AstKind::TSExternalModuleReference(_) => {
                 self.refuse(node.span(), || {
-                    "a program can import only \"tidewell\", and only statically".into()
+                    "cannot import like this: a program can import only \"tidewell\", and only statically"
+                        .into()
                 });
             }
             _ => {}
