@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 
-use tidewell_model::era::FORCED_LEAP;
 use tidewell_model::{BootId, Message, Millis, NodeId, ShardId, SpaceHash};
 
 use crate::census::Census;
@@ -61,11 +60,10 @@ impl Foreman {
             ToForeman::Absent(stores) => Some(Errand::Absent(stores)),
             ToForeman::Census(census) => Some(Errand::Census(census)),
             ToForeman::TakeOver(bequest @ Bequest { group, generation, .. }) => {
-                // A repeated command may have surveyed the group before the first one's takeover was done.
-                let has_leapt = |copy: &Holding| {
-                    copy.route.shard == group && copy.route.generation >= generation + FORCED_LEAP
-                };
-                (!holdings().iter().any(has_leapt)).then_some(Errand::TakeOver(bequest))
+                // Since the survey it may have gone on, by itself or through an earlier command's takeover.
+                let has_gone_on =
+                    |copy: &Holding| copy.route.shard == group && copy.route.generation > generation;
+                (!holdings().iter().any(has_gone_on)).then_some(Errand::TakeOver(bequest))
             }
             ToForeman::Resume { boot, without } => Some(Errand::Resume { boot, without }),
             ToForeman::Superseded(group) => Some(Errand::Superseded(group)),

@@ -193,6 +193,8 @@ pub struct Bequest {
     pub survivors: Vec<NodeId>,
     /// If the copy is from before some splits, the shards that are to go on from its rows.
     pub parts: Vec<(ShardId, HashRange)>,
+    /// The stores that have answered the survey, unless it has parts.
+    pub running: Vec<NodeId>,
 }
 
 /// A state for a group to reach. It may be given any number of times, to any leader of the group.

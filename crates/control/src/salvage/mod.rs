@@ -174,7 +174,11 @@ impl Salvage {
                 }
             } else if let Some(best) = best.filter(|_| self.acts && silent.is_empty()) {
                 let (generation, survivors) = (best.route.generation, survivors.clone());
-                heirs.push((copies[0].0, Bequest { group, generation, survivors, parts: Vec::new() }));
+                let running = self.holdings.keys().copied().collect();
+                heirs.push((
+                    copies[0].0,
+                    Bequest { group, generation, survivors, parts: Vec::new(), running },
+                ));
             }
             stranded.push(Stranded {
                 group,

@@ -54,7 +54,13 @@ pub(super) fn bequeath_part(
             let survivors = ancestors.iter().map(|&(store, _)| store).collect();
             heirs.push((
                 heir,
-                Bequest { group: copy.shard, generation: copy.generation, survivors, parts: vec![part] },
+                Bequest {
+                    group: copy.shard,
+                    generation: copy.generation,
+                    survivors,
+                    parts: vec![part],
+                    running: Vec::new(),
+                },
             ));
         }
     }

@@ -149,8 +149,8 @@ impl Steering {
                 self.roll_call = RollCall { census: Some(census), ..RollCall::default() };
                 self.with_controller(groups, now, |_, _| {});
             }
-            Some(Errand::TakeOver(Bequest { group, survivors, parts, .. })) => {
-                if let Err(refusal) = groups.force_parts(group, &survivors, &parts) {
+            Some(Errand::TakeOver(Bequest { group, survivors, parts, running, .. })) => {
+                if let Err(refusal) = groups.force_parts(group, &survivors, &parts, &running) {
                     tracing::error!(group, "cannot take the group over: {refusal}");
                 }
             }

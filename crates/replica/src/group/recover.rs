@@ -55,6 +55,8 @@ pub(super) struct Recovery {
     pub survivors: Option<Vec<NodeId>>,
     /// Likewise, for a copy from before some splits: the shards that are to go on from its rows.
     pub parts: Vec<(ShardId, HashRange)>,
+    /// Likewise: the stores that run, and so may have got a copy since the survivors were listed.
+    pub running: Vec<NodeId>,
     /// Set if the copy has forgotten nothing: the term of the leader that it could not follow.
     pub lagged_in: Option<u64>,
     pub probes_sent: u32,
@@ -105,7 +107,9 @@ impl<T> Group<T> {
         if self.is_active() {
             context.tickets.set_own(self.id, None);
         }
-        let parts = self.recovery().map(|it| std::mem::take(&mut it.parts)).unwrap_or_default();
+        let order =
+            self.recovery().map(|it| (std::mem::take(&mut it.parts), std::mem::take(&mut it.running)));
+        let (parts, running) = order.unwrap_or_default();
         let earlier =
             self.recovery().map(|it| (std::mem::take(&mut it.contacts), it.survivors.take(), it.lagged_in));
         let (contacts, survivors, lagged_in) = earlier.unwrap_or_default();
@@ -118,6 +122,7 @@ impl<T> Group<T> {
             search: Search::default(),
             survivors,
             parts,
+            running,
             lagged_in,
             probes_sent: 0,
             resend_at: context.now,
@@ -166,15 +171,6 @@ impl<T> Group<T> {
             && recovery.contacts.len() > MAX_MEMBERS
         {
             recovery.contacts = BTreeSet::from([node]);
-        }
-    }
-
-    pub fn force(&mut self, context: &mut Context<T>, survivors: &[NodeId], parts: &[(ShardId, HashRange)]) {
-        tracing::warn!(group = self.id, ?survivors, "forcing new members: acknowledged writes may be lost");
-        self.forfeit_ticket(context);
-        self.start_recovery(context);
-        if let Some(recovery) = self.recovery() {
-            (recovery.survivors, recovery.parts) = (Some(survivors.to_vec()), parts.to_vec());
         }
     }
 
@@ -384,7 +380,7 @@ impl<T> Group<T> {
             return self.weigh_claim(context, &survey);
         }
         let is_complete = match &recovery.survivors {
-            Some(survivors) if !survivors.iter().all(has_answered) => false,
+            Some(_) if !recovery.needed_for_takeover(&survey).all(has_answered) => false,
             Some(_) if self.can_others_go_on(context, recovery, &survey) => {
                 return self.call_off_takeover(context);
             }
@@ -438,11 +434,16 @@ impl<T> Group<T> {
         self.collect(context);
     }
 
+    /// The last index that this copy could get to without another's log.
+    pub(super) fn reach_of_states(&self, recovery: &Recovery) -> u64 {
+        let states = recovery.answers.values().map(|it| &it.record).filter(|it| self.can_install(it));
+        states.map(|it| it.applied.index).fold(self.raft.raft_log.committed, u64::max)
+    }
+
     fn pursue_best_log(&mut self, context: &mut Context<T>) {
         let Phase::Recovering(recovery) = &self.phase else { return };
         // A takeover does without a log that no state leads up to.
-        let states = recovery.answers.values().map(|it| &it.record).filter(|it| self.can_install(it));
-        let reach = states.map(|it| it.applied.index).fold(self.raft.raft_log.committed, u64::max);
+        let reach = self.reach_of_states(recovery);
         let logs = recovery
             .answers
             .iter()

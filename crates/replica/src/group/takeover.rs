@@ -14,7 +14,31 @@ use crate::command::Territory;
 use crate::context::{Context, Offspring};
 use crate::layout::{Contents, Layout, Position, Record, Standing};
 
+impl Recovery {
+    /// Whose answers a takeover waits for. A copy from before a split takes only the survivors'.
+    pub(super) fn needed_for_takeover<'a>(&'a self, survey: &'a Survey) -> impl Iterator<Item = &'a NodeId> {
+        let may_vote = |node: &&NodeId| self.parts.is_empty() && self.running.contains(node);
+        self.survivors.iter().flatten().chain(survey.contenders.iter().filter(may_vote))
+    }
+}
+
 impl<T> Group<T> {
+    pub fn force(
+        &mut self,
+        context: &mut Context<T>,
+        survivors: &[NodeId],
+        parts: &[(ShardId, HashRange)],
+        running: &[NodeId],
+    ) {
+        tracing::warn!(group = self.id, ?survivors, "forcing new members: acknowledged writes may be lost");
+        self.forfeit_ticket(context);
+        self.start_recovery(context);
+        if let Some(recovery) = self.recovery() {
+            recovery.survivors = Some(survivors.to_vec());
+            (recovery.parts, recovery.running) = (parts.to_vec(), running.to_vec());
+        }
+    }
+
     /// A takeover stops only the heir. If the others are a majority that serves, or is about to, it would drop
     /// what they acknowledge after their answers.
     pub(super) fn can_others_go_on(
@@ -25,8 +49,13 @@ impl<T> Group<T> {
     ) -> bool {
         let layout = &survey.newest.layout;
         let voters = || layout.voters().filter_map(|node| recovery.answers.get(&node));
+        let best = recovery.answers.values().max_by_key(|answer| answer.last);
+        let is_out_of_reach = best.is_some_and(|it| {
+            it.last > self.log().last() && it.oldest.index > self.reach_of_states(recovery)
+        });
         voters().filter(|answer| answer.contender_since.is_some()).count() >= layout.quorum()
-            || voters().filter(|answer| answer.record.has_state()).count() >= layout.quorum()
+            || voters().count() >= layout.quorum()
+                && !is_out_of_reach
                 && self.has_all_answers(context, recovery, survey)
     }
 

@@ -186,16 +186,17 @@ impl<E: Engine, T> Replicas<E, T> {
     /// copies had are gone. Those copies must not be running; if one starts later, it is removed.
     /// Nothing is taken over if the other survivors turn out to be a majority.
     pub fn force(&mut self, group: ShardId, survivors: &[NodeId]) -> Result<(), Refused> {
-        self.force_parts(group, survivors, &[])
+        self.force_parts(group, survivors, &[], &[])
     }
 
     /// The same for a copy from before some splits. Unless `parts` is empty, those shards go on, and its other rows
-    /// are deleted.
+    /// are deleted. It also asks those of the `running` stores that may vote, in case they have got a copy since.
     pub fn force_parts(
         &mut self,
         group: ShardId,
         survivors: &[NodeId],
         parts: &[(ShardId, HashRange)],
+        running: &[NodeId],
     ) -> Result<(), Refused> {
         let nodes: BTreeSet<_> = survivors.iter().copied().chain([self.context.me()]).collect();
         match self.groups.get_mut(&group).filter(|group| group.record().has_state()) {
@@ -203,7 +204,7 @@ impl<E: Engine, T> Replicas<E, T> {
             Some(_) if nodes.len() > MAX_MEMBERS => Err(Refused::Invalid("too many survivors")),
             Some(group) if group.is_rewriting() => Err(Refused::Busy),
             Some(group) => {
-                group.force(&mut self.context, &Vec::from_iter(nodes), parts);
+                group.force(&mut self.context, &Vec::from_iter(nodes), parts, running);
                 Ok(())
             }
         }

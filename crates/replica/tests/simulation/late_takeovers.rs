@@ -1,6 +1,6 @@
 //! The operator's remedy reaches a group that can go on by itself after all.
 
-use crate::cluster::{Cluster, id};
+use crate::cluster::{Cluster, Disk, id};
 use crate::serving::usual;
 
 fn write_for(cluster: &mut Cluster, steps: u64) {
@@ -41,5 +41,24 @@ fn a_takeover_loses_nothing_if_the_other_survivors_are_a_majority() {
         write_for(&mut cluster, 200);
         cluster.start(lost);
         cluster.check();
+    }
+}
+
+#[test]
+fn a_takeover_loses_nothing_if_a_voter_is_refilled_after_the_survivors_were_listed() {
+    for (heir, steps) in (0..2).flat_map(|heir| (0..60).map(move |steps| (heir, steps))) {
+        for survivors in [&[id(0), id(1)][..], &[]] {
+            let mut cluster = Cluster::new(steps, 3, 1, usual);
+            cluster.write(0);
+            (0..3).for_each(|node| cluster.crash(node));
+            (0..2).for_each(|node| cluster.start(node));
+            cluster.restart_with(2, Disk::default());
+            write_for(&mut cluster, steps);
+            while cluster.core(heir).force_parts(1, survivors, &[], &[0, 1, 2].map(id)).is_err() {
+                write_for(&mut cluster, 1);
+            }
+            write_for(&mut cluster, 200);
+            cluster.check();
+        }
     }
 }
