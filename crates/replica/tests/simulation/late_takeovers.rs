@@ -46,7 +46,7 @@ fn a_takeover_loses_nothing_if_the_other_survivors_are_a_majority() {
 
 #[test]
 fn a_takeover_loses_nothing_if_a_voter_is_refilled_after_the_survivors_were_listed() {
-    for (heir, steps) in (0..2).flat_map(|heir| (0..60).map(move |steps| (heir, steps))) {
+    for (heir, steps) in (0..2).flat_map(|heir| (0..300).step_by(3).map(move |steps| (heir, steps))) {
         for survivors in [&[id(0), id(1)][..], &[]] {
             let mut cluster = Cluster::new(steps, 3, 1, usual);
             cluster.write(0);
