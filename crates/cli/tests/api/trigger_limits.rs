@@ -118,6 +118,23 @@ fn each_trigger_that_a_derived_values_old_value_is_too_large_for_is_listed() {
 }
 
 #[test]
+fn a_listed_trigger_whose_old_value_is_too_large_keeps_the_new_one() {
+    let large = "derive: { text: (ctx) => 'x'.repeat(ctx.get('size') ?? 1) }";
+    let space = Space::running_alone(large);
+    space.put("size", 1_000_000);
+    space.doc("@p/text");
+    let codes = Vec::from_iter((0..39).map(|number| space.deploy(&format!("t{number}"), large)));
+    // One commit shrinks the value and adds its triggers.
+    let small = source(&format!("derive: {{ text: () => 'x' }}, onChange: {{ '@p/text': {COUNT} }}"));
+    space.send("POST upgrade", json!({ "from": codes[0], "source": small })).is(200);
+    for failure in space.wait_for_failures(40) {
+        assert_eq!(failure["payload"], json!({ "id": "@p/text", "after": "x" }));
+        space.send(&format!("POST failures/{}/retry", failure["id"].as_str().unwrap()), "");
+    }
+    assert_fired(&space, 40);
+}
+
+#[test]
 fn a_stored_value_is_an_error_from_the_deploy_that_adds_one_trigger_too_many() {
     let space = Space::running_alone(SIZED);
     space.put("size", 1_000_000);
