@@ -20,6 +20,7 @@ use super::injected::{disturb_loads, end_load_faults, evict};
 use super::links::Links;
 use super::whole::wait_until_whole;
 use crate::check::history::Entry;
+use crate::fleet;
 use crate::local::{LocalCluster, folder};
 
 pub struct Injector<'a> {
@@ -44,7 +45,7 @@ impl<'a> Injector<'a> {
 
     /// Begins the round's faults, holds them and ends them.
     pub async fn play(&mut self, round: &Round) -> Result<()> {
-        let began = self.clients.recorder.now();
+        let (began, from) = (self.clients.recorder.now(), fleet::now());
         for fault in &round.faults {
             self.begin(fault).await.with_context(|| format!("beginning {fault:?}"))?;
         }
@@ -54,6 +55,9 @@ impl<'a> Injector<'a> {
             if let Fault::Loads { space, mode: LoadMode::Fail, .. } = fault {
                 self.clients.recorder.record(space, began, Entry::LoadsFailed);
             }
+        }
+        if !round.faults.iter().all(|fault| matches!(fault, Fault::Evict(_) | Fault::Loads { .. })) {
+            self.clients.recorder.record("", began, Entry::Silence { from, until: fleet::now() });
         }
         self.clients.recorder.record("", began, Entry::Fault(format!("{round:?}")));
         self.check_health()

@@ -1,11 +1,15 @@
 //! What nodes' wall clocks can have shown. A clock that is set back makes a later event look earlier, so two
 //! readings alone order nothing.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use tidewell_model::UnixMs;
 
 /// Two clocks that count as right may differ by this much.
 const SKEW_MS: u64 = 250;
+/// A comparison of clocks that began during a silence, and the next one, are over by then.
+const DOUBT_AFTER_SILENCE_MS: u64 = 5_000;
 
 /// How far one node's clock was ahead during a span of true time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,16 +28,27 @@ impl WallClock {
 }
 
 #[derive(Debug, Default)]
-pub struct Clocks(Vec<WallClock>);
+pub struct Clocks {
+    known: Vec<WallClock>,
+    doubts: Vec<RangeInclusive<UnixMs>>,
+}
 
 impl Clocks {
     pub fn add(&mut self, clock: WallClock) {
-        self.0.push(clock);
+        self.known.push(clock);
+    }
+
+    pub fn add_silence(&mut self, from: UnixMs, until: UnixMs) {
+        self.doubts.push(from..=until + DOUBT_AFTER_SILENCE_MS);
+    }
+
+    pub fn may_be_doubted(&self, reading: UnixMs) -> bool {
+        self.doubts.iter().any(|span| span.contains(&reading))
     }
 
     /// Whether any clock can have shown `time`, or more, between the moments of two readings.
     pub fn may_have_shown(&self, time: UnixMs, (first, second): (UnixMs, UnixMs)) -> bool {
-        let clocks = if self.0.is_empty() { &[WallClock::RIGHT] } else { &self.0[..] };
+        let clocks = if self.known.is_empty() { &[WallClock::RIGHT] } else { &self.known[..] };
         let moments = |reading| {
             let fits = move |it: &&WallClock| (it.from..=it.until).contains(&it.true_time(reading));
             clocks.iter().filter(fits).map(move |clock| clock.true_time(reading))

@@ -19,6 +19,8 @@ struct Sent<'a> {
     stamp: u32,
     /// The first run to cancel its key, or to use that for another, unless its event came after the due time.
     cancelled_by: Option<Run<'a>>,
+    /// When that event was accepted, if it came after the due time.
+    cancelled_late_at: Option<UnixMs>,
 }
 
 impl Sent<'_> {
@@ -28,6 +30,12 @@ impl Sent<'_> {
 
     fn may_be_due_before(&self, event: &Receipt, clocks: &Clocks) -> bool {
         clocks.may_have_shown(self.due(), (self.by.receipt.accepted_at, event.accepted_at))
+    }
+
+    /// In a doubt a new timer is held, and so falls due later, and a cancellation goes by the earliest time.
+    fn may_be_cancelled_in_a_doubt(&self, clocks: &Clocks) -> bool {
+        self.cancelled_late_at
+            .is_some_and(|at| clocks.may_be_doubted(at) || clocks.may_be_doubted(self.by.receipt.accepted_at))
     }
 
     /// Otherwise a clock that was ahead may have let it fall due first.
@@ -52,13 +60,17 @@ impl<'a> Sends<'a> {
             self.cancel(by, key);
             self.keys.insert((by.space, &by.receipt.program, key), self.all.len());
         }
-        self.all.push(Sent { by, send, stamp, cancelled_by: None });
+        self.all.push(Sent { by, send, stamp, cancelled_by: None, cancelled_late_at: None });
     }
 
     pub fn cancel(&mut self, by: Run<'a>, key: &'a str) {
         if let Some(place) = self.keys.remove(&(by.space, by.receipt.program.as_str(), key)) {
             let sent = &mut self.all[place];
-            sent.cancelled_by = (by.receipt.accepted_at <= sent.due()).then_some(by);
+            if by.receipt.accepted_at <= sent.due() {
+                sent.cancelled_by = Some(by);
+            } else {
+                sent.cancelled_late_at = Some(by.receipt.accepted_at);
+            }
         }
     }
 }
@@ -71,6 +83,9 @@ pub fn check(index: &Index, Sends { all: sent, .. }: &Sends, failures: &Failures
             !index.runs(tag).is_empty() || !index.replies(tag).is_empty() || failures.standing.contains(&tag);
         match by_tag.get(&tag) {
             Some(sent) if sent.cancelled_by.is_some() && !has_left => verdict.count("cancelled effects"),
+            Some(sent) if !has_left && sent.may_be_cancelled_in_a_doubt(&index.clocks) => {
+                verdict.count("effects that were cancelled in a doubt");
+            }
             Some(sent) if sent.is_cancelled_in_time(&index.clocks) => {
                 verdict.flag(Violation::CancelIgnored, sent.by.space, format_args!("{sent:?} was sent"));
             }

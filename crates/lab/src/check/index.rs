@@ -69,6 +69,7 @@ impl<'a> Index<'a> {
                 }
                 Entry::SizesLimited => index.size_limits.push((record.sent, record.answered)),
                 Entry::WallClock(clock) => index.clocks.add(*clock),
+                Entry::Silence { from, until } => index.clocks.add_silence(*from, *until),
                 Entry::TriggersLimited => index.are_triggers_limited = true,
                 Entry::NothingFollowed => index.is_nothing_followed = true,
                 Entry::Secret { value, seq } => index.secrets.entry(space).or_default().push((value, *seq)),

@@ -317,6 +317,24 @@ fn a_delayed_effect_must_not_arrive_if_it_was_cancelled_or_replaced_in_time() {
     }
 }
 
+/// The send is from 0 and due at 900.
+#[test]
+fn a_doubt_excuses_a_late_cancellation_but_no_other_loss() {
+    let violations = |steps: &[Step], cancelled_at, from| {
+        let mut story = Story::sound();
+        story.set("second post", post(script(20, steps.to_vec(), End::Return), 8, Outcome::Pending));
+        story.receipt("second run").accepted_at = cancelled_at;
+        story.add("silence", "", Entry::Silence { from, until: from + 10 });
+        story.remove("delayed effect");
+        story.violations()
+    };
+    let cancel = [Step::Cancel("k".into())];
+    assert_eq!([violations(&cancel, 9_000, 0), violations(&cancel, 9_000, 8_000)], [[], []]);
+    for (steps, from) in [(&cancel[..], 1_000), (&cancel, 9_001), (&[], 0)] {
+        assert!(violations(steps, 9_000, from).contains(&Violation::EffectLost));
+    }
+}
+
 /// The send is due at 900, and a clock that was right accepted its cancellation at 100.
 #[test]
 fn only_a_clock_that_was_far_enough_ahead_in_between_excuses_an_ignored_cancellation() {
