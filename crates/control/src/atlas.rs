@@ -152,8 +152,8 @@ impl Atlas {
         if let Some(Entry::Cluster(id)) = self.get(Key::Cluster) { Some(*id) } else { None }
     }
 
-    pub(crate) fn era(&self) -> Era {
-        if let Some(Entry::Era(era)) = self.get(Key::Era) { *era } else { Era::default() }
+    pub(crate) fn era(&self) -> Option<Era> {
+        if let Some(Entry::Era(era)) = self.get(Key::Era) { Some(*era) } else { None }
     }
 
     fn absence(&self, store: NodeId) -> Option<Absence> {

@@ -72,7 +72,8 @@ impl Controller {
             let (version, entry) = row.map_err(|error| ReadError(error.to_string()))?;
             atlas.insert(version, entry);
         }
-        let is_new_era = atlas.era() != Era::of(term);
+        // Earlier releases stored no era, not even after a takeover. The version has the term of the map's last writer.
+        let is_new_era = atlas.era().unwrap_or(Era::of(atlas.version() >> TERM_SHIFT)) != Era::of(term);
         let census = census.filter(|_| is_new_era);
         if is_new_era && census.is_none() {
             return Ok(None);
@@ -318,4 +319,41 @@ impl Controller {
 fn put(txn: &mut dyn Txn, atlas: &mut Atlas, version: u64, entry: Entry) {
     txn.put(Table::Control, &atlas::encode(&entry.key()), &atlas::encode(&(version, &entry)));
     atlas.insert(version, entry);
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::era::FORCED_LEAP;
+    use tidewell_model::storage::MemoryTables;
+
+    use super::*;
+
+    /// Whether a controller needs a census for a map whose entries were stored in these terms.
+    fn needs_census(stored: &[(u64, Entry)], term: u64) -> bool {
+        let (mut tables, mut atlas) = (MemoryTables::default(), Atlas::default());
+        for (term, entry) in stored {
+            put(&mut tables, &mut atlas, term << TERM_SHIFT, entry.clone());
+        }
+        Controller::open(0, &mut tables, term, &MapChange::default(), None, Policy::default())
+            .unwrap()
+            .is_none()
+    }
+
+    #[test]
+    fn a_takeover_by_an_earlier_release_needs_no_census_but_each_later_era_does() {
+        let taken_over = FORCED_LEAP + 3;
+        let stored = [(taken_over, Entry::Control(vec![NodeId(1)]))];
+        assert!(!needs_census(&stored, taken_over + 1));
+        assert!(needs_census(&stored, Era::after(taken_over).start()));
+        assert!(needs_census(&stored, taken_over + FORCED_LEAP));
+        assert!(needs_census(&[(3, Entry::Control(vec![NodeId(1)]))], taken_over));
+    }
+
+    /// An executor that outlives a restore raises the version to that of the lost history.
+    #[test]
+    fn a_stored_era_counts_and_not_the_version() {
+        let (era, lost) = (Era::after(3), FORCED_LEAP + 3);
+        let stored = [(era.start(), Entry::Era(era)), (lost, Entry::Control(vec![NodeId(1)]))];
+        assert!(!needs_census(&stored, era.start() + 1) && needs_census(&stored, lost));
+    }
 }
