@@ -345,16 +345,36 @@ fn one_space_is_put_back_in_a_cluster_in_use_and_its_pending_work_is_listed() {
 fn a_backup_starts_again_however_many_stores_fail() {
     let (pin, range) = (Pin { node: NodeId(1), id: 1 }, HashRange { first: 0, last: 0 });
     let node = Server::answering(move |requests| {
-        let (status, body) = match requests.len() {
+        let (status, body) = match requests.len() - 1 {
+            0 => ("400 Bad", Ok(br#"{"error":{"code":"bad_request","message":"no cursor"}}"#.into())),
             odd if odd % 2 == 1 => ("200 OK", postcard::to_stdvec(&vec![Cursor { pin, range, after: None }])),
             2 => ("500 Bad", Ok(br#"{"error":{"code":"load_failed","message":"a bad block"}}"#.into())),
-            ..20 => ("404 Not Found", Ok(br#"{"error":{"code":"not_found","message":"gone"}}"#.into())),
+            3..20 => ("404 Not Found", Ok(br#"{"error":{"code":"not_found","message":"gone"}}"#.into())),
             _ => ("200 OK", postcard::to_stdvec(&RowPage::default())),
         };
         Some(response(status, body.unwrap()))
     });
-    let (url, folder) = (format!("http://{}", node.address), TempDir::new().unwrap());
-    let mut backup = Command::new(BINARY);
-    backup.args(["backup", "--url", &url, "--token", "any", "--to"]).arg(folder.path());
-    assert_contains(stdout(&backup.output().unwrap()), "Backed up");
+    assert_contains(stdout(&back_up_from(&node, TempDir::new().unwrap().path())), "Backed up");
+}
+
+#[test]
+fn a_backup_of_an_earlier_version_is_refused_and_leaves_its_place_empty() {
+    let node = Server::answering(|requests| {
+        Some(match requests.last()?.contains("/renew") {
+            true => response("404 Not Found", r#"{"error":{"code":"not_found","message":"no such path"}}"#),
+            false => response("200 OK", postcard::to_stdvec(&Vec::<Cursor>::new()).unwrap()),
+        })
+    });
+    let folder = TempDir::new().unwrap();
+    assert_contains(stderr(&back_up_from(&node, folder.path())), "command of the cluster's own version");
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
+
+fn back_up_from(node: &Server, place: &Path) -> Output {
+    let url = format!("http://{}", node.address);
+    Command::new(BINARY)
+        .args(["backup", "--url", &url, "--token", "any", "--to"])
+        .arg(place)
+        .output()
+        .unwrap()
 }

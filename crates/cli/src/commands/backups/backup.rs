@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use serde_json::json;
 use tidewell_model::backup::{Cursor, RowPage};
@@ -16,6 +16,7 @@ use crate::client::{Client, NoAnswer, is_refusal};
 use crate::commands::connection::Connection;
 use crate::output;
 
+const RENEW: &str = "/v1/backup/renew";
 const FILE_BYTES: usize = 8 << 20;
 /// A backup that loses its snapshots is given up only after both.
 const ATTEMPTS: u32 = 5;
@@ -51,7 +52,20 @@ impl Backup {
     }
 }
 
+/// Renews nothing, which a node that has renewals refuses as malformed.
+fn check_version(client: &Client) -> Result<()> {
+    match client.call(&post(RENEW, &())?) {
+        Err(error) if is_refusal(&error, "not_found") => bail!(
+            "the cluster runs a version before 0.3.0, which could not restore this command's backup; \
+             use the `tidewell` command of the cluster's own version"
+        ),
+        Err(error) if !is_refusal(&error, "bad_request") => Err(error),
+        _ => Ok(()),
+    }
+}
+
 fn take(client: &Client, archive: &Archive) -> Result<Manifest> {
+    check_version(client)?;
     let (mut attempts, began) = (1, Instant::now());
     loop {
         let cursors = fetch(client, post("/v1/backup", &())?)?;
@@ -126,7 +140,7 @@ impl Renewal<'_> {
     fn send_if_due(&mut self, cursors: &VecDeque<Cursor>) -> Result<()> {
         if Instant::now() >= self.due_at {
             for cursor in BTreeMap::from_iter(cursors.iter().map(|it| (it.pin.node, it))).into_values() {
-                fetch::<()>(self.client, post("/v1/backup/renew", cursor)?)?;
+                fetch::<()>(self.client, post(RENEW, cursor)?)?;
             }
             self.due_at = Instant::now() + RENEW_EVERY;
         }
