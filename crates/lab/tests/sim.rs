@@ -106,6 +106,11 @@ fn snapshots_from_both_sides_of_retirements_or_splits_lose_no_write_but_those_be
 }
 
 #[test]
+fn snapshots_from_before_splits_lose_no_shard_if_the_control_group_calls_no_roll() {
+    run_all(0..24, tidewell_lab::sim::run_restore_without_a_roll_call);
+}
+
+#[test]
 fn a_roll_call_does_without_a_store_only_on_the_operators_word_or_if_it_had_long_been_down() {
     run_all(0..10, run_missed_roll_call);
 }

@@ -34,7 +34,7 @@ pub use self::lost_majority::{
 };
 pub use self::missed_splits::run_return_after_missed_splits;
 pub use self::stays_away::{run_missed_roll_call, run_store_stays_away};
-pub use self::straddled::{run_restore_of_strangers, run_straddled_restore};
+pub use self::straddled::{run_restore_of_strangers, run_restore_without_a_roll_call, run_straddled_restore};
 pub use self::summary::Summary;
 pub use self::trial::{Passed, run_restoring_seed, run_seed, run_strained_seed};
 

@@ -77,17 +77,57 @@ pub fn run_straddled_restore(seed: u64) -> Result<Passed> {
         let write =
             async |visit| written.extend(write_where_possible(&client, &format!("visit-{visit}")).await);
         let visits = recover_all(&client, write).await?;
-        await_three_copies(&client).await?;
-        let is_ready = |store: &Machine| {
-            store.hardware.readings.lock().as_ref().is_some_and(|it| it.readiness().is_ok())
-        };
-        let running = || machines.iter().filter(|it| it.is_store() && !it.conditions().retired);
-        until("every store to be ready", async || Ok(running().all(is_ready))).await?;
-        for (space, id) in &written {
-            ensure!(client.get(space, id).await? == true, "{space} has lost the write {id:?}");
-        }
+        check_whole(&client, &machines, &written).await?;
         Ok(Passed::of(&world, BTreeMap::from([("visits of the operator".into(), visits as u64)])))
     })
+}
+
+/// Stores join, so shards split and move. Most founders go back to before that, but a majority of the control group
+/// has written nothing since its snapshots. Its markers fit, so nobody calls the roll.
+pub fn run_restore_without_a_roll_call(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let (stores, early) = (6, 2..6);
+        let world = World::new(seed, |rng| Knobs { stores, ..Knobs::of_a_fleet(rng) });
+        let (mut machines, client) = found_with_data(&world).await?;
+        let mut executors = machines.split_off(stores);
+        let mut written = write_where_possible(&client, "before").await;
+        ensure!(written.len() == SPACES, "the cluster did not take all writes");
+        sleep(WAVE).await;
+        let snapshots =
+            Vec::from_iter(machines[early.clone()].iter().map(|store| store.disk.copy(&mut *world.rng())));
+
+        let shards = client.cluster().await?.shards;
+        machines.extend((7..=9).map(|number| Machine::new(&world, Role::Store, number, number)));
+        machines.iter_mut().for_each(Machine::start);
+        until("splits", async || Ok(client.cluster().await?.shards > shards)).await?;
+        let lull = world.rng().random_range(WAVE / 2..2 * WAVE);
+        sleep(lull).await;
+        join_all(machines.iter_mut().map(Machine::end_process)).await;
+        put_back(&world, &mut machines[early], snapshots).await;
+        world.network().drop_packets_among(&Vec::from_iter(machines.iter().map(|store| store.info.id())));
+
+        machines.append(&mut executors);
+        machines.iter_mut().for_each(Machine::start);
+        sleep(WAVE).await;
+        written.extend(write_where_possible(&client, "after").await);
+        let write =
+            async |visit| written.extend(write_where_possible(&client, &format!("visit-{visit}")).await);
+        let visits = recover_all(&client, write).await?;
+        check_whole(&client, &machines, &written).await?;
+        Ok(Passed::of(&world, BTreeMap::from([("visits of the operator".into(), visits as u64)])))
+    })
+}
+
+async fn check_whole(client: &Client, machines: &[Machine], written: &[(String, String)]) -> Result<()> {
+    await_three_copies(client).await?;
+    let is_ready =
+        |store: &Machine| store.hardware.readings.lock().as_ref().is_some_and(|it| it.readiness().is_ok());
+    let running = || machines.iter().filter(|it| it.is_store() && !it.conditions().retired);
+    until("every store to be ready", async || Ok(running().all(is_ready))).await?;
+    for (space, id) in written {
+        ensure!(client.get(space, id).await? == true, "{space} has lost the write {id:?}");
+    }
+    Ok(())
 }
 
 /// Three stores replace the founders between the snapshots, and are not emptied. Counts the sides that then take writes.
