@@ -19,7 +19,7 @@ async fn put(client: &Client, space: &str, text: &str) -> Result<()> {
 }
 
 /// Repeats the command until only groups without a copy are left, and returns their ids.
-async fn recover(client: &Client, lost: &[&str]) -> Result<Vec<String>> {
+pub async fn recover(client: &Client, lost: &[&str]) -> Result<Vec<String>> {
     let body = json!({ "lost": lost, "acceptDataLoss": true });
     let (request, mut groups) = (Request::new(Method::POST, "/v1/cluster/recover").json(&body), Vec::new());
     until("the survivors to take over", async || {

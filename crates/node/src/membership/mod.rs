@@ -25,7 +25,8 @@ use crate::switchboard::Switchboard;
 pub const RETIRED: &str = "has been retired; only a node with a new name can join";
 pub(crate) const FENCED: &str = "this store was named as lost to `tidewell cluster recover`, and the cluster has gone on \
     without its data; if that command lists shards with no copy left, keep this folder and see `tidewell cluster \
-    salvage --help`; otherwise the data must never serve again: retire the store with `tidewell cluster remove`, or \
+    salvage --help`; if the stores were just restored from snapshots of before that, stop all nodes, executors too, \
+    and put the snapshots back again; otherwise the data must never serve again: retire the store with `tidewell cluster remove`, or \
     start it with an empty --data folder";
 
 const FORKED: &str = "the other stores were restored from snapshots of a time when this one was down, and have gone on \
