@@ -4,7 +4,7 @@
 // that leaves no outcome open. It closes soon after its last answer, and so keeps no process alive.
 import type { Untyped } from "./context.js";
 import { parse } from "./json.js";
-import { BAD_TOKEN, hangUp, type WebSocketClass } from "./socket.js";
+import { BAD_TOKEN, DOUBTED_TOKEN, hangUp, type WebSocketClass } from "./socket.js";
 import type { Stop } from "./timing.js";
 
 export interface Answer {
@@ -65,9 +65,11 @@ export class Link {
     this.#socket.onmessage = ({ data }: { data: string }) => this.#receive(data);
     this.#socket.onerror = () => this.#fail("the WebSocket failed");
     this.#socket.onclose = ({ code, reason }: { code: number; reason: string }) => {
-      if (code !== BAD_TOKEN) return this.#fail(`the WebSocket closed with ${code} ${reason}`);
-      const body = { error: { code: "unauthorized", message: reason } };
-      for (const { resolve } of this.#unsent) resolve({ status: 401, body });
+      if (code !== BAD_TOKEN && code !== DOUBTED_TOKEN)
+        return this.#fail(`the WebSocket closed with ${code} ${reason}`);
+      const [status, name] = code === BAD_TOKEN ? [401, "unauthorized"] : [503, "unavailable"];
+      const body = { error: { code: name, message: reason } };
+      for (const { resolve } of this.#unsent) resolve({ status, body });
       this.#end(reason, false);
     };
   }

@@ -8,7 +8,7 @@ import { TidewellError } from "./errors.js";
 import type { Nodes } from "./nodes.js";
 import { Rebuffs } from "./rebuffs.js";
 import { refusal } from "./refusal.js";
-import { BAD_TOKEN, hangUp, joiningParts, openSocket, type WebSocketClass } from "./socket.js";
+import { BAD_TOKEN, DOUBTED_TOKEN, hangUp, joiningParts, openSocket, type WebSocketClass } from "./socket.js";
 import { after, backoffMs } from "./timing.js";
 import type { Token, Tokens } from "./tokens.js";
 import type { Watch } from "./watch.js";
@@ -155,6 +155,7 @@ export class Live {
     socket.onmessage = ({ data }: { data: string }) => link === this.#link && this.#receive(link, join(data));
     socket.onerror = () => this.#drop(link, new TidewellError("unavailable", `cannot reach ${link.url}`));
     socket.onclose = ({ code, reason }: { code: number; reason: string }) => {
+      this.tokens.discardIfDoubted(link.token ?? "", code === DOUBTED_TOKEN ? reason : undefined);
       if (code === BAD_TOKEN) this.#refused(link, refusal(401, { code: "unauthorized", message: reason }));
       else this.#drop(link, new TidewellError("unavailable", `${link.url} closed with ${code} ${reason}`));
     };

@@ -16,8 +16,9 @@ export type WebSocketClass = new (
   onerror: Untyped;
 };
 
-/** A close code. */
+/** Close codes. */
 export const BAD_TOKEN = 4401;
+export const DOUBTED_TOKEN = 4503;
 const KNOCK_MS = 4000;
 
 export function openSocket(Socket: WebSocketClass, nodeUrl: string): InstanceType<WebSocketClass> {

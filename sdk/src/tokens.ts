@@ -41,6 +41,11 @@ export class Tokens {
     if (this.#current?.text === text) this.#current = undefined;
     return typeof this.source !== "string";
   }
+
+  /** A node that is unsure of the time gives no 401 for an old token, but a 503 that names it. */
+  discardIfDoubted(text: string, message: string | undefined): void {
+    if (message?.startsWith("the token ")) this.discard(text);
+  }
 }
 
 async function obtain(source: () => string | Promise<string>): Promise<Token> {

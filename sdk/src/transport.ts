@@ -158,6 +158,7 @@ export class Transport {
         if (next === "renew") continue;
       } else {
         rebuffs?.allowRenewal();
+        this.tokens.discardIfDoubted(token, answer?.body?.error?.message);
         this.#retries.onFailure();
       }
       if (answer) trail.failure = refusal(answer.status, answer.body?.error);

@@ -137,6 +137,7 @@ impl Claims {
     pub(crate) fn check_time(&self, now: Now) -> Result<(), ApiError> {
         let Some(flaw) = self.flaw_between(now.wall, now.wall) else { return Ok(()) };
         if now.doubt.is_wide() && self.flaw_between(now.floor(), now.doubt.ceiling(now.wall)).is_none() {
+            // The npm package renews its token on these first words.
             let message = format!("{flaw} by this node's time, but too few machines have confirmed that");
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
