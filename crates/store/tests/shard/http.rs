@@ -235,6 +235,7 @@ fn retry_after_is_honoured_in_each_of_its_forms_also_by_a_new_leader() {
         (&[("retry-after", "Fri Jan 15 08:05:00 2027")], 300_000),
         (&[("retry-after", now)], 250),
         (&[("retry-after", "soon")], 250),
+        (&[("retry-after", "Fri, 15 Jan 2027 09:05:00 CET")], 250),
     ];
     for (headers, wait) in forms {
         let world = &mut requesting(1);
