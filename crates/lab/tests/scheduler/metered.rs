@@ -1,4 +1,6 @@
-//! Tables that count what is written to them.
+//! Tables that count what is written to them, and the rows that scans pass.
+
+use std::cell::Cell;
 
 use bytes::Bytes;
 use tidewell_model::storage::{HashRange, MemoryTables, Period, ReadError, Scan, Table, Txn, View};
@@ -6,6 +8,7 @@ use tidewell_model::storage::{HashRange, MemoryTables, Period, ReadError, Scan, 
 pub struct Metered<'a> {
     pub tables: &'a mut MemoryTables,
     pub bytes: usize,
+    pub scanned: Cell<usize>,
 }
 
 impl View for Metered<'_> {
@@ -14,7 +17,10 @@ impl View for Metered<'_> {
     }
 
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
-        self.tables.scan(scan, visit)
+        self.tables.scan(scan, &mut |key, row| {
+            self.scanned.update(|count| count + 1);
+            visit(key, row)
+        })
     }
 }
 

@@ -4,7 +4,7 @@ use tidewell_model::request::LoadFault;
 use tidewell_model::{Json, SpaceHash};
 
 use crate::followers::{NOTHING, slow_down_waves, told};
-use crate::language::{Op, get, increment};
+use crate::language::{Op, get, increment, list};
 use crate::muting::{import, told_once_mended, write};
 use crate::overdue::{WRITES, mute, with_small_waves};
 use crate::user::SPACE;
@@ -266,4 +266,37 @@ fn told_of_an_import_above_new_inputs(derived_bytes: usize) -> usize {
 fn known_issue_a_value_that_is_stored_before_its_inputs_new_reads_fires_for_a_later_import() {
     assert_eq!(told_of_an_import_above_new_inputs(4 << 20), 0);
     assert_eq!(told_of_an_import_above_new_inputs(1), 0, "known issue: the import fires");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the import fires")]
+fn known_issue_a_write_to_what_a_muted_value_no_longer_reads_makes_it_fire_after_a_second_import() {
+    let told_after_a_write_to = |doc| {
+        let mut world = World::default();
+        world.deploy_following("p", &["@p/"], vec![("v", until_the_import())]);
+        world.settle();
+        world.fault("broken", LoadFault::Fail);
+        world.evict();
+        import(&mut world, "imported", 101).unwrap();
+        write(&mut world, doc, false);
+        import(&mut world, "unrelated", 1).unwrap();
+        told_once_mended(world)
+    };
+    assert_eq!(told_after_a_write_to("other"), 0);
+    assert_eq!(told_after_a_write_to("later"), 0, "known issue: the import fires");
+}
+
+#[test]
+fn muted_values_that_list_others_do_not_each_scan_all_muted_marks() {
+    const COUNT: usize = 200;
+    let (mut world, names) = (World::default(), Vec::from_iter((0..COUNT).map(|n| format!("v{n}"))));
+    world.deploy("q", vec![("one", vec![Op::Add(1)])]);
+    let reads = vec![list("@q/"), get("imported"), get("broken")];
+    world.deploy_following("p", &["@p/"], names.iter().map(|name| (name.as_str(), reads.clone())).collect());
+    mute(&mut world, "other");
+    import(&mut world, "unrelated", 1).unwrap();
+    world.clear_faults();
+    world.settle();
+    assert!(world.most_scanned < 10 * COUNT, "{} rows", world.most_scanned);
+    assert_eq!(told(&world), NOTHING);
 }

@@ -22,6 +22,8 @@ const NOTES_DELETED_PER_WAVE: usize = 512;
 const NEVER_MUTED: Seq = 0;
 /// Stands for the seq of a note that cannot be read.
 const MALFORMED: Seq = Seq::MAX;
+const NOTES_OF_MUTED: &str = "@@";
+const AFTER_NOTES_OF_MUTED: &str = "@A";
 
 /// Those of a wave's changed values that fire less than others.
 pub(super) struct Spared<'w> {
@@ -216,12 +218,19 @@ impl Edit<'_> {
     }
 
     fn note_after(&self, since: Seq, span: &Span, counts: impl Fn(&str) -> bool) -> Result<Option<Seq>> {
-        let mut found = None;
-        self.stored.scan(&WRITTEN, span, |key, row| {
-            let seq = decode(row).unwrap_or(MALFORMED);
-            found = (seq > since && str::from_utf8(key).is_ok_and(&counts)).then_some(seq);
-            Ok(found.is_none())
-        })?;
+        let (mut found, mut rest) = (None, Some(span.clone()));
+        while let Some(span) = rest.take() {
+            self.stored.scan(&WRITTEN, &span, |key, row| {
+                // Each muted value asks, so none may pass over the notes of all the others.
+                if key.starts_with(NOTES_OF_MUTED.as_bytes()) {
+                    rest = Some(span.clone().from(&Text::from(AFTER_NOTES_OF_MUTED)));
+                    return Ok(false);
+                }
+                let seq = decode(row).unwrap_or(MALFORMED);
+                found = (seq > since && str::from_utf8(key).is_ok_and(&counts)).then_some(seq);
+                Ok(found.is_none())
+            })?;
+        }
         Ok(found)
     }
 
@@ -295,7 +304,7 @@ impl Edit<'_> {
             return Ok(());
         }
         let (mut ids, mut pending) = (Vec::new(), Pending::default());
-        self.stored.scan(&WRITTEN, &Span::under(&key_of_muted("@")), |key, _| {
+        self.stored.scan(&WRITTEN, &Span::under(&Text::from(NOTES_OF_MUTED)), |key, _| {
             ids.extend(str::from_utf8(&key[1..]).ok().and_then(|id| DocId::new(id).ok()));
             Ok(true)
         })?;
