@@ -4,7 +4,7 @@
 
 **Cause.** The handler lost to the writes and took turns. A turn waited for the loads of all that the handler waited for, though an index keeps its progress without one. Its shield put other handlers off in the same way.
 
-**Fix.** Turns and shields pass over a job that waits for a scan, directly or through derived values, and its losses start anew. They still wait while a batch of the scan is itself starved, and for the batches that catch up after the scan, so the handler cannot starve there.
+**Fix.** Turns and shields pass over a job that waits for a scan, directly or through derived values, and its losses start anew. They still wait while a batch of the scan is itself starved, and for the batches that catch up after the scan, as long as their rows fit one wave. If they do not, the handler [can starve](a-handler-that-reads-an-index-starves-under-bulk-writes.md). A scan could also still [run inside another job's turn](a-rebuild-ran-inside-another-jobs-turn.md).
 
 **Cost.** After the scan the handler may have to lose three times again before it gets a turn. Writes to the documents of the batch that is being scanned can still be held for that batch.
 

@@ -226,3 +226,85 @@ fn a_handler_gets_through_a_scan_and_its_last_batch_though_their_documents_keep_
         world.finish();
     }
 }
+
+/// Each batch takes 100 ms of the executor's thread, as with a slow key.
+#[test]
+fn a_rebuild_does_not_run_to_its_end_inside_the_turn_of_another_job() {
+    // The second is a document of the index, so the scan loses too. The third has a reader wait for the scan.
+    for (hot, is_read) in [("hot", false), ("docs/1", false), ("hot", true)] {
+        let mut world = World::new(Setup { steps_per_ms: 1, max_delay: 3, ..Setup::default() });
+        fill(&mut world, 10_000);
+        world.deploy_plain(&["loser"]);
+        world.deploy_indexed("p", INDEX, Vec::new());
+        world.run("p", vec![count()]);
+        world.settle();
+        world.take_started();
+        world.deploy_indexed("p", INDEX, vec![("new", vec![get(hot), count()])]);
+        let reader = is_read.then(|| world.post("p", vec![get("@p/new")]));
+        let (began, turns) = (world.now, world.total(|stats| stats.turns_taken));
+        let (mut batches, mut in_a_row, mut most_in_a_row) = (0, 0, 0);
+        while batches < 10_000 / 512 {
+            assert!(world.now - began < 60_000, "the scan starves");
+            if world.now.is_multiple_of(5) {
+                world.put(hot, 100 + world.now % 47);
+                world.try_post("loser", vec![get(hot), set("seen")]);
+            }
+            world.step();
+            for run in world.take_started() {
+                if run == "@p/#by" {
+                    (batches, in_a_row) = (batches + 1, in_a_row + 1);
+                    most_in_a_row = most_in_a_row.max(in_a_row);
+                    let now = world.now;
+                    world
+                        .nodes
+                        .iter_mut()
+                        .for_each(|node| node.paused_until = node.paused_until.max(now) + 100);
+                } else if !run.starts_with('@') {
+                    in_a_row = 0;
+                }
+            }
+        }
+        assert!(most_in_a_row < 8, "no handler ran during {most_in_a_row} batches ({hot}, {is_read})");
+        assert!(world.total(|stats| stats.turns_taken) > turns);
+        if let Some(reader) = reader {
+            world.outcome(&reader).unwrap();
+        }
+        world.finish();
+    }
+}
+
+/// Whether a handler that reads the index ends while a client rewrites all its documents, commit after commit.
+fn gets_through_bulk_writes(derived_bytes: usize) -> bool {
+    let executor = Config { derived_bytes, ..Config::new(0, 0) };
+    let mut world = World::new(Setup { executor, steps_per_ms: 1, max_delay: 3, ..Setup::default() });
+    fill(&mut world, 4_000);
+    world.deploy_indexed("p", INDEX, Vec::new());
+    world.run("p", vec![count()]);
+    let mut event = None;
+    for commit in 1..100 {
+        world.put_all((0..4_000).map(|n| (format!("docs/{n}"), Json::of(&(100 + (n + commit) % 50)))));
+        world.run_for(8);
+        let event = event.get_or_insert_with(|| world.post("p", vec![count()]));
+        if world.is_done(event) {
+            break;
+        }
+    }
+    let event = event.unwrap();
+    let got_through = world.is_done(&event);
+    assert!(got_through || world.total(|stats| stats.turns_taken) > 10, "it has had no turns");
+    world.outcome(&event).unwrap();
+    world.finish();
+    got_through
+}
+
+#[test]
+fn a_handler_gets_through_bulk_writes_whose_index_rows_fit_a_wave() {
+    assert!(gets_through_bulk_writes(4 << 20));
+}
+
+/// The wave that takes the rows ends the turn, and the writes that it held put the index behind again.
+#[test]
+#[should_panic(expected = "the handler starves")]
+fn known_issue_a_handler_starves_under_bulk_writes_whose_index_rows_fill_a_wave() {
+    assert!(gets_through_bulk_writes(100_000), "the handler starves");
+}

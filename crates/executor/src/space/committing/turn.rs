@@ -225,8 +225,12 @@ impl Space {
 
     /// Not while a batch of the scan is itself starved, and not for the batches that catch up after it.
     fn waits_for_scan(&self, id: JobId) -> bool {
-        let last = self.end_of_waits(id).filter(|(last, _)| *last != id).map(|(last, _)| &self.jobs[&last]);
-        last.is_some_and(|job| job.is_scanning && job.shield.is_none())
+        self.end_of_waits(id).is_some_and(|(last, _)| last != id && self.is_unshielded_scan(last))
+    }
+
+    /// It keeps its progress, so it needs no turn.
+    pub(in crate::space) fn is_unshielded_scan(&self, id: JobId) -> bool {
+        self.jobs.get(&id).is_some_and(|job| job.is_scanning && job.shield.is_none())
     }
 
     /// The job itself, or the one that it waits for in the end.
@@ -244,6 +248,7 @@ impl Space {
     pub(in crate::space) fn put_favourite_first(&mut self) {
         let favourite = self.contention.favourite.filter(|_| self.contention.holds_turn());
         if let Some(next) = favourite.and_then(|id| self.ready_for(id))
+            && !self.is_unshielded_scan(next)
             && let Some(at) = self.ready_readers.iter().position(|id| *id == next)
         {
             self.ready_readers.remove(at);

@@ -199,10 +199,17 @@ impl Space {
                 .is_none_or(|id| Some(id) > self.pace.closes_after || self.jobs[&id].slices > 0)
     }
 
-    /// A turn is for the work that lost to direct writes, and not for reads that have come since.
+    /// A turn is for the work that lost to direct writes, and not for reads that have come since, or for scans.
     fn must_use_turn(&self) -> bool {
         let has_served = !self.queries.parked.is_empty() && !self.is_favourite_busy();
-        self.contention.holds_turn() && !has_served && self.next_read() <= self.pace.closes_after
+        self.contention.holds_turn()
+            && !has_served
+            && self.next_read() <= self.pace.closes_after
+            && !self.has_only_scans_ready()
+    }
+
+    fn has_only_scans_ready(&self) -> bool {
+        !self.ready_readers.is_empty() && self.ready_readers.iter().all(|id| self.is_unshielded_scan(*id))
     }
 
     /// The first of the ready readers, if it is a client's.
