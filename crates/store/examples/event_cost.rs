@@ -104,6 +104,7 @@ fn event(round: u64) -> [Request; 2] {
         keeps_turn: false,
         traceable: Default::default(),
         vouched: Vec::new(),
+        disturbed: Vec::new(),
         is_first: false,
         awaits_first_values: false,
         spares_followed: false,

@@ -174,6 +174,8 @@ pub struct Ledger {
     pub listed: bool,
     pub value_changed: bool,
     pub inputs_changed: bool,
+    /// It may have read them only over a write that was withdrawn.
+    pub inputs_are_doubtful: bool,
     /// Its stored mark may be muted, since it has been stuck, or was stale under an earlier holder.
     pub is_overdue: bool,
     pub hops: Option<Hops>,

@@ -32,4 +32,5 @@ mod strained;
 mod told;
 mod user;
 mod wave_size;
+mod withdrawn;
 mod world;

@@ -14,9 +14,11 @@ use tidewell_model::watch::Target;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, Json};
 
+use crate::followers::told;
 use crate::language::{Op, id, name};
 use crate::reference::cycle;
 use crate::user::SPACE;
+use crate::withdrawn::lose_a_race;
 use crate::world::{Setup, World};
 
 const PROGRAMS: [&str; 4] = ["p0", "p1", "p2", "p3"];
@@ -38,6 +40,8 @@ struct Dice {
     has_indexes: bool,
     /// Some programs follow their own derived values.
     has_triggers: bool,
+    /// The shortest prefix that is listed or indexed. Only the empty one holds other documents than those of the dice.
+    widest: &'static str,
 }
 
 impl Dice {
@@ -47,6 +51,7 @@ impl Dice {
             derived_reads: 0.0,
             has_indexes: false,
             has_triggers: false,
+            widest: "",
         };
         dice.derived_reads = dice.pick(&[0.1, 0.3, 0.5]);
         dice
@@ -78,6 +83,7 @@ impl Dice {
     fn listing(&mut self) -> ListQuery {
         let near = self.readable();
         let prefix = &near[..self.pick(&[0, 1, 2, near.len() - 1, near.len() - 1])];
+        let prefix = if prefix.is_empty() { self.widest } else { prefix };
         let after = (self.below(3) == 0).then(|| near.as_str().into());
         let limit = (self.below(2) == 0).then(|| self.below(4) as u32);
         ListQuery { prefix: prefix.into(), after, limit, reverse: self.below(2) == 0 }
@@ -102,7 +108,7 @@ impl Dice {
     fn release<'a>(&mut self, program: &'a str) -> impl Fn(&mut World) -> u64 + use<'a> {
         let names = &INDEXES[..if self.has_indexes { self.below(3) as usize } else { 0 }];
         let indexes: Vec<_> =
-            names.iter().map(|index| (*index, self.pick(&["a/", "a/", "b/", ""]))).collect();
+            names.iter().map(|index| (*index, self.pick(&["a/", "a/", "b/", self.widest]))).collect();
         let (derived, own) = (self.derived(), format!("@{program}/"));
         let follows = self.has_triggers && self.below(2) == 0;
         move |world| {
@@ -349,6 +355,42 @@ fn triggers_hear_of_each_write_through_handovers_between_full_waves() {
                     }
                 }
             }
+        }
+        world.finish();
+    }
+}
+
+#[test]
+fn triggers_hear_of_each_write_and_of_no_import_after_lost_races() {
+    for seed in seeds(0..100) {
+        let mut dice = Dice { has_indexes: seed.is_multiple_of(3), widest: "b", ..Dice::new(seed) };
+        let mut world = World::new(Setup { seed, max_delay: dice.pick(&[1, 3]), ..Setup::default() });
+        world.deploy_plain(&["p"]);
+        world.deploy_following("ear", &[dice.pick(&["@", "@p0/", "@p1/x"])], Vec::new());
+        PROGRAMS.iter().for_each(|program| dice.deploy(&mut world, program));
+        for round in 0..10 {
+            world.commit(SPACE, dice.writes());
+            world.settle();
+            let (earlier, has_writes) = (told(&world).len(), dice.below(2) == 0);
+            world.fault(dice.pick(&["a/", "a/1", "b/"]), LoadFault::Fail);
+            world.evict();
+            let steps = dice.several(3, |dice| vec![Op::Add(dice.below(3)), Op::Set(dice.doc())]);
+            lose_a_race(&mut world, steps.concat(), &["guard"]);
+            for _ in 0..4 {
+                world.run_for(dice.pick(&[0, 2, 10, 40]));
+                match dice.below(6) {
+                    0..2 if has_writes => drop(world.commit(SPACE, dice.writes())),
+                    2 => world.evict(),
+                    _ => drop(world.commit_as(SPACE, dice.writes(), true)),
+                }
+            }
+            world.run_for(100);
+            world.clear_faults();
+            world.settle();
+            assert!(
+                has_writes || told(&world).len() == earlier,
+                "seed {seed}: an import fired in round {round}"
+            );
         }
         world.finish();
     }

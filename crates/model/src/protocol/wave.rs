@@ -173,6 +173,8 @@ pub struct Wave {
     /// If it has no room for all that has been computed: the stretches of values that it leaves right, whatever marks those
     /// that they read have. Each is given by its first and last id. Sorted.
     pub vouched: Vec<(DocId, DocId)>,
+    /// The followed values that it marks stale, perhaps only because they read what a withdrawn run had written.
+    pub disturbed: Vec<DocId>,
     /// No wave has committed since the holder opened the space.
     pub is_first: bool,
     /// Some value that its own program follows has yet to be stored for the first time, so writes must still be noted.

@@ -202,6 +202,7 @@ impl World {
             keeps_turn: false,
             traceable: Default::default(),
             vouched: Vec::new(),
+            disturbed: Vec::new(),
             is_first: false,
             awaits_first_values: false,
         }

@@ -122,7 +122,8 @@ impl Space {
             return if may_go { self.removal(ix, part) } else { self.postponement(ix, part) };
         };
         let has_value = ledger.value_changed && matches!(cell.pending(), Some(Some(_)));
-        if node.status != Status::Clean && (has_value || !node.logs.is_empty()) {
+        if node.status != Status::Clean && (has_value || ledger.inputs_are_doubtful || !node.logs.is_empty())
+        {
             return self.withholding(ix, part);
         }
         let fits = if ledger.value_changed || ledger.inputs_changed || !node.logs.is_empty() {
@@ -195,7 +196,7 @@ impl Space {
         self.stale_mark(ix, part)
     }
 
-    /// For a value or logs whose inputs have changed since. They may be of a state that never commits, as when a run
+    /// For the results of an evaluation whose inputs have changed since. They may be of a state that never commits, as when a run
     /// was withdrawn. The node is listed again once it has been evaluated.
     fn withholding(&mut self, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
         mark!("a wave leaves out a value that is out of date");

@@ -4,6 +4,7 @@
 //! derived values. `turn` keeps conflicts from starving anyone, `oversize` makes the next wave smaller than
 //! one that did not fit, `causes` counts a run's hops, and `gate` keeps in what has yet to commit.
 //! `overdue` orders the ledger so that the store can tell which values fire, and `vouching` keeps that so through a handover.
+//! `withdrawn` keeps it so where runs never commit.
 
 pub mod causes;
 pub mod footprint;
@@ -15,3 +16,4 @@ pub mod oversize;
 pub mod turn;
 mod vouching;
 pub mod wave;
+mod withdrawn;

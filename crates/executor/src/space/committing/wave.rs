@@ -5,15 +5,16 @@
 //! then it is sent again as it is. If the lease ends first, the space just forgets it: the next holder
 //! finds its events either handled or pending.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewell_model::feed::Change;
 use tidewell_model::request::Request;
 use tidewell_model::wave::{ALL_STALE, Verdict, Wave, WaveFate, Write};
-use tidewell_model::{Millis, mark};
+use tidewell_model::{DocId, Millis, mark};
 
 use super::footprint::Footprint;
+use super::withdrawn::marked_among;
 use crate::cache::{CellIx, Ledger};
 use crate::context::{Context, Purpose};
 use crate::size::{KIB, Size};
@@ -31,6 +32,8 @@ const RESEND_AFTER_ERROR: Millis = 100;
 struct Flight {
     wave: Arc<Wave>,
     undo: Vec<(CellIx, Ledger)>,
+    /// What the runs that were withdrawn before its cut had written.
+    withdrawn: BTreeSet<DocId>,
     /// Some of its runs have been withdrawn, and the others are back in the open wave.
     doomed: bool,
     /// The store has said that it has a fate.
@@ -118,6 +121,8 @@ impl Space {
         if !self.waves.has_committed {
             self.mark_doubted_values();
         }
+        let withdrawn = std::mem::take(&mut self.followers.withdrawn);
+        let disturbed = self.mark_disturbed_values(&withdrawn);
         let derived = self.cut_derived(cx.config.derived_bytes);
         let followed_are_current = derived.stale_count == 0 || self.followed_are_current();
         let has_news = (std::mem::replace(&mut self.waves.said_all_stale, derived.stale_count == ALL_STALE))
@@ -152,6 +157,7 @@ impl Space {
             awaits_first_values: self.awaits_first_values(&derived.updates),
             traceable: derived.traceable,
             vouched: self.vouched_values(),
+            disturbed: marked_among(&disturbed, &derived.updates),
             is_first: !self.waves.has_committed,
             writes,
             derived: derived.updates,
@@ -164,8 +170,14 @@ impl Space {
         };
         let wave = Arc::new(wave);
         self.send_wave(cx, wave.clone());
-        self.waves.flight =
-            Some(Flight { wave, undo: derived.undo, doomed: false, decided: false, resend_at: None });
+        self.waves.flight = Some(Flight {
+            wave,
+            undo: derived.undo,
+            withdrawn,
+            doomed: false,
+            decided: false,
+            resend_at: None,
+        });
     }
 
     /// In the order in which the documents were first written, which the triggers that they fire keep.
@@ -242,6 +254,7 @@ impl Space {
                 cx.stats.conflicts += 1;
                 self.journal.unsend();
                 self.unsend_derived(flight.undo, &flight.wave.derived_logs);
+                self.followers.withdrawn.extend(flight.withdrawn);
                 self.withdraw_queries(None);
                 self.waves.send_no_later_than(cx.now + MARKS_LINGER);
                 if !flight.wave.asks_to_write {

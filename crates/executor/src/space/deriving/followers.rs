@@ -25,6 +25,8 @@ pub struct Followers {
     pub untouched: Vec<DocId>,
     /// The values that have been computed, and that a wave has left out since they go after their inputs.
     pub held_back: BTreeSet<DocId>,
+    /// What withdrawn runs had written, until a wave has marked the values that read it.
+    pub withdrawn: BTreeSet<DocId>,
 }
 
 fn prefixes_of(program: Option<&Program>) -> impl Iterator<Item = &Text> {

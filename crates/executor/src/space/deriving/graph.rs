@@ -248,12 +248,16 @@ impl Space {
         }
     }
 
-    /// Writes may go on without it.
-    pub(in crate::space) fn mark_overdue(&mut self, ix: CellIx) {
+    /// A suspect node has no stale mark, but rests on those of its inputs.
+    pub(in crate::space) fn give_own_mark(&mut self, ix: CellIx) {
         if self.status_of(ix) == Status::Suspect && !self.cache[ix].is_index() {
-            // So it gets a stale mark of its own.
             self.mark(ix, Status::Dirty, None);
         }
+    }
+
+    /// Writes may go on without it.
+    pub(in crate::space) fn mark_overdue(&mut self, ix: CellIx) {
+        self.give_own_mark(ix);
         self.cache[ix].ledger.is_overdue = true;
     }
 

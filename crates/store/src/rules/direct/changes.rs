@@ -151,6 +151,21 @@ impl Edit<'_> {
         Ok(rows.map(|change| (!change.unknown).then(|| (change.seq, keys(change)))).collect())
     }
 
+    /// The documents and programs of all change rows. It is `None` if one cannot be read.
+    pub(super) fn all_changed(&mut self) -> Result<Option<(Vec<DocId>, Vec<Name>)>> {
+        let (mut docs, mut programs) = (Vec::new(), Vec::new());
+        if self.header.change_weight > 0 {
+            for change in &self.changes()?.rows {
+                if change.unknown {
+                    return Ok(None);
+                }
+                docs.extend_from_slice(&change.docs);
+                programs.extend_from_slice(&change.programs);
+            }
+        }
+        Ok(Some((docs, programs)))
+    }
+
     /// Deletes the change rows up to `seen`.
     pub(in crate::rules) fn consume_changes(&mut self, seen: Seq) -> Result<()> {
         if self.header.derived_change <= seen {

@@ -38,6 +38,10 @@ pub(super) struct Spared<'w> {
 struct Pending<'a> {
     nodes: BTreeMap<&'a DocId, &'a DerivedUpdate>,
     writes: BTreeSet<&'a str>,
+    /// The programs of deploys that count though they may have no notes.
+    deploys: BTreeSet<&'a str>,
+    /// The values that are known to rest on a write, if all are asked about alike.
+    owed: Option<BTreeSet<DocId>>,
     /// The values that are known to rest on no write since a seq.
     spared: BTreeSet<(Seq, DocId)>,
     seen: Seq,
@@ -54,7 +58,7 @@ impl<'a> Pending<'a> {
             DerivedUpdate::Set { .. } | DerivedUpdate::Row { .. } => None,
         });
         let writes = wave.writes.iter().map(|write| write.id.as_str()).collect();
-        Self { nodes: nodes.collect(), writes, spared: BTreeSet::new(), seen: wave.seen, is_overtaken: false }
+        Self { nodes: nodes.collect(), writes, seen: wave.seen, ..Self::default() }
     }
 
     /// Whether a noted write is after `since`.
@@ -142,44 +146,69 @@ impl Edit<'_> {
         is_unknown: impl Fn(&GraphNode) -> bool,
         pending: &mut Pending<'_>,
     ) -> Result<bool> {
-        let (mut next, mut seen) = (vec![id.clone()], BTreeSet::new());
-        while let Some(id) = next.pop() {
-            if pending.spared.contains(&(since, id.clone())) || !seen.insert((since, id.clone())) {
+        // Each goes with the value through which it was reached.
+        let (mut next, mut seen) = (vec![(id.clone(), None)], BTreeMap::new());
+        while let Some((id, reader)) = next.pop() {
+            if pending.spared.contains(&(since, id.clone())) || seen.contains_key(&id) {
                 continue;
             }
-            let program = id.derived_parts().map_or("", |(program, _)| program);
-            let node = self.node_after(&id, pending)?;
-            if is_unknown(&node) || pending.counts(self.last_write(key_of_program(program))?, since) {
+            seen.insert(id.clone(), reader);
+            let is_owed = pending.owed.as_ref().is_some_and(|owed| owed.contains(&id)) || {
+                let node = self.node_after(&id, pending)?;
+                let values = node.inputs.iter().filter_map(|input| match input {
+                    Input::Doc(input) if input.is_derived() && !input.is_index_row() => Some(input),
+                    _ => None,
+                });
+                next.extend(values.map(|input| (input.clone(), Some(id.clone()))));
+                is_unknown(&node) || self.reads_a_write(&id, &node, since, pending)?
+            };
+            if is_owed {
+                if let Some(owed) = &mut pending.owed {
+                    owed.extend(std::iter::successors(Some(id), |id| seen[id].clone()));
+                }
                 return Ok(false);
             }
-            for input in node.inputs {
-                let is_written = match input {
-                    // An index's node stands for its rows.
-                    Input::Doc(id) if id.is_index_row() => false,
-                    Input::Range(range) if range.prefix.starts_with(INDEX_ROWS) => false,
-                    Input::Doc(id) if id.is_derived() => {
-                        next.push(id);
-                        false
-                    }
-                    Input::Doc(id) => {
-                        pending.writes.contains(id.as_str())
-                            || pending.counts(self.last_write(id.as_str().into())?, since)
-                    }
-                    Input::Range(range) if range.prefix.starts_with('@') => {
-                        pending.counts(self.deploy_in(&range, since)?, since)
-                    }
-                    Input::Range(range) => {
-                        holds_any(&range, &pending.writes)
-                            || pending.counts(self.write_in(&range, since)?, since)
-                    }
-                };
-                if is_written {
-                    return Ok(false);
+        }
+        pending.spared.extend(seen.into_keys().map(|id| (since, id)));
+        Ok(true)
+    }
+
+    /// The same for one node's own program, documents and listings.
+    fn reads_a_write(
+        &self,
+        id: &DocId,
+        node: &GraphNode,
+        since: Seq,
+        pending: &mut Pending<'_>,
+    ) -> Result<bool> {
+        let program = id.derived_parts().map_or("", |(program, _)| program);
+        if pending.deploys.contains(program)
+            || pending.counts(self.last_write(key_of_program(program))?, since)
+        {
+            return Ok(true);
+        }
+        for input in &node.inputs {
+            let is_written = match input {
+                // An index's node stands for its rows.
+                Input::Doc(id) if id.is_index_row() || id.is_derived() => false,
+                Input::Range(range) if range.prefix.starts_with(INDEX_ROWS) => false,
+                Input::Doc(id) => {
+                    pending.writes.contains(id.as_str())
+                        || pending.counts(self.last_write(id.as_str().into())?, since)
                 }
+                Input::Range(range) if range.prefix.starts_with('@') => {
+                    pending.deploys.iter().any(|program| range.may_hold_values_of(program))
+                        || pending.counts(self.deploy_in(range, since)?, since)
+                }
+                Input::Range(range) => {
+                    holds_any(range, &pending.writes) || pending.counts(self.write_in(range, since)?, since)
+                }
+            };
+            if is_written {
+                return Ok(true);
             }
         }
-        pending.spared.append(&mut seen);
-        Ok(true)
+        Ok(false)
     }
 
     /// A value's node as the wave leaves it. One that does not exist reads nothing.
@@ -260,6 +289,7 @@ impl Edit<'_> {
     /// Comes after the wave's marks. Notes that are left over do no harm, as they are older than any later mark or deploy.
     pub(in crate::rules) fn note_wave(&mut self, wave: &Wave, seq: Seq) -> Result<()> {
         self.renew_vouching(wave, seq)?;
+        self.mute_needless_marks(wave, seq)?;
         if wave.stale_count == 0 {
             // A malformed row is not counted off.
             self.header.muted_marks = 0;
@@ -279,6 +309,29 @@ impl Edit<'_> {
             })?;
             keys.iter().for_each(|key| self.delete_scanned(&WRITTEN, key));
             self.header.has_noted_writes = keys.len() == NOTES_DELETED_PER_WAVE;
+        }
+        Ok(())
+    }
+
+    /// A mark that only a withdrawn run has made owes triggers nothing. The value is right if it rested on no mark before
+    /// the wave, and neither a change row nor the wave writes what it read.
+    fn mute_needless_marks(&mut self, wave: &Wave, seq: Seq) -> Result<()> {
+        if wave.disturbed.is_empty() || self.header.stale_count == ALL_STALE {
+            return Ok(());
+        }
+        let Some((docs, programs)) = self.all_changed()? else { return Ok(()) };
+        let writes = docs.iter().chain(wave.writes.iter().map(|write| &write.id));
+        let mut pending = Pending {
+            writes: writes.map(DocId::as_str).collect(),
+            deploys: programs.iter().map(Name::as_str).collect(),
+            owed: Some(BTreeSet::new()),
+            ..Pending::default()
+        };
+        for id in &wave.disturbed {
+            if self.is_spared(id, seq, |node| node.stale, &mut pending)? {
+                mark!("a stale mark rests on no committed write");
+                self.mute_mark(id, seq, |row| row.stale_since == Some(seq))?;
+            }
         }
         Ok(())
     }
