@@ -12,6 +12,8 @@ A takeover stops only the heir, since the others are meant to be no majority. He
 
 **What failed.** The first fix asked only the survivors that the survey had listed. A tester of it lost writes again, with a voter that was refilled during the survey, and with a shard that the previous run had just made on its heir alone. The heir now also waits for each possible voter whose store answered the survey, and counts one that can still be refilled. It also ignores the order if its own generation has risen since the survey.
 
+A second tester slowed the heir's disk, and lost 3 s of writes. The others had waited only for a current map, which the same run brought. That wait no longer counts against them. If the map then shows that the group is stranded after all, the next run takes it over.
+
 **Rejected.** To mend only the survey. Its answers are of different moments, and its order can be late, so it can never be sure. To give up whenever a survivor leads: if that leader needs the heir for its majority, the heir has just taken that away, and the group would wait for the lost store.
 
 **Cost.** The command may still list such a shard, and one of its copies is out of it for a moment. If that copy led, there is an election.

@@ -389,7 +389,10 @@ impl<T> Group<T> {
                 mark!("a copy that only lags does without a voter's answer");
                 true
             }
-            None => self.has_all_answers(context, recovery, &survey),
+            None => {
+                self.has_all_answers(context, recovery, &survey)
+                    && !self.awaits_all_layouts(context, recovery, &survey)
+            }
         };
         let term = self.term_to_resume_in(context, recovery, &survey);
         if is_complete && recovery.survivors.is_none() && is_founding(survey.last_generation, survey.term) {
@@ -408,12 +411,11 @@ impl<T> Group<T> {
         }
     }
 
-    /// Whether it could recover without the operator.
+    /// Whether it could recover without the operator, once its map is current.
     pub(super) fn has_all_answers(&self, context: &Context<T>, recovery: &Recovery, survey: &Survey) -> bool {
         self.unheard(context, recovery, survey).next().is_none()
             && survey.last_generation >= context.rumour(self.id).generation
             && !self.is_majority_lost(context, recovery, survey)
-            && !self.awaits_all_layouts(context, recovery, survey)
     }
 
     /// Then the others may lack acknowledged writes, and only the operator can accept that. Before its

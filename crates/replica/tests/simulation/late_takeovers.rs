@@ -1,5 +1,7 @@
 //! The operator's remedy reaches a group that can go on by itself after all.
 
+use tidewell_model::era::FORCED_LEAP;
+
 use crate::cluster::{Cluster, Disk, id};
 use crate::serving::usual;
 
@@ -61,4 +63,22 @@ fn a_takeover_loses_nothing_if_a_voter_is_refilled_after_the_survivors_were_list
             cluster.check();
         }
     }
+}
+
+/// The same run brings the control group back, and a slow heir would then replace a majority that serves.
+#[test]
+fn a_group_that_waits_only_for_a_current_map_is_not_taken_over() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.write(0);
+    cluster.map_lags = true;
+    (0..3).for_each(|node| cluster.crash(node));
+    (0..2).for_each(|node| cluster.start(node));
+    cluster.restart_with(2, Disk::default());
+    cluster.run(5_000);
+    cluster.core(0).force_parts(1, &[id(1)], &[], &[0, 1, 2].map(id)).unwrap();
+    cluster.run(5_000);
+    assert_eq!(cluster.leader(1), None);
+    cluster.map_lags = false;
+    cluster.check();
+    assert!(cluster.learn_routes()[0].generation < FORCED_LEAP);
 }
