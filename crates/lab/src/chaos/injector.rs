@@ -21,7 +21,7 @@ use super::links::Links;
 use super::whole::wait_until_whole;
 use crate::check::history::Entry;
 use crate::fleet;
-use crate::local::{LocalCluster, folder};
+use crate::local::{LocalCluster, Role, folder};
 
 pub struct Injector<'a> {
     pub cluster: &'a mut LocalCluster,
@@ -56,11 +56,19 @@ impl<'a> Injector<'a> {
                 self.clients.recorder.record(space, began, Entry::LoadsFailed);
             }
         }
-        if !round.faults.iter().all(|fault| matches!(fault, Fault::Evict(_) | Fault::Loads { .. })) {
+        if round.faults.iter().any(|fault| self.silences_a_store(fault)) {
             self.clients.recorder.record("", began, Entry::Silence { from, until: fleet::now() });
         }
         self.clients.recorder.record("", began, Entry::Fault(format!("{round:?}")));
         self.check_health()
+    }
+
+    fn silences_a_store(&self, fault: &Fault) -> bool {
+        match fault {
+            Fault::Kill(node) | Fault::Pause(node) => self.cluster.names(Role::Store).contains(node),
+            Fault::KillAll | Fault::Cut(_) | Fault::Disk(..) | Fault::FillDisk(_) => true,
+            Fault::Evict(_) | Fault::Loads { .. } => false,
+        }
     }
 
     async fn begin(&mut self, fault: &Fault) -> Result<()> {

@@ -42,8 +42,15 @@ impl Clocks {
         self.doubts.push(from..=until + DOUBT_AFTER_SILENCE_MS);
     }
 
-    pub fn may_be_doubted(&self, reading: UnixMs) -> bool {
-        self.doubts.iter().any(|span| span.contains(&reading))
+    /// `None` if no leader had cause to doubt this time.
+    pub fn end_of_doubt(&self, time: UnixMs) -> Option<UnixMs> {
+        // They come in order, and one may run into the next.
+        let extend =
+            |end: Option<UnixMs>, span: &RangeInclusive<UnixMs>| match span.contains(&end.unwrap_or(time)) {
+                true => Some(*span.end()),
+                false => end,
+            };
+        self.doubts.iter().fold(None, extend)
     }
 
     /// Whether any clock can have shown `time`, or more, between the moments of two readings.

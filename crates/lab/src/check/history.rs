@@ -99,7 +99,7 @@ pub enum Entry {
     },
     /// If there is one of these, they describe every node's clock at all times. Otherwise all clocks were right.
     WallClock(WallClock),
-    /// Nodes were down, stalled or cut off between these times, so a leader may have doubted its clock.
+    /// Stores were down, stalled or cut off between these times, so a leader may have doubted its clock.
     Silence {
         from: UnixMs,
         until: UnixMs,

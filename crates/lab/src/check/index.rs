@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::{Seq, Text};
+use tidewell_model::{Seq, Text, UnixMs};
 
 use super::clocks::Clocks;
 use super::history::{Entry, Micros, Record, SPACE_FULL};
@@ -110,6 +110,13 @@ impl<'a> Index<'a> {
     /// The committed runs of a script.
     pub fn runs(&self, tag: Tag) -> &[Run<'a>] {
         self.runs.get(&tag).map_or(&[], Vec::as_slice)
+    }
+
+    /// The run had committed by then.
+    pub fn first_acceptance_after(&self, run: Run) -> Option<UnixMs> {
+        let later =
+            self.runs.values().flatten().filter(|it| it.space == run.space && it.receipt.seq > run.committed);
+        later.map(|it| it.receipt.accepted_at).min()
     }
 
     /// The committed runs that took a script's reply.

@@ -329,9 +329,11 @@ fn a_doubt_excuses_a_late_cancellation_but_no_other_loss() {
         story.violations()
     };
     let cancel = [Step::Cancel("k".into())];
-    assert_eq!([violations(&cancel, 9_000, 0), violations(&cancel, 9_000, 8_000)], [[], []]);
-    for (steps, from) in [(&cancel[..], 1_000), (&cancel, 9_001), (&[], 0)] {
-        assert!(violations(steps, 9_000, from).contains(&Violation::EffectLost));
+    assert_eq!([violations(&cancel, 5_900, 0), violations(&cancel, 5_000, 800)], [[], []]);
+    for (steps, at, from) in
+        [(&cancel[..], 6_000, 0), (&cancel, 6_000, 800), (&cancel, 2_000, 1_000), (&[], 1_000, 0)]
+    {
+        assert!(violations(steps, at, from).contains(&Violation::EffectLost), "{at} {from}");
     }
 }
 
