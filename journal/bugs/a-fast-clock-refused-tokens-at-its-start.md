@@ -6,7 +6,7 @@
 
 **Fix.** In a doubt, a token gets 401 only if it is bad at every possible time, and else 503. A WebSocket closes with 4503, which clients take for an outage. The gateway of a node without a map counts no time as proven. A key has expired only by a time that has surely come. A bad signature still gets 401, and the only machine of a cluster still goes by its own clock.
 
-**What failed.** A tester of the fix gave the client's device a wrong clock too. The npm package then relies on a 401 to learn that its token is old, so it never renewed it during a doubt. It now also does after this 503, which it knows by the message's first words (`sdk/test/doubts.test.ts`).
+**What failed.** A tester of the fix gave the client's device a wrong clock too. The npm package then relies on a 401 to learn that its token is old, so it never renewed it during a doubt. It now also does after this 503, which it knows by the message's first words (`sdk/test/doubts.test.ts`). As after a 401, it then needs its token function to answer, and it calls that again for as long as the doubt lasts: 30 times in 8 s for 200 pending writes.
 
 **Cost.** A token or key that really has expired gets 503 for as long as the doubt covers it. That includes an expired token for `cluster init`.
 

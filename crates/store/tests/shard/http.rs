@@ -236,6 +236,8 @@ fn retry_after_is_honoured_in_each_of_its_forms_also_by_a_new_leader() {
         (&[("retry-after", now)], 250),
         (&[("retry-after", "soon")], 250),
         (&[("retry-after", "Fri, 15 Jan 2027 09:05:00 CET")], 250),
+        (&[("retry-after", "Fri, 15 Jan 2027 03:05:00 EST")], 300_000),
+        (&[("retry-after", "Fri, 15 Jan 2027 00:05:00 -0800 (PST)")], 300_000),
     ];
     for (headers, wait) in forms {
         let world = &mut requesting(1);

@@ -128,15 +128,13 @@ fn retry_after(headers: &[(String, String)], now: UnixMs) -> Option<Millis> {
 
 /// In one of HTTP's forms, or in the looser one of mail, which many servers write.
 fn date(text: &str) -> Option<UnixMs> {
+    const ZONES: [&str; 12] =
+        ["GMT", "UTC", "UT", "Z", "EST", "EDT", "CST", "CDT", "MST", "MDT", "PST", "PDT"];
+    let zone = text.rsplit(' ').next()?.to_ascii_uppercase();
     match httpdate::parse_http_date(text) {
         Ok(time) => Some(time.duration_since(UNIX_EPOCH).ok()?.as_millis() as UnixMs),
         // Mail takes a zone that it does not know for UTC, which could make the wait hours too long.
-        Err(_)
-            if !text.ends_with(|it: char| it.is_ascii_digit())
-                && !["GMT", "UTC"].iter().any(|it| text.ends_with(it)) =>
-        {
-            None
-        }
+        Err(_) if zone.bytes().all(|it| it.is_ascii_alphabetic()) && !ZONES.contains(&&*zone) => None,
         Err(_) => DateTimeParser::new().parse_timestamp(text).ok()?.as_millisecond().try_into().ok(),
     }
 }
