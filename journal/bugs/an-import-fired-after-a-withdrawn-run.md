@@ -10,6 +10,8 @@
 
 A value may have read other documents over the withdrawn write. That list of inputs is now withheld, as its result is. The store would have looked in it for later writes, and lost their triggers.
 
+**What failed.** A tester of the fix stalled a store for 2.6 s with one lost race under 2,000 followed values, which shared one that reads 2,000 documents. A walk that met a write forgot what it had cleared until then, so each value read all of those again. It now remembers both kinds of verdict (`a_lost_race_makes_the_store_read_…`).
+
 **Cost.** A wave has one more list of ids. After a withdrawal, a followed value above it that is not current at the cut runs again, even if its inputs turn out unchanged. The store reads its part of the graph once, and notes writes until it is computed.
 
 **Still open.** The mark stays an ordinary one if no trigger follows the value until after the withdrawal. By the code it may also do so where full waves are under way, though one try did not show that: if the mark has no room in the next wave, or the value is stored ahead of an input that is still marked. Neither fix has been built. Left to try: for the first, treat all values so, which would make every space with conflicts compute more and take notes. For the second, let [vouching](a-value-stored-before-its-inputs-fires-for-a-later-import.md) cover these values, and count under the same holder.

@@ -1,4 +1,4 @@
-//! Tables that count what is written to them, and the rows that scans pass.
+//! Tables that count what is written to them, and the rows that are read.
 
 use std::cell::Cell;
 
@@ -8,17 +8,18 @@ use tidewell_model::storage::{HashRange, MemoryTables, Period, ReadError, Scan, 
 pub struct Metered<'a> {
     pub tables: &'a mut MemoryTables,
     pub bytes: usize,
-    pub scanned: Cell<usize>,
+    pub read: Cell<usize>,
 }
 
 impl View for Metered<'_> {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        self.read.update(|count| count + 1);
         self.tables.get(table, key)
     }
 
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
         self.tables.scan(scan, &mut |key, row| {
-            self.scanned.update(|count| count + 1);
+            self.read.update(|count| count + 1);
             visit(key, row)
         })
     }

@@ -297,6 +297,6 @@ fn muted_values_that_list_others_do_not_each_scan_all_muted_marks() {
     import(&mut world, "unrelated", 1).unwrap();
     world.clear_faults();
     world.settle();
-    assert!(world.most_scanned < 10 * COUNT, "{} rows", world.most_scanned);
+    assert!(world.most_read < 50 * COUNT, "{} rows", world.most_read);
     assert_eq!(told(&world), NOTHING);
 }

@@ -152,3 +152,23 @@ fn known_issue_a_withdrawn_run_makes_an_import_fire_a_value_that_is_followed_onl
     assert_eq!(told_of_an_import(World::default(), false), 0);
     assert!(told_of_an_import(World::default(), true) == 0, "known issue: the import fires");
 }
+
+#[test]
+fn a_lost_race_makes_the_store_read_a_shared_values_inputs_once() {
+    const COUNT: usize = 200;
+    for order in [["@q/rate", "@q/total"], ["@q/total", "@q/rate"]] {
+        let (mut world, names) = (World::default(), Vec::from_iter((0..COUNT).map(|n| format!("v{n}"))));
+        let prices = (0..COUNT).map(|n| get(&format!("price/{n}"))).collect();
+        world.deploy("q", vec![("rate", vec![get("rate"), get("slow")]), ("total", prices)]);
+        let values = names.iter().map(|name| (name.as_str(), order.map(get).to_vec()));
+        world.deploy_all("p", &["run"], &[], &["@p/"], values.collect());
+        world.settle();
+        world.fault("slow", LoadFault::Delay(2_000));
+        world.evict();
+        world.most_read = 0;
+        lose_a_race(&mut world, increment("rate"), &["guard", "rate"]);
+        world.settle();
+        assert!(world.most_read < 50 * COUNT, "{} rows for {order:?}", world.most_read);
+        assert_eq!(told(&world).len(), COUNT);
+    }
+}

@@ -93,8 +93,8 @@ pub struct World {
     pub tables: MemoryTables,
     /// The most bytes that the store has written in one step.
     pub most_written: usize,
-    /// Likewise, the most rows that it has scanned.
-    pub most_scanned: usize,
+    /// Likewise, the most rows that it has read.
+    pub most_read: usize,
     pub generation: u64,
     term: u64,
     pub rollbacks: Vec<Name>,
@@ -164,7 +164,7 @@ impl World {
             calls: 0,
             tables,
             most_written: 0,
-            most_scanned: 0,
+            most_read: 0,
             generation: route().generation,
             term: 1,
             rollbacks: Vec::new(),
@@ -326,7 +326,7 @@ impl World {
         let (mut out, route) = (Output::default(), Route { generation: self.generation, ..route() });
         let (now, executors) = (clock(self.now), &self.executors);
         self.admission.update(now.mono, self.shard.burden());
-        let mut txn = Metered { tables: &mut self.tables, bytes: 0, scanned: 0.into() };
+        let mut txn = Metered { tables: &mut self.tables, bytes: 0, read: 0.into() };
         act(
             &mut self.shard,
             &mut Context {
@@ -340,7 +340,7 @@ impl World {
             },
         );
         self.most_written = self.most_written.max(txn.bytes);
-        self.most_scanned = self.most_scanned.max(txn.scanned.get());
+        self.most_read = self.most_read.max(txn.read.get());
         for action in out.immediate.into_iter().chain(out.held) {
             match action {
                 Action::Send(to, message) => self.send(STORE, to, message, 0),

@@ -13,3 +13,4 @@ mod put_back;
 pub(super) mod skipping;
 pub mod triggers;
 mod vouching;
+mod walking;

@@ -4,14 +4,13 @@
 //! computed, and what it reads is not known until it can. So they are all noted until then. The same notes tell whether a
 //! first value holds a change, where more was written than its holder can remember.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tidewell_model::feed::Change;
-use tidewell_model::ids::INDEX_ROWS;
-use tidewell_model::wave::{ALL_STALE, DerivedUpdate, GraphNode, IdRange, Input, Wave};
+use tidewell_model::wave::{ALL_STALE, DerivedUpdate, GraphNode, IdRange, Wave};
 use tidewell_model::{DocId, Name, Seq, Text, mark};
 
-use super::changes::holds_any;
+use super::walking::Pending;
 use crate::format::rows::{GRAPH, GraphRow, WRITTEN};
 use crate::format::{Followed, Span, decode};
 use crate::problem::{Result, absent_if_malformed};
@@ -21,7 +20,7 @@ const NOTES_DELETED_PER_WAVE: usize = 512;
 /// Stands for the seq of a mark that is older than any commit that skipped triggers.
 const NEVER_MUTED: Seq = 0;
 /// Stands for the seq of a note that cannot be read.
-const MALFORMED: Seq = Seq::MAX;
+pub(super) const MALFORMED: Seq = Seq::MAX;
 const NOTES_OF_MUTED: &str = "@@";
 const AFTER_NOTES_OF_MUTED: &str = "@A";
 
@@ -33,42 +32,7 @@ pub(super) struct Spared<'w> {
     pub initial: BTreeSet<&'w DocId>,
 }
 
-/// What a wave is about to change.
-#[derive(Default)]
-struct Pending<'a> {
-    nodes: BTreeMap<&'a DocId, &'a DerivedUpdate>,
-    writes: BTreeSet<&'a str>,
-    /// The programs of deploys that count though they may have no notes.
-    deploys: BTreeSet<&'a str>,
-    /// The values that are known to rest on a write, if all are asked about alike.
-    owed: Option<BTreeSet<DocId>>,
-    /// The values that are known to rest on no write since a seq.
-    spared: BTreeSet<(Seq, DocId)>,
-    seen: Seq,
-    /// A write after `seen` has counted against a value.
-    is_overtaken: bool,
-}
-
-impl<'a> Pending<'a> {
-    fn of(wave: &'a Wave) -> Self {
-        let nodes = wave.derived.iter().filter_map(|update| match update {
-            DerivedUpdate::Set { id, node: Some(_), .. }
-            | DerivedUpdate::Mark { id, .. }
-            | DerivedUpdate::Remove { id } => Some((id, update)),
-            DerivedUpdate::Set { .. } | DerivedUpdate::Row { .. } => None,
-        });
-        let writes = wave.writes.iter().map(|write| write.id.as_str()).collect();
-        Self { nodes: nodes.collect(), writes, seen: wave.seen, ..Self::default() }
-    }
-
-    /// Whether a noted write is after `since`.
-    fn counts(&mut self, write: Option<Seq>, since: Seq) -> bool {
-        self.is_overtaken |= write.is_some_and(|seq| seq > self.seen && seq != MALFORMED);
-        write > Some(since)
-    }
-}
-
-fn key_of_program(name: &str) -> Text {
+pub(super) fn key_of_program(name: &str) -> Text {
     format!("@{name}/").into()
 }
 
@@ -138,109 +102,19 @@ impl Edit<'_> {
         absent_if_malformed(self.stored.get(&GRAPH, id))
     }
 
-    /// Whether nothing that a value rests on has had a write that fires triggers after `since`. In doubt it has.
-    fn is_spared(
-        &self,
-        id: &DocId,
-        since: Seq,
-        is_unknown: impl Fn(&GraphNode) -> bool,
-        pending: &mut Pending<'_>,
-    ) -> Result<bool> {
-        // Each goes with the value through which it was reached.
-        let (mut next, mut seen) = (vec![(id.clone(), None)], BTreeMap::new());
-        while let Some((id, reader)) = next.pop() {
-            if pending.spared.contains(&(since, id.clone())) || seen.contains_key(&id) {
-                continue;
-            }
-            seen.insert(id.clone(), reader);
-            let is_owed = pending.owed.as_ref().is_some_and(|owed| owed.contains(&id)) || {
-                let node = self.node_after(&id, pending)?;
-                let values = node.inputs.iter().filter_map(|input| match input {
-                    Input::Doc(input) if input.is_derived() && !input.is_index_row() => Some(input),
-                    _ => None,
-                });
-                next.extend(values.map(|input| (input.clone(), Some(id.clone()))));
-                is_unknown(&node) || self.reads_a_write(&id, &node, since, pending)?
-            };
-            if is_owed {
-                if let Some(owed) = &mut pending.owed {
-                    owed.extend(std::iter::successors(Some(id), |id| seen[id].clone()));
-                }
-                return Ok(false);
-            }
-        }
-        pending.spared.extend(seen.into_keys().map(|id| (since, id)));
-        Ok(true)
-    }
-
-    /// The same for one node's own program, documents and listings.
-    fn reads_a_write(
-        &self,
-        id: &DocId,
-        node: &GraphNode,
-        since: Seq,
-        pending: &mut Pending<'_>,
-    ) -> Result<bool> {
-        let program = id.derived_parts().map_or("", |(program, _)| program);
-        if pending.deploys.contains(program)
-            || pending.counts(self.last_write(key_of_program(program))?, since)
-        {
-            return Ok(true);
-        }
-        for input in &node.inputs {
-            let is_written = match input {
-                // An index's node stands for its rows.
-                Input::Doc(id) if id.is_index_row() || id.is_derived() => false,
-                Input::Range(range) if range.prefix.starts_with(INDEX_ROWS) => false,
-                Input::Doc(id) => {
-                    pending.writes.contains(id.as_str())
-                        || pending.counts(self.last_write(id.as_str().into())?, since)
-                }
-                Input::Range(range) if range.prefix.starts_with('@') => {
-                    pending.deploys.iter().any(|program| range.may_hold_values_of(program))
-                        || pending.counts(self.deploy_in(range, since)?, since)
-                }
-                Input::Range(range) => {
-                    holds_any(range, &pending.writes) || pending.counts(self.write_in(range, since)?, since)
-                }
-            };
-            if is_written {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// A value's node as the wave leaves it. One that does not exist reads nothing.
-    fn node_after(&self, id: &DocId, pending: &Pending<'_>) -> Result<GraphNode> {
-        let stored = || {
-            let row = absent_if_malformed(self.stored.get(&GRAPH, id).map(Some))?;
-            let unknown = GraphNode { inputs: Vec::new(), stale: true };
-            Ok(row.map_or(unknown, |row| row.unwrap_or_default().node))
-        };
-        match pending.nodes.get(id) {
-            Some(DerivedUpdate::Set { node: Some(node), .. }) => Ok(node.clone()),
-            Some(DerivedUpdate::Mark { stale, .. }) => {
-                stored().map(|node| GraphNode { stale: *stale, ..node })
-            }
-            Some(_) => Ok(GraphNode::default()),
-            None => stored(),
-        }
-    }
-
-    fn last_write(&self, key: Text) -> Result<Option<Seq>> {
+    pub(super) fn last_write(&self, key: Text) -> Result<Option<Seq>> {
         let note = absent_if_malformed(self.stored.get(&WRITTEN, &key).map(Some))?;
         Ok(note.unwrap_or(Some(MALFORMED)))
     }
 
     /// The seq of some write in the range after `since`.
-    fn write_in(&self, range: &IdRange, since: Seq) -> Result<Option<Seq>> {
+    pub(super) fn write_in(&self, range: &IdRange, since: Seq) -> Result<Option<Seq>> {
         let span = Span::under(&range.prefix).after(range.above.as_ref()).before(range.below.as_ref());
         self.note_after(since, &span, |id| range.contains(id))
     }
 
     /// The same for a deploy or removal of a program whose values the range may hold.
-    fn deploy_in(&self, range: &IdRange, since: Seq) -> Result<Option<Seq>> {
+    pub(super) fn deploy_in(&self, range: &IdRange, since: Seq) -> Result<Option<Seq>> {
         self.note_after(since, &Span::under(&Text::from("@")), |key| {
             key[1..].strip_suffix('/').is_some_and(|program| range.may_hold_values_of(program))
         })
@@ -321,12 +195,10 @@ impl Edit<'_> {
         }
         let Some((docs, programs)) = self.all_changed()? else { return Ok(()) };
         let writes = docs.iter().chain(wave.writes.iter().map(|write| &write.id));
-        let mut pending = Pending {
-            writes: writes.map(DocId::as_str).collect(),
-            deploys: programs.iter().map(Name::as_str).collect(),
-            owed: Some(BTreeSet::new()),
-            ..Pending::default()
-        };
+        let mut pending = Pending::of_changes(
+            writes.map(DocId::as_str).collect(),
+            programs.iter().map(Name::as_str).collect(),
+        );
         for id in &wave.disturbed {
             if self.is_spared(id, seq, |node| node.stale, &mut pending)? {
                 mark!("a stale mark rests on no committed write");
