@@ -88,8 +88,18 @@ fn an_earlier_releases_folder_opens_whole_and_is_then_closed_to_that_release() {
         let disk = open(folder.path()).unwrap();
         assert_eq!(disk.log.groups().unwrap()[0].last_index, Some(ENTRIES));
         assert_eq!(disk.engine.get(Table::Data, &[0; 8]), Ok(Some(vec![0; 160].into())));
-        assert!(fs::read_to_string(&label).unwrap().starts_with("tidewell data format 3\n"));
+        assert!(fs::read_to_string(&label).unwrap().starts_with("tidewell data format 4\n"));
     }
+}
+
+#[test]
+fn a_folder_of_format_3_is_closed_to_its_release_and_not_rewritten() {
+    let folder = filled_folder();
+    let label = folder.path().join("LABEL");
+    fs::write(&label, fs::read_to_string(&label).unwrap().replace("format 4", "format 3")).unwrap();
+    let _disk = open(folder.path()).unwrap();
+    assert!(fs::read_to_string(&label).unwrap().starts_with("tidewell data format 4\n"));
+    assert!(!folder.path().join("UNWIPED").exists());
 }
 
 /// A fenced store writes its label without opening the folder.

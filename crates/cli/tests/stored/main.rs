@@ -37,8 +37,23 @@ async fn a_folder_of_format_2_opens_whole() {
 }
 
 #[tokio::test]
+async fn a_folder_of_format_3_opens_whole() {
+    let dir = unpack(3);
+    check_all_is_there(&start(Some(&dir))).await;
+}
+
+#[tokio::test]
 async fn a_backup_of_format_2_restores_whole() {
-    let (dir, cluster) = (unpack(2), start(None));
+    restores_whole(2).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_format_3_restores_whole() {
+    restores_whole(3).await;
+}
+
+async fn restores_whole(format: u8) {
+    let (dir, cluster) = (unpack(format), start(None));
     let mut restore = Command::new(BINARY);
     restore.args(["restore", "--from"]).arg(dir.path().join("backup")).arg("--dir").arg(&cluster.dir);
     let output = restore.output().unwrap();

@@ -12,7 +12,7 @@ use crate::prefetch::prefetch;
 use crate::{Message, SpaceHash};
 
 /// Nodes agree on this when they connect.
-pub const VERSION: u16 = 6;
+pub const VERSION: u16 = 7;
 
 const LENGTH_BYTES: usize = 4;
 const LABEL_BYTES: usize = 3;

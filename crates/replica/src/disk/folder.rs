@@ -191,7 +191,9 @@ impl DataFolder {
     /// Keeps earlier releases out. It comes before any other write, since they would open the log and cut it.
     pub(super) fn raise_format(&self) -> Result<(), OpenError> {
         if let Some(earlier) = self.read_label()?.filter(|label| label.format != FORMAT) {
-            self.write_durably(UNWIPED, "")?;
+            if earlier.may_cover_plain_secrets() {
+                self.write_durably(UNWIPED, "")?;
+            }
             self.write_durably(LABEL, &Label { format: FORMAT, ..earlier }.to_text())?;
         }
         Ok(())

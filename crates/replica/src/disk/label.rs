@@ -5,9 +5,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::OpenError;
 
 /// That of the rows. A release refuses a folder of a format that it does not know, before it opens anything.
-pub(super) const FORMAT: u32 = 3;
+pub(super) const FORMAT: u32 = 4;
 /// Releases 0.1.0 and 0.2.0 both wrote this.
-const EARLIER_FORMAT: u32 = 1;
+const FIRST_FORMAT: u32 = 1;
+const KNOWN_FORMATS: [u32; 3] = [FIRST_FORMAT, 3, FORMAT];
 const FORMAT_PREFIX: &str = "tidewell data format ";
 const OWNER_PREFIX: &str = "node ";
 const ALLEGIANCE_PREFIX: &str = "of ";
@@ -28,7 +29,7 @@ impl Label {
     pub fn parse(text: &str) -> Result<Self, OpenError> {
         let field = |prefix| text.lines().find_map(|line| line.strip_prefix(prefix));
         let format = field(FORMAT_PREFIX).and_then(|format| format.parse().ok());
-        if let Some(unknown) = format.filter(|format| ![EARLIER_FORMAT, FORMAT].contains(format)) {
+        if let Some(unknown) = format.filter(|format| !KNOWN_FORMATS.contains(format)) {
             return Err(OpenError::UnknownFormat(unknown));
         }
         let label = format.zip(field(OWNER_PREFIX)).map(|(format, owner)| Self {
@@ -37,6 +38,11 @@ impl Label {
         });
         let label = label.filter(|label| label.to_text() == text);
         label.ok_or_else(|| OpenError::Corrupt("its label is damaged".into()))
+    }
+
+    /// Release 0.1.0 stored secrets as they were.
+    pub fn may_cover_plain_secrets(&self) -> bool {
+        self.format == FIRST_FORMAT
     }
 
     /// The checksum tells a damaged name from another node's.

@@ -89,6 +89,10 @@ impl Row for Header {
         format_2::header(bytes)
     }
 
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        super::format_3::header(bytes)
+    }
+
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
         type Lease = (Seq, u64, Option<Lessee>, Option<WaveFate>);
         type Old = (Lease, [u64; 10], Option<UnixMs>, [u64; 6], Option<Millis>, bool);

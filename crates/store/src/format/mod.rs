@@ -4,6 +4,7 @@ mod aging;
 pub mod contents;
 mod format_1;
 mod format_2;
+mod format_3;
 mod header;
 mod keys;
 mod reader;
@@ -21,7 +22,7 @@ pub use keys::{Family, KeyPart, SpacePrefix, name_in, number_in, pair_in, space_
 pub use reader::{Reader, Span};
 
 /// The first byte of every row.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 /// What a family stores. Old rows are converted as they are read, and replaced when they are next written.
 pub trait Row: DeserializeOwned {
@@ -30,8 +31,13 @@ pub trait Row: DeserializeOwned {
         Self::from_format_2(bytes)
     }
 
-    /// Reads a row of format 2, without its first byte. By default its layout has not changed.
+    /// Reads a row of format 2, without its first byte. By default its layout is that of format 3.
     fn from_format_2(bytes: &[u8]) -> Option<Self> {
+        Self::from_format_3(bytes)
+    }
+
+    /// Reads a row of format 3, without its first byte. By default its layout has not changed.
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
         whole(bytes)
     }
 }
@@ -54,6 +60,7 @@ pub fn encoded_size<T: Serialize>(value: &T) -> usize {
 pub fn decode<T: Row>(bytes: &[u8]) -> Option<T> {
     match bytes.split_first()? {
         (&VERSION, row) => whole(row),
+        (3, row) => T::from_format_3(row),
         (2, row) => T::from_format_2(row),
         (1, row) => T::from_format_1(row),
         _ => None,

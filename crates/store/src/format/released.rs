@@ -60,6 +60,15 @@ fn read_all(golden: &str, version: u8) -> usize {
         kind(&INDEXES),
         kind(&DUE_TIMERS),
         kind(&PERIODS),
+        kind(&WRITTEN),
+        kind(&VOUCHED),
+        kind(&JOINING),
+        kind(&UPGRADES),
+        kind(&OLD_MARKS),
+        kind(&ORPHANS),
+        kind(&FINGERPRINT_KEYS),
+        kind(&DELETION_KEYS),
+        kind(&EARLY_TOKENS),
         ("Period".into(), Some(b'k'), |row| decode::<KeyUse>(row).is_some()),
         ("Period".into(), Some(b'r'), |row| decode::<Conclusion>(row).is_some()),
     ];
@@ -85,4 +94,9 @@ fn every_kind_of_row_in_format_1_is_read() {
 #[test]
 fn every_kind_of_row_in_format_2_is_read() {
     assert_eq!(read_all(include_str!("../../tests/shard/format-2.txt"), 2), 27);
+}
+
+#[test]
+fn every_kind_of_row_in_format_3_is_read() {
+    assert_eq!(read_all(include_str!("../../tests/shard/format-3.txt"), 3), 34);
 }

@@ -15,7 +15,7 @@ use crate::shorthand::*;
 use crate::world::*;
 use crate::{http, keys, tokens};
 
-const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/shard/format-3.txt");
+const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/shard/format-4.txt");
 const ERROR_CODES: [EventErrorCode; 7] =
     [HandlerThrew, Rejected, LoadFailed, LimitExceeded, InvalidValue, NoHandler, Undeliverable];
 

@@ -1,0 +1,113 @@
+//! The layouts of format 3 that have changed since.
+
+use serde::Deserialize;
+use tidewell_model::backup::Restoring;
+use tidewell_model::era::Era;
+use tidewell_model::storage::Period;
+use tidewell_model::wave::WaveFate;
+use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
+
+use super::{Deletion, Followed, Header, Secrets, Stopwatch, whole};
+use crate::executors::Lessee;
+
+#[derive(Deserialize)]
+struct OldHeader {
+    seq: Seq,
+    epoch: Epoch,
+    lease: Option<Lessee>,
+    last_wave: Option<WaveFate>,
+    pending_events: u64,
+    first_event: Seq,
+    change_weight: u64,
+    change_floor: Seq,
+    derived_change: Seq,
+    stale_count: u64,
+    deriving_programs: u64,
+    triggering_programs: u64,
+    outbox_rows: u64,
+    timers: u64,
+    next_timer: Option<UnixMs>,
+    requests: u64,
+    request_floor: UnixMs,
+    last_timer: u64,
+    last_failure: u64,
+    last_log: u64,
+    age: Millis,
+    periods: Option<(Period, Period)>,
+    oldest_stamp: Option<Millis>,
+    has_faults: bool,
+    followed: Followed,
+    rollback: Option<(UnixMs, Leadership)>,
+    era: Era,
+    inquired: Option<Era>,
+    secrets: Secrets,
+    restoring: Option<Restoring>,
+    is_in_use: bool,
+    vacant_until: Seq,
+    listed_failures: u64,
+    derived_errors: u64,
+    failures_uncounted: bool,
+    deletion: Option<Deletion>,
+    leapt: Option<(Seq, Seq)>,
+    unsaved_growth: u64,
+    keys_forgotten: Option<(Millis, Millis)>,
+    muted_since: Seq,
+    muted_marks: u64,
+    first_values_since: Seq,
+    vouched_at: Seq,
+    has_inherited: bool,
+    has_noted_writes: bool,
+    stopwatch: Option<Stopwatch>,
+}
+
+pub fn header(bytes: &[u8]) -> Option<Header> {
+    let old: OldHeader = whole(bytes)?;
+    Some(Header {
+        seq: old.seq,
+        epoch: old.epoch,
+        lease: old.lease,
+        last_wave: old.last_wave,
+        pending_events: old.pending_events,
+        first_event: old.first_event,
+        change_weight: old.change_weight,
+        change_floor: old.change_floor,
+        derived_change: old.derived_change,
+        stale_count: old.stale_count,
+        deriving_programs: old.deriving_programs,
+        triggering_programs: old.triggering_programs,
+        outbox_rows: old.outbox_rows,
+        timers: old.timers,
+        next_timer: old.next_timer,
+        requests: old.requests,
+        request_floor: old.request_floor,
+        last_timer: old.last_timer,
+        last_failure: old.last_failure,
+        last_log: old.last_log,
+        age: old.age,
+        periods: old.periods,
+        oldest_stamp: old.oldest_stamp,
+        has_faults: old.has_faults,
+        followed: old.followed,
+        rollback: old.rollback,
+        era: old.era,
+        inquired: old.inquired,
+        secrets: old.secrets,
+        restoring: old.restoring,
+        is_in_use: old.is_in_use,
+        vacant_until: old.vacant_until,
+        listed_failures: old.listed_failures,
+        derived_errors: old.derived_errors,
+        failures_uncounted: old.failures_uncounted,
+        deletion: old.deletion,
+        leapt: old.leapt,
+        unsaved_growth: old.unsaved_growth,
+        keys_forgotten: old.keys_forgotten,
+        muted_since: old.muted_since,
+        muted_marks: old.muted_marks,
+        first_values_since: old.first_values_since,
+        vouched_at: old.vouched_at,
+        has_inherited: old.has_inherited,
+        has_noted_writes: old.has_noted_writes,
+        stopwatch: old.stopwatch,
+    })
+}
