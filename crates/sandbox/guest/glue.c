@@ -38,6 +38,7 @@ static const uint8_t *next_part(void);
 #include "parameters.h"
 #include "block_functions.h"
 #include "short_cuts.h"
+#include "sort.h"
 #include "clone.h"
 #include "tape_in.h"
 #include "tape_out.h"

@@ -19,6 +19,7 @@ pub const ALL: &[&[(&str, &str)]] = &[
     syntax::GRAMMAR,
     runtime::ITERATORS,
     runtime::VALUES,
+    runtime::SORTING,
     runtime::DATES,
     runtime::STACK,
 ];

@@ -1,4 +1,4 @@
-//! Iterators, values, dates and the stack.
+//! Iterators, values, sorting, dates and the stack.
 
 /// An async iterator is closed when the language says, and that is awaited.
 pub const ITERATORS: &[(&str, &str)] = &[
@@ -82,6 +82,25 @@ pub const VALUES: &[(&str, &str)] = &[
     (
         "if (js_parse_assign_expr(s))\n                goto fail;\n            if (name == JS_ATOM_NULL) {",
         "if (name == JS_ATOM_NULL) emit_op(s, OP_to_propkey); $0",
+    ),
+];
+
+/// `guest/sort.h` sorts. It is stable, so an item need not know where it was.
+pub const SORTING: &[(&str, &str)] = &[
+    ("    int64_t pos;\n} ValueSlot;", "} ValueSlot;"),
+    ("array[pos].pos = i;", ""),
+    ("return (ap->pos > bp->pos) - (ap->pos < bp->pos);", "return 0;"),
+    (
+        "static int js_array_cmp_generic(",
+        "static void sort_slots(ValueSlot *, int, struct array_sort_context *);
+        static JSValue sort_typed_array(JSValueConst, int, JSValueConst);\n$0",
+    ),
+    ("rqsort(array, pos, sizeof(*array), js_array_cmp_generic, &asc);", "sort_slots(array, pos, &asc);"),
+    // The comparator may have overwritten an item that keeps its place.
+    ("if (array[n].pos == n) {", "if (len < 2) {"),
+    (
+        "if (len > 1) {\n        switch (p->class_id) {",
+        "if (len > 1 && !JS_IsUndefined(tsc.cmp)) return sort_typed_array(this_val, len, tsc.cmp); $0",
     ),
 ];
 

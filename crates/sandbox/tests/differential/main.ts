@@ -1,5 +1,5 @@
-// `tsx main.ts language|statements|typescript|packages FIRST_SEED COUNT` prints programs, each with payloads and
-// the results that Node.js gives for them, one a line.
+// `tsx main.ts language|statements|typescript|sorting|packages FIRST_SEED COUNT` prints programs, each with
+// payloads and the results that Node.js gives for them, one a line.
 // ../programs/differential.rs runs the same in the sandbox.
 
 import { fileURLToPath } from "node:url";
@@ -51,7 +51,7 @@ if (topic === "language") {
   for (const [at, seed] of seeds.entries())
     await print(sources[at] ?? "", [{ seed, payload: "0" }], compiled[at]);
 } else {
-  const entryPoints = [fileURLToPath(new URL("packages.ts", import.meta.url))];
+  const entryPoints = [fileURLToPath(new URL(`${topic}.ts`, import.meta.url))];
   const options = {
     bundle: true,
     format: "esm",

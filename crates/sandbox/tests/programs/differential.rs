@@ -77,6 +77,11 @@ fn random_namespaces_and_enums_give_what_tsc_gives() {
 }
 
 #[test]
+fn sorts_make_nodes_comparisons_even_if_those_contradict_each_other() {
+    compare_with_node("sorting");
+}
+
+#[test]
 fn common_packages_give_what_node_gives() {
     compare_with_node("packages");
 }
