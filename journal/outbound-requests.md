@@ -61,3 +61,31 @@ Compiles and writes of the map use the same 512 threads.
 With a preloaded `getaddrinfo` that takes 40 s for one name, and 200 spaces making 16 requests each to it, a store had 535 threads and
 a deploy took 36 s. Now it has 25, and a deploy takes 8 ms. The benchmark has no such case, since it cannot replace the system's resolver;
 a unit test has one with a mock.
+
+## Bytes
+
+A label of 2,048 bytes arrived with status 200 and half of it as U+FFFD. A reply now has `bodyBase64` whenever its bytes do not decode.
+That rule alone was not enough: a small PDF can be pure ASCII, and some servers add `charset=ISO-8859-1` to an image, in which any bytes decode.
+A program that reads `bodyBase64` would then have failed on some files only. So a binary type always gives it.
+
+| Hiding secrets in bytes | |
+|---|---|
+| Redact the Base64 as text | Not built. The mask would make it undecodable, and secrets under 6 bytes are not looked for there. |
+| Read the bytes as Latin-1, redact, and write them back | Not built. It misses a secret in UTF-16 or Shift_JIS that `body` hides, so one bad byte in such an answer would show it. |
+| Read them as UTF-8 with Latin-1 for the rest, and in their own charset, each with the origin of every character | Built. The search is that of texts, and only the matched bytes change. |
+
+## A timeout for each request
+
+An API that worked for 40 s was cut off at 30 and called again for an hour. The timer belonged to the connection, which a pool hands from one request to the next.
+
+| Option | |
+|---|---|
+| A pool for each timeout | Not built. Programs choose the timeouts, so the pools would have no bound. |
+| The request sets its connection's timer | Not built. A connection can be back in the pool before its request has seen the answer, so one request could set another's timeout. |
+| The connection notes its last byte, and the request watches that | Built. A request only reads, until it gives up. |
+
+Connecting keeps its 30 s, since a host that is down is not at work on an answer.
+
+Shares of places do not depend on how long attempts take, with one exception. A host stayed quick until a slow attempt *ended*, and so could
+draw on the reserve for quick hosts for ten minutes. In a unit test, ten such hosts at one request a second empty it. Now attempts that are overdue count while they run.
+A burst within the first 2 s can still take half of what is free there.

@@ -110,7 +110,12 @@ export interface SendOptions extends ReplyOptions {
 export interface RequestOptions extends ReplyOptions {
   method?: string;
   headers?: Record<string, string | Secret>;
+  /** A string is sent as it is, and any other value as JSON. */
   body?: unknown;
+  /** Bytes to send, in place of `body`. */
+  bodyBase64?: string;
+  /** How long an attempt waits for a silent server: two minutes by default, and at most ten. */
+  timeoutMs?: number;
 }
 
 declare const secret: unique symbol;
@@ -130,7 +135,10 @@ export type HttpReply<ReplyContext = Untyped> =
       context: ReplyContext;
       status: number;
       headers: Record<string, string>;
+      /** The text. It is missing only if the type is a binary one and the bytes do not decode. */
       body: Untyped;
+      /** All the bytes, if they do not decode or their type is a binary one. */
+      bodyBase64?: string;
       error?: undefined;
     }
   | { context: ReplyContext; error: EventError };

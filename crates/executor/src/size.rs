@@ -133,7 +133,8 @@ impl Size for Effect {
             Self::Send { letter, .. } => letter.size(),
             Self::Cancel { .. } => RECORD,
             Self::Request(request) => {
-                let content = request.url.size() + request.headers.size() + request.body.size();
+                let body = request.body.as_ref().map_or(0, |body| body.len());
+                let content = request.url.size() + request.headers.size() + body;
                 RECORD + content + request.reply_to.size()
             }
         }

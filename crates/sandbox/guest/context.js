@@ -52,7 +52,7 @@ const send = host(Call.Send);
 const request = host(Call.Request);
 const LIST_OPTIONS = ["after", "limit", "reverse"];
 const SEND_OPTIONS = ["delayMs", "key", "replyTo", "context"];
-const REQUEST_OPTIONS = ["method", "headers", "body", "replyTo", "context"];
+const REQUEST_OPTIONS = ["method", "headers", "body", "bodyBase64", "timeoutMs", "replyTo", "context"];
 /** The host bounds one call. More ids may still be few documents, since they can repeat. */
 const IDS_IN_A_CALL = 50_000;
 let event;
@@ -89,13 +89,17 @@ const ctx = {
   cancel: (key) => cancel(key),
   reject: host(Call.Reject),
   request(url, given = {}) {
-    const { method, headers, body, replyTo, context } = options(given, "ctx.request", REQUEST_OPTIONS);
+    const { method, headers, body, bodyBase64, timeoutMs, replyTo, context } = options(
+      given,
+      "ctx.request",
+      REQUEST_OPTIONS,
+    );
     checkBody(body);
     const pairs = Symbol.iterator in (headers ?? {}) ? [...headers] : Object.entries(headers ?? {});
     const passed = pairs
       .filter((pair) => pair[1] !== undefined)
       .flatMap((pair) => [pair[0], Secret.pass(pair[1])]);
-    request(Secret.pass(url), method, passed, body, replyTo, context);
+    request(Secret.pass(url), method, passed, body, bodyBase64, timeoutMs, replyTo, context);
   },
   secret: (name) => new Secret(name),
 };

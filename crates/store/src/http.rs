@@ -1,7 +1,9 @@
 //! Programs' HTTP requests, as the node that makes them sees them.
 
+use bytes::Bytes;
+use encoding_rs::Encoding;
 use tidewell_model::request::Secret;
-use tidewell_model::{Name, Seq, Text, UnixMs};
+use tidewell_model::{Millis, Name, Seq, Text, UnixMs};
 use url::Url;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -15,7 +17,9 @@ pub struct HttpJob {
     pub url: Secret,
     /// With `idempotency-key`.
     pub headers: Vec<(Text, Secret)>,
-    pub body: Option<String>,
+    pub body: Option<Bytes>,
+    /// How long to wait for a silent server.
+    pub timeout: Millis,
 }
 
 /// Names an attempt.
@@ -45,7 +49,9 @@ pub enum HttpResult {
     Response { status: u16, headers: Vec<(String, String)>, body: HttpBody },
     /// A network error or a timeout: worth another attempt.
     Failed(String),
-    /// No attempt can succeed: the host is not allowed, or the request or the response's head is not valid.
+    /// This host, with its port if the URL has one, is not allowed.
+    Forbidden(String),
+    /// No attempt can succeed: the request or the response's head is not valid.
     Refused(String),
 }
 
@@ -54,8 +60,24 @@ pub enum HttpResult {
 pub enum HttpBody {
     /// From at most [`tidewell_model::limits::PAYLOAD_BYTES`].
     Text(String),
+    /// As many bytes, which are not valid in their charset, or whose type is a binary one.
+    Bytes { bytes: Vec<u8>, charset: &'static Encoding, has_binary_type: bool },
     /// By a network error or a timeout.
     CutOff(String),
     /// What is wrong with it, to follow "a body".
     Unusable(String),
+}
+
+impl HttpBody {
+    /// With U+FFFD for what does not decode, unless its type says that it is no text.
+    pub(crate) fn text(&self) -> Option<String> {
+        match self {
+            Self::Text(text) => Some(text.clone()),
+            Self::Bytes { bytes, charset, has_binary_type } => {
+                let (text, _, is_malformed) = charset.decode(bytes);
+                (!(is_malformed && *has_binary_type)).then(|| text.into_owned())
+            }
+            Self::CutOff(_) | Self::Unusable(_) => None,
+        }
+    }
 }

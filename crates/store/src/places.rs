@@ -13,6 +13,9 @@ use crate::{Host, HttpResult};
 
 /// A host is quick while its latest attempt was answered within this time.
 const QUICK: Millis = 2_000;
+/// An attempt may wait for minutes. So a host gets no more of the reserve for quick ones while those of its attempts
+/// that are overdue there hold one part in this many.
+const OVERDUE_SHARE: usize = 32;
 const MOST_QUICK_HOSTS: usize = 8_192;
 
 #[derive(Debug)]
@@ -20,6 +23,8 @@ pub struct Places {
     /// By [`Kind`].
     pools: [Pool; 3],
     quick_hosts: BTreeSet<Host>,
+    /// The attempts in the reserve for quick hosts, by host and start.
+    quick_starts: Tally<(Host, Millis)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -86,23 +91,29 @@ impl Places {
     /// With the reserves, there are four times as many in all.
     pub fn new(common: usize) -> Self {
         let pools = [common, common / 2, 2 * common].map(|size| Pool { size, ..Pool::default() });
-        Self { pools, quick_hosts: BTreeSet::new() }
+        Self { pools, quick_hosts: BTreeSet::new(), quick_starts: Tally::default() }
     }
 
     /// How many the space may take now for the host.
-    pub fn room(&self, space: &Name, host: Host) -> usize {
-        self.rooms(Some(space), host).iter().map(|(_, room)| room).sum()
+    pub fn room(&self, space: &Name, host: Host, now: Millis) -> usize {
+        self.rooms(Some(space), host, now).iter().map(|(_, room)| room).sum()
     }
 
     /// If not, no space may take one for it.
-    pub fn has_room_for(&self, host: Host) -> bool {
-        self.rooms(None, host).iter().any(|&(_, room)| room > 0)
+    pub fn has_room_for(&self, host: Host, now: Millis) -> bool {
+        self.rooms(None, host, now).iter().any(|&(_, room)| room > 0)
+    }
+
+    fn is_quick(&self, host: Host, now: Millis) -> bool {
+        let most = self.pools[Kind::Quick as usize].size.div_ceil(OVERDUE_SHARE);
+        let overdue = self.quick_starts.0.range((host, 0)..(host, now.saturating_sub(QUICK)));
+        self.quick_hosts.contains(&host) && overdue.take(most).map(|(_, count)| count).sum::<usize>() < most
     }
 
     /// In the order in which they are used.
-    fn rooms(&self, space: Option<&Name>, host: Host) -> [(Kind, usize); 3] {
+    fn rooms(&self, space: Option<&Name>, host: Host, now: Millis) -> [(Kind, usize); 3] {
         let [common, quick, single] = &self.pools;
-        let for_quick = if self.quick_hosts.contains(&host) { quick.room(space, host) } else { 0 };
+        let for_quick = if self.is_quick(host, now) { quick.room(space, host) } else { 0 };
         // A few spaces can halve this reserve down to nothing too.
         let is_first = single.held_by(space) == 0 && single.count < single.size + single.size / 4;
         let gets_single = single.by_host.of(&host) == 0 && (is_first || single.room(space, host) > 0);
@@ -115,11 +126,14 @@ impl Places {
 
     /// `now` is by a monotonic clock.
     pub fn take(&mut self, space: &Name, host: Host, now: Millis) -> Option<Place> {
-        let (kind, _) = self.rooms(Some(space), host).into_iter().find(|&(_, room)| room > 0)?;
+        let (kind, _) = self.rooms(Some(space), host, now).into_iter().find(|&(_, room)| room > 0)?;
         let pool = &mut self.pools[kind as usize];
         pool.count += 1;
         pool.by_space.add(space);
         pool.by_host.add(&host);
+        if let Kind::Quick = kind {
+            self.quick_starts.add(&(host, now));
+        }
         Some(Place { kind, since: now })
     }
 
@@ -128,6 +142,9 @@ impl Places {
         pool.count -= 1;
         pool.by_space.subtract(space);
         pool.by_host.subtract(&host);
+        if let Kind::Quick = place.kind {
+            self.quick_starts.subtract(&(host, place.since));
+        }
         if now > place.since + QUICK {
             self.quick_hosts.remove(&host);
         } else if matches!(result, HttpResult::Response { .. }) {
@@ -150,7 +167,7 @@ mod tests {
     }
 
     fn take_all(places: &mut Places, (space, host): (Name, Host)) -> Vec<Place> {
-        let room = places.room(&space, host);
+        let room = places.room(&space, host, 0);
         let taken = Vec::from_iter(std::iter::from_fn(|| places.take(&space, host, 0)));
         assert_eq!(taken.len(), room);
         taken
@@ -176,6 +193,20 @@ mod tests {
     }
 
     #[test]
+    fn hosts_that_were_quick_and_now_take_minutes_leave_the_reserve_to_quick_ones() {
+        let places = &mut Places::new(512);
+        (100..120).for_each(|number| _ = take_all(places, lane(number, number)));
+        (1..=11).for_each(|number| _ = round(places, lane(number, number), 0));
+        for second in 0..600 {
+            for (space, host) in (1..=10).map(|number| lane(number, number)) {
+                places.take(&space, host, second * 1_000);
+            }
+        }
+        let (space, host) = lane(11, 11);
+        assert!(places.room(&space, host, 600_000) > 64);
+    }
+
+    #[test]
     fn a_greedy_space_leaves_half_of_the_places_of_each_kind_for_others() {
         let places = &mut Places::new(32);
         (1..=100).for_each(|port| _ = round(places, lane(1, port), 0));
@@ -197,7 +228,7 @@ mod tests {
         let (other, shared) = lane(2, 2);
         take_all(places, lane(1, 1));
         places.take(&other, shared, 0).unwrap();
-        assert!(places.has_room_for(shared));
+        assert!(places.has_room_for(shared, 0));
         assert_eq!(take_all(places, lane(1, 2)).len(), 1);
     }
 

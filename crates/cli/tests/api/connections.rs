@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use rustls::crypto::CryptoProvider;
@@ -15,8 +15,10 @@ use tidewell_lab::local::LocalCluster;
 
 use crate::command_links::address_of;
 use crate::https::write_certificate;
-use crate::requests::{CALLER, response};
+use crate::requests::{CALLER, caller_on, response};
 use crate::support::{Space, eventually, options};
+
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Makes one request, from nodes that trust the certificates in `trusted`. `serve` gets each attempt, with its number.
 fn request_to(scheme: &str, trusted: &Path, serve: impl Fn(TcpStream, usize) + Send + 'static) -> Space {
@@ -30,7 +32,8 @@ fn request_to(scheme: &str, trusted: &Path, serve: impl Fn(TcpStream, usize) + S
     cluster.restart_killed().unwrap();
     let space = Space::once_ready(cluster, "caller");
     space.deploy("p", CALLER);
-    space.run("poke", json!(format!("{scheme}://{address}/")));
+    let (url, timeout) = (format!("{scheme}://{address}/"), TIMEOUT.as_millis());
+    space.run("ask", json!({ "url": url, "method": "POST", "timeoutMs": timeout, "replyTo": "_got" }));
     space
 }
 
@@ -73,8 +76,8 @@ fn an_answer_may_take_longer_than_a_silence() {
         read_head(&stream);
         stream.write_all(&response("200 OK", number.to_string())).unwrap();
         // A later attempt is answered at once, to fail the test.
-        for _ in (0..31).filter(|_| number == 0) {
-            std::thread::sleep(Duration::from_secs(1));
+        for _ in (0..45).filter(|_| number == 0) {
+            std::thread::sleep(TIMEOUT / 30);
             let _ = stream.write_all(b" ");
         }
     });
@@ -85,8 +88,8 @@ fn an_answer_may_take_longer_than_a_silence() {
 fn interim_answers_are_no_silence() {
     let space = request_to("http", Path::new("/dev/null"), |mut stream, number| {
         read_head(&stream);
-        for _ in (0..32).filter(|_| number == 0) {
-            std::thread::sleep(Duration::from_secs(1));
+        for _ in (0..45).filter(|_| number == 0) {
+            std::thread::sleep(TIMEOUT / 30);
             let _ = stream.write_all(b"HTTP/1.1 102 Processing\r\n\r\n");
         }
         let _ = stream.write_all(&response("200 OK", number.to_string()));
@@ -129,4 +132,41 @@ fn a_node_that_could_not_load_the_systems_certificates_tries_again() {
 
     std::fs::rename(dir.path().join("server.crt"), trusted).unwrap();
     assert_eq!(body_of_reply(&space), "at last");
+}
+
+#[test]
+fn requests_that_share_a_connection_each_have_their_own_timeout() {
+    let address = address_of(|mut stream, number| {
+        let answer = format!("HTTP/1.1 200 OK\r\ncontent-length: 1\r\n\r\n{number}");
+        for pause in [Duration::ZERO, TIMEOUT * 3 / 2] {
+            read_head(&stream);
+            std::thread::sleep(pause);
+            let _ = stream.write_all(answer.as_bytes());
+        }
+        // Until the node hangs up.
+        let _ = std::io::copy(&mut stream, &mut std::io::sink());
+    });
+    let space = caller_on(LocalCluster::start(options(&format!("--allow-host {address}"))).unwrap());
+    let short = Some(TIMEOUT.as_millis());
+    for (index, (timeout, connection)) in [(short, "0"), (None, "0"), (short, "1")].into_iter().enumerate() {
+        space.run(
+            "ask",
+            json!({ "url": format!("http://{address}/"), "timeoutMs": timeout, "replyTo": "_got" }),
+        );
+        assert_eq!(space.wait_for_items("replies", index + 1)[index]["body"], connection);
+    }
+}
+
+#[test]
+fn a_body_in_base64_is_sent_as_its_bytes() {
+    let (sender, received) = mpsc::channel();
+    let address = address_of(move |stream, _| {
+        let mut request = Vec::new();
+        BufReader::new(stream).read_until(0x80, &mut request).unwrap();
+        let _ = sender.send(request);
+    });
+    let space = caller_on(LocalCluster::start(options(&format!("--allow-host {address}"))).unwrap());
+    space.run("ask", json!({ "url": format!("http://{address}/"), "bodyBase64": "/wD+\r\ngA" }));
+    let request = eventually("the request", || received.try_recv().ok());
+    assert!(request.starts_with(b"POST ") && request.ends_with(b"content-length: 4\r\n\r\n\xff\0\xfe\x80"));
 }

@@ -187,7 +187,12 @@ fn a_host_that_is_not_allowed_is_reached_neither_directly_nor_by_a_redirect() {
     space.run("call", json!({ "url": server.url() }));
     assert_eq!(space.wait_for_items("replies", 1)[0]["status"], 307);
     space.run("call", json!({ "url": other.url() }));
-    assert_contains(&space.wait_for_items("replies", 2)[1]["error"]["message"], "--allow-host");
+    let refusal = format!("the host {} is not among the nodes' --allow-host", other.address);
+    assert_eq!(space.wait_for_items("replies", 2)[1]["error"]["message"], refusal);
+    space.send("PUT secrets/hook", json!(other.url())).is(200);
+    space.run("hook", json!(null));
+    let refusal = r#"the host of the secret URL "hook" is not among the nodes' --allow-host"#;
+    assert_eq!(space.wait_for_items("replies", 3)[2]["error"]["message"], refusal);
     assert!(other.requests().is_empty());
 }
 

@@ -4,6 +4,7 @@ use std::io::Write;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use flate2::Compression;
 use flate2::write::{DeflateEncoder, GzEncoder, ZlibEncoder};
 use serde_json::{Value, json};
@@ -218,4 +219,41 @@ fn a_host_that_hangs_delays_no_request_to_another() {
     space.run("poke", json!(quick.url()));
     assert_eq!(space.wait_for_items("replies", 1)[0]["status"], 200);
     eventually("the slow host's attempts", || (slow.requests().len() >= 16).then_some(()));
+}
+
+#[test]
+fn a_reply_has_its_bytes_unless_they_are_text_and_its_text_unless_it_is_binary() {
+    let typed =
+        |media_type: &str, body: &[u8]| response(&format!("200 OK\r\ncontent-type: {media_type}"), body);
+    let all = Vec::from_iter((0..=255).cycle().take(256 << 10));
+    let replies = replies_to([
+        typed("text/csv", b"caf\xe9"),
+        response("200 OK", b"caf\xe9"),
+        typed("Application/PDF", b"caf\xe9"),
+        typed("application/pdf", b"%PDF"),
+        typed("image/png; charset=latin1", b"caf\xe9"),
+        typed("image/svg+xml", b"<svg/>"),
+        typed("image/png\r\ncontent-encoding: gzip", &gzip(&all)),
+    ]);
+    let expected = json!([
+        ["caf\u{fffd}", "Y2Fm6Q=="],
+        ["caf\u{fffd}", "Y2Fm6Q=="],
+        [null, "Y2Fm6Q=="],
+        ["%PDF", "JVBERg=="],
+        ["café", "Y2Fm6Q=="],
+        ["<svg/>", null],
+        [null, BASE64_STANDARD.encode(all)],
+    ]);
+    assert_eq!(json!(replies.map(|reply| json!([reply["body"], reply["bodyBase64"]]))), expected);
+}
+
+#[test]
+fn a_secret_is_hidden_in_a_replys_bytes() {
+    let server = Server::answering(|_| Some(response("200 OK", b"\xff\0hunter22\x80")));
+    let space = caller_on(cluster_that_may_reach(&server));
+    space.send("PUT secrets/api", json!("Bearer hunter22")).is(200);
+    space.run("call", json!({ "url": server.url(), "secret": "api" }));
+    let reply = &space.wait_for_items("replies", 1)[0];
+    assert_eq!(reply["bodyBase64"], BASE64_STANDARD.encode(b"\xff\0[secret]\x80"));
+    assert_eq!(reply["body"], "\u{fffd}\0[secret]\u{fffd}");
 }

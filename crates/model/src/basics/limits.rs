@@ -15,6 +15,10 @@ pub const PAYLOAD_BYTES: usize = 256 * KIB;
 pub const SECRET_BYTES: usize = 8 * KIB;
 /// Of the URL and the headers of a program's request together, with the values of its secrets.
 pub const REQUEST_HEAD_BYTES: usize = 32 << 10;
+/// How long a program's request waits for a silent server, unless it gives `timeoutMs`.
+pub const REQUEST_TIMEOUT_MS: u64 = 120_000;
+/// The longest attempt at a program's request, and so the greatest `timeoutMs`.
+pub const REQUEST_ATTEMPT_MS: u64 = 600_000;
 pub const VALUE_NESTING: usize = 64;
 /// Not counting its source map.
 pub const SOURCE_BYTES: usize = 8 * MIB;

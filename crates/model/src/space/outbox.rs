@@ -1,5 +1,6 @@
 //! Effects: as a handler asks for them, and as numbered rows of an outbox.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::event::{Outcome, ReplyTo};
@@ -37,8 +38,10 @@ pub struct HttpRequest {
     pub url: MaybeSecret,
     pub method: Text,
     pub headers: Vec<(Text, MaybeSecret)>,
-    pub body: Option<String>,
+    pub body: Option<Bytes>,
     pub reply_to: Option<ReplyTo>,
+    /// How long an attempt waits for a silent server.
+    pub timeout: Millis,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -39,7 +39,7 @@ pub(super) fn undo(
             "deflate" => up_to_the_limit(DeflateDecoder::new(&mut rest)),
             // With a larger buffer it would take bytes beyond its end.
             "br" => up_to_the_limit(Decompressor::new(&mut rest, 1)),
-            "identity" | "none" => continue,
+            "identity" | "none" | "binary" => continue,
             // Some servers put a charset or nonsense there, before plain text.
             _ if Encoding::for_label(coding.as_bytes()).is_some() || is_text(rest, charset) => continue,
             _ => return Err(format!("in the unsupported encoding {coding}")),
@@ -127,7 +127,7 @@ mod tests {
 
     #[test]
     fn an_unknown_coding_passes_only_before_text() {
-        assert_eq!(undone("binary", &[b"mar\xe9e\n"]).unwrap(), b"mar\xe9e\n");
+        assert_eq!(undone("plain", &[b"mar\xe9e\n"]).unwrap(), b"mar\xe9e\n");
         assert!(undone("zstd", &[b"\x28\xb5\x2f\xfd\x04"]).is_err());
     }
 }

@@ -1,4 +1,4 @@
-//! Reads the response to a program's HTTP request as text.
+//! Reads the response to a program's HTTP request.
 
 use std::io;
 
@@ -12,15 +12,32 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tidewell_model::limits;
 use tidewell_store::{HttpBody, HttpResult};
-use tokio::time::{Instant, timeout_at};
 
 use super::codings;
+use super::requests::Patience;
 
 /// Leaves room for a body within the limit that compression has made larger.
 const CODED_BYTES: usize = 2 * limits::PAYLOAD_BYTES;
-pub(super) const TOO_LONG: &str = "the attempt has taken too long";
+/// Words of the subtypes of `application` that are no text.
+const BINARY_FORMATS: [&str; 15] = [
+    "octet",
+    "pdf",
+    "zip",
+    "gzip",
+    "zstd",
+    "bzip2",
+    "compressed",
+    "tar",
+    "wasm",
+    "protobuf",
+    "cbor",
+    "msgpack",
+    "msword",
+    "openxmlformats",
+    "opendocument",
+];
 
-pub(super) async fn read(mut response: Response<Incoming>, deadline: Instant) -> HttpResult {
+pub(super) async fn read(mut response: Response<Incoming>, patience: &Patience) -> HttpResult {
     let mut headers = std::mem::take(response.headers_mut());
     let named = [CONTENT_ENCODING, TRANSFER_ENCODING].into_iter().flat_map(|name| headers.get_all(name));
     let named = named.map(text_of).collect::<Vec<_>>().join(",").to_ascii_lowercase();
@@ -30,19 +47,20 @@ pub(super) async fn read(mut response: Response<Incoming>, deadline: Instant) ->
     // The client knows the length also where there can be no body, as after `HEAD`.
     let is_framed =
         is_chunked || headers.contains_key(CONTENT_LENGTH) || response.body().size_hint().exact().is_some();
-    let bytes = timeout_at(deadline, bytes(response.body_mut(), is_framed)).await;
-    let bytes = bytes.unwrap_or_else(|_| Err(HttpBody::CutOff(TOO_LONG.into())));
+    let bytes = patience.wait_for(bytes(response.body_mut(), is_framed)).await;
+    let bytes = bytes.unwrap_or_else(|cause| Err(HttpBody::CutOff(cause)));
     // A 205 can have none either, which the client does not know.
     let may_be_empty = is_framed || response.status() == StatusCode::RESET_CONTENT;
     if may_be_empty && bytes.as_ref().is_ok_and(Vec::is_empty) {
         codings.clear();
     }
     let charset = charset(&headers).unwrap_or(UTF_8);
-    let body =
-        match bytes.and_then(|bytes| codings::undo(&codings, charset, bytes).map_err(HttpBody::Unusable)) {
-            Ok(bytes) => HttpBody::Text(charset.decode(&bytes).0.into_owned()),
-            Err(none) => none,
-        };
+    let body = match bytes
+        .and_then(|bytes| codings::undo(&codings, charset, bytes).map_err(HttpBody::Unusable))
+    {
+        Ok(bytes) => body_of(bytes, charset, media_types(&headers).next().is_some_and(|it| is_binary(&it))),
+        Err(none) => none,
+    };
     // They tell of bytes that the program does not get.
     if headers.remove(CONTENT_ENCODING).is_some() {
         headers.remove(CONTENT_LENGTH);
@@ -80,11 +98,30 @@ async fn bytes(body: &mut Incoming, is_framed: bool) -> Result<Vec<u8>, HttpBody
     if is_closed && !is_framed { Ok(bytes) } else { Err(HttpBody::CutOff(format!("{error:#}"))) }
 }
 
+fn body_of(bytes: Vec<u8>, charset: &'static Encoding, has_binary_type: bool) -> HttpBody {
+    if !has_binary_type && let (text, _, false) = charset.decode(&bytes) {
+        return HttpBody::Text(text.into_owned());
+    }
+    HttpBody::Bytes { bytes, charset, has_binary_type }
+}
+
+/// The last comes first.
+fn media_types(headers: &HeaderMap) -> impl Iterator<Item = Mime> {
+    headers.get_all(CONTENT_TYPE).iter().rev().filter_map(|value| text_of(value).parse().ok())
+}
+
 fn charset(headers: &HeaderMap) -> Option<&'static Encoding> {
-    headers.get_all(CONTENT_TYPE).iter().rev().find_map(|value| {
-        let media_type: Mime = text_of(value).parse().ok()?;
-        Encoding::for_label_no_replacement(media_type.get_parameter("charset")?.as_bytes())
-    })
+    media_types(headers)
+        .find_map(|it| Encoding::for_label_no_replacement(it.get_parameter("charset")?.as_bytes()))
+}
+
+fn is_binary(Mime { type_, subtype, .. }: &Mime) -> bool {
+    match type_.as_str() {
+        _ if subtype.ends_with("+xml") || subtype.ends_with("+json") => false,
+        "image" | "audio" | "video" | "font" | "binary" => true,
+        "application" => subtype.split(['.', '-', '+']).any(|word| BINARY_FORMATS.contains(&word)),
+        _ => false,
+    }
 }
 
 /// UTF-8, or else Latin-1, which HTTP once prescribed.

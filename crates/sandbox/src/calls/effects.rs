@@ -1,9 +1,14 @@
 //! Sends, cancellations and HTTP requests.
 
+use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
+use base64::{Engine, alphabet};
+use bytes::Bytes;
 use tidewell_model::event::ReplyTo;
 use tidewell_model::hops::Hops;
 use tidewell_model::ids::excerpt;
-use tidewell_model::limits::{PAYLOAD_BYTES, REQUEST_HEAD_BYTES, RUN_EFFECTS};
+use tidewell_model::limits::{
+    PAYLOAD_BYTES, REQUEST_ATTEMPT_MS, REQUEST_HEAD_BYTES, REQUEST_TIMEOUT_MS, RUN_EFFECTS,
+};
 use tidewell_model::outbox::{Effect, HttpRequest, Letter, MaybeSecret};
 use tidewell_model::{EventErrorCode, Json, Millis, Name, Text};
 
@@ -48,16 +53,23 @@ impl Run {
         let url = head.url(args)?;
         let method = args.optional(|args| head.token(args, "`method`"))?;
         let mut headers = args.array("`headers`", |args| head.header(args))?;
-        let body = args.optional(|args| body(args, &mut headers, &self.views))?;
+        let text = args.optional(|args| body(args, &mut headers, &self.views))?;
+        let body = match (text, args.optional(body_in_base64)?) {
+            (Some(_), Some(_)) => {
+                return Err(Refusal::Misuse("give `body` or `bodyBase64`, not both".into()));
+            }
+            (text, bytes) => text.map(Bytes::from).or(bytes),
+        };
+        let timeout = args.optional(timeout)?.unwrap_or(REQUEST_TIMEOUT_MS);
         let reply_to = self.reply_to(args)?;
         if reply_to.is_some() {
             check_next_hop(hops)?;
         }
         let default_method = if body.is_some() { "POST" } else { "GET" };
         let method = method.map_or(default_method.into(), |method| method.to_ascii_uppercase().into());
-        let bytes = head.bytes + body.as_ref().map_or(0, String::len) + context_bytes(&reply_to);
+        let bytes = head.bytes + body.as_ref().map_or(0, Bytes::len) + context_bytes(&reply_to);
         self.add_effect(
-            Effect::Request(Box::new(HttpRequest { url, method, headers, body, reply_to })),
+            Effect::Request(Box::new(HttpRequest { url, method, headers, body, reply_to, timeout })),
             bytes,
         )
     }
@@ -121,6 +133,26 @@ fn body(
         .json(Bound { what: &"`body`", max_bytes: PAYLOAD_BYTES }, views)?
         .unwrap_or(Json::NULL)
         .to_string())
+}
+
+/// It takes what `atob` does.
+fn body_in_base64(args: &mut Arguments<'_>) -> Result<Bytes, Refusal> {
+    const LENIENT: GeneralPurposeConfig = GeneralPurposeConfig::new()
+        .with_decode_padding_mode(DecodePaddingMode::Indifferent)
+        .with_decode_allow_trailing_bits(true);
+    let digits: String = args.string("`bodyBase64`")?.split_ascii_whitespace().collect();
+    let bytes = GeneralPurpose::new(&alphabet::STANDARD, LENIENT).decode(&digits).map_err(|error| {
+        Refusal::Misuse(format!("`bodyBase64` must be Base64, which {:?} is not: {error}", excerpt(&digits)))
+    })?;
+    within(bytes.len(), PAYLOAD_BYTES, "bytes in the body of a request")?;
+    Ok(bytes.into())
+}
+
+fn timeout(args: &mut Arguments<'_>) -> Result<Millis, Refusal> {
+    let timeout = args.amount("`timeoutMs`").ok().map(|timeout| timeout.ceil() as Millis);
+    timeout.filter(|timeout| (1..=REQUEST_ATTEMPT_MS).contains(timeout)).ok_or_else(|| {
+        Refusal::Misuse(format!("`timeoutMs` must be a number from 1 to {REQUEST_ATTEMPT_MS}"))
+    })
 }
 
 /// Reads the parts of a request's head, which must stay the text that they are, and counts their bytes.

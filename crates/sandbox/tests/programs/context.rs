@@ -119,6 +119,7 @@ fn effects_carry_their_options_in_order() {
             ("content-type".into(), MaybeSecret::Plain("application/json".into())),
         ],
         body: Some(r#"{"a":1}"#.into()),
+        timeout: 120_000,
         reply_to: None,
     };
     assert_eq!(
@@ -164,6 +165,12 @@ fn a_misuse_throws_and_says_what_is_wrong() {
         ("ctx.request('http://a.test', { headers: { a: 'b\\r\\nc: d' } })", "control character"),
         ("ctx.request('http://a.test', { headers: { Host: 'b' } })", "set by the system"),
         ("ctx.request('http://a.test', { method: 'GET /' })", "`method`"),
+        ("ctx.request('http://a.test', { body: '', bodyBase64: '' })", "not both"),
+        ("ctx.request('http://a.test', { bodyBase64: 'data:a/b;base64,AA==' })", "must be Base64"),
+        ("ctx.request('http://a.test', { bodyBase64: new Uint8Array(2) })", "`bodyBase64` must be a string"),
+        ("ctx.request('http://a.test', { timeoutMs: 0 })", "from 1 to 600000"),
+        ("ctx.request('http://a.test', { timeoutMs: 600001 })", "from 1 to 600000"),
+        ("ctx.request('http://a.test', { timeoutMs: '5s' })", "from 1 to 600000"),
         ("ctx.request(`http://a.test/${ctx.secret('s')}`)", "whole URL"),
         ("ctx.set('a', [ctx.secret('s')])", "whole URL"),
     ] {

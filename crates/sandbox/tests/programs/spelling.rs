@@ -57,7 +57,7 @@ fn whatever_a_run_passes_on_keeps_its_bytes() {
     let [Effect::Send { letter, delay_ms: 2000, .. }, Effect::Request(request)] = &output.effects[..] else {
         panic!("{output:?}")
     };
-    assert_eq!((&letter.payload, request.body.as_ref()), (&json(&value), Some(&value)));
+    assert_eq!((&letter.payload, request.body.as_deref()), (&json(&value), Some(value.as_bytes())));
     for reply_to in [&letter.reply_to, &request.reply_to] {
         assert_eq!(reply_to.as_ref().unwrap().context, Some(json(&value)));
     }

@@ -7,7 +7,7 @@ use tidewell_model::event::{Event, EventId, Failure, Outcome, ReplyTo, Source};
 use tidewell_model::feed::Change;
 use tidewell_model::hops::Hops;
 use tidewell_model::load::Versioned;
-use tidewell_model::outbox::{HttpRequest, Letter, Mark, OutboxRow, Parcel, Place};
+use tidewell_model::outbox::{Letter, Mark, OutboxRow, Parcel, Place};
 use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::{LogEntry, Secret};
 use tidewell_model::wave::{GraphNode, WaveFate};
@@ -15,6 +15,7 @@ use tidewell_model::{
     CodeHash, DocId, Doubt, Epoch, EventError, Json, Leadership, Millis, Name, Seq, Text, UnixMs,
 };
 
+use super::old_requests::{self, OldAgain, OldRequest};
 use super::rows::*;
 use super::{Header, Row, Secrets, format_2, whole};
 use crate::executors::Lessee;
@@ -186,15 +187,21 @@ impl Row for OutboxEnds {
 
 impl Row for FailureRow {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
-        type Old = (OldEventId, Option<Name>, Name, Text, Json, u32, UnixMs, EventError, Again);
+        type Old = (OldEventId, Option<Name>, Name, Text, Json, u32, UnixMs, EventError, OldAgain);
         let (id, target, program, stream, payload, attempt, failed_at, error, again) = whole::<Old>(bytes)?;
         let failure = Failure { id: id.into(), target, program, stream, payload, attempt, failed_at, error };
         // It dropped a failure's `reply_to` as it sent the reply. Only effects and requests can have had one.
-        let again = match again {
-            Again::Event { ref source, .. } if !matches!(source, Source::Effect { .. }) => again,
+        let again = match again.into() {
+            Again::Event { source, key } if !matches!(source, Source::Effect { .. }) => {
+                Again::Event { source, key }
+            }
             again => Again::IfForced(Box::new(again)),
         };
         Some(Self { failure, again })
+    }
+
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        whole::<(Failure, OldAgain)>(bytes).map(|(failure, again)| Self { failure, again: again.into() })
     }
 }
 
@@ -311,12 +318,12 @@ impl Row for DueTimer {}
 impl Row for PendingRequest {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
         let (program, request, hops, attempt, since, tries) =
-            whole::<(Name, HttpRequest, u8, u32, UnixMs, u32)>(bytes)?;
+            whole::<(Name, OldRequest, u8, u32, UnixMs, u32)>(bytes)?;
         // The seq in its key stands in for `queued_at`.
         Some(Self {
             leadership: Leadership::NONE,
             program,
-            request,
+            request: request.into(),
             hops: hops_of(hops),
             attempt,
             since,
@@ -324,6 +331,10 @@ impl Row for PendingRequest {
             wait: 0,
             queued_at: 0,
         })
+    }
+
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        old_requests::pending(bytes)
     }
 }
 

@@ -100,3 +100,26 @@ fn every_kind_of_row_in_format_2_is_read() {
 fn every_kind_of_row_in_format_3_is_read() {
     assert_eq!(read_all(include_str!("../../tests/shard/format-3.txt"), 3), 34);
 }
+
+#[test]
+fn a_pending_or_failed_request_of_each_format_keeps_its_body_and_gets_the_usual_timeout() {
+    let goldens = [
+        include_str!("../../tests/shard/format-1.txt"),
+        include_str!("../../tests/shard/format-2.txt"),
+        include_str!("../../tests/shard/format-3.txt"),
+    ];
+    for (golden, version) in goldens.into_iter().zip(1..) {
+        let row = |table: &str| {
+            let line = golden.lines().find(|it| it.starts_with(table) && it.contains("hello")).unwrap();
+            unescaped(&line[line.find(&format!(r" \x0{version}")).unwrap() + 1..])
+        };
+        let again = match decode::<FailureRow>(&row("Data")).unwrap().again {
+            Again::IfForced(again) => *again,
+            again => again,
+        };
+        let Again::Request { request: failed, .. } = again else { panic!("{again:?}") };
+        for request in [*failed, decode::<PendingRequest>(&row("Queues")).unwrap().request] {
+            assert_eq!((request.body, request.timeout), (Some("hello".into()), 120_000));
+        }
+    }
+}

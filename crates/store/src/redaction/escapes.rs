@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use encoding_rs::Encoding;
+
 /// Escapes nest, as in a URL in a page in JSON.
 const LAYERS: usize = 3;
 /// With its `&` and `;`.
@@ -20,11 +22,38 @@ pub(super) fn readings(original: &str) -> impl Iterator<Item = Reading> {
 }
 
 impl Reading {
+    /// As UTF-8, and as Latin-1 where they are not that. `origin` gets ranges that count from `at`.
+    pub fn of_bytes(bytes: &[u8], mut at: usize, origin: impl Fn(Range<usize>) -> Range<usize>) -> Self {
+        let mut reading = Self::default();
+        for chunk in bytes.utf8_chunks() {
+            let valid = chunk.valid().chars().map(|it| (it, it.len_utf8()));
+            for (character, length) in valid.chain(chunk.invalid().iter().map(|&byte| (byte.into(), 1))) {
+                reading.push(character, origin(at..at + length));
+                at += length;
+            }
+        }
+        reading
+    }
+
+    /// The decoder gets one byte at a time, since it tells in no other way where a character ends.
+    pub fn in_charset(bytes: &[u8], charset: &'static Encoding) -> Self {
+        let (mut reading, mut decoder) = (Self::default(), charset.new_decoder_without_bom_handling());
+        let (mut start, mut decoded) = (0, String::with_capacity(32));
+        for end in 1..=bytes.len() {
+            _ = decoder.decode_to_string(&bytes[end - 1..end], &mut decoded, end == bytes.len());
+            if !decoded.is_empty() {
+                decoded.drain(..).for_each(|character| reading.push(character, start..end));
+                start = end;
+            }
+        }
+        reading
+    }
+
     pub fn with_fewer_escapes(self) -> impl Iterator<Item = Self> {
         std::iter::successors(Some(self), Self::unescaped).take(1 + LAYERS)
     }
 
-    pub fn push(&mut self, character: char, origin: Range<usize>) {
+    fn push(&mut self, character: char, origin: Range<usize>) {
         self.text.push(character);
         self.origins.resize(self.text.len(), origin.start as u32..origin.end as u32);
     }

@@ -10,8 +10,10 @@ use std::ops::Range;
 use aho_corasick::Anchored;
 use aho_corasick::automaton::Automaton;
 use aho_corasick::nfa::noncontiguous::NFA;
+use encoding_rs::{Encoding, UTF_8};
 use tidewell_model::request::Secret;
 
+use self::escapes::Reading;
 use self::passages::{Passages, SHORTEST_IN_BASE64, SHORTEST_RUN};
 
 const MASK: &str = "[secret]";
@@ -35,29 +37,57 @@ impl Redactor {
         if self.secrets.is_empty() {
             return;
         }
+        let search = Search::new(&self.secrets, texts.iter().map(String::len).max().unwrap_or(0));
+        for text in texts {
+            let redacted = masked(text.as_bytes(), search.find_in(escapes::readings(text)));
+            *text = String::from_utf8(redacted).expect("whole characters are replaced");
+        }
+    }
+
+    /// Hides what would be hidden in their text. A file may quote a secret in another charset than it is served in.
+    pub fn redact_bytes(&self, bytes: &[u8], charset: &'static Encoding) -> Vec<u8> {
+        if self.secrets.is_empty() {
+            return bytes.into();
+        }
+        let charset = Encoding::for_bom(bytes).map_or(charset, |(marked, _)| marked);
+        let mut readings = vec![Reading::of_bytes(bytes, 0, |range| range)];
+        readings.extend((charset != UTF_8).then(|| Reading::in_charset(bytes, charset)));
+        let search = Search::new(&self.secrets, readings.iter().map(|it| it.text.len()).max().unwrap_or(0));
+        masked(bytes, search.find_in(readings.into_iter().flat_map(Reading::with_fewer_escapes)))
+    }
+}
+
+struct Search {
+    searcher: NFA,
+    passages: Passages,
+}
+
+impl Search {
+    fn new(secrets: &[Secret], longest_text: usize) -> Self {
+        let forms = secrets.iter().flat_map(|secret| forms::forms_of(&secret.0));
         // Base64 of Latin-1 is shorter than the UTF-8 that it stands for.
-        let longest = 2 * texts.iter().map(String::len).max().unwrap_or(0);
-        let forms = self.secrets.iter().flat_map(|secret| forms::forms_of(&secret.0));
-        let forms = BTreeSet::from_iter(forms.filter(|form| (1..=longest).contains(&form.len())));
+        let forms = BTreeSet::from_iter(forms.filter(|form| (1..=2 * longest_text).contains(&form.len())));
         let searcher =
             NFA::builder().prefilter(false).dense_depth(1).build(&forms).expect("the secrets are bounded");
-        let passages = Passages::new(&forms);
-        for text in texts {
-            // All are found before any is replaced, since they may overlap each other or the mask.
-            let mut found = Vec::new();
-            for reading in escapes::readings(text) {
-                found.extend(find(&searcher, &reading.text).map(|range| reading.origin(range)));
-                passages.for_each_in(&reading, |passage| {
-                    for inner in passage.with_fewer_escapes() {
-                        let ranges = find(&searcher, &inner.text).filter(|it| it.len() >= SHORTEST_IN_BASE64);
-                        found.extend(
-                            ranges.map(|range| inner.origin(range)).filter(|it| it.len() >= SHORTEST_RUN),
-                        );
-                    }
-                });
-            }
-            *text = masked(text, found);
+        Self { searcher, passages: Passages::new(&forms) }
+    }
+
+    /// All are found before any is replaced, since they may overlap each other or the mask.
+    fn find_in(&self, readings: impl Iterator<Item = Reading>) -> Vec<Range<usize>> {
+        let mut found = Vec::new();
+        for reading in readings {
+            found.extend(find(&self.searcher, &reading.text).map(|range| reading.origin(range)));
+            self.passages.for_each_in(&reading, |passage| {
+                for inner in passage.with_fewer_escapes() {
+                    let ranges =
+                        find(&self.searcher, &inner.text).filter(|it| it.len() >= SHORTEST_IN_BASE64);
+                    found.extend(
+                        ranges.map(|range| inner.origin(range)).filter(|it| it.len() >= SHORTEST_RUN),
+                    );
+                }
+            });
         }
+        found
     }
 }
 
@@ -70,16 +100,18 @@ fn find(searcher: &NFA, text: &str) -> impl Iterator<Item = Range<usize>> {
     })
 }
 
-fn masked(text: &str, mut found: Vec<Range<usize>>) -> String {
+fn masked(bytes: &[u8], mut found: Vec<Range<usize>>) -> Vec<u8> {
     found.sort_by_key(|range| range.start);
-    let (mut redacted, mut end) = (String::new(), 0);
+    let (mut redacted, mut end) = (Vec::new(), 0);
     for range in found {
         if range.start > end || end == 0 {
-            redacted.extend([&text[end..range.start], MASK]);
+            redacted.extend(&bytes[end..range.start]);
+            redacted.extend(MASK.as_bytes());
         }
         end = end.max(range.end);
     }
-    redacted + &text[end..]
+    redacted.extend(&bytes[end..]);
+    redacted
 }
 
 #[cfg(test)]
@@ -232,6 +264,26 @@ mod tests {
         let noise = (0..20_000u64).flat_map(|it| xxhash_rust::xxh3::xxh3_64(&it.to_le_bytes()).to_le_bytes());
         let text = BASE64_STANDARD.encode(Vec::from_iter(noise.chain(*b"hunter3 blue-green")));
         assert!(redact(&["hunter2", "blue green", "<>", "é"], &text) == text);
+    }
+
+    #[test]
+    fn a_secret_is_hidden_among_bytes_which_stay_as_they_are() {
+        let redactor = Redactor::new(vec![Secret("clé/7".into())]);
+        let noise = Vec::from_iter(0..=255);
+        let spellings: [&[u8]; _] = ["clé/7".as_bytes(), b"cl\xe9/7", b"cl%C3%A9%2F7", b"Y2zDqS83"];
+        for spelling in spellings {
+            let redacted = redactor.redact_bytes(&[&noise, spelling, &noise].concat(), UTF_8);
+            assert_eq!(redacted, [&noise, MASK.as_bytes(), &noise].concat());
+        }
+    }
+
+    #[test]
+    fn a_secret_is_hidden_among_bytes_in_the_charset_that_is_named_or_marked() {
+        let redactor = Redactor::new(vec![Secret("鍵42".into())]);
+        let redact = |bytes: &[u8], charset| redactor.redact_bytes(bytes, charset);
+        assert_eq!(redact(b"\xff<\x8c\xae42>", encoding_rs::SHIFT_JIS), b"\xff<[secret]>");
+        assert_eq!(redact(b"\0<\x93\x75\x004\x002\xd8", encoding_rs::UTF_16BE), b"\0<[secret]\xd8");
+        assert_eq!(redact(b"\xff\xfe<\0\x75\x934\x002\0\xd8", UTF_8), b"\xff\xfe<\0[secret]\xd8");
     }
 
     #[test]

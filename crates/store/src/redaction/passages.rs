@@ -36,8 +36,9 @@ impl Passages {
                     let padding = if end == bytes.len() { padding } else { 0 };
                     outer.origin(start + first * 4 / 3..start + usize::div_ceil(end * 4, 3) + padding)
                 };
-                stretches(&bytes, SHORTEST_IN_BASE64, |byte| self.may_spell[usize::from(byte)])
-                    .for_each(|passage| visit(read(&bytes[passage.clone()], passage.start, origin)));
+                stretches(&bytes, SHORTEST_IN_BASE64, |byte| self.may_spell[usize::from(byte)]).for_each(
+                    |passage| visit(Reading::of_bytes(&bytes[passage.clone()], passage.start, origin)),
+                );
             }
         }
     }
@@ -73,17 +74,4 @@ fn decoded(digits: &[u8]) -> Vec<u8> {
     let value = |at: usize| u16::from(value_of(digits[at]).unwrap_or(0));
     let byte = |at: usize| ((value(at * 4 / 3) << 6 | value(at * 4 / 3 + 1)) >> (4 - at % 3 * 2)) as u8;
     (0..digits.len() * 3 / 4).map(byte).collect()
-}
-
-/// As UTF-8, and as Latin-1 where it is not that.
-fn read(bytes: &[u8], mut at: usize, origin: impl Fn(Range<usize>) -> Range<usize>) -> Reading {
-    let mut reading = Reading::default();
-    for chunk in bytes.utf8_chunks() {
-        let valid = chunk.valid().chars().map(|it| (it, it.len_utf8()));
-        for (character, length) in valid.chain(chunk.invalid().iter().map(|&byte| (byte.into(), 1))) {
-            reading.push(character, origin(at..at + length));
-            at += length;
-        }
-    }
-    reading
 }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tidewell_model::Name;
+use tidewell_model::{Millis, Name};
 
 use super::Shard;
 use super::agenda::Agenda;
@@ -103,15 +103,15 @@ impl Outbound {
     }
 
     /// The first of a host's ready lanes that may take a place. Only spaces that hold some are passed over.
-    fn first_with_room(&self, host: Host) -> Option<usize> {
-        let spaces = self.ready.get(&host).filter(|_| self.places.has_room_for(host))?;
-        spaces.iter().position(|space| self.places.room(space, host) > 0)
+    fn first_with_room(&self, host: Host, now: Millis) -> Option<usize> {
+        let spaces = self.ready.get(&host).filter(|_| self.places.has_room_for(host, now))?;
+        spaces.iter().position(|space| self.places.room(space, host, now) > 0)
     }
 
     /// Whose turn it is, and the requests that it may start. They stay in their lane.
-    fn next_turn(&mut self) -> Option<(Name, Host, Vec<RequestKey>)> {
+    fn next_turn(&mut self, now: Millis) -> Option<(Name, Host, Vec<RequestKey>)> {
         let mut hosts = self.hosts.iter().take(PLACES).enumerate();
-        let found = hosts.find_map(|(index, &host)| Some((index, self.first_with_room(host)?)));
+        let found = hosts.find_map(|(index, &host)| Some((index, self.first_with_room(host, now)?)));
         // The next look goes on where this one ended.
         self.hosts.rotate_left(found.map_or(self.hosts.len().min(PLACES), |(index, _)| index));
         let (_, lane) = found?;
@@ -124,7 +124,7 @@ impl Outbound {
             self.hosts.push_back(host);
         }
         let lane = &self.spaces[&space].by_host[&host];
-        let room = self.places.room(&space, host).min(IN_FLIGHT_FOR_A_LANE - lane.in_flight.len());
+        let room = self.places.room(&space, host, now).min(IN_FLIGHT_FOR_A_LANE - lane.in_flight.len());
         Some((space, host, lane.waiting.iter().take(room).copied().collect()))
     }
 }
@@ -140,7 +140,7 @@ impl Shard {
             if self.written_bytes >= full_at {
                 break;
             }
-            let Some((space, host, keys)) = self.outbound.next_turn() else { break };
+            let Some((space, host, keys)) = self.outbound.next_turn(context.now.mono) else { break };
             let (jobs, moved) = self.chore(context, &space, |edit| edit.start_requests(host, &keys)).unzip();
             self.outbound
                 .with_lane(&space, host, |_, known, _| keys.iter().for_each(|key| _ = known.remove(key)));

@@ -16,6 +16,7 @@ pub fn request() -> Effect {
         headers: vec![("authorization".into(), MaybeSecret::Secret(name("token")))],
         body: Some("hello".into()),
         reply_to: reply_to(),
+        timeout: 120_000,
     }))
 }
 
@@ -371,7 +372,7 @@ fn a_request_whose_secrets_make_its_head_too_large_is_given_up() {
 fn large_requests_that_cannot_start_are_given_up_a_few_in_each_tick() {
     let world = &mut requesting(0);
     let request = crate::expect!(Effect::Request, request_without_reply());
-    let large = Effect::Request(Box::new(HttpRequest { body: Some("x".repeat(100_000)), ..*request }));
+    let large = Effect::Request(Box::new(HttpRequest { body: Some("x".repeat(100_000).into()), ..*request }));
     (0..10).for_each(|_| world.emit("a", vec![large.clone(); 10]));
     world.pass(100);
     world.ok("a", Request::SetSecret { name: name("token"), value: None });

@@ -1,7 +1,8 @@
-//! The connections that programs' requests go over. Each fails once nothing has crossed it for a while.
+//! The connections that programs' requests go over. Each knows since when nothing has crossed it.
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -13,8 +14,10 @@ use http_body_util::Full;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::{Connected, Connection, HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::BuilderVerifierExt;
+use tidewell_model::limits;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep, timeout};
@@ -23,8 +26,10 @@ use tower_service::Service;
 use crate::https::cryptography;
 use crate::store::resolver::Resolver;
 
-const SILENCE: Duration = Duration::from_secs(30);
-/// Shorter than a silence, so that no request takes a connection that is about to fail.
+/// A host that cannot be reached is not at work on an answer, so a request's longer timeout does not apply.
+const CONNECTING: Duration = Duration::from_secs(30);
+/// Ends a connection that no attempt waits for, such as one that was begun before another became free.
+const LONGEST_SILENCE: Duration = Duration::from_millis(limits::REQUEST_ATTEMPT_MS);
 const IDLE: Duration = Duration::from_secs(25);
 /// The system would take a whole body at once, and a slow upload would then look like silence.
 const UNSENT_BYTES: u32 = 16 << 10;
@@ -75,38 +80,51 @@ impl Service<Uri> for Connector {
         let connecting = self.0.call(uri);
         Box::pin(async move {
             let stream =
-                timeout(SILENCE, connecting).await.ok().context("connecting timed out")??.into_inner();
-            Ok(TokioIo::new(Watched::new(stream, SILENCE)?))
+                timeout(CONNECTING, connecting).await.ok().context("connecting timed out")??.into_inner();
+            Ok(TokioIo::new(Watched::new(stream)?))
         })
     }
 }
 
 /// One timer for both directions, since the wait for an answer begins while its request is still being sent.
+#[derive(Clone)]
+pub struct Silence(Arc<Mutex<Pin<Box<Sleep>>>>);
+
+impl Silence {
+    pub fn since(&self) -> Instant {
+        self.0.lock().deadline() - LONGEST_SILENCE
+    }
+
+    /// Fails the connection, even if it is stuck in a write.
+    pub fn give_up(&self) {
+        self.0.lock().as_mut().reset(Instant::now());
+    }
+}
+
 pub struct Watched {
     stream: TcpStream,
-    silence: Duration,
-    timer: Pin<Box<Sleep>>,
+    silence: Silence,
 }
 
 impl Watched {
-    fn new(stream: TcpStream, silence: Duration) -> io::Result<Self> {
+    fn new(stream: TcpStream) -> io::Result<Self> {
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
-        Ok(Self { stream, silence, timer: Box::pin(sleep(silence)) })
+        Ok(Self { stream, silence: Silence(Arc::new(Mutex::new(Box::pin(sleep(LONGEST_SILENCE))))) })
     }
 
     fn watch<T>(&mut self, context: &mut Context<'_>, poll: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
+        let mut timer = self.silence.0.lock();
         if poll.is_ready() {
-            self.timer.as_mut().reset(Instant::now() + self.silence);
+            timer.as_mut().reset(Instant::now() + LONGEST_SILENCE);
             return poll;
         }
-        let timed_out = |()| Err(io::Error::new(io::ErrorKind::TimedOut, "the server is silent"));
-        self.timer.as_mut().poll(context).map(timed_out)
+        timer.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()))
     }
 }
 
 impl Connection for Watched {
     fn connected(&self) -> Connected {
-        self.stream.connected()
+        self.stream.connected().extra(self.silence.clone())
     }
 }
 

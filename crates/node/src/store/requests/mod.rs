@@ -3,10 +3,11 @@
 //! A URL or a header may hold a secret, so no message made here quotes either.
 
 mod connections;
+mod patience;
 
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -20,14 +21,13 @@ use tidewell_model::Millis;
 use tidewell_store::{HttpJob, HttpResult, Places};
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
-use tokio::time::timeout_at;
-use url::Url;
+use url::{Position, Url};
 
 use self::connections::{Client, new_client};
+pub(super) use self::patience::Patience;
 use super::inbox::{Input, StoreInbox};
 use super::{codings, responses};
 
-const LONGEST_ATTEMPT: Duration = Duration::from_secs(10 * 60);
 /// For all shards, beside their reserves. One host, or one space, gets half of them at most.
 const PLACES: usize = 2_048;
 
@@ -106,15 +106,14 @@ impl Requester {
     }
 
     async fn attempt(&self, job: &HttpJob) -> HttpResult {
-        let deadline = (Instant::now() + LONGEST_ATTEMPT).into();
         let (Ok(url), Ok(method)) = (Url::parse(&job.url.0), Method::from_str(&job.method)) else {
             return HttpResult::Refused("the request's URL or method is not valid".into());
         };
         if !self.allowed.iter().any(|host| host.allows(&url)) {
-            return HttpResult::Refused("the URL's host is not among the nodes' --allow-host".into());
+            return HttpResult::Forbidden(url[Position::BeforeHost..Position::AfterPort].into());
         }
         let is_secure = url.scheme() == "https";
-        let request = match request_for(job, method, url) {
+        let mut request = match request_for(job, method, url) {
             Ok(request) => request,
             Err(error) => return HttpResult::Refused(format!("{error:#}")),
         };
@@ -127,10 +126,11 @@ impl Requester {
                 return HttpResult::Failed(cause);
             }
         };
-        match timeout_at(deadline, client.request(request)).await {
-            Ok(Ok(response)) => responses::read(response, deadline).await,
+        let patience = Patience::with(&mut request, job.timeout);
+        match patience.wait_for(client.request(request)).await {
+            Ok(Ok(response)) => responses::read(response, &patience).await,
             Ok(Err(error)) => responses::missing(error.into()),
-            Err(_) => HttpResult::Failed(responses::TOO_LONG.into()),
+            Err(cause) => HttpResult::Failed(cause),
         }
     }
 }

@@ -209,7 +209,8 @@ impl Edit<'_> {
         let url = fill(&request.url)?;
         self.record_carried(key.1, secrets)?;
         let ticket = HttpTicket { space: self.space().clone(), host, key };
-        Ok(HttpJob { ticket, method: request.method.clone(), url, headers, body: request.body.clone() })
+        let (method, body) = (request.method.clone(), request.body.clone());
+        Ok(HttpJob { ticket, method, url, headers, body, timeout: request.timeout })
     }
 
     /// `asked` is how long the server wants to be left alone.

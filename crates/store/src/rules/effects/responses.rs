@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use jiff::fmt::rfc2822::DateTimeParser;
 use serde::Serialize;
 use tidewell_model::event::Source;
@@ -13,6 +14,7 @@ use tidewell_model::{EventError, EventErrorCode, Json, Millis, UnixMs};
 use super::secrets::has_secret;
 use crate::format::rows::{PendingRequest, REQUESTS, RequestKey};
 use crate::problem::Result;
+use crate::redaction::Redactor;
 use crate::rules::Edit;
 use crate::{HttpBody, HttpResult};
 
@@ -34,6 +36,14 @@ impl Edit<'_> {
         let (status, headers, body) = match result {
             HttpResult::Response { status, headers, body } => (status, headers, body),
             HttpResult::Refused(message) => return self.give_up_request(key, pending, redact(message)),
+            HttpResult::Forbidden(host) => {
+                let host = match &pending.request.url {
+                    MaybeSecret::Secret(name) => format!("of the secret URL {name:?}"),
+                    MaybeSecret::Plain(_) => host,
+                };
+                let cause = format!("the host {host} is not among the nodes' --allow-host");
+                return self.give_up_request(key, pending, cause);
+            }
             HttpResult::Failed(message) => {
                 let cause = network_error(&pending, message);
                 return self.retry_request(key, pending, &cause, 0);
@@ -45,24 +55,16 @@ impl Edit<'_> {
             return self.retry_request(key, pending, &answered(), asked);
         }
         match (pending.request.reply_to.is_some(), body) {
-            (true, HttpBody::Text(body)) => {
-                let mut texts: Vec<_> = headers.into_iter().flat_map(<[_; 2]>::from).chain([body]).collect();
-                redactor.redact_all(&mut texts);
-                let (body, mut joined) = (texts.pop().unwrap_or_default(), BTreeMap::<String, String>::new());
-                for [name, value] in texts.as_chunks().0 {
-                    let all = joined.entry(name.to_ascii_lowercase()).or_default();
-                    *all += if all.is_empty() { "" } else { ", " };
-                    *all += value;
-                }
-                self.remove_request(key, Some(&pending.request));
-                self.answer_request(key, &pending, status, &joined, &body)
-            }
             (true, HttpBody::CutOff(message)) => {
                 let cause = network_error(&pending, message);
                 self.retry_request(key, pending, &cause, 0)
             }
             (true, HttpBody::Unusable(fault)) => {
                 self.give_up_request(key, pending, format!("{}, with a body {}", answered(), redact(fault)))
+            }
+            (true, body) => {
+                self.remove_request(key, Some(&pending.request));
+                self.answer_request(key, &pending, Reply::new(&redactor, status, headers, &body))
             }
             (false, _) if (200..300).contains(&status) => {
                 self.remove_request(key, Some(&pending.request));
@@ -74,34 +76,20 @@ impl Edit<'_> {
                     format!("{}; its body is not shown, since it may quote an earlier secret", answered());
                 self.give_up_request(key, pending, cause)
             }
-            // Redacted before it is cut, since the start of a secret would not be found.
-            (false, HttpBody::Text(body)) if !body.trim().is_empty() => self.give_up_request(
-                key,
-                pending,
-                format!("{}: {}", answered(), excerpt(redact(body).trim())),
-            ),
-            (false, _) => self.give_up_request(key, pending, answered()),
+            (false, body) => {
+                let cause = match body.text().filter(|text| !text.trim().is_empty()) {
+                    // Redacted before it is cut, since the start of a secret would not be found.
+                    Some(text) => format!("{}: {}", answered(), excerpt(redact(text).trim())),
+                    None => answered(),
+                };
+                self.give_up_request(key, pending, cause)
+            }
         }
     }
 
-    fn answer_request(
-        &mut self,
-        key: RequestKey,
-        pending: &PendingRequest,
-        status: u16,
-        headers: &BTreeMap<String, String>,
-        body: &str,
-    ) -> Result<()> {
-        #[derive(Serialize)]
-        struct Payload<'a> {
-            #[serde(skip_serializing_if = "Option::is_none")]
-            context: Option<&'a Json>,
-            status: u16,
-            headers: &'a BTreeMap<String, String>,
-            body: &'a str,
-        }
+    fn answer_request(&mut self, key: RequestKey, pending: &PendingRequest, reply: Reply<'_>) -> Result<()> {
         let Some(reply_to) = &pending.request.reply_to else { return Ok(()) };
-        let payload = Json::of(&Payload { context: reply_to.context.as_ref(), status, headers, body });
+        let payload = Json::of(&Reply { context: reply_to.context.as_ref(), ..reply });
         let mut event =
             self.new_event(pending.program.clone(), reply_to.stream.as_str().into(), payload, Source::Reply);
         event.hops = pending.hops;
@@ -111,6 +99,40 @@ impl Edit<'_> {
             return self.fail_unqueued(event, EventError::new(EventErrorCode::Undeliverable, message));
         }
         self.accept(event)
+    }
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Reply<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    context: Option<&'a Json>,
+    status: u16,
+    headers: BTreeMap<String, String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    body: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    body_base64: Option<String>,
+}
+
+impl Reply<'_> {
+    fn new(redactor: &Redactor, status: u16, pairs: Vec<(String, String)>, body: &HttpBody) -> Self {
+        let body_base64 = match body {
+            HttpBody::Bytes { bytes, charset, .. } => {
+                Some(BASE64_STANDARD.encode(redactor.redact_bytes(bytes, charset)))
+            }
+            _ => None,
+        };
+        let in_headers = 2 * pairs.len();
+        let mut texts: Vec<_> = pairs.into_iter().flat_map(<[_; 2]>::from).chain(body.text()).collect();
+        redactor.redact_all(&mut texts);
+        let (body, mut headers) = (texts.split_off(in_headers).pop(), BTreeMap::<String, String>::new());
+        for [name, value] in texts.as_chunks().0 {
+            let all = headers.entry(name.to_ascii_lowercase()).or_default();
+            *all += if all.is_empty() { "" } else { ", " };
+            *all += value;
+        }
+        Self { context: None, status, headers, body, body_base64 }
     }
 }
 

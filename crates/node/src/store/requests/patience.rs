@@ -1,0 +1,55 @@
+//! How long an attempt is waited for. The timeout is the request's, while its connection serves many.
+
+use std::time::Duration;
+
+use http::{Extensions, Request};
+use hyper_util::client::legacy::connect::{CaptureConnection, capture_connection};
+use tidewell_model::{Millis, limits};
+use tokio::time::{Instant, timeout_at};
+
+use super::connections::Silence;
+
+const LONGEST_ATTEMPT: Duration = Duration::from_millis(limits::REQUEST_ATTEMPT_MS);
+
+pub struct Patience {
+    began: Instant,
+    timeout: Duration,
+    connection: CaptureConnection,
+}
+
+impl Patience {
+    pub fn with<B>(request: &mut Request<B>, timeout: Millis) -> Self {
+        let connection = capture_connection(request);
+        Self { began: Instant::now(), timeout: Duration::from_millis(timeout), connection }
+    }
+
+    /// Waits for a part of the attempt, or says why no longer.
+    pub async fn wait_for<T>(&self, part: impl Future<Output = T>) -> Result<T, String> {
+        let (mut part, end) = (std::pin::pin!(part), self.began + LONGEST_ATTEMPT);
+        let cause = loop {
+            let deadline = self.end_of_silence().min(end);
+            match timeout_at(deadline, &mut part).await {
+                Ok(outcome) => return Ok(outcome),
+                Err(_) if deadline == end => break "the attempt has taken too long".into(),
+                Err(_) if self.end_of_silence() <= deadline => {
+                    let timeout = self.timeout.as_millis();
+                    break format!("the server was silent for {timeout} ms, the request's `timeoutMs`");
+                }
+                Err(_) => {}
+            }
+        };
+        self.silence().inspect(Silence::give_up);
+        Err(cause)
+    }
+
+    fn end_of_silence(&self) -> Instant {
+        self.silence().map_or(self.began, |silence| silence.since().max(self.began)) + self.timeout
+    }
+
+    /// `None` until the attempt has a connection.
+    fn silence(&self) -> Option<Silence> {
+        let mut extras = Extensions::new();
+        self.connection.connection_metadata().as_ref()?.get_extras(&mut extras);
+        extras.remove()
+    }
+}
