@@ -80,3 +80,14 @@ code at all. The price is a run every 3 s for each idle watcher, and no sharing 
 messages and failing loads. In the simulator, one of the three editions of the checked program derives a value through an
 index, and the others through a listing, so releases build and remove one.
 Queries are not in the simulator.
+
+## Several keys for a document
+
+A stored entry was `[key, term]`. It is now any number of keys and then the term, so old rows mean what they meant.
+
+Counts and sums go by entries, and not by documents. Counting a document once under each start would be as cheap, but
+`count` would then differ from the length of `list`, and a list cannot drop repeats without reading all its earlier pages.
+
+Batches were sized by their documents' bytes. An empty document with 256 keys and a long id makes 200 KB of rows, so a full batch
+could pass the 40 MiB that a wave of derived rows may have. Removing such documents runs no function at all, and writes as much.
+So the size is judged where the rows are made: a batch with more than 4 MiB is dropped, and the next aims at 1 MiB.

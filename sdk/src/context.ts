@@ -22,7 +22,10 @@ export interface Context<Config = Untyped> {
 /** Keys sort part by part: null, false, true, numbers, strings. A part that is undefined is null. */
 export type Key = readonly (string | number | boolean | null | undefined)[];
 
-/** Each method covers the documents whose keys start with `prefix`, this run's own writes included. */
+/**
+ * Each method covers the entries whose keys start with `prefix`, this run's own writes included. A document has an
+ * entry for each of its keys.
+ */
 export interface Index {
   count(prefix?: Key): number;
   /** The exact sum, rounded once. */
@@ -34,6 +37,10 @@ export interface Index {
 export interface IndexListOptions extends Omit<ListOptions, "after"> {
   /** Starts past this entry, or past all whose keys start so, in the direction of the listing. */
   after?: { id: string; key: Key } | Key;
+  /** Ends with this entry, whether or not it still exists, or with the last whose key starts so. */
+  through?: { id: string; key: Key } | Key;
+  /** Only the keys whose part after the prefix is a string that starts so. */
+  startsWith?: string;
 }
 
 export interface ListOptions {

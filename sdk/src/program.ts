@@ -19,14 +19,23 @@ export interface Change<Value = Untyped> {
   after: Value | undefined;
 }
 
-/** Both functions must depend only on a document and its id. */
-export interface IndexDefinition<Value = Untyped> {
+/** Its functions must depend only on a document and its id. */
+export type IndexDefinition<Value = Untyped> = {
   /** Of the ids of the documents that it covers, whoever writes them. */
   prefix: string;
-  /** `undefined` leaves the document out. */
-  key(value: Value, id: string): Key | undefined;
   sum?(value: Value, id: string): number | null | undefined;
-}
+} & (
+  | {
+      /** `undefined` leaves the document out. */
+      key(value: Value, id: string): Key | undefined;
+      keys?: undefined;
+    }
+  | {
+      /** Up to 256, where duplicates count once. A lone part, such as a tag, is a key of that one part. */
+      keys(value: Value, id: string): (Iterable<Key | Key[number]> & object) | null | undefined;
+      key?: undefined;
+    }
+);
 
 export interface Definition {
   /** The handler of each stream. Clients cannot post to one whose name starts with `_`. */

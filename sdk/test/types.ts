@@ -27,5 +27,11 @@ export const wrongResult: ReturnType<typeof typed.on.add> = "1";
 // @ts-expect-error: a key is an array
 program({ indexes: { byName: { prefix: "users/", key: (user: { name: string }) => user.name } } });
 
+program({ indexes: { byTag: { prefix: "notes/", keys: (note: { tags: string[] }) => note.tags } } });
+// @ts-expect-error: one string is no list of keys
+program({ indexes: { byTag: { prefix: "notes/", keys: (note: { tag: string }) => note.tag } } });
+// @ts-expect-error: either of the two
+program({ indexes: { byTag: { prefix: "notes/", key: () => [], keys: () => [] } } });
+
 // @ts-expect-error: a misspelt section
 program({ on: {}, derived: {} });

@@ -1,16 +1,18 @@
 // Indexes: running their functions over documents, and `ctx.index`.
 
 const askIndex = host(Call.Index);
-const INDEX_PARTS = ["prefix", "key", "sum"];
+const INDEX_PARTS = ["prefix", "key", "keys", "sum"];
+const PAGE_OPTIONS = [...LIST_OPTIONS, "through", "startsWith"];
 
 /** A function for each index, which gives a document's entry. It has the index's `prefix`. */
 function adoptIndexes(definitions) {
   const functions = { __proto__: null };
   for (const [name, definition] of Object.entries(definitions)) {
-    const { prefix, key, sum } = options(definition, `the index "${name}"`, INDEX_PARTS);
-    if (typeof prefix !== "string" || typeof key !== "function" || typeof (sum ?? key) !== "function")
+    const { prefix, key, keys, sum } = options(definition, `the index "${name}"`, INDEX_PARTS);
+    const hasFunctions = typeof (key ?? keys) === "function" && typeof (sum ?? key ?? keys) === "function";
+    if (typeof prefix !== "string" || !hasFunctions || (key && keys))
       throw new TypeError(
-        `the index "${name}" needs a string "prefix" and a function "key", and may have a function "sum"`,
+        `the index "${name}" needs a string "prefix" and either a function "key" or a function "keys", and may have a function "sum"`,
       );
     functions[name] = Object.assign((_, id) => entryOf(definition, get(id), id), { prefix });
   }
@@ -19,16 +21,27 @@ function adoptIndexes(definitions) {
 
 function entryOf(index, value, id) {
   try {
-    const key = index.key(value, id);
-    if (key === undefined) return null;
+    const keys = index.keys ? listOfKeys(index.keys(value, id) ?? []) : [index.key(value, id)];
+    if (keys[0] === undefined) return null;
     const amount = index.sum?.(value, id) ?? 0;
     if (!Number.isFinite(amount)) throw new TypeError(`sum gave ${show(amount)}, which is no finite number`);
-    return [checkedKey(key), amount];
+    const entry = keys.map(checkedKey);
+    entry.push(amount);
+    return entry;
   } catch (error) {
     // The host tells these as limits.
     if (error instanceof InternalError) throw error;
     return messageOf(error).slice(0, 500).toWellFormed();
   }
+}
+
+/** A lone part, such as a tag, stands for the key that has only it. The host drops the duplicates that are left. */
+function listOfKeys(given) {
+  if (typeof given !== "object" || !(Symbol.iterator in given))
+    throw new TypeError(`keys must give an array or a set of keys, not ${show(given)}`);
+  const keys = new Set(given);
+  keys.delete(undefined);
+  return Array.from(keys, (key) => (Array.isArray(key) ? key : [key]));
 }
 
 /** As in JSON, a part that is undefined is null. */
@@ -44,13 +57,27 @@ function checkedKey(key) {
   return parts;
 }
 
+const keyAt = (cursor) =>
+  cursor === undefined || cursor === null ? undefined : checkedKey(cursor.key ?? cursor);
+
 ctx.index = (name) => ({
   count: (prefix = []) => askIndex(name, checkedKey(prefix))[0],
   sum: (prefix = []) => Number(askIndex(name, checkedKey(prefix))[1]),
   list(prefix = [], given = {}) {
-    const { after, limit, reverse } = options(given, "an index's list", LIST_OPTIONS);
-    const past = after === undefined || after === null ? undefined : checkedKey(after.key ?? after);
-    const entries = askIndex(name, checkedKey(prefix), true, past, after?.id, limit, !!reverse);
+    const { startsWith, after, through, limit, reverse } = options(given, "an index's list", PAGE_OPTIONS);
+    const [start, from, to] = [checkedKey(prefix), keyAt(after), keyAt(through)];
+    const entries = askIndex(
+      name,
+      start,
+      true,
+      startsWith,
+      from,
+      after?.id,
+      to,
+      through?.id,
+      limit,
+      !!reverse,
+    );
     const values = getMany(entries.map((entry) => entry[0]));
     return entries.map((entry, at) => ({ id: entry[0], key: entry[1], value: values[at] }));
   },

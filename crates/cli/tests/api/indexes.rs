@@ -36,13 +36,29 @@ fn with_issues() -> Space {
     space
 }
 
+/// The digits of the listed ids.
+fn listed(space: &Space, prefix: Value, options: Value) -> String {
+    let ids = each(&space.run("list", json!([prefix, options])), "id").to_string();
+    ids.replace(|c: char| !c.is_ascii_digit(), "")
+}
+
+fn with_keys(documents: Value) -> Space {
+    let space = Space::new();
+    space.send("POST commit", json!({ "set": documents })).is(200);
+    space.deploy(
+        "p",
+        &ISSUES.replace(
+            "key: (it) => it.hidden ? undefined : [it.who, it.rank]",
+            "keys: (it) => it.who ? new Set([it.who]) : it.keys",
+        ),
+    );
+    space
+}
+
 #[test]
 fn an_index_lists_counts_and_sums_documents_that_were_there_before_it() {
     let space = with_issues();
-    let list = |prefix: Value, options: Value| {
-        let ids = each(&space.run("list", json!([prefix, options])), "id").to_string();
-        ids.replace(|c: char| !c.is_ascii_digit(), "")
-    };
+    let list = |prefix, options| listed(&space, prefix, options);
     assert_eq!(list(json!([]), json!({})), "52314");
     assert_eq!(list(json!(["ada"]), json!({ "reverse": true, "limit": 2 })), "13");
     let first = space.run("list", json!([["ada"], { "limit": 1 }]))[0].take();
@@ -92,6 +108,7 @@ fn a_wrong_definition_is_refused_at_the_deploy() {
     let space = Space::new();
     for (index, why) in [
         ("{ prefix: 'a/' }", "a function \\\"key\\\""),
+        ("{ prefix: 'a/', key: () => [], keys: () => [] }", "either"),
         ("{ prefix: '@p/', key: () => [] }", "covers documents"),
         ("{ prefix: 'a/', key: () => [], sums: () => 1 }", "sums"),
     ] {
@@ -111,4 +128,77 @@ fn each_document_is_indexed_by_a_fresh_module() {
     }";
     space.send("PUT programs/p", json!({ "source": program })).is(200);
     assert_eq!(space.run("totals", "null"), json!([100, 100]));
+}
+
+#[test]
+fn pages_that_end_where_the_next_starts_leave_no_gap_after_an_insert() {
+    let space = with_issues();
+    let list = |options| listed(&space, json!([]), options);
+    let end = json!({ "id": "issues/2", "key": ["ada", 9] });
+    space.put("issues/0", json!({ "who": "ada", "rank": 9 }));
+    space.put("issues/27", json!({ "who": "ada", "rank": 9 }));
+    space.put("issues/19", json!({ "who": "ada", "rank": 9 }));
+    let pages =
+        |reverse: bool| ["through", "after"].map(|side| list(json!({ side: end, "reverse": reverse })));
+    assert_eq!([pages(false), pages(true)], [["50192", "27314"], ["413272", "1905"]]);
+    space.delete("docs/issues/2").is(200);
+    assert_eq!([pages(false), pages(true)], [["5019", "27314"], ["41327", "1905"]]);
+    assert_eq!(list(json!({ "after": end, "through": ["ada"] })), "2731");
+    assert_eq!(list(json!({ "through": ["ada", 10], "reverse": true })), "41");
+    assert_eq!(list(json!({ "after": end, "through": [null] })), "");
+    assert_eq!(list(json!({ "through": null, "startsWith": null, "limit": 2 })), "50");
+}
+
+#[test]
+fn a_document_is_found_under_each_of_its_keys_and_by_their_starts() {
+    let space = with_keys(json!({
+        "issues/1": { "keys": ["ada", "adé", ["ada"], "ada", ["bob", "x"], ["bob", "x"]], "points": 1 },
+        "issues/2": { "keys": ["ad\0", "ae", 7, ["bob", "xy"], ["bob", "y"]], "points": 10 },
+        "issues/3": { "keys": [] },
+        "issues/4": {},
+    }));
+    let search = |prefix, start: &str| listed(&space, prefix, json!({ "startsWith": start }));
+    let found = ["ad", "ada", "ad\0", "adam", ""].map(|start| search(json!([]), start));
+    assert_eq!(found, ["211", "1", "2", "", "2112122"]);
+    assert_eq!(search(json!(["bob"]), "x"), "12");
+    assert_eq!(
+        listed(&space, json!([]), json!({ "startsWith": "ad", "after": ["adé"], "reverse": true })),
+        "12"
+    );
+    let totals = || json!([json!([]), json!(["ada"]), json!(["bob"])].map(|key| space.run("totals", key)));
+    assert_eq!(totals(), json!([[8, 53], [1, 1], [3, 21]]));
+    space.put("issues/2", json!({ "keys": ["ada", ["bob", "y"]], "points": 2 }));
+    assert_eq!(totals(), json!([[5, 7], [2, 3], [2, 3]]));
+    assert_eq!(space.run("move", "\"issues/1\""), json!([2, 2, 7, 2]));
+    assert_eq!(search(json!([]), ""), "22");
+
+    for (keys, why) in [
+        (json!("ada"), "an array or a set"),
+        (json!([{}]), "a key must be an array of"),
+        (json!(Vec::from_iter(0..257)), "at most 256 keys"),
+    ] {
+        space.put("issues/bad", json!({ "keys": keys }));
+        assert_contains(space.get("docs/@p/ada").fails(422, "derived_error"), why);
+    }
+    space.put("issues/bad", json!({ "keys": Vec::from_iter((0..999).map(|n| [n % 256])) }));
+    assert_eq!(totals()[0], json!([258, 4]));
+}
+
+/// In one batch their rows would be more than a wave may carry.
+#[test]
+fn small_documents_with_many_long_keys_are_indexed_and_removed() {
+    let space = Space::new();
+    let ids = Vec::from_iter((0..200).map(|n| format!("issues/{n:0400}")));
+    let set = serde_json::Map::from_iter(ids.iter().map(|id| (id.clone(), json!({}))));
+    space.deploy(
+        "p",
+        &ISSUES.replace(
+            "key: (it) => it.hidden ? undefined : [it.who, it.rank]",
+            "keys: () => Array(256).keys()",
+        ),
+    );
+    space.send("POST commit", json!({ "set": set })).is(200);
+    assert_eq!(space.run("totals", json!([])), json!([200 * 256, 0]));
+    space.send("POST commit", json!({ "delete": ids })).is(200);
+    assert_eq!(space.run("totals", json!([])), json!([0, 0]));
 }

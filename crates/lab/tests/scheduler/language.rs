@@ -19,6 +19,9 @@ const MODULUS: u64 = 1_000_000_007;
 /// An index's run fails as a whole on a document with this number, as if it had met a limit.
 pub const BREAKS_A_RUN: u64 = 22;
 
+/// Some may repeat.
+type Keys = Vec<Vec<u64>>;
+
 #[derive(Clone, Debug)]
 pub enum Op {
     Add(u64),
@@ -85,14 +88,17 @@ pub fn number(value: &Json) -> u64 {
 }
 
 /// The key and the amount of a document in any index of this code, or why it has none.
-pub fn entry(code: &Code, value: &Json) -> Option<Result<(Vec<u64>, u64), &'static str>> {
+pub fn entry(code: &Code, value: &Json) -> Option<Result<(Keys, u64), &'static str>> {
     let (number, salt) = (number(value), u64::from(code.hash.0[0]));
     match number {
         BREAKS_A_RUN => Some(Err("thrown")),
         5 if salt % 4 == 0 => Some(Err("no key")),
         ..100 if (number + salt) % 7 == 0 => None,
+        1 => Some(Ok((vec![vec![(number + salt) % 2]], number))),
         _ => {
-            Some(Ok(([(number + salt) % 2, number % 3][..if number == 1 { 1 } else { 2 }].to_vec(), number)))
+            let count = if number < 100 && number % 5 == 4 { number % 9 } else { 1 };
+            let key = |at| vec![(number + salt + at) % 2, (number + at / 3) % 3];
+            Some(Ok(((0..count).map(key).collect(), number)))
         }
     }
 }
@@ -102,7 +108,9 @@ fn entries(code: &Code, values: Vec<Option<DerivedValue>>) -> Result<Json, Halt>
         let value = value.unwrap().unwrap();
         Ok(match entry(code, &value) {
             _ if number(&value) == BREAKS_A_RUN => return Err(thrown()),
-            Some(Ok(entry)) => Json::of(&entry),
+            Some(Ok((keys, amount))) => {
+                Json::of(&Vec::from_iter(keys.iter().map(Json::of).chain([Json::of(&amount)])))
+            }
             Some(Err(why)) => Json::of(&why),
             None => Json::NULL,
         })

@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_executor::Config;
-use tidewell_model::index::{Ask, Key};
+use tidewell_model::index::{Ask, Key, Page};
 use tidewell_model::request::{LoadFault, QueryCall, Request, Selection};
 use tidewell_model::run::ListQuery;
 use tidewell_model::watch::Target;
@@ -95,8 +95,11 @@ impl Dice {
     }
 
     fn index_read(&mut self) -> Op {
-        let after = (self.below(2) == 0).then(|| (self.key(), (self.below(2) == 0).then(|| self.doc())));
-        let list = Ask::List { after, limit: self.pick(&[0, 1, 2, 100]), reverse: self.below(2) == 0 };
+        let [after, through] = [2, 3].map(|odds| {
+            (self.below(odds) == 0).then(|| (self.key(), (self.below(2) == 0).then(|| self.doc())))
+        });
+        let (limit, reverse) = (self.pick(&[0, 1, 2, 100]), self.below(2) == 0);
+        let list = Ask::List(Page { starts_with: None, after, through, limit, reverse });
         Op::Index(name(self.pick(&INDEXES)), self.key(), if self.below(2) == 0 { Ask::Totals } else { list })
     }
 

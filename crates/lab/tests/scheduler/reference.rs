@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tidewell_executor::testing::{Script, ScriptedRunner};
 use tidewell_model::event::Event;
-use tidewell_model::index::{Ask, IndexQuery, Key};
+use tidewell_model::index::{Ask, IndexQuery, Key, Page};
 use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::wave::{DerivedValue, is_under};
@@ -203,9 +203,9 @@ impl Host for State {
         let mut found = Vec::new();
         for id in self.ids(&spec.prefix) {
             match entry(code, &self.docs[&id]) {
-                Some(Ok((parts, amount))) => {
-                    found.push((Key::parse(Json::of(&parts).as_bytes()).unwrap(), id, parts, amount))
-                }
+                Some(Ok((keys, amount))) => found.extend(keys.into_iter().map(|parts| {
+                    (Key::parse(Json::of(&parts).as_bytes()).unwrap(), id.clone(), parts, amount)
+                })),
                 Some(Err(why)) => {
                     let message = format!("the index {name:?} failed on the document {id:?}: {why}");
                     return Ok(Err(Box::new(EventError::new(EventErrorCode::HandlerThrew, message))));
@@ -214,13 +214,14 @@ impl Host for State {
             }
         }
         found.retain(|(key, ..)| key.0.starts_with(&prefix.0));
-        let Ask::List { after, limit, reverse } = ask else {
+        found.sort();
+        found.dedup();
+        let Ask::List(Page { after, through, limit, reverse, .. }) = ask else {
             return Ok(Ok(Json::of(&(
                 found.len(),
                 found.iter().map(|entry| entry.3).sum::<u64>().to_string(),
             ))));
         };
-        found.sort();
         if *reverse {
             found.reverse();
         }
@@ -228,6 +229,13 @@ impl Host for State {
             Some((past, None)) => !key.0.starts_with(&past.0) && (key < past) == *reverse,
             Some((past, Some(past_id))) => {
                 (key, id) != (past, past_id) && ((key, id) < (past, past_id)) == *reverse
+            }
+            None => true,
+        });
+        found.retain(|(key, id, ..)| match through {
+            Some((end, None)) => key.0.starts_with(&end.0) || (key > end) == *reverse,
+            Some((end, Some(end_id))) => {
+                (key, id) == (end, end_id) || ((key, id) > (end, end_id)) == *reverse
             }
             None => true,
         });

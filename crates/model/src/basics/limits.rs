@@ -38,6 +38,8 @@ pub const RUN_OUTPUT_BYTES: usize = 8 * MIB;
 
 pub const KEY_PARTS: usize = 8;
 pub const INDEX_KEY_BYTES: usize = 512;
+/// Of one document in one index.
+pub const INDEX_KEYS: usize = 256;
 /// So far from the largest float that no sum overflows.
 pub const INDEX_AMOUNT: f64 = 1e200;
 

@@ -1,5 +1,6 @@
 //! Indexes: what a program declares, and what a run can ask of one.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use serde::{Deserialize, Serialize};
@@ -37,15 +38,17 @@ impl Key {
     }
 }
 
+/// What the encodings of all strings that start so begin with.
+pub fn start_of_string(text: &str) -> String {
+    ["5", &text.replace('\x01', "\x01\x02").replace('\0', "\x01\x01")].concat()
+}
+
 fn encode(part: &str) -> Option<String> {
     Some(match part {
         "null" => "1".to_owned(),
         "false" => "2".to_owned(),
         "true" => "3".to_owned(),
-        _ if part.starts_with('"') => {
-            let text: String = serde_json::from_str(part).ok()?;
-            ["5", &text.replace('\x01', "\x01\x02").replace('\0', "\x01\x01"), "\0"].concat()
-        }
+        _ if part.starts_with('"') => start_of_string(&serde_json::from_str::<String>(part).ok()?) + "\0",
         _ => {
             // Adding zero makes -0 the same as 0.
             let bits = (part.parse::<f64>().ok()? + 0.0).to_bits();
@@ -56,24 +59,35 @@ fn encode(part: &str) -> Option<String> {
     })
 }
 
-/// What an index's functions made of one document. As JSON it is `[key, sum]`, or the message of an error.
-/// `null` leaves the document out.
+/// What an index's functions made of one document. As JSON it is an array of its keys and then its term of the
+/// sum, or the message of an error. `null` leaves the document out.
 #[derive(Clone, Debug, PartialEq)]
 pub enum IndexEntry {
-    Keyed { key: Key, key_json: Json, amount: f64 },
+    Keyed {
+        /// Each with its JSON.
+        keys: BTreeMap<Key, Json>,
+        amount: f64,
+    },
     Failed(String),
 }
 
 impl IndexEntry {
     pub fn parse(json: &Json) -> Self {
         let keyed = || {
-            let (key, amount): (&RawValue, &RawValue) = serde_json::from_slice(json.as_bytes())
+            let mut items: Vec<&RawValue> = serde_json::from_slice(json.as_bytes())
                 .map_err(|_| serde_json::from_slice(json.as_bytes()).unwrap_or_else(|_| json.to_string()))?;
-            let amount = amount.get().parse().ok().filter(|amount: &f64| amount.abs() < limits::INDEX_AMOUNT);
-            let amount =
-                amount.ok_or_else(|| format!("a sum's terms must be below {:e}", limits::INDEX_AMOUNT))?;
-            let key_json = Json::from_compact(key.get().to_owned());
-            Ok(Self::Keyed { key: Key::parse(key_json.as_bytes())?, key_json, amount })
+            let amount = items.pop().and_then(|amount| amount.get().parse().ok());
+            let amount = amount
+                .filter(|amount: &f64| amount.abs() < limits::INDEX_AMOUNT)
+                .ok_or_else(|| format!("a sum's terms must be below {:e}", limits::INDEX_AMOUNT))?;
+            let mut keys = BTreeMap::new();
+            for key in items.iter().map(|key| key.get()) {
+                keys.insert(Key::parse(key.as_bytes())?, Json::from_compact(key.to_owned()));
+                if keys.len() > limits::INDEX_KEYS {
+                    return Err(format!("a document has at most {} keys", limits::INDEX_KEYS));
+                }
+            }
+            Ok(Self::Keyed { keys, amount })
         };
         keyed().unwrap_or_else(Self::Failed)
     }
@@ -99,12 +113,22 @@ pub enum Ask {
     /// Answered with `[count, sum]`, the sum as a string.
     Totals,
     /// Answered with `[[id, key], …]`.
-    List {
-        /// Starts past this entry, or without an id past all whose keys start so.
-        after: Option<(Key, Option<DocId>)>,
-        limit: u32,
-        reverse: bool,
-    },
+    List(Page),
+}
+
+/// An entry, or without an id all those whose keys start so.
+pub type Cursor = (Key, Option<DocId>);
+
+/// Which of the entries under a prefix to list.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Page {
+    /// The part after the prefix is a string that starts so.
+    pub starts_with: Option<Text>,
+    pub after: Option<Cursor>,
+    /// The end, which is included.
+    pub through: Option<Cursor>,
+    pub limit: u32,
+    pub reverse: bool,
 }
 
 #[cfg(test)]

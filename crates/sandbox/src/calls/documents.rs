@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use tidewell_model::ids::excerpt;
-use tidewell_model::index::{Ask, IndexQuery, Key};
+use tidewell_model::index::{Ask, IndexQuery, Key, Page};
 use tidewell_model::limits::{DOC_BYTES, DOC_ID_BYTES, RUN_READS, RUN_WRITES};
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::run::ListQuery;
@@ -106,14 +106,18 @@ impl Run {
             key.map(|key| Key::parse(key.as_bytes()).map_err(Refusal::Misuse)).transpose()
         };
         let prefix = key(args)?.unwrap_or_default();
+        let cursor = |args: &mut Arguments<'_>, what: &str| {
+            let (key, id) = (key(args)?, args.optional(|args| Ok(DocId::new(&args.string(what)?)?))?);
+            Ok::<_, Refusal>(key.map(|key| (key, id)))
+        };
         let ask = if args.skip(Tag::True) {
-            let (key, id) =
-                (key(args)?, args.optional(|args| Ok(DocId::new(&args.string("the id of `after`")?)?))?);
-            Ask::List {
-                after: key.map(|key| (key, id)),
+            Ask::List(Page {
+                starts_with: args.optional(|args| id_part(args, "`startsWith`"))?,
+                after: cursor(args, "the id of `after`")?,
+                through: cursor(args, "the id of `through`")?,
                 limit: limit_of(args)?,
                 reverse: args.skip(Tag::True),
-            }
+            })
         } else {
             Ask::Totals
         };

@@ -95,16 +95,12 @@ impl View<'_> {
     }
 
     fn answer_from(&mut self, rows: &Rows, query: &IndexQuery) -> Result<Option<Json>, Blocked> {
-        let start = query.prefix.0.concat();
-        let Ask::List { after, limit, reverse } = &query.ask else {
-            let row = self.get_rows(&[rows.row(Section::Totals, &start)])?.remove(0);
+        let Ask::List(page) = &query.ask else {
+            let row = self.get_rows(&[rows.row(Section::Totals, &query.prefix.0.concat())])?.remove(0);
             let show = |totals: Totals| Json::of(&(totals.count, format!("{:e}", totals.sum.rounded())));
             return Ok(Totals::parse(row.as_ref()).map(show));
         };
-        let bound = after.as_ref().map(|after| rows.bound(after, *reverse));
-        let (above, below) = if *reverse { (None, bound) } else { (bound, None) };
-        let range = IdRange { above, below, ..rows.range(Section::Keys, &start) };
-        let listing = self.list_rows(range, *limit as usize, *reverse)?;
+        let listing = self.list_rows(rows.page(&query.prefix, page), page.limit as usize, page.reverse)?;
         Ok(Some(Json::of(&Vec::from_iter(listing.into_iter().map(|(_, entry)| entry)))))
     }
 }

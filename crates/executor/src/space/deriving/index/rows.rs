@@ -5,7 +5,7 @@
 //! | `s` | The code that made the entries, and while they are being made anew, the last id that has been done |
 //! | `t`, id | That the document has been written since its entry was made |
 //! | `d`, id | The document's entry |
-//! | `k`, key, `0`, id | `[id, key]` |
+//! | `k`, key, `0`, id | `[id, key]`, for each of the document's keys |
 //! | `n`, the start of a key | The count and the sum of the entries whose keys start so |
 //! | `e`, id | Why the document has no key |
 //!
@@ -14,12 +14,13 @@
 use std::collections::BTreeMap;
 
 use tidewell_model::ids::INDEX_ROWS;
-use tidewell_model::index::{IndexEntry, Key};
+use tidewell_model::index::{Cursor, IndexEntry, Key, Page, start_of_string};
 use tidewell_model::run::Blocked;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, Json, Text};
 
 use super::sum::ExactSum;
+use crate::cache::span::{just_above, just_below};
 use crate::space::running::view::View;
 
 /// Sorts below every part of a key, so that a shorter key comes first.
@@ -87,13 +88,23 @@ impl Rows {
         self.row(Section::Keys, &[&key.0.concat(), END_OF_KEY, id].concat())
     }
 
-    /// The exclusive bound of a listing that starts past an entry, or past all whose keys start so.
-    pub fn bound(&self, (key, id): &(Key, Option<DocId>), reverse: bool) -> Text {
-        let row = match id {
-            Some(id) => self.key_row(key, id),
-            None => self.row(Section::Keys, &(key.0.concat() + if reverse { "" } else { PAST_KEYS })),
-        };
-        row.as_str().into()
+    /// The `k` rows that a page is taken from.
+    pub fn page(&self, prefix: &Key, page: &Page) -> IdRange {
+        let start = prefix.0.concat() + &page.starts_with.as_deref().map(start_of_string).unwrap_or_default();
+        let after = page.after.as_ref().map(|after| self.bound(after, !page.reverse, |row| row.into()));
+        let beyond = if page.reverse { just_below } else { just_above };
+        let through = page.through.as_ref().map(|through| self.bound(through, !page.reverse, beyond));
+        let (above, below) = if page.reverse { (through, after) } else { (after, through) };
+        IdRange { above, below, ..self.range(Section::Keys, &start) }
+    }
+
+    /// An exclusive bound: above or below all the keys that start so, or what `at` makes of one entry's row.
+    fn bound(&self, (key, id): &Cursor, is_above: bool, at: fn(&str) -> Text) -> Text {
+        let end = if is_above { PAST_KEYS } else { "" };
+        match id {
+            Some(id) => at(&self.key_row(key, id)),
+            None => self.row(Section::Keys, &(key.0.concat() + end)).as_str().into(),
+        }
     }
 
     /// Gives documents new entries, in the view's own rows. It changes all of them or, if it blocks, none.
@@ -107,11 +118,13 @@ impl Rows {
             writes.insert(row, new.clone());
             for (entry, step) in [(old, -1i8), (new, 1)] {
                 match entry.as_ref().map(IndexEntry::parse) {
-                    Some(IndexEntry::Keyed { key, key_json, amount }) => {
-                        writes.insert(self.key_row(&key, id), (step > 0).then(|| Json::of(&(id, key_json))));
-                        for parts in 0..=key.0.len() {
-                            let totals = self.row(Section::Totals, &key.0[..parts].concat());
-                            terms.entry(totals).or_default().push((step, amount));
+                    Some(IndexEntry::Keyed { keys, amount }) => {
+                        for (key, json) in keys {
+                            writes.insert(self.key_row(&key, id), (step > 0).then(|| Json::of(&(id, json))));
+                            for parts in 0..=key.0.len() {
+                                let totals = self.row(Section::Totals, &key.0[..parts].concat());
+                                terms.entry(totals).or_default().push((step, amount));
+                            }
                         }
                     }
                     Some(IndexEntry::Failed(why)) => {

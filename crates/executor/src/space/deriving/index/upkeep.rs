@@ -233,6 +233,15 @@ impl Space {
             return self.on_blocked(cx, id, lacks);
         }
         let mut changed = std::mem::take(&mut self.job(id).attempt.indexing().rows);
+        // Documents with many keys have far more bytes of rows than of their own.
+        let row_bytes: usize = changed.iter().map(|(row, value)| row.size() + value.size()).sum();
+        if row_bytes > BATCH_BYTES {
+            self.node(index).batch = (BATCH_BYTES * batch.docs.len() / row_bytes).max(1) as u16;
+            if row_bytes > UNSENT_BYTES && batch.docs.len() > 1 {
+                self.spoil(id);
+                return self.line_up_first(id);
+            }
+        }
         let is_gone = batch.is_last && self.cache[index].indexed_range().is_none();
         if batch.state.is_some() || is_gone {
             changed.insert(rows.row(Section::State, ""), batch.state.clone());
