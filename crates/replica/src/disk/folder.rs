@@ -13,6 +13,7 @@ use walkdir::WalkDir;
 
 use super::full::outlasting_a_full_disk;
 use super::label::{FORMAT, Label};
+use super::page_cache;
 
 const LABEL: &str = "LABEL";
 /// Left by a node that met damage which opening the folder would not find again.
@@ -66,7 +67,8 @@ pub struct DataFolder {
 }
 
 impl DataFolder {
-    /// Creates the folder if need be, and locks it for the node `name`.
+    /// Creates the folder if need be, and locks it for the node `name`. All that can then be read in it is durable, however
+    /// the last process ended.
     pub fn lock(path: &Path, name: &str) -> Result<DataFolder, OpenError> {
         fs::create_dir_all(path)?;
         let handle = File::open(path)?;
@@ -74,6 +76,7 @@ impl DataFolder {
             TryLockError::WouldBlock => OpenError::Locked,
             TryLockError::Error(error) => OpenError::Io(error),
         })?;
+        [&path.join(LOG), &path.join(STATE), path].into_iter().try_for_each(page_cache::settle)?;
         Ok(DataFolder { path: path.canonicalize()?, name: name.to_owned(), handle })
     }
 

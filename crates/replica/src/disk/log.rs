@@ -6,7 +6,6 @@
 mod scrub;
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
 use std::io;
 use std::sync::{Arc, OnceLock};
 
@@ -53,12 +52,8 @@ struct Files {
 }
 
 impl DiskLog {
-    pub(super) fn open(folder: &Arc<DataFolder>, fresh: bool) -> Result<DiskLog, OpenError> {
+    pub(super) fn open(folder: &Arc<DataFolder>) -> Result<DiskLog, OpenError> {
         let path = folder.log_path();
-        if !fresh {
-            // A killed process may have left records in the page cache alone. From now on they count as synced.
-            fs::read_dir(&path)?.try_for_each(|file| File::open(file?.path())?.sync_all())?;
-        }
         let config = Config {
             dir: path.to_str().ok_or_else(|| io::Error::other("its path is not UTF-8"))?.to_owned(),
             recovery_mode: RecoveryMode::TolerateTailCorruption,

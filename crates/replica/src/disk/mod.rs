@@ -16,6 +16,7 @@ mod layers;
 mod leisure;
 mod log;
 mod outline;
+mod page_cache;
 mod panics;
 mod purge;
 mod reclaim;
@@ -57,7 +58,7 @@ impl Disk {
     pub fn open(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<Disk, OpenError> {
         let fresh = folder.is_fresh()?;
         folder.raise_format()?;
-        let log = Arc::new(DiskLog::open(folder, fresh)?);
+        let log = Arc::new(DiskLog::open(folder)?);
         let engine = DiskEngine::open(folder, fresh, memory_bytes)?;
         if fresh {
             folder.write_label()?;
