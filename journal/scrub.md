@@ -16,6 +16,21 @@ folder up for one mismatch. Two such stores and one loss of power make two empty
 That opening holds no claim on its files, so compaction deletes them under it. An error counts only if the same one comes after opening
 again. 720 MB of writes through a store with 128 MiB, scrubbed every second, gave no finding.
 
+At first it opened the state's own folder. RocksDB's header calls that undefined while the folder is open for writing.
+
+| Option | |
+|---|---|
+| A secondary instance | Not built. The header asks that it keep all files open, and warns against shortening deleted files, as we do. |
+| A checkpoint | Not built. Its hard links hold deleted files' disk, and then free it at once, which stalls the log's syncs. One missing file fails it for all copies. |
+| A folder of its own, with a copy of the manifest and symbolic links | Built. It syncs nothing, and a missing file fails only the reads that need it. |
+
+## Which errors are damage
+
+The first list named `EIO`, and the scrub skipped a table after any other error, and counted the pass. But only the page cache turns all of a disk's errors into `EIO`: under direct I/O a bad sector is `ENODATA`.
+So the scrub missed just what it was made for, and no test showed it, since they all flipped bits. A compaction that met such an error stopped the store.
+
+Now the list is of the few causes that lie with the process, there is one for all readers, and a pass that skipped anything does not count. `disk_faults/reads.rs` tries six errors of disks and one of the process.
+
 ## Repairing the state
 
 The guess was that reporting the copy would do, since a failed read already has it replaced. In the first test the store exited 2 s after

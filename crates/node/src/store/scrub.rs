@@ -22,8 +22,8 @@ pub fn keep_scrubbing(
     std::thread::sleep((period / FIRST_WAIT_SHARE).mul_f64(rand::random_range(1.0..2.0)));
     loop {
         let began = Instant::now();
-        scrubber.pass(inbox, period)?;
-        std::thread::sleep(period.saturating_sub(began.elapsed()));
+        let next_after = if scrubber.pass(inbox, period)? { period } else { period / FIRST_WAIT_SHARE };
+        std::thread::sleep(next_after.saturating_sub(began.elapsed()));
     }
 }
 

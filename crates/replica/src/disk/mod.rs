@@ -5,6 +5,7 @@
 //! log or of RocksDB's manifest looks just like a write torn by a crash, and is cut off. The folder is then an older copy of itself,
 //! whose state may be ahead of its log or behind its start, and the replica's recovery must cover that.
 
+mod blame;
 mod buffer;
 mod engine;
 mod entries;

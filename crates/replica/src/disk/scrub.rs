@@ -15,6 +15,7 @@ use rand::seq::SliceRandom;
 use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, ReadError};
 
+use super::blame::Unread;
 use super::folder::bytes_in;
 use super::rocks::{Rereader, Rocks};
 use super::{Disk, DiskLog};
@@ -50,6 +51,8 @@ pub struct Scrubber {
     /// Since there is a bad file. Scans of new rows and of other groups may run into it too, and a store that kept
     /// replacing copies would never give up its state.
     has_reported_rows: bool,
+    /// In this pass.
+    has_skipped: bool,
 }
 
 impl Scrubber {
@@ -60,6 +63,7 @@ impl Scrubber {
             counts,
             reported: BTreeMap::new(),
             has_reported_rows: false,
+            has_skipped: false,
         }
     }
 
@@ -93,8 +97,8 @@ impl Scrubber {
         self.rocks.folder.keep_given_up()
     }
 
-    /// Reads everything once, in about `period` at most. After an error the store must stop.
-    pub fn pass(&mut self, copies: &impl Copies, period: Duration) -> Result<(), WriteError> {
+    /// Reads everything once, in about `period` at most, and says whether it could. After an error the store must stop.
+    pub fn pass(&mut self, copies: &impl Copies, period: Duration) -> Result<bool, WriteError> {
         let size = self.rocks.size(HashRange::ALL) + self.log.size_bytes();
         let rate = LEAST_RATE.max(size as f64 / period.as_secs_f64());
         let counts = self.counts.clone();
@@ -104,16 +108,22 @@ impl Scrubber {
         };
         self.scrub_log(copies, &pace)?;
         self.scrub_state(copies, &pace);
-        self.counts.passes.fetch_add(1, Relaxed);
-        Ok(())
+        let is_whole = !std::mem::take(&mut self.has_skipped);
+        self.counts.passes.fetch_add(is_whole.into(), Relaxed);
+        Ok(is_whole)
     }
 
     fn scrub_log(&mut self, copies: &impl Copies, pace: &impl Fn(u64)) -> Result<(), WriteError> {
         let mut damaged_files = Vec::new();
-        for (file, error) in self.log.damaged_files(pace)? {
-            tracing::error!(file = %file.display(), %error, "the scrub has found a damaged file of the log");
-            self.counts.findings.fetch_add(1, Relaxed);
-            damaged_files.push(file);
+        for (file, why) in self.log.unreadable_files(pace)? {
+            match why {
+                Unread::Damaged(error) => {
+                    tracing::error!(file = %file.display(), %error, "the scrub has found a damaged file of the log");
+                    self.counts.findings.fetch_add(1, Relaxed);
+                    damaged_files.push(file);
+                }
+                Unread::Hindered(error) => self.skip(&file.display().to_string(), &error),
+            }
         }
         let mut can_rewrite = true;
         for copy in copies.list() {
@@ -155,19 +165,32 @@ impl Scrubber {
         // A store that is restarted often still comes to each copy.
         listed.shuffle(&mut rand::rng());
         for copy in listed.iter().filter(|copy| copy.has_state && !copy.damaged) {
-            if let Some(route) = &copy.route
-                && let Err(error) = rereader.reread(Territory::of(copy.group, route.range), pace)
-                && (copy.voters.len() <= 1 || !std::mem::replace(&mut self.has_reported_rows, true))
-            {
-                self.report(copies, copy, &error);
+            let Some(route) = &copy.route else { continue };
+            match rereader.reread(Territory::of(copy.group, route.range), pace) {
+                Ok(()) => {}
+                Err(Unread::Hindered(error)) => self.skip(&format!("group {}", copy.group), &error),
+                Err(Unread::Damaged(error)) if self.has_reported_rows => self.count(copy, &error),
+                Err(Unread::Damaged(error)) => {
+                    self.has_reported_rows = copy.voters.len() > 1;
+                    self.report(copies, copy, &error);
+                }
             }
         }
     }
 
-    /// An only copy is not replaced: it would wait for ever, and its node would not be ready.
-    fn report(&self, copies: &impl Copies, copy: &GroupStatus, error: &ReadError) {
+    fn skip(&mut self, part: &str, error: &str) {
+        tracing::error!(part, error, "the scrub skips what it cannot read, so this pass does not count");
+        self.has_skipped = true;
+    }
+
+    fn count(&self, copy: &GroupStatus, error: &ReadError) {
         tracing::error!(group = copy.group, %error, "the scrub has found damage");
         self.counts.findings.fetch_add(1, Relaxed);
+    }
+
+    /// An only copy is not replaced: it would wait for ever, and its node would not be ready.
+    fn report(&self, copies: &impl Copies, copy: &GroupStatus, error: &ReadError) {
+        self.count(copy, error);
         if copy.voters.len() > 1 {
             copies.replace(copy.group);
         }

@@ -41,7 +41,7 @@ impl Voucher {
             // With fewer copies, nobody gives up a state.
             let Some(route) = copy.route.filter(|route| route.replicas.len() >= 3) else { continue };
             let (territory, began) = (Territory::of(copy.group, route.range), Instant::now());
-            let read = || Rereader::new(rocks.clone()).reread(territory, &pace) == Ok(true);
+            let read = || Rereader::new(rocks.clone()).reread(territory, &pace).is_ok();
             if !rocks.readable_copies().contains(&copy.group) && !rocks.prove_readable(copy.group, read) {
                 wasted += began.elapsed();
             }

@@ -13,7 +13,8 @@ use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
 
 use super::DiskLog;
-use crate::disk::panics;
+use crate::disk::blame::{Unread, blames_the_disk};
+use crate::disk::{page_cache, panics};
 use crate::{Entry, Log, WriteError};
 
 const STEP_BYTES: usize = 1 << 20;
@@ -29,27 +30,29 @@ impl DiskLog {
     pub(in crate::disk) const SHORT_BYTES: u64 = 16 << 20;
 
     /// Each with what is wrong. `pace` is told of the bytes as they are read.
-    pub(in crate::disk) fn damaged_files(
+    pub(in crate::disk) fn unreadable_files(
         &self,
         pace: &impl Fn(u64),
-    ) -> Result<Vec<(PathBuf, String)>, WriteError> {
+    ) -> Result<Vec<(PathBuf, Unread)>, WriteError> {
         let (engine, folder) = (&self.files.engine, self.files.folder.log_path());
         let newest = |queue| FileId { queue, seq: engine.file_span(queue).1 };
-        let names = fs::read_dir(&folder).map_err(|error| tracing::warn!(%error, "the scrub skips the log"));
-        let names = names.into_iter().flatten().flatten();
-        let mut closed =
-            Vec::from_iter(names.filter_map(|it| FileId::parse_file_name(it.file_name().to_str()?)));
+        let names: io::Result<Vec<_>> =
+            fs::read_dir(&folder).and_then(|entries| entries.map(|it| Ok(it?.file_name())).collect());
+        let mut closed = match names {
+            Ok(names) => Vec::from_iter(names.iter().filter_map(|it| FileId::parse_file_name(it.to_str()?))),
+            Err(error) => return Ok(vec![(folder, Unread::Hindered(error.to_string()))]),
+        };
         closed.retain(|file| file.seq < newest(file.queue).seq);
 
-        let mut damaged = Vec::new();
+        let mut unread = Vec::new();
         let mut check = |file: FileId, fence, may_end_in_zeros| {
             let path = file.build_file_path(&folder);
-            let error =
-                read_records(&path, fence).filter(|error| !(may_end_in_zeros && error.contains(ZEROS)));
+            let result = read_records(&path, fence, may_end_in_zeros);
             // One that has been used again meanwhile has another name.
-            let Ok(about) = fs::metadata(&path) else { return 0 };
-            damaged.extend(error.map(|error| (path, error)));
-            about.len()
+            if fs::exists(&path).unwrap_or(true) {
+                unread.extend(result.err().map(|why| (path.clone(), why)));
+            }
+            fs::metadata(path).map_or(0, |about| about.len())
         };
         closed.into_iter().for_each(|file| pace(check(file, None, false)));
 
@@ -65,7 +68,7 @@ impl DiskLog {
         let file = newest(LogQueue::Append);
         drop(record);
         pace(check(file, Some(fence), false));
-        Ok(damaged)
+        Ok(unread)
     }
 
     /// The first and the last index.
@@ -129,12 +132,14 @@ impl DiskLog {
     }
 }
 
-/// Reads a file as a start would, up to a record of the group `fence`, and says what is wrong with it.
-fn read_records(path: &Path, fence: Option<ShardId>) -> Option<String> {
+/// Reads a file as a start would, up to a record of the group `fence`.
+fn read_records(path: &Path, fence: Option<ShardId>, may_end_in_zeros: bool) -> Result<(), Unread> {
+    // Or the kernel would answer with what was written, and not with what the disk has kept.
+    match File::open(path).and_then(|file| page_cache::forget(&file)).map_err(|error| error.to_string()) {
+        Err(error) if blames_the_disk(&error) => return Err(Unread::Damaged(ReadError(error))),
+        result => result.map_err(Unread::Hindered)?,
+    }
     let read = || {
-        // Or the kernel would answer with what was written, and not with what the disk has kept.
-        rustix::fs::fadvise(File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)
-            .map_err(io::Error::from)?;
         for item in Engine::dump(path)? {
             if Some(item?.raft_group_id) == fence {
                 break;
@@ -142,8 +147,9 @@ fn read_records(path: &Path, fence: Option<ShardId>) -> Option<String> {
         }
         Ok::<_, Error>(())
     };
-    match panics::catch(read) {
-        Ok(result) => result.err().map(|error| super::describe(&error)),
-        Err(panic) => Some(panic),
+    // raft-engine keeps too little of a failed read to tell its cause.
+    match panics::catch(read).and_then(|result| result.map_err(|error| super::describe(&error))) {
+        Err(error) if may_end_in_zeros && error.contains(ZEROS) => Ok(()),
+        result => result.map_err(|error| Unread::Damaged(ReadError(error))),
     }
 }

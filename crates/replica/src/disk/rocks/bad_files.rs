@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Rocks;
 use crate::WriteError;
 use crate::disk::DataFolder;
+use crate::disk::blame::blames_the_disk;
 use crate::disk::folder::Damage;
 
 /// Among the state's files, so that it outlasts a restart and is set aside with them.
@@ -60,12 +61,16 @@ impl BadFileList {
     }
 }
 
-/// A failed write or sync names a file too, but says nothing against the rows that are stored.
+/// Judges an error of RocksDB for reads, compactions and the scrub alike. A failed write or sync says nothing against
+/// the rows that are stored.
+pub(super) fn is_damage(error: &str) -> bool {
+    let is_of_a_read =
+        ["While pread", "While prefetching", "for random read"].iter().any(|it| error.contains(it));
+    error.starts_with("Corruption") || is_of_a_read && blames_the_disk(error)
+}
+
 fn unreadable_file(error: &str) -> Option<&str> {
-    let is_unreadable = error.starts_with("Corruption")
-        || error.contains("While pread") && error.contains("Input/output error")
-        || error.contains("for random read") && error.contains("No such file");
-    let end = error.rfind(".sst").filter(|_| is_unreadable)?;
+    let end = error.rfind(".sst").filter(|_| is_damage(error))?;
     let name = &error[error[..end].rfind('/')?..end + ".sst".len()];
     name[1..].starts_with(|first: char| first.is_ascii_digit()).then_some(name)
 }
@@ -116,6 +121,8 @@ mod tests {
             ("IO error: While pread offset 0 len 9: /a/state/000012.sst: Input/output error", true),
             ("IO error: While open a file for random read: /a/000012.sst: No such file or directory", true),
             ("IO error: While open a file for random read: /a/state/000012.sst: Too many open files", false),
+            ("IO error: While pread offset 0 len 9: /a/state/000012.sst: No data available", true),
+            ("IO error: While open a file for random read: /a/state/000012.sst: Invalid argument", false),
             ("IO error: While appending to file: /a/state/000012.sst: Input/output error", false),
             ("IO error: While fdatasync: /a/state/000012.sst: Input/output error", false),
             ("Corruption: block checksum mismatch: type = 4  in /a.sst/state/incoming offset 0", false),

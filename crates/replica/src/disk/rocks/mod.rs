@@ -2,6 +2,7 @@
 
 mod bad_files;
 mod emptied;
+mod frozen;
 mod keys;
 mod listener;
 mod new_file;
@@ -69,6 +70,7 @@ impl Rocks {
     }
 
     fn open_with(folder: &Arc<DataFolder>, mut options: Options) -> Result<Rocks, OpenError> {
+        frozen::Frozen::remove_leftovers(folder)?;
         let compaction = Leisure::default();
         options.set_compaction_filter_factory(compaction.clone());
         let bad_files = Arc::new(BadFileList::read(folder)?);

@@ -1,0 +1,90 @@
+//! Stands in for some calls of the C library, in this program alone, to give single files a failing disk.
+
+use std::collections::BTreeMap;
+use std::ffi::{c_int, c_long, c_void};
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use parking_lot::Mutex;
+
+const BAD_SECTOR_AT: i64 = 1 << 20;
+
+#[derive(Default)]
+struct Faults {
+    read_errno: Option<c_int>,
+    fails_next_sync: bool,
+    /// What the disk has, while the real file plays the page cache.
+    on_disk: Option<Vec<u8>>,
+    syncs: usize,
+}
+
+fn with<T>(file: &Path, act: impl FnOnce(&mut Faults) -> T) -> T {
+    static FILES: Mutex<BTreeMap<(u64, SystemTime), Faults>> = Mutex::new(BTreeMap::new());
+    let about = file.metadata().unwrap();
+    act(FILES.lock().entry((about.ino(), about.created().unwrap())).or_default())
+}
+
+pub fn set_bad_sector(file: &Path, errno: Option<c_int>) {
+    with(file, |faults| faults.read_errno = errno);
+}
+
+/// As on Linux, what is written until then stays readable from the cache, and later syncs succeed without writing it.
+pub fn fail_next_sync(file: &Path) {
+    let on_disk = fs::read(file).unwrap();
+    with(file, |faults| (faults.fails_next_sync, faults.on_disk) = (true, Some(on_disk)));
+}
+
+pub fn syncs_of(file: &Path) -> usize {
+    with(file, |faults| faults.syncs)
+}
+
+fn path_of(fd: c_int) -> PathBuf {
+    format!("/proc/self/fd/{fd}").into()
+}
+
+fn fail(errno: c_int) -> c_int {
+    // SAFETY: It is this thread's own variable.
+    unsafe { *libc::__errno_location() = errno };
+    -1
+}
+
+fn sync(call: c_long, fd: c_int) -> c_int {
+    let fails = with(&path_of(fd), |faults| {
+        faults.syncs += 1;
+        std::mem::take(&mut faults.fails_next_sync)
+    });
+    // SAFETY: Both calls take only a descriptor.
+    if fails { fail(libc::EIO) } else { unsafe { libc::syscall(call, fd) as c_int } }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn fsync(fd: c_int) -> c_int {
+    sync(libc::SYS_fsync, fd)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(fd: c_int) -> c_int {
+    sync(libc::SYS_fdatasync, fd)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn posix_fadvise(fd: c_int, offset: i64, length: i64, advice: c_int) -> c_int {
+    if (offset, length, advice) == (0, 0, libc::POSIX_FADV_DONTNEED)
+        && let Some(on_disk) = with(&path_of(fd), |faults| faults.on_disk.take())
+    {
+        fs::write(path_of(fd), on_disk).unwrap();
+    }
+    0
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread(fd: c_int, buffer: *mut c_void, bytes: usize, at: i64) -> isize {
+    let meets_it = (at..at + bytes as i64).contains(&BAD_SECTOR_AT);
+    match meets_it.then(|| with(&path_of(fd), |faults| faults.read_errno)).flatten() {
+        Some(errno) => fail(errno) as isize,
+        // SAFETY: The caller vouches for its buffer.
+        None => unsafe { libc::syscall(libc::SYS_pread64, fd, buffer, bytes, at) as isize },
+    }
+}

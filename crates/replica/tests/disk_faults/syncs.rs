@@ -1,0 +1,58 @@
+use std::fs;
+
+use tidewell_model::storage::{Table, View};
+use tidewell_replica::disk::Disk;
+use tidewell_replica::{Entry, Log, LogBatch, LogWrite, WriteError};
+
+use crate::{file_in, kernel, open, write_rows};
+
+fn append(disk: &Disk, index: u64) -> Result<(), WriteError> {
+    let entries = vec![Entry { index, term: 1, data: "entry".into() }];
+    let writes = vec![(1, LogWrite::State(format!("vote {index}").into())), (1, LogWrite::Append(entries))];
+    disk.log.write(&[LogBatch { token: index, writes }])
+}
+
+#[test]
+fn a_record_whose_sync_failed_is_not_replayed_from_the_cache() {
+    let [before, after] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let disk = open(before.path());
+    append(&disk, 1).unwrap();
+    kernel::fail_next_sync(&file_in(before.path().join("log"), ".raftlog"));
+    append(&disk, 2).unwrap_err();
+    drop(disk);
+    // A log that has failed keeps its locks until the process ends.
+    fs::remove_file(before.path().join("log/LOCK")).unwrap();
+    for part in ["LABEL", "log", "state"] {
+        fs::rename(before.path().join(part), after.path().join(part)).unwrap();
+    }
+
+    let disk = open(after.path());
+    let stored = disk.log.groups().unwrap().remove(0);
+    assert_eq!((stored.last_index, stored.state), (Some(1), "vote 1".into()));
+    append(&disk, 2).unwrap();
+}
+
+#[test]
+fn a_state_whose_list_of_files_failed_to_sync_opens_as_the_disk_has_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = open(folder.path());
+    write_rows(&mut disk, 1, 1).unwrap();
+    let manifest = fs::read_to_string(folder.path().join("state/CURRENT")).unwrap();
+    kernel::fail_next_sync(&folder.path().join("state").join(manifest.trim()));
+    write_rows(&mut disk, 1, 2).unwrap_err();
+    drop(disk);
+
+    let row = open(folder.path()).engine.get(Table::Data, &[7, 0].map(u64::to_be_bytes).concat());
+    assert_eq!(row, Ok(Some(vec![7].into())));
+}
+
+/// A process may have ended between renaming the label, the map or a file of the log, and syncing its folder.
+#[test]
+fn a_start_makes_the_names_that_it_finds_durable() {
+    let folder = tempfile::tempdir().unwrap();
+    drop(open(folder.path()));
+    let syncs = || ["", "log", "state"].map(|part| kernel::syncs_of(&folder.path().join(part)));
+    let before = syncs();
+    let _disk = open(folder.path());
+    assert!(syncs().iter().zip(before).all(|(now, before)| *now > before), "{before:?}, {:?}", syncs());
+}
