@@ -15,7 +15,7 @@ A copy without room drops its rows once and then writes nothing. That costs a fe
 
 **What is left.** The log that a repair keeps is not cut when the disk is nearly full, though it then grows only by accepted work.
 
-A compaction can still fill the disk, and a write of the log then stops the store: `known_issue_a_compaction_takes_more_than_the_reserve`. RocksDB's `SstFileManager` was read and not used. Its compaction buffer is compared with the free disk only
+A compaction could still fill the disk, and a write of the log then stopped the store, until [its room was counted](a-compaction-filled-the-disk.md). RocksDB's `SstFileManager` was read and not used. Its compaction buffer is compared with the free disk only
 after a first failure. Its largest allowed space counts a compaction's inputs, so it would refuse the one that frees a deleted space, and writes stop once the first level is full. Stopping a compaction when the reserve is reached would do, but RocksDB's C interface can stop only manual ones, and a compaction filter cannot fail.
 
 A later tester saw a repair end so in 2 of 8 runs, each time at the write of `map`, which unlike the state did not wait for room. Now `map` and the label beside it wait in the same way, each attempt with a new file (`a_file_is_replaced_whole_once_a_full_disk_has_room_again`). The store sends no reports meanwhile, so it may show as down. A write of the log in those seconds can still stop it. In 3 of 3 runs the drop of a fetch freed no disk, seemingly because its compaction lacked room too.

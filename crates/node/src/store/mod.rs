@@ -66,7 +66,7 @@ pub(crate) fn start(
         log_queue: log_queue.clone(),
         snapshot_queue: snapshot_queue.clone(),
         requester: Requester::new(options.allowed_hosts.clone()),
-        reserve,
+        reserve: reserve.clone(),
         bad_files: bad_files.clone(),
         has_map: false,
     };
@@ -84,7 +84,7 @@ pub(crate) fn start(
     let vouch_inbox = inbox.clone();
     stop.spawn("vouch", move || -> anyhow::Result<()> { voucher.watch(&*vouch_inbox) })?;
     if let Some((wiper, inbox)) = wiper.zip(Some(inbox.clone())) {
-        stop.spawn("wipe", move || wipe::wipe(wiper, &inbox))?;
+        stop.spawn("wipe", move || wipe::wipe(wiper, &inbox, &reserve))?;
     }
     stop.spawn("raft", move || driver.run())?;
     Ok(inbox)
@@ -151,18 +151,24 @@ impl Driver {
                 self.host.replicas().set_stalled(self.switchboard.parts().duty.lanes.is_stuck());
                 (measured_since, busy) = (ended, Duration::ZERO);
                 self.host.replicas().engine_mut().compact_unread();
-                // First, so that rows which reach the disk meanwhile are not missed.
-                let buffered = self.host.replicas().engine_mut().buffered_bytes();
-                let room = self.reserve.room();
-                self.host.set_room(room);
-                self.host.replicas().set_room_to_fetch(self.reserve.room_to_fetch().saturating_sub(buffered));
-                if room == Some(0) {
+                if self.measure_room() == Some(0) {
                     patience = Duration::ZERO;
                 }
                 let readings = self.readings();
                 *self.inbox.readings.lock() = Some((now, readings));
             }
         }
+    }
+
+    fn measure_room(&mut self) -> Option<u64> {
+        let has_asked_for_flush = self.reserve.awaits_flush();
+        let room = self.reserve.room(self.host.replicas().engine_mut());
+        self.host.set_room(room);
+        self.host.replicas().set_room_to_fetch(self.reserve.room_to_fetch());
+        if self.reserve.awaits_flush() && !has_asked_for_flush {
+            self.host.replicas().want_engine_flush();
+        }
+        room
     }
 
     /// A repaired copy counts as damaged for as long as its bad file is there.

@@ -1,46 +1,172 @@
-//! The free disk that a store keeps for its log, its compactions and the work that it has accepted.
+//! The free disk that a store keeps: what its compactions need, and a reserve for its log and the work that it has accepted.
 
 use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
+use tidewell_replica::disk::DiskEngine;
 
 const MOST_BY_DEFAULT: u64 = 4 << 30;
 
+#[derive(Clone, Copy)]
+struct Volume {
+    free: u64,
+    size: u64,
+}
+
+impl Volume {
+    fn of(folder: &Path) -> Option<Self> {
+        let about = rustix::fs::statvfs(folder).ok()?;
+        Some(Self { free: about.f_bavail * about.f_frsize, size: about.f_blocks * about.f_frsize })
+    }
+
+    fn usual_reserve(self) -> u64 {
+        MOST_BY_DEFAULT.min(self.size / 10)
+    }
+}
+
+#[derive(Clone)]
 pub struct Reserve {
     folder: PathBuf,
     bytes: Option<ByteSize>,
     is_touched: bool,
     room_to_fetch: u64,
+    /// The disk is short only of what the write buffers claim.
+    awaits_flush: bool,
 }
 
 impl Reserve {
     pub fn new(folder: &Path, bytes: Option<ByteSize>) -> Self {
-        Self { folder: folder.into(), bytes, is_touched: false, room_to_fetch: u64::MAX }
+        Self { folder: folder.into(), bytes, is_touched: false, room_to_fetch: u64::MAX, awaits_flush: false }
     }
 
-    /// The free bytes beyond the reserve. A disk that cannot be measured is left to fail a write.
-    pub fn room(&mut self) -> Option<u64> {
-        let Ok(volume) = rustix::fs::statvfs(&self.folder) else { return self.is_touched.then_some(0) };
-        let (free, size) = (volume.f_bavail * volume.f_frsize, volume.f_blocks * volume.f_frsize);
-        let usual = MOST_BY_DEFAULT.min(size / 10);
-        let reserve = self.bytes.map_or(usual, |bytes| bytes.as_u64());
-        let room_to_fetch = free.saturating_sub(reserve.min(usual) / 2);
+    fn bytes_on(&self, volume: Volume) -> u64 {
+        self.bytes.map_or(volume.usual_reserve(), |bytes| bytes.as_u64())
+    }
+
+    /// The free bytes beyond the reserve, for work that is itself a compaction.
+    pub fn room_to_rewrite(&self) -> Option<u64> {
+        Volume::of(&self.folder).map(|volume| volume.free.saturating_sub(self.bytes_on(volume)))
+    }
+
+    /// The free bytes beyond the reserve and the engine's claims. A disk that cannot be measured is left to fail a write.
+    pub fn room(&mut self, engine: &DiskEngine) -> Option<u64> {
+        self.room_on(engine, Volume::of)
+    }
+
+    fn room_on(&mut self, engine: &DiskEngine, measure: impl FnOnce(&Path) -> Option<Volume>) -> Option<u64> {
+        // In this order, so that rows which reach the disk meanwhile are not missed.
+        let (buffered, for_compactions) = (engine.buffered_bytes(), engine.room_to_compact());
+        let Some(volume) = measure(&self.folder) else { return self.is_touched.then_some(0) };
+        let (free, reserve) = (volume.free, self.bytes_on(volume));
+        // A new row takes its bytes twice: in its file, and while that is compacted.
+        let claimed = for_compactions + 2 * buffered;
+        let unclaimed = free.saturating_sub(claimed);
+        let room_to_fetch = unclaimed.saturating_sub(reserve.min(volume.usual_reserve()) / 2) / 2;
         if room_to_fetch == 0 && self.room_to_fetch > 0 {
-            tracing::error!(free, "the disk is too full for its copies to fetch rows");
+            tracing::error!(free, claimed, "the disk is too full for its copies to fetch rows");
         }
         self.room_to_fetch = room_to_fetch;
-        match (std::mem::replace(&mut self.is_touched, free <= reserve), self.is_touched) {
-            (false, true) => {
-                tracing::error!(free, reserve, "the disk is nearly full, so its shards refuse new data")
-            }
+        match (std::mem::replace(&mut self.is_touched, unclaimed <= reserve), self.is_touched) {
+            (false, true) => tracing::error!(
+                free,
+                reserve,
+                for_compactions = claimed,
+                "the disk is nearly full, so its shards refuse new data"
+            ),
             (true, false) => tracing::info!(free, reserve, "the disk has room again"),
             _ => {}
         }
-        Some(free.saturating_sub(reserve))
+        self.awaits_flush = self.is_touched && free.saturating_sub(for_compactions) > reserve;
+        Some(unclaimed.saturating_sub(reserve))
     }
 
     /// The bytes that copies may take to catch up, as last measured.
     pub fn room_to_fetch(&self) -> u64 {
         self.room_to_fetch
+    }
+
+    /// Whether a flush may make room, as last measured. It leaves out the rows that have been written over.
+    pub fn awaits_flush(&self) -> bool {
+        self.awaits_flush
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::storage::Table;
+    use tidewell_replica::disk::{DataFolder, Disk};
+    use tidewell_replica::{Engine, EngineWrite};
+
+    use super::*;
+
+    const DISK_BYTES: u64 = 50_000_000;
+    const ROW_BYTES: usize = 100_000;
+
+    /// A real engine, on a small disk that holds nothing else.
+    struct Store(DiskEngine, Reserve, tempfile::TempDir);
+
+    impl Store {
+        fn open(folder: tempfile::TempDir) -> Self {
+            let disk = Disk::open(&DataFolder::lock(folder.path(), "store").unwrap().into(), 16 << 20);
+            Self(disk.unwrap().engine, Reserve::new(folder.path(), None), folder)
+        }
+
+        fn used(folder: &Path) -> u64 {
+            let files = std::fs::read_dir(folder.join("state")).unwrap();
+            // A new file has two names for a moment.
+            let files = files.flatten().filter(|file| file.path().extension().is_some());
+            files.flat_map(|file| file.metadata()).map(|about| about.len()).sum()
+        }
+
+        fn room(&mut self) -> u64 {
+            let measure = |it: &Path| {
+                Some(Volume { free: DISK_BYTES.saturating_sub(Self::used(it)), size: DISK_BYTES })
+            };
+            self.1.room_on(&self.0, measure).unwrap()
+        }
+
+        fn room_to_fetch(&mut self) -> u64 {
+            self.room();
+            self.1.room_to_fetch()
+        }
+
+        fn put(&mut self, key: [u8; 16]) {
+            self.0
+                .write(&[EngineWrite::Put { table: Table::Data, key: &key, value: &[7; ROW_BYTES] }])
+                .unwrap();
+        }
+
+        fn flush(&mut self) {
+            let (done, flushed) = std::sync::mpsc::channel();
+            self.0.flush(move |result| done.send(result).unwrap());
+            flushed.recv().unwrap().and_then(|()| self.0.retire_buffers()).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_store_takes_and_fetches_only_as_much_as_it_can_compact_also_after_a_restart() {
+        for room in [Store::room, Store::room_to_fetch] {
+            let mut store = Store::open(tempfile::tempdir().unwrap());
+            while room(&mut store) > 0 {
+                store.put(rand::random());
+            }
+            store.flush();
+            let used = Store::used(store.2.path());
+            // All its files overlap, so one compaction writes them all again.
+            assert!((DISK_BYTES / 3..DISK_BYTES / 2).contains(&used), "{used}");
+            drop(store.0);
+            let store = Store::open(store.2);
+            assert!(store.0.room_to_compact() > DISK_BYTES / 3);
+        }
+    }
+
+    #[test]
+    fn rows_that_were_written_over_claim_room_only_until_a_flush() {
+        let mut store = Store::open(tempfile::tempdir().unwrap());
+        store.1.bytes = Some(ByteSize(DISK_BYTES - 10 * ROW_BYTES as u64));
+        (0..6).for_each(|_| store.put([1; 16]));
+        assert!(store.room() == 0 && store.1.awaits_flush());
+        store.flush();
+        assert!(store.room() > 0 && !store.1.awaits_flush());
     }
 }

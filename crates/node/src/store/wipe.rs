@@ -5,15 +5,17 @@ use std::time::{Duration, Instant};
 use tidewell_replica::WriteError;
 use tidewell_replica::disk::{Copies, Wipe, Wiper};
 
+use super::Reserve;
 use super::inbox::{Input, StoreInbox};
 
 const FIRST_WAIT: Duration = Duration::from_secs(1);
 /// Each flush shortens the log that is kept for a copy that is away, so they soon come no more often than usual.
 const LONGEST_WAIT: Duration = Duration::from_secs(300);
 
-pub fn wipe(mut wiper: Wiper, inbox: &StoreInbox) -> Result<(), WriteError> {
-    // It is unknown until the store has a map.
-    let room = || inbox.room().unwrap_or(0);
+pub fn wipe(mut wiper: Wiper, inbox: &StoreInbox, reserve: &Reserve) -> Result<(), WriteError> {
+    // A store tells of its room only once it has a map, and the wipe waits for that too.
+    let known_room = || inbox.room().and_then(|_| reserve.room_to_rewrite());
+    let room = || known_room().unwrap_or(0);
     let (mut wait, mut awaited_room) = (FIRST_WAIT, None);
     loop {
         let until = Instant::now() + wait;
@@ -28,7 +30,7 @@ pub fn wipe(mut wiper: Wiper, inbox: &StoreInbox) -> Result<(), WriteError> {
                 return Ok(());
             }
             Wipe::AwaitsRoom(needed) => {
-                if let Some(room) = inbox.room() {
+                if let Some(room) = known_room() {
                     tracing::warn!(
                         needed,
                         room,

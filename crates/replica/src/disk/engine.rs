@@ -62,7 +62,7 @@ impl DiskEngine {
         // The copies of a shard take the same writes, and would otherwise all compact at the same moment.
         let mut spares = Spares::new(budget.buffer_bytes - rand::random_range(0..=budget.buffer_bytes / 8));
         let buffers = vec![Arc::new(SharedBuffer::new(spares.take(&[]).0))];
-        let base = Arc::new(rocks.snapshot());
+        let (base, measured) = (Arc::new(rocks.snapshot()), rocks.clone());
         Ok(DiskEngine {
             // The first stands for those of earlier processes.
             bases: [(Weak::new(), Shrinkage::default()), (Arc::downgrade(&base), Shrinkage::unknown())]
@@ -76,7 +76,7 @@ impl DiskEngine {
             compactor,
             failure: None,
             rocks,
-            _reclaimer: Reclaimer::start(folder.state_path())?,
+            _reclaimer: Reclaimer::start(folder.state_path(), move || measured.measure_headroom())?,
         })
     }
 
@@ -95,6 +95,11 @@ impl DiskEngine {
     pub fn buffered_bytes(&self) -> u64 {
         let unwritten = self.buffers.iter().take(self.buffers.len() - self.written.len());
         unwritten.map(|buffer| buffer.read().row_bytes() as u64).sum()
+    }
+
+    /// The most that compactions of what is on the disk may yet add to it.
+    pub fn room_to_compact(&self) -> u64 {
+        self.rocks.room_to_compact()
     }
 
     fn start_buffer(&mut self) {

@@ -27,10 +27,12 @@ pub struct Reclaimer {
 }
 
 impl Reclaimer {
-    pub fn start(folder: PathBuf) -> io::Result<Self> {
+    /// `on_look` runs on its thread every few seconds, once the files that were deleted have been given back.
+    pub fn start(folder: PathBuf, on_look: impl Fn() + Send + 'static) -> io::Result<Self> {
         let (stop, stopped) = crossbeam_channel::bounded(0);
-        let thread =
-            std::thread::Builder::new().name("reclaim".into()).spawn(move || run(folder, &stopped))?;
+        let thread = std::thread::Builder::new()
+            .name("reclaim".into())
+            .spawn(move || run(folder, &stopped, on_look))?;
         Ok(Self { stop: Some(stop), thread: Some(thread) })
     }
 }
@@ -42,7 +44,7 @@ impl Drop for Reclaimer {
     }
 }
 
-fn run(folder: PathBuf, stopped: &Receiver<()>) {
+fn run(folder: PathBuf, stopped: &Receiver<()>, on_look: impl Fn()) {
     let mut files = Files { folder, ..Files::default() };
     let rests = |span| stopped.recv_timeout(span) == Err(RecvTimeoutError::Timeout);
     while rests(LOOK_EVERY) {
@@ -53,6 +55,7 @@ fn run(folder: PathBuf, stopped: &Receiver<()>) {
                 return;
             }
         }
+        on_look();
     }
 }
 

@@ -3,6 +3,7 @@
 mod bad_files;
 mod emptied;
 mod frozen;
+mod headroom;
 mod keys;
 mod listener;
 mod new_file;
@@ -60,6 +61,7 @@ pub struct Rocks {
     sizes: Mutex<(u64, Sizes)>,
     periods: Mutex<BTreeSet<Period>>,
     bad_files: Arc<BadFileList>,
+    headroom: headroom::Headroom,
     /// The last write failed at a bad block, as RocksDB looked for the level to put its file in.
     is_obstructed: AtomicBool,
 }
@@ -87,10 +89,12 @@ impl Rocks {
             errors_survived: AtomicU64::default(),
             sizes: Mutex::default(),
             bad_files,
+            headroom: Default::default(),
             is_obstructed: false.into(),
         };
         // Other copies can stand in for a damaged row, but no group starts without its record.
         record_rows(&rocks.db).try_for_each(|row| row.map(drop)).map_err(open_error)?;
+        rocks.measure_headroom();
         Ok(rocks)
     }
 
@@ -134,6 +138,7 @@ impl Rocks {
         })?;
         self.errors_survived.store(errors, Relaxed);
         self.weigh_files();
+        self.measure_headroom();
         self.check_crowding();
         self.pace_compaction();
         Ok(())

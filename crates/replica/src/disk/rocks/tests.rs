@@ -242,17 +242,22 @@ fn a_compaction_that_cannot_write_still_stops_all_writes() {
 
 /// A compaction deletes its files only when it has written all the new ones, so the disk holds both.
 #[test]
-#[should_panic(expected = "known issue: the disk is overfilled")]
-fn known_issue_a_compaction_takes_more_than_the_reserve() {
+fn the_room_that_a_compaction_takes_is_claimed_beforehand_and_given_up_with_the_rows() {
     let dir = tempfile::tempdir().unwrap();
     let (rocks, files) = (open(dir.path()), tuning::FULL_FIRST_LEVEL_FILES + 1);
     let_compact(&rocks, false);
     let old: u64 = (0..files).map(|file| write_noise(&rocks, (0..5).map(|row| row * files + file))).sum();
-    // The default reserve is just free on a disk of this size.
-    let disk = old * 10 / 9;
+    let claimed = rocks.room_to_compact();
     let_compact(&rocks, true);
     wait_until("the first level is compacted", || rocks.first_level_files() == 0);
-    assert!(old + bytes_in_files(&rocks) <= disk, "known issue: the disk is overfilled");
+    assert!((bytes_in_files(&rocks)..=old).contains(&claimed));
+
+    rocks
+        .write([EngineWrite::DeleteRange { table: Table::Data, start: &[], end: None }].into_iter())
+        .unwrap();
+    assert!(rocks.rewrite());
+    rocks.measure_headroom();
+    assert!(rocks.room_to_compact() < old / 100);
 }
 
 #[test]
