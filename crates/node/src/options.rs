@@ -76,6 +76,9 @@ pub struct Options {
     /// How often a store reads all its data, to find damage early
     #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = period)]
     pub scrub_every: Duration,
+    /// How long a backup's or an export's snapshot may lie unread. Tests shorten it
+    #[arg(long, hide = true, default_value = "120s", value_parser = period)]
+    pub snapshot_idle: Duration,
     /// How long idempotency keys and outcomes are kept
     #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = humantime::parse_duration)]
     pub retention: Duration,

@@ -1,16 +1,19 @@
 //! Backups in S3.
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Mutex, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 use tempfile::TempDir;
+use tidewell_lab::local::LocalCluster;
 use tidewell_model::cluster::Role;
 
-use crate::backups::new_space;
+use crate::backups::{new_space, small};
 use crate::requests::{Server, response};
 use crate::support::{Space, assert_contains, stderr, stdout};
 
@@ -76,19 +79,104 @@ fn a_backup_goes_to_s3_and_comes_back() {
 }
 
 #[test]
-fn an_upload_that_takes_over_half_a_minute_is_not_cut_off() {
-    let is_of_rows = |request: &String| request.lines().next().unwrap().contains(".rows");
-    let bucket = Server::answering(move |requests| {
-        let request = requests.last().unwrap();
-        if is_of_rows(request) {
-            std::thread::sleep(Duration::from_secs(33));
-        }
-        Some(response(if request.starts_with("GET") { "404 Not Found" } else { "200 OK\r\netag: \"1\"" }, ""))
-    });
-    let (url, space) = (format!("http://{}", bucket.address), new_space());
+fn an_upload_has_as_long_as_its_timeout_and_is_then_sent_again() {
+    let space = new_space();
     space.put("a", json!(1));
-    stdout(&run_with_bucket(&url, &space, "backup --to s3://bucket/slow", "secret"));
-    assert_eq!(bucket.requests().into_iter().filter(is_of_rows).count(), 1);
+    for file in [".rows", "manifest.json"] {
+        let count = move |requests: &[String]| {
+            let lines = requests.iter().map(|it| it.lines().next().unwrap());
+            lines.filter(|line| line.starts_with("PUT") && line.contains(file)).count()
+        };
+        let bucket = Server::answering(move |requests| {
+            let last = &requests[requests.len() - 1..];
+            let status = if last[0].starts_with("GET") { "404 Not Found" } else { "200 OK\r\netag: \"1\"" };
+            (count(last) == 0 || count(requests) > 1).then(|| response(status, ""))
+        });
+        let url = format!("http://{}", bucket.address);
+        let mut backup = command_with_bucket(&url, &space, "backup --to s3://bucket/slow", "secret");
+        stdout(&backup.env("AWS_TIMEOUT", "3s").output().unwrap());
+        assert_eq!(count(&bucket.requests()), 2, "{file}");
+    }
+}
+
+/// Passes requests on to `s3`. `change` gets each one's first line and its answer, and returns the answer to give.
+fn in_front_of(s3: &S3, mut change: impl FnMut(&str, Vec<u8>) -> Vec<u8> + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (url, behind) = (format!("http://{}", listener.local_addr().unwrap()), s3.url.replace("http://", ""));
+    std::thread::spawn(move || {
+        for client in listener.incoming() {
+            let (mut client, mut server) = (client.unwrap(), TcpStream::connect(&behind).unwrap());
+            let (mut request, mut line) = (BufReader::new(client.try_clone().unwrap()), String::new());
+            request.read_line(&mut line).unwrap();
+            write!(server, "{line}connection: close\r\n").unwrap();
+            let (mut onward, mut answer) = (server.try_clone().unwrap(), Vec::new());
+            std::thread::spawn(move || std::io::copy(&mut request, &mut onward));
+            server.read_to_end(&mut answer).unwrap();
+            client.write_all(&change(&line, answer)).and_then(|()| client.shutdown(Shutdown::Write)).ok();
+        }
+    });
+    url
+}
+
+#[test]
+fn a_backup_and_a_restore_outlast_an_outage() {
+    let (s3, old, new) = (S3::start(), new_space(), new_space());
+    old.put("a", json!(1));
+    for (space, line) in [(&old, "backup --to s3://bucket/b"), (&new, "restore --from s3://bucket/b")] {
+        let mut began = None;
+        let url = in_front_of(&s3, move |line, answer| {
+            let is_down =
+                line.contains(".rows") && began.get_or_insert_with(Instant::now).elapsed().as_secs() < 7;
+            if is_down { response("503 Slow Down", "") } else { answer }
+        });
+        let output = run_with_bucket(&url, space, line, "secret");
+        stdout(&output);
+        assert_contains(String::from_utf8(output.stderr).unwrap(), "Waiting for S3: 127.0.0.1 answers 503");
+    }
+    assert_eq!(new.doc("a"), 1);
+}
+
+#[test]
+fn a_backup_and_a_restore_outlast_answers_that_are_cut_short() {
+    let (s3, old, new, mut seen) = (S3::start(), new_space(), new_space(), BTreeSet::new());
+    let url = in_front_of(&s3, move |line, answer| {
+        let is_first = seen.insert(line.to_owned());
+        answer[..answer.len() - if is_first { 9 } else { 0 }].to_vec()
+    });
+    old.put("a", json!(1));
+    stdout(&run_with_bucket(&url, &old, "backup --to s3://bucket/b", "secret"));
+    stdout(&run_with_bucket(&url, &new, "restore --from s3://bucket/b", "secret"));
+    assert_eq!(new.doc("a"), 1);
+}
+
+#[test]
+fn a_bucket_that_stays_down_or_has_never_answered_ends_a_backup() {
+    let space = new_space();
+    for (answer, retry_for, complaint) in [
+        (response("503 Slow Down", ""), "1s", "503"),
+        (Vec::new(), "1h", "127.0.0.1 does not answer"),
+        (Vec::new(), "soon", "TIDEWELL_S3_RETRY_FOR must be a duration"),
+    ] {
+        let url = format!("http://{}", Server::answering(move |_| Some(answer.clone())).address);
+        let mut backup = command_with_bucket(&url, &space, "backup --to s3://bucket/b", "secret");
+        let said = stderr(&backup.env("TIDEWELL_S3_RETRY_FOR", retry_for).output().unwrap());
+        assert_contains(said.lines().last().unwrap(), complaint);
+    }
+}
+
+#[test]
+fn a_role_that_may_not_list_the_bucket_backs_up_and_restores() {
+    let (s3, old, new) = (S3::start(), new_space(), new_space());
+    let url = in_front_of(&s3, |_, answer| {
+        if answer.starts_with(b"HTTP/1.1 404") { response("403 Forbidden", "") } else { answer }
+    });
+    let run = |space, line| run_with_bucket(&url, space, line, "secret");
+    old.put("a", json!(1));
+    stdout(&run(&old, "backup --to s3://bucket/b"));
+    assert_contains(stderr(&run(&old, "backup --to s3://bucket/b")), "holds a backup already");
+    assert_contains(stderr(&run(&new, "restore --from s3://bucket/c")), "c/manifest.json is missing, or");
+    stdout(&run(&new, "restore --from s3://bucket/b"));
+    assert_eq!(new.doc("a"), 1);
 }
 
 /// A bucket that deletes nothing, and answers the first file of rows only after `meanwhile`.
@@ -108,11 +196,11 @@ fn bucket_that_waits(meanwhile: impl FnOnce() + Send + 'static) -> Server {
     })
 }
 
-fn begin_backup_of_two_files(space: &Space, bucket: &Server) -> Child {
+fn begin_backup_of_two_files(space: &Space, bucket: &Server, flags: &[&str]) -> Child {
     (0..12).for_each(|number| _ = space.put(&format!("{number}"), json!("x".repeat(1_000_000))));
     let url = format!("http://{}", bucket.address);
     let mut command = command_with_bucket(&url, space, "backup --to s3://bucket/b", "secret");
-    command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    command.args(flags).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
 }
 
 fn warnings_of(backup: Child) -> String {
@@ -123,8 +211,17 @@ fn warnings_of(backup: Child) -> String {
 
 #[test]
 fn an_upload_that_outlasts_an_idle_snapshot_ends_no_backup() {
-    let (bucket, space) = (bucket_that_waits(|| std::thread::sleep(Duration::from_secs(130))), new_space());
-    let warnings = warnings_of(begin_backup_of_two_files(&space, &bucket));
+    let mut cluster = LocalCluster::start(small("")).unwrap();
+    cluster.kill_all().unwrap();
+    cluster.nodes.iter_mut().for_each(|node| node.command.push("--snapshot-idle=5s".into()));
+    cluster.restart_killed().unwrap();
+    let space = Space::once_ready(cluster, "team");
+    let slow_bucket = || bucket_that_waits(|| std::thread::sleep(Duration::from_secs(8)));
+    let unrenewed = begin_backup_of_two_files(&space, &slow_bucket(), &["--renew-every=1h"]);
+    assert_contains(warnings_of(unrenewed), "starts again");
+
+    let bucket = slow_bucket();
+    let warnings = warnings_of(begin_backup_of_two_files(&space, &bucket, &["--renew-every=1s"]));
     assert!(!warnings.contains("starts again"), "{warnings}");
     assert_eq!(bucket.requests().iter().filter(|request| request.starts_with("PUT")).count(), 3);
 }
@@ -137,7 +234,7 @@ fn a_backup_starts_again_in_a_bucket_that_cannot_delete() {
         may_go_on.recv().unwrap()
     });
     let space = new_space();
-    let backup = begin_backup_of_two_files(&space, &bucket);
+    let backup = begin_backup_of_two_files(&space, &bucket, &[]);
     has_begun.recv_timeout(Duration::from_secs(120)).unwrap();
     let mut cluster = space.into_cluster();
     cluster.restart(&cluster.names(Role::Store)[0]).unwrap();

@@ -55,7 +55,7 @@ pub(crate) fn start(
     let inbox =
         Arc::new(StoreInbox { held_copies, start_number, mailbox, scrub, folder, ..StoreInbox::default() });
     // Readers mostly wait for the disk.
-    readers::start(2 * options.cores() + 2, node, switchboard, &inbox, clock)?;
+    readers::start(2 * options.cores() + 2, node, switchboard, &inbox, clock, options.snapshot_idle)?;
     let log_queue = Arc::new(Mailbox::default());
     let snapshot_queue = Arc::new(Mailbox::default());
     let driver = Driver {

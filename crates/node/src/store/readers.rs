@@ -37,7 +37,8 @@ const SMALL_LOAD: usize = 8;
 const SLOW_LOAD: Duration = Duration::from_micros(300);
 /// The most of the last 64 small loads that may have been slow.
 const SLOW_LOADS_BORNE: u32 = 6;
-const PIN_CHECKS: Duration = Duration::from_secs(10);
+/// Within the time that a snapshot may lie unread.
+const PIN_CHECKS: u32 = 12;
 
 #[derive(Default)]
 struct Queue {
@@ -62,6 +63,7 @@ pub(super) fn start(
     switchboard: &Arc<Switchboard>,
     inbox: &Arc<StoreInbox>,
     clock: Clock,
+    snapshot_idle: Duration,
 ) -> std::io::Result<()> {
     let delay_slots = Arc::new(Semaphore::new(DELAYED_REPLIES));
     inbox.readers.delays.get_or_init(|| (Handle::current(), delay_slots));
@@ -69,8 +71,8 @@ pub(super) fn start(
     let lapsing = pins.clone();
     tokio::spawn(async move {
         loop {
-            tokio::time::sleep(PIN_CHECKS).await;
-            lapsing.drop_lapsed(clock.now().mono);
+            tokio::time::sleep(snapshot_idle / PIN_CHECKS).await;
+            lapsing.drop_lapsed(clock.now().mono, snapshot_idle.as_millis() as u64);
         }
     });
     for _ in 0..count {

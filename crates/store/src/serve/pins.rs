@@ -16,7 +16,6 @@ use crate::format::{Reader, SpacePrefix, successor};
 use crate::problem::{Problem, Result};
 use crate::rules::being_deleted;
 
-const IDLE: Millis = 120_000;
 /// Any reader of a space can begin an export, and must not keep it for ever.
 const LONGEST_EXPORT: Millis = 3_600_000;
 const EXPORTS: usize = 32;
@@ -76,8 +75,8 @@ impl Pins {
         Served { to: job.asker, message, delay: 0, read_error: notes.read_error }
     }
 
-    pub fn drop_lapsed(&self, now: Millis) {
-        self.lock().retain(|kept| now < kept.ends_at.min(kept.read_at + IDLE));
+    pub fn drop_lapsed(&self, now: Millis, idle: Millis) {
+        self.lock().retain(|kept| now < kept.ends_at.min(kept.read_at + idle));
     }
 
     fn answer(&self, job: &ReadJob, read: &PinnedRead, view: SharedView, now: Now) -> Result<Response> {

@@ -3,14 +3,12 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::Path as Folder;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use rustix::fs::Mode;
 use serde::{Deserialize, Serialize};
 use tidewell_model::Json;
@@ -20,10 +18,6 @@ use tokio::runtime::Runtime;
 /// It rises with the format of the rows. Format 1 has those of stored formats 1 and 2.
 const FORMAT: u32 = 2;
 const MANIFEST: &str = "manifest.json";
-/// For a whole file. One that ends in the largest program fits at 1 Mbit/s.
-const S3_TIMEOUT: &str = "400s";
-/// Longer than that, so that an upload which hangs is sent again.
-const S3_RETRIES_FOR: Duration = Duration::from_secs(500);
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -66,6 +60,11 @@ fn taken(place: &str) -> anyhow::Error {
     anyhow::anyhow!("{place} holds a backup already; give each its own place")
 }
 
+/// AWS says so of a missing object too, to a role without `s3:ListBucket`.
+fn is_denied(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(object_store::Error::PermissionDenied { .. }))
+}
+
 pub struct Archive {
     place: String,
     store: Box<dyn ObjectStore>,
@@ -82,7 +81,11 @@ impl Archive {
             made.with_context(|| format!("cannot make the folder {place}"))?;
         }
         let archive = Self::open(place)?;
-        ensure!(archive.get(MANIFEST)?.is_none(), taken(place));
+        match archive.get(MANIFEST) {
+            // Wrong keys fail the first write, and a manifest that is there fails the last.
+            Err(error) if is_denied(&error) => {}
+            found => ensure!(found?.is_none(), taken(place)),
+        }
         Ok(archive)
     }
 
@@ -96,12 +99,7 @@ impl Archive {
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
                 ensure!(!bucket.is_empty(), "{place} names no bucket");
-                let timeout = std::env::var("AWS_TIMEOUT").unwrap_or(S3_TIMEOUT.into());
-                let bucket = AmazonS3Builder::from_env()
-                    .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout)
-                    .with_retry(RetryConfig { retry_timeout: S3_RETRIES_FOR, ..RetryConfig::default() })
-                    .with_bucket_name(bucket);
-                Box::new(PrefixStore::new(bucket.build()?, Path::parse(prefix)?))
+                Box::new(PrefixStore::new(super::bucket::open(bucket)?, Path::parse(prefix)?))
             }
             Some(_) => bail!("{place} is neither a folder nor a URL such as s3://BUCKET/PATH"),
         };
@@ -178,6 +176,9 @@ impl Archive {
         match self.runtime.block_on(async { self.store.get(&name.into()).await?.bytes().await }) {
             Ok(bytes) => Ok(Some(bytes.into())),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error @ object_store::Error::PermissionDenied { .. }) => {
+                Err(error).context(format!("{} is missing, or these keys may not read it", self.path(name)))
+            }
             Err(error) => Err(error).with_context(|| format!("cannot read {}", self.path(name))),
         }
     }

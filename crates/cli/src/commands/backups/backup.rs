@@ -22,8 +22,6 @@ const FILE_BYTES: usize = 8 << 20;
 const ATTEMPTS: u32 = 5;
 const PATIENCE: Duration = Duration::from_secs(3_600);
 const DAMAGE_PAUSE: Duration = Duration::from_secs(2);
-/// A store drops snapshots that have lain idle for 120 s.
-const RENEW_EVERY: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 #[command(after_help = "Example: tidewell backup --to s3://backups/monday")]
@@ -31,6 +29,9 @@ pub struct Backup {
     /// A folder, or s3://BUCKET/PATH with the settings in AWS_* variables
     #[arg(long, value_name = "PLACE")]
     to: String,
+    /// A store drops snapshots that have lain idle for 120 s. Tests shorten both
+    #[arg(long, hide = true, default_value = "20s", value_parser = humantime::parse_duration)]
+    renew_every: Duration,
     #[command(flatten)]
     connection: Connection,
 }
@@ -38,7 +39,8 @@ pub struct Backup {
 impl Backup {
     pub fn run(self) -> Result<()> {
         let client = self.connection.open()?;
-        let manifest = take(&client, &Archive::create(&self.to)?).context("no backup was made")?;
+        let manifest =
+            take(&client, &Archive::create(&self.to)?, self.renew_every).context("no backup was made")?;
         let Manifest { taken_at, spaces, documents, files, .. } = manifest;
         let bytes: u64 = files.iter().map(|file| file.bytes).sum();
         output::line(match self.connection.json {
@@ -64,7 +66,7 @@ fn check_version(client: &Client) -> Result<()> {
     }
 }
 
-fn take(client: &Client, archive: &Archive) -> Result<Manifest> {
+fn take(client: &Client, archive: &Archive, renew_every: Duration) -> Result<Manifest> {
     check_version(client)?;
     let (mut attempts, began) = (1, Instant::now());
     loop {
@@ -73,7 +75,7 @@ fn take(client: &Client, archive: &Archive) -> Result<Manifest> {
         // It stays exact in any reader of JSON.
         let id = rand::random::<u64>() >> 12;
         let mut manifest = Manifest { id, taken_at, spaces: 0, documents: 0, files: Vec::new() };
-        let Err(error) = copy(client, archive, cursors, &mut manifest) else {
+        let Err(error) = copy(client, archive, cursors, &mut manifest, renew_every) else {
             return archive.finish(&manifest).map(|()| manifest);
         };
         // The next attempt's files have other names.
@@ -106,10 +108,11 @@ fn copy(
     archive: &Archive,
     mut cursors: VecDeque<Cursor>,
     manifest: &mut Manifest,
+    renew_every: Duration,
 ) -> Result<()> {
     let progress = output::progress("Backing up", None);
     let (mut pieces, mut bytes) = (Vec::new(), 0);
-    let mut renewal = Renewal { client, due_at: Instant::now() + RENEW_EVERY };
+    let mut renewal = Renewal { client, every: renew_every, due_at: Instant::now() + renew_every };
     while let Some(cursor) = cursors.pop_front() {
         let page: RowPage = fetch(client, post("/v1/backup/rows", &cursor)?)?;
         for row in page.pieces.iter().flat_map(|piece| &piece.rows) {
@@ -133,6 +136,7 @@ fn copy(
 /// Keeps the snapshots that have yet to be read, however long an upload or a round of the shards takes.
 struct Renewal<'a> {
     client: &'a Client,
+    every: Duration,
     due_at: Instant,
 }
 
@@ -142,7 +146,7 @@ impl Renewal<'_> {
             for cursor in BTreeMap::from_iter(cursors.iter().map(|it| (it.pin.node, it))).into_values() {
                 fetch::<()>(self.client, post(RENEW, cursor)?)?;
             }
-            self.due_at = Instant::now() + RENEW_EVERY;
+            self.due_at = Instant::now() + self.every;
         }
         Ok(())
     }

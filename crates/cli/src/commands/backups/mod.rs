@@ -2,6 +2,7 @@
 
 mod archive;
 mod backup;
+mod bucket;
 mod one_space;
 mod restore;
 

@@ -1,0 +1,131 @@
+//! A client for S3 that outlasts an outage.
+
+use std::pin::Pin;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
+};
+use object_store::{BackoffConfig, ClientConfigKey, ClientOptions, RetryConfig};
+use parking_lot::Mutex;
+
+const TIMEOUT_KEY: AmazonS3ConfigKey = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
+/// For a whole file. One that ends in the largest program fits at 1 Mbit/s.
+const TIMEOUT: &str = "400s";
+/// Longer than that, so that an upload which hangs is sent again.
+const RETRY_FOR: &str = "500s";
+const RETRY_VARIABLE: &str = "TIDEWELL_S3_RETRY_FOR";
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// An address that has never answered is more likely wrong than down.
+const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(10);
+const WARN_EVERY: Duration = Duration::from_secs(30);
+
+pub fn open(name: &str) -> Result<AmazonS3> {
+    let builder = configure(AmazonS3Builder::from_env(), |variable| std::env::var(variable).ok())?;
+    Ok(builder.with_bucket_name(name).build()?)
+}
+
+fn configure(builder: AmazonS3Builder, setting: impl Fn(&str) -> Option<String>) -> Result<AmazonS3Builder> {
+    let retry_timeout = humantime::parse_duration(&setting(RETRY_VARIABLE).unwrap_or(RETRY_FOR.into()))
+        .with_context(|| format!("{RETRY_VARIABLE} must be a duration such as 10min"))?;
+    let backoff = BackoffConfig { max_backoff: LONGEST_PAUSE, base: 3.0, ..BackoffConfig::default() };
+    Ok(builder
+        .with_config(TIMEOUT_KEY, setting("AWS_TIMEOUT").unwrap_or(TIMEOUT.into()))
+        .with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout })
+        .with_http_connector(Connector))
+}
+
+#[derive(Debug)]
+struct Connector;
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let client = ReqwestConnector::default().connect(options)?;
+        Ok(HttpClient::new(Link { client, history: Mutex::default() }))
+    }
+}
+
+/// Sees each attempt. It tells the user of failures, and the library which of them to repeat.
+#[derive(Debug)]
+struct Link {
+    client: HttpClient,
+    history: Mutex<History>,
+}
+
+#[derive(Debug, Default)]
+struct History {
+    has_answered: bool,
+    first_failed_at: Option<Instant>,
+    warned_at: Option<Instant>,
+}
+
+impl Link {
+    /// Reads the whole answer, so that one which is cut short is a failed attempt too.
+    async fn exchange(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (head, body) = self.client.execute(request).await?.into_parts();
+        Ok(HttpResponse::from_parts(head, body.bytes().await?.into()))
+    }
+}
+
+impl HttpService for Link {
+    fn call<'link: 'call, 'call>(
+        &'link self,
+        request: HttpRequest,
+    ) -> Pin<Box<dyn Future<Output = Result<HttpResponse, HttpError>> + Send + 'call>> {
+        Box::pin(async move {
+            let host = request.uri().host().unwrap_or_default().to_owned();
+            match self.exchange(request).await {
+                Ok(response) => Ok(self.history.lock().on_answer(&host, response)),
+                Err(error) => Err(self.history.lock().on_error(&host, error)),
+            }
+        })
+    }
+}
+
+impl History {
+    fn on_answer(&mut self, host: &str, response: HttpResponse) -> HttpResponse {
+        self.has_answered = true;
+        if response.status().is_server_error() || response.status() == 429 {
+            self.warn(&format!("{host} answers {}", response.status()));
+        }
+        response
+    }
+
+    /// Each request of an archive is safe to repeat, even if it may have arrived.
+    fn on_error(&mut self, host: &str, error: HttpError) -> HttpError {
+        let is_early = self.first_failed_at.get_or_insert_with(Instant::now).elapsed() < FIRST_ANSWER_WITHIN;
+        let repeats = (self.has_answered || is_early) && error.kind() != HttpErrorKind::InvalidRequest;
+        let trouble = format!("{host} does not answer: {}", anyhow::Error::new(error).root_cause());
+        if repeats {
+            self.warn(&trouble);
+        }
+        // The library repeats all errors of the first kind, and none of the second.
+        HttpError::new_boxed(
+            if repeats { HttpErrorKind::Request } else { HttpErrorKind::Unknown },
+            trouble.into(),
+        )
+    }
+
+    fn warn(&mut self, trouble: &str) {
+        if self.warned_at.is_none_or(|at| at.elapsed() >= WARN_EVERY) {
+            self.warned_at = Some(Instant::now());
+            eprintln!("Waiting for S3: {trouble}");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn by_default_an_upload_has_minutes_and_is_repeated_after_those() {
+        let timeout =
+            configure(AmazonS3Builder::new(), |_| None).unwrap().get_config_value(&TIMEOUT_KEY).unwrap();
+        let [timeout, retry_for] = [&timeout, RETRY_FOR].map(|it| humantime::parse_duration(it).unwrap());
+        assert!(timeout.as_secs() >= 400 && retry_for > timeout);
+    }
+}
