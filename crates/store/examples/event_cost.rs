@@ -102,13 +102,8 @@ fn event(round: u64) -> [Request; 2] {
         derived_logs: Vec::new(),
         takes_turn: false,
         keeps_turn: false,
-        traceable: Default::default(),
-        vouched: Vec::new(),
-        disturbed: Vec::new(),
-        is_first: false,
-        awaits_first_values: false,
+        index_lag: None,
         spares_followed: false,
-        untouched: Vec::new(),
         asks_to_write: false,
     };
     [

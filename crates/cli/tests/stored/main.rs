@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tidewell_lab::chaos::until;
+use tidewell_lab::chaos::{end_load_faults, until};
 use tidewell_lab::client::{Client, Method, Request};
 use tidewell_lab::local::{LocalCluster, Options};
 
@@ -21,7 +21,14 @@ fn unpack(format: impl Display) -> TempDir {
 
 fn start(dir: Option<&TempDir>) -> LocalCluster {
     let (binary, dir) = (Some(BINARY.into()), dir.map(|dir| dir.path().into()));
-    LocalCluster::start(Options { binary, dir, executors: 1, ..Options::default() }).unwrap()
+    LocalCluster::start(Options {
+        binary,
+        dir,
+        executors: 1,
+        flags: vec!["--allow-faults".into()],
+        ..Options::default()
+    })
+    .unwrap()
 }
 
 #[tokio::test]
@@ -53,12 +60,52 @@ async fn a_backup_of_format_3_restores_whole() {
 }
 
 async fn restores_whole(format: u8) {
+    check_all_is_there(&restored(format)).await;
+}
+
+fn restored(format: impl Display) -> LocalCluster {
     let (dir, cluster) = (unpack(format), start(None));
     let mut restore = Command::new(BINARY);
     restore.args(["restore", "--from"]).arg(dir.path().join("backup")).arg("--dir").arg(&cluster.dir);
     let output = restore.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    check_all_is_there(&cluster).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_folder_of_format_3_opens_in_the_middle_of_imports() {
+    let dir = unpack("3-importing");
+    check_imports_are_told_apart(&start(Some(&dir))).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_format_3_restores_in_the_middle_of_imports() {
+    check_imports_are_told_apart(&restored("3-importing")).await;
+}
+
+/// Each space is named by its steps. An import has added 100 to its sum, and a write 1.
+async fn check_imports_are_told_apart(cluster: &LocalCluster) {
+    let client = Client::new(&cluster.urls(), &cluster.token).unwrap();
+    end_load_faults(&client).await.unwrap();
+    for (space, sum, is_told, is_listed) in [
+        ("follow-fail-write", 1, true, false),
+        ("follow-fail-import", 100, false, false),
+        ("follow-fail-import-write", 101, false, true),
+        ("follow-fail-write-import", 101, false, true),
+        ("follow-outage-import", 100, false, false),
+        ("outage-import-follow", 100, false, false),
+    ] {
+        assert_eq!(client.get(space, "@p/sum").await.unwrap(), sum, "{space}");
+        let write = Request::in_space(Method::PUT, space, "docs/broken").json(&json!(10));
+        client.send_retrying(&write).await.unwrap();
+        let told = Value::from_iter(is_told.then_some([0, sum]).into_iter().chain([[sum, sum + 10]]));
+        until(space, async || Ok(client.get(space, "told").await? == told)).await.unwrap();
+        let page = client.call::<Value>(&Request::in_space(Method::GET, space, "failures")).await.unwrap();
+        let listed =
+            Value::from_iter(page["failures"].as_array().unwrap().iter().map(|it| it["payload"].clone()));
+        let gap = json!({ "id": "@p/sum", "before": 0, "after": sum });
+        assert_eq!(listed, Value::from_iter(is_listed.then_some(gap)), "{space}");
+    }
 }
 
 /// 0.2.0 gave 0 for all of these.

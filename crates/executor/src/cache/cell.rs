@@ -156,12 +156,14 @@ pub struct Node {
     pub longest: u32,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum StoredNode {
     #[default]
     Missing,
     Fresh,
     Stale,
+    /// Stale, and this holder has said that it cannot be computed.
+    Stuck,
 }
 
 /// How a derived value differs from what the store will hold once the waves sent so far commit.
@@ -174,9 +176,5 @@ pub struct Ledger {
     pub listed: bool,
     pub value_changed: bool,
     pub inputs_changed: bool,
-    /// It may have read them only over a write that was withdrawn.
-    pub inputs_are_doubtful: bool,
-    /// Its stored mark may be muted, since it has been stuck, or was stale under an earlier holder.
-    pub is_overdue: bool,
     pub hops: Option<Hops>,
 }

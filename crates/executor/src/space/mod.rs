@@ -192,7 +192,10 @@ impl Space {
     pub fn levels(&self) -> Levels {
         let programs = self.program_bytes + self.graph.members.len() * NODE_BYTES;
         let cached = self.cache.bytes() + programs + self.queue.bytes() + self.outbox.bytes();
-        let runs = self.journal.bytes() + self.causes.bytes() + self.jobs.len() * size_of::<Job>();
+        let runs = self.journal.bytes()
+            + self.causes.bytes()
+            + self.newborn.bytes
+            + self.jobs.len() * size_of::<Job>();
         Levels {
             bytes: size_of::<Self>() + cached + runs + self.lag.reply_bytes + self.table_bytes(),
             loads: self.loader.in_flight,

@@ -381,7 +381,7 @@ fn known_issue_a_followed_value_with_very_slow_loads_waits_for_a_pause_in_the_wr
     let (mut world, ops) = chase(45, 400);
     world.deploy_following("follower", &["@d/"], Vec::new());
     world.deploy("d", vec![("chase", ops)]);
-    let has_fired = |world: &World| !world.history.told(&name(SPACE)).is_empty();
+    let has_fired = |world: &World| !world.history.changes(&name(SPACE)).is_empty();
     write_rate_until(&mut world, has_fired, 300_000);
     let has_fired_meanwhile = has_fired(&world);
     world.run_until("the trigger fires", |world| has_fired(world));

@@ -136,7 +136,11 @@ fn a_crowd_of_reads_that_lose_to_direct_writes_does_not_keep_every_wave_from_goi
 #[test]
 fn a_shielded_value_whose_load_hangs_holds_up_no_wave_for_long_on_a_busy_thread() {
     let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });
-    world.deploy("p", vec![("chase", vec![get("direct"), Op::Follow("cold/")]), ("still", vec![Op::Add(1)])]);
+    world.deploy_following(
+        "p",
+        &["@p/chase"],
+        vec![("chase", vec![get("direct"), Op::Follow("cold/")]), ("still", vec![Op::Add(1)])],
+    );
     world.settle();
     world.fault("cold/", LoadFault::Delay(20));
     world.fault("cold/4", LoadFault::Flaky(60_000));

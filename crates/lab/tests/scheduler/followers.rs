@@ -5,15 +5,26 @@ use tidewell_model::request::{LoadFault, Request, Selection};
 use tidewell_model::watch::Target;
 use tidewell_model::{EventErrorCode, Json, Message, Millis};
 
+use crate::imports::write;
 use crate::language::{Op, get, id, increment, list, name, set};
-use crate::muting::write;
 use crate::user::SPACE;
 use crate::world::{Setup, World};
 
 pub const NOTHING: [(Option<u64>, Option<u64>); 0] = [];
 
 pub fn told(world: &World) -> Vec<(Option<u64>, Option<u64>)> {
-    world.history.told(&name(SPACE)).iter().map(|change| (change.before, change.after)).collect()
+    changes(world, false)
+}
+
+/// The changes that have been listed as failures.
+pub fn listed(world: &mut World) -> Vec<(Option<u64>, Option<u64>)> {
+    world.failures();
+    changes(world, true)
+}
+
+fn changes(world: &World, are_gaps: bool) -> Vec<(Option<u64>, Option<u64>)> {
+    let changes = world.history.changes(&name(SPACE)).into_iter().filter(|it| it.is_gap == are_gaps);
+    changes.map(|change| (change.before, change.after)).collect()
 }
 
 /// A settled space whose program follows its one value.
@@ -173,18 +184,12 @@ fn a_value_that_was_too_large_for_its_triggers_comes_back_under_another_holder()
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: a trigger is not told of a state that a derived value was never computed for"
-)]
-fn known_issue_a_trigger_on_a_derived_value_passes_over_states() {
+fn commits_that_come_faster_than_a_value_is_computed_make_one_change() {
     let mut world = following(vec![get("count")]);
     (1..=2).for_each(|count| _ = world.put("count", count));
     world.settle();
-    assert_eq!(told(&world).last().unwrap().1, Some(2));
-    assert!(
-        told(&world).len() == 2,
-        "known issue: a trigger is not told of a state that a derived value was never computed for"
-    );
+    assert_eq!(told(&world), [(Some(0), Some(2))]);
+    world.finish();
 }
 
 /// How often a program is told of its first value, which waits for a load while the documents are written.

@@ -302,9 +302,7 @@ fn a_handler_gets_through_bulk_writes_whose_index_rows_fit_a_wave() {
     assert!(gets_through_bulk_writes(4 << 20));
 }
 
-/// The wave that takes the rows ends the turn, and the writes that it held put the index behind again.
 #[test]
-#[should_panic(expected = "the handler starves")]
-fn known_issue_a_handler_starves_under_bulk_writes_whose_index_rows_fill_a_wave() {
-    assert!(gets_through_bulk_writes(100_000), "the handler starves");
+fn a_handler_gets_through_bulk_writes_whose_index_rows_fill_a_wave() {
+    assert!(gets_through_bulk_writes(100_000));
 }

@@ -196,7 +196,7 @@ impl Machine<'_> {
 
     fn changed(&self) -> DocId {
         let Entrance::Handler(event) = &self.spec.entry else { panic!("only a trigger has a change") };
-        Change::of(event).id
+        Change::of(&event.program, &event.stream, &event.payload, false).id
     }
 
     fn step(&mut self, op: &Op, run: &mut Run<'_>) -> Result<(), Halt> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidewell_model::event::{Event, EventId, Outcome, Source};
+use tidewell_model::event::{Event, EventId, Failure, Outcome, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Loaded;
 use tidewell_model::outbox::Effect;
@@ -34,6 +34,8 @@ pub struct History {
 struct Log {
     commits: BTreeMap<Seq, Request>,
     events: BTreeMap<Seq, Event>,
+    /// The failures that a list has shown, of events that were never queued.
+    gaps: BTreeMap<Seq, Change>,
     answers: BTreeMap<Seq, Vec<(Selection, Docs)>>,
 }
 
@@ -81,6 +83,7 @@ impl History {
                     assert!(docs.seq >= min_seq, "a read went back in time");
                     self.log(&space).answers.entry(docs.seq).or_default().push((selection, docs.clone()));
                 }
+                Response::Failures(page) => page.items.iter().for_each(|it| self.note_failure(&it.failure)),
                 Response::Loaded(reply) => {
                     let pages = reply.loaded.iter().filter_map(|loaded| match loaded {
                         Loaded::Events(page) => Some(&page.items),
@@ -103,6 +106,16 @@ impl History {
         self.log(space).events.insert(event.seq, event.clone());
     }
 
+    fn note_failure(&mut self, Failure { id, program, stream, payload, error, .. }: &Failure) {
+        if let EventId::Local { space, seq, .. } = id
+            && stream.starts_with('@')
+            && error.code == EventErrorCode::LoadFailed
+            && !self.outcomes.contains_key(id)
+        {
+            self.log(space).gaps.insert(*seq, Change::of(program, stream, payload, true));
+        }
+    }
+
     fn note_item(&mut self, space: &Name, epoch: Epoch, item: &FeedItem) {
         match item {
             FeedItem::Event(event) => self.note_event(event),
@@ -118,13 +131,14 @@ impl History {
         }
     }
 
-    /// What the space's triggers have been told of derived values so far, in order.
-    pub fn told(&self, space: &Name) -> Vec<Change> {
-        let events = self.spaces[space].events.values();
-        events
-            .filter(|event| event.source == Source::Change && event.stream.starts_with('@'))
-            .map(Change::of)
-            .collect()
+    /// What the space's triggers have been told of derived values so far, and their gaps, in order.
+    pub fn changes(&self, space: &Name) -> Vec<Change> {
+        let Log { events, gaps, .. } = &self.spaces[space];
+        let told = events
+            .values()
+            .filter(|it| it.source == Source::Change && it.stream.starts_with('@') && it.attempt == 1);
+        let told = told.map(|it| (it.seq, Change::of(&it.program, &it.stream, &it.payload, false)));
+        BTreeMap::from_iter(told.chain(gaps.clone())).into_values().collect()
     }
 
     /// The state after all commits so far.
@@ -138,7 +152,7 @@ impl History {
         let mut replay =
             Replay { history: self, log, state, stored, versions, last_change, last_handled, told };
         replay.run(sent, seed);
-        replay.told.check(self.told(space), &format!("seed {seed}, {space}"));
+        replay.told.check(self.changes(space), &format!("seed {seed}, {space}"));
         replay.state
     }
 
@@ -237,21 +251,16 @@ impl Replay<'_> {
         for (id, value, _) in wave.derived.iter().filter_map(DerivedUpdate::written) {
             // Unless it may follow from the wave's writes, it is of the last state that the holder had seen.
             let at = if wave.writes.is_empty() || value.is_none() { wave.seen } else { seq };
-            self.told.on_stored(
-                id,
-                (self.stored.get(id), value),
-                at,
-                &self.state,
-                self.history.loads_may_fail,
-                place,
-            );
+            self.told.on_stored(id, (self.stored.get(id), value), at, &self.state, place);
         }
         for update in wave.derived.iter().cloned() {
+            self.told.on_update(&update, seq);
             match update {
                 DerivedUpdate::Set { id, value: Some(value), .. } => {
                     self.versions.insert(id.clone(), seq);
                     self.stored.insert(id, value);
                 }
+                DerivedUpdate::Stuck { id } => assert!(self.history.loads_may_fail, "{place}: {id} is stuck"),
                 DerivedUpdate::Remove { id } => drop(self.stored.remove(&id)),
                 DerivedUpdate::Set { .. } | DerivedUpdate::Mark { .. } | DerivedUpdate::Row { .. } => {}
             }

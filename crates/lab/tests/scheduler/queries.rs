@@ -156,22 +156,31 @@ fn prompt_writes_beside_an_unread_value(world: &mut World) -> usize {
 }
 
 #[test]
-fn a_value_with_slow_loads_that_nobody_reads_leaves_writers_most_of_the_time() {
+fn a_value_with_slow_loads_that_nobody_reads_leaves_writers_alone() {
     let mut world = World::default();
     let prompt_writes = prompt_writes_beside_an_unread_value(&mut world);
-    assert!(prompt_writes > 280, "{prompt_writes} of 400 writes");
+    assert_eq!(prompt_writes, 400);
     let call = world.start_read_within(SPACE, Selection::Ids(vec![id("@p/unread")]), PATIENCE);
     assert!(matches!(world.answer(call), Ok(Response::Docs(_))));
     world.finish();
 }
 
 #[test]
-#[should_panic(expected = "known issue: writes wait most of the time")]
-fn known_issue_an_unread_value_beside_a_followed_one_holds_writes_most_of_the_time() {
+fn an_unread_value_beside_a_followed_one_holds_no_write() {
     let mut world = World::default();
     world.deploy_following("q", &["@q/other"], vec![("other", vec![Op::Add(7)])]);
-    let prompt_writes = prompt_writes_beside_an_unread_value(&mut world);
-    assert!(prompt_writes > 200, "known issue: writes wait most of the time, {prompt_writes} of 400 did not");
+    assert_eq!(prompt_writes_beside_an_unread_value(&mut world), 400);
+    world.finish();
+}
+
+#[test]
+fn writers_give_way_to_a_slow_value_that_a_followed_one_reads() {
+    let mut world = World::default();
+    world.deploy_following("q", &["@q/other"], vec![("other", vec![get("@p/unread")])]);
+    world.settle();
+    prompt_writes_beside_an_unread_value(&mut world);
+    assert!(crate::followers::told(&world).len() >= 2);
+    world.finish();
 }
 
 #[test]

@@ -14,7 +14,7 @@ use tidewell_model::watch::Target;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, Json};
 
-use crate::followers::told;
+use crate::followers::{listed, told};
 use crate::language::{Op, id, name};
 use crate::reference::cycle;
 use crate::user::SPACE;
@@ -334,6 +334,16 @@ fn follow_and_harm(seed: u64, has_outages: bool) {
 
 #[test]
 fn triggers_hear_of_each_write_through_handovers_between_full_waves() {
+    hand_over_between_full_waves(false);
+}
+
+#[test]
+fn triggers_that_come_and_go_hear_of_no_import() {
+    hand_over_between_full_waves(true);
+}
+
+fn hand_over_between_full_waves(triggers_change: bool) {
+    let mut gaps = 0;
     for seed in seeds(0..100) {
         let mut dice = Dice { has_indexes: seed.is_multiple_of(3), derived_reads: 0.5, ..Dice::new(seed) };
         let mut setup = dice.setup(seed);
@@ -348,6 +358,16 @@ fn triggers_hear_of_each_write_through_handovers_between_full_waves() {
             world.commit(SPACE, dice.writes());
             for _ in 0..8 {
                 world.run_for(dice.pick(&[0, 2, 5, 10, 40]));
+                if triggers_change && dice.below(4) == 0 {
+                    let prefixes = BTreeSet::from_iter(
+                        dice.several(2, |dice| dice.pick(&["@", "@p0/", "@p1/x", "@none/"])),
+                    );
+                    world.deploy_following(
+                        dice.pick(&["ear", "ear2"]),
+                        &Vec::from_iter(prefixes),
+                        Vec::new(),
+                    );
+                }
                 match dice.below(8) {
                     0..2 => dice.act(&mut world),
                     2..4 => drop(world.commit_as(SPACE, dice.writes(), true)),
@@ -359,8 +379,10 @@ fn triggers_hear_of_each_write_through_handovers_between_full_waves() {
                 }
             }
         }
+        gaps += listed(&mut world).len();
         world.finish();
     }
+    assert!(gaps > 0);
 }
 
 #[test]

@@ -1,13 +1,12 @@
 //! Followed values that a full wave stores before some of those that they read.
 
+use tidewell_model::Json;
 use tidewell_model::request::LoadFault;
-use tidewell_model::{Json, SpaceHash};
 
 use crate::followers::{NOTHING, slow_down_waves, told};
+use crate::gaps::{WRITES, open_a_gap, with_small_waves};
+use crate::imports::{Heard, LISTED, SILENT, heard_once_mended, import, write};
 use crate::language::{Op, get, increment, list};
-use crate::muting::{import, told_once_mended, write};
-use crate::overdue::{WRITES, mute, with_small_waves};
-use crate::user::SPACE;
 use crate::world::World;
 
 const ROOMS: [usize; 4] = [1, 100, 400, 4 << 20];
@@ -24,7 +23,7 @@ fn break_and_move(world: &mut World) {
 }
 
 /// An import has put followed values in a ring while they could not be computed. Another write has followed.
-fn muted_cycle(derived_bytes: usize, size: usize, doc: &str) -> World {
+fn cycle_with_gaps(derived_bytes: usize, size: usize, doc: &str) -> World {
     let mut world = with_small_waves(derived_bytes);
     let names = Vec::from_iter((0..size).map(|n| format!("v{n}")));
     let reading = |n: usize| {
@@ -34,29 +33,29 @@ fn muted_cycle(derived_bytes: usize, size: usize, doc: &str) -> World {
         vec![get("broken"), get("imported"), Op::Modulo(99), Op::Add(1), Op::IfEven(next)]
     };
     world.deploy_following("p", &["@p/"], (0..size).map(|n| (names[n].as_str(), reading(n))).collect());
-    mute(&mut world, doc);
+    open_a_gap(&mut world, doc);
     world
 }
 
 #[test]
-fn a_muted_cycle_fires_only_for_a_write_to_what_it_reads_though_full_waves_split_it() {
+fn each_gap_in_a_cycle_is_listed_though_full_waves_split_it() {
     for derived_bytes in ROOMS {
-        for (doc, changes) in WRITES {
+        for doc in WRITES {
             for size in [2, 5] {
-                let told = told_once_mended(muted_cycle(derived_bytes, size, doc));
-                assert_eq!(told, changes * size, "{derived_bytes} {doc} {size}");
+                let told = heard_once_mended(cycle_with_gaps(derived_bytes, size, doc));
+                assert_eq!(told, (0, size), "{derived_bytes} {doc} {size}");
             }
         }
     }
 }
 
 #[test]
-fn a_muted_cycle_stays_muted_through_a_handover_after_any_of_its_waves() {
+fn a_cycle_keeps_its_gaps_through_a_handover_after_any_of_its_waves() {
     for derived_bytes in ROOMS {
         for waves in 0..10 {
-            for (doc, changes) in WRITES {
+            for doc in WRITES {
                 for breaks_again in [false, true] {
-                    let mut world = muted_cycle(derived_bytes, 3, doc);
+                    let mut world = cycle_with_gaps(derived_bytes, 3, doc);
                     slow_down_waves(&mut world, 20);
                     world.clear_faults();
                     pass_waves(&mut world, waves);
@@ -68,10 +67,12 @@ fn a_muted_cycle_stays_muted_through_a_handover_after_any_of_its_waves() {
                     } else {
                         world.evict();
                     }
-                    // Once the ring is open, no value that is still to be told reads what was written.
-                    let told = told_once_mended(world);
-                    let is_right = if breaks_again { told <= changes * 3 } else { told == changes * 3 };
-                    assert!(is_right, "{told}: {derived_bytes} {waves} {doc} {breaks_again}");
+                    // Opening the ring may take a value back to what is stored, or give it a second gap.
+                    let (told, listed) = heard_once_mended(world);
+                    assert!(
+                        told == 0 && (breaks_again || listed == 3),
+                        "{told} {listed}: {derived_bytes} {waves} {doc}"
+                    );
                 }
             }
         }
@@ -115,11 +116,12 @@ fn told_of_a_write(derived_bytes: usize, by_handler: bool) -> World {
     world
 }
 
-fn told_of_an_import(mut world: World) -> usize {
+fn told_of_an_import(mut world: World) -> Heard {
     world.run_for(1_000);
     let before = told(&world).len();
     import(&mut world, "imported", 101).unwrap();
-    told_once_mended(world) - before
+    let (told, listed) = heard_once_mended(world);
+    (told - before, listed)
 }
 
 #[test]
@@ -130,7 +132,7 @@ fn a_value_that_is_stored_before_its_inputs_does_not_fire_for_an_import_after_a_
                 let mut world = told_of_a_write(derived_bytes, by_handler);
                 pass_waves(&mut world, waves);
                 break_and_move(&mut world);
-                assert_eq!(told_of_an_import(world), 0, "{derived_bytes} {waves} {by_handler}");
+                assert_eq!(told_of_an_import(world).0, 0, "{derived_bytes} {waves} {by_handler}");
             }
         }
     }
@@ -144,7 +146,7 @@ fn a_value_that_its_unsent_inputs_leave_as_it_was_does_not_fire_for_an_import_af
             write_to_all(&mut world, false);
             pass_waves(&mut world, waves);
             break_and_move(&mut world);
-            assert_eq!(told_of_an_import(world), 0, "{derived_bytes} {waves}");
+            assert_eq!(told_of_an_import(world).0, 0, "{derived_bytes} {waves}");
         }
     }
 }
@@ -175,7 +177,7 @@ fn a_value_that_is_stored_before_its_inputs_is_told_under_steady_writes_after_a_
 }
 
 #[test]
-fn a_value_that_is_stored_before_its_inputs_fires_for_a_write_at_any_step_of_two_handovers() {
+fn a_value_that_is_stored_before_its_inputs_loses_no_write_at_any_step_of_two_handovers() {
     for derived_bytes in [1, 100] {
         for waves in 0..4 {
             for (doc, changes) in [("other", 0), ("later", 2)] {
@@ -199,30 +201,15 @@ fn a_value_that_is_stored_before_its_inputs_fires_for_a_write_at_any_step_of_two
                     world.evict();
                     write_at(&mut world, 3);
                     write_at(&mut world, 4);
-                    assert_eq!(told_of_an_import(world), changes, "{derived_bytes} {waves} {doc} {step}");
+                    let (told, listed) = told_of_an_import(world);
+                    assert!(
+                        told == 0 && (changes..=2).contains(&listed),
+                        "{told} {listed}: {derived_bytes} {waves} {doc} {step}"
+                    );
                 }
             }
         }
     }
-}
-
-#[test]
-fn full_waves_make_the_store_note_writes_only_from_a_handover_until_the_values_are_stored() {
-    let has_rows = |world: &World, tag: u8| {
-        world.tables.0.keys().any(|(_, key)| key.get(size_of::<SpaceHash>() + SPACE.len() + 1) == Some(&tag))
-    };
-    let (notes, vouched) = (b'a', b'b');
-    let mut world = told_of_a_write(1, false);
-    write(&mut world, "probe", false);
-    assert!(has_rows(&world, vouched) && !has_rows(&world, notes));
-    break_and_move(&mut world);
-    world.run_for(1_000);
-    write(&mut world, "probe", true);
-    assert!(has_rows(&world, notes));
-    world.clear_faults();
-    world.settle();
-    assert!(!has_rows(&world, vouched) && !has_rows(&world, notes));
-    world.finish();
 }
 
 /// Reads `later` only until the import.
@@ -247,13 +234,13 @@ fn an_import_that_changes_what_a_value_reads_does_not_hide_a_write_from_before_a
                 write(&mut world, "later", true);
             }
             // `@p/apart` is the other.
-            assert_eq!(told_of_an_import(world), 2, "{derived_bytes} {is_before}");
+            assert_eq!(told_of_an_import(world), (0, 2), "{derived_bytes} {is_before}");
         }
     }
 }
 
 /// The write also changes which documents the inputs of `@p/v` read.
-fn told_of_an_import_above_new_inputs(derived_bytes: usize) -> usize {
+fn told_of_an_import_above_new_inputs(derived_bytes: usize) -> Heard {
     let reads = vec![get("written"), Op::Follow("notes/"), get("broken"), get("imported")];
     let mut world = above_many(derived_bytes, reads, Vec::new());
     write_to_all(&mut world, false);
@@ -262,15 +249,13 @@ fn told_of_an_import_above_new_inputs(derived_bytes: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the import fires")]
-fn known_issue_a_value_that_is_stored_before_its_inputs_new_reads_fires_for_a_later_import() {
-    assert_eq!(told_of_an_import_above_new_inputs(4 << 20), 0);
-    assert_eq!(told_of_an_import_above_new_inputs(1), 0, "known issue: the import fires");
+fn a_value_that_is_stored_before_its_inputs_new_reads_does_not_fire_for_a_later_import() {
+    assert_eq!(told_of_an_import_above_new_inputs(4 << 20), SILENT);
+    assert_eq!(told_of_an_import_above_new_inputs(1), (0, 2));
 }
 
 #[test]
-#[should_panic(expected = "known issue: the import fires")]
-fn known_issue_a_write_to_what_a_muted_value_no_longer_reads_makes_it_fire_after_a_second_import() {
+fn a_write_to_what_a_stuck_value_no_longer_reads_makes_no_import_fire() {
     let told_after_a_write_to = |doc| {
         let mut world = World::default();
         world.deploy_following("p", &["@p/"], vec![("v", until_the_import())]);
@@ -280,20 +265,20 @@ fn known_issue_a_write_to_what_a_muted_value_no_longer_reads_makes_it_fire_after
         import(&mut world, "imported", 101).unwrap();
         write(&mut world, doc, false);
         import(&mut world, "unrelated", 1).unwrap();
-        told_once_mended(world)
+        heard_once_mended(world)
     };
-    assert_eq!(told_after_a_write_to("other"), 0);
-    assert_eq!(told_after_a_write_to("later"), 0, "known issue: the import fires");
+    assert_eq!(told_after_a_write_to("other"), LISTED);
+    assert_eq!(told_after_a_write_to("later"), LISTED);
 }
 
 #[test]
-fn muted_values_that_list_others_do_not_each_scan_all_muted_marks() {
+fn the_store_reads_only_a_few_rows_for_each_gap() {
     const COUNT: usize = 200;
     let (mut world, names) = (World::default(), Vec::from_iter((0..COUNT).map(|n| format!("v{n}"))));
     world.deploy("q", vec![("one", vec![Op::Add(1)])]);
     let reads = vec![list("@q/"), get("imported"), get("broken")];
     world.deploy_following("p", &["@p/"], names.iter().map(|name| (name.as_str(), reads.clone())).collect());
-    mute(&mut world, "other");
+    open_a_gap(&mut world, "other");
     import(&mut world, "unrelated", 1).unwrap();
     world.clear_faults();
     world.settle();

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tidewell_model::event::Event;
-use tidewell_model::wave::{DerivedValue, is_under};
+use tidewell_model::wave::{DerivedUpdate, DerivedValue, GraphNode, is_under};
 use tidewell_model::{DocId, Json, Name, Seq, Text};
 
 use crate::language::number;
@@ -19,26 +18,29 @@ pub struct Change {
     pub id: DocId,
     pub before: Option<u64>,
     pub after: Option<u64>,
+    /// It was listed as a failure, and not queued.
+    pub is_gap: bool,
 }
 
 impl Change {
-    pub fn of(event: &Event) -> Self {
+    pub fn of(program: &Name, prefix: &Text, payload: &Json, is_gap: bool) -> Self {
         #[derive(Deserialize)]
         struct Payload {
             id: DocId,
             before: Option<Box<RawValue>>,
             after: Option<Box<RawValue>>,
         }
-        let Payload { id, before, after } = serde_json::from_slice(event.payload.as_bytes()).unwrap();
+        let Payload { id, before, after } = serde_json::from_slice(payload.as_bytes()).unwrap();
         let [before, after] =
             [before, after].map(|value| value.map(|it| number(&Json::from_compact(it.get().to_owned()))));
-        Self { program: event.program.clone(), prefix: event.stream.clone(), id, before, after }
+        Self { program: program.clone(), prefix: prefix.clone(), id, before, after, is_gap }
     }
 }
 
+#[derive(Default)]
 struct Committed {
     skips_triggers: bool,
-    followers: Vec<Name>,
+    triggers: Vec<(Name, Text)>,
     /// `None` if there are too many to work out.
     values: Option<BTreeMap<DocId, DerivedValue>>,
 }
@@ -46,8 +48,10 @@ struct Committed {
 #[derive(Default)]
 pub struct Told {
     states: BTreeMap<Seq, Committed>,
-    /// Each with whether it must be told, or only may.
-    owed: Vec<(Change, bool)>,
+    /// The first wave that has found a value stuck since it was last computed.
+    stuck: BTreeMap<DocId, Seq>,
+    /// For each stored change, what may come of it. `None` is silence.
+    owed: Vec<(Change, Vec<Option<Change>>)>,
 }
 
 fn shown(value: Option<&DerivedValue>) -> Option<u64> {
@@ -56,9 +60,34 @@ fn shown(value: Option<&DerivedValue>) -> Option<u64> {
 
 impl Told {
     pub fn on_commit(&mut self, seq: Seq, state: &mut State, skips_triggers: bool) {
+        self.states.entry(0).or_default();
         let values = state.is_small().then(|| state.all_derived());
-        let followers = state.triggers().map(|(program, _)| program.clone()).collect();
-        self.states.insert(seq, Committed { skips_triggers, followers, values });
+        let triggers = state.triggers().map(|(program, prefix)| (program.clone(), prefix.clone())).collect();
+        self.states.insert(seq, Committed { skips_triggers, triggers, values });
+    }
+
+    pub fn on_update(&mut self, update: &DerivedUpdate, seq: Seq) {
+        match update {
+            DerivedUpdate::Stuck { id } => _ = self.stuck.entry(id.clone()).or_insert(seq),
+            DerivedUpdate::Set { id, node: Some(GraphNode { stale: false, .. }), .. }
+            | DerivedUpdate::Mark { id, stale: false }
+            | DerivedUpdate::Remove { id } => _ = self.stuck.remove(id),
+            _ => {}
+        }
+    }
+
+    fn has_skipped(&self) -> bool {
+        self.states.values().any(|it| it.skips_triggers)
+    }
+
+    /// Whether the value was stuck between commits of two kinds, or just after a deploy that added triggers.
+    fn may_have_a_gap(&self, id: &DocId) -> bool {
+        let Some(stuck_at) = self.stuck.get(id).filter(|_| self.has_skipped()) else { return false };
+        Vec::from_iter(&self.states).windows(3).any(|three| {
+            let [(_, first), (_, second), (seq, third)] = three else { unreachable!() };
+            let adds_triggers = second.triggers.iter().any(|it| !first.triggers.contains(it));
+            *seq > stuck_at && (second.skips_triggers != third.skips_triggers || adds_triggers)
+        })
     }
 
     /// A wave has replaced a value with that of the state at `at`.
@@ -68,16 +97,11 @@ impl Told {
         (old, new): (Option<&DerivedValue>, Option<&DerivedValue>),
         at: Seq,
         state: &State,
-        loads_may_fail: bool,
         place: &str,
     ) {
-        // Newest first, each with whether its commit skipped triggers.
-        let past = || {
-            self.states
-                .range(..=at)
-                .rev()
-                .map_while(|(_, it)| Some((it.values.as_ref()?.get(id), it.skips_triggers)))
-        };
+        // Newest first, each with its commit.
+        let past =
+            || self.states.range(..=at).rev().map_while(|(_, it)| Some((it.values.as_ref()?.get(id), it)));
         let is_right = past().next().is_none_or(|(value, _)| value == new);
         assert!(is_right, "{place}: {id} is stored as {new:?}, which it was not at {at}");
         let (before, after) = (shown(old), shown(new));
@@ -86,24 +110,46 @@ impl Told {
             return;
         }
         let steps = past().zip(past().skip(1).map(|(value, _)| value).chain([None]));
-        let steps = steps.take_while(|((value, _), _)| shown(*value) != before);
-        let causes = Vec::from_iter(steps.filter(|((value, _), earlier)| shown(*value) != shown(*earlier)));
-        let [fires, skips] = [false, true].map(|kind| causes.iter().any(|((_, skips), _)| *skips == kind));
-        // A value that cannot be computed holds nobody back, and in doubt it fires.
-        let is_free = loads_may_fail && skips;
+        let steps = steps.take_while(|((value, _), _)| shown(*value) != before).enumerate();
+        let causes = steps.filter(|(_, ((value, _), earlier))| shown(*value) != shown(*earlier));
+        let causes = Vec::from_iter(causes.map(|(age, ((_, it), _))| (age, it.skips_triggers)));
+        // After an import, a value's first trigger need not hear of its own deploy, or of what came before.
+        let is_followed = |it: &Committed| {
+            !self.has_skipped() || it.triggers.iter().any(|(_, prefix)| is_under(id, prefix))
+        };
+        let is_owed = |age: usize| past().take(age + 2).all(|(_, it)| is_followed(it));
+        let fires = causes.is_empty() || causes.iter().any(|(age, skips)| !skips && is_owed(*age));
+        let (skips, may_have_a_gap) = (causes.iter().any(|(_, skips)| *skips), self.may_have_a_gap(id));
         assert!(
-            is_free || !(fires && skips),
+            may_have_a_gap || !(fires && skips),
             "{place}: one change of {id} is of writes with and without triggers"
         );
-        for (program, prefix) in followers.into_iter().filter(|_| is_free || !skips) {
+        for (program, prefix) in followers {
             let is_own = id.derived_parts().is_some_and(|(owner, _)| owner == program.as_str());
-            let since_deploy =
-                self.states.range(..=at).rev().take_while(|(_, it)| it.followers.contains(program));
+            let since_deploy = self
+                .states
+                .range(..=at)
+                .rev()
+                .take_while(|(_, it)| it.triggers.iter().any(|(name, _)| name == program));
             let deployed_as = since_deploy.map_while(|(_, it)| it.values.as_ref()?.get(id)).last();
             let is_initial = is_own && old.is_none() && deployed_as == new;
-            let change =
-                Change { program: program.clone(), prefix: prefix.clone(), id: id.clone(), before, after };
-            self.owed.push((change, (fires || !is_free) && !is_initial));
+            let change = |is_gap| Change {
+                program: program.clone(),
+                prefix: prefix.clone(),
+                id: id.clone(),
+                before,
+                after,
+                is_gap,
+            };
+            let fates = [
+                (!skips, Some(change(false))),
+                (may_have_a_gap, Some(change(true))),
+                (!fires || is_initial, None),
+            ];
+            self.owed.push((
+                change(false),
+                fates.into_iter().filter_map(|(may, fate)| may.then_some(fate)).collect(),
+            ));
         }
     }
 
@@ -115,10 +161,15 @@ impl Told {
         for (told, owed) in lines.into_values() {
             // How many of the told changes those that are owed so far can account for.
             let mut counts = BTreeSet::from([0]);
-            for (change, must) in owed {
-                let matched =
-                    counts.iter().filter(|count| told.get(**count) == Some(&change)).map(|count| count + 1);
-                counts = matched.chain(counts.iter().copied().filter(|_| !must)).collect();
+            for (change, fates) in owed {
+                let after = |count: usize, fate: &Option<Change>| match fate {
+                    Some(fate) => (told.get(count) == Some(&fate)).then_some(count + 1),
+                    None => Some(count),
+                };
+                counts = counts
+                    .iter()
+                    .flat_map(|count| fates.iter().filter_map(|fate| after(*count, fate)))
+                    .collect();
                 assert!(!counts.is_empty(), "{place}: {change:?} was not told in its turn");
             }
             let extra = counts.last().and_then(|count| told.get(*count));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewell_executor::Stats;
 use tidewell_model::backlog::Waits;
 use tidewell_model::caller::FOREVER;
-use tidewell_model::event::{EventId, Outcome};
+use tidewell_model::event::{EventId, ListedFailure, Outcome};
 use tidewell_model::index::IndexSpec;
 use tidewell_model::message::CallId;
 use tidewell_model::program::{Code, Manifest};
@@ -240,6 +240,18 @@ impl World {
         status
     }
 
+    pub fn failures(&mut self) -> Vec<ListedFailure> {
+        let mut all = Vec::<ListedFailure>::new();
+        loop {
+            let request = Request::Failures { after: all.last().map_or(0, |it| it.number), limit: 1_000 };
+            let Ok(Response::Failures(page)) = self.ask(SPACE, request) else { panic!("no failures") };
+            all.extend(page.items);
+            if !page.more {
+                return all;
+            }
+        }
+    }
+
     pub fn holder(&mut self) -> usize {
         self.run_until("the space has a holder", |world| world.status(SPACE).executor.is_some());
         let holder = self.status(SPACE).executor;
@@ -302,6 +314,7 @@ impl World {
         self.setup.loss = 0.0;
         self.clear_faults();
         self.settle();
+        self.failures();
         self.history.check(&self.library, self.setup.seed);
         self.run_until("the executors are idle", |world| {
             world.nodes.iter().all(|node| node.executor.is_idle())

@@ -5,8 +5,8 @@ use tidewell_model::request::LoadFault;
 use tidewell_model::{EventErrorCode, Json};
 
 use crate::followers::{slow_down_waves, told};
+use crate::imports::{Heard, LISTED, heard_once_mended, import, write};
 use crate::language::{Op, get, id, increment, list, name, padded};
-use crate::muting::{import, told_once_mended, write};
 use crate::user::SPACE;
 use crate::world::{Setup, World};
 
@@ -58,9 +58,9 @@ pub fn lose_a_race(world: &mut World, steps: Vec<Op>, commit: &[&str]) {
 }
 
 #[test]
-fn after_a_lost_race_a_stuck_value_fires_only_for_a_write_to_what_it_reads() {
+fn after_a_lost_race_an_import_leaves_a_gap_in_a_stuck_value() {
     for way in 0..4 {
-        for (doc, changes) in [("other", 0), ("written", 1)] {
+        for doc in ["other", "written"] {
             for (when, moves) in (0..5).flat_map(|when| [(when, false), (when, true)]) {
                 let mut world = beside_a_failed_load(way);
                 if when == 0 {
@@ -82,7 +82,7 @@ fn after_a_lost_race_a_stuck_value_fires_only_for_a_write_to_what_it_reads() {
                 if when == 4 {
                     write(&mut world, doc, false);
                 }
-                assert_eq!(told_once_mended(world), changes, "{way} {doc} {when} {moves}");
+                assert_eq!(heard_once_mended(world), LISTED, "{way} {doc} {when} {moves}");
             }
         }
     }
@@ -107,7 +107,7 @@ fn a_run_that_a_full_space_rejects_leaves_a_stuck_value_nothing_to_tell() {
     world.answer(call).unwrap();
     world.run_for(5_000);
     import(&mut world, "imported", 100).unwrap();
-    assert_eq!(told_once_mended(world), 0);
+    assert_eq!(heard_once_mended(world).0, 0);
 }
 
 #[test]
@@ -125,11 +125,11 @@ fn what_a_value_read_over_a_withdrawn_write_hides_no_later_write() {
     world.run_for(300);
     write(&mut world, "written", false);
     import(&mut world, "switch", 101).unwrap();
-    assert_eq!(told_once_mended(world), earlier + 1);
+    assert_eq!(heard_once_mended(world), (earlier, 1));
 }
 
-/// How often `@p/v` fires for an import after a lost race, if a trigger follows it from before that or only after it.
-fn told_of_an_import(mut world: World, follows_late: bool) -> usize {
+/// What is heard of `@p/v` and an import after a lost race, if a trigger follows it from before that or only after it.
+fn told_of_an_import(mut world: World, follows_late: bool) -> Heard {
     let inner = ["broken", "note", "imported"].map(get).to_vec();
     world.deploy("p", vec![("inner", inner), ("v", vec![get("@p/inner")])]);
     world.settle();
@@ -143,14 +143,14 @@ fn told_of_an_import(mut world: World, follows_late: bool) -> usize {
         world.deploy_following("ear", &["@p/v"], Vec::new());
     }
     import(&mut world, "imported", 100).unwrap();
-    told_once_mended(world)
+    heard_once_mended(world)
 }
 
 #[test]
-#[should_panic(expected = "known issue: the import fires")]
-fn known_issue_a_withdrawn_run_makes_an_import_fire_a_value_that_is_followed_only_later() {
-    assert_eq!(told_of_an_import(World::default(), false), 0);
-    assert!(told_of_an_import(World::default(), true) == 0, "known issue: the import fires");
+fn a_withdrawn_run_makes_no_import_fire_a_value_that_is_followed_only_later() {
+    for follows_late in [false, true] {
+        assert_eq!(told_of_an_import(World::default(), follows_late), LISTED);
+    }
 }
 
 #[test]

@@ -36,6 +36,8 @@ pub enum ErrorCode {
     NodeNeeded,
     /// A failure that its sender has had as its reply.
     AlreadyReplied,
+    /// A change that was listed as a failure, and whose trigger has since been told of a later one.
+    Outdated,
     VersionMismatch,
     LimitExceeded,
     /// A derived value holds an error.
@@ -57,7 +59,7 @@ impl ErrorCode {
             Forbidden => 403,
             NotFound => 404,
             MethodNotAllowed => 405,
-            KeyReused | NodeNeeded | AlreadyReplied | AlreadyFounded => 409,
+            KeyReused | NodeNeeded | AlreadyReplied | Outdated | AlreadyFounded => 409,
             VersionMismatch => 412,
             LimitExceeded => 413,
             DerivedError => 422,

@@ -1,7 +1,5 @@
 //! A wave: one atomic commit of many runs.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 use crate::event::{LogLine, Outcome};
@@ -95,6 +93,11 @@ pub enum DerivedUpdate {
         id: DocId,
         stale: bool,
     },
+    /// A stale mark for a followed value whose evaluation has failed, since no copy can read an input. The store remembers
+    /// that until the mark is lifted.
+    Stuck {
+        id: DocId,
+    },
     Remove {
         id: DocId,
     },
@@ -111,7 +114,11 @@ impl DerivedUpdate {
         match self {
             Self::Set { id, value: Some(value), hops, .. } => Some((id, Some(value), *hops)),
             Self::Remove { id } if !id.is_index() => Some((id, None, Hops::NONE)),
-            Self::Set { .. } | Self::Mark { .. } | Self::Remove { .. } | Self::Row { .. } => None,
+            Self::Set { .. }
+            | Self::Mark { .. }
+            | Self::Stuck { .. }
+            | Self::Remove { .. }
+            | Self::Row { .. } => None,
         }
     }
 }
@@ -157,28 +164,12 @@ pub struct Wave {
     pub derived: Vec<DerivedUpdate>,
     /// How many derived values are marked stale once this wave has committed, or [`ALL_STALE`].
     pub stale_count: u64,
-    /// Though some are stale, those that triggers follow are current, or cannot be computed for a failed load.
+    /// Though some are stale, those that triggers follow are current, or marked as stuck.
     pub followed_are_current: bool,
     /// Its writes leave no followed value to be computed.
     pub spares_followed: bool,
     /// It has no runs, and is to be refused if writes must still wait for the followed values.
     pub asks_to_write: bool,
-    /// The followed values that no mark or change bore on when the holder found that all values count as stale.
-    /// If an upgrade made them so, any change of these is its correction. Sorted.
-    pub untouched: Vec<DocId>,
-    /// Those of its values that the store may have to follow through the graph, and in whose part of it the wave leaves all
-    /// inputs up to date, even those of nodes that stay marked stale. A first value of which the holder cannot say whether it
-    /// is initial has the seq of its deploy.
-    pub traceable: BTreeMap<DocId, Option<Seq>>,
-    /// If it has no room for all that has been computed: the stretches of values that it leaves right, whatever marks those
-    /// that they read have. Each is given by its first and last id. Sorted.
-    pub vouched: Vec<(DocId, DocId)>,
-    /// The followed values that it marks stale, perhaps only because they read what a withdrawn run had written.
-    pub disturbed: Vec<DocId>,
-    /// No wave has committed since the holder opened the space.
-    pub is_first: bool,
-    /// Some value that its own program follows has yet to be stored for the first time, so writes must still be noted.
-    pub awaits_first_values: bool,
     /// In the order in which they ran.
     pub handled: Vec<Handled>,
     /// Logs of derived values that this wave recomputed.
@@ -187,6 +178,15 @@ pub struct Wave {
     pub takes_turn: bool,
     /// It does not end the present turn, which is for a run that still has loads to make.
     pub keeps_turn: bool,
+    pub index_lag: Option<IndexLag>,
+}
+
+/// Some indexes are more than a wave behind, so direct writes under their prefixes must slow down.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexLag {
+    pub prefixes: Vec<Text>,
+    /// How many more documents may be written there, for what the indexes have done since the last wave.
+    pub allowance: usize,
 }
 
 impl Wave {

@@ -17,7 +17,7 @@ use tidewell_model::{
 
 use super::old_requests::{self, OldAgain, OldRequest};
 use super::rows::*;
-use super::{Header, Row, Secrets, format_2, whole};
+use super::{Barrier, Header, Row, Secrets, format_2, whole};
 use crate::executors::Lessee;
 
 /// One count for both kinds of hop, under a top bit that was set after a delay.
@@ -127,6 +127,7 @@ impl Row for Header {
             age,
             oldest_stamp,
             has_faults,
+            barrier: Barrier { is_closed: true, ..Barrier::default() },
             secrets: Secrets::Unknown,
             inquired: Some(Default::default()),
             is_in_use: seq > 0,
@@ -140,11 +141,11 @@ impl Row for Versioned {}
 
 impl Row for GraphRow {
     fn from_format_2(bytes: &[u8]) -> Option<Self> {
-        whole(bytes).map(|node: GraphNode| Self {
-            stale_since: node.stale.then_some(BEFORE_UPGRADE),
-            is_muted: false,
-            node,
-        })
+        whole(bytes).map(|node: GraphNode| Self { node, stuck_at: None })
+    }
+
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        super::format_3::graph_row(bytes)
     }
 }
 
@@ -208,6 +209,8 @@ impl Row for FailureRow {
 impl Row for Upgraded {}
 
 impl Row for Joining {}
+
+impl Row for Vec<u64> {}
 
 impl Row for Vec<(DocId, DocId)> {}
 

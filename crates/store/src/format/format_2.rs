@@ -7,7 +7,7 @@ use tidewell_model::wave::{ALL_STALE, WaveFate};
 use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
 
 use super::rows::Size;
-use super::{Deletion, Followed, Header, Secrets, Stage, whole};
+use super::{Barrier, Deletion, Header, Secrets, Side, Stage, whole};
 use crate::executors::Lessee;
 
 #[derive(Deserialize)]
@@ -55,8 +55,8 @@ pub fn stale_count(deriving_programs: u64, marked: u64) -> u64 {
 
 pub fn header(bytes: &[u8]) -> Option<Header> {
     let old: OldHeader = whole(bytes)?;
-    // The flag outlasted the changes that it was for, and must not mute the values' corrections.
-    let is_muted = old.skips_triggers && (old.derived_change > 0 || old.stale_count > 0);
+    // The flag outlasted the changes that it was for.
+    let was_importing = old.skips_triggers && (old.derived_change > 0 || old.stale_count > 0);
     let header = Header {
         seq: old.seq,
         epoch: old.epoch,
@@ -82,11 +82,9 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         periods: old.periods,
         oldest_stamp: old.oldest_stamp,
         has_faults: old.has_faults,
-        followed: match (is_muted, old.stale_count) {
-            (false, _) => Followed::Behind,
-            // Nothing says which values the commit has touched.
-            (true, ALL_STALE) => Followed::Muted,
-            (true, _) => Followed::Correcting,
+        barrier: match was_importing {
+            true => Barrier::default().after(Side::Unknown, old.seq),
+            false => Barrier { is_closed: true, ..Barrier::default() },
         },
         rollback: old.rollback,
         era: Default::default(),
@@ -123,13 +121,10 @@ mod tests {
         let followed = |skips_triggers, derived_change, stale_count| {
             let old = OldHeader { skips_triggers, derived_change, stale_count, ..OldHeader::default() };
             let old = OldHeader { deriving_programs: 1, triggering_programs: 1, ..old };
-            header(&postcard::to_stdvec(&old).unwrap()).unwrap().followed_values()
+            header(&postcard::to_stdvec(&old).unwrap()).unwrap().barrier().side
         };
-        assert_eq!(
-            [followed(true, 0, 0), followed(false, 0, 0), followed(false, 9, 0)],
-            [Followed::Behind; 3]
-        );
-        assert_eq!([followed(true, 9, 0), followed(true, 0, 1)], [Followed::Correcting; 2]);
-        assert_eq!(followed(true, 0, ALL_STALE), Followed::Muted);
+        assert_eq!([followed(true, 0, 0), followed(false, 0, 0), followed(false, 9, 0)], [Side::Firing; 3]);
+        assert_eq!([followed(true, 9, 0), followed(true, 0, 1)], [Side::Unknown; 2]);
+        assert_eq!(followed(true, 0, ALL_STALE), Side::Unknown);
     }
 }

@@ -7,7 +7,8 @@ use tidewell_model::storage::Period;
 use tidewell_model::wave::WaveFate;
 use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
 
-use super::{Deletion, Followed, Header, Secrets, Stopwatch, whole};
+use super::rows::GraphRow;
+use super::{Barrier, Deletion, Header, Secrets, Side, Stopwatch, whole};
 use crate::executors::Lessee;
 
 #[derive(Deserialize)]
@@ -53,11 +54,48 @@ struct OldHeader {
     keys_forgotten: Option<(Millis, Millis)>,
     muted_since: Seq,
     muted_marks: u64,
-    first_values_since: Seq,
+    _first_values_since: Seq,
     vouched_at: Seq,
     has_inherited: bool,
     has_noted_writes: bool,
     stopwatch: Option<Stopwatch>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+enum Followed {
+    Behind,
+    Muted,
+    Current,
+    CaughtUp,
+    Correcting,
+    Joining,
+}
+
+impl OldHeader {
+    /// It is closed, so that the next holder evaluates each followed value before a change crosses it.
+    fn barrier(&self) -> Barrier {
+        let side = match self.followed {
+            Followed::Behind | Followed::Current => Side::Firing,
+            Followed::Joining => Side::Joining,
+            Followed::Muted | Followed::CaughtUp if self.muted_since != 0 || self.restoring.is_some() => {
+                Side::Skipping
+            }
+            // The end of a restore looks like an upgrade from format 2 that met an import.
+            Followed::Muted | Followed::CaughtUp | Followed::Correcting => Side::Unknown,
+        };
+        // A restore left no seq, but 0 until the next write and then 1.
+        let any_mark_may_have_crossed = match side {
+            Side::Skipping | Side::Unknown => self.muted_since == 0,
+            Side::Firing | Side::Joining => self.muted_since == 1 || self.muted_marks > 0,
+        };
+        let crossed_at = if any_mark_may_have_crossed { self.seq + 1 } else { self.muted_since };
+        Barrier { side, is_closed: true, crossed_at }
+    }
+}
+
+/// Only the mark of a stuck value outlasts a crossing while it is followed, so any mark can stand for one.
+pub fn graph_row(bytes: &[u8]) -> Option<GraphRow> {
+    whole(bytes).map(|(node, stale_since, _is_muted): (_, _, bool)| GraphRow { node, stuck_at: stale_since })
 }
 
 pub fn header(bytes: &[u8]) -> Option<Header> {
@@ -87,7 +125,7 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         periods: old.periods,
         oldest_stamp: old.oldest_stamp,
         has_faults: old.has_faults,
-        followed: old.followed,
+        barrier: old.barrier(),
         rollback: old.rollback,
         era: old.era,
         inquired: old.inquired,
@@ -102,12 +140,10 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         leapt: old.leapt,
         unsaved_growth: old.unsaved_growth,
         keys_forgotten: old.keys_forgotten,
-        muted_since: old.muted_since,
-        muted_marks: old.muted_marks,
-        first_values_since: old.first_values_since,
-        vouched_at: old.vouched_at,
-        has_inherited: old.has_inherited,
-        has_noted_writes: old.has_noted_writes,
+        has_retired_rows: old.has_noted_writes
+            || old.has_inherited
+            || old.vouched_at != 0
+            || old.followed == Followed::Joining,
         stopwatch: old.stopwatch,
     })
 }

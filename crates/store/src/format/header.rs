@@ -59,8 +59,8 @@ pub struct Header {
     /// `None` once no key or outcome of format 1 is left. None of them has an earlier stamp.
     pub oldest_stamp: Option<Millis>,
     pub has_faults: bool,
-    /// It counts only while derived values are not all current: see [`Self::followed_values`].
-    pub followed: Followed,
+    /// It counts only while derived values are not all current: see [`Self::barrier`].
+    pub barrier: Barrier,
     /// When, and by whom, it was last found to have lost commits.
     pub rollback: Option<(UnixMs, Leadership)>,
     /// The era of its seq.
@@ -85,19 +85,8 @@ pub struct Header {
     pub unsaved_growth: u64,
     /// The age at which it last forgot keys, and how far back those reached that it kept.
     pub keys_forgotten: Option<(Millis, Millis)>,
-    /// While followed values are muted: one that was stale before this seq may be behind other writes, and is not.
-    /// It stays set until all values, followed or not, have caught up.
-    pub muted_since: Seq,
-    /// How many rows of the graph are muted. Writes are noted while there are any.
-    pub muted_marks: u64,
-    /// The last deploy of a program that follows a value of its own, or 0 once all such values have been stored. Writes
-    /// are noted until then.
-    pub first_values_since: Seq,
-    /// The key under which the last wave has vouched for values, or 0.
-    pub vouched_at: Seq,
-    /// What earlier holders have vouched for still counts. Writes are noted meanwhile.
-    pub has_inherited: bool,
-    pub has_noted_writes: bool,
+    /// Rows of families that only format 3 had are left for a sweep.
+    pub has_retired_rows: bool,
     /// `None` if no timer is held.
     pub stopwatch: Option<Stopwatch>,
 }
@@ -126,32 +115,42 @@ impl Stopwatch {
     }
 }
 
-/// Where the derived values that triggers follow stand. Format 2 stored the first two as `false` and `true`.
+/// Keeps the changes that skip triggers apart from those that fire them: see `rules/direct/barrier.rs`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Followed {
-    /// They may be behind writes whose triggers must fire.
-    #[default]
-    Behind,
-    /// They may be behind, but only by changes that skip triggers.
-    Muted,
-    Current,
-    /// Current but for any that cannot be computed, which stay muted until a write whose triggers must fire.
-    CaughtUp,
-    /// An upgrade found them muted. Its corrections of those that the skipping commits did not touch must fire.
-    Correcting,
-    /// The last deploy was the first to follow some that may be behind changes that skip triggers. Those fire nothing.
-    Joining,
+pub struct Barrier {
+    pub side: Side,
+    /// Some followed value is neither current nor stuck.
+    pub is_closed: bool,
+    /// The seq that last changed the side, or 0 if all derived values have been current since.
+    pub crossed_at: Seq,
 }
 
-impl Followed {
-    /// Whether they are behind changes of the other kind.
+/// The kind of change that followed values are catching up with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    #[default]
+    Firing,
+    Skipping,
+    /// As `Firing`, but the values that the last deploy was the first to follow fire nothing.
+    Joining,
+    /// An earlier release has left them behind both kinds, so each has a gap.
+    Unknown,
+}
+
+impl Side {
+    pub fn of(skips_triggers: bool) -> Self {
+        if skips_triggers { Self::Skipping } else { Self::Firing }
+    }
+}
+
+impl Barrier {
     pub fn keeps_off(self, skips_triggers: bool) -> bool {
-        matches!(self, Self::Correcting | Self::Joining)
-            || self == if skips_triggers { Self::Behind } else { Self::Muted }
+        self.is_closed && self.side != Side::of(skips_triggers)
     }
 
-    pub fn is_muted(self) -> bool {
-        matches!(self, Self::Muted | Self::CaughtUp | Self::Correcting)
+    /// As the change at `seq` leaves it.
+    pub fn after(self, side: Side, seq: Seq) -> Self {
+        Self { side, is_closed: true, crossed_at: if side == self.side { self.crossed_at } else { seq } }
     }
 }
 
@@ -247,13 +246,8 @@ impl Header {
         self.derived_change == 0 && self.stale_count == 0
     }
 
-    pub fn followed_values(&self) -> Followed {
-        if self.derived_values_are_current() { Followed::Current } else { self.followed }
-    }
-
-    /// Whether a value with a stale mark may be behind a commit that skipped triggers.
-    pub fn has_skipped(&self) -> bool {
-        self.muted_since != 0 || self.followed_values().is_muted()
+    pub fn barrier(&self) -> Barrier {
+        if self.derived_values_are_current() { Barrier::default() } else { self.barrier }
     }
 
     pub fn is_leased_at(&self, epoch: Epoch) -> bool {

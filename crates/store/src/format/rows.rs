@@ -22,12 +22,11 @@ pub const DOCS: Family<DocId, Versioned> = Family::new(Data, b'd', "document");
 pub const DERIVED: Family<DocId, Versioned> = Family::new(Data, b'v', "derived value");
 pub const INDEXES: Family<DocId, Versioned> = Family::new(Data, b'i', "row of an index");
 pub const GRAPH: Family<DocId, GraphRow> = Family::new(Data, b'g', "graph node");
-/// The seq of the last write that fired triggers, while a muted value was stale or a first value was awaited.
-/// A deploy is under `@program/`. A derived value's id says that an upgrade's correction of it must fire.
-/// With another `@` in front, it says that its mark is muted.
-pub const WRITTEN: Family<Text, Seq> = Family::new(Data, b'a', "note of a write");
-/// What a holder's last wave has vouched for, by the seq at which those values were right.
-pub const VOUCHED: Family<Seq, Vec<(DocId, DocId)>> = Family::new(Data, b'b', "list of current values");
+/// The numbers of the failures that list a value's gaps, since its trigger was last told of a change.
+pub const GAPS: Family<GapKey, Vec<u64>> = Family::new(Data, b'o', "list of gaps");
+/// Only format 3 wrote these two, and a sweep deletes them.
+pub const RETIRED_NOTES: Family<Text, Seq> = Family::new(Data, b'a', "note of a write");
+pub const RETIRED_LISTS: Family<Seq, Vec<(DocId, DocId)>> = Family::new(Data, b'b', "list of current values");
 /// It counts only while the header says `Joining`.
 pub const JOINING: Family<(), Joining> = Family::new(Data, b'j', "list of new triggers");
 /// Read these through [`Reader::program`](super::Reader::program) or its like, which add the last upgrade.
@@ -92,16 +91,14 @@ pub fn values_of(id: &str) -> &'static Family<DocId, Versioned> {
     if id.starts_with('@') { &DERIVED } else { &DOCS }
 }
 
-/// Stands for the seq of a stale mark that an earlier release has set.
-pub const BEFORE_UPGRADE: Seq = 1;
+/// A trigger's program, the length of its prefix, and a derived value under that.
+pub type GapKey = (Name, (u16, DocId));
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GraphRow {
     pub node: GraphNode,
-    /// The seq of the wave that marked it, if it is stale.
-    pub stale_since: Option<Seq>,
-    /// It is followed, and only commits that skip triggers had changed its inputs by then.
-    pub is_muted: bool,
+    /// The seq of the first wave that has found it stuck since it was last computed.
+    pub stuck_at: Option<Seq>,
 }
 
 /// Tells which derived values a deploy was the first to follow.
@@ -195,6 +192,8 @@ pub enum Again {
     },
     /// The failure was its sender's one reply.
     Never,
+    /// The change of this derived value over a gap.
+    Gap(DocId),
     /// From format 1, which did not record whether the sender had a reply. It is only ever read.
     #[serde(skip)]
     IfForced(Box<Again>),

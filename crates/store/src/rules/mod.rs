@@ -17,8 +17,8 @@ mod writes;
 
 pub use cache::Cache;
 pub use deletion::{Erasure, being_deleted};
+pub use direct::barrier::values_are_behind;
 pub use direct::deploy::no_such_program;
-pub use direct::skipping::values_are_behind;
 pub use edit::{Edit, MAX_WRITTEN_BYTES, Setting};
 pub use effects::http::Due;
 pub use effects::secrets::Reencryption;

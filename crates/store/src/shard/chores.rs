@@ -49,7 +49,7 @@ impl Shard {
         self.leases.has_work_to_watch()
             || !self.inquiries.is_empty()
             || self.alternation.any_waits()
-            || self.turns.any_is_taken()
+            || self.turns.any_may_lapse()
             || self.deletions.any_is_under_way()
             || self.timers.first_due(now.floor() + span).is_some()
             || self

@@ -140,7 +140,7 @@ impl Shard {
         if old.secrets != new.secrets {
             self.track_secrets(space, old.secrets, new.secrets);
         }
-        if (old.periods, old.oldest_stamp) != (new.periods, new.oldest_stamp) {
+        if (old.periods, old.oldest_stamp) != (new.periods, new.oldest_stamp) || new.has_retired_rows {
             self.sweeps.set(space, next_expiry(new, self.config.retention));
         }
         match (old.has_faults, new.has_faults) {

@@ -4,6 +4,7 @@
 //! So a new leader needs nothing but the spaces' headers.
 
 mod agenda;
+mod allowance;
 mod alternation;
 mod calls;
 mod channels;

@@ -64,7 +64,7 @@ impl Shard {
     /// Follows a wave. By the command's next try, handlers would have put the derived values behind again.
     pub(super) fn close_if_caught_up(&mut self, context: &mut Context<'_>, space: &Name) {
         if let Some(id) = self.restores.waiting_to_close(space, context.now.mono)
-            && self.header(context, space).is_ok_and(|header| !header.followed_values().keeps_off(true))
+            && self.header(context, space).is_ok_and(|header| !header.barrier().keeps_off(true))
             && let Err(problem) = self.restore(context, space, id, RestoreStep::PutBack(PutBack::Close))
         {
             report(context, space, problem);

@@ -4,13 +4,17 @@
 //! begin. The executor cannot, because each turn that lapses makes its next one twice as long.
 //! It prolongs a turn for as long as it has decided to wait for a run's loads.
 //! Waves are checked all the same, so a turn that is lost with its leader costs only a retry.
+//!
+//! Writes that are over their [`Allowance`] wait in the same queue.
 
 use std::collections::BTreeMap;
 
 use tidewell_model::message::CallId;
-use tidewell_model::request::Request;
+use tidewell_model::request::{Commit, Request};
+use tidewell_model::wave::IndexLag;
 use tidewell_model::{ErrorCode, Millis, Name, Seq, mark};
 
+use super::allowance::Allowance;
 use crate::context::Asker;
 use crate::problem::{Problem, Result};
 
@@ -29,7 +33,12 @@ struct Turn {
     seq: Seq,
     lapses_at: Millis,
     doublings: u32,
-    queue: Vec<(Asker, Request)>,
+}
+
+#[derive(Debug, Default)]
+struct HeldWrites {
+    /// Each with its size.
+    writes: Vec<(Asker, Request, usize)>,
     bytes: usize,
 }
 
@@ -47,13 +56,15 @@ pub struct Turns {
     taken: BTreeMap<Name, Turn>,
     /// When and how each space's last turn ended.
     past: BTreeMap<Name, (Millis, Ending)>,
+    allowances: BTreeMap<Name, Allowance>,
+    held: BTreeMap<Name, HeldWrites>,
     bytes: usize,
 }
 
 pub fn too_many_writes() -> Problem {
     Problem::refused(
         ErrorCode::Overloaded,
-        "too many writes are waiting for the space's handlers, or for a backup to begin",
+        "too many writes are waiting for the space's handlers or indexes, or for a backup to begin",
     )
 }
 
@@ -62,21 +73,35 @@ impl Turns {
         self.taken.contains_key(space)
     }
 
-    pub fn any_is_taken(&self) -> bool {
-        !self.taken.is_empty()
+    pub fn holds_back(&self, space: &Name, write: &Request) -> bool {
+        self.is_taken(space) || self.allowances.get(space).is_some_and(|it| it.is_exceeded_by(write))
+    }
+
+    pub fn any_may_lapse(&self) -> bool {
+        !(self.taken.is_empty() && self.allowances.is_empty())
+    }
+
+    pub fn set_allowance(&mut self, space: &Name, lag: Option<&IndexLag>, now: Millis) {
+        match lag {
+            Some(lag) => self.allowances.entry(space.clone()).or_default().renew(lag, now),
+            None => drop(self.allowances.remove(space)),
+        }
+    }
+
+    pub fn charge(&mut self, space: &Name, commit: &Commit) {
+        self.allowances.get_mut(space).into_iter().for_each(|it| it.charge(commit));
     }
 
     pub fn seq_of(&self, space: &Name) -> Option<Seq> {
         self.taken.get(space).map(|turn| turn.seq)
     }
 
-    /// Notes a committed wave that had seen this much. Returns whether the space's turn must end.
-    pub fn use_up(&mut self, space: &Name, seen: Seq, call: CallId, now: Millis) -> bool {
-        let is_used = self.taken.get(space).is_some_and(|turn| seen >= turn.seq);
-        if is_used {
+    /// Ends the turn that a committed wave, which had seen this much, has used.
+    pub fn use_up(&mut self, space: &Name, seen: Seq, call: CallId, now: Millis) {
+        if self.taken.get(space).is_some_and(|turn| seen >= turn.seq) {
+            self.taken.remove(space);
             self.past.insert(space.clone(), (now, Ending::Used(call)));
         }
-        is_used
     }
 
     /// Returns the seq after which no direct write commits. Asking again does not extend a turn.
@@ -90,8 +115,7 @@ impl Turns {
             Some((_, Ending::Lapsed { doublings })) => MAX_DOUBLINGS.min(doublings + 1),
             _ => 0,
         };
-        let turn =
-            Turn { seq, lapses_at: now + (FIRST_TURN << doublings), doublings, queue: Vec::new(), bytes: 0 };
+        let turn = Turn { seq, lapses_at: now + (FIRST_TURN << doublings), doublings };
         self.taken.entry(space.clone()).or_insert(turn).seq
     }
 
@@ -102,35 +126,59 @@ impl Turns {
     }
 
     pub fn enqueue(&mut self, space: &Name, asker: Asker, request: Request) -> Result<()> {
-        let turn = self.taken.get_mut(space).expect("only a turn makes a write wait");
-        if turn.bytes >= SPACE_QUEUE_BYTES || self.bytes >= SHARD_QUEUE_BYTES {
+        if self.held.get(space).is_some_and(|held| held.bytes >= SPACE_QUEUE_BYTES)
+            || self.bytes >= SHARD_QUEUE_BYTES
+        {
             return Err(too_many_writes());
         }
         let bytes = REQUEST_BYTES + crate::format::encoded_size(&request);
-        turn.bytes += bytes;
+        let held = self.held.entry(space.clone()).or_default();
+        held.bytes += bytes;
         self.bytes += bytes;
-        turn.queue.push((asker, request));
+        held.writes.push((asker, request, bytes));
         Ok(())
     }
 
-    /// Returns the writes that waited.
-    pub fn end(&mut self, space: &Name) -> Vec<(Asker, Request)> {
-        let Some(turn) = self.taken.remove(space) else { return Vec::new() };
-        self.bytes -= turn.bytes;
-        turn.queue
+    /// Ends the space's turn, and the limit on its writes.
+    pub fn end(&mut self, space: &Name) {
+        self.taken.remove(space);
+        self.allowances.remove(space);
     }
 
-    /// The spaces whose turns must end now.
+    /// Takes out the writes that need wait no longer.
+    pub fn release(&mut self, space: &Name) -> Vec<(Asker, Name, Request)> {
+        let Some(held) = self.held.get_mut(space).filter(|_| !self.taken.contains_key(space)) else {
+            return Vec::new();
+        };
+        let allowance = self.allowances.get(space);
+        let free =
+            held.writes.extract_if(.., |(_, write, _)| allowance.is_none_or(|it| !it.is_exceeded_by(write)));
+        let free = Vec::from_iter(free.map(|(asker, write, bytes)| {
+            held.bytes -= bytes;
+            self.bytes -= bytes;
+            (asker, space.clone(), write)
+        }));
+        if held.writes.is_empty() {
+            self.held.remove(space);
+        }
+        free
+    }
+
+    /// The spaces whose turns or allowances must end now.
     pub fn lapse(&mut self, now: Millis) -> Vec<Name> {
         self.past.retain(|_, (at, _)| now < *at + MEMORY);
         let lapsing = self.taken.iter().filter(|(_, turn)| now >= turn.lapses_at).map(|(space, turn)| {
             self.past.insert(space.clone(), (now, Ending::Lapsed { doublings: turn.doublings }));
             space.clone()
         });
-        lapsing.collect()
+        let silent = self
+            .allowances
+            .iter()
+            .filter(|(space, it)| now >= it.lapses_at && !self.taken.contains_key(*space));
+        lapsing.chain(silent.map(|(space, _)| space.clone())).collect()
     }
 
     pub fn into_askers(self) -> impl Iterator<Item = Asker> {
-        self.taken.into_values().flat_map(|turn| turn.queue).map(|(asker, _)| asker)
+        self.held.into_values().flat_map(|held| held.writes).map(|(asker, ..)| asker)
     }
 }

@@ -2,21 +2,20 @@
 
 use tidewell_model::backup::{PutBack, RestoreStep};
 use tidewell_model::request::{Commit, Request};
-use tidewell_model::storage::Table;
-use tidewell_model::wave::{ALL_STALE, DerivedUpdate, Input, Verdict, Wave};
+use tidewell_model::wave::{DerivedUpdate, Verdict, Wave};
 use tidewell_model::{CodeHash, ErrorCode};
 
 use crate::shorthand::*;
 use crate::world::*;
 
-fn following() -> World {
+pub fn following() -> World {
     let mut world = World::new(Mode::Warm);
     world.ok("a", deploy("p", code("source", &["d"], &["@p/d"])));
     world.commit_wave("a", |_| {});
     world
 }
 
-fn change(skips_triggers: bool) -> Request {
+pub fn change(skips_triggers: bool) -> Request {
     Request::Commit(Commit { skips_triggers, ..commit(&[("doc", Some("1"))]) })
 }
 
@@ -173,60 +172,6 @@ fn a_change_that_is_repeated_no_more_loses_its_place() {
     assert!(is_taken(world, call));
 }
 
-/// A space as 0.2.0 has left it, with one stale value and one program that derives and follows.
-fn upgraded(was_importing: bool) -> World {
-    let mut world = following();
-    world.commit_wave("a", |wave| wave.derived.push(derived("@p/d", "1")));
-    let status = world.status("a");
-    let fields = (2u8, status.seq, status.epoch, [0u8; 7], [1u8; 3], [0u8; 12], was_importing);
-    let header = postcard::to_stdvec(&(fields, [0u8; 3], true, [0u8; 4])).unwrap();
-    let mut rows = world.disk.tables.0.iter_mut();
-    *rows.find(|((table, _), _)| *table == Table::Spaces).unwrap().1 = header.into();
-    world.change_leader();
-    world.pass(100);
-    world
-}
-
-fn correct(world: &mut World, untouched: &[&str]) {
-    world.commit_wave("a", |wave| {
-        wave.untouched = untouched.iter().map(|it| id(it)).collect();
-        wave.derived.push(derived("@p/d", "8"));
-    });
-}
-
-#[test]
-fn corrections_fire_for_the_values_that_an_unfinished_import_has_not_touched() {
-    for (was_importing, untouched) in [(false, &[][..]), (true, &["@p/d"])] {
-        let world = &mut upgraded(was_importing);
-        correct(world, untouched);
-        assert_eq!(world.pending("a").len(), 1);
-    }
-    for (untouched, fired) in [(&["@p/d"][..], 1), (&[], 0)] {
-        let world = &mut upgraded(true);
-        world.commit_wave("a", |wave| {
-            (wave.stale_count, wave.followed_are_current) = (1, false);
-            wave.untouched = untouched.iter().map(|it| id(it)).collect();
-            wave.derived.push(DerivedUpdate::Mark { id: id("@p/d"), stale: true });
-        });
-        world.change_leader();
-        world.pass(100);
-        let changes = [true, false].map(|skips| world.send("a", change(skips)));
-        assert!(!changes.iter().any(|call| is_taken(world, *call)), "neither may mix with a correction");
-        // A later holder no longer sees what the import has touched.
-        correct(world, if fired == 0 { &["@p/d"] } else { &[] });
-        assert_eq!(world.pending("a").len(), fired);
-        assert!(is_taken(world, changes[0]));
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: a value that the upgrade corrects fires nothing")]
-fn known_issue_corrections_are_muted_with_an_import_that_was_still_being_derived() {
-    let world = &mut upgraded(true);
-    correct(world, &[]);
-    assert!(world.pending("a").len() == 1, "known issue: a value that the upgrade corrects fires nothing");
-}
-
 #[test]
 fn a_repeat_of_a_write_that_was_applied_waits_neither_in_line_nor_for_a_turn() {
     let world = &mut following();
@@ -269,7 +214,7 @@ fn mark(world: &mut World, stale: bool) {
     });
 }
 
-fn compute(world: &mut World, values: &[(&str, &str)]) {
+pub fn compute(world: &mut World, values: &[(&str, &str)]) {
     world.commit_wave("a", |wave| wave.derived.extend(values.iter().map(|(id, value)| derived(id, value))));
 }
 
@@ -309,7 +254,7 @@ fn a_write_that_waits_too_long_for_a_newly_followed_value_is_refused() {
 }
 
 #[test]
-fn a_new_follower_mutes_no_value_that_was_followed_before() {
+fn a_new_follower_silences_no_value_that_was_followed_before() {
     for (program, fired) in [("q", 1), ("r", 2)] {
         let world = &mut unfollowed();
         world.ok("a", deploy("q", code("narrow", &[], &["@p/e"])));
@@ -332,6 +277,7 @@ fn a_new_follower_holds_no_write_for_other_values_or_for_those_that_have_caught_
     world.ok("a", change(true));
     mark(world, true);
     world.ok("a", deploy("r", code("other", &[], &["@r/"])));
+    world.commit_wave("a", |wave| (wave.stale_count, wave.followed_are_current) = (1, true));
     world.ok("a", change(false));
     mark(world, false);
     world.ok("a", change(false));
@@ -341,70 +287,15 @@ fn a_new_follower_holds_no_write_for_other_values_or_for_those_that_have_caught_
 }
 
 #[test]
-fn a_newly_followed_value_that_cannot_be_computed_holds_no_write_and_stays_muted() {
+fn a_newly_followed_value_that_cannot_be_computed_holds_no_write_and_gets_a_gap() {
     let world = &mut unfollowed();
     world.ok("a", change(true));
     mark(world, true);
     world.ok("a", deploy("q", code("ear", &[], &["@p/"])));
-    world.commit_wave("a", |wave| (wave.stale_count, wave.followed_are_current) = (1, true));
+    crate::gaps::get_stuck(world);
     world.ok("a", change(false));
     compute(world, &[("@p/d", "2")]);
-    assert!(world.pending("a").is_empty());
-}
-
-#[test]
-fn corrections_fire_though_the_first_wave_has_no_room_for_their_marks() {
-    for (untouched, fired) in [("@p/d", 1), ("@p/other", 0)] {
-        for is_marked_later in [false, true] {
-            let world = &mut upgraded(true);
-            world.commit_wave("a", |wave| {
-                (wave.stale_count, wave.untouched) = (ALL_STALE, vec![id(untouched)])
-            });
-            world.change_leader();
-            world.pass(100);
-            world.commit_wave("a", |wave| wave.stale_count = ALL_STALE);
-            if is_marked_later {
-                world.commit_wave("a", |wave| {
-                    (wave.stale_count, wave.followed_are_current) = (1, true);
-                    wave.derived.push(DerivedUpdate::Mark { id: id("@p/d"), stale: true });
-                });
-            }
-            correct(world, &["@p/d"]);
-            assert_eq!(world.pending("a").len(), fired, "{untouched} {is_marked_later}");
-        }
-    }
-}
-
-#[test]
-fn a_muted_value_is_spared_only_if_the_store_can_follow_its_inputs() {
-    let reading_inner = |value| {
-        let mut update = derived("@p/d", value);
-        if let DerivedUpdate::Set { node: Some(node), .. } = &mut update {
-            node.inputs.push(Input::Doc(id("@p/inner")));
-        }
-        update
-    };
-    let waves = [(0, false, false), (ALL_STALE, true, false), (ALL_STALE, false, false), (1, false, true)];
-    let fired = waves.map(|(stale_count, is_traceable, postpones_input)| {
-        let world = &mut following();
-        world.commit_wave("a", |wave| wave.derived = vec![derived("@p/inner", "1"), reading_inner("1")]);
-        world.ok("a", change(true));
-        // The value cannot be computed, so nobody waits for it.
-        world.commit_wave("a", |wave| {
-            (wave.stale_count, wave.followed_are_current) = (1, true);
-            wave.derived.push(DerivedUpdate::Mark { id: id("@p/d"), stale: true });
-        });
-        world.put("a", "unrelated", "1");
-        world.commit_wave("a", |wave| {
-            let postponed = DerivedUpdate::Mark { id: id("@p/inner"), stale: true };
-            let inner = if postpones_input { postponed } else { derived("@p/inner", "2") };
-            (wave.stale_count, wave.derived) = (stale_count, vec![reading_inner("2"), inner]);
-            wave.traceable.extend(is_traceable.then(|| (id("@p/d"), None)));
-        });
-        world.pending("a").len()
-    });
-    // A holder sends the last two for a value whose input another write has changed, where firing is right.
-    assert_eq!(fired, [0, 0, 1, 1]);
+    assert_eq!((world.pending("a").len(), world.failures("a").len()), (0, 1));
 }
 
 #[test]

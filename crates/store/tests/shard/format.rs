@@ -55,7 +55,6 @@ fn write_values_and_logs(world: &mut World) {
         wave.derived_logs.push((id("@p/d"), levels.map(|level| LogLine { level, text: "hi".into() }).into()));
         wave.derived.push(DerivedUpdate::Row { id: id("@#p/#i/dx"), value: Some(json("[[1],2]")) });
         wave.stale_count = 1;
-        wave.vouched.push((id("@p/a"), id("@p/c")));
     });
     let keyed = |key: &str| {
         let expect = vec![(id("x"), Expect::Version(0))];
@@ -83,6 +82,17 @@ fn follow_a_value_behind_an_import(world: &mut World) {
     world.ok("j", deploy("p", code("second", &["d"], &["@p/"])));
 }
 
+fn list_a_gap(world: &mut World) {
+    world.ok("g", deploy("p", code("second", &["d"], &["@p/"])));
+    world.commit_wave("g", |wave| wave.derived.push(derived("@p/d", "0")));
+    world.commit_wave("g", |wave| {
+        wave.derived.extend(["@p/d", "@p/e"].map(|value| DerivedUpdate::Stuck { id: id(value) }));
+        (wave.stale_count, wave.followed_are_current) = (2, true);
+    });
+    world.ok("g", crate::alternation::change(true));
+    world.commit_wave("g", |wave| (wave.derived, wave.stale_count) = (vec![derived("@p/d", "1")], 1));
+}
+
 #[test]
 fn the_stored_format_has_not_changed() {
     let world = &mut World::new(Mode::Warm);
@@ -95,12 +105,13 @@ fn the_stored_format_has_not_changed() {
     world.ok("a", deploy("r", code("old", &[], &[])));
     world.ok("a", Request::Upgrade { from: CodeHash::of("old"), to: code("source", &["d"], &["x"]) });
     follow_a_value_behind_an_import(world);
+    list_a_gap(world);
     // Starts the request that has a secret.
     world.pass(10);
 
     let rows = &world.disk.tables.0;
     let families: BTreeSet<_> = rows.keys().map(|(table, key)| (table, key.get(10))).collect();
-    assert_eq!(families.len(), 34, "the header and every family of rows");
+    assert_eq!(families.len(), 33, "the header and every family of rows");
     let mut dump = String::new();
     for ((table, key), row) in rows {
         writeln!(dump, "{table:?} {} {}", key.escape_ascii(), row.escape_ascii()).unwrap();

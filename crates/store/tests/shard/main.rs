@@ -9,6 +9,7 @@ mod effects;
 mod events;
 mod format;
 mod fuzz;
+mod gaps;
 mod http;
 mod keys;
 mod leases;

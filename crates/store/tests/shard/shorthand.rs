@@ -194,17 +194,12 @@ impl World {
             stale_count: 0,
             followed_are_current: false,
             spares_followed: false,
-            untouched: Vec::new(),
             asks_to_write: false,
             handled,
             derived_logs,
             takes_turn: false,
             keeps_turn: false,
-            traceable: Default::default(),
-            vouched: Vec::new(),
-            disturbed: Vec::new(),
-            is_first: false,
-            awaits_first_values: false,
+            index_lag: None,
         }
     }
 

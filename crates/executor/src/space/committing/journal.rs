@@ -241,9 +241,6 @@ impl Space {
                 uncovered.entry(*ix).and_modify(|write| *write = Some(value.clone()));
             }
         }
-        if !self.followers.is_empty() {
-            self.followers.withdrawn.extend(uncovered.keys().map(|ix| self.cache[*ix].id.clone()));
-        }
         uncovered.into_iter().for_each(|(ix, write)| self.show(ix, write, cause));
     }
 

@@ -6,8 +6,6 @@
 //! marked stale. That and the change rows are all that the next holder of the lease needs. A wave that has no
 //! room even for its marks says that everything is stale, until later ones have brought the rest.
 
-use std::collections::BTreeMap;
-
 use tidewell_model::event::LogLine;
 use tidewell_model::hops::Hops;
 use tidewell_model::wave::{ALL_STALE, DerivedUpdate, GraphNode, Input};
@@ -27,7 +25,6 @@ pub struct DerivedPart {
     pub undo: Vec<(CellIx, Ledger)>,
     pub logs: Vec<(DocId, Vec<LogLine>)>,
     pub stale_count: u64,
-    pub traceable: BTreeMap<DocId, Option<Seq>>,
     lacks_marks: bool,
     /// What values, inputs, logs and removals have taken.
     bytes: usize,
@@ -64,27 +61,14 @@ impl Space {
         let for_awaited = ANSWER_BYTES.saturating_sub(self.graph.rows.bytes + self.journal.bytes());
         self.graph.unsent_bytes = 0;
         self.on_rows_sent();
-        let (unsent, mut overdue) = (std::mem::take(&mut self.graph.unsent), Vec::new());
-        let (unsent, early) = self.with_inputs_first(unsent);
-        for ix in unsent {
+        for ix in std::mem::take(&mut self.graph.unsent) {
             self.drop_unchanged_value(ix);
             let (before, logs) = (self.cache[ix].ledger, part.logs.len());
             let update = if self.cache[ix].id.is_index_row() {
                 self.row_update(ix, &mut part)
             } else {
-                let is_overdue = self.goes_after_its_inputs(ix);
-                overdue.extend(is_overdue.then_some(ix));
-                let max_bytes = match is_overdue {
-                    // An input's mark may have been left as it was.
-                    true if part.mark_bytes == 0 => 0,
-                    false if awaited.contains(&ix) => max_bytes + for_awaited,
-                    _ => max_bytes,
-                };
-                let update = if is_overdue && early.contains(&ix) {
-                    self.inputs_alone(ix, &mut part, max_bytes)
-                } else {
-                    self.node_update(ix, &mut part, max_bytes)
-                };
+                let max_bytes = max_bytes + if awaited.contains(&ix) { for_awaited } else { 0 };
+                let update = self.node_update(ix, &mut part, max_bytes);
                 part.items -= usize::from(update.is_some() || part.logs.len() > logs);
                 update
             };
@@ -96,7 +80,6 @@ impl Space {
         }
         part.stale_count =
             if part.lacks_marks { ALL_STALE } else { part.stale_count + self.graph.dirty_count };
-        part.traceable = self.sort_out_overdue(overdue);
         part.values().for_each(|ix| self.assert_is_current(ix));
         part
     }
@@ -122,36 +105,19 @@ impl Space {
             return if may_go { self.removal(ix, part) } else { self.postponement(ix, part) };
         };
         let has_value = ledger.value_changed && matches!(cell.pending(), Some(Some(_)));
-        if node.status != Status::Clean && (has_value || ledger.inputs_are_doubtful || !node.logs.is_empty())
-        {
+        // A followed value's mark may stand for a gap, which only an evaluation ends.
+        let needs_mark = (node.stuck || node.status == Status::Suspect && ledger.stored >= StoredNode::Stale)
+            && self.is_followed(ix);
+        if node.status != Status::Clean && (has_value || needs_mark || !node.logs.is_empty()) {
             return self.withholding(ix, part);
         }
         let fits = if ledger.value_changed || ledger.inputs_changed || !node.logs.is_empty() {
             has_room
         } else {
-            let is_marked_so = (ledger.stored == StoredNode::Stale) == (node.status == Status::Dirty);
+            let is_marked_so = (ledger.stored >= StoredNode::Stale) == (node.status == Status::Dirty);
             is_marked_so || part.fits_mark(cell.id.size() + ledger.stored_bytes as usize)
         };
         if fits { self.update(ix, part) } else { self.postponement(ix, part) }
-    }
-
-    /// For a value that waits until the store knows what the rest of its cycle reads.
-    fn inputs_alone(
-        &mut self,
-        ix: CellIx,
-        part: &mut DerivedPart,
-        max_bytes: usize,
-    ) -> Option<DerivedUpdate> {
-        if !(self.cache[ix].ledger.inputs_changed && part.bytes < max_bytes && part.items > 0) {
-            return self.postponement(ix, part);
-        }
-        let node = Some(self.sent_node(ix, true, part));
-        let (id, ledger) = (self.cache[ix].id.clone(), &mut self.cache[ix].ledger);
-        (ledger.stored, ledger.inputs_changed) = (StoredNode::Stale, false);
-        part.bytes += id.size();
-        // The node carries the mark.
-        self.postponement(ix, part);
-        Some(DerivedUpdate::Set { id, value: None, node, hops: Hops::NONE, is_initial: false })
     }
 
     /// It may have changed and changed back.
@@ -202,9 +168,10 @@ impl Space {
         mark!("a wave leaves out a value that is out of date");
         self.on_value_withheld(ix);
         let update = self.stale_mark(ix, part);
-        match self.cache[ix].ledger.stored {
-            StoredNode::Stale => self.cache[ix].ledger.listed = false,
-            StoredNode::Fresh | StoredNode::Missing => self.keep_listed(ix, 0),
+        if self.cache[ix].ledger.stored >= self.mark_for(ix) {
+            self.cache[ix].ledger.listed = false;
+        } else {
+            self.keep_listed(ix, 0);
         }
         update
     }
@@ -214,36 +181,39 @@ impl Space {
         self.graph.unsent_bytes += 1 + bytes;
     }
 
+    fn mark_for(&self, ix: CellIx) -> StoredNode {
+        let is_stuck = self.cache[ix].node.as_ref().is_some_and(|node| node.stuck);
+        if is_stuck && self.is_followed(ix) { StoredNode::Stuck } else { StoredNode::Stale }
+    }
+
     fn stale_mark(&mut self, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
-        let cell = &mut self.cache[ix];
-        if cell.ledger.stored == StoredNode::Stale {
+        let (wanted, cell) = (self.mark_for(ix), &mut self.cache[ix]);
+        if cell.ledger.stored >= wanted {
             return None;
         }
         if !part.fits_mark(cell.id.size() + cell.ledger.stored_bytes as usize) {
             mark!("a wave has no room for all its stale marks");
-            part.lacks_marks = true;
+            part.lacks_marks |= cell.ledger.stored < StoredNode::Stale;
             return None;
         }
         let id = cell.id.clone();
-        Some(if std::mem::replace(&mut cell.ledger.stored, StoredNode::Stale) == StoredNode::Missing {
-            let node = Some(GraphNode { inputs: Vec::new(), stale: true });
-            DerivedUpdate::Set { id, value: None, node, hops: Hops::NONE, is_initial: false }
-        } else {
-            DerivedUpdate::Mark { id, stale: true }
+        Some(match (std::mem::replace(&mut cell.ledger.stored, wanted), wanted) {
+            (_, StoredNode::Stuck) => DerivedUpdate::Stuck { id },
+            (StoredNode::Missing, _) => {
+                let node = Some(GraphNode { inputs: Vec::new(), stale: true });
+                DerivedUpdate::Set { id, value: None, node, hops: Hops::NONE, is_initial: false }
+            }
+            _ => DerivedUpdate::Mark { id, stale: true },
         })
     }
 
     fn update(&mut self, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
         let stale = self.status_of(ix) == Status::Dirty;
-        let stored = if stale { StoredNode::Stale } else { StoredNode::Fresh };
+        let stored =
+            if stale { self.cache[ix].ledger.stored.max(StoredNode::Stale) } else { StoredNode::Fresh };
         let cell = &mut self.cache[ix];
         let before = cell.ledger;
-        cell.ledger = Ledger {
-            stored,
-            stored_bytes: before.stored_bytes,
-            is_overdue: before.is_overdue && stale,
-            ..Ledger::default()
-        };
+        cell.ledger = Ledger { stored, stored_bytes: before.stored_bytes, ..Ledger::default() };
         let id = cell.id.clone();
         let value = cell.pending().filter(|_| before.value_changed).cloned().flatten();
         let node = cell.node.as_mut()?;
@@ -289,7 +259,9 @@ impl Space {
                     None
                 }
                 DerivedUpdate::Row { value, .. } => value.clone().map(Ok),
-                DerivedUpdate::Set { .. } | DerivedUpdate::Mark { .. } => continue,
+                DerivedUpdate::Set { .. } | DerivedUpdate::Mark { .. } | DerivedUpdate::Stuck { .. } => {
+                    continue;
+                }
             };
             self.cache.set_stored(ix, value, seq);
             if !self.cache[ix].ledger.value_changed {
@@ -305,7 +277,6 @@ impl Space {
             (ledger.stored, ledger.stored_bytes) = (before.stored, before.stored_bytes);
             ledger.value_changed |= before.value_changed;
             ledger.inputs_changed |= before.inputs_changed;
-            ledger.is_overdue |= before.is_overdue;
             ledger.hops = nearest(ledger.hops, before.hops);
             self.list_unsent(ix);
             let cell = &self.cache[ix];

@@ -3,17 +3,12 @@
 //! `journal` holds them, each with its `footprint`, until a `wave` commits them with the `ledger` of
 //! derived values. `turn` keeps conflicts from starving anyone, `oversize` makes the next wave smaller than
 //! one that did not fit, `causes` counts a run's hops, and `gate` keeps in what has yet to commit.
-//! `overdue` orders the ledger so that the store can tell which values fire, and `vouching` keeps that so through a handover.
-//! `withdrawn` keeps it so where runs never commit.
 
 pub mod causes;
 pub mod footprint;
 pub mod gate;
 pub mod journal;
 mod ledger;
-mod overdue;
 pub mod oversize;
 pub mod turn;
-mod vouching;
 pub mod wave;
-mod withdrawn;

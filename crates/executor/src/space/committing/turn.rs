@@ -44,6 +44,7 @@ const MAX_SHIELD: Millis = 10_000;
 const LEAST_FOR_LOADS: Millis = 1_000;
 /// After this, a turn that waits for loads lets waves pass.
 const WAVES_PASS_AFTER: Millis = 100;
+const ROUND_TRIPS_FOR_AN_INDEX: Millis = 4;
 /// Well within the time after which the store lets a turn lapse.
 const PROLONG_EVERY: Millis = 500;
 /// With as many, a shield bears with loads for as long as a client's read may take.
@@ -129,7 +130,21 @@ impl Contention {
     }
 }
 
+impl Losses {
+    pub fn are_too_many(self) -> bool {
+        self.count >= LOSSES_ALLOWED
+    }
+}
+
 impl Space {
+    /// The job has waited for an index to catch up. The next wave lets the writes go that would put it behind again.
+    pub(in crate::space) fn get_into_next_wave(&mut self, id: JobId, now: Millis) {
+        let Some(job) = self.jobs.get_mut(&id) else { return };
+        job.losses = Losses { count: job.losses.count.max(LOSSES_ALLOWED), to_clients: true };
+        self.shield_if_starved(id, now);
+        self.pace.put_off_closing();
+    }
+
     /// Something that a job read has changed.
     pub(in crate::space) fn lose(&mut self, id: JobId, cause: Cause) {
         if self.job(id).spoiled {
@@ -163,7 +178,7 @@ impl Space {
 
     pub(in crate::space) fn shield_if_starved(&mut self, id: JobId, now: Millis) {
         let losses = self.job(id).losses;
-        if losses.count < LOSSES_ALLOWED || self.is_hopeless(id) {
+        if !losses.are_too_many() || !self.jobs[&id].is_wanted || self.is_hopeless(id) {
             return;
         }
         // The handler's shield outlasts this job, so the turn goes on for the next value that it needs.
@@ -177,7 +192,6 @@ impl Space {
         self.shield(id, now + self.patience_of(id));
         self.job(id).shield_limit = now.saturating_add(self.time_for_loads(id));
         if losses.to_clients {
-            self.job(id).starved_at.get_or_insert(now);
             self.contention.want_turn();
         }
         let is_older =
@@ -403,6 +417,14 @@ impl Space {
             && self.contention.holds_turn()
             && !(self.journal.open.is_empty() && self.queries.parked.is_empty())
             && self.awaits_loads()
+    }
+
+    /// The last writes before a turn may have left an index with rows for another wave or two.
+    pub(super) fn index_keeps_turn(&self, now: Millis) -> bool {
+        let Contention { asked_at, round_trip, .. } = self.contention;
+        self.contention.holds_turn()
+            && now < asked_at + ROUND_TRIPS_FOR_AN_INDEX * round_trip + WAVES_PASS_AFTER
+            && self.awaits_stalled_index()
     }
 
     /// A turn ends with its leader, or after some seconds. What the change spoils asks for the next.

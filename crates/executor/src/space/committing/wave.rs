@@ -5,16 +5,15 @@
 //! then it is sent again as it is. If the lease ends first, the space just forgets it: the next holder
 //! finds its events either handled or pending.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewell_model::feed::Change;
 use tidewell_model::request::Request;
 use tidewell_model::wave::{ALL_STALE, Verdict, Wave, WaveFate, Write};
-use tidewell_model::{DocId, Millis, mark};
+use tidewell_model::{Millis, mark};
 
 use super::footprint::Footprint;
-use super::withdrawn::marked_among;
 use crate::cache::{CellIx, Ledger};
 use crate::context::{Context, Purpose};
 use crate::size::{KIB, Size};
@@ -32,8 +31,6 @@ const RESEND_AFTER_ERROR: Millis = 100;
 struct Flight {
     wave: Arc<Wave>,
     undo: Vec<(CellIx, Ledger)>,
-    /// What the runs that were withdrawn before its cut had written.
-    withdrawn: BTreeSet<DocId>,
     /// Some of its runs have been withdrawn, and the others are back in the open wave.
     doomed: bool,
     /// The store has said that it has a fate.
@@ -48,9 +45,6 @@ pub struct Waves {
     /// When a wave must go, even with nothing in it.
     send_by: Option<Millis>,
     change_bytes: usize,
-    has_committed: bool,
-    /// The stored graph lacked some of its marks when the space opened.
-    pub found_all_stale: bool,
     /// What the last wave said.
     pub said_all_stale: bool,
     pub said_followed_are_current: bool,
@@ -118,18 +112,14 @@ impl Space {
             return;
         }
         self.followers.has_a_value_to_catch = false;
-        if !self.waves.has_committed {
-            self.mark_doubted_values();
-        }
-        let withdrawn = std::mem::take(&mut self.followers.withdrawn);
-        let disturbed = self.mark_disturbed_values(&withdrawn);
+        let index_keeps_turn = self.index_keeps_turn(cx.now);
         let derived = self.cut_derived(cx.config.derived_bytes);
         let followed_are_current = derived.stale_count == 0 || self.followed_are_current();
         let has_news = (std::mem::replace(&mut self.waves.said_all_stale, derived.stale_count == ALL_STALE))
             | (!std::mem::replace(&mut self.waves.said_followed_are_current, followed_are_current)
                 && followed_are_current
                 && !self.followers.is_empty());
-        let keeps_turn = self.wave_keeps_turn();
+        let keeps_turn = index_keeps_turn || self.wave_keeps_turn();
         self.board_queries(cx);
         let awaited = has_news
             | self.waves.send_by.take().is_some()
@@ -142,6 +132,7 @@ impl Space {
         self.waves.change_bytes = 0;
         self.waves.last_number += 1;
         let takes_turn = !keeps_turn && self.wave_takes_turn(cx);
+        let index_lag = self.graph.lagging.report(&self.cache, cx.now);
         let (runs, writes) = (&self.journal.sent, self.last_writes());
         // Values that follow from the writes would be of no state at all, if a change of their inputs came first.
         let values = (!writes.is_empty()).then(|| Footprint::of_values(derived.values(), &self.cache));
@@ -153,12 +144,6 @@ impl Space {
             spares_followed: followed_are_current || !self.bear_on_followed(&writes),
             asks_to_write: !followed_are_current
                 && self.followers.must_catch_up.is_some_and(|at| at <= cx.now),
-            untouched: self.followers.untouched.clone(),
-            awaits_first_values: self.awaits_first_values(&derived.updates),
-            traceable: derived.traceable,
-            vouched: self.vouched_values(),
-            disturbed: marked_among(&disturbed, &derived.updates),
-            is_first: !self.waves.has_committed,
             writes,
             derived: derived.updates,
             stale_count: derived.stale_count,
@@ -167,17 +152,12 @@ impl Space {
             derived_logs: derived.logs,
             takes_turn,
             keeps_turn,
+            index_lag,
         };
         let wave = Arc::new(wave);
         self.send_wave(cx, wave.clone());
-        self.waves.flight = Some(Flight {
-            wave,
-            undo: derived.undo,
-            withdrawn,
-            doomed: false,
-            decided: false,
-            resend_at: None,
-        });
+        self.waves.flight =
+            Some(Flight { wave, undo: derived.undo, doomed: false, decided: false, resend_at: None });
     }
 
     /// In the order in which the documents were first written, which the triggers that they fire keep.
@@ -229,14 +209,11 @@ impl Space {
         match fate.verdict {
             Verdict::Committed if !flight.doomed => {
                 cx.stats.waves_committed += 1;
-                self.waves.has_committed = true;
                 self.commit_runs(cx, fate.seq);
                 self.commit_derived(&flight.wave.derived, &flight.undo, fate.seq);
-                self.on_firing_writes(flight.wave.writes.iter().map(|write| &write.id));
                 self.answer_riding_queries(cx, fate.seq);
                 self.contention.on_committed();
                 self.oversize.on_committed();
-                self.followers.untouched = Vec::new();
                 self.followers
                     .must_catch_up
                     .take_if(|_| flight.wave.followed_are_current || flight.wave.asks_to_write);
@@ -254,7 +231,6 @@ impl Space {
                 cx.stats.conflicts += 1;
                 self.journal.unsend();
                 self.unsend_derived(flight.undo, &flight.wave.derived_logs);
-                self.followers.withdrawn.extend(flight.withdrawn);
                 self.withdraw_queries(None);
                 self.waves.send_no_later_than(cx.now + MARKS_LINGER);
                 if !flight.wave.asks_to_write {

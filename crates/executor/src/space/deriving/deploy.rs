@@ -82,11 +82,7 @@ impl Space {
 
     fn install(&mut self, name: Name, program: Option<Program>) -> Option<Program> {
         self.program_bytes += program.size();
-        let had_followers = !self.followers.is_empty();
         self.followers.replace(&name, self.programs.get(&name), program.as_ref());
-        if !had_followers && !self.followers.is_empty() {
-            self.cancel_rests();
-        }
         let old = match program {
             Some(program) => self.programs.insert(name, program),
             None => self.programs.remove(&name),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::program::Program;
 use tidewell_model::triggers::Audience;
 use tidewell_model::wave::{IdRange, Write};
-use tidewell_model::{DocId, Millis, Name, Text};
+use tidewell_model::{Millis, Name, Text};
 
 use super::graph::downstream;
 use crate::cache::span::Span;
@@ -21,12 +21,6 @@ pub struct Followers {
     pub must_catch_up: Option<Millis>,
     /// A value that writes have kept out of earlier waves is current, so handlers wait for the cut.
     pub has_a_value_to_catch: bool,
-    /// For the first wave that commits.
-    pub untouched: Vec<DocId>,
-    /// The values that have been computed, and that a wave has left out since they go after their inputs.
-    pub held_back: BTreeSet<DocId>,
-    /// What withdrawn runs had written, until a wave has marked the values that read it.
-    pub withdrawn: BTreeSet<DocId>,
 }
 
 fn prefixes_of(program: Option<&Program>) -> impl Iterator<Item = &Text> {
@@ -87,12 +81,12 @@ impl Space {
         let is_told = |ix: CellIx| {
             let cell = &self.cache[ix];
             let is_sent = !cell.ledger.value_changed;
-            // The store tells by the age of its stale mark which writes a value is behind.
-            let is_marked = cell.ledger.stored == StoredNode::Stale;
             cell.is_index()
                 || cell.node.as_ref().map_or(is_sent, |node| match node.stuck {
-                    true => is_marked,
-                    false => node.status == Status::Clean && is_sent && !is_marked,
+                    true => cell.ledger.stored == StoredNode::Stuck,
+                    false => {
+                        node.status == Status::Clean && is_sent && cell.ledger.stored < StoredNode::Stale
+                    }
                 })
         };
         self.followers.prefixes.keys().all(|prefix| {
@@ -104,12 +98,8 @@ impl Space {
         })
     }
 
-    /// For a space that has opened, and is about to compute all its values anew.
-    pub(in crate::space) fn note_untouched_values(&mut self) {
-        let members = self.graph.members.iter();
-        let untouched =
-            members.filter(|(id, ix)| self.status_of(**ix) == Status::Clean && self.followers.follow(id));
-        self.followers.untouched = untouched.map(|(id, _)| id.clone()).collect();
+    pub(in crate::space) fn is_followed(&self, ix: CellIx) -> bool {
+        self.followers.follow(&self.cache[ix].id) && !self.cache[ix].is_index()
     }
 
     pub(in crate::space) fn bear_on_followed(&self, writes: &[Write]) -> bool {

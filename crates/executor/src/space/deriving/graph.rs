@@ -12,6 +12,7 @@ use tidewell_model::hops::Hops;
 use tidewell_model::wave::{DerivedValue, GraphNode, Input};
 use tidewell_model::{DocId, EventError, EventErrorCode, HashSet, Millis, limits};
 
+use super::index::lagging::Lagging;
 use super::index::upkeep::{FIRST_BATCH, UnsentRows};
 use crate::backoff::backoff;
 use crate::cache::{Cache, CellIx, Edge, JobId, Node, Reader, Status, StoredNode};
@@ -52,6 +53,7 @@ pub struct Graph {
     pub unsent: Vec<CellIx>,
     pub unsent_bytes: usize,
     pub rows: UnsentRows,
+    pub lagging: Lagging,
     stuck: Vec<CellIx>,
     stuck_retries: u32,
     pub retry_at: Option<Millis>,
@@ -184,6 +186,7 @@ impl Space {
         let count = self.node(ix).missed_waves.into();
         let job = self.spawn(Task::Derive(ix), Losses { count, to_clients: count > 0 }, true);
         self.node(ix).job = Some(job);
+        self.job(job).is_wanted = self.cache[ix].is_index() || self.is_followed(ix);
         job
     }
 
@@ -248,21 +251,14 @@ impl Space {
         }
     }
 
-    /// A suspect node has no stale mark, but rests on those of its inputs.
-    pub(in crate::space) fn give_own_mark(&mut self, ix: CellIx) {
+    pub(in crate::space) fn mark_stuck(&mut self, ix: CellIx, now: Millis) {
+        // A suspect node has no stale mark of its own.
         if self.status_of(ix) == Status::Suspect && !self.cache[ix].is_index() {
             self.mark(ix, Status::Dirty, None);
         }
-    }
-
-    /// Writes may go on without it.
-    pub(in crate::space) fn mark_overdue(&mut self, ix: CellIx) {
-        self.give_own_mark(ix);
-        self.cache[ix].ledger.is_overdue = true;
-    }
-
-    pub(in crate::space) fn mark_stuck(&mut self, ix: CellIx, now: Millis) {
-        self.mark_overdue(ix);
+        if self.cache[ix].ledger.stored != StoredNode::Stuck && self.is_followed(ix) {
+            self.list_unsent(ix);
+        }
         if !std::mem::replace(&mut self.node(ix).stuck, true) {
             self.graph.stuck.push(ix);
         }
@@ -273,7 +269,7 @@ impl Space {
 
     pub(in crate::space) fn retry_stuck_nodes(&mut self) {
         self.graph.retry_at = None;
-        self.graph.stuck_retries += 1;
+        self.graph.stuck_retries += u32::from(!self.graph.stuck.is_empty());
         for ix in std::mem::take(&mut self.graph.stuck) {
             if self.cache.node(ix).is_some_and(|node| node.stuck) {
                 self.enqueue_outdated(ix);
@@ -317,10 +313,7 @@ impl Space {
         let members = self.graph.members.values().copied();
         let stale: Vec<_> = members.filter(|ix| self.cache[*ix].ledger.stored == StoredNode::Stale).collect();
         stale.iter().for_each(|ix| self.cache.set_pending(*ix, Some(None)));
-        for ix in stale {
-            self.make_dirty(ix);
-            self.mark_overdue(ix);
-        }
+        stale.into_iter().for_each(|ix| self.make_dirty(ix));
     }
 
     pub(super) fn add_node(&mut self, id: &DocId) -> CellIx {

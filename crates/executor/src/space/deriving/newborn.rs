@@ -3,10 +3,7 @@
 //! That one does not fire the program's own triggers. But writes do not wait for it, so it may already hold a change,
 //! which must. So a witness watches the values that their own programs follow, from their deploys until they are stored.
 
-use std::collections::BTreeSet;
-
 use tidewell_model::program::Program;
-use tidewell_model::wave::DerivedUpdate;
 use tidewell_model::{DocId, Name, Seq};
 
 use super::witness::Witness;
@@ -24,7 +21,7 @@ impl Witness {
     ) {
         self.on_deploy(name, seq);
         for id in new.iter().flat_map(|new| new.manifest.own_followed_values(name)) {
-            if !exists(&id) && !self.left_to_store.contains_key(&id) {
+            if !exists(&id) {
                 self.values.entry(id).or_insert(seq);
             }
         }
@@ -44,17 +41,10 @@ impl Space {
         }
     }
 
-    /// Whether any is left once a wave with these updates has committed.
-    pub(in crate::space) fn awaits_first_values(&self, updates: &[DerivedUpdate]) -> bool {
-        let mut left = BTreeSet::from_iter(self.newborn.ids());
-        updates.iter().filter_map(DerivedUpdate::written).for_each(|(id, ..)| _ = left.remove(id));
-        !left.is_empty()
-    }
-
     /// A space that is opening has taken all values that the change rows name for new.
     pub(in crate::space) fn forget_stored_newborn(&mut self) {
         let is_new = |ix: &CellIx| self.cache[*ix].ledger.stored == StoredNode::Missing;
-        let old = self.newborn.ids().filter(|id| !self.graph.members.get(*id).is_some_and(is_new));
+        let old = self.newborn.values.keys().filter(|id| !self.graph.members.get(*id).is_some_and(is_new));
         Vec::from_iter(old.cloned()).iter().for_each(|id| self.newborn.forget(id));
     }
 }

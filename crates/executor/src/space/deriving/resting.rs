@@ -2,8 +2,12 @@
 //!
 //! One that has had a long run rests for several times as long before it runs again, unless something reads it.
 //! So the writers of its inputs, who give way to it in the end, keep most of their time.
+//!
+//! Writers give way only to a value that is *wanted*: one that something reads, that a trigger follows, or that such a value
+//! waits for. Any other rests when it keeps losing, and tries again.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use tidewell_model::{Millis, mark};
 
@@ -13,10 +17,8 @@ use crate::space::running::job::{Job, Task, Wait};
 use crate::space::running::schedule::{LONG_RUN_SLICES, SLICE};
 
 const RESTS_PER_RUN: u64 = 4;
-/// Shorter turns earn no rest.
-const LONG_TURNS: Millis = 100;
-/// A job that took longer has waited out an outage, for which no turn lasts.
-const LONGEST_TURNS: Millis = 20_000;
+/// Bounds the rest of a value that is not wanted.
+const REST_AFTER_LOSSES: RangeInclusive<Millis> = 20..=5_000;
 
 /// The jobs that are in [`Wait::Rest`], by when it ends.
 #[derive(Default)]
@@ -38,34 +40,48 @@ impl Space {
     /// For a job that has ended with a value.
     pub(in crate::space) fn note_cost(&mut self, cell: CellIx, job: &Job, now: Millis) {
         let slices = if job.slices >= LONG_RUN_SLICES { job.slices } else { 0 };
-        // A followed value may come to need any other, and writers wait for that.
-        let is_unwanted = !job.demanded && self.followers.is_empty();
-        let in_turns = job.starved_at.map_or(0, |at| now.saturating_sub(at).min(LONGEST_TURNS));
-        let in_turns = if is_unwanted && job.has_waited && in_turns >= LONG_TURNS { in_turns } else { 0 };
-        self.node(cell).rests_until =
-            now + RESTS_PER_RUN * in_turns.max(slices * SLICE.as_millis() as Millis);
+        self.node(cell).rests_until = now + RESTS_PER_RUN * slices * SLICE.as_millis() as Millis;
     }
 
-    /// For a space that has got its first trigger on derived values.
-    pub(super) fn cancel_rests(&mut self) {
-        for cell in Vec::from_iter(self.graph.members.values().copied()) {
-            self.node(cell).rests_until = 0;
-        }
-        for (_, id) in self.resting.0.clone() {
-            if matches!(self.jobs[&id].task, Task::Derive(_)) {
+    /// Makes a job wanted, with all that it waits for.
+    pub(in crate::space) fn want(&mut self, id: JobId) {
+        let mut next = Some(id);
+        while let Some(id) = next.filter(|id| self.jobs.get(id).is_some_and(|job| !job.is_wanted)) {
+            self.job(id).is_wanted = true;
+            next = self.awaited_by(id);
+            if matches!(self.jobs[&id].wait, Wait::Rest(_)) {
                 self.wake(id, false);
             }
         }
     }
 
+    /// For a deploy that has added triggers.
+    pub(in crate::space) fn want_followed_values(&mut self) {
+        let is_followed =
+            |job: &Job| !job.is_wanted && matches!(job.task, Task::Derive(ix) if self.is_followed(ix));
+        let jobs = Vec::from_iter(self.jobs.iter().filter(|(_, job)| is_followed(job)).map(|(id, _)| *id));
+        jobs.into_iter().for_each(|id| self.want(id));
+    }
+
     /// True if the job is not to begin yet.
     pub(in crate::space) fn rests_if_costly(&mut self, id: JobId, now: Millis) -> bool {
-        let job = &self.jobs[&id];
+        let job = self.job(id);
         let Task::Derive(cell) = job.task else { return false };
-        let until = if job.demanded { 0 } else { self.node(cell).rests_until };
+        let until = if job.demanded {
+            0
+        } else if !job.is_wanted
+            && job.losses.are_too_many()
+            && let Some(since) = job.trying_since.take()
+        {
+            now + (RESTS_PER_RUN * (now - since)).clamp(*REST_AFTER_LOSSES.start(), *REST_AFTER_LOSSES.end())
+        } else {
+            self.node(cell).rests_until
+        };
         if until > now {
             mark!("a costly derived value rests");
             self.rest(id, until);
+        } else {
+            self.job(id).trying_since.get_or_insert(now);
         }
         until > now
     }

@@ -1,26 +1,26 @@
 //! Vouches that nothing which a derived value reads has changed since some seq.
 //!
-//! Its record is exact, and bounded. Once that is full it leaves its values to the store, which notes the same writes on disk.
+//! Its record is exact, and bounded. Once that is full it vouches for none of its values, as after a move of the lease.
 
 use std::collections::BTreeMap;
 
-use tidewell_model::{DocId, Name, Seq, mark};
+use tidewell_model::{DocId, Name, Seq};
 
 use crate::cache::span::Span;
 use crate::cache::{Cache, Cell, CellIx};
+use crate::size::{MIB, Size};
 use crate::space::committing::footprint::Footprint;
 
-const IDS_KEPT: usize = 16_384;
+const RECORD_BYTES: usize = 32 * MIB;
 
 #[derive(Default)]
 pub struct Witness {
     /// The values that it watches, each since a seq.
     pub(super) values: BTreeMap<DocId, Seq>,
-    /// The same for those that it has given up.
-    pub left_to_store: BTreeMap<DocId, Seq>,
     /// The changes, while it watches any value.
     written: BTreeMap<DocId, Written>,
     deployed: BTreeMap<Name, Seq>,
+    pub bytes: usize,
 }
 
 #[derive(Default)]
@@ -35,13 +35,14 @@ impl Witness {
         if self.values.is_empty() {
             return;
         }
-        let last = self.written.entry(id.clone()).or_default();
+        let last = self.written.entry(id.clone()).or_insert_with(|| {
+            self.bytes += id.size() + size_of::<Written>();
+            Written::default()
+        });
         last.seq = last.seq.max(seq);
         last.deleted_at = last.deleted_at.max(if deletes { seq } else { 0 });
-        if self.written.len() > IDS_KEPT {
-            mark!("first values are left to the store's notes");
-            self.left_to_store.append(&mut self.values);
-            self.drop_record();
+        if self.bytes > RECORD_BYTES {
+            *self = Self::default();
         }
     }
 
@@ -51,20 +52,10 @@ impl Witness {
         }
     }
 
-    /// Its values of both kinds.
-    pub fn ids(&self) -> impl Iterator<Item = &DocId> {
-        self.values.keys().chain(self.left_to_store.keys())
-    }
-
     pub fn forget(&mut self, id: &DocId) {
-        self.left_to_store.remove(id);
         if self.values.remove(id).is_some() && self.values.is_empty() {
-            self.drop_record();
+            *self = Self::default();
         }
-    }
-
-    fn drop_record(&mut self) {
-        (self.written, self.deployed) = Default::default();
     }
 
     /// For a clean node.

@@ -116,12 +116,14 @@ impl Space {
 
     fn apply_change(&mut self, cx: &mut Context, mut change: Change) {
         change.spread_manifest();
-        self.waves.note_change(&change, !self.followers.is_empty(), cx.now);
+        let followed = self.newly_followed(&change.programs);
+        self.waves.note_change(&change, !(self.followers.is_empty() && followed.is_empty()), cx.now);
         self.notice_lapsed_turn(change.seq);
         self.withdraw_readers_of(cx, &change);
         self.causes.on_commit(change.seq);
-        if !change.skips_triggers {
-            self.on_firing_writes(change.docs.iter().map(|(id, _)| id));
+        if change.skips_triggers || !followed.is_empty() {
+            // What opens the barrier is an evaluation on this side of it.
+            self.retry_stuck_nodes();
         }
         for (id, value) in change.docs {
             self.causes.on_client_write(&id, change.seq);
@@ -141,8 +143,10 @@ impl Space {
             *new = new.take().zip(self.programs.get(name)).map(|(new, old)| new.with_settings_of(old));
         }
         self.note_deploys(&change.programs, change.seq);
-        let followed = self.newly_followed(&change.programs);
         self.deploy(change.programs);
+        if !followed.is_empty() {
+            self.want_followed_values();
+        }
         self.judge_again(cx, followed, change.seq);
     }
 

@@ -162,9 +162,6 @@ impl Space {
         self.forget_stored_newborn();
         if opening.changes_lost || opening.all_stale {
             self.newborn = Default::default();
-            if !opening.changes_lost {
-                self.note_untouched_values();
-            }
             self.recompute_all();
             self.waves.send_no_later_than(cx.now);
         }

@@ -124,7 +124,6 @@ impl Space {
         self.quota.on_count(reply.outbox_rows, batch.effects_committed);
         if let Some(opening) = &mut self.opening {
             opening.all_stale |= reply.all_stale;
-            self.waves.found_all_stale = opening.all_stale;
         }
         // What moves the space's seq cannot wait for it.
         let answers = std::mem::take(&mut batch.wants).into_iter().zip(std::mem::take(&mut reply.loaded));

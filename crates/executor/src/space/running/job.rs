@@ -130,6 +130,8 @@ pub struct Job {
     pub demanded: bool,
     /// The first of those, or else itself.
     pub patron: Patron,
+    /// Writers give way to it if it keeps losing: see `resting`.
+    pub is_wanted: bool,
     pub attempt: Attempt,
     /// The attempt has been thrown away. The job starts again when its wait ends, not before, so a
     /// busy document costs a parked job one rerun for each load and not one for each write.
@@ -140,8 +142,8 @@ pub struct Job {
     pub progress: Option<(JobId, u32)>,
     /// No load that is answered prolongs its shield beyond this.
     pub shield_limit: Millis,
-    /// When it first asked for a turn.
-    pub starved_at: Option<Millis>,
+    /// When it began, or last ended a rest.
+    pub trying_since: Option<Millis>,
     /// The longest that a load has held it up, of those that have ended.
     pub slowest_load: Millis,
     pub paused: Option<RunKey>,
@@ -199,6 +201,7 @@ impl Space {
         let id = self.last_job;
         let job = Job {
             demanded: !matches!(task, Task::Derive(_)),
+            is_wanted: !matches!(task, Task::Derive(_)),
             patron: Patron::of(&task, id),
             task,
             wait: Wait::Nothing,
@@ -210,7 +213,7 @@ impl Space {
             shield: None,
             progress: None,
             shield_limit: 0,
-            starved_at: None,
+            trying_since: None,
             slowest_load: 0,
             paused: None,
             slices: 0,

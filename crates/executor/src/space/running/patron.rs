@@ -13,7 +13,7 @@ use crate::space::Space;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Patron {
     is_read: bool,
-    job: JobId,
+    pub job: JobId,
 }
 
 impl Patron {

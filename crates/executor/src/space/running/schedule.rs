@@ -70,6 +70,10 @@ pub struct Pace {
 }
 
 impl Pace {
+    pub fn put_off_closing(&mut self) {
+        self.closing_since = None;
+    }
+
     pub fn let_readers_go_first(&mut self) {
         (self.readers_since, self.handlers_until) = (None, 0);
     }
@@ -199,17 +203,21 @@ impl Space {
                 .is_none_or(|id| Some(id) > self.pace.closes_after || self.jobs[&id].slices > 0)
     }
 
-    /// A turn is for the work that lost to direct writes, and not for reads that have come since, or for scans.
+    /// A turn is for the work that lost to direct writes, and not for reads that have come since, scans or unwanted values.
     fn must_use_turn(&self) -> bool {
         let has_served = !self.queries.parked.is_empty() && !self.is_favourite_busy();
         self.contention.holds_turn()
             && !has_served
             && self.next_read() <= self.pace.closes_after
-            && !self.has_only_scans_ready()
+            && !self.has_only_background_work()
     }
 
-    fn has_only_scans_ready(&self) -> bool {
-        !self.ready_readers.is_empty() && self.ready_readers.iter().all(|id| self.is_unshielded_scan(*id))
+    fn has_only_background_work(&self) -> bool {
+        !self.ready_readers.is_empty()
+            && self
+                .ready_readers
+                .iter()
+                .all(|id| self.is_unshielded_scan(*id) || self.jobs.get(id).is_some_and(|job| !job.is_wanted))
     }
 
     /// The first of the ready readers, if it is a client's.

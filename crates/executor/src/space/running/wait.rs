@@ -213,6 +213,9 @@ impl Space {
         if demanded {
             self.demand(other, patron);
         }
+        if self.jobs[&id].is_wanted {
+            self.want(other);
+        }
         if self.closes_a_ring(id, other) {
             self.break_ring(id);
         }

@@ -9,9 +9,8 @@ use std::ops::Bound;
 use tidewell_model::feed::{Change, FeedItem};
 use tidewell_model::program::Program;
 use tidewell_model::wave::{IdRange, ReadSet};
-use tidewell_model::{DocId, ErrorCode, HashSet, Json, Name, Seq, Text};
+use tidewell_model::{DocId, ErrorCode, HashSet, Json, Name, Seq};
 
-use super::muting::keys_of_notes;
 use crate::format::rows::CHANGES;
 use crate::format::{Span, decode, number_in};
 use crate::problem::{Problem, Result};
@@ -21,9 +20,6 @@ use crate::rules::Edit;
 const MAX_WEIGHT: u64 = 64 << 20;
 const ENTRY_WEIGHT: usize = 256;
 
-/// A change's seq, and the keys under which it is noted.
-type Notes = (Seq, Vec<Text>);
-
 /// What a change touched, without its values.
 #[derive(Debug)]
 struct Touched {
@@ -32,7 +28,6 @@ struct Touched {
     programs: Vec<Name>,
     /// The row is malformed, so it may have touched anything.
     unknown: bool,
-    skips_triggers: bool,
     weight: u64,
 }
 
@@ -50,13 +45,12 @@ impl Touched {
             docs: change.docs.iter().map(|(id, _)| id.clone()).collect(),
             programs: change.programs.iter().map(|(name, _)| name.clone()).collect(),
             unknown: false,
-            skips_triggers: change.skips_triggers,
             weight: docs.chain(programs).map(|bytes| (bytes + ENTRY_WEIGHT) as u64).sum(),
         }
     }
 
     fn unknown(seq: Seq) -> Self {
-        Self { seq, docs: Vec::new(), programs: Vec::new(), unknown: true, skips_triggers: true, weight: 0 }
+        Self { seq, docs: Vec::new(), programs: Vec::new(), unknown: true, weight: 0 }
     }
 
     fn bytes(&self) -> usize {
@@ -78,7 +72,7 @@ impl Changes {
     }
 }
 
-pub(super) fn holds_any(range: &IdRange, ids: &BTreeSet<&str>) -> bool {
+fn holds_any(range: &IdRange, ids: &BTreeSet<&str>) -> bool {
     let start = match &range.above {
         Some(above) if *above >= range.prefix => Bound::Excluded(above.as_str()),
         _ => Bound::Included(range.prefix.as_str()),
@@ -99,7 +93,6 @@ impl Edit<'_> {
 
     /// Tells the holder of a change, and stores it if a wave or a derived value may depend on it.
     pub(super) fn record_change(&mut self, change: Change, had_derived_values: bool) {
-        self.note_change(&change);
         // Until a holder has seen that the last deriving program went, its rows stand, and it may come back.
         let derives =
             had_derived_values || self.header.deriving_programs > 0 || self.header.derived_change > 0;
@@ -135,35 +128,6 @@ impl Edit<'_> {
             || reads.ranges.iter().any(|range| holds_any(range, &docs))
             || (reads.all_programs && !programs.is_empty())
             || reads.programs.iter().any(|name| programs.contains(name)))
-    }
-
-    pub(super) fn has_skipping_change(&mut self) -> Result<bool> {
-        Ok(self.header.change_weight > 0 && self.changes()?.rows.iter().any(|change| change.skips_triggers))
-    }
-
-    /// Those of each change that fired triggers. It is `None` if a row cannot be read.
-    pub(super) fn firing_changes(&mut self) -> Result<Option<Vec<Notes>>> {
-        if self.header.change_weight == 0 {
-            return Ok(Some(Vec::new()));
-        }
-        let rows = self.changes()?.rows.iter().filter(|change| change.unknown || !change.skips_triggers);
-        let keys = |change: &Touched| keys_of_notes(change.docs.iter(), change.programs.iter()).collect();
-        Ok(rows.map(|change| (!change.unknown).then(|| (change.seq, keys(change)))).collect())
-    }
-
-    /// The documents and programs of all change rows. It is `None` if one cannot be read.
-    pub(super) fn all_changed(&mut self) -> Result<Option<(Vec<DocId>, Vec<Name>)>> {
-        let (mut docs, mut programs) = (Vec::new(), Vec::new());
-        if self.header.change_weight > 0 {
-            for change in &self.changes()?.rows {
-                if change.unknown {
-                    return Ok(None);
-                }
-                docs.extend_from_slice(&change.docs);
-                programs.extend_from_slice(&change.programs);
-            }
-        }
-        Ok(Some((docs, programs)))
     }
 
     /// Deletes the change rows up to `seen`.

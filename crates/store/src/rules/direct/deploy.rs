@@ -185,9 +185,6 @@ impl Edit<'_> {
         };
         count(&mut self.header.deriving_programs, !manifest.derives());
         count(&mut self.header.triggering_programs, manifest.triggers.is_empty());
-        if step > 0 && manifest.own_followed_values(name).next().is_some() {
-            self.header.first_values_since = self.header.seq;
-        }
         match &mut self.cache.triggers {
             Some(triggers) if step > 0 => triggers.add(name, &manifest.triggers),
             Some(triggers) => triggers.remove(name, &manifest.triggers),

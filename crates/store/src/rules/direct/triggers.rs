@@ -12,7 +12,7 @@ use tidewell_model::watch::{Target, TargetMap};
 use tidewell_model::wave::{DerivedUpdate, ReadSet, Verdict, Wave};
 use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text};
 
-use super::muting::Spared;
+use super::barrier::Telling;
 use crate::format::Span;
 use crate::format::rows::{PROGRAMS, values_of};
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -20,6 +20,10 @@ use crate::rules::Edit;
 
 const ROWS_OF_A_FAILURE: usize = 3;
 const PREFIX_BYTES: usize = 64;
+const GAP: &str = "this value could not be computed between a commit that skipped triggers and another change, so its \
+                   change may be of either: retry to deliver it, or dismiss it";
+const OLD_VALUE_TOO_LARGE: &str = "so many triggers follow this derived value that its old value does not fit in their \
+                                   events; a retry runs without `before`";
 
 /// The `onChange` prefixes of a space's programs.
 #[derive(Debug, Default)]
@@ -67,12 +71,14 @@ fn audience<'a>(triggers: impl Iterator<Item = &'a (Text, Name)>) -> Audience {
 
 /// The triggers that one change fires.
 struct Firing {
+    id: DocId,
     /// Each prefix, and its program.
     triggers: Vec<(Text, Name)>,
     payload: Json,
     hops: Hops,
     /// Why its events are listed as failures, and not queued.
-    failure: Option<String>,
+    failure: Option<EventError>,
+    is_gap: bool,
 }
 
 impl Firing {
@@ -131,12 +137,10 @@ impl Edit<'_> {
                 return Ok(Err(Verdict::TooLarge));
             }
         }
-        let Some(Spared { muted, initial }) = self.spared_values(wave)? else {
-            return Ok(Err(Verdict::Conflict));
-        };
+        let barrier = self.barrier_of(wave);
         for (at, update) in (0..).zip(&wave.derived) {
             let Some((id, value, hops)) = update.written() else { continue };
-            if !self.follows_derived_values()? {
+            if !self.is_followed(id)? {
                 continue;
             }
             let after = value.and_then(|value| value.as_ref().ok());
@@ -145,18 +149,22 @@ impl Edit<'_> {
             {
                 return Ok(Err(Verdict::Conflict));
             }
-            if muted.contains(id) {
+            let telling = self.telling(barrier, id)?;
+            if telling == Telling::Silent {
                 continue;
             }
-            let is_initial =
-                matches!(update, DerivedUpdate::Set { is_initial: true, .. }) || initial.contains(id);
+            let is_initial = matches!(update, DerivedUpdate::Set { is_initial: true, .. });
             let Some(mut firing) = self.firing(id, after, hops.through_change(), is_initial)? else {
                 continue;
             };
+            if telling == Telling::Gap {
+                (firing.failure, firing.is_gap) =
+                    (Some(EventError::new(EventErrorCode::LoadFailed, GAP)), true);
+            }
             // Only triggers that were installed since it was stored can make its `before` too much.
             if firing.weight(self.space(), firing.payload.byte_len()) > self.setting.trigger_bytes {
                 firing.payload = Json::of(&Payload { id, before: None, after });
-                firing.failure = Some("so many triggers follow this derived value that its old value does not fit in their events; a retry runs without `before`".into());
+                firing.failure = Some(EventError::new(EventErrorCode::LimitExceeded, OLD_VALUE_TOO_LARGE));
             }
             let is_first = firings.is_empty();
             if !self.fits(Some(firing), &mut firings) && !is_first {
@@ -206,21 +214,26 @@ impl Edit<'_> {
         let triggers: Vec<_> =
             matching.filter(|(_, program)| installed != Some(program.as_str())).cloned().collect();
         Ok((before != after && !triggers.is_empty()).then(|| Firing {
+            id: id.clone(),
             triggers,
             payload: Json::of(&Payload { id, before, after }),
             hops,
-            failure: hops.excess(false),
+            failure: hops.excess(false).map(|why| EventError::new(EventErrorCode::LimitExceeded, why)),
+            is_gap: false,
         }))
     }
 
     pub(in crate::rules) fn fire(&mut self, firings: Firings) -> Result<()> {
-        for Firing { triggers, payload, hops, failure } in firings.fired {
+        for Firing { id, triggers, payload, hops, failure, is_gap } in firings.fired {
             for (prefix, program) in triggers {
+                if !is_gap {
+                    self.outdate_gaps(&program, &prefix, &id)?;
+                }
                 let event =
                     Event { hops, ..self.new_event(program, prefix, payload.clone(), Source::Change) };
                 match &failure {
-                    Some(why) => self
-                        .fail_unqueued(event, EventError::new(EventErrorCode::LimitExceeded, why.clone()))?,
+                    Some(error) if is_gap => self.list_gap(event, &id, error.clone())?,
+                    Some(error) => self.fail_unqueued(event, error.clone())?,
                     None => self.accept(event)?,
                 }
             }

@@ -3,7 +3,7 @@
 //! A sender gets one reply, and acts on it. So whatever failed with a `reply_to` can only be dismissed.
 
 use serde::Serialize;
-use tidewell_model::event::{Event, EventId, EventStatus, Failure, Outcome};
+use tidewell_model::event::{Event, EventId, EventStatus, Failure, Outcome, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, Parcel, Place};
 use tidewell_model::{ErrorCode, EventError, EventErrorCode, Json, Millis, Name, Seq, Text};
@@ -20,10 +20,24 @@ const LOST: &str = "_lost";
 
 impl Edit<'_> {
     pub(super) fn list_failed_event(&mut self, event: &Event, error: &EventError) {
-        let Event { id, program, stream, payload, source, key, attempt, reply_to, .. } = event.clone();
-        let (failed_at, error) = (self.setting.now.wall, error.clone());
+        let again = Again::Event { source: event.source.clone(), key: event.key.clone() };
+        self.list_event(
+            event.clone(),
+            error.clone(),
+            if event.reply_to.is_some() { Again::Never } else { again },
+        );
+    }
+
+    /// Fails a new event that has no sender, and returns the failure's number.
+    pub(in crate::rules) fn list_unqueued(&mut self, event: Event, error: EventError, again: Again) -> u64 {
+        self.write_receipt(event.id.clone(), event.seq, None, (Err(Box::new(error.clone())), event.seq));
+        self.list_event(event, error, again);
+        self.header.last_failure
+    }
+
+    fn list_event(&mut self, event: Event, error: EventError, again: Again) {
+        let (Event { id, program, stream, payload, attempt, .. }, failed_at) = (event, self.setting.now.wall);
         let failure = Failure { id, target: None, program, stream, payload, attempt, failed_at, error };
-        let again = if reply_to.is_some() { Again::Never } else { Again::Event { source, key } };
         self.list(&FailureRow { failure, again });
     }
 
@@ -124,7 +138,13 @@ impl Edit<'_> {
     }
 
     pub fn dismiss_failure(&mut self, id: &EventId) -> Result<Seq> {
-        self.unlist(id)?;
+        let number = self.unlist(id)?;
+        // One that cannot be read can still be dismissed.
+        if let Ok(Some(FailureRow { failure, again: Again::Gap(value) })) =
+            self.stored.get(&FAILURES, &number)
+        {
+            self.dismiss_gap(&failure.program, &failure.stream, &value, number)?;
+        }
         Ok(self.next_seq())
     }
 
@@ -160,6 +180,11 @@ impl Edit<'_> {
             Again::Event { source, key } => {
                 let event = self.new_event(program, stream, payload, source);
                 self.requeue(Event { id: id.clone(), key, attempt, ..event })?
+            }
+            Again::Gap(value) => {
+                self.retry_gap(&program, &stream, &value, number)?;
+                let event = self.new_event(program, stream, payload, Source::Change);
+                self.requeue(Event { id: id.clone(), attempt, ..event })?
             }
             Again::Letter { sender, target, stream } => {
                 let letter = Letter { program, stream, payload, reply_to: None };

@@ -47,6 +47,9 @@ fn due(period: Period, retention: Millis) -> Millis {
 
 /// The age at which a space next has something to forget.
 pub fn next_expiry(header: &Header, retention: Millis) -> Option<Millis> {
+    if header.has_retired_rows {
+        return Some(0);
+    }
     let of_period = header.periods.map(|(oldest, _)| due(oldest, retention));
     of_period.into_iter().chain(header.oldest_stamp.map(|stamp| Sweep::due(stamp, retention))).min()
 }

@@ -1,12 +1,12 @@
 //! Forgetting the idempotency keys and outcomes of format 1, which are read where they lie until then.
 //!
 //! Each has a stamp of the shard's age clock. A space is swept whole once its oldest row is a quarter past the
-//! retention.
+//! retention. The rows that only format 3 had are swept at once.
 
 use tidewell_model::Millis;
 
-use crate::format::rows::{RECEIPTS, STAMPED_KEYS};
-use crate::format::{Family, Span, decode_start};
+use crate::format::rows::{JOINING, RECEIPTS, RETIRED_LISTS, RETIRED_NOTES, STAMPED_KEYS};
+use crate::format::{Family, Side, Span, decode_start};
 use crate::problem::Result;
 use crate::rules::Edit;
 
@@ -26,6 +26,12 @@ impl Sweep {
         oldest_stamp.saturating_add(retention).saturating_add(retention / 4)
     }
 
+    fn goes_on_after(&mut self, key: &[u8], budget: &mut usize) -> bool {
+        *budget = budget.saturating_sub(1);
+        self.cursor = (*budget == 0).then(|| key.to_vec());
+        *budget > 0
+    }
+
     fn keep(&mut self, stamp: Millis) {
         self.oldest = Some(self.oldest.map_or(stamp, |oldest| oldest.min(stamp)));
     }
@@ -34,6 +40,18 @@ impl Sweep {
 impl Edit<'_> {
     /// Visits up to `budget` rows, and takes them off it. Returns the sweep if it is not finished.
     pub fn sweep(&mut self, mut sweep: Sweep, budget: &mut usize) -> Result<Option<Sweep>> {
+        if self.header.has_retired_rows {
+            self.delete_some(&RETIRED_NOTES, &mut sweep, budget)?;
+            if sweep.cursor.is_some() {
+                return Ok(Some(sweep));
+            }
+            // There is at most one for each handover.
+            self.delete_some(&RETIRED_LISTS, &mut sweep, &mut { usize::MAX })?;
+            if self.header.barrier().side != Side::Joining {
+                self.delete(&JOINING, &());
+            }
+            self.header.has_retired_rows = false;
+        }
         let due = self.header.oldest_stamp.map(|stamp| Sweep::due(stamp, self.setting.retention));
         if due.is_none_or(|due| due > self.setting.age) {
             return Ok(None);
@@ -47,6 +65,20 @@ impl Edit<'_> {
             return Ok(None);
         }
         Ok(Some(sweep))
+    }
+
+    /// Leaves a cursor unless it reached the family's end.
+    fn delete_some<K, R>(
+        &mut self,
+        family: &Family<K, R>,
+        sweep: &mut Sweep,
+        budget: &mut usize,
+    ) -> Result<()> {
+        let (stored, span) = (self.stored, Span::all().after(sweep.cursor.take().as_deref().as_ref()));
+        stored.scan(family, &span, |key, _| {
+            self.delete_scanned(family, key);
+            Ok(sweep.goes_on_after(key, budget))
+        })
     }
 
     /// Returns whether it reached the family's end.
@@ -68,9 +100,7 @@ impl Edit<'_> {
                 // Its age is unknown, and a repeat must go on failing rather than run again.
                 None => sweep.keep(Millis::MAX),
             }
-            *budget = budget.saturating_sub(1);
-            sweep.cursor = (*budget == 0).then(|| key.to_vec());
-            Ok(*budget > 0)
+            Ok(sweep.goes_on_after(key, budget))
         })?;
         Ok(sweep.cursor.is_none())
     }

@@ -8,12 +8,12 @@ use tidewell_model::event::{Event, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Versioned;
 use tidewell_model::outbox::{Effect, Parcel};
-use tidewell_model::wave::{DerivedUpdate, GraphNode, Handled, ReadSet, Verdict, Wave, WaveFate};
+use tidewell_model::wave::{DerivedUpdate, Handled, ReadSet, Verdict, Wave, WaveFate};
 use tidewell_model::{EventErrorCode, Name, Seq, limits, mark};
 
 use super::queue::{is_stand_in, malformed_row_error};
 use crate::format::rows::{EVENTS, GRAPH, INDEXES, Timer};
-use crate::problem::{Result, absent_if_malformed};
+use crate::problem::Result;
 use crate::rules::Edit;
 use crate::rules::direct::triggers::Firings;
 
@@ -103,16 +103,15 @@ impl Edit<'_> {
     }
 
     fn commit_wave(&mut self, wave: &Wave, events: Vec<Event>, firings: Firings) -> Result<()> {
+        let barrier = self.barrier_of(wave);
         let seq = self.record_fate(wave, Verdict::Committed);
         for write in &wave.writes {
             self.write_value(&write.id, write.value.clone().map(Ok), seq);
         }
         for update in &wave.derived {
-            self.update_derived(wave, update, seq)?;
+            self.update_derived(update, seq)?;
         }
-        self.note_wave(wave, seq)?;
-        self.advance_derived_values(wave)?;
-        self.forget_skipping_if_caught_up()?;
+        self.advance_derived_values(wave, barrier)?;
         for (handled, event) in wave.handled.iter().zip(events) {
             self.commit_run(handled, event, seq)?;
             if wave.handled.len() > 1 {
@@ -137,11 +136,11 @@ impl Edit<'_> {
         }
     }
 
-    fn update_derived(&mut self, wave: &Wave, update: &DerivedUpdate, seq: Seq) -> Result<()> {
+    fn update_derived(&mut self, update: &DerivedUpdate, seq: Seq) -> Result<()> {
         match update {
             DerivedUpdate::Set { id, value, node, .. } => {
-                if node.is_some() {
-                    self.put_node(wave, id, node.clone())?;
+                if let Some(node) = node {
+                    self.put_node(id, node.clone())?;
                 }
                 if let Some(outcome) = value {
                     self.count_derived_error(id, outcome.is_err())?;
@@ -151,13 +150,11 @@ impl Edit<'_> {
             }
             DerivedUpdate::Mark { id, stale } => {
                 mark!("a wave only sets a stale mark");
-                let old = absent_if_malformed(self.get(&GRAPH, id))?;
-                // Without its inputs it can only be stale.
-                let stale = *stale || old.is_none();
-                self.put_node(wave, id, Some(GraphNode { stale, ..old.unwrap_or_default().node }))
+                self.put_mark(id, *stale, None)
             }
+            DerivedUpdate::Stuck { id } => self.put_mark(id, true, Some(seq)),
             DerivedUpdate::Remove { id } => {
-                self.put_node(wave, id, None)?;
+                self.delete(&GRAPH, id);
                 if !id.is_index() {
                     self.count_derived_error(id, false)?;
                     self.write_value(id, None, seq);

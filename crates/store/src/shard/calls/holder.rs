@@ -74,12 +74,14 @@ impl Shard {
             mark!("a wave comes from a former holder");
             return Ok(Some(Response::Superseded));
         };
-        if verdict == Some(Verdict::Committed)
-            && !wave.keeps_turn
-            && self.turns.use_up(call.space, wave.seen, call.asker.id, call.context.now.mono)
-        {
-            self.end_turn(call.context, call.space);
+        if verdict.is_some() {
+            self.turns.set_allowance(call.space, wave.index_lag.as_ref(), call.context.now.mono);
         }
+        if verdict == Some(Verdict::Committed) && !wave.keeps_turn {
+            self.turns.use_up(call.space, wave.seen, call.asker.id, call.context.now.mono);
+        }
+        let writes = self.turns.release(call.space);
+        self.let_through(call.context, writes);
         self.move_line_after(call.context, call.space, wave, verdict);
         match verdict {
             Some(Verdict::Committed | Verdict::Conflict) if wave.takes_turn => {

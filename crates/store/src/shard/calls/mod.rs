@@ -66,7 +66,7 @@ impl Shard {
                 self.holds.enqueue(call.asker, call.space, request).map(|()| None)
             }
             _ if can_outdate_a_wave(&request) && self.must_wait(call, &request)? => {
-                if self.turns.is_taken(call.space) {
+                if self.turns.holds_back(call.space, &request) {
                     mark!("a direct write waits for a turn");
                     self.turns.enqueue(call.space, call.asker, request)?;
                 } else {
@@ -76,6 +76,7 @@ impl Shard {
                 Ok(None)
             }
             Request::Commit(commit) => {
+                self.turns.charge(call.space, &commit);
                 let verdict = self.edit(call.context, call.space, |edit| edit.commit(commit))?;
                 verdict.map(|seq| Some(Response::Committed(seq))).map_err(Problem::Refused)
             }
@@ -183,7 +184,8 @@ impl Shard {
 
     /// A write whose key has been used changes nothing, so it is in nobody's way.
     fn must_wait(&mut self, call: &mut Call<'_, '_>, write: &Request) -> Result<bool> {
-        Ok((self.turns.is_taken(call.space) || self.must_wait_in_line(call.context, call.space, write)?)
+        Ok((self.turns.holds_back(call.space, write)
+            || self.must_wait_in_line(call.context, call.space, write)?)
             && !self.edit(call.context, call.space, |edit| edit.has_used_key_of(write))?)
     }
 
@@ -295,9 +297,9 @@ impl Shard {
     }
 
     pub(super) fn end_turn(&mut self, context: &mut Context<'_>, space: &Name) {
-        let writes =
-            self.turns.end(space).into_iter().map(|(asker, request)| (asker, space.clone(), request));
-        self.let_through(context, writes.collect());
+        self.turns.end(space);
+        let writes = self.turns.release(space);
+        self.let_through(context, writes);
     }
 
     /// Takes writes that have waited. Their triggers can make them far larger than they were in the queue, and no

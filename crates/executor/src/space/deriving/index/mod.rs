@@ -5,8 +5,9 @@
 //! and so waits until it is clean, and then the rows that it wants. So any write under the prefix makes the
 //! readers suspect, and only those whose rows change run again.
 //!
-//! `upkeep` brings the rows up to date, and `reading` answers a run from them.
+//! `upkeep` brings the rows up to date, and `reading` answers a run from them. `lagging` slows the writers down.
 
+pub mod lagging;
 pub mod reading;
 pub mod rows;
 mod sum;

@@ -27,8 +27,10 @@ use crate::space::running::view::View;
 pub const FIRST_BATCH: u16 = 64;
 const MOST_BATCH: u16 = 512;
 const BATCH_BYTES: usize = MIB;
-/// With this much waiting for a wave, no batch ends, and a scan stands in for more `t` rows.
+/// With this much waiting for a wave, no batch ends. An index with as much of new `t` rows is lagging.
 const UNSENT_BYTES: usize = 4 * MIB;
+/// Beyond this, a scan stands in for more `t` rows.
+const TODO_BYTES: usize = 16 * MIB;
 const MESSAGE_BYTES: usize = 1024;
 
 /// What the next wave must carry, since an index's rows commit together.
@@ -78,6 +80,9 @@ impl Space {
 
     pub(in crate::space) fn note_for_index(&mut self, index: CellIx, id: &DocId) {
         if self.graph.rows.todo_bytes >= UNSENT_BYTES {
+            self.graph.lagging.indexes.insert(index);
+        }
+        if self.graph.rows.todo_bytes >= TODO_BYTES {
             mark!("an index falls so far behind that it is scanned");
             return self.scan_again(index);
         }
@@ -114,6 +119,12 @@ impl Space {
         self.cache[ix].ledger.value_changed = true;
         self.list_unsent(ix);
         bytes
+    }
+
+    /// Whether a reader waits for an index that can go on only after a wave, and is not scanning.
+    pub(in crate::space) fn awaits_stalled_index(&self) -> bool {
+        let mut stalled = self.graph.rows.stalled.iter().filter_map(|waiter| self.jobs.get(&waiter.job));
+        stalled.any(|job| job.demanded && !job.is_scanning)
     }
 
     pub(in crate::space) fn on_rows_sent(&mut self) {
@@ -174,14 +185,15 @@ impl Space {
         };
         if !batch.docs.is_empty() && self.graph.rows.bytes >= cx.config.derived_bytes {
             self.spoil(id);
-            self.stall(id);
+            self.stall(id, index);
             return None;
         }
         self.job(id).attempt.indexing().batch = Some(batch.clone());
         Some(batch)
     }
 
-    fn stall(&mut self, id: JobId) {
+    fn stall(&mut self, id: JobId, index: CellIx) {
+        self.graph.lagging.indexes.insert(index);
         mark!("an index waits for a wave to take its rows");
         let job = self.job(id);
         job.wait = Wait::Wave;
@@ -221,7 +233,7 @@ impl Space {
 
     fn end_batch(&mut self, cx: &mut Context, id: JobId, index: CellIx) {
         if self.graph.rows.bytes >= UNSENT_BYTES {
-            return self.stall(id);
+            return self.stall(id, index);
         }
         let rows = Rows::of(&self.cache[index].id);
         let mut view = self.view(id);
@@ -263,6 +275,10 @@ impl Space {
         }
         self.graph.rows.bytes += bytes;
         self.graph.unsent_bytes += bytes;
+        self.graph.lagging.indexed += batch.docs.len();
+        if batch.is_last && self.graph.lagging.indexes.remove(&index) && self.jobs[&id].demanded {
+            self.get_into_next_wave(self.jobs[&id].patron.job, cx.now);
+        }
         if is_gone {
             let id = self.cache[index].id.clone();
             self.remove_node(&id);

@@ -5,18 +5,17 @@ use tidewell_model::request::{LoadFault, Request};
 use tidewell_model::wave::{ALL_STALE, DerivedUpdate, Wave};
 use tidewell_model::{Json, Message};
 
-use crate::followers::{NOTHING, following, slow_down_waves, told};
-use crate::language::{Op, get, increment, list, name};
-use crate::muting::{import, told_once_mended, write};
-use crate::user::SPACE;
+use crate::followers::{NOTHING, following, listed, slow_down_waves, told};
+use crate::imports::{Heard, LISTED, SILENT, TOLD, heard_once_mended, import, write};
+use crate::language::{Op, get, increment, list};
 use crate::world::{Setup, World};
 
 pub fn with_small_waves(derived_bytes: usize) -> World {
     World::new(Setup { executor: Config { derived_bytes, ..Config::new(0, 0) }, ..Setup::default() })
 }
 
-/// Leaves `@p/v` muted, and then writes a document.
-pub fn mute(world: &mut World, doc: &str) {
+/// Leaves `@p/v` stuck behind an import, and then writes a document.
+pub fn open_a_gap(world: &mut World, doc: &str) {
     world.settle();
     world.fault("broken", LoadFault::Fail);
     world.evict();
@@ -33,10 +32,10 @@ fn deploy_above_many(world: &mut World, reads: Vec<Op>) {
     world.deploy_following("p", &["@p/v"], values);
 }
 
-fn muted_above_many(derived_bytes: usize, doc: &str) -> World {
+fn gap_above_many(derived_bytes: usize, doc: &str) -> World {
     let mut world = with_small_waves(derived_bytes);
     deploy_above_many(&mut world, ["broken", "imported", "written"].map(get).to_vec());
-    mute(&mut world, doc);
+    open_a_gap(&mut world, doc);
     world.clear_faults();
     world
 }
@@ -52,41 +51,41 @@ fn compute_until_a_wave_is_cut(world: &mut World) {
     world.run_until("a value is in a wave", |_| !waves.borrow().is_empty());
 }
 
-pub const WRITES: [(&str, usize); 2] = [("other", 0), ("written", 1)];
+pub const WRITES: [&str; 2] = ["other", "written"];
 
 #[test]
-fn a_value_that_cannot_be_computed_stays_muted_though_what_it_reads_fills_many_waves() {
+fn a_gap_is_listed_though_what_the_value_reads_fills_many_waves() {
     for derived_bytes in [100, 400, 1_600] {
-        for (doc, changes) in WRITES {
+        for doc in WRITES {
             for moves in [false, true] {
-                let mut world = muted_above_many(derived_bytes, doc);
+                let mut world = gap_above_many(derived_bytes, doc);
                 if moves {
                     world.evict();
                 }
                 world.value("@p/v");
-                assert_eq!(told_once_mended(world), changes, "{derived_bytes} {doc} {moves}");
+                assert_eq!(heard_once_mended(world), LISTED, "{derived_bytes} {doc} {moves}");
             }
         }
     }
 }
 
 #[test]
-fn a_muted_value_stays_muted_if_a_second_import_comes_just_before_its_wave() {
+fn a_gap_is_listed_once_if_a_second_import_comes_just_before_its_wave() {
     for derived_bytes in [100, 400, 1_600, 4 << 20] {
-        for (doc, changes) in WRITES {
-            let mut world = muted_above_many(derived_bytes, doc);
+        for doc in WRITES {
+            let mut world = gap_above_many(derived_bytes, doc);
             compute_until_a_wave_is_cut(&mut world);
             import(&mut world, "imported", 200).unwrap();
             world.value("@p/v");
-            assert_eq!(told_once_mended(world), changes, "{derived_bytes} {doc}");
+            assert_eq!(heard_once_mended(world), LISTED, "{derived_bytes} {doc}");
         }
     }
 }
 
 #[test]
-fn a_muted_value_is_told_while_writes_to_its_inputs_keep_filling_the_waves() {
+fn a_value_with_a_gap_is_told_again_while_writes_to_its_inputs_keep_filling_the_waves() {
     for by_handler in [false, true] {
-        let mut world = muted_above_many(400, "other");
+        let mut world = gap_above_many(400, "other");
         compute_until_a_wave_is_cut(&mut world);
         for count in 1..=300 {
             if by_handler {
@@ -103,14 +102,14 @@ fn a_muted_value_is_told_while_writes_to_its_inputs_keep_filling_the_waves() {
 }
 
 #[test]
-fn a_muted_value_stays_muted_in_a_wave_without_room_for_the_marks_of_others() {
-    for (doc, changes) in WRITES {
+fn a_gap_is_listed_in_a_wave_without_room_for_the_marks_of_others() {
+    for doc in WRITES {
         let mut world = with_small_waves(400);
         let names = Vec::from_iter((0..70).map(|n| format!("v{n}")));
         world.deploy("crowd", names.iter().map(|name| (name.as_str(), vec![get("shared")])).collect());
         let sum = ["broken", "imported", "written"].map(get).to_vec();
         world.deploy_following("p", &["@p/v"], vec![("v", sum)]);
-        mute(&mut world, doc);
+        open_a_gap(&mut world, doc);
         slow_down_waves(&mut world, 100);
         let lacks_marks = |wave: &Wave| {
             let mut values = wave.derived.iter().filter_map(DerivedUpdate::written);
@@ -126,28 +125,29 @@ fn a_muted_value_stays_muted_in_a_wave_without_room_for_the_marks_of_others() {
         world.post("p", vec![get("@p/v")]);
         world.run_for(20);
         world.put("shared", 1);
-        assert_eq!(told_once_mended(world), changes, "{doc}");
+        assert_eq!(heard_once_mended(world), LISTED, "{doc}");
         assert!(!waves.borrow().is_empty());
     }
 }
 
 #[test]
-fn a_write_that_overtakes_a_muted_values_wave_does_not_make_the_import_fire_alone() {
+fn a_write_that_overtakes_the_wave_which_ends_a_gap_is_told_by_itself() {
     let mut world = following(["broken", "imported", "written"].map(get).to_vec());
-    mute(&mut world, "other");
+    open_a_gap(&mut world, "other");
     world.clear_faults();
     compute_until_a_wave_is_cut(&mut world);
     write(&mut world, "written", false);
     world.settle();
-    assert_eq!(told(&world), [(Some(0), Some(101))]);
+    assert_eq!(listed(&mut world), [(Some(0), Some(100))]);
+    assert_eq!(told(&world), [(Some(100), Some(101))]);
     world.finish();
 }
 
 #[test]
-fn a_value_that_has_been_muted_fires_for_a_later_write() {
+fn a_value_that_has_had_a_gap_fires_for_a_later_write() {
     for by_handler in [false, true] {
         let mut world = following(["broken", "imported", "written"].map(get).to_vec());
-        mute(&mut world, "other");
+        open_a_gap(&mut world, "other");
         world.clear_faults();
         world.settle();
         write(&mut world, "written", by_handler);
@@ -159,59 +159,35 @@ fn a_value_that_has_been_muted_fires_for_a_later_write() {
 
 #[test]
 fn a_first_value_is_told_apart_from_very_many_writes_though_what_it_reads_fills_many_waves() {
-    for (doc, changes) in WRITES {
+    for (doc, heard) in [("other", SILENT), ("written", TOLD)] {
         let mut world = with_small_waves(400);
         world.fault("slow", LoadFault::Delay(2_000));
         deploy_above_many(&mut world, ["slow", "written"].map(get).to_vec());
         let others = (0..17_000).map(|n| format!("many/{n}"));
         world.put_all(others.chain([doc.into()]).map(|doc| (doc, Json::of(&1))));
         world.value("@p/v");
-        assert_eq!(told_once_mended(world), changes, "{doc}");
+        assert_eq!(heard_once_mended(world), heard, "{doc}");
     }
 }
 
-#[test]
-fn writes_are_noted_only_until_first_values_are_stored() {
-    let is_noted = |world: &mut World| {
-        write(world, "probe", false);
-        world.tables.0.keys().any(|(_, key)| key.ends_with(b"aprobe"))
-    };
-    let mut world = World::default();
-    world.fault("slow", LoadFault::Delay(2_000));
-    let deploy = |world: &mut World| world.deploy_following("p", &["@p/"], vec![("v", vec![get("slow")])]);
-    deploy(&mut world);
-    assert!(is_noted(&mut world));
-    world.settle();
-    assert!(!is_noted(&mut world));
-    // It comes back before its removal is stored, so no wave has its value.
-    slow_down_waves(&mut world, 100);
-    world.post("p", Vec::new());
-    world.run_for(20);
-    world.request(SPACE, Request::RemoveProgram(name("p")));
-    deploy(&mut world);
-    world.settle();
-    assert!(!is_noted(&mut world));
-    world.finish();
-}
-
 /// How often `@p/v` fires if a program with one value is deployed before it can be computed. It lists `@list/`.
-fn told_after_deploys(waiting: impl Fn(Vec<Op>) -> World) -> [usize; 4] {
+fn told_after_deploys(waiting: impl Fn(Vec<Op>) -> World) -> [Heard; 4] {
     ["lis", "lists", "other", "list"].map(|program| {
         let mut world = waiting(vec![list("@list/")]);
         let call = world.deploy_following(program, &[], vec![("a", vec![Op::Add(1)])]);
         world.answer(call).unwrap();
-        told_once_mended(world)
+        heard_once_mended(world)
     })
 }
 
 #[test]
-fn a_muted_value_that_lists_derived_values_fires_for_no_unrelated_deploy() {
+fn a_value_with_a_gap_that_lists_derived_values_fires_for_no_deploy() {
     let told = told_after_deploys(|listing| {
         let mut world = following([vec![get("broken"), get("imported")], listing].concat());
-        mute(&mut world, "other");
+        open_a_gap(&mut world, "other");
         world
     });
-    assert_eq!(told, [0, 0, 0, 1]);
+    assert_eq!(told, [LISTED; 4]);
 }
 
 #[test]
@@ -226,12 +202,12 @@ fn a_first_value_that_lists_derived_values_fires_for_no_unrelated_deploy() {
             world
         })
     });
-    assert_eq!(told, [[0, 0, 0, 1]; 2]);
+    assert_eq!(told, [[SILENT, SILENT, SILENT, TOLD]; 2]);
 }
 
 /// The value reads the document that `imported` names. While it cannot be computed, an import has it read `late/{named}`,
 /// a client writes that, and a second import has it read another.
-fn told_of_a_write_between_imports(named: u64) -> Vec<(Option<u64>, Option<u64>)> {
+fn listed_of_a_write_between_imports(named: u64) -> Vec<(Option<u64>, Option<u64>)> {
     let mut world = following(vec![get("imported"), Op::Follow("late/"), get("broken"), get("more")]);
     world.fault("broken", LoadFault::Fail);
     world.evict();
@@ -242,16 +218,16 @@ fn told_of_a_write_between_imports(named: u64) -> Vec<(Option<u64>, Option<u64>)
     world.run_for(100);
     world.clear_faults();
     world.settle();
-    told(&world)
+    assert_eq!(told(&world), NOTHING);
+    listed(&mut world)
 }
 
 #[test]
-fn a_second_import_does_not_hide_a_write_to_what_a_muted_value_last_read() {
-    assert_eq!(told_of_a_write_between_imports(0), [(Some(0), Some(110))]);
+fn a_second_import_does_not_hide_a_write_to_what_a_stuck_value_last_read() {
+    assert_eq!(listed_of_a_write_between_imports(0), [(Some(0), Some(110))]);
 }
 
 #[test]
-#[should_panic(expected = "known issue: the write is not told")]
-fn known_issue_a_write_to_what_a_muted_value_reads_only_between_two_imports_is_not_told() {
-    assert_ne!(told_of_a_write_between_imports(7), NOTHING, "known issue: the write is not told");
+fn a_write_to_what_a_stuck_value_reads_only_between_two_imports_is_not_hidden() {
+    assert_eq!(listed_of_a_write_between_imports(7), [(Some(0), Some(110))]);
 }

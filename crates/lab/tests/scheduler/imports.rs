@@ -1,13 +1,10 @@
 //! What triggers on derived values hear of commits that skip triggers.
 
-use std::sync::Arc;
-
 use tidewell_model::index::Ask;
-use tidewell_model::request::{LoadFault, Refusal, Request, Response};
-use tidewell_model::wave::Wave;
-use tidewell_model::{ErrorCode, Json, Message};
+use tidewell_model::request::{LoadFault, Refusal};
+use tidewell_model::{ErrorCode, Json};
 
-use crate::followers::{NOTHING, following, slow_down_waves, told};
+use crate::followers::{NOTHING, following, listed, slow_down_waves, told};
 use crate::language::{Op, get, id, increment, list, name};
 use crate::user::SPACE;
 use crate::world::World;
@@ -77,10 +74,7 @@ fn after_an_import_beside_a_failed_load() -> World {
 fn a_value_that_can_be_computed_only_long_after_an_import_fires_nothing() {
     let mut world = after_an_import_beside_a_failed_load();
     world.run_for(5_000);
-    world.clear_faults();
-    world.settle();
-    assert_eq!(told(&world), NOTHING);
-    world.finish();
+    assert_eq!(heard_once_mended(world), SILENT);
 }
 
 #[test]
@@ -103,7 +97,7 @@ fn a_value_that_gets_stuck_after_a_withdrawn_run_holds_up_no_handler() {
         let event = world.post("p", increment("a"));
         world.run_for(2_000);
         assert!(world.is_done(&event), "{delay}");
-        assert_eq!(told_once_mended(world), 1);
+        assert_eq!(heard_once_mended(world), LISTED);
     }
 }
 
@@ -145,18 +139,24 @@ fn beside_a_failed_load(is_indirect: bool) -> World {
     world
 }
 
-pub fn told_once_mended(mut world: World) -> usize {
+/// How many changes have been told, and how many listed as failures.
+pub type Heard = (usize, usize);
+pub const SILENT: Heard = (0, 0);
+pub const TOLD: Heard = (1, 0);
+pub const LISTED: Heard = (0, 1);
+
+pub fn heard_once_mended(mut world: World) -> Heard {
     world.run_for(100);
     world.clear_faults();
     world.settle();
-    let count = told(&world).len();
+    let heard = (told(&world).len(), listed(&mut world).len());
     world.finish();
-    count
+    heard
 }
 
 #[test]
-fn a_value_that_cannot_be_computed_after_an_import_fires_only_for_a_write_to_what_it_reads() {
-    for (doc, changes) in [("other", 0), ("written", 1), ("late/100", 1)] {
+fn a_value_that_cannot_be_computed_between_an_import_and_a_write_has_its_change_listed() {
+    for doc in ["other", "written", "late/100"] {
         for [is_indirect, by_handler, imports_again] in (0..8).map(|bits| [1, 2, 4].map(|it| bits & it > 0)) {
             let mut world = beside_a_failed_load(is_indirect);
             import(&mut world, "imported", 50).unwrap();
@@ -166,13 +166,13 @@ fn a_value_that_cannot_be_computed_after_an_import_fires_only_for_a_write_to_wha
             if imports_again {
                 import(&mut world, "more", 1).unwrap();
             }
-            assert_eq!(told_once_mended(world), changes, "{doc} {is_indirect} {by_handler} {imports_again}");
+            assert_eq!(heard_once_mended(world), LISTED, "{doc} {is_indirect} {by_handler} {imports_again}");
         }
     }
 }
 
 #[test]
-fn an_import_does_not_mute_a_value_that_could_not_be_computed_after_a_write() {
+fn a_value_that_cannot_be_computed_between_a_write_and_an_import_has_its_change_listed() {
     for doc in ["other", "imported"] {
         for [is_indirect, by_handler, moves] in (0..8).map(|bits| [1, 2, 4].map(|it| bits & it > 0)) {
             let mut world = beside_a_failed_load(is_indirect);
@@ -181,15 +181,14 @@ fn an_import_does_not_mute_a_value_that_could_not_be_computed_after_a_write() {
             if moves {
                 world.evict();
             }
-            assert_eq!(told_once_mended(world), 1, "{doc} {is_indirect} {by_handler} {moves}");
+            assert_eq!(heard_once_mended(world), LISTED, "{doc} {is_indirect} {by_handler} {moves}");
         }
     }
 }
 
 #[test]
-fn a_value_that_cannot_be_computed_stays_muted_through_handovers_unless_what_it_reads_is_written() {
-    let writes = [("other", 0), ("rows", 0), ("written", 1), ("gone", 1), ("rows/1", 1), ("indexed/1", 1)];
-    for (doc, changes) in writes {
+fn a_gap_outlasts_holders_and_leaders() {
+    for doc in ["other", "rows", "written", "gone", "rows/1", "indexed/1"] {
         for [by_handler, leader_changes, deletes] in (0..8).map(|bits| [1, 2, 4].map(|it| bits & it > 0)) {
             let mut world = World::default();
             let mut inner = ["broken", "imported", "written", "gone"].map(get).to_vec();
@@ -211,59 +210,53 @@ fn a_value_that_cannot_be_computed_stays_muted_through_handovers_unless_what_it_
             } else {
                 world.evict()
             }
-            assert_eq!(told_once_mended(world), changes, "{doc} {by_handler} {leader_changes} {deletes}");
+            assert_eq!(heard_once_mended(world), LISTED, "{doc} {by_handler} {leader_changes} {deletes}");
         }
     }
 }
 
 #[test]
-fn a_value_that_cannot_be_computed_stays_muted_through_any_number_of_other_writes() {
+fn a_gap_costs_no_row_for_the_writes_that_go_on() {
     let mut world = after_an_import_beside_a_failed_load();
     world.put_all((0..17_000).map(|n| (format!("other/{n}"), Json::of(&n))));
     world.run_for(100);
-    world.clear_faults();
-    world.settle();
-    assert_eq!(told(&world), NOTHING);
-    let notes = |world: &World| {
-        world.tables.0.keys().filter(|(_, key)| key.windows(7).any(|it| it == b"aother/")).count()
-    };
-    assert!(notes(&world) > 0);
-    (0..40).for_each(|_| _ = world.run("p", Vec::new()));
-    assert_eq!(notes(&world), 0);
-    world.finish();
-}
-
-/// The first wave of a holder that finds all values stale, and an import that no wave has consumed.
-fn first_wave_after_an_upgrade() -> Arc<Wave> {
-    let mut world = World::default();
-    let derived =
-        vec![("far", vec![get("@p/near")]), ("near", vec![get("imported")]), ("own", vec![get("other")])];
-    world.deploy_following("p", &["@p/"], derived);
-    world.settle();
-    world.filter = Box::new(|message| {
-        (!matches!(message, Message::Call { request: Request::Wave(_), .. })).then_some(0)
-    });
-    import(&mut world, "imported", 100).unwrap();
-    world.filter = Box::new(|message| {
-        if let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = message {
-            reply.all_stale = true;
-        }
-        Some(0)
-    });
-    let old = world.status(SPACE).epoch;
-    let waves = world.record(move |message| matches!(message, Message::Call { request: Request::Wave(wave), .. } if wave.epoch != old));
-    world.evict();
-    world.settle();
-    let Message::Call { request: Request::Wave(first), .. } = waves.borrow()[0].clone() else {
-        unreachable!()
-    };
-    world.finish();
-    first
+    assert!(world.tables.0.len() < 17_100);
+    assert_eq!(heard_once_mended(world), LISTED);
 }
 
 #[test]
-fn the_first_wave_after_an_upgrade_names_the_followed_values_that_no_change_bears_on() {
-    assert_eq!(first_wave_after_an_upgrade().untouched, [id("@p/own")]);
+fn a_value_that_is_stuck_only_after_it_has_caught_up_with_an_import_is_told() {
+    let mut world = following(["imported", "written", "broken"].map(get).to_vec());
+    import(&mut world, "imported", 100).unwrap();
+    write(&mut world, "other", false);
+    world.fault("broken", LoadFault::Fail);
+    world.evict();
+    for doc in ["written", "other"] {
+        write(&mut world, doc, true);
+        world.run_for(100);
+    }
+    assert_eq!(heard_once_mended(world), TOLD);
+}
+
+#[test]
+fn a_value_that_is_stuck_when_a_trigger_first_follows_it_has_a_gap_only_once_a_write_goes_on() {
+    for (is_mended, writes, heard) in [(false, false, SILENT), (false, true, LISTED), (true, true, TOLD)] {
+        let mut world = World::default();
+        world.deploy("p", vec![("v", ["broken", "imported", "written"].map(get).to_vec())]);
+        world.settle();
+        world.fault("broken", LoadFault::Fail);
+        world.evict();
+        import(&mut world, "imported", 100).unwrap();
+        world.run_for(40_000);
+        if is_mended {
+            world.clear_faults();
+        }
+        world.deploy_following("ear", &["@p/v"], vec![]);
+        if writes {
+            write(&mut world, "written", false);
+        }
+        assert_eq!(heard_once_mended(world), heard);
+    }
 }
 
 /// A skipping commit waits in vain for a followed value whose input has an outage.
@@ -285,7 +278,7 @@ fn handlers_go_on_once_the_import_that_they_waited_for_is_refused() {
     let mut world = beside_a_waiting_import();
     assert_eq!(world.run("writer", increment("input")), 2);
     assert_eq!(told(&world), NOTHING);
-    assert_eq!(told_once_mended(world), 1);
+    assert_eq!(heard_once_mended(world), TOLD);
 }
 
 #[test]

@@ -1,0 +1,136 @@
+//! Keeping the changes that skip triggers apart from those that fire them.
+//!
+//! Derived values change in later waves, which cannot say what part each write had in a change. So where triggers
+//! follow derived values, those are brought up to date between a change of one kind and one of the other.
+//! Only a value that is stuck on an unreadable input is not waited for: see `gaps`.
+//!
+//! Nothing waits for values that no trigger follows, so they may be behind both kinds. A deploy that is the first to follow
+//! one is therefore a third kind: all writes wait until the value has caught up, which fires nothing.
+
+use tidewell_model::program::Manifest;
+use tidewell_model::wave::Wave;
+use tidewell_model::{DocId, ErrorCode, mark};
+
+use crate::format::rows::{JOINING, Joining};
+use crate::format::{Barrier, Side};
+use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::rules::Edit;
+
+/// What becomes of a followed value's change.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Telling {
+    Told,
+    Silent,
+    /// It may be of both kinds of change, so it is listed as a failure.
+    Gap,
+}
+
+pub fn values_are_behind(skips_triggers: bool) -> Problem {
+    let message = if skips_triggers {
+        tidewell_model::backup::VALUES_ARE_CATCHING_UP
+    } else {
+        "derived values are catching up with writes that skipped triggers"
+    };
+    Problem::refused(ErrorCode::Unavailable, message)
+}
+
+impl Edit<'_> {
+    /// Refuses a change while followed values catch up with changes of the other kind.
+    pub(in crate::rules) fn check_followed_values(&mut self, skips_triggers: bool) -> Result<()> {
+        if !self.header.barrier().keeps_off(skips_triggers) || !self.follows_derived_values()? {
+            return Ok(());
+        }
+        Err(values_are_behind(skips_triggers))
+    }
+
+    /// Comes before a commit, a deploy or a removal. Those of a restore skip triggers, and have no holder to wait for.
+    pub(super) fn begin_change(&mut self, skips_triggers: bool) -> Result<()> {
+        let is_restore = self.header.restoring.is_some();
+        if !is_restore {
+            self.check_followed_values(skips_triggers)?;
+        }
+        let side = Side::of(skips_triggers || is_restore);
+        self.set_barrier(self.header.barrier().after(side, self.header.seq + 1));
+        Ok(())
+    }
+
+    fn set_barrier(&mut self, barrier: Barrier) {
+        if self.header.barrier.side == Side::Joining && barrier.side != Side::Joining {
+            self.delete(&JOINING, &());
+        }
+        self.header.barrier = barrier;
+    }
+
+    /// Comes before `new` replaces `old`. It is `None` unless a value that it first follows may be behind a skipping commit.
+    pub(super) fn joining(&mut self, old: Option<&Manifest>, new: &Manifest) -> Result<Option<Joining>> {
+        if self.header.restoring.is_some() || self.header.barrier().crossed_at == 0 {
+            return Ok(None);
+        }
+        let mut prefixes = Vec::new();
+        for prefix in new.triggers.iter().filter(|prefix| prefix.starts_with('@')) {
+            if !self.is_followed(prefix)? {
+                prefixes.push(prefix.clone());
+            }
+        }
+        let replaced = old.map(|old| old.triggers.to_vec()).unwrap_or_default();
+        Ok((!prefixes.is_empty()).then_some(Joining { prefixes, replaced }))
+    }
+
+    /// Comes after the deploy.
+    pub(super) fn begin_joining(&mut self, joining: Option<Joining>) {
+        if let Some(joining) = joining {
+            mark!("a deploy follows values that are behind a skipping commit");
+            self.put(&JOINING, &(), &joining);
+            self.header.barrier.side = Side::Joining;
+        }
+    }
+
+    pub(in crate::rules) fn must_wait_for_followed_values(&mut self, wave: &Wave) -> Result<bool> {
+        let barrier = self.header.barrier();
+        let would_keep_it_closed = barrier.is_closed && (wave.asks_to_write || !wave.spares_followed);
+        let is_in_the_way = barrier.keeps_off(false) || self.setting.skipping_is_next && would_keep_it_closed;
+        let must_wait = is_in_the_way
+            && (wave.asks_to_write || !wave.writes.is_empty())
+            && self.follows_derived_values()?;
+        if must_wait {
+            mark!("a wave's writes wait for values that skip triggers");
+        }
+        Ok(must_wait)
+    }
+
+    /// The barrier behind which a wave's values are stored: they follow from its writes. It comes before the wave has its seq.
+    pub(in crate::rules) fn barrier_of(&self, wave: &Wave) -> Barrier {
+        let barrier = self.header.barrier();
+        if wave.writes.is_empty() { barrier } else { barrier.after(Side::Firing, self.header.seq + 1) }
+    }
+
+    pub(super) fn telling(&mut self, barrier: Barrier, id: &DocId) -> Result<Telling> {
+        if barrier.side == Side::Joining {
+            let Some(Joining { prefixes, replaced }) = absent_if_malformed(self.stored.get(&JOINING, &()))?
+            else {
+                return Ok(Telling::Gap);
+            };
+            if !replaced.iter().any(|prefix| id.starts_with(prefix.as_str()))
+                && self.is_followed_only_by(id, &prefixes)?
+            {
+                return Ok(Telling::Silent);
+            }
+        }
+        Ok(match barrier.side {
+            Side::Unknown => Telling::Gap,
+            _ if self.was_stuck_before(id, barrier.crossed_at)? => Telling::Gap,
+            Side::Skipping => Telling::Silent,
+            Side::Firing | Side::Joining => Telling::Told,
+        })
+    }
+
+    /// Takes the wave's changes off the record, and notes how it leaves the derived values.
+    pub(in crate::rules) fn advance_derived_values(&mut self, wave: &Wave, barrier: Barrier) -> Result<()> {
+        let is_closed = !wave.followed_are_current || self.header.derived_change > wave.seen;
+        self.consume_changes(wave.seen)?;
+        self.header.stale_count = wave.stale_count;
+        let all_are_current = self.header.derived_values_are_current();
+        self.set_barrier(if all_are_current { Barrier::default() } else { Barrier { is_closed, ..barrier } });
+        Ok(())
+    }
+}
