@@ -7,7 +7,10 @@ import { Panel, polled, type View } from "./view.js";
 type Member = Record<"name" | "role" | "machine" | "url" | "liveness", string> &
   Record<"up" | "draining" | "awaited" | "control", boolean> &
   Record<"shards" | "leads" | "spaces", number>;
-type Cluster = { nodes: Member[] } & Record<"shards" | "underReplicated" | "unreported" | "changing", number>;
+type Cluster = { nodes: Member[] } & Record<
+  "shards" | "groups" | "short" | "unreported" | "changing",
+  number
+>;
 
 function nodeRow({
   name,
@@ -43,14 +46,14 @@ function nodeRow({
   );
 }
 
-function drawCluster({ nodes, shards, underReplicated, unreported, changing }: Cluster) {
-  const short = underReplicated - unreported;
+function drawCluster({ nodes, shards, groups, short, unreported, changing }: Cluster) {
   const headings = ["Node", "State", "Role", "Machine", "Shard copies", "Leads", "Spaces"];
   return group(
     figures({
       "Nodes up": `${nodes.filter((node) => node.up).length} of ${nodes.length}`,
       Shards: count(shards),
-      "Short of copies": short > 0 ? badge(count(short), "warn") : "0",
+      "Groups, with control": count(groups),
+      "Groups short of copies": short > 0 ? badge(count(short), "warn") : "0",
       ...(unreported > 0 && { Unreported: badge(count(unreported), "warn") }),
       "Splitting or moving": count(changing),
     }),

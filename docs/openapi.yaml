@@ -539,7 +539,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [id, nodes, shards, underReplicated, unreported, changing]
+                required: [id, nodes, shards, groups, underReplicated, short, unreported, changing]
                 properties:
                   id: { type: [string, "null"], description: Null for a moment after the founding or an upgrade }
                   nodes:
@@ -561,7 +561,9 @@ paths:
                         leads: *count
                         spaces: *count
                   shards: *count
+                  groups: *count
                   underReplicated: *count
+                  short: *count
                   unreported: *count
                   changing: *count
         default: *error

@@ -8,10 +8,7 @@ use tidewell_model::cluster::Role;
 pub struct Cluster {
     pub id: Option<String>,
     pub nodes: Vec<Node>,
-    pub shards: u64,
     pub under_replicated: u64,
-    pub unreported: u64,
-    pub changing: u64,
 }
 
 #[derive(Deserialize)]

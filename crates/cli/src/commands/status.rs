@@ -9,7 +9,7 @@ use ureq::http::Method;
 
 use super::connection::Connection;
 use crate::client::Request;
-use crate::client::cluster::{Cluster, Node};
+use crate::client::cluster::Node;
 use crate::output;
 
 #[derive(clap::Args)]
@@ -19,6 +19,16 @@ pub struct Status {
     space: Option<Name>,
     #[command(flatten)]
     connection: Connection,
+}
+
+#[derive(Deserialize)]
+struct Cluster {
+    nodes: Vec<Node>,
+    shards: u64,
+    groups: u64,
+    short: u64,
+    unreported: u64,
+    changing: u64,
 }
 
 #[derive(Default, Deserialize)]
@@ -60,14 +70,11 @@ fn print_cluster(cluster: Cluster) -> Result<()> {
         [name, role.name().into(), machine, state, shards.to_string(), leads.to_string(), spaces.to_string()]
     };
     output::table([head].into_iter().chain(cluster.nodes.into_iter().map(row)))?;
-    let short = cluster.under_replicated - cluster.unreported;
-    let unreported =
-        Some(cluster.unreported).filter(|&count| count > 0).map(|count| format!("{count} unreported, "));
+    let Cluster { shards, groups, short, unreported, changing, .. } = cluster;
+    let unreported = if unreported > 0 { format!("{unreported} unreported, ") } else { String::new() };
     output::line(format!(
-        "\n{} shards, {short} without three current copies, {}{} being split or moved",
-        cluster.shards,
-        unreported.unwrap_or_default(),
-        cluster.changing
+        "\n{groups} groups ({shards} shards and the control group), {short} without three current copies, \
+         {unreported}{changing} being split or moved"
     ))?;
     if awaited.is_empty() {
         return Ok(());

@@ -4,6 +4,7 @@ mod doubles;
 mod fenced;
 mod lost_files;
 mod moves;
+mod status;
 mod undone_recovery;
 
 use std::fs;

@@ -70,7 +70,9 @@ pub async fn status(gateway: &Gateway, claims: &Claims) -> Answer {
         "id": status.id.map(|id| id.to_string()),
         "nodes": status.nodes.iter().map(show).collect::<Vec<_>>(),
         "shards": status.shards,
+        "groups": status.shards + 1,
         "underReplicated": status.under_replicated,
+        "short": status.under_replicated - status.unreported,
         "unreported": status.unreported,
         "changing": status.changing,
     })))
