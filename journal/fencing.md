@@ -6,7 +6,7 @@
 their old groups, the control group included, and acknowledged writes that the recovered cluster never saw. A copy learns
 of its removal only when it has no leader and asks around, and these had a leader.
 
-## Options
+## The first design, up to 0.3.0
 
 The first three were reasoned about, and not built.
 
@@ -19,18 +19,60 @@ The first three were reasoned about, and not built.
 
 The price: a shard whose only copies are on fenced stores stays lost when they wake, until [the operator salvages it](bugs/a-fenced-stores-data-could-not-be-recovered.md). Their folders are not touched.
 
-## Telling the old store from a new one under its name
+### Telling the old store from a new one under its name
 
 A disk has no identity, and a clock cannot be used. But a store that meets its fence either is empty or stops for good. So a
 running store that shows its own fence was empty at the time, and may stay. Each fence has a random stamp, since the same name can
 be lost twice.
 
-## Wrong guesses
+### Wrong guesses
 
 - **That the fence need not be saved**, since a restarted copy waits for all voters. The old side demotes the silent survivor
   within seconds, and then needs nobody.
 - **That a peer which has shown itself as empty need not be sought.** An open link is judged again by the badge of its handshake,
   which may date from before the founding. Only a badge that holds the fence ends the search.
+
+## Fences made by the heir
+
+The node that ran the survey made the fence, around the whole store, and every node was believed. So a fence could exist
+without a takeover, and outlast one. [One that spread late](bugs/a-recovery-ran-twice-and-fenced-a-store-again.md) stopped stores
+that had since started empty, and [an executor's](bugs/an-executor-fences-restored-stores.md) stopped restored stores. Both files
+say that no fix is left. They had looked only at the store's rule, and not at who makes a fence and what it says.
+
+Now the heir saves it, as the last step before it writes its new members, and it names the hashes taken over. A handshake comes before any
+data, so whoever has a copy from the heir's history heard of the fence first. A named store that holds a copy there *when it first hears* has it from
+another history, and stops. Any other takes the fence in. How late the fence comes no longer matters.
+
+Options marked *reasoned* were dropped for the counterexample, and not built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Which copies are from before? | Those of the store's incarnation that the heir knows (*reasoned*) | A lagging survivor knows only an older one. |
+| | Those below the takeover's generation (*reasoned*) | A survivor that is restored and takes over again reaches the same generation. Stores that followed its first takeover would go on beside it. |
+| | Those held when the store first hears of the fence's random stamp | Chosen. |
+| When is it made? | When the order arrives (*reasoned*) | A late order is called off, and its fence would stop a store that was refilled meanwhile. |
+| | In the group's record (*reasoned*) | Atomic, but it must outlast that copy and a corrupt state, so the map and the label would need it anyway. |
+| | Saved with those, just before the record | Chosen. A crash between the two leaves a fence around a group that is [halted](bugs/an-emptied-store-formed-a-majority-beside-a-slow-heir.md). |
+| Who judges the copies? | Both ends, from ranges in the badge (*reasoned*) | Every move would renew links. |
+| | The store itself. Others refuse it until it shows the fence | Chosen. A harmless store loses its links for one handshake. |
+| `cluster resume` has no heir | Each voter that goes on fences the groups in which it waited for the store | Chosen. |
+| Nor has a roll call that does without a store | The store that ends it makes the fence (*reasoned*) | It may crash, another's census is used, and its fence spreads late again. |
+| | The controller commits the fence in the map, with the census | Chosen. All get the same, or there is none. At first it did so also after a takeover of the control group. That second fence came 3 s late, and stopped a salvaged store in 3 of 5 tests. |
+| What is a copy of the control group? | Any map (*reasoned*) | An emptied store gets one from any survivor, before a slow heir has made its fence. |
+| | Also the group's rows and log | Built. In 5 of 300 seeds an emptied store was refilled between a census and its commit, and then stopped. |
+| | Whatever it had at its start, or a map with which a controller has admitted it | Chosen. |
+| An executor's fence | Executors keep none (*reasoned*) | They would send writes to woken stores that cannot reach the heir. |
+| | It pauses the store (*reasoned*) | After a restore the others wait for that store, so nobody could ever refute the fence. |
+| | It only refuses the link, and is dropped once an admitted store lacks it | Chosen. |
+| An heir is cut off, is named as lost itself, and returns | Believe it (*reasoned*) | Its fence stops the stores that have followed the second heir. |
+| | Believe no store that is itself kept out | Chosen. |
+
+A shard with no copy left has no heir, and now no fence: nothing has forked, and [a copy keeps its rows](bugs/a-salvaged-store-deleted-a-split-off-shards-last-rows.md)
+until it has seen later ones. So such a store needs a salvage only if it also holds something that was taken over. Earlier releases' fences cover everything, as they did.
+
+**Costs.** A lost store that meets only executors is refused, and not stopped. Each batch of takeovers renews the links, where a recovery did so once. Two sides of a cut that were
+each recovered without the other used to stop each other, and now refuse each other. An emptied store that is restarted before the control group's heir
+has told it is stopped, and must be emptied again. No controller has run by then, so it is in no group that was taken over.
 
 ## What cannot be had
 
@@ -40,3 +82,6 @@ command tells the operator to keep them off.
 
 Stores that were cut off together with the lost ones and not named are not fenced. If the old side has moved a majority of a
 group's copies onto them, that group goes on.
+
+If such a store has heard of a cut-off heir's fence, and another heir has taken the same group over, it brings that fence back when the cut ends.
+The group then has two histories that each gave up the other's stores, and a named store that follows either is stopped.

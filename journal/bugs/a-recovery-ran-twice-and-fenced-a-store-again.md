@@ -17,12 +17,12 @@
 
 **Cost.** A request to a node that stalls for 2 s must be repeated, which the command does.
 
-**Still open.** A node may make a fence and crash, stall or be cut off before it has told anyone. If the operator then recovers through another node and starts the store empty, the first fence stops that store when it spreads. The store's folder is left as it is. If that takes a group's majority, another recovery is needed, with its loss. This was found by reading, and is shown only by the test.
+**Left open in 0.3.0.** A node may make a fence and crash, stall or be cut off before it has told anyone. If the operator then recovers through another node and starts the store empty, the first fence stops that store when it spreads. The store's folder is left as it is. If that takes a group's majority, another recovery is needed, with its loss. This was found by reading, and is shown only by the test.
 
 **Rejected.** A stamp that follows from the earlier fences around the store, so that two recoveries make the same fence. Survivors that were restored from snapshots would make a fence again that the lost store already carries, and it would go on serving its old groups.
 
-No other rule for the store can do better. In both cases it carries one fence and is shown another, whose maker did not know the first, and it must stop in one case and go on in the other. Nor can the maker rule the case out: a recovery has no majority to decide by, so whichever node holds a fence first may be cut off with it. To stop is the safe side, since the folder stays whole. No fix is left to try.
+No other rule for the store can do better. In both cases it carries one fence and is shown another, whose maker did not know the first, and it must stop in one case and go on in the other. Nor can the maker rule the case out: a recovery has no majority to decide by, so whichever node holds a fence first may be cut off with it. To stop is the safe side, since the folder stays whole. No fix seemed left to try. That was wrong: see [fences made by the heir](../fencing.md#fences-made-by-the-heir).
 
-**Tests.** `a_repeat_that_has_crossed_its_answer_…`, `every_request_that_has_joined_a_survey_gets_its_answer`, `a_node_that_has_stalled_does_not_act_on_its_old_survey`; `known_issue_a_fence_that_spreads_late_…`.
+**Tests.** `a_repeat_that_has_crossed_its_answer_…`, `every_request_that_has_joined_a_survey_gets_its_answer`, `a_node_that_has_stalled_does_not_act_on_its_old_survey`; `a_fence_that_spreads_late_…`.
 
 **Seen to fail.** Each of the first three fails without its part of the fix. With the fix, the first script passed 100 of 100 runs, no second fence was logged in 60, and the stall did no harm in 5.

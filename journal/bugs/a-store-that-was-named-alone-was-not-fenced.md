@@ -15,3 +15,5 @@
 **Tests.** `a_named_store_is_fenced_if_the_other_members_were_fenced_earlier`. The tests in `repairs/fenced.rs` check the new field. `the_members_of_a_shard_with_no_survivor_are_fenced_…` had been narrowed to one shard, and looks at the whole map again.
 
 **Seen to fail.** Of the tests of the fix for salvaged copies, `the_members_of_a_shard_with_no_survivor_are_fenced_…` fails if fencing depends on how many stores answer, as it did before, or if a dry run fences. `a_copy_is_superseded_…` fails if no copy is superseded, or one is in a dry run, across a gap, or by the control group's leader. Both passed when the member ignored their results, and when `cluster resume` superseded a copy. `a_recovery_that_takes_nothing_over_fences_…` and `only_a_recovery_tells_a_store_that_its_copy_is_superseded` were added, and fail in those cases.
+
+**Later.** Once copies kept such rows by themselves, [only heirs made fences](../fencing.md#fences-made-by-the-heir). This rule went with its tests, and `a_named_store_whose_copies_nobody_took_over_…` plays the case.

@@ -1,6 +1,6 @@
 # An executor that keeps running fences the stores that come back from snapshots
 
-**Found by** a tester of the operator's tools. The manual is mended, and the behaviour stays.
+**Found by** a tester of the operator's tools. 0.3.0 only mended the manual. [Fences made by the heir](../fencing.md#fences-made-by-the-heir) ended it later, and the known issue's test became `an_executor_that_outlives_a_restore_stops_no_store_…`.
 
 **How it shows.** All stores are put back to before a `cluster recover` or `cluster resume`. The manual said that executors may keep running. Each store that had been fenced exits at its first handshake with one, and saves the fence. The others wait for it, and nothing serves. Its last words advised emptying it, which loses what only its snapshot had.
 

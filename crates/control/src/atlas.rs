@@ -10,12 +10,14 @@ use tidewell_model::routing::Route;
 use tidewell_model::{NodeId, ShardId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::badge::Fence;
+use crate::fence::{Fence, whole_store};
 
 /// The control group has yet to publish anything.
 pub(crate) const GENESIS_VERSION: u64 = 1;
-/// Leads every stored entry and the saved map.
+/// Leads every stored entry, and the saved maps of releases up to 0.3.0.
 const FORMAT: u8 = 1;
+/// Leads the saved map.
+const FILE_FORMAT: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Key {
@@ -26,6 +28,7 @@ pub(crate) enum Key {
     Cluster,
     Era,
     Absence(NodeId),
+    Fence(NodeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +48,8 @@ pub(crate) enum Entry {
     Era(Era),
     /// A store's latest.
     Absence(NodeId, Absence),
+    /// The latest around a store that a roll call did without.
+    Fence(Fence),
 }
 
 /// A time in which a store was down and had no vote, so that no roll call need wait for it. The later is the greater.
@@ -66,6 +71,7 @@ impl Entry {
             Self::Cluster(_) => Key::Cluster,
             Self::Era(_) => Key::Era,
             Self::Absence(node, _) => Key::Absence(*node),
+            Self::Fence(fence) => Key::Fence(fence.store.id()),
         }
     }
 
@@ -86,6 +92,12 @@ pub(crate) struct Delta {
 }
 
 impl Delta {
+    pub fn fences(&self) -> Vec<Fence> {
+        let fence =
+            |(_, entry): &(u64, Entry)| if let Entry::Fence(it) = entry { Some(it.clone()) } else { None };
+        self.entries.iter().filter_map(fence).collect()
+    }
+
     pub fn version(&self) -> u64 {
         self.entries.iter().map(|(version, _)| *version).max().unwrap_or(0)
     }
@@ -124,7 +136,8 @@ pub struct Atlas {
 impl Atlas {
     /// With a checksum: a wrong version or generation would outrank every true one, and spread to other nodes.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = encode(&(self.since(0), &self.fences, self.is_fenced));
+        let saved = (FILE_FORMAT, self.since(0), &self.fences, self.is_fenced);
+        let mut bytes = postcard::to_stdvec(&saved).expect("the map encodes into memory");
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes
     }
@@ -132,13 +145,12 @@ impl Atlas {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, AtlasError> {
         let checked = bytes.split_last_chunk().filter(|(map, sum)| xxh3_64(map).to_le_bytes() == **sum);
         let (bytes, _) = checked.ok_or(AtlasError::WrongChecksum)?;
-        let mut atlas = Self::default();
-        let (delta, rest) = decode_first(bytes)?;
+        let (delta, fences, is_fenced) = match bytes {
+            [FILE_FORMAT, rest @ ..] => postcard::from_bytes(rest)?,
+            _ => decode_earlier_file(bytes)?,
+        };
+        let mut atlas = Self { fences, is_fenced, ..Self::default() };
         atlas.apply(delta);
-        // A map that was saved before there were fences ends here.
-        if !rest.is_empty() {
-            (atlas.fences, atlas.is_fenced) = postcard::from_bytes(rest)?;
-        }
         Ok(atlas)
     }
 
@@ -303,7 +315,7 @@ impl Atlas {
                 Entry::Shard(route) => change.routes.push(route),
                 Entry::Control(members) => change.control = Some(members),
                 Entry::ControlGeneration(generation) => change.control_generation = generation,
-                Entry::Cluster(_) | Entry::Era(_) | Entry::Absence(..) => {}
+                Entry::Cluster(_) | Entry::Era(_) | Entry::Absence(..) | Entry::Fence(_) => {}
             }
         }
         change
@@ -348,6 +360,15 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 
 pub(crate) fn decode<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Result<T, AtlasError> {
     decode_first(bytes).map(|(value, _)| value)
+}
+
+fn decode_earlier_file(bytes: &[u8]) -> Result<(Delta, Vec<Fence>, bool), AtlasError> {
+    let (delta, rest) = decode_first(bytes)?;
+    // A map that was saved before there were fences ends here.
+    let (fences, is_fenced): (Vec<_>, _) =
+        if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest)? };
+    let upgrade = |(cluster, store, stamp)| Fence { cluster, store, stamp, ground: whole_store() };
+    Ok((delta, fences.into_iter().map(upgrade).collect(), is_fenced))
 }
 
 fn decode_first<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Result<(T, &[u8]), AtlasError> {

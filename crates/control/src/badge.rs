@@ -4,17 +4,10 @@
 //! under its name. Both ends apply the same rule to the same two badges.
 
 use serde::{Deserialize, Serialize};
-use tidewell_model::cluster::{ClusterId, NodeInfo};
+use tidewell_model::cluster::ClusterId;
 use tidewell_model::{Name, NodeId};
 
-/// Keeps out a store that the operator has named as lost. It may only be stalled, and still lead its old groups.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Fence {
-    pub cluster: ClusterId,
-    pub store: NodeInfo,
-    /// Random, since a store may be lost, start empty, and be lost again.
-    pub stamp: u64,
-}
+use crate::fence::{Fence, Ground};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Badge {
@@ -22,11 +15,15 @@ pub struct Badge {
     pub(crate) cluster: Option<ClusterId>,
     /// The stores in its map, while that is the first. The id is only a proposal until then.
     pub(crate) founders: Vec<NodeId>,
+    pub(crate) is_store: bool,
     /// It has neither a map nor a copy of a group.
     pub(crate) is_empty: bool,
-    /// The fences that it knows. One around its own name is here only if it was empty when it heard of it, or
-    /// has since been cut down to shards that nobody took over.
+    /// The fences that it knows. One around its own name is here only if it held nothing on that ground when it
+    /// heard of it, or has since been cut down to shards that nobody took over.
     pub(crate) fences: Vec<Fence>,
+    /// The ground of its copies. It is not shown, so that no link need be renewed when a copy moves.
+    #[serde(skip)]
+    pub(crate) held: Vec<Ground>,
 }
 
 /// What a store keeps with its data as well as in its map, which it may lose.
@@ -49,7 +46,7 @@ impl Allegiance {
 pub enum Objection {
     #[error("that node is of the cluster {theirs}, and this one of {ours}; check --seed and --data")]
     OtherCluster { ours: ClusterId, theirs: ClusterId },
-    #[error("{0} was named as lost to `tidewell cluster recover`, and is fenced")]
+    #[error("{0} was named as lost, and has yet to show that it has no copy from before that")]
     Fenced(Name),
 }
 
@@ -75,9 +72,16 @@ impl Badge {
         fence.map(|fence| Objection::Fenced(fence.store.name.clone()))
     }
 
-    /// Whether the node that shows `theirs` has fenced `me`.
-    pub fn is_fenced_by(&self, me: NodeId, theirs: &Self) -> bool {
-        theirs.fence_around(me, self).is_some()
+    /// Whether `me` must stop for good, on the word of `peer`.
+    pub fn is_fenced_by(&self, me: NodeId, peer: NodeId, theirs: &Self) -> bool {
+        theirs.is_store
+            && !self.keeps_out(peer, theirs)
+            && theirs.fences.iter().any(|fence| self.is_stopped_by(me, fence))
+    }
+
+    /// Whether a fence in this badge names `peer`, which does not show it.
+    pub fn keeps_out(&self, peer: NodeId, theirs: &Self) -> bool {
+        self.fence_around(peer, theirs).is_some()
     }
 
     /// Whether a link may stay after this badge has changed, without both ends showing theirs again.
@@ -92,11 +96,15 @@ impl Badge {
     }
 
     fn fence_around(&self, node: NodeId, badge: &Self) -> Option<&Fence> {
-        self.fences.iter().find(|fence| badge.is_barred_by(node, fence))
+        self.fences.iter().find(|fence| badge.is_kept_out_by(node, fence))
     }
 
-    pub(crate) fn is_barred_by(&self, me: NodeId, fence: &Fence) -> bool {
+    pub(crate) fn is_kept_out_by(&self, me: NodeId, fence: &Fence) -> bool {
         fence.store.id() == me && !self.is_empty && self.is_within(fence) && !self.fences.contains(fence)
+    }
+
+    pub(crate) fn is_stopped_by(&self, me: NodeId, fence: &Fence) -> bool {
+        self.is_kept_out_by(me, fence) && fence.covers_any(&self.held)
     }
 
     /// Whether the fence may be of this node's cluster.
@@ -107,9 +115,10 @@ impl Badge {
 
 #[cfg(test)]
 mod tests {
-    use tidewell_model::cluster::Role;
+    use tidewell_model::cluster::{NodeInfo, Role};
 
     use super::*;
+    use crate::fence::whole_store;
 
     fn store() -> NodeInfo {
         let name = "store-1".parse().unwrap();
@@ -124,7 +133,7 @@ mod tests {
     }
 
     fn of(cluster: ClusterId) -> Badge {
-        Badge { cluster: Some(cluster), ..Badge::default() }
+        Badge { cluster: Some(cluster), is_store: true, held: whole_store(), ..Badge::default() }
     }
 
     /// Whether the store, with the first badge, is linked to another node.
@@ -158,13 +167,17 @@ mod tests {
     fn a_fence_holds_against_all_but_a_store_that_was_empty_when_it_met_it() {
         let cluster = ClusterId::of_a_new_cluster(1);
         let knowing = |stamps: &[u64]| Badge {
-            fences: stamps.iter().map(|&stamp| Fence { cluster, store: store(), stamp }).collect(),
+            fences: stamps
+                .iter()
+                .map(|&stamp| Fence { cluster, store: store(), stamp, ground: whole_store() })
+                .collect(),
             ..of(cluster)
         };
         let (empty, without_map) = (Badge { is_empty: true, ..Badge::default() }, Badge::default());
         assert!(links(&empty, &knowing(&[1])) && links(&knowing(&[1]), &knowing(&[1])));
         assert!(!links(&of(cluster), &knowing(&[1])) && !links(&without_map, &knowing(&[1])));
         assert!(!links(&knowing(&[1]), &knowing(&[1, 2])));
-        assert!(!of(ClusterId::of_a_new_cluster(3)).is_fenced_by(store().id(), &knowing(&[1])));
+        assert!(!of(ClusterId::of_a_new_cluster(3)).is_fenced_by(store().id(), NodeId(2), &knowing(&[1])));
+        assert!(of(cluster).is_fenced_by(store().id(), NodeId(2), &knowing(&[1])));
     }
 }

@@ -13,6 +13,7 @@ use tidewell_model::storage::HashRange;
 use tidewell_model::{NodeId, ShardId, SpaceHash};
 
 use crate::atlas::{Atlas, Delta};
+use crate::fence::Fence;
 use crate::protocol::Holding;
 
 /// The result of a roll call.
@@ -21,15 +22,17 @@ pub struct Census {
     /// The newest, whole.
     pub(crate) map: Delta,
     pub(crate) copies: Copies,
+    /// Around the stores that it did without. They hold only once a controller has put them in the map.
+    pub(crate) fences: Vec<Fence>,
     /// The control group's latest generation, and its members.
     pub control: (u64, Vec<NodeId>),
 }
 
 impl Census {
-    pub(crate) fn new(map: &Atlas, copies: Copies) -> Self {
+    pub(crate) fn new(map: &Atlas, copies: Copies, fences: Vec<Fence>) -> Self {
         let held = copies.0.get(&CONTROL_GROUP).map(|copy| (copy.generation, copy.replicas.clone()));
         let control = held.unwrap_or_default().max((map.control_generation(), map.control().to_vec()));
-        Self { map: map.since(0), copies, control }
+        Self { map: map.since(0), copies, fences, control }
     }
 }
 

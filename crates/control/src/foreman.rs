@@ -6,13 +6,21 @@
 
 use std::collections::BTreeMap;
 
+use tidewell_model::cluster::CONTROL_GROUP;
+use tidewell_model::storage::HashRange;
 use tidewell_model::{BootId, Message, Millis, NodeId, ShardId, SpaceHash};
 
 use crate::census::Census;
+use crate::fence::Ground;
 use crate::protocol::{Bequest, Holding, Order, ShardReport, ToForeman, ToMember, divides};
 
 /// The controller repeats an order with each answer for as long as it stands.
 const ORDER_LIFETIME: Millis = 10_000;
+/// The member's inbox may have been full.
+const TELL_AGAIN_AFTER: Millis = 1_000;
+
+/// A store that was named as lost, and a group that is about to be taken over.
+type Forfeit = (NodeId, ShardId, HashRange);
 
 /// A step may be refused or lost. It then comes again.
 #[derive(Debug, PartialEq, Eq)]
@@ -31,16 +39,28 @@ pub enum Step {
 #[derive(Debug)]
 pub enum Errand {
     Reply(Box<Message>),
+    /// For this store's own member.
+    Tell(Box<Message>),
     TakeOver(Bequest),
+    Fenced(Vec<Forfeit>),
     Absent(Vec<NodeId>),
     Census(Box<Census>),
-    Resume { boot: BootId, without: Vec<NodeId> },
+    Resume {
+        boot: BootId,
+        without: Vec<NodeId>,
+    },
     Superseded(ShardId),
 }
 
 #[derive(Debug, Default)]
 pub struct Foreman {
     orders: BTreeMap<ShardId, (Order, Millis)>,
+    /// What the member was last told of this store's copies of shards.
+    held: Vec<Ground>,
+    /// The fences that it has been asked to save, with their stamp.
+    unsaved: Option<(u64, Vec<Forfeit>)>,
+    tell_at: Millis,
+    stamps_drawn: u64,
 }
 
 impl Foreman {
@@ -65,9 +85,51 @@ impl Foreman {
                     |copy: &Holding| copy.route.shard == group && copy.route.generation > generation;
                 (!holdings().iter().any(has_gone_on)).then_some(Errand::TakeOver(bequest))
             }
-            ToForeman::Resume { boot, without } => Some(Errand::Resume { boot, without }),
+            ToForeman::Resume { boot, without } => {
+                let mut lost = Vec::new();
+                for Holding { route, awaited, .. } in holdings().into_iter().filter(|copy| copy.boot == boot)
+                {
+                    let named = awaited.into_iter().filter(|store| without.contains(store));
+                    lost.extend(named.map(|store| (store, Ground::of(route.shard, route.range))));
+                }
+                let (stamp, once_saved) = (self.draw_stamp(boot), ToForeman::DoWithout { boot, without });
+                Some(Errand::Tell(Box::new(ToMember::Fence { stamp, lost, once_saved }.into())))
+            }
+            ToForeman::DoWithout { boot, without } => Some(Errand::Resume { boot, without }),
+            ToForeman::Fenced(stamp) => {
+                self.unsaved.take_if(|it| it.0 == stamp).map(|it| Errand::Fenced(it.1))
+            }
             ToForeman::Superseded(group) => Some(Errand::Superseded(group)),
         }
+    }
+
+    /// What this store's member must hear: which copies it `holds`, and the fences that its takeovers wait for.
+    pub fn news_for_member(
+        &mut self,
+        now: Millis,
+        boot: BootId,
+        holds: impl Iterator<Item = (ShardId, HashRange)>,
+        wanted: Vec<Forfeit>,
+    ) -> Vec<Message> {
+        let shards = holds.filter(|&(group, _)| group != CONTROL_GROUP);
+        let held = Vec::from_iter(shards.map(|(group, range)| Ground::of(group, range)));
+        if self.unsaved.is_none() && !wanted.is_empty() {
+            self.unsaved = Some((self.draw_stamp(boot), wanted));
+        } else if held == self.held && now < self.tell_at {
+            return Vec::new();
+        }
+        (self.held, self.tell_at) = (held, now + TELL_AGAIN_AFTER);
+        let fences = self.unsaved.iter().map(|(stamp, all)| ToMember::Fence {
+            stamp: *stamp,
+            lost: all.iter().map(|&(store, group, range)| (store, Ground::of(group, range))).collect(),
+            once_saved: ToForeman::Fenced(*stamp),
+        });
+        fences.chain([ToMember::Held(self.held.clone())]).map(Message::from).collect()
+    }
+
+    fn draw_stamp(&mut self, boot: BootId) -> u64 {
+        self.stamps_drawn += 1;
+        boot.wrapping_add(self.stamps_drawn)
     }
 
     pub fn has_order(&self, group: ShardId) -> bool {

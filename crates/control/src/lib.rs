@@ -9,6 +9,7 @@ mod atlas;
 mod badge;
 mod census;
 mod controller;
+mod fence;
 mod foreman;
 mod genesis;
 mod member;

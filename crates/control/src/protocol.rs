@@ -9,8 +9,8 @@ use tidewell_model::storage::HashRange;
 use tidewell_model::{ApiError, BootId, Message, NodeId, ShardId, SpaceHash};
 
 use crate::atlas::Delta;
-use crate::badge::Fence;
 use crate::census::Census;
+use crate::fence::{Fence, Ground};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToMember {
@@ -74,27 +74,25 @@ pub(crate) enum ToMember {
     Farewell,
     /// From the store's own steering, for as long as it needs a `Census`.
     CallRoll,
-    /// No roll call is to wait for these stores, which the fences keep out.
-    Excuse {
-        fences: Vec<Fence>,
-        stores: BTreeSet<NodeId>,
-    },
+    /// The operator's word that a roll call may do without these stores.
+    Excuse(BTreeSet<NodeId>),
     Answer {
         number: u64,
         answer: Result<Answer, ApiError>,
     },
-    /// All that the sender knows.
+    /// Only causes a handshake.
+    Knock,
+    /// From an executor that has met a store without one of its fences.
+    ShowFences,
+    /// The answer: all that stand.
     Fences(Vec<Fence>),
-    /// For the foreman, once the fences are saved.
-    TakeOver {
-        fences: Vec<Fence>,
-        bequest: Bequest,
-    },
-    /// Likewise.
-    Resume {
-        fences: Vec<Fence>,
-        boot: BootId,
-        without: Vec<NodeId>,
+    /// From the store's own foreman: the ground of its copies of shards.
+    Held(Vec<Ground>),
+    /// Likewise, before it goes on without some stores. The same stamp makes the same fences.
+    Fence {
+        stamp: u64,
+        lost: Vec<(NodeId, Ground)>,
+        once_saved: ToForeman,
     },
     /// In place of an answer: the control group cannot go on without these stores.
     Awaiting {
@@ -180,6 +178,13 @@ pub(crate) enum ToForeman {
         boot: BootId,
         without: Vec<NodeId>,
     },
+    /// The same, once the fences for it are saved.
+    DoWithout {
+        boot: BootId,
+        without: Vec<NodeId>,
+    },
+    /// The fences with this stamp are saved, so their takeovers may be.
+    Fenced(u64),
     /// Each hash in the range of the store's copy has a leader.
     Superseded(ShardId),
 }
@@ -195,6 +200,8 @@ pub struct Bequest {
     pub parts: Vec<(ShardId, HashRange)>,
     /// The stores that have answered the survey, unless it has parts.
     pub running: Vec<NodeId>,
+    /// The nodes that the operator has named.
+    pub lost: Vec<NodeId>,
 }
 
 /// A state for a group to reach. It may be given any number of times, to any leader of the group.
@@ -310,6 +317,8 @@ pub struct Holding {
     pub is_recovering: bool,
     /// It is of the control group, and waits for these stores to answer its roll call.
     pub absent: Vec<NodeId>,
+    /// The silent voters that keep it out of a group without a leader, if it is a voter itself.
+    pub awaited: Vec<NodeId>,
     /// It has not started empty, and is not known to have forgotten anything.
     pub seems_sound: bool,
     pub boot: BootId,

@@ -81,6 +81,11 @@ fn a_recovered_cluster_seeks_out_and_fences_the_stores_that_were_only_stalled() 
 }
 
 #[test]
+fn a_troubled_recovery_stops_no_emptied_store_and_loses_no_later_write() {
+    run_all(0..60, tidewell_lab::sim::run_troubled_recovery);
+}
+
+#[test]
 fn groups_whose_copies_are_all_older_than_the_map_go_on_at_the_operators_word() {
     run_all(0..20, run_copies_behind_the_map);
 }
@@ -98,6 +103,11 @@ fn splits_that_only_the_map_remembers_are_made_again_at_the_operators_word() {
 #[test]
 fn a_shard_with_no_copy_left_comes_back_from_a_running_store_that_missed_its_split() {
     run_all(0..8, tidewell_lab::sim::run_return_after_missed_splits);
+}
+
+#[test]
+fn a_named_store_whose_copies_nobody_took_over_brings_a_shard_back_without_a_salvage() {
+    run_all(0..6, tidewell_lab::sim::run_return_of_a_named_store);
 }
 
 #[test]

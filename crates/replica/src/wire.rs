@@ -181,6 +181,8 @@ pub(crate) struct Probe {
     /// The sender is a founder, and waits for the receiver to take part too.
     pub is_founding: bool,
     pub ticket: Ticket,
+    /// The sender is taking the group over: the receiver is to take no part until it is shown this generation.
+    pub halt: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -299,6 +301,7 @@ impl Message {
             Self::Raft { term, .. } if !(1..MAX_COUNT).contains(term) => false,
             Self::Raft { term, message: RaftMessage::Append(append) } => append.is_valid(*term),
             Self::Raft { message: RaftMessage::Rejected { hint, .. }, .. } => hint.is_valid(),
+            Self::Probe(probe) => probe.halt < Some(MAX_COUNT),
             Self::Answer(answer) => {
                 answer.term < MAX_COUNT
                     && answer.rumour.members.len() <= MAX_MEMBERS

@@ -89,10 +89,9 @@ Whatever only the lost copies had is gone: as a rule the last moments before the
 survivor missed if it was behind. That may include acknowledged events, writes and idempotency keys, and
 effects to or from those spaces may be repeated, dropped or held up.
 
-Make sure that the lost stores are off, and stay so. One that is only stalled or cut off is fenced, with all
-its data, from its first contact with the recovered cluster, which keeps trying to reach it. Until then only
-you can keep it off: such stores may acknowledge writes that then vanish. Afterwards retire them with
-`tidewell cluster remove`.";
+Make sure that the lost stores are off, and stay so. One that is only stalled or cut off is fenced from its
+first contact with the recovered stores, which keep trying to reach it. Until then only you can keep it off:
+such stores may acknowledge writes that then vanish. Afterwards retire them with `tidewell cluster remove`.";
 
 #[derive(clap::Args)]
 #[command(after_help = WHAT_MAY_BE_LOST)]
@@ -143,8 +142,10 @@ impl Recover {
             }
         }
         match fenced.filter(|_| self.accept_data_loss && !self.connection.json).as_deref() {
-            Some([]) => output::line("\nThis run has fenced no store.")?,
-            Some(stores) => output::line(format!("\nThis run has fenced {}.", stores.join(", ")))?,
+            Some([]) => output::line("\nThis run fences no store.")?,
+            Some(stores) => {
+                output::line(format!("\nThe survivors fence {} as they go on.", stores.join(", ")))?
+            }
             None => {}
         }
         let left = groups.iter().filter(|it| it.survivors.is_empty() || !it.silent.is_empty()).count();
@@ -156,7 +157,7 @@ impl Recover {
         if !silent.is_empty() {
             format!("waits for {}: start them, or name them with --lost", silent.join(", "))
         } else if survivors.is_empty() {
-            "has no usable copy left: if a lost store's disk turns up, see `tidewell cluster salvage --help`"
+            "has no usable copy left: start a lost store whose disk turns up, and if it exits, see `tidewell cluster salvage --help`"
                 .into()
         } else {
             format!(

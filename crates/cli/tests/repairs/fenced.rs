@@ -25,7 +25,7 @@ pub async fn recover(client: &Client, lost: &[&str]) -> Result<Vec<String>> {
     until("the survivors to take over", async || {
         let mut answer = client.call::<Value>(&request).await?;
         groups = serde_json::from_value::<Vec<Value>>(answer["groups"].take())?;
-        if groups.iter().any(|group| group["silent"] == json!([])) {
+        if groups.iter().any(|group| group["silent"] == json!([]) && group["survivors"] != json!([])) {
             assert_eq!(answer["fenced"].as_array().map(Vec::len), Some(lost.len()), "{answer}");
         }
         let is_controlled = client.send(0, &Request::get("/v1/cluster")).await?.status == 200;

@@ -6,7 +6,7 @@ use tidewell_lab::client::Request;
 use tidewell_lab::local::{LocalCluster, Role};
 
 use crate::fenced::recover;
-use crate::{await_exit, await_ready, client_of, start};
+use crate::{await_ready, client_of, start};
 
 const STORES: [&str; 3] = ["node-1", "node-2", "node-3"];
 
@@ -30,31 +30,29 @@ fn put_back(cluster: &mut LocalCluster) -> Result<()> {
     cluster.restart_killed()
 }
 
-#[tokio::test]
-async fn a_restore_undoes_a_recovery_once_the_executors_are_stopped_too() -> Result<()> {
-    let (mut cluster, executor) = restore_after_a_recovery().await?;
-    ensure!(await_exit(&mut cluster, "node-2").await?.contains("stop all nodes, executors too"));
-    cluster.kill_all()?;
-    put_back(&mut cluster)?;
-    for node in STORES.into_iter().chain([executor.as_str()]) {
-        await_ready(&cluster, node).await?;
+async fn check_all_serve(cluster: &mut LocalCluster, executor: &str) -> Result<()> {
+    for node in STORES.into_iter().chain([executor]) {
+        await_ready(cluster, node).await?;
     }
-    ensure!(client_of(&cluster, &executor)?.get("shop", "note").await? == "kept");
+    // The executor must go through the stores that it knew as fenced.
+    cluster.kill("node-1")?;
+    ensure!(client_of(cluster, executor)?.get("shop", "note").await? == "kept");
     cluster.check_health()
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the restored store is fenced")]
-async fn known_issue_an_executor_that_outlives_a_restore_keeps_its_fences() {
-    let (cluster, _) = restore_after_a_recovery().await.unwrap();
-    let client = client_of(&cluster, "node-2").unwrap();
-    let is_ready = async || client.send(0, &Request::get("/readyz")).await.is_ok_and(|it| it.status == 200);
-    until("the store to serve or stop", async || Ok(!cluster.is_running("node-2") || is_ready().await))
-        .await
-        .unwrap();
-    let log = std::fs::read_to_string(cluster.log_path("node-2")).unwrap();
-    assert!(
-        !log.contains("error: this store was named as lost"),
-        "known issue: the restored store is fenced"
-    );
+async fn a_restore_undoes_a_recovery_once_the_executors_are_stopped_too() -> Result<()> {
+    let (mut cluster, executor) = restore_after_a_recovery().await?;
+    cluster.kill_all()?;
+    put_back(&mut cluster)?;
+    check_all_serve(&mut cluster, &executor).await
+}
+
+#[tokio::test]
+async fn an_executor_that_outlives_a_restore_stops_no_store_and_drops_its_fences() -> Result<()> {
+    let (mut cluster, executor) = restore_after_a_recovery().await?;
+    let has_dropped =
+        async || Ok(std::fs::read_to_string(cluster.log_path(&executor))?.contains("dropping a fence"));
+    until("the executor to drop its fences", has_dropped).await?;
+    check_all_serve(&mut cluster, &executor).await
 }

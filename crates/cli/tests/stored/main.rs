@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewell_lab::chaos::{end_load_faults, until};
 use tidewell_lab::client::{Client, Method, Request};
-use tidewell_lab::local::{LocalCluster, Options};
+use tidewell_lab::local::{LocalCluster, Options, folder};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidewell");
 
@@ -47,6 +47,25 @@ async fn a_folder_of_format_2_opens_whole() {
 async fn a_folder_of_format_3_opens_whole() {
     let dir = unpack(3);
     check_all_is_there(&start(Some(&dir))).await;
+}
+
+#[tokio::test]
+async fn fences_of_format_3_stop_the_lost_folders_and_not_those_that_started_empty() {
+    let dir = unpack("3-fences");
+    let options = Options { binary: Some(BINARY.into()), dir: Some(dir.path().into()), ..Options::default() };
+    let mut cluster = LocalCluster::start(options).unwrap();
+    let client = Client::new(&cluster.urls(), &cluster.token).unwrap();
+    until("three copies", async || Ok(client.cluster().await?.is_settled())).await.unwrap();
+    assert_eq!(client.get("shop", "note").await.unwrap(), "kept");
+    cluster.check_health().unwrap();
+    for (store, lost) in [("node-3", "unaware"), ("node-2", "fenced")] {
+        cluster.kill(store).unwrap();
+        folder::mirror(&dir.path().join(lost), &cluster.node(store).data).unwrap();
+        cluster.restart(store).unwrap();
+        until("the store to stop", async || Ok(!cluster.is_running(store))).await.unwrap();
+        let said = std::fs::read_to_string(cluster.log_path(store)).unwrap();
+        assert!(said.contains("error: this store was named as lost"), "{said}");
+    }
 }
 
 #[tokio::test]

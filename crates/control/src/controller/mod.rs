@@ -99,10 +99,11 @@ impl Controller {
             let entries = nodes.chain(shards).chain(genesis.control.clone().map(Entry::Control));
             entries.for_each(|entry| controller.store(txn, entry));
         }
-        if let Some(Census { copies, .. }) = census {
+        if let Some(Census { copies, fences, .. }) = census {
             mark!("a controller takes in what every store knows");
             let routes = copies.news_for(&controller.atlas).into_iter().map(Entry::Shard);
-            routes.chain([Entry::Era(Era::of(term))]).for_each(|entry| controller.store(txn, entry));
+            let news = routes.chain(fences.iter().cloned().map(Entry::Fence));
+            news.chain([Entry::Era(Era::of(term))]).for_each(|entry| controller.store(txn, entry));
         }
         Ok(Some(controller))
     }

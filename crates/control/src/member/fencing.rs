@@ -1,22 +1,45 @@
-//! Fencing: keeping the stores that were given up for lost from ever serving again.
+//! Fencing: keeping the copies that the cluster has gone on without from ever serving again.
 //!
-//! The fences are a grow-only set, which needs no control group. The node that runs the recovery sends them to all
-//! others, an heir saves them before it takes over, and every handshake passes them on. A fenced store learns of
-//! its fence from the first handshake with any node that knows it, saves that and stops. Stalled stores could
-//! serve each other without such a handshake, so the recovered cluster keeps dialling them.
+//! The store that goes on makes the fence, and saves it first. Fences spread by handshakes alone, which come before
+//! any data. So whoever has got a copy from the heir has heard of its fence before, and a named store that holds one
+//! when it first hears has it from another history. It saves that and stops. Any other takes the fence in and goes on.
+//!
+//! Two kinds of node are not believed. An executor may have outlived a restore, so it only refuses links. A store that
+//! is itself kept out may have made fences in the history that was given up.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use tidewell_model::cluster::ClusterId;
-use tidewell_model::{Millis, Name, NodeId};
+use tidewell_model::{Millis, NodeId};
 
 use super::{Member, MemberAction};
 use crate::atlas::GENESIS_VERSION;
-use crate::badge::{Allegiance, Badge, Fence};
-use crate::protocol::{ToForeman, ToMember};
+use crate::badge::{Allegiance, Badge};
+use crate::fence::{Fence, Ground};
+use crate::protocol::ToMember;
 
 const SEEK_EVERY: Millis = 250;
 /// Its operator has had time to see to it.
 const SEEK_RETIRED_EVERY: Millis = 2_000;
+
+#[derive(Debug, Default)]
+pub(super) struct Fencing {
+    /// It had a map or a copy at its start.
+    pub has_past: bool,
+    /// The ground of this store's copies of shards, once its foreman has told.
+    held: Option<Vec<Ground>>,
+    /// The fences, by store and stamp, that their stores have since taken in.
+    harmless: BTreeSet<(NodeId, u64)>,
+    /// Likewise, those that this start has made for the control group.
+    made_for_control: BTreeSet<(NodeId, u64)>,
+    /// The stores that were kept out at their last handshake.
+    kept_out: BTreeSet<NodeId>,
+    /// A store has lacked one of this executor's fences since it last heard which of them stand.
+    has_doubt: bool,
+    seek_at: Millis,
+}
 
 impl Member {
     /// What this node shows in a handshake.
@@ -24,12 +47,16 @@ impl Member {
         let settled = self.settled_cluster();
         let is_first = self.atlas.version() == GENESIS_VERSION && settled.is_none();
         let is_shown = |fence: &&Fence| !self.atlas.is_fenced || fence.store.id() != self.info.id();
+        // Until a controller admits a store that has started empty, it has only what any newcomer is given.
+        let own_map = (self.fencing.has_past || self.has_current_map()).then_some(Ground::Control);
         Badge {
             cluster: settled.or(self.atlas.cluster()),
             founders: self.atlas.nodes().take_while(|_| is_first).map(|(info, _)| info.id()).collect(),
+            is_store: self.info.role.stores(),
             is_empty: !self.has_map() && !self.holds_copies,
             // A fenced store keeps its own fence for a salvage, and must not show it before.
             fences: self.atlas.fences.iter().filter(is_shown).cloned().collect(),
+            held: self.fencing.held.iter().flatten().copied().chain(own_map).collect(),
         }
     }
 
@@ -66,24 +93,39 @@ impl Member {
     }
 
     /// A node has shown its badge, whether or not the link was then refused.
-    pub fn shown(&mut self, peer: NodeId, badge: &Badge) {
-        self.hear_of_fences(&badge.fences);
-        let own = badge.fences.iter().filter(|fence| fence.store.id() == peer);
-        self.harmless.extend(own.map(|fence| (peer, fence.stamp)));
+    pub fn shown(&mut self, peer: NodeId, theirs: &Badge) {
+        let (me, ours) = (self.info.id(), self.badge());
+        self.fencing.has_doubt |= theirs.is_store && ours.fences.iter().any(|it| !theirs.fences.contains(it));
+        if self.atlas.is_fenced {
+            self.stay_fenced(&theirs.fences);
+        } else if ours.keeps_out(peer, theirs) {
+            self.fencing.kept_out.insert(peer);
+            // Or two stores that were named on different ground would keep each other out for good.
+            let is_harmless =
+                |it: &&Fence| theirs.is_store && it.store.id() == me && !it.covers_any(&ours.held);
+            self.hear_of_fences(&Vec::from_iter(theirs.fences.iter().filter(is_harmless).cloned()));
+        } else if theirs.is_store {
+            self.fencing.kept_out.remove(&peer);
+            let own = theirs.fences.iter().filter(|fence| fence.store.id() == peer);
+            self.fencing.harmless.extend(own.map(|fence| (peer, fence.stamp)));
+            self.hear_of_fences(&theirs.fences);
+        }
     }
 
     pub(super) fn hear_of_fences(&mut self, fences: &[Fence]) {
-        let (me, badge) = (self.info.id(), self.badge());
-        if fences.iter().any(|fence| badge.is_barred_by(me, fence)) {
-            self.atlas.is_fenced = true;
-            let is_new = |fence: &&Fence| badge.is_barred_by(me, fence) && !self.atlas.fences.contains(fence);
-            let new = Vec::from_iter(fences.iter().filter(is_new).cloned());
-            self.atlas.fences.extend(new);
-            self.actions.extend([MemberAction::Save, MemberAction::Fenced]);
+        if fences.iter().all(|fence| self.atlas.fences.contains(fence)) {
             return;
         }
+        let (me, badge) = (self.info.id(), self.badge());
+        if fences.iter().any(|fence| badge.is_stopped_by(me, fence)) {
+            return self.stay_fenced(fences);
+        }
+        // Until then its links are refused, so it will hear again.
+        let knows_its_copies = self.fencing.held.is_some() || !self.fencing.has_past;
         let known = self.atlas.fences.len();
-        for fence in fences.iter().filter(|fence| badge.is_within(fence)) {
+        for fence in
+            fences.iter().filter(|it| badge.is_within(it) && (knows_its_copies || it.store.id() != me))
+        {
             if !self.atlas.fences.contains(fence) {
                 tracing::info!(store = %fence.store.name, "a store that was named as lost is fenced");
                 self.atlas.fences.push(fence.clone());
@@ -91,6 +133,23 @@ impl Member {
         }
         if self.atlas.fences.len() > known {
             self.actions.extend(self.has_map().then_some(MemberAction::Save));
+            self.show_badge();
+        }
+    }
+
+    /// It keeps all fences that name it, since a salvage lifts only those.
+    fn stay_fenced(&mut self, fences: &[Fence]) {
+        let (me, badge) = (self.info.id(), self.badge());
+        let is_new = |fence: &&Fence| badge.is_kept_out_by(me, fence) && !self.atlas.fences.contains(fence);
+        let new = Vec::from_iter(fences.iter().filter(is_new).cloned());
+        self.atlas.fences.extend(new);
+        self.atlas.is_fenced = true;
+        self.actions.extend([MemberAction::Save, MemberAction::Fenced]);
+    }
+
+    pub(super) fn note_held(&mut self, held: Vec<Ground>) {
+        if self.fencing.held.as_ref() != Some(&held) {
+            self.fencing.held = Some(held);
             self.show_badge();
         }
     }
@@ -104,47 +163,87 @@ impl Member {
         }
     }
 
-    /// Returns the names of the stores among them.
-    pub(super) fn fence(&mut self, lost: impl Iterator<Item = NodeId>) -> Vec<Name> {
-        let (cluster, stamp) = (self.atlas.cluster().unwrap_or_default(), self.rng.random());
-        let stores = lost.filter_map(|node| self.atlas.node(node)).filter(|it| it.role.stores());
-        let fences = Vec::from_iter(stores.map(|it| Fence { cluster, store: it.clone(), stamp }));
-        self.hear_of_fences(&fences);
-        for node in Vec::from_iter(self.atlas.nodes().map(|(info, _)| info.id())) {
-            self.send(node, ToMember::Fences(self.atlas.fences.clone()));
+    pub(super) fn make_fences(&mut self, stamp: u64, lost: &[(NodeId, Ground)]) {
+        let from_control = lost.iter().filter(|(_, ground)| *ground == Ground::Control);
+        self.fencing.made_for_control.extend(from_control.map(|&(store, _)| (store, stamp)));
+        self.hear_of_fences(&self.draw_fences(stamp, lost.iter().copied()));
+    }
+
+    /// For a census that lacks these stores. A second fence for one loss would come later, and might undo a salvage.
+    pub(super) fn fences_for_census(&mut self, mut missing: BTreeSet<NodeId>) -> Vec<Fence> {
+        for (store, _) in self.fencing.made_for_control.difference(&self.fencing.harmless) {
+            missing.remove(store);
         }
-        fences.into_iter().map(|fence| fence.store.name).collect()
+        let stamp = self.rng.random();
+        self.draw_fences(stamp, missing.into_iter().map(|store| (store, Ground::Control)))
     }
 
-    /// Those whose stores this node has not seen come back since it started.
-    pub(super) fn open_fences(&self) -> impl Iterator<Item = &Fence> {
-        self.atlas.fences.iter().filter(|fence| {
-            let store = fence.store.id();
-            store != self.info.id() && !self.harmless.contains(&(store, fence.stamp))
-        })
+    /// One for each store among the nodes.
+    fn draw_fences(&self, stamp: u64, lost: impl Iterator<Item = (NodeId, Ground)>) -> Vec<Fence> {
+        let (cluster, mut grounds) = (self.atlas.cluster().unwrap_or_default(), BTreeMap::<_, Vec<_>>::new());
+        lost.for_each(|(node, ground)| grounds.entry(node).or_default().push(ground));
+        let draw = |(node, ground)| {
+            let store = self.atlas.node(node).filter(|info| info.role.stores())?.clone();
+            Some(Fence { cluster, store, stamp, ground })
+        };
+        grounds.into_iter().filter_map(draw).collect()
     }
 
-    /// The driver saves the fences before it sends the errand.
-    pub(super) fn once_fenced(&mut self, fences: &[Fence], errand: ToForeman) {
-        self.hear_of_fences(fences);
-        self.send(self.info.id(), errand);
-    }
-
-    /// The message only causes the handshake. In a large cluster, few nodes do this.
-    pub(super) fn seek_the_fenced(&mut self, now: Millis) {
-        let me = self.info.id();
-        if now < self.seek_at || !(self.is_small() || self.atlas.control().contains(&me)) {
+    pub(super) fn tend_fences(&mut self, now: Millis) {
+        if now < self.fencing.seek_at {
             return;
         }
+        if !self.info.role.stores() {
+            self.doubt_fences(now);
+        } else if self.is_small() || self.atlas.control().contains(&self.info.id()) {
+            self.seek_the_fenced(now);
+        }
+    }
+
+    /// Stalled stores could wake and serve each other without any handshake with those that know.
+    fn seek_the_fenced(&mut self, now: Millis) {
+        let is_open = |it: &&Fence| {
+            it.store.id() != self.info.id() && !self.fencing.harmless.contains(&(it.store.id(), it.stamp))
+        };
+        let open = self.atlas.fences.iter().filter(is_open).map(|it| (it.store.id(), it.store.clone()));
         let mut pause = SEEK_RETIRED_EVERY;
-        for Fence { store, .. } in Vec::from_iter(self.open_fences().cloned()) {
-            let node = store.id();
+        for (node, store) in BTreeMap::from_iter(open) {
             match self.atlas.node(node) {
                 Some(_) => pause = SEEK_EVERY,
                 None => self.actions.push(MemberAction::Meet(store)),
             }
-            self.send(node, ToMember::Fences(self.atlas.fences.clone()));
-            self.seek_at = now + pause;
+            self.send(node, ToMember::Knock);
+            self.fencing.seek_at = now + pause;
         }
     }
+
+    /// A restore may have undone an executor's fence, so it asks the stores that it does not keep out.
+    fn doubt_fences(&mut self, now: Millis) {
+        if self.fencing.has_doubt && self.has_map() {
+            self.fencing.seek_at = now + SEEK_EVERY;
+            let others = self.atlas.stores().filter(|store| !self.fencing.kept_out.contains(store));
+            match others.choose(&mut self.rng) {
+                Some(store) => self.send(store, ToMember::ShowFences),
+                None => self.keep_fences(&[]),
+            }
+        }
+    }
+
+    /// Only a store that a controller has admitted has met all that a running cluster knows.
+    pub(super) fn show_fences(&mut self, executor: NodeId) {
+        if self.has_current_map() {
+            self.send(executor, ToMember::Fences(self.atlas.fences.clone()));
+        }
+    }
+
+    pub(super) fn keep_fences(&mut self, standing: &[Fence]) {
+        self.fencing.has_doubt = false;
+        for fence in self.atlas.fences.extract_if(.., |fence| !standing.contains(fence)) {
+            tracing::info!(store = %fence.store.name, "dropping a fence that the stores do not know");
+        }
+        self.show_badge();
+    }
 }
+
+#[cfg(test)]
+mod tests;

@@ -59,6 +59,6 @@ impl Member {
 }
 
 pub(super) fn concerns_the_retired(message: &ToMember) -> bool {
-    use ToMember::{Farewell, Fences, Moved, Seeking, ShowMap};
-    matches!(message, ShowMap { .. } | Farewell | Fences(_) | Seeking(_) | Moved(_))
+    use ToMember::{Farewell, Held, Moved, Seeking, ShowMap};
+    matches!(message, ShowMap { .. } | Farewell | Held(_) | Seeking(_) | Moved(_))
 }

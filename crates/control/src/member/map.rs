@@ -41,6 +41,9 @@ impl Member {
         let is_ours =
             |news: &Delta| settled.zip(news.cluster()).is_none_or(|(ours, it)| ours.agrees_with(it));
         let Some(news) = news.filter(is_ours) else { return };
+        if self.info.role.stores() {
+            self.hear_of_fences(&news.fences());
+        }
         if self.atlas.is_contradicted(self.info.id(), &news) {
             return self.actions.push(MemberAction::Forked);
         }
@@ -90,6 +93,7 @@ impl Member {
         }
         if self.saved_version == version {
             self.vouched_version = version;
+            self.show_badge();
             self.actions
                 .push(MemberAction::Map(MapChange { is_current_and_saved: true, ..MapChange::default() }));
         }

@@ -14,13 +14,14 @@ mod roll_call;
 mod surveying;
 mod whereabouts;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::cluster::{Answer, ClusterId, MapChange, NodeInfo, Question};
 use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, NodeId};
 
+use self::fencing::Fencing;
 use self::founding::Canvass;
 use self::joining::Greetings;
 use self::leaving::{Leaving, concerns_the_retired};
@@ -31,7 +32,7 @@ use self::whereabouts::Whereabouts;
 use crate::atlas::Atlas;
 use crate::badge::Badge;
 use crate::pace::SMALL_CLUSTER;
-use crate::protocol::{Activity, ToController, ToForeman, ToMember, Unmapped};
+use crate::protocol::{Activity, ToController, ToMember, Unmapped};
 use crate::salvage::{Remedy, Salvage, awaiting};
 use crate::tree;
 
@@ -79,9 +80,7 @@ pub struct Member {
     cluster_of_copies: Option<ClusterId>,
     canvass: Option<Canvass>,
     shown_badge: Badge,
-    /// The fences, by store and stamp, whose stores have since started empty.
-    harmless: BTreeSet<(NodeId, u64)>,
-    seek_at: Millis,
+    fencing: Fencing,
     controller: Option<NodeId>,
     greetings: Greetings,
     whereabouts: Whereabouts,
@@ -99,8 +98,8 @@ pub struct Member {
     save_at: Millis,
     salvage: Option<Salvage>,
     roll_call: Option<RollCall>,
-    /// The operator has had these fenced during this start, so no roll call waits for them.
-    excused: BTreeSet<NodeId>,
+    /// The stores that a roll call may do without, and when the operator said so.
+    excused: BTreeMap<NodeId, Millis>,
     leaving: Option<Leaving>,
     actions: Vec<MemberAction>,
 }
@@ -128,8 +127,7 @@ impl Member {
             cluster_of_copies: None,
             canvass: None,
             shown_badge: Badge::default(),
-            harmless: BTreeSet::new(),
-            seek_at: 0,
+            fencing: Fencing::default(),
             controller: None,
             greetings: Greetings::default(),
             whereabouts: Whereabouts::default(),
@@ -139,10 +137,11 @@ impl Member {
             save_at: 0,
             salvage: None,
             roll_call: None,
-            excused: BTreeSet::new(),
+            excused: BTreeMap::new(),
             leaving: None,
             actions: Vec::new(),
         };
+        member.fencing.has_past = holds_copies || member.has_map();
         member.shown_badge = member.badge();
         if member.has_map() {
             member.announce(0);
@@ -189,7 +188,7 @@ impl Member {
         self.vouch_for_map();
         self.conclude_canvass(now);
         self.conclude_salvage(now);
-        self.seek_the_fenced(now);
+        self.tend_fences(now);
         self.greet_if_due(now);
         if self.has_map() {
             self.ping_the_overdue(now);
@@ -202,6 +201,7 @@ impl Member {
         if self.is_retired() && !concerns_the_retired(&message) {
             return;
         }
+        self.excused.remove(&from);
         match message {
             ToMember::Leaving { version } => self.see_off(from, version),
             ToMember::Farewell => self.leave(),
@@ -242,16 +242,18 @@ impl Member {
             ToMember::Denied(reason) => self.actions.push(MemberAction::Stop(reason)),
             ToMember::AskInstead(leader) if self.controller == Some(from) => self.redirected(now, leader),
             ToMember::AskInstead(_) => {}
-            ToMember::Fences(fences) => self.hear_of_fences(&fences),
-            ToMember::TakeOver { fences, bequest } => self.once_fenced(&fences, ToForeman::TakeOver(bequest)),
-            ToMember::Excuse { fences, stores } => {
-                self.hear_of_fences(&fences);
-                self.excused.extend(stores);
+            ToMember::Knock => {}
+            ToMember::ShowFences => self.show_fences(from),
+            ToMember::Fences(standing) => self.keep_fences(&standing),
+            ToMember::Held(ground) => self.note_held(ground),
+            // Without a map it could neither draw nor save one.
+            ToMember::Fence { .. } if !self.has_map() => {}
+            ToMember::Fence { stamp, lost, once_saved } => {
+                self.make_fences(stamp, &lost);
+                self.send(from, once_saved);
             }
+            ToMember::Excuse(stores) => self.excused.extend(stores.into_iter().map(|store| (store, now))),
             ToMember::CallRoll => self.call_roll(now),
-            ToMember::Resume { fences, boot, without } => {
-                self.once_fenced(&fences, ToForeman::Resume { boot, without })
-            }
             ToMember::Awaiting { number, question, stores } => {
                 let answer = Err(awaiting(&self.atlas, &question, &stores));
                 self.actions.push(MemberAction::Answer { number, answer });

@@ -17,6 +17,8 @@ const KEPT_FOR: Millis = 5_000;
 const PATIENCE: Millis = 1_000;
 /// A store that the map has as absent may be starting with the others, and have the latest snapshot.
 const WAIT_FOR_THE_ABSENT: Millis = 2_000;
+/// A roll call that begins later than this after the operator's word is not the one that they meant.
+const EXCUSED_FOR: Millis = 60_000;
 const WARN_EVERY: Millis = 10_000;
 
 #[derive(Debug)]
@@ -34,6 +36,7 @@ pub(super) struct RollCall {
 impl Member {
     pub(super) fn call_roll(&mut self, now: Millis) {
         let roll = self.roll_call.take().filter(|roll| now < roll.wanted_at + KEPT_FOR);
+        self.excused.retain(|_, at| roll.is_some() || now < *at + EXCUSED_FOR);
         let (copies, surveyed, heard) = Default::default();
         let new = RollCall {
             began_at: now,
@@ -68,12 +71,11 @@ impl Member {
         self.atlas.stores().filter(move |&store| {
             let is_given_up =
                 has_waited && self.atlas.open_absence(store).is_some() && !roll.surveyed.contains(&store);
-            !roll.heard.contains(&store) && !self.excused.contains(&store) && !is_given_up
+            !roll.heard.contains(&store) && !self.excused.contains_key(&store) && !is_given_up
         })
     }
 
     pub(super) fn note_copies(&mut self, store: NodeId, holdings: &[Holding]) {
-        self.excused.remove(&store);
         if let Some(roll) = &mut self.roll_call {
             roll.copies.hear(store, holdings);
             roll.surveyed.insert(store);
@@ -97,7 +99,10 @@ impl Member {
             && self.roll_call.as_ref().is_some_and(|roll| self.unheard(roll).next().is_none())
             && let Some(roll) = self.roll_call.take()
         {
-            self.send(self.info.id(), ToForeman::Census(Box::new(Census::new(&self.atlas, roll.copies))));
+            let missing = self.excused.keys().copied().filter(|store| !roll.heard.contains(store));
+            let fences = self.fences_for_census(missing.collect());
+            let census = Census::new(&self.atlas, roll.copies, fences);
+            self.send(self.info.id(), ToForeman::Census(Box::new(census)));
         }
     }
 }

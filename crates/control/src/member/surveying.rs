@@ -62,27 +62,22 @@ impl Member {
             Remedy::TakeOver => salvage.plan_take_over(map, &mut heirs),
             Remedy::Resume => salvage.plan_resumption(map, &mut resuming),
         };
-        let earlier = Vec::from_iter(self.open_fences().map(|fence| fence.store.id()));
-        let ends_a_wait = groups
-            .as_ref()
-            .is_ok_and(|it| salvage.ends_roll_call() || salvage.leaves_a_group_lost(it, &earlier));
         let mut fenced = Vec::new();
-        if !heirs.is_empty() || !resuming.is_empty() || ends_a_wait {
-            fenced = self.fence(salvage.lost.iter().copied());
+        if !heirs.is_empty() || !resuming.is_empty() || groups.is_ok() && salvage.ends_roll_call() {
+            let named = salvage.lost.iter().filter_map(|&node| self.atlas.node(node));
+            fenced.extend(named.filter(|info| info.role.stores()).map(|info| info.name.clone()));
             for store in salvage.control_copies() {
-                let (fences, stores) = (self.atlas.fences.clone(), salvage.lost.clone());
-                self.send(store, ToMember::Excuse { fences, stores });
+                self.send(store, ToMember::Excuse(salvage.lost.clone()));
             }
         }
         for (store, boot) in resuming {
-            let without = Vec::from_iter(salvage.lost.iter().copied());
-            self.send(store, ToMember::Resume { fences: self.atlas.fences.clone(), boot, without });
+            self.send(store, ToForeman::Resume { boot, without: salvage.lost.iter().copied().collect() });
         }
         for (store, group) in salvage.superseded_copies() {
             self.send(store, ToForeman::Superseded(group));
         }
         for (store, bequest) in heirs {
-            self.send(store, ToMember::TakeOver { fences: self.atlas.fences.clone(), bequest });
+            self.send(store, ToForeman::TakeOver(bequest));
         }
         self.answer_all(&salvage, &groups.map(|groups| Answer::Stranded { groups, fenced }));
     }
@@ -101,6 +96,7 @@ mod tests {
 
     use super::*;
     use crate::atlas::Atlas;
+    use crate::fence::whole_store;
     use crate::protocol::Activity;
     use crate::salvage::tests::{copy_of, store};
 
@@ -138,9 +134,9 @@ mod tests {
                 MemberAction::Answer { number, answer } => {
                     answers.push((number, Err(answer.unwrap_err().code)))
                 }
-                MemberAction::Send(_, Message::Cluster(ClusterMessage::ToMember(bytes))) => {
+                MemberAction::Send(_, Message::Cluster(ClusterMessage::ToForeman(bytes))) => {
                     takeovers +=
-                        usize::from(matches!(postcard::from_bytes(&bytes), Ok(ToMember::TakeOver { .. })));
+                        usize::from(matches!(postcard::from_bytes(&bytes), Ok(ToForeman::TakeOver(_))));
                 }
                 _ => {}
             }
@@ -153,7 +149,6 @@ mod tests {
         let mut member = surveying(1);
         member.ask(OVER - 1, 2, recover());
         assert_eq!(conclusion(&mut member, OVER), (vec![(1, Ok(2)), (2, Ok(2))], 6));
-        assert_eq!(member.atlas.fences.len(), 2);
     }
 
     #[test]
@@ -167,11 +162,11 @@ mod tests {
     }
 
     #[test]
-    fn a_recovery_that_takes_nothing_over_fences_the_last_member_of_a_lost_shard() {
+    fn a_recovery_that_takes_nothing_over_fences_nobody() {
         let mut member = Member::new(store("a"), 0, map(), false, 1);
         member.ask(0, 1, Question::Recover { lost: vec![store("c").name], accepts_loss: true });
         ["a", "b"].into_iter().for_each(|name| member.surveyed(store(name).id(), Vec::new()));
-        assert_eq!(conclusion(&mut member, OVER), (vec![(1, Ok(1))], 0));
+        assert_eq!(conclusion(&mut member, OVER), (vec![(1, Ok(0))], 0));
     }
 
     #[test]
@@ -195,17 +190,19 @@ mod tests {
 
     /// The first recovery's node is cut off before it has told anyone, so the operator runs another.
     #[test]
-    #[should_panic(expected = "the emptied store is fenced again")]
-    fn known_issue_a_fence_that_spreads_late_stops_a_store_that_has_since_started_empty() {
-        let [cut_off, second] = [1, 2].map(|boot| {
+    fn a_fence_that_spreads_late_stops_no_store_that_has_since_started_empty() {
+        let [cut_off, mut heir] = [1, 2].map(|boot| {
             let mut member = surveying(boot);
             conclusion(&mut member, OVER);
-            member.badge()
+            member
         });
+        heir.make_fences(1, &Vec::from_iter(whole_store().into_iter().map(|it| (store("b").id(), it))));
+        let (cut_off, second) = (cut_off.badge(), heir.badge());
         let mut emptied = Member::new(store("b"), 0, Atlas::default(), false, 3);
         emptied.shown(store("a").id(), &second);
         emptied.learn(map().news_for(0));
         emptied.shown(store("a").id(), &second);
+        emptied.note_held(whole_store());
         assert!(emptied.has_map() && !emptied.is_fenced());
 
         emptied.shown(NodeId(9), &cut_off);

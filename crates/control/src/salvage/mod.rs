@@ -115,19 +115,6 @@ impl Salvage {
         self.acts && self.holds_up_roll_call()
     }
 
-    /// Then the lost stores are fenced even if nothing is taken over. Their clocks must stop counting, and one that
-    /// came back as an ordinary member would drop an old copy that may have that group's last rows.
-    ///
-    /// Stores that were `fenced` earlier count as lost here, but not for a takeover: one may have come back since,
-    /// unknown to this node, and hold newer writes.
-    pub fn leaves_a_group_lost(&self, groups: &[Stranded], fenced: &[NodeId]) -> bool {
-        let is_lost = |group: &Stranded| {
-            let goes_on = !group.survivors.is_empty() && group.silent.is_empty();
-            !goes_on && group.silent.iter().all(|name| fenced.contains(&NodeId::of(name)))
-        };
-        self.acts && groups.iter().any(is_lost)
-    }
-
     /// `heirs` gets the stores that are to take something over.
     pub fn plan_take_over(
         &self,
@@ -140,7 +127,9 @@ impl Salvage {
             !self.lost.contains(node) && !self.holdings.contains_key(node) && !atlas.is_retired(*node)
         };
         for (group, mut copies) in self.copies_by_group(atlas) {
-            copies.sort_by_key(|(node, copy)| (Reverse(copy.route.generation), *node));
+            copies.sort_by_key(|(node, copy)| {
+                (Reverse(copy.route.generation), !copy.voters.contains(node), *node)
+            });
             let leads = copies.iter().any(|(_, copy)| copy.leads);
             let best = copies.first().map(|(_, copy)| *copy);
             let mapped = (atlas.generation(group), atlas.members(group).to_vec());
@@ -170,14 +159,15 @@ impl Salvage {
                     silent = atlas.stores().filter(is_silent).collect();
                 }
                 if self.acts && silent.is_empty() {
-                    bequeath_part(&ancestors, route, heirs);
+                    bequeath_part(&ancestors, route, &self.lost, heirs);
                 }
             } else if let Some(best) = best.filter(|_| self.acts && silent.is_empty()) {
                 let (generation, survivors) = (best.route.generation, survivors.clone());
                 let running = self.holdings.keys().copied().collect();
+                let lost = self.lost.iter().copied().collect();
                 heirs.push((
                     copies[0].0,
-                    Bequest { group, generation, survivors, parts: Vec::new(), running },
+                    Bequest { group, generation, survivors, parts: Vec::new(), running, lost },
                 ));
             }
             stranded.push(Stranded {
@@ -237,6 +227,7 @@ pub(crate) mod tests {
             leads: false,
             is_recovering: false,
             absent: Vec::new(),
+            awaited: Vec::new(),
             seems_sound: true,
             boot: 1,
         }
@@ -264,42 +255,6 @@ pub(crate) mod tests {
         assert_eq!(heirs(2, true), 1);
         assert_eq!(heirs(0, true), 0);
         assert_eq!(heirs(2, false), 0);
-    }
-
-    /// Of the first shard's members, the first are `named`, the next were fenced `earlier`, and the next answer
-    /// `empty`. The fourth store has all its copies, and perhaps a `stale` one of that shard.
-    fn fences(named: usize, earlier: usize, empty: usize, stale: bool, acts: bool) -> bool {
-        let stores = stores();
-        let atlas = crate::genesis::lay_out(&stores, None);
-        let first = atlas.routes().next().unwrap();
-        let (lost, rest): (Vec<_>, Vec<_>) = stores.iter().partition(|it| first.replicas.contains(&it.id()));
-        let names = Vec::from_iter(lost[..named].iter().map(|it| it.name.clone()));
-        let fenced = Vec::from_iter(lost[named..][..earlier].iter().map(|it| it.id()));
-        let mut salvage = Salvage::new(0, 1, &names, Remedy::TakeOver, acts);
-        let control = Route { shard: CONTROL_GROUP, replicas: atlas.control().to_vec(), ..first.clone() };
-        let own = atlas.routes().chain([&control]).filter(|it| it.replicas.contains(&rest[0].id()));
-        // The earlier run has taken over what it could.
-        let own = own.map(|route| Holding { leads: earlier > 0, ..copy_of(route) });
-        salvage.hear(rest[0].id(), own.chain(stale.then(|| copy_of(first))).collect());
-        lost[named + earlier..][..empty].iter().for_each(|store| salvage.hear(store.id(), Vec::new()));
-        let mut heirs = Vec::new();
-        let groups = salvage.plan_take_over(&atlas, &mut heirs).unwrap();
-        assert!(earlier == 0 || heirs.is_empty(), "a store that was not named is left out");
-        salvage.leaves_a_group_lost(&groups, &fenced)
-    }
-
-    #[test]
-    fn the_members_of_a_shard_with_no_survivor_are_fenced_however_many_stores_answer() {
-        assert!(fences(3, 0, 0, false, true) && fences(1, 0, 2, false, true));
-        assert!(!fences(3, 0, 0, false, false) && !fences(2, 0, 0, false, true));
-    }
-
-    #[test]
-    fn a_named_store_is_fenced_if_the_other_members_were_fenced_earlier() {
-        for stale in [false, true] {
-            assert!(fences(1, 2, 0, stale, true) && fences(2, 1, 0, stale, true));
-            assert!(!fences(1, 2, 0, stale, false) && !fences(1, 1, 0, stale, true));
-        }
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! The map forgets no shard, so the heir divides its copy as the map has it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::routing::Route;
@@ -44,6 +45,7 @@ impl Salvage {
 pub(super) fn bequeath_part(
     ancestors: &[(NodeId, &Holding)],
     shard: &Route,
+    lost: &BTreeSet<NodeId>,
     heirs: &mut Vec<(NodeId, Bequest)>,
 ) {
     let Some(&(heir, Holding { route: copy, .. })) = ancestors.first() else { return };
@@ -60,6 +62,7 @@ pub(super) fn bequeath_part(
                     survivors,
                     parts: vec![part],
                     running: Vec::new(),
+                    lost: lost.iter().copied().collect(),
                 },
             ));
         }

@@ -1,8 +1,8 @@
-//! A store misses splits, one of the shards then loses all its copies, and the store returns before anyone is fenced.
+//! A store misses splits, one of the shards then loses all its copies, and the store returns without a fence.
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::seq::SliceRandom;
 use serde_json::{Value, json};
 use tidewell_control::Policy;
@@ -20,6 +20,15 @@ const SPACES: usize = 120;
 const AMPLE_TIME: Duration = Duration::from_secs(20);
 
 pub fn run_return_after_missed_splits(seed: u64) -> Result<Passed> {
+    run(seed, false)
+}
+
+/// The store is first named as lost, to a run that has nothing left to take over.
+pub fn run_return_of_a_named_store(seed: u64) -> Result<Passed> {
+    run(seed, true)
+}
+
+fn run(seed: u64, is_named: bool) -> Result<Passed> {
     run_alone(async move {
         let placement = Policy { split_bytes: 16 << 10, ..Policy::default() };
         let world = World::new(seed, |rng| Knobs { stores: 9, placement, ..Knobs::of_a_fleet(rng) });
@@ -48,10 +57,17 @@ pub fn run_return_after_missed_splits(seed: u64) -> Result<Passed> {
         for store in machines.iter_mut().filter(|it| lost.contains(&it.info.name.to_string())) {
             store.kill().await;
         }
+        if is_named {
+            for names in
+                [lost.clone(), lost.clone(), vec![returning.clone()], [&lost[..], &[returning]].concat()]
+            {
+                sleep(AMPLE_TIME).await;
+                ensure!(client.call::<Value>(&recovery(&names)).await?["groups"] != json!([]));
+            }
+        }
         machines[0].start();
         sleep(AMPLE_TIME).await;
-        let recover = Request::new(Method::POST, "/v1/cluster/recover")
-            .json(&json!({ "lost": lost, "acceptDataLoss": true }));
+        let recover = recovery(&lost);
         until("the shard to come back from the old copy", async || {
             client.call::<Value>(&recover).await?;
             Ok(client.get(space, "note").await.is_ok_and(|note| note == "kept"))
@@ -60,6 +76,10 @@ pub fn run_return_after_missed_splits(seed: u64) -> Result<Passed> {
         put(&client, space, "note", "after").await?;
         Ok(Passed::of(&world, Default::default()))
     })
+}
+
+fn recovery(lost: &[String]) -> Request {
+    Request::new(Method::POST, "/v1/cluster/recover").json(&json!({ "lost": lost, "acceptDataLoss": true }))
 }
 
 async fn put(client: &Client, space: &str, id: &str, text: &str) -> Result<()> {

@@ -16,6 +16,7 @@ mod stays_away;
 mod straddled;
 mod summary;
 mod trial;
+mod troubled_recovery;
 mod world;
 
 use std::io::{IsTerminal, stdout};
@@ -32,11 +33,12 @@ pub use self::last_word::{run_power_loss_at_a_retirement, run_restore_of_a_retir
 pub use self::lost_majority::{
     run_copies_behind_the_map, run_lost_majority, run_lost_splits, run_newest_state_lost,
 };
-pub use self::missed_splits::run_return_after_missed_splits;
+pub use self::missed_splits::{run_return_after_missed_splits, run_return_of_a_named_store};
 pub use self::stays_away::{run_missed_roll_call, run_store_stays_away};
 pub use self::straddled::{run_restore_of_strangers, run_restore_without_a_roll_call, run_straddled_restore};
 pub use self::summary::Summary;
 pub use self::trial::{Passed, run_restoring_seed, run_seed, run_strained_seed};
+pub use self::troubled_recovery::run_troubled_recovery;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

@@ -188,7 +188,7 @@ pub enum Answer {
     Retired,
     Stranded {
         groups: Vec<Stranded>,
-        /// The stores that this request has fenced.
+        /// The stores that the survivors fence as they go on.
         fenced: Vec<Name>,
     },
 }

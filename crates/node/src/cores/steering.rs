@@ -129,11 +129,22 @@ impl Steering {
         from: NodeId,
         bytes: &[u8],
     ) {
-        let holding = |GroupStatus { group, route, role, voters, seems_sound, .. }| {
+        let holding = |GroupStatus { group, route, role, voters, seems_sound, mut awaited, .. }| {
+            awaited.retain(|_| voters.contains(&self.me));
             let (leads, is_recovering) = (role == Role::Leader, role == Role::Recovering);
             let (rumour, boot) = (groups.rumour(group), groups.boot());
             let absent = if group == CONTROL_GROUP { self.roll_call.absent.clone() } else { Vec::new() };
-            Some(Holding { route: route?, voters, rumour, leads, is_recovering, absent, seems_sound, boot })
+            Some(Holding {
+                route: route?,
+                voters,
+                rumour,
+                leads,
+                is_recovering,
+                absent,
+                awaited,
+                seems_sound,
+                boot,
+            })
         };
         let holdings =
             || groups.status().into_iter().filter(|copy| copy.has_state).filter_map(holding).collect();
@@ -143,14 +154,16 @@ impl Steering {
                 // Only the attempt to open it begins a roll call, and beats may still go to former members.
                 self.with_controller(groups, now, |_, _| {});
             }
+            Some(Errand::Tell(message)) => self.outgoing.push((self.me, *message)),
+            Some(Errand::Fenced(saved)) => groups.note_fences(&saved),
             Some(Errand::Absent(stores)) => self.roll_call.absent = stores,
             Some(Errand::Census(census)) => {
                 groups.note_roll_call(Some((census.control.0, &census.control.1)));
                 self.roll_call = RollCall { census: Some(census), ..RollCall::default() };
                 self.with_controller(groups, now, |_, _| {});
             }
-            Some(Errand::TakeOver(Bequest { group, survivors, parts, running, .. })) => {
-                if let Err(refusal) = groups.force_parts(group, &survivors, &parts, &running) {
+            Some(Errand::TakeOver(Bequest { group, survivors, parts, running, lost, .. })) => {
+                if let Err(refusal) = groups.force_parts(group, &survivors, &parts, &running, &lost) {
                     tracing::error!(group, "cannot take the group over: {refusal}");
                 }
             }
@@ -163,6 +176,8 @@ impl Steering {
     pub fn tick<E: Engine>(&mut self, groups: &mut Groups<E>, now: Millis) {
         self.check_rejoined(groups);
         self.tick_roll_call(groups, now);
+        let news = self.foreman.news_for_member(now, groups.boot(), groups.held(), groups.wanted_fences());
+        self.outgoing.extend(news.into_iter().map(|message| (self.me, message)));
         if self.controller.as_ref().is_some_and(|controller| controller.is_due(now)) {
             self.with_controller(groups, now, |controller, txn| controller.plan(now, txn));
         } else if self.controller.as_ref().is_some_and(|controller| controller.has_outgoing(now)) {

@@ -66,7 +66,7 @@ pub(crate) async fn stop_if_fenced(
     };
     let hear = async {
         while let Some((peer, theirs)) = badges.recv().await {
-            if ours.is_fenced_by(info.id(), &theirs) {
+            if theirs.keeps_out(info.id(), &ours) {
                 return member.shown(peer, &theirs);
             }
         }

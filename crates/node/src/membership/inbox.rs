@@ -102,7 +102,7 @@ impl Membership {
             return Admission::Refused("the peer's badge is malformed".into());
         };
         let ours = self.badge();
-        self.is_fenced.fetch_or(ours.is_fenced_by(me, &theirs), Ordering::Relaxed);
+        self.is_fenced.fetch_or(ours.is_fenced_by(me, peer, &theirs), Ordering::Relaxed);
         let admission = match ours.objection_to(me, peer, &theirs).map(|objection| objection.to_string()) {
             Some(reason) => {
                 if self.refusals.lock().insert(peer, reason.clone()).as_ref() != Some(&reason) {

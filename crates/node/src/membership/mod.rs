@@ -25,8 +25,8 @@ use crate::switchboard::Switchboard;
 pub const RETIRED: &str = "has been retired; only a node with a new name can join";
 pub(crate) const FENCED: &str = "this store was named as lost to `tidewell cluster recover`, and the cluster has gone on \
     without its data; if that command lists shards with no copy left, keep this folder and see `tidewell cluster \
-    salvage --help`; if the stores were just restored from snapshots of before that, stop all nodes, executors too, \
-    and put the snapshots back again; otherwise the data must never serve again: retire the store with `tidewell cluster remove`, or \
+    salvage --help`; if the stores were just restored from snapshots of before that, stop all of them, \
+    and put every one's snapshot back again; otherwise the data must never serve again: retire the store with `tidewell cluster remove`, or \
     start it with an empty --data folder";
 
 const FORKED: &str = "the other stores were restored from snapshots of a time when this one was down, and have gone on \
@@ -106,7 +106,7 @@ impl MembershipTask {
     }
 
     fn ask(&mut self, now: Millis, question: Question, asker: Asker) {
-        // A repeat that has crossed its answer would run a recovery again, and fence stores that have come back.
+        // A repeat that has crossed its answer would run a recovery again.
         if !asker.is_waiting() {
             return;
         }
@@ -138,8 +138,10 @@ impl MembershipTask {
             }
             MemberAction::Badge(badge) => {
                 let bytes = badge.to_bytes();
-                *self.shared.badge.write() = badge;
-                switchboard.parts().transport.set_badge(bytes);
+                let earlier = std::mem::replace(&mut *self.shared.badge.write(), badge);
+                if earlier.to_bytes() != bytes {
+                    switchboard.parts().transport.set_badge(bytes);
+                }
                 self.publish_fences(switchboard);
             }
             MemberAction::Map(change) => {

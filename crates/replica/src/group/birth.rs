@@ -144,7 +144,7 @@ impl<T> Group<T> {
     pub fn note_proved_birth(&mut self, context: &mut Context<T>) {
         let is_untouched = self.record.has_state() && self.log().last() == Position::BIRTH;
         let is_asking =
-            self.recovery().is_some_and(|it| matches!(it.step, Step::Probing) && it.survivors.is_none());
+            self.recovery().is_some_and(|it| matches!(it.step, Step::Probing) && it.takeover.is_none());
         if is_untouched && is_asking && !self.lost && context.tickets.own(self.id).is_none() {
             mark!("the upper half of a split is proved current by the lower");
             self.activate(context);

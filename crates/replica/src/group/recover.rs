@@ -22,13 +22,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
-use tidewell_model::storage::HashRange;
-use tidewell_model::{Millis, NodeId, ShardId, mark};
+use tidewell_model::{Millis, NodeId, mark};
 
 use super::birth::is_founding;
 use super::fetch::Goal;
 use super::install::{Install, Rewrite};
 use super::split_off::Search;
+use super::takeover::Takeover;
 use super::{Election, Group, Phase};
 use crate::context::{Context, Offspring};
 use crate::layout::{Contents, Layout, MAX_MEMBERS, Position, Record};
@@ -51,12 +51,7 @@ pub(super) struct Recovery {
     /// Nodes that are asked although no known layout has them.
     contacts: BTreeSet<NodeId>,
     pub search: Search,
-    /// Set by the operator: the only copies that are left.
-    pub survivors: Option<Vec<NodeId>>,
-    /// Likewise, for a copy from before some splits: the shards that are to go on from its rows.
-    pub parts: Vec<(ShardId, HashRange)>,
-    /// Likewise: the stores that run, and so may have got a copy since the survivors were listed.
-    pub running: Vec<NodeId>,
+    pub takeover: Option<Takeover>,
     /// Set if the copy has forgotten nothing: the term of the leader that it could not follow.
     pub lagged_in: Option<u64>,
     pub probes_sent: u32,
@@ -107,12 +102,9 @@ impl<T> Group<T> {
         if self.is_active() {
             context.tickets.set_own(self.id, None);
         }
-        let order =
-            self.recovery().map(|it| (std::mem::take(&mut it.parts), std::mem::take(&mut it.running)));
-        let (parts, running) = order.unwrap_or_default();
         let earlier =
-            self.recovery().map(|it| (std::mem::take(&mut it.contacts), it.survivors.take(), it.lagged_in));
-        let (contacts, survivors, lagged_in) = earlier.unwrap_or_default();
+            self.recovery().map(|it| (std::mem::take(&mut it.contacts), it.takeover.take(), it.lagged_in));
+        let (contacts, takeover, lagged_in) = earlier.unwrap_or_default();
         self.phase = Phase::Recovering(Box::new(Recovery {
             nonce: context.rng.random(),
             start_number: context.starts.own_number(),
@@ -120,9 +112,7 @@ impl<T> Group<T> {
             answers: BTreeMap::new(),
             contacts,
             search: Search::default(),
-            survivors,
-            parts,
-            running,
+            takeover,
             lagged_in,
             probes_sent: 0,
             resend_at: context.now,
@@ -201,8 +191,7 @@ impl<T> Group<T> {
         if answer.nonce != Some(recovery.nonce) || !matches!(recovery.step, Step::Probing) {
             return;
         }
-        // The others may have the copy's first part alone.
-        if !recovery.parts.is_empty() && !recovery.survivors.iter().flatten().any(|&it| it == from) {
+        if recovery.takeover.as_ref().is_some_and(|takeover| takeover.ignores(from)) {
             return;
         }
         if answer.record.layout.generation > known_generation {
@@ -312,7 +301,8 @@ impl<T> Group<T> {
         match &recovery.step {
             Step::Probing => {
                 let mut nodes = self.survey(context).contenders;
-                nodes.extend(recovery.contacts.iter().chain(recovery.survivors.iter().flatten()));
+                nodes.extend(&recovery.contacts);
+                nodes.extend(recovery.takeover.iter().flat_map(|takeover| &takeover.survivors));
                 nodes.extend(self.rumoured_members(context));
                 let has_answered =
                     |node: &NodeId| *node == context.me() || recovery.answers.contains_key(node);
@@ -372,19 +362,20 @@ impl<T> Group<T> {
         if self.is_removed_by(context, &survey.newest.layout) {
             if !self.may_be_last_copy(context, recovery, &survey.newest.layout) {
                 return self.remove(context, survey.newest);
-            } else if recovery.survivors.is_none() {
+            } else if recovery.takeover.is_none() {
                 return mark!("a removed copy is kept until it has seen a successor");
             }
         }
         if self.ticket.is_claim {
             return self.weigh_claim(context, &survey);
         }
-        let is_complete = match &recovery.survivors {
-            Some(_) if !recovery.needed_for_takeover(&survey).all(has_answered) => false,
+        let is_complete = match &recovery.takeover {
+            Some(takeover) if !takeover.needs(context, &survey).all(has_answered) => false,
+            Some(takeover) if takeover.is_decided => true,
             Some(_) if self.can_others_go_on(context, recovery, &survey) => {
                 return self.call_off_takeover(context);
             }
-            Some(_) => true,
+            Some(_) => return self.decide_takeover(context, &survey),
             None if recovery.can_do_without_the_rest() => {
                 mark!("a copy that only lags does without a voter's answer");
                 true
@@ -395,7 +386,7 @@ impl<T> Group<T> {
             }
         };
         let term = self.term_to_resume_in(context, recovery, &survey);
-        if is_complete && recovery.survivors.is_none() && is_founding(survey.last_generation, survey.term) {
+        if is_complete && recovery.takeover.is_none() && is_founding(survey.last_generation, survey.term) {
             // A founder that is left behind would look emptied, and one lost disk like two.
             let is_lost = |node| recovery.answers.get(node).is_some_and(|answer| answer.lost);
             let must_wait = survey.contenders.iter().any(is_lost);
@@ -446,10 +437,8 @@ impl<T> Group<T> {
         let Phase::Recovering(recovery) = &self.phase else { return };
         // A takeover does without a log that no state leads up to.
         let reach = self.reach_of_states(recovery);
-        let logs = recovery
-            .answers
-            .iter()
-            .filter(|(_, it)| recovery.survivors.is_none() || it.oldest.index <= reach);
+        let logs =
+            recovery.answers.iter().filter(|(_, it)| recovery.takeover.is_none() || it.oldest.index <= reach);
         let best = logs.max_by_key(|(_, answer)| (answer.last, answer.leading));
         let best = best.filter(|(_, answer)| answer.last > self.log().last());
         let (goal, oldest) = match best {
@@ -503,7 +492,7 @@ impl<T> Group<T> {
             return self.start_recovery(context);
         }
         let has_leader = recovery.answers.values().any(|answer| answer.leading);
-        if recovery.survivors.is_some() {
+        if recovery.takeover.is_some() {
             return self.take_over(context);
         }
         tracing::debug!(group = self.id, last = ?self.log().last(), members = ?self.record.layout.members, "recovered");

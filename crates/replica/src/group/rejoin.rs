@@ -124,7 +124,7 @@ impl<T> Group<T> {
         let Phase::Recovering(recovery) = &self.phase else { return Vec::new() };
         let is_waiting = matches!(recovery.step, Step::Probing)
             && recovery.probes_sent >= PROBES_BEFORE_NAMING
-            && recovery.survivors.is_none()
+            && recovery.takeover.is_none()
             && !recovery.answers.values().any(|answer| answer.leading);
         if is_waiting { self.unheard(context, recovery, &self.survey(context)).collect() } else { Vec::new() }
     }

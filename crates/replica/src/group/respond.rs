@@ -13,12 +13,21 @@ impl<T> Group<T> {
     pub(super) fn send_probe(&self, context: &mut Context<T>, to: NodeId, nonce: Option<u64>) {
         if to != context.me() {
             let is_founding = nonce.is_some() && is_founding(self.record.layout.generation, self.raft.term);
-            let probe = Probe { nonce, applied: self.record.applied, is_founding, ticket: self.ticket };
+            let probe = Probe {
+                nonce,
+                applied: self.record.applied,
+                is_founding,
+                ticket: self.ticket,
+                halt: self.called_halt(),
+            };
             context.peers.send(to, self.id, &Message::Probe(probe));
         }
     }
 
     pub(super) fn on_probe(&mut self, context: &mut Context<T>, from: NodeId, probe: Probe) {
+        if probe.halt.is_some_and(|generation| !self.halt(context, from, generation)) {
+            return;
+        }
         if self.leadership.is_some() || self.leader() == Some(from) {
             self.wake(context);
         }

@@ -70,7 +70,7 @@ impl<T> Group<T> {
         let last = recovery.answers.values().map(|answer| answer.last).fold(self.log().last(), Position::max);
         let era = Era::after(last.term.max(survey.last_generation));
         // A takeover makes a leap of its own.
-        let leaps = recovery.survivors.is_none() && self.may_be_restored(context, recovery, survey);
+        let leaps = recovery.takeover.is_none() && self.may_be_restored(context, recovery, survey);
         survey.term.max(if leaps { era.start() } else { Position::BIRTH.term })
     }
 

@@ -31,6 +31,14 @@ impl<E: Engine, T> Replicas<E, T> {
         !self.groups.values().all(|group| group.is_empty())
     }
 
+    /// Those copies' groups and ranges. Of a log alone the range is not known, so it may be any.
+    pub fn held(&self) -> impl Iterator<Item = (ShardId, HashRange)> {
+        self.groups.iter().filter(|(_, group)| !group.is_empty()).map(|(&id, group)| {
+            let layout = &group.record().layout;
+            (id, if layout.generation == 0 { HashRange::ALL } else { layout.range })
+        })
+    }
+
     /// A group's members, if this node leads it.
     pub fn copies(&self, group: ShardId) -> Vec<CopyStatus> {
         self.groups.get(&group).map(|group| group.copies(&self.context)).unwrap_or_default()
@@ -186,17 +194,19 @@ impl<E: Engine, T> Replicas<E, T> {
     /// copies had are gone. Those copies must not be running; if one starts later, it is removed.
     /// Nothing is taken over if the other survivors turn out to be a majority.
     pub fn force(&mut self, group: ShardId, survivors: &[NodeId]) -> Result<(), Refused> {
-        self.force_parts(group, survivors, &[], &[])
+        self.force_parts(group, survivors, &[], &[], &[])
     }
 
     /// The same for a copy from before some splits. Unless `parts` is empty, those shards go on, and its other rows
     /// are deleted. It also asks those of the `running` stores that may vote, in case they have got a copy since.
+    /// Its last step waits for fences around the `lost` stores.
     pub fn force_parts(
         &mut self,
         group: ShardId,
         survivors: &[NodeId],
         parts: &[(ShardId, HashRange)],
         running: &[NodeId],
+        lost: &[NodeId],
     ) -> Result<(), Refused> {
         let nodes: BTreeSet<_> = survivors.iter().copied().chain([self.context.me()]).collect();
         match self.groups.get_mut(&group).filter(|group| group.record().has_state()) {
@@ -204,9 +214,19 @@ impl<E: Engine, T> Replicas<E, T> {
             Some(_) if nodes.len() > MAX_MEMBERS => Err(Refused::Invalid("too many survivors")),
             Some(group) if group.is_rewriting() => Err(Refused::Busy),
             Some(group) => {
-                group.force(&mut self.context, &Vec::from_iter(nodes), parts, running);
+                group.force(&mut self.context, &Vec::from_iter(nodes), parts, running, lost);
                 Ok(())
             }
         }
+    }
+
+    /// The stores, and their shards, whose fences are all that some takeover still waits for.
+    pub fn wanted_fences(&self) -> Vec<(NodeId, ShardId, HashRange)> {
+        self.groups.values().flat_map(|group| group.wanted_fences(&self.context)).collect()
+    }
+
+    /// These of the [`Replicas::wanted_fences`] are on the disk.
+    pub fn note_fences(&mut self, saved: &[(NodeId, ShardId, HashRange)]) {
+        self.groups.values_mut().for_each(|group| group.note_fences(&mut self.context, saved));
     }
 }

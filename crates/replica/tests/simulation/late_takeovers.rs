@@ -56,7 +56,7 @@ fn a_takeover_loses_nothing_if_a_voter_is_refilled_after_the_survivors_were_list
             (0..2).for_each(|node| cluster.start(node));
             cluster.restart_with(2, Disk::default());
             write_for(&mut cluster, steps);
-            while cluster.core(heir).force_parts(1, survivors, &[], &[0, 1, 2].map(id)).is_err() {
+            while cluster.core(heir).force_parts(1, survivors, &[], &[0, 1, 2].map(id), &[]).is_err() {
                 write_for(&mut cluster, 1);
             }
             write_for(&mut cluster, 200);
@@ -75,10 +75,63 @@ fn a_group_that_waits_only_for_a_current_map_is_not_taken_over() {
     (0..2).for_each(|node| cluster.start(node));
     cluster.restart_with(2, Disk::default());
     cluster.run(5_000);
-    cluster.core(0).force_parts(1, &[id(1)], &[], &[0, 1, 2].map(id)).unwrap();
+    cluster.core(0).force_parts(1, &[id(1)], &[], &[0, 1, 2].map(id), &[]).unwrap();
     cluster.run(5_000);
     assert_eq!(cluster.leader(1), None);
     cluster.map_lags = false;
+    cluster.check();
+    assert!(cluster.learn_routes()[0].generation < FORCED_LEAP);
+}
+
+/// After a loss of power, node 2 stays away and the others wait for it.
+fn stranded(seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(seed, 3, 1, usual);
+    cluster.write(0);
+    (0..3).for_each(|node| cluster.crash(node));
+    (0..2).for_each(|node| cluster.start(node));
+    cluster.run(2_000);
+    cluster
+}
+
+#[test]
+fn a_takeover_loses_nothing_to_a_refilled_store_that_the_heir_can_no_longer_hear() {
+    for steps in (0..100).step_by(3) {
+        let mut cluster = stranded(steps);
+        cluster.restart_with(2, Disk::default());
+        write_for(&mut cluster, steps);
+        cluster.cuts.extend([(0, 2), (2, 0)]);
+        cluster.nodes[0].least_disk_delay_ms = 500;
+        while cluster.core(0).force_parts(1, &[id(1)], &[], &[0, 1].map(id), &[]).is_err() {
+            write_for(&mut cluster, 1);
+        }
+        write_for(&mut cluster, 800);
+        cluster.nodes[0].least_disk_delay_ms = 0;
+        cluster.cuts.clear();
+        cluster.check();
+    }
+}
+
+#[test]
+fn an_heir_takes_over_only_once_its_fence_is_saved() {
+    let mut cluster = stranded(1);
+    cluster.core(0).force_parts(1, &[id(1)], &[], &[0, 1].map(id), &[id(2)]).unwrap();
+    cluster.run(5_000);
+    let (wanted, route) = (cluster.core(0).wanted_fences(), cluster.core(0).route(1).unwrap());
+    assert_eq!(wanted, [(id(2), 1, route.range)]);
+    assert!(cluster.leader(1).is_none() && route.generation < FORCED_LEAP);
+    cluster.core(0).note_fences(&wanted);
+    cluster.await_that("the takeover", |cluster| cluster.leader(1) == Some(0));
+}
+
+#[test]
+fn a_takeover_that_is_called_off_asks_for_no_fence() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.write(0);
+    cluster.core(0).force_parts(1, &[id(1)], &[], &[0, 1].map(id), &[id(2)]).unwrap();
+    for _ in 0..300 {
+        write_for(&mut cluster, 1);
+        assert_eq!(cluster.core(0).wanted_fences(), []);
+    }
     cluster.check();
     assert!(cluster.learn_routes()[0].generation < FORCED_LEAP);
 }

@@ -453,7 +453,7 @@ fn a_takeover_from_a_store_that_died_in_a_split_keeps_both_halves() {
         cluster.run(1_000);
         let is_split = cluster.status(2, 2).is_some();
         let parts = if is_mapped && !is_split { vec![(1, lower), (2, upper)] } else { vec![] };
-        cluster.core(2).force_parts(1, &[], &parts, &[]).unwrap();
+        cluster.core(2).force_parts(1, &[], &parts, &[], &[]).unwrap();
         cluster.run(5_000);
         // The operator's second run.
         if cluster.role(2, 2) == Some(Role::Recovering) {

@@ -53,7 +53,7 @@ fn a_salvaged_copy_outlasts_restarts_until_the_shard_that_split_off_is_taken_ove
             cluster.run(10_000);
             assert!(cluster.status(2, 1).is_some_and(|copy| copy.has_state), "the copy is gone");
         }
-        cluster.core(2).force_parts(1, &[], &[(2, UPPER)], &[]).unwrap();
+        cluster.core(2).force_parts(1, &[], &[(2, UPPER)], &[], &[]).unwrap();
         cluster.await_that("the takeover", |cluster| cluster.role(2, 2) == Some(Role::Leader));
         (4..7).for_each(|node| cluster.nodes[node].disk = Disk::default());
         cluster.check();
@@ -109,7 +109,7 @@ fn a_store_that_returns_unfenced_keeps_the_last_rows_of_a_shard_that_split_off()
         come_back(&mut cluster);
         cluster.run(30_000);
         assert!(has_old_rows(&cluster), "the last rows of the shard that split off are gone");
-        cluster.core(2).force_parts(1, &[], &[(2, UPPER)], &[]).unwrap();
+        cluster.core(2).force_parts(1, &[], &[(2, UPPER)], &[], &[]).unwrap();
         cluster.await_that("the takeover", |cluster| cluster.role(2, 2) == Some(Role::Leader));
         cluster.nodes[4].disk = Disk::default();
         cluster.check();

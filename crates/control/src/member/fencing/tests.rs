@@ -1,0 +1,172 @@
+use tidewell_model::Message;
+use tidewell_model::cluster::{ClusterMessage, NodeInfo, Role};
+
+use super::*;
+use crate::atlas::{Atlas, Delta, Entry};
+use crate::protocol::{Activity, ToForeman};
+use crate::salvage::tests::store;
+
+const LOW: Ground = Ground::Hashes(0, 99);
+const HIGH: Ground = Ground::Hashes(100, u64::MAX);
+
+fn map() -> Atlas {
+    crate::genesis::lay_out(&["a", "b", "c"].map(store), Some(ClusterId::of_a_new_cluster(1)))
+}
+
+fn holding(name: &str, held: &[Ground]) -> Member {
+    let mut member = Member::new(store(name), 0, map(), true, 1);
+    member.note_held(held.to_vec());
+    member
+}
+
+fn emptied(name: &str) -> Member {
+    let mut member = Member::new(store(name), 0, Atlas::default(), false, 2);
+    member.learn(map().news_for(0));
+    member
+}
+
+fn tell(member: &mut Member, message: &ToMember) {
+    member.receive(0, member.info.id(), &postcard::to_stdvec(message).unwrap());
+}
+
+fn heir(name: &str, stamp: u64, lost: &[&str], ground: Ground) -> Member {
+    let (mut heir, lost) =
+        (holding(name, &[ground]), lost.iter().map(|it| (store(it).id(), ground)).collect());
+    tell(&mut heir, &ToMember::Fence { stamp, lost, once_saved: ToForeman::Fenced(stamp) });
+    heir
+}
+
+fn admit(member: &mut Member) {
+    tell(member, &ToMember::Admitted { boot: member.boot, map_version: GENESIS_VERSION });
+}
+
+/// Whether a second handshake succeeds, and both still run.
+fn meet(one: &mut Member, other: &mut Member) -> bool {
+    let shown = |member: &Member| Badge::from_bytes(&member.badge().to_bytes()).unwrap();
+    let (first, second) = (shown(one), shown(other));
+    one.shown(other.info.id(), &second);
+    other.shown(one.info.id(), &first);
+    let objection = one.badge().objection_to(one.info.id(), other.info.id(), &shown(other));
+    objection.is_none() && !one.is_fenced() && !other.is_fenced()
+}
+
+#[test]
+fn a_fence_is_saved_before_it_is_shown_or_the_takeover_goes_on() {
+    let actions = heir("a", 1, &["b"], LOW).take_actions();
+    assert!(matches!(actions[..], [.., MemberAction::Save, MemberAction::Badge(_), MemberAction::Send(..)]));
+}
+
+#[test]
+fn a_fence_stops_a_named_store_only_for_a_copy_on_its_ground() {
+    let cases = [
+        (LOW, LOW, true),
+        (LOW, Ground::Hashes(99, 500), true),
+        (LOW, HIGH, false),
+        (Ground::Control, HIGH, true),
+    ];
+    for (taken, held, stops) in cases {
+        let (mut heir, mut named) = (heir("a", 1, &["b"], taken), holding("b", &[held]));
+        assert_eq!((meet(&mut heir, &mut named), named.is_fenced()), (!stops, stops));
+        assert!(meet(&mut heir, &mut holding("c", &[held])));
+    }
+}
+
+#[test]
+fn a_store_that_has_yet_to_look_at_its_copies_is_neither_stopped_nor_let_in() {
+    for (held, stops) in [(LOW, true), (HIGH, false)] {
+        let (mut heir, mut named) = (heir("a", 1, &["b"], LOW), Member::new(store("b"), 0, map(), true, 1));
+        assert!(!meet(&mut heir, &mut named) && !named.is_fenced());
+        named.note_held(vec![held]);
+        assert_eq!((meet(&mut heir, &mut named), named.is_fenced()), (!stops, stops));
+    }
+}
+
+#[test]
+fn the_fence_of_an_heir_that_was_cut_off_spares_a_store_that_has_since_got_other_copies() {
+    for ground in [LOW, Ground::Control] {
+        let mut named = emptied("b");
+        assert!(meet(&mut heir("c", 2, &["b"], HIGH), &mut named));
+        named.note_held(vec![HIGH]);
+        assert!(meet(&mut heir("a", 1, &["b"], ground), &mut named));
+    }
+}
+
+#[test]
+fn an_heir_that_was_itself_given_up_stops_nobody() {
+    let (mut first, mut second, mut named) =
+        (heir("a", 1, &["b"], LOW), heir("c", 2, &["a", "b"], LOW), emptied("b"));
+    assert!(meet(&mut second, &mut named));
+    named.note_held(vec![LOW]);
+    assert!(!meet(&mut first, &mut named) && !meet(&mut first, &mut second));
+    assert!(first.is_fenced() && meet(&mut second, &mut named));
+}
+
+/// Both takeovers begin the same generation, so only the stamp tells their histories apart.
+#[test]
+fn an_heir_from_a_snapshot_stops_a_store_that_has_followed_its_first_takeover() {
+    let mut named = emptied("b");
+    assert!(meet(&mut heir("a", 1, &["b"], LOW), &mut named));
+    named.note_held(vec![LOW]);
+    assert!(!meet(&mut heir("a", 2, &["b"], LOW), &mut named) && named.is_fenced());
+}
+
+#[test]
+fn a_fence_in_the_map_stops_a_store_that_another_controller_has_admitted() {
+    for is_admitted in [false, true] {
+        let mut named = emptied("b");
+        if is_admitted {
+            admit(&mut named);
+        }
+        let fence = heir("a", 1, &["b"], Ground::Control).atlas.fences.remove(0);
+        named.learn(Some(Delta { since: 1, entries: vec![(2, Entry::Fence(fence))] }));
+        assert_eq!((named.is_fenced(), named.badge().has_fences()), (is_admitted, !is_admitted));
+    }
+}
+
+fn pass_on(from: &mut Member, to: &mut Member) {
+    for action in from.take_actions() {
+        if let MemberAction::Send(node, Message::Cluster(ClusterMessage::ToMember(bytes))) = action
+            && node == to.info.id()
+        {
+            to.receive(0, from.info.id(), &bytes);
+        }
+    }
+}
+
+#[test]
+fn an_executor_refuses_a_named_store_until_an_admitted_one_lacks_the_fence() {
+    for (is_restored, is_admitted) in [(false, true), (true, false), (true, true)] {
+        let mut executor = Member::new(NodeInfo { role: Role::Executor, ..store("x") }, 0, map(), false, 1);
+        let (mut survivor, mut named) = (heir("a", 1, &["b"], LOW), holding("b", &[LOW]));
+        assert!(meet(&mut survivor, &mut executor));
+        if is_restored {
+            survivor = holding("a", &[LOW]);
+            assert!(meet(&mut survivor, &mut executor) && !survivor.badge().has_fences());
+        }
+        if is_admitted {
+            admit(&mut survivor);
+        }
+        assert!(!meet(&mut executor, &mut named) && !named.is_fenced());
+        for round in 0..40 {
+            executor.tick(round * SEEK_EVERY, Activity::default);
+            pass_on(&mut executor, &mut survivor);
+            pass_on(&mut survivor, &mut executor);
+        }
+        assert_eq!(meet(&mut executor, &mut named), is_restored && is_admitted);
+    }
+}
+
+/// Both files are a survivor's, which 0.3.0 wrote after it had gone on without `node-2`.
+#[test]
+fn a_fence_of_format_3_holds_against_the_whole_store_from_the_map_or_the_label_alone() {
+    let saved = Atlas::from_bytes(include_bytes!("../../../tests/format-3/map")).unwrap();
+    let from_map = Member::new(store("node-1"), 0, saved.clone(), true, 1);
+    let mut from_label = Member::new(store("node-1"), 0, Atlas::default(), true, 1);
+    from_label.recall(serde_json::from_str(include_str!("../../../tests/format-3/allegiance")).unwrap());
+    assert_eq!(from_map.allegiance(), from_label.allegiance());
+    assert_eq!(Atlas::from_bytes(&saved.to_bytes()).unwrap(), saved);
+    for mut survivor in [from_map, from_label] {
+        let mut named = Member::new(store("node-2"), 0, Atlas::default(), true, 1);
+        assert!(!meet(&mut survivor, &mut named) && named.is_fenced());
+    }
+}
