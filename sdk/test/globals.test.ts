@@ -14,13 +14,17 @@ export const have = [
   new TextDecoder().decode(crypto.getRandomValues(new TextEncoder().encode(btoa("a")))),
   new Intl.NumberFormat(new Intl.Locale("de"), { roundingMode: "halfEven" }).formatToParts(1).at(0),
   console.log(structuredClone(crypto.randomUUID())),
+  new Promise((resolve) => clearTimeout(setTimeout(resolve, 0))),
+  crypto.subtle.digest("SHA-256", Buffer.from("a")).then((it) => Buffer.from(it).readUInt32BE(4)),
+  new Response(new Blob(["a"]).stream().pipeThrough(new TextDecoderStream()).pipeThrough(new TextEncoderStream())),
+  [...new Request("a:b", { body: new FormData(), signal: new AbortController().signal }).headers],
 ];
 ${[
   "fetch('/')",
-  "setTimeout(() => {})",
+  "setTimeout(() => {}, 1000)",
   "document",
   "process",
-  "crypto.subtle",
+  "crypto.subtle.encrypt",
   "new Intl.Segmenter()",
   "new Intl.DisplayNames('en', { type: 'region' })",
 ]

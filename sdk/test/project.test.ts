@@ -176,6 +176,16 @@ test("upgrade moves every program that shares the code", async () => {
   await assert.rejects(tidewell("upgrade", "--from", "b", "v.ts"), /not_found/);
 });
 
+test("a program gets a package's build for a worker in production", async () => {
+  const exports = { worker: { production: "./worker.js", default: "./page.js" }, browser: "./page.js" };
+  write("node_modules/builds/package.json", JSON.stringify({ exports: { module: exports } }));
+  write("node_modules/builds/worker.js", "export default process.env.NODE_ENV;");
+  write("node_modules/builds/page.js", "export default document.title;");
+  write("built.ts", "import mode from 'builds'; export default { derive: { mode: () => mode } };");
+  await tidewell("deploy", "built.ts");
+  assert.equal(await tidewell("get", "@built/mode"), '"production"');
+});
+
 test("even a killed dev leaves no nodes, and the next finds the data", async (t) => {
   await dev.stop("SIGKILL");
   const again = await eventually("the old cluster to stop", async () => {

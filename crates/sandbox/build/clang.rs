@@ -7,8 +7,8 @@ use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::abi::{self, Call, Tag};
-use crate::{patches, short_cuts};
+use crate::abi::{self, Call, Library, Tag};
+use crate::{libraries, patches, short_cuts};
 
 const TOOLS: &str = "the sandbox is built with clang and wasi-libc; on Debian or Ubuntu run: \
     apt-get install clang-19 lld-19 wasi-libc libclang-rt-19-dev-wasm32";
@@ -95,7 +95,11 @@ fn header() -> Result<String> {
     writeln!(text, "#define SHAPE_SLOTS {}", abi::SHAPE_SLOTS)?;
     writeln!(text, "#define VALUE_NESTING {}", abi::VALUE_NESTING)?;
     writeln!(text, "#define MODULE_NAME {:?}", abi::MODULE_NAME)?;
-    prelude += "};";
+    prelude += "}, Library = {";
+    for &library in Library::ALL {
+        write!(prelude, "{library:?}:{},", library as u8)?;
+    }
+    write!(prelude, "}}, lent = () => ({{ {} }});", libraries::LENT)?;
     // Each of these has a scope of its own, and is known by its name to the files that follow.
     for name in ["bytes", "locale", "intl", "url"] {
         let body = fs::read_to_string(format!("guest/library/{name}.js"))?;
@@ -104,6 +108,8 @@ fn header() -> Result<String> {
     for file in [
         "guest/clone.js",
         "guest/libraries.js",
+        "guest/lazy.js",
+        "guest/console.js",
         "guest/globals.js",
         "guest/context.js",
         "guest/indexes.js",
@@ -111,8 +117,9 @@ fn header() -> Result<String> {
     ] {
         prelude += &fs::read_to_string(file)?;
     }
-    let prelude =
-        format!("(function (host, utf8, copyProperties) {{ 'use strict'; {prelude} return hooks; }})");
+    let prelude = format!(
+        "(function (host, utf8, copyProperties, readLibrary, whenIdle) {{ 'use strict'; {prelude} return hooks; }})"
+    );
     let bytes: String = prelude.bytes().map(|byte| format!("\\{byte:03o}")).collect();
     writeln!(text, "#define PRELUDE \"{bytes}\"")?;
     Ok(text)

@@ -6,6 +6,7 @@ mod abi;
 mod barrier;
 mod clang;
 mod corrections;
+mod libraries;
 mod patches;
 mod short_cuts;
 
@@ -13,30 +14,38 @@ use std::path::PathBuf;
 use std::{env, fs};
 
 use anyhow::{Context, Result};
-use wasmtime::{Config, Engine, Linker, Module, OptLevel, RegallocAlgorithm, Store};
+use wasmtime::{Config, Engine, Instance, Linker, Module, OptLevel, RegallocAlgorithm, Store};
 
 fn main() -> Result<()> {
     println!("cargo::rerun-if-changed=guest");
     let out = PathBuf::from(env::var("OUT_DIR")?);
     let wasm = clang::build_guest(&out)?;
-    let image = initialised_memory(&wasm).context("initialising the engine")?;
+    let module = compile_quickly(&wasm)?;
+    let image = initialised_memory(&module).context("initialising the engine")?;
+    libraries::compile(&module, &out)?;
     let wasm = barrier::rewrite(&wasm, &image)?;
     Ok(fs::write(out.join("guest.cwasm"), precompile(&wasm)?)?)
 }
 
-/// The guest's memory once the engine is set up and the prelude has run.
-fn initialised_memory(wasm: &[u8]) -> Result<Vec<u8>> {
+fn compile_quickly(wasm: &[u8]) -> Result<Module> {
     let mut config = Config::new();
     config.cranelift_opt_level(OptLevel::None).cranelift_regalloc_algorithm(RegallocAlgorithm::SinglePass);
-    let engine = Engine::new(&config)?;
-    let module = Module::new(&engine, wasm)?;
-    let mut store = Store::new(&engine, ());
-    let mut linker = Linker::new(&engine);
-    linker.define_unknown_imports_as_traps(&module)?;
-    let instance = linker.instantiate(&mut store, &module)?;
+    Ok(Module::new(&Engine::new(&config)?, wasm)?)
+}
+
+/// Sets the engine up, and runs the prelude.
+fn initialise<T>(module: &Module, mut linker: Linker<T>, store: &mut Store<T>) -> Result<Instance> {
+    linker.define_unknown_imports_as_traps(module)?;
+    let instance = linker.instantiate(&mut *store, module)?;
     for name in ["_initialize", "initialize"] {
-        instance.get_typed_func::<(), ()>(&mut store, name)?.call(&mut store, ())?;
+        instance.get_typed_func::<(), ()>(&mut *store, name)?.call(&mut *store, ())?;
     }
+    Ok(instance)
+}
+
+fn initialised_memory(module: &Module) -> Result<Vec<u8>> {
+    let mut store = Store::new(module.engine(), ());
+    let instance = initialise(module, Linker::new(module.engine()), &mut store)?;
     let memory = instance.get_memory(&mut store, "memory").context("the guest exports no memory")?;
     Ok(memory.data(&store).to_vec())
 }

@@ -11,6 +11,15 @@ const CLOCK: &[(&str, &str)] = &[
     ("return js_int64(date_now());", "return event_time();"),
 ];
 
+/// `guest/lazy.h` learns which globals a module names.
+const GLOBALS: &[(&str, &str)] = &[
+    ("static int JS_ReadFunctionBytecode(", "static void note_global(JSAtom);\n$0"),
+    (
+        "put_u32(bc_buf + pos + 1, atom);",
+        "$0 if (op == OP_get_var || op == OP_get_var_undef) note_global(atom);",
+    ),
+];
+
 /// A member of a struct, and the members to put before it.
 const MEMBERS: &[(&str, &str)] = &[
     ("uint32_t *vars_htab;", "int indexed_vars, indexed_globals, indexed_closure;"),
@@ -42,8 +51,11 @@ pub fn replace(mut source: String, changes: &[(&str, &str)]) -> Result<String> {
 }
 
 pub fn apply(source: String) -> Result<String> {
-    let mut source =
-        corrections::ALL.iter().copied().chain([CLOCK, short_cuts::ENGINE]).try_fold(source, replace)?;
+    let mut source = corrections::ALL
+        .iter()
+        .copied()
+        .chain([CLOCK, GLOBALS, short_cuts::ENGINE])
+        .try_fold(source, replace)?;
     for (member, added) in MEMBERS {
         source.insert_str(only_place(&source, member)?, added);
     }

@@ -4,7 +4,7 @@ const ERROR_KINDS = [EvalError, RangeError, ReferenceError, SyntaxError, TypeErr
 const BOX_KINDS = [Number, String, Boolean, BigInt];
 /** The tags of built-ins whose state cannot be copied. They must not pass for empty objects. */
 const UNCLONEABLE =
-  /^(Promise|Symbol|Weak(Map|Set|Ref)|FinalizationRegistry|(Async)?Generator|.+ Iterator|Iterator Helper|Intl\..+|URL(SearchParams)?|Text(En|De)coder)$/;
+  /^(Promise|Symbol|Weak(Map|Set|Ref)|FinalizationRegistry|(Async)?Generator|.+ Iterator|Iterator Helper|Intl\..+|URL(SearchParams)?|Text(En|De)coder|\w+Stream|Abort(Signal|Controller)|Message(Port|Channel)|Headers|FormData|Request|Response)$/;
 
 function refuseClone(what) {
   throw new DOMException(`${what} cannot be cloned`, "DataCloneError");
@@ -33,6 +33,8 @@ function cloneLeaf(value, copies) {
     const length = value instanceof DataView ? value.byteLength : value.length;
     return new globalThis[tag](clone(value.buffer, copies), value.byteOffset, length);
   }
+  // Nothing can change these.
+  if (tag === "Blob" || tag === "File" || tag === "CryptoKey") return value;
   if (typeof tag === "string" && UNCLONEABLE.test(tag)) refuseClone(`a ${tag}`);
   const box = BOX_KINDS.find((kind) => value instanceof kind);
   return box && Object(box.prototype.valueOf.call(value));

@@ -32,7 +32,8 @@ class Secret {
 /** Refuses a body whose content JSON would not carry. The host refuses a `Map` and a `Set`, as in any value. */
 function checkBody(body) {
   if (typeof body !== "object" || body === null) return;
-  const isBytes = ArrayBuffer.isView(body) || /ArrayBuffer$/.test(body[Symbol.toStringTag]);
+  const isBytes =
+    ArrayBuffer.isView(body) || /(ArrayBuffer|^Blob|^File|Stream)$/.test(body[Symbol.toStringTag]);
   const isLeftToHost = Array.isArray(body) || [Map, Set, String].some((type) => body instanceof type);
   const isHidden = !isLeftToHost && Symbol.iterator in body && !body.toJSON && Object.keys(body).length === 0;
   if (isBytes || isHidden) {

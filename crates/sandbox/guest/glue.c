@@ -68,6 +68,8 @@ static size_t exchange(int call, const void *arguments, size_t length) {
     return host_call(CallTakeReply, NULL, 0, reply.bytes, reply.capacity);
 }
 
+#include "lazy.h"
+
 static JSValue call_host(JSContext *, JSValueConst, int count, JSValueConst *arguments, int call);
 
 // The host answers this with a trap, so no catch or finally block runs.
@@ -145,8 +147,10 @@ static JSValue call_hook(int hook, int count, JSValue *arguments) {
 
 static void run_jobs(void) {
     JSContext *realm;
-    for (int status; (status = JS_ExecutePendingJob(rt, &realm));)
-        if (status < 0) checked(JS_EXCEPTION);
+    do {
+        for (int status; (status = JS_ExecutePendingJob(rt, &realm));)
+            if (status < 0) checked(JS_EXCEPTION);
+    } while (JS_IsObject(idle_task) && JS_ToBool(ctx, checked(JS_Call(ctx, idle_task, JS_UNDEFINED, 0, NULL))));
 }
 
 static void track_rejection(JSContext *realm, JSValueConst promise, JSValueConst reason, bool handled, void *_) {
@@ -217,7 +221,8 @@ EXPORT(initialize) {
     make_characters();
 
     JSValue natives[] = {JS_NewCFunction(ctx, bind_call, "host", 1), JS_NewCFunction(ctx, encode_utf8, "utf8", 1),
-                         JS_NewCFunction(ctx, copy_properties, "copyProperties", 4)};
+                         JS_NewCFunction(ctx, copy_properties, "copyProperties", 4),
+                         JS_NewCFunction(ctx, read_library, "readLibrary", 1), JS_NewCFunction(ctx, when_idle, "whenIdle", 1)};
     JSValue list = checked(JS_CallFree(ctx, evaluate(PRELUDE, "prelude", 0), JS_UNDEFINED, countof(natives), vc(natives)));
     for (int i = 0; i < HookCount; i++) hooks[i] = JS_GetPropertyUint32(ctx, list, i);
     define_on_context("space", CallSpace);
@@ -235,21 +240,23 @@ EXPORT(initialize) {
 }
 
 // Turns the host's JavaScript, which ends with a zero byte, into bytecode for the host.
-EXPORT(compile) {
+static void compile_input(const char *name, int kind) {
     size_t length = exchange(CallInput, NULL, 0) - 1;
-    int flags = JS_EVAL_TYPE_MODULE | JS_EVAL_FLAG_COMPILE_ONLY;
-    JSValue module = checked(JS_Eval(ctx, (const char *)reply.bytes, length, MODULE_NAME, flags));
-    uint8_t *bytecode = JS_WriteObject(ctx, &length, module, JS_WRITE_OBJ_BYTECODE | JS_WRITE_OBJ_STRIP_SOURCE);
+    JSValue code = checked(JS_Eval(ctx, (const char *)reply.bytes, length, name, kind | JS_EVAL_FLAG_COMPILE_ONLY));
+    uint8_t *bytecode = JS_WriteObject(ctx, &length, code, JS_WRITE_OBJ_BYTECODE | JS_WRITE_OBJ_STRIP_SOURCE);
     if (!bytecode) checked(JS_EXCEPTION);
     exchange(CallBytecode, bytecode, length);
 }
 
+EXPORT(compile) { compile_input(MODULE_NAME, JS_EVAL_TYPE_MODULE); }
+
+// Runs at build time.
+EXPORT(compile_library) { compile_input("prelude", JS_EVAL_TYPE_GLOBAL); }
+
 // Evaluates the host's bytecode.
 EXPORT(load) {
-    size_t length = exchange(CallInput, NULL, 0);
-    JSValue module = checked(JS_ReadObject(ctx, reply.bytes, length, JS_READ_OBJ_BYTECODE));
-    // The snapshot that follows need not hold the bytecode twice.
-    memset(reply.bytes, 0, length);
+    JSValue module = read_bytecode(exchange(CallInput, NULL, 0));
+    load_named_libraries();
     if (JS_ResolveModule(ctx, module) < 0) checked(JS_EXCEPTION);
     JSValue evaluation = checked(JS_EvalFunction(ctx, js_dup(module)));
     run_jobs();

@@ -106,6 +106,7 @@ numbered! {
         Bytecode,
         TakeReply,
         Loaded,
+        Library,
         // The course of a run.
         Begin,
         Return,
@@ -136,7 +137,7 @@ numbered! {
         Random,
         Uuid,
         RandomBytes,
-        // The globals in guest/library/ whose answers are the same for every run.
+        // The globals in guest/library/ and guest/lazy/ whose answers are the same for every run.
         Intl,
         Compare,
         Locale,
@@ -146,5 +147,21 @@ numbered! {
         ParseQuery,
         NameEncoding,
         Decode,
+        Hash,
+    }
+}
+
+numbered! {
+    /// The files in `guest/lazy/`.
+    Library {
+        Blobs,
+        Buffer,
+        Events,
+        Fields,
+        Messages,
+        Readable,
+        Subtle,
+        Timers,
+        Writable,
     }
 }

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use super::inputs::{note, note_complaint, own_file};
 use crate::input;
 
-/// Packages are resolved as for a browser, which like the sandbox has none of Node's modules.
+/// The platform is a browser, which like the sandbox has none of Node's modules.
 const COMMON_FLAGS: [&str; 6] = [
     "--bundle",
     "--format=esm",
@@ -18,6 +18,14 @@ const COMMON_FLAGS: [&str; 6] = [
     "--sourcemap=inline",
     "--log-level=error",
     "--color=false",
+];
+/// A program has no DOM either, so it takes a package's build for workers where there is one. Naming any condition
+/// drops esbuild's own `module`.
+const PROGRAM_FLAGS: [&str; 4] = [
+    "--conditions=workerd,worker,production,module",
+    "--define:process.env.NODE_ENV=\"production\"",
+    "--external:tidewell",
+    "--sources-content=false",
 ];
 /// Where npm has not run esbuild's install script, a wrapper adds a stack of its own to each error.
 const WRAPPER_STACK: &str = "\nnode:child_process:";
@@ -41,7 +49,7 @@ impl Bundler {
 
     /// One module that imports only "tidewell", with a map back to its files.
     pub fn program(&self) -> Result<String> {
-        self.run(&["--external:tidewell", "--sources-content=false"])
+        self.run(&PROGRAM_FLAGS)
     }
 
     pub fn page_script(&self) -> Result<String> {

@@ -4,7 +4,7 @@ const nameEncoding = rangeHost(Call.NameEncoding);
 const decode = host(Call.Decode);
 const drawBytes = host(Call.RandomBytes);
 
-/** Decoded in one call. The run can be paused between two. */
+/** Passed in one call. The run can be paused between two. */
 const CHUNK_BYTES = 48 * 1024;
 const RANDOM_BYTES = 65536;
 
@@ -12,6 +12,13 @@ function bytesOf(source) {
   if (ArrayBuffer.isView(source)) return new Uint8Array(source.buffer, source.byteOffset, source.byteLength);
   if (source instanceof ArrayBuffer || source instanceof SharedArrayBuffer) return new Uint8Array(source);
   throw new TypeError("the input must be an ArrayBuffer or a view of one");
+}
+
+/** Visits at least one, in Base64, and says whether more follow. */
+function eachChunk(source, visit) {
+  const bytes = bytesOf(source);
+  for (let at = 0; at === 0 || at < bytes.length; at += CHUNK_BYTES)
+    visit(bytes.subarray(at, at + CHUNK_BYTES).toBase64(), at + CHUNK_BYTES < bytes.length);
 }
 
 class TextEncoder {
@@ -61,13 +68,17 @@ class TextDecoder {
     return this.#ignoreBOM;
   }
   decode(source = new Uint8Array(), given = {}) {
-    const bytes = bytesOf(source);
     let text = "";
-    for (let at = 0; at === 0 || at < bytes.length; at += CHUNK_BYTES) {
-      const goesOn = at + CHUNK_BYTES < bytes.length || !!given?.stream;
-      const chunk = bytes.subarray(at, at + CHUNK_BYTES).toBase64();
-      text += decode(this.#number, this.#encoding, this.#fatal, this.#ignoreBOM, chunk, goesOn);
-    }
+    eachChunk(source, (chunk, goesOn) => {
+      text += decode(
+        this.#number,
+        this.#encoding,
+        this.#fatal,
+        this.#ignoreBOM,
+        chunk,
+        goesOn || !!given?.stream,
+      );
+    });
     return text;
   }
   get [Symbol.toStringTag]() {
@@ -84,4 +95,4 @@ function getRandomValues(array) {
   return array;
 }
 
-const exported = { TextEncoder, TextDecoder, getRandomValues };
+const exported = { TextEncoder, TextDecoder, getRandomValues, bytesOf, eachChunk };

@@ -7,6 +7,7 @@ mod ambient;
 mod documents;
 mod effects;
 mod file_url;
+mod hash;
 mod intl;
 mod job;
 mod refusal;
@@ -32,6 +33,8 @@ use crate::stack;
 use crate::value::{Arguments, Bound, Reply, Views};
 
 const MESSAGE_BYTES: usize = 4096;
+/// The bytecode of each `abi::Library`.
+const LIBRARIES: &[&[u8]] = &include!(concat!(env!("OUT_DIR"), "/libraries.rs"));
 
 /// A run's result and effects, or why it failed.
 pub type Ending = Result<(Json, Vec<Effect>), Box<EventError>>;
@@ -54,6 +57,7 @@ pub struct Run {
     effects: Vec<Effect>,
     ambient: ambient::Ambient,
     decoders: text::Decoders,
+    hasher: hash::Hasher,
 }
 
 impl Run {
@@ -73,6 +77,7 @@ impl Run {
             effects: Vec::new(),
             ambient: ambient::Ambient::new(secret),
             decoders: Default::default(),
+            hasher: Default::default(),
         }
     }
 
@@ -90,7 +95,13 @@ impl Run {
         match call {
             Call::Input => tape.extend_from_slice(&mem::take(&mut self.input)),
             Call::Bytecode => self.input = Bytes::copy_from_slice(arguments),
+            Call::Library => match arguments.first().and_then(|&number| LIBRARIES.get(usize::from(number))) {
+                Some(bytecode) => tape.extend_from_slice(bytecode),
+                None => return false,
+            },
             Call::Loaded => {
+                // A snapshot would not hold what the host has of an open stream.
+                self.is_untouched &= self.decoders.is_empty() && self.hasher.is_idle();
                 self.heap_end = arguments.first_chunk().map(|end| u32::from_le_bytes(*end) as usize)
             }
             _ => {
@@ -179,12 +190,9 @@ impl Run {
             Call::ChangeUrl => url::change(args, reply)?,
             Call::ParseQuery => url::parse_query(args, reply)?,
             Call::NameEncoding => text::name_encoding(args, reply)?,
-            Call::Decode => {
-                self.decoders.decode(args, reply)?;
-                // A snapshot would not hold an open stream.
-                self.is_untouched &= self.decoders.is_empty();
-            }
-            Call::Input | Call::Bytecode | Call::TakeReply | Call::Loaded | Call::Stack => {}
+            Call::Decode => self.decoders.decode(args, reply)?,
+            Call::Hash => self.hasher.add(args, reply)?,
+            Call::Input | Call::Bytecode | Call::Library | Call::TakeReply | Call::Loaded | Call::Stack => {}
         }
         Ok(())
     }
@@ -193,9 +201,9 @@ impl Run {
     fn admit(&mut self, call: Call, arguments: &[u8]) -> Result<(), Refusal> {
         use Call::*;
         if let Intl | Compare | Locale | ChangeCase | ParseUrl | ChangeUrl | ParseQuery | NameEncoding
-        | Decode = call
+        | Decode | Hash = call
         {
-            return within(arguments.len(), text::CALL_BYTES, "bytes of text for a URL or for Intl");
+            return within(arguments.len(), text::CALL_BYTES, "bytes of text for a URL, a key or Intl");
         }
         self.is_untouched &= call == Log;
         self.has_logged |= call == Log;

@@ -61,7 +61,7 @@ impl Decoders {
     pub fn decode(&mut self, args: &mut Arguments<'_>, reply: &mut Reply<'_>) -> Result<(), Refusal> {
         let (number, encoding) = (args.amount("a decoder")? as u32, encoding(args)?);
         let (is_fatal, keeps_bom) = (flag(args), flag(args));
-        let bytes = BASE64_STANDARD.decode(&*args.string("the bytes")?).map_err(range_error)?;
+        let bytes = bytes(args)?;
         let is_last = !flag(args);
         let mut decoder = self.0.remove(&number).unwrap_or_else(|| match keeps_bom {
             true => encoding.new_decoder_without_bom_handling(),
@@ -84,6 +84,10 @@ impl Decoders {
     }
 }
 
-fn flag(args: &mut Arguments<'_>) -> bool {
+pub fn bytes(args: &mut Arguments<'_>) -> Result<Vec<u8>, Refusal> {
+    BASE64_STANDARD.decode(&*args.string("the bytes")?).map_err(range_error)
+}
+
+pub fn flag(args: &mut Arguments<'_>) -> bool {
     !args.skip(Tag::False) && args.skip(Tag::True)
 }

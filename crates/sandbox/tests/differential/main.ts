@@ -1,9 +1,9 @@
-// `tsx main.ts language|statements|typescript|sorting|packages FIRST_SEED COUNT` prints programs, each with
-// payloads and the results that Node.js gives for them, one a line.
+// `tsx main.ts language|statements|typescript|sorting|worker|packages FIRST_SEED COUNT` prints programs,
+// each with payloads and the results that Node.js gives for them, one a line.
 // ../programs/differential.rs runs the same in the sandbox.
 
 import { fileURLToPath } from "node:url";
-import { buildSync } from "esbuild";
+import { type BuildOptions, buildSync } from "esbuild";
 import { expressions, PAYLOAD, programOf } from "./language.js";
 import { Random } from "./random.js";
 import { statementsProgram } from "./statements.js";
@@ -56,10 +56,12 @@ if (topic === "language") {
     bundle: true,
     format: "esm",
     platform: "browser",
+    conditions: ["workerd", "worker", "production", "module"],
+    define: { "process.env.NODE_ENV": '"production"' },
     sourcemap: "inline",
     sourcesContent: false,
     write: false,
-  } as const;
+  } satisfies BuildOptions;
   const [bundle] = buildSync({ entryPoints, ...options }).outputFiles;
   await print(
     bundle?.text ?? "",

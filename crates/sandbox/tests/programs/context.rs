@@ -206,8 +206,8 @@ fn async_handlers_finish_and_no_rejection_is_lost() {
 #[test]
 fn time_and_chance_follow_from_the_event() {
     let mut space = Space::new();
-    let clock = "return [Date.now(), new Date(), new Date().getHours(), new Date(0) instanceof Date, typeof performance]";
-    assert_eq!(space.result(clock), r#"[1700000000123,"2023-11-14T22:13:20.123Z",22,true,"undefined"]"#);
+    let clock = "return [Date.now(), new Date(), new Date().getHours(), new Date(0) instanceof Date, performance.timeOrigin + performance.now()]";
+    assert_eq!(space.result(clock), r#"[1700000000123,"2023-11-14T22:13:20.123Z",22,true,1700000000123]"#);
     let chance = "const all = Array.from({ length: 100 }, Math.random);
         if (new Set(all).size < 100 || all.some((x) => x < 0 || x >= 1)) throw all;
         if (!/^.{8}-.{4}-4.{3}-[89ab].{3}-.{12}$/.test(crypto.randomUUID())) throw 'not version 4';

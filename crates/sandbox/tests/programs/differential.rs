@@ -82,6 +82,11 @@ fn sorts_make_nodes_comparisons_even_if_those_contradict_each_other() {
 }
 
 #[test]
+fn a_workers_globals_give_what_node_gives() {
+    compare_with_node("worker");
+}
+
+#[test]
 fn common_packages_give_what_node_gives() {
     compare_with_node("packages");
 }

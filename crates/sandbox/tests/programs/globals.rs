@@ -68,6 +68,14 @@ fn what_is_newer_than_node_20_follows_the_standard() {
     assert_eq!(Space::new().result(body), r#"["00:00:00","05:30:00",null,"halfEven"]"#);
 }
 
+/// Node's answers depend on its version of CLDR.
+#[test]
+fn a_date_in_isos_calendar_starts_with_its_year_unless_it_has_words() {
+    let body = "return [['en'], ['de', { dateStyle: 'short' }], ['de', { dateStyle: 'long' }]]
+        .map(([locale, more]) => new Date(18e11).toLocaleString(locale, { calendar: 'iso8601', ...more }))";
+    assert_eq!(Space::new().result(body), r#"["2027-01-15, 8:00:00 AM","2027-01-15","15. Januar 2027"]"#);
+}
+
 #[test]
 fn what_is_unsupported_throws() {
     for call in [

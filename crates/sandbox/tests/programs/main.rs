@@ -12,3 +12,4 @@ mod spelling;
 mod support;
 mod values;
 mod views;
+mod worker;

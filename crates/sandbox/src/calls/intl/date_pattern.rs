@@ -66,7 +66,7 @@ impl Skeleton {
     }
 }
 
-pub fn choose(options: &mut Options, sample: &Moment) -> Result<DateTimePattern, Refusal> {
+pub fn choose(options: &mut Options, sample: &Moment, is_iso: bool) -> Result<DateTimePattern, Refusal> {
     options.choice("formatMatcher", &["basic", "best fit"])?;
     let mut skeleton = Skeleton::read(options)?;
     let styles = (options.choice("dateStyle", &STYLES)?, options.choice("timeStyle", &STYLES)?);
@@ -86,15 +86,31 @@ pub fn choose(options: &mut Options, sample: &Moment) -> Result<DateTimePattern,
         skeleton.0 += defaults;
     }
     choose_clock(options, !has_style && !skeleton.has_any("j"))?;
-    let items = match has_style {
+    let mut items = match has_style {
         true => by_style(options, styles, sample)?,
         false => by_fields(options, &skeleton, sample)?,
     };
+    if is_iso {
+        write_as_iso(&mut items);
+    }
     describe(options, &items, has_style);
     for (name, style) in [("dateStyle", styles.0), ("timeStyle", styles.1)] {
         style.into_iter().for_each(|style| options.resolve(name, style));
     }
     Ok(runtime::Pattern::from(items).into())
+}
+
+/// In ISO's calendar, a whole date in numbers is the same in every language.
+fn write_as_iso(items: &mut Vec<PatternItem>) {
+    let is_number = |item: &PatternItem| {
+        field_of(item).is_some_and(|(letter, field)| {
+            "yMd".contains(letter) && matches!(field.length, FieldLength::One | FieldLength::Two)
+        })
+    };
+    if let [first, _, last] = Vec::from_iter((0..items.len()).filter(|&at| is_number(&items[at])))[..] {
+        let iso: runtime::Pattern<'_> = "y-MM-dd".parse().expect("a valid pattern");
+        items.splice(first..=last, iso.items.iter());
+    }
 }
 
 fn choose_clock(options: &mut Options, has_no_hour: bool) -> Result<(), Refusal> {

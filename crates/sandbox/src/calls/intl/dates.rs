@@ -1,4 +1,5 @@
-//! `Intl.DateTimeFormat`, in the Gregorian calendar. jiff knows a zone's offsets, and ICU4X its names.
+//! `Intl.DateTimeFormat`, in the Gregorian calendar, whose days are also ISO's.
+//! jiff knows a zone's offsets, and ICU4X its names.
 
 use icu_calendar::{AnyCalendarKind, Date, Gregorian};
 use icu_datetime::fieldsets::enums::CompositeFieldSet;
@@ -25,8 +26,10 @@ pub struct DateTimeFormat {
 
 impl DateTimeFormat {
     pub fn new(options: &mut Options) -> Result<Self, Refusal> {
-        let is_gregorian = match options.named_keyword(key!("ca"), "calendar")? {
-            Some(name) => name == "gregory",
+        let calendar = options.named_keyword(key!("ca"), "calendar")?;
+        let is_iso = calendar.as_ref().is_some_and(|name| name == "iso8601");
+        let is_gregorian = match calendar {
+            Some(name) => is_iso || name == "gregory",
             None => {
                 AnyCalendarKind::try_new((&options.locale).into()).map_err(no_data)?
                     == AnyCalendarKind::Gregorian
@@ -35,12 +38,13 @@ impl DateTimeFormat {
         if !is_gregorian {
             return Err(unsupported(format_args!("{} without calendar: \"gregory\"", options.locale)));
         }
-        options.resolve("calendar", "gregory");
+        options.resolve("calendar", if is_iso { "iso8601" } else { "gregory" });
         options.numbering_system()?;
         let (zone, name) = Zone::find(options.text("timeZone").unwrap_or("UTC"))?;
         options.resolve("timeZone", name);
         // ICU4X shortens only years near ours, so one fixed moment makes the pattern the same for all.
-        let pattern = date_pattern::choose(options, &zone.at(Timestamp::constant(1_700_000_000, 0))?)?;
+        let pattern =
+            date_pattern::choose(options, &zone.at(Timestamp::constant(1_700_000_000, 0))?, is_iso)?;
         let mut names = FixedCalendarDateTimeNames::try_new((&options.locale).into()).map_err(no_data)?;
         names.include_for_pattern(&pattern).map_err(no_data)?;
         Ok(Self { zone, pattern, names })

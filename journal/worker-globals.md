@@ -1,0 +1,65 @@
+# A worker's globals
+
+## The problem
+
+Ordinary packages failed for two reasons. esbuild took their builds for browsers, and for development: remark's decodes
+entities with a DOM element, and React's reads the clock. And they named globals that do no I/O but that we lacked:
+`AbortController` (xstate), `Buffer` (csv-parse), `self` (joi), and a `setTimeout` that is never called (bcryptjs).
+
+## Where the globals live
+
+| Option | |
+|---|---|
+| Polyfills from npm, which the bundler injects | Not built. A file with no imports is deployed without Node.js, and over HTTP with no bundler at all. |
+| Evaluated at build time, as `URL` and `Intl` are | Not built. They would take room from every machine's first 3 MiB, and each collection would walk and dirty them. |
+| Bytecode on the host, evaluated on first use | Built. Alone, it costs each run that uses `Buffer` 500 µs, and `AbortController` 130 µs. |
+| Also before the module, if that names the global | Built. The library is then in the snapshot, and the same run with `Buffer` takes 17.5 µs. |
+
+"Names" means an instruction that reads that global variable, as the engine loads the bytecode. A search of the text, or of the
+atoms, would charge a program for `ArrayBuffer` or for a field called `performance`. `crypto.subtle` is a field, so a run that uses it
+evaluates it, unless the module has. The bytecode has 61 KB in all, and none is in a guest's memory until then.
+
+The globals are accessors that replace themselves. The engine's own lazy properties would look more like plain ones, but
+their initialiser must not change the object, and a library that reads another lazy global does.
+
+CPU time for a run, the best of 196 rounds of `benches/runs.rs`, with the host's code at opt-level 1, on a shared machine:
+
+| A program that names none | Before | After |
+|---|---|---|
+| Returns 1 | 8.5 µs | 8.1 µs |
+| Changes a document | 13.9 µs | 13.5 µs |
+| Logs a line | 11.2 µs | 10.5 µs |
+| Makes 6,000 objects | 1.16 ms | 1.06 ms |
+| Makes 40,000, and so collects | 8.3 ms | 7.9 ms |
+
+The differences are noise. Instructions were not counted, since the compiler's process did not start under callgrind.
+SHA-256 takes 88 µs for 64 bytes, most of it for the library, and 2.4 ms for 1 MB. Bytes go to `ring` in Base64, 48 KiB a call,
+so that a run can be paused or ended between two.
+
+## Timers
+
+| Option | |
+|---|---|
+| They throw when called | That serves bcryptjs's `hashSync`, but not the many packages that yield with `setTimeout(f, 0)`, or that set a guard and clear it. |
+| A clock of the run's own, which jumps to the next timer | A reminder in an hour would be sent at once, and nothing would say so. |
+| Timers that are left are dropped | The reminder would be lost, and nothing would say so. |
+| Those without a delay fire. Any other fails the run, unless it is cleared | Built. The types allow no delay either. |
+
+Intervals at first never fired. rxjs's `asyncScheduler` uses one without a delay, and clears it in its first turn.
+
+## Packages that it was not written for
+
+After the globals were written, 54 uses of about 50 popular packages were compared with Node.js on a cluster. 51 agreed at once, among them
+jose, aws4fetch, hono, effect, cheerio, pdf-lib, jszip, xlsx, iconv-lite and React's streams. rxjs is above. Two still fail:
+turndown's `browser` field asks for a DOM, and @js-temporal/polyfill formats a date in the Indian calendar as it loads.
+
+We had taken ISO's calendar for another name of the Gregorian. Node.js writes its dates as 2027-01-15 in every language, so whole dates in numbers now are.
+Its dates with a month's name lose that name, and there we keep the Gregorian wording.
+
+The differential test found one fault in the streams: a write must reach an idle sink at once, or an `abort` that follows it drops it.
+The streams do not take the standard's number of microtasks, and a writer's `closed` is rejected before a write that is under way has ended.
+
+## Not built
+
+`CompressionStream`, `URLPattern`, readers with their own buffers, and the rest of `crypto.subtle`. None of those packages needed them. `process` stays
+undefined, since packages take it for a sign of Node.js.
