@@ -528,6 +528,35 @@ paths:
       security: []
       responses: { "101": { description: The WebSocket is open }, default: *error }
 
+  /v1/watch:
+    post:
+      operationId: watchMany
+      summary: Many watches, of queries too, in one response; for clients that no WebSocket reaches
+      parameters:
+        - { name: once, in: query, description: End once each watch has had one message, schema: { type: boolean } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              maxItems: 10000
+              items:
+                type: object
+                required: [id, watch]
+                properties:
+                  id: { type: integer, minimum: 1 }
+                  watch:
+                    description: Either `ids` and `prefixes`, or `program`, `query` and `args`
+                    type: object
+                    required: [space]
+                    properties: { space: *text, ids: *texts, prefixes: *texts, program: *text, query: *text, args: {} }
+      responses:
+        "200":
+          description: Server-sent events, each `{ id, seq, reset, docs }`, `{ id, status, body }` or `{}`
+          content: { text/event-stream: { schema: *text } }
+        default: *error
+
   /v1/cluster:
     get:
       operationId: getCluster

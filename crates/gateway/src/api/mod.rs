@@ -61,6 +61,10 @@ pub async fn answer(gateway: &Arc<Gateway>, request: hyper::Request<Incoming>) -
             Ok(events) => events.map(|events| Either::Right(StreamBody::new(events))),
             Err(error) => plain(Err(error)),
         },
+        Some(Route::Watches) => match Box::pin(watches::serve_many(gateway, &Head::of(&head), body)).await {
+            Ok(events) => events.map(|events| Either::Right(StreamBody::new(events))),
+            Err(error) => plain(Err(error)),
+        },
         Some(Route::Connect) => plain(handshake::handshake(gateway, &head)),
         None if is_preflight(&head) => plain(Ok(Reply::default())),
         _ => respond(gateway, route, &Head::of(&head), Source::Arriving(body), |_| {})
@@ -185,7 +189,9 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Restore => Box::pin(backups::restore(gateway, &*admit()?, body)).await,
         Route::InjectFault => Box::pin(faults::inject(gateway, &*admit()?, body)).await,
         Route::ClearFaults => Box::pin(faults::clear(gateway, &*admit()?)).await,
-        Route::Connect | Route::Watch(_) => Err(bad_request("on a WebSocket, send { id, watch } to watch")),
+        Route::Connect | Route::Watch(_) | Route::Watches => {
+            Err(bad_request("on a WebSocket, send { id, watch } to watch"))
+        }
         Route::Space(space, route) => {
             let claims = admit()?;
             let space = name(space)?;

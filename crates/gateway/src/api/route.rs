@@ -26,6 +26,7 @@ pub enum Route<'a> {
     InjectFault,
     ClearFaults,
     Connect,
+    Watches,
     Spaces,
     Watch(&'a str),
     Space(&'a str, SpaceRoute<'a>),
@@ -109,6 +110,7 @@ impl<'a> Route<'a> {
             ("POST", "/v1/restore") => Self::Restore,
             ("GET", "/v1/spaces") => Self::Spaces,
             ("GET", "/v1/connect") => Self::Connect,
+            ("POST", "/v1/watch") => Self::Watches,
             ("POST", "/v1/faults") => Self::InjectFault,
             ("DELETE", "/v1/faults") => Self::ClearFaults,
             _ => return None,
@@ -132,7 +134,7 @@ impl<'a> Route<'a> {
             }
             Self::Connect => "connect",
             Self::Spaces => "spaces",
-            Self::Watch(_) => "watch",
+            Self::Watch(_) | Self::Watches => "watch",
             Self::Space(_, route) => route.label(),
         }
     }

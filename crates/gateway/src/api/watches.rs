@@ -1,20 +1,21 @@
-//! Starting a watch, and serving one as server-sent events.
+//! Serving watches as server-sent events.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::stream::{self, BoxStream, StreamExt};
+use futures_util::stream::{self, BoxStream, Stream, StreamExt};
 use hyper::StatusCode;
-use hyper::body::Frame;
+use hyper::body::{Frame, Incoming};
 use hyper::header::HeaderValue;
 use tidewell_model::{ApiError, Name, Text};
 use tokio::time::timeout;
 
 use crate::Gateway;
 use crate::auth::Claims;
-use crate::http::{error_reply, query_pairs, reply_of};
+use crate::http::{Head, Source, Upload, error_reply, parse_param, query_pairs, query_params, reply_of};
 use crate::live::{Framing, HEARTBEAT, Watcher, require_rights, targets};
+use crate::socket::{MESSAGE_BYTES, one_way};
 
 /// Enough for as many of the longest ids as a watch may have, with every byte escaped.
 pub const FORM_BYTES: usize = 2 << 20;
@@ -51,11 +52,31 @@ pub async fn serve(
             }
         })
     });
-    let events = stream::iter([first]).chain(rest).map(|text| Ok(Frame::data(text))).boxed();
+    Ok(reply_with(stream::iter([first]).chain(rest)))
+}
+
+pub async fn serve_many(
+    gateway: &Arc<Gateway>,
+    head: &Head<'_>,
+    body: Incoming,
+) -> Result<hyper::Response<Events>, ApiError> {
+    let claims = super::authenticate(gateway, head)?;
+    let [once] = query_params(head.query, ["once"])?;
+    let once = parse_param("once", once, "true or false")?.unwrap_or(false);
+    let mut upload = Upload::new(
+        gateway.memory.account(claims.space().map_or("/", |space| space)),
+        Source::Arriving(body),
+    );
+    let watches = upload.read("the watches", MESSAGE_BYTES).await?;
+    one_way::events(gateway.clone(), claims.clone(), &watches, once).map(reply_with)
+}
+
+fn reply_with(events: impl Stream<Item = Bytes> + Send + 'static) -> hyper::Response<Events> {
+    let events = events.map(|text| Ok(Frame::data(text))).boxed();
     let mut reply = reply_of(StatusCode::OK, "text/event-stream", Vec::new()).map(|_| events);
     // Tells nginx not to gather the events.
     reply.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
-    Ok(reply)
+    reply
 }
 
 struct Watch {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use tidewell_model::watch::{ChannelId, Position, Push, Target, TargetMap};
-use tidewell_model::{ApiError, DocId, ErrorCode, HashMap, Name, NodeId, mark};
+use tidewell_model::{ApiError, DocId, ErrorCode, HashMap, Name, NodeId, Seq, mark};
 use tokio::sync::Notify;
 
 use super::line::Lines;
@@ -49,7 +49,7 @@ pub struct Slot {
     errand: Arc<Errand>,
     /// The channel whose pushes it takes.
     pub channel: Option<ChannelId>,
-    /// Its derived values may be stale for good, which only a read can tell.
+    /// Its derived values may be stale for good, or a reader asks how current it is. Only a read can tell.
     pub is_in_doubt: bool,
     bytes: usize,
 }
@@ -127,6 +127,16 @@ impl Hub {
         self.counts.watchers -= 1;
         self.slot(id).topic.leave(reader);
         self.account(id);
+    }
+
+    pub fn reach(&mut self, id: TopicId, reader: ReaderId, seq: Seq) {
+        let slot = self.slot(id);
+        slot.topic.reach(reader, seq);
+        // A commit that writes none of the targets is not pushed.
+        if slot.topic.held_through().unwrap_or(slot.topic.seq()) < seq {
+            slot.is_in_doubt = true;
+            slot.errand.nudge.notify_one();
+        }
     }
 
     fn add_topic(&mut self, name: &Name, targets: Arc<[Target]>) -> TopicId {

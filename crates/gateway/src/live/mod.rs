@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_model::watch::Push;
-use tidewell_model::{ApiError, ErrorCode, NodeId};
+use tidewell_model::{ApiError, ErrorCode, NodeId, Seq};
 
 use crate::calls::unavailable;
 pub use query_watcher::QueryWatcher;
@@ -42,6 +42,12 @@ fn name_a_deletion(error: ApiError) -> ApiError {
     }
 }
 
+/// How a watcher is given a seq to reach while it waits for an update. It must not be used after the watcher.
+pub enum Reach {
+    Topic(hub::TopicId, topic::ReaderId),
+    Query(tokio::sync::watch::Sender<Seq>),
+}
+
 #[derive(Default)]
 pub struct Watches(Mutex<hub::Hub>);
 
@@ -50,6 +56,14 @@ impl Watches {
         let docs = push.docs.iter().map(|(id, doc)| (id.clone(), topic::Entry::new(id, doc.as_ref())));
         let docs = docs.collect();
         self.0.lock().on_push(from, &push, docs);
+    }
+
+    /// Asks for an update at `seq` or later, which is empty if nothing has changed.
+    pub fn reach(&self, watcher: &Reach, seq: Seq) {
+        match watcher {
+            Reach::Topic(topic, reader) => self.0.lock().reach(*topic, *reader, seq),
+            Reach::Query(goal) => drop(goal.send_replace(seq)),
+        }
     }
 
     pub fn on_unreachable(&self, node: NodeId) {

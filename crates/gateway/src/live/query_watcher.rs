@@ -2,6 +2,7 @@
 //!
 //! Only the executor knows what a query has read, so it holds each poll until the result differs from the last.
 //! Each poll begins at the store, so a watch finds a new holder, and never goes backwards.
+//! A seq to reach costs one call that is not held. The poll stays beside it, since the executor would keep it anyway.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,13 +10,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewell_model::message::Issued;
 use tidewell_model::request::{Docs, QueryCall, Selection};
-use tidewell_model::{ApiError, ErrorCode, Name};
+use tidewell_model::{ApiError, ErrorCode, Name, Seq};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::topic::{Entry, Update};
 use super::watcher::{Framing, hold_rendered};
-use super::{PATIENCE, name_a_deletion};
+use super::{PATIENCE, Reach, name_a_deletion};
 use crate::Gateway;
 use crate::calls::{unavailable, wrong_response};
 
@@ -31,42 +33,105 @@ pub struct QueryWatcher {
     space: Name,
     call: QueryCall,
     issued: Option<Issued>,
-    next_poll: Instant,
+    polled_at: Instant,
+    /// From then until the next poll.
+    pause: Duration,
+    /// The poll under way, and what had been told when it began.
+    held: Option<(Task, Seq)>,
+    /// The seq of the last update.
+    told: Seq,
+    goal: (watch::Sender<Seq>, watch::Receiver<Seq>),
+}
+
+/// A poll in a task of its own: a watcher is not polled while its client is slow, and a poll holds one of the
+/// space's turns to read.
+struct Task(JoinSet<Result<Docs, ApiError>>);
+
+impl Task {
+    async fn answer(&mut self) -> Result<Docs, ApiError> {
+        let polled = self.0.join_next().await.and_then(Result::ok);
+        polled.unwrap_or_else(|| Err(unavailable("the node is stopping")))
+    }
 }
 
 impl QueryWatcher {
     pub fn new(gateway: &Arc<Gateway>, space: Name, call: QueryCall, issued: Option<Issued>) -> Self {
-        Self { gateway: gateway.clone(), space, call, issued, next_poll: Instant::now() }
+        let (polled_at, pause, goal) = (Instant::now(), Duration::ZERO, watch::channel(0));
+        Self { gateway: gateway.clone(), space, call, issued, polled_at, pause, held: None, told: 0, goal }
+    }
+
+    pub fn reach(&self) -> Reach {
+        Reach::Query(self.goal.0.clone())
     }
 
     pub async fn next(&mut self, framing: Framing) -> Result<Bytes, ApiError> {
         let mut patience = PATIENCE;
         loop {
-            sleep_until(self.next_poll).await;
-            // In a task of its own: this future is not polled while its client is slow, and a poll holds one
-            // of the space's turns to read.
-            let (began, mut task) = (Instant::now(), JoinSet::new());
-            task.spawn(poll(self.gateway.clone(), self.space.clone(), self.call.clone(), self.issued));
-            let polled = task.join_next().await.and_then(Result::ok);
-            let mut docs = polled.unwrap_or_else(|| Err(unavailable("the node is stopping")))?;
+            let mut docs = self.next_answer().await?;
             // The admin's token outlasts a deletion, but the watch must not.
             self.issued.get_or_insert(Issued::AtSeq(docs.seq));
             let Some((id, Some(found))) = docs.docs.pop() else { return Err(wrong_response()) };
             let digest = Some(QueryCall::digest(&found.value));
-            self.next_poll = began + AFTER_NONE;
-            if digest == self.call.unless {
+            let update = if digest != self.call.unless {
+                Update { seq: docs.seq, reset: true, docs: [Entry::new(&id, Some(&found)).text].into() }
+            } else if (self.told + 1..=docs.seq).contains(&self.goal.1.borrow()) {
+                Update::unchanged(docs.seq)
+            } else {
                 continue;
-            }
-            let update =
-                Update { seq: docs.seq, reset: true, docs: [Entry::new(&id, Some(&found)).text].into() };
+            };
             match hold_rendered(&self.gateway, &self.space, &update, framing) {
                 Err(_) if !patience.is_zero() => patience = patience.saturating_sub(AFTER_NONE),
-                held => {
-                    (self.call.unless, self.next_poll) = (digest, began + AFTER_NEWS);
-                    return held;
+                text => {
+                    self.told = update.seq;
+                    if update.reset {
+                        (self.call.unless, self.held, self.pause) = (digest, None, AFTER_NEWS);
+                    }
+                    return text;
                 }
             }
         }
+    }
+
+    async fn next_answer(&mut self) -> Result<Docs, ApiError> {
+        loop {
+            let polled = async {
+                match &mut self.held {
+                    Some((task, told_before)) => Some((task.answer().await, *told_before)),
+                    None => {
+                        sleep_until(self.polled_at + self.pause).await;
+                        None
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                polled = polled => match polled {
+                    None => {
+                        (self.polled_at, self.pause) = (Instant::now(), AFTER_NONE);
+                        self.held = Some((self.start(self.call.clone()), self.told));
+                    }
+                    // A call that was not held has overtaken it.
+                    Some((Ok(docs), told_before)) if told_before != self.told && docs.seq < self.told => {
+                        (self.held, self.pause) = (None, AFTER_NEWS);
+                    }
+                    Some((answer, _)) => {
+                        self.held = None;
+                        return answer;
+                    }
+                },
+                _ = self.goal.1.changed(), if self.call.unless.is_some() => {
+                    if *self.goal.1.borrow() > self.told {
+                        return self.start(QueryCall { unless: None, ..self.call.clone() }).answer().await;
+                    }
+                }
+            }
+        }
+    }
+
+    fn start(&self, call: QueryCall) -> Task {
+        let (mut task, has_begun) = (JoinSet::new(), self.call.unless.is_some());
+        task.spawn(poll(self.gateway.clone(), self.space.clone(), call, self.issued, has_begun));
+        Task(task)
     }
 }
 
@@ -75,8 +140,9 @@ async fn poll(
     space: Name,
     mut call: QueryCall,
     issued: Option<Issued>,
+    has_begun: bool,
 ) -> Result<Docs, ApiError> {
-    let (began, has_begun, mut pause) = (Instant::now(), call.unless.is_some(), FIRST_RETRY);
+    let (began, mut pause) = (Instant::now(), FIRST_RETRY);
     let held_for = Duration::from_millis(Selection::Query(Box::new(call.clone())).wait());
     let mut out_of_touch_at = began + held_for + PATIENCE;
     loop {

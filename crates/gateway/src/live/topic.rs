@@ -43,6 +43,10 @@ pub struct Update {
 }
 
 impl Update {
+    pub fn unchanged(seq: Seq) -> Self {
+        Self { seq, reset: false, docs: Arc::default() }
+    }
+
     pub fn bytes(&self) -> usize {
         self.docs.iter().map(|text| text.len() + ENTRY_BYTES).sum()
     }
@@ -59,6 +63,8 @@ enum Place {
 
 struct Reader {
     place: Place,
+    /// The seq of its last update.
+    told: Seq,
     waker: Option<Waker>,
 }
 
@@ -106,6 +112,8 @@ pub struct Topic {
     change_bytes: usize,
     readers: BTreeMap<ReaderId, Reader>,
     joining: Vec<ReaderId>,
+    /// The readers that are owed an update at this seq or later.
+    goals: BTreeMap<ReaderId, Seq>,
     error: Option<ApiError>,
 }
 
@@ -124,6 +132,7 @@ impl Topic {
             change_bytes: 0,
             readers: BTreeMap::new(),
             joining: Vec::new(),
+            goals: BTreeMap::new(),
             error: None,
         }
     }
@@ -215,6 +224,9 @@ impl Topic {
 
     fn apply(&mut self, seq: Seq, writes: impl IntoIterator<Item = (DocId, Entry)>) {
         self.seq = seq;
+        for id in self.goals.keys() {
+            self.readers.get_mut(id).and_then(|reader| reader.waker.take()).into_iter().for_each(Waker::wake);
+        }
         let mut changed = Vec::new();
         for (id, entry) in writes {
             // By text, because a rollback may give a version out again.
@@ -260,12 +272,20 @@ impl Topic {
 
     /// Ids must rise.
     pub fn join(&mut self, id: ReaderId) {
-        self.readers.insert(id, Reader { place: Place::Joining, waker: None });
+        self.readers.insert(id, Reader { place: Place::Joining, told: 0, waker: None });
         self.joining.push(id);
     }
 
     pub fn leave(&mut self, id: ReaderId) {
         self.readers.remove(&id);
+        self.goals.remove(&id);
+    }
+
+    pub fn reach(&mut self, id: ReaderId, seq: Seq) {
+        if let Some(reader) = self.readers.get_mut(&id).filter(|reader| reader.told < seq) {
+            self.goals.insert(id, seq);
+            reader.waker.take().into_iter().for_each(Waker::wake);
+        }
     }
 
     /// The reader's next update. If there is none yet, `waker` is woken when there is.
@@ -275,7 +295,11 @@ impl Topic {
         }
         let reader = self.readers.get_mut(&id).expect("a reader takes nothing once it has left");
         let dropped = self.change_count - self.changes.len() as u64;
-        Ok(match reader.place {
+        let goal = self.goals.get(&id).copied().unwrap_or(Seq::MAX);
+        let update = match reader.place {
+            Place::After(count) if count == self.change_count && goal <= self.seq => {
+                Some(Update::unchanged(self.seq))
+            }
             place if place == Place::Joining || place == Place::After(self.change_count) => {
                 reader.waker = Some(waker.clone());
                 None
@@ -289,7 +313,12 @@ impl Topic {
                 let docs = self.state.map.values().map(|(entry, ())| entry.text.clone()).collect();
                 Some(Update { seq: self.seq, reset: true, docs })
             }
-        })
+        };
+        reader.told = update.as_ref().map_or(reader.told, |update| update.seq);
+        if goal <= reader.told {
+            self.goals.remove(&id);
+        }
+        Ok(update)
     }
 
     /// The update that the reader took last could not be sent.

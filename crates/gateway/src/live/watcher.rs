@@ -10,9 +10,9 @@ use bytes::Bytes;
 use tidewell_model::watch::Target;
 use tidewell_model::{ApiError, Name};
 
-use super::PATIENCE;
 use super::hub::TopicId;
 use super::topic::{ReaderId, Update};
+use super::{PATIENCE, Reach};
 use crate::Gateway;
 
 /// How long a stream or a WebSocket stays silent at most, so that both ends and any proxy know that it lives.
@@ -40,6 +40,10 @@ impl Watcher {
     pub fn new(gateway: &Arc<Gateway>, space: Name, targets: Arc<[Target]>) -> Result<Self, ApiError> {
         let (topic, reader) = gateway.watches.0.lock().join(&space, targets)?;
         Ok(Self { gateway: gateway.clone(), space, topic, reader })
+    }
+
+    pub fn reach(&self) -> Reach {
+        Reach::Topic(self.topic, self.reader)
     }
 
     /// The next update, or why there will be none. Dropping the future loses nothing.

@@ -4,6 +4,7 @@
 //! read only until a bounded number of answers wait. So a token can be renewed during a long message.
 
 mod metered;
+pub mod one_way;
 mod session;
 mod wire;
 
@@ -28,7 +29,7 @@ use session::Session;
 
 const TOKEN_TIMEOUT: Duration = Duration::from_secs(10);
 const TOKEN_MESSAGE_BYTES: usize = 32 * 1024;
-const MESSAGE_BYTES: usize = limits::COMMIT_BYTES + (1 << 20);
+pub const MESSAGE_BYTES: usize = limits::COMMIT_BYTES + (1 << 20);
 /// Messages that are ready together share a write, up to this size.
 const WRITE_BYTES: usize = 64 * 1024;
 /// Messages read, or written, before other connections get a turn.

@@ -10,7 +10,6 @@ use futures_util::future::{AbortHandle, Abortable, BoxFuture, abortable};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use hyper::StatusCode;
-use hyper::header::HeaderValue;
 use tidewell_model::message::Issued;
 use tidewell_model::request::QueryCall;
 use tidewell_model::watch::Target;
@@ -20,11 +19,11 @@ use super::wire::{self, OwnedHead, Parsed, Wish};
 use crate::api::queries::require_query;
 use crate::auth::{Claims, unauthorized};
 use crate::http::{bad_request, json_reply};
-use crate::live::{Framing, QueryWatcher, Watcher, require_rights};
+use crate::live::{Framing, QueryWatcher, Reach, Watcher, require_rights};
 use crate::{Gateway, api};
 
 const MAX_REQUESTS: usize = 1_024;
-const MAX_WATCHES: usize = 10_000;
+pub const MAX_WATCHES: usize = 10_000;
 /// Larger answers go alone, so that they are not copied and stay charged until the client takes them.
 const ARRAY_BYTES: usize = 32 * 1024;
 
@@ -100,7 +99,7 @@ pub struct Session<'a> {
     gateway: &'a Arc<Gateway>,
     token: Option<Arc<Claims>>,
     requests: Running<'a, Bytes, ()>,
-    watches: Running<'a, (Source, Result<Bytes, ApiError>), Watched>,
+    watches: Running<'a, (Source, Result<Bytes, ApiError>), (Watched, Reach)>,
     answers: VecDeque<Bytes>,
     /// Answers and updates take turns.
     last_was_answer: bool,
@@ -108,6 +107,8 @@ pub struct Session<'a> {
     takes_arrays: bool,
     /// The client has asked for long messages in parts.
     pub takes_parts: bool,
+    /// The client wants only the first update of each watch.
+    pub ends_watches_at_once: bool,
 }
 
 impl<'a> Session<'a> {
@@ -122,6 +123,7 @@ impl<'a> Session<'a> {
             last_was_answer: false,
             takes_arrays: false,
             takes_parts: false,
+            ends_watches_at_once: false,
         }
     }
 
@@ -130,6 +132,10 @@ impl<'a> Session<'a> {
         let Some(claims) = &self.token else { return Ok(None) };
         let now = self.gateway.backend.now();
         claims.check_time(now).map(|()| Some(claims.time_left(now.wall)))
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.answers.is_empty() && self.requests.by_id.is_empty() && self.watches.by_id.is_empty()
     }
 
     pub fn is_backed_up(&self) -> bool {
@@ -147,7 +153,7 @@ impl<'a> Session<'a> {
             .try_fold(None, |claims, message| Ok(self.on_message(message)?.or(claims)))
     }
 
-    fn on_message(&mut self, (id, wish): Parsed) -> Result<Option<Arc<Claims>>, ApiError> {
+    pub fn on_message(&mut self, (id, wish): Parsed) -> Result<Option<Arc<Claims>>, ApiError> {
         let is_running = self.requests.by_id.contains_key(&id) || self.watches.by_id.contains_key(&id);
         let started = match (wish, &self.token) {
             (Ok(Wish::Cancel), Some(_)) => {
@@ -155,10 +161,18 @@ impl<'a> Session<'a> {
                 self.watches.stop(id);
                 Ok(())
             }
+            (Ok(Wish::Reach(seq)), Some(_)) => {
+                if let Some((_, (_, reach))) = self.watches.by_id.get(&id) {
+                    self.gateway.watches.reach(reach, seq);
+                }
+                Ok(())
+            }
             _ if is_running => return Err(bad_request(format!("the id {id} is still in use"))),
             (Ok(Wish::Token { header, parts }), _) => {
                 self.takes_parts |= parts;
-                return self.on_token(id, header).map(Some);
+                let claims = self.gateway.tokens.authenticate(Some(&header), self.gateway.backend.now())?;
+                self.admit(id, claims.clone());
+                return Ok(Some(claims));
             }
             (_, None) => return Err(unauthorized("the first message must be { id, token }")),
             (Ok(Wish::Request(head, body)), Some(claims)) => {
@@ -177,19 +191,16 @@ impl<'a> Session<'a> {
         Ok(None)
     }
 
-    fn on_token(&mut self, id: u64, header: HeaderValue) -> Result<Arc<Claims>, ApiError> {
-        let claims = self.gateway.tokens.authenticate(Some(&header), self.gateway.backend.now())?;
+    pub fn admit(&mut self, id: u64, claims: Arc<Claims>) {
         self.answers.push_back(wire::message(id, json_reply(StatusCode::OK, &serde_json::json!({}))));
-        let uncovered =
-            self.watches.by_id.iter().filter_map(|(&id, (_, watched))| {
-                watched.require_rights(&claims).err().map(|error| (id, error))
-            });
+        let uncovered = self.watches.by_id.iter().filter_map(|(&id, (_, (watched, _)))| {
+            watched.require_rights(&claims).err().map(|error| (id, error))
+        });
         for (id, error) in uncovered.collect::<Vec<_>>() {
             self.watches.stop(id);
             self.answers.push_back(wire::refusal(id, &error));
         }
-        self.token = Some(claims.clone());
-        Ok(claims)
+        self.token = Some(claims);
     }
 
     fn start_request(
@@ -238,7 +249,11 @@ impl<'a> Session<'a> {
         unchecked: Option<(Name, Option<Issued>)>,
     ) {
         let calls = &self.gateway.calls;
-        self.watches.start(id, watched, async move {
+        let reach = match &watcher {
+            Source::Targets(watcher) => watcher.reach(),
+            Source::Query(watcher) => watcher.reach(),
+        };
+        self.watches.start(id, (watched, reach), async move {
             let update = match &mut watcher {
                 Source::Targets(watcher) => watcher.next(Framing::Message { id }).await,
                 // Boxed, so that the other watches stay small.
@@ -287,8 +302,8 @@ impl<'a> Session<'a> {
     }
 
     fn next_update(&mut self, context: &mut Context<'_>) -> Option<Bytes> {
-        let (id, watched, (watcher, update)) = self.watches.next_finished(context)?;
-        if update.is_ok() {
+        let (id, (watched, _), (watcher, update)) = self.watches.next_finished(context)?;
+        if update.is_ok() && !self.ends_watches_at_once {
             self.await_update(id, watched, watcher, None);
         }
         Some(update.unwrap_or_else(|error| wire::refusal(id, &error)))

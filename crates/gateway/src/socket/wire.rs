@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use tidewell_model::request::QueryCall;
 use tidewell_model::watch::Target;
-use tidewell_model::{ApiError, Json, Name, Text};
+use tidewell_model::{ApiError, Json, Name, Seq, Text};
 
 use crate::api::queries::parse_arguments;
 use crate::auth::{Claims, unauthorized};
@@ -36,6 +36,8 @@ pub enum Wish {
     Watch(Name, Arc<[Target]>),
     /// Its user is yet to be filled in.
     WatchQuery(Name, Box<QueryCall>),
+    /// The watch is to say when it is current through this seq, also if nothing has changed.
+    Reach(Seq),
     Cancel,
 }
 
@@ -96,6 +98,7 @@ struct Fields<'a> {
     #[serde(default, borrow, deserialize_with = "present")]
     body: Option<&'a RawValue>,
     watch: Option<Box<Watch>>,
+    reach: Option<Seq>,
     cancel: Option<bool>,
 }
 
@@ -177,18 +180,18 @@ pub fn parse(text: &Bytes) -> Result<Parsed, ApiError> {
 
 fn wish(fields: Fields<'_>, keep: impl FnOnce(&[u8]) -> Bytes) -> Result<Wish, ApiError> {
     let Fields { token, parts, method, path, key, if_match, if_none_match, body, watch, cancel, .. } = fields;
-    match (token, method.zip(path), watch, cancel) {
-        (Some(token), None, None, None) => {
+    match (token, method.zip(path), watch, fields.reach, cancel) {
+        (Some(token), None, None, None, None) => {
             let header = format!("Bearer {token}").try_into();
             header
                 .map(|header| Wish::Token { header, parts })
                 .map_err(|_| unauthorized("the token is not valid"))
         }
-        (None, Some((method, path)), None, None) => {
+        (None, Some((method, path)), None, None, None) => {
             let head = OwnedHead::new(&method, path, [key, if_match, if_none_match])?;
             Ok(Wish::Request(head, body.map(|body| keep(body.get().as_bytes())).unwrap_or_default()))
         }
-        (None, None, Some(watch), None) => {
+        (None, None, Some(watch), None, None) => {
             let space = Name::new(&watch.space)?;
             match (watch.program, watch.query, watch.args) {
                 (None, None, None) => Ok(Wish::Watch(space, targets(watch.ids, watch.prefixes)?)),
@@ -208,10 +211,11 @@ fn wish(fields: Fields<'_>, keep: impl FnOnce(&[u8]) -> Bytes) -> Result<Wish, A
                 )),
             }
         }
-        (None, None, None, Some(true)) => Ok(Wish::Cancel),
-        _ => {
-            Err(bad_request("a message has one of `token`, `method` with `path`, `watch` and `cancel: true`"))
-        }
+        (None, None, None, Some(seq), None) => Ok(Wish::Reach(seq)),
+        (None, None, None, None, Some(true)) => Ok(Wish::Cancel),
+        _ => Err(bad_request(
+            "a message has one of `token`, `method` with `path`, `watch`, `reach` and `cancel: true`",
+        )),
     }
 }
 
