@@ -6,6 +6,7 @@ import type { Untyped } from "./context.js";
 import { ConflictError, UnavailableError } from "./errors.js";
 import { checkedName } from "./names.js";
 import { Nodes } from "./nodes.js";
+import { defaults } from "./platform.js";
 import { Tokens } from "./tokens.js";
 import { type CallOptions, Transport, type WriteOptions } from "./transport.js";
 
@@ -50,7 +51,7 @@ export class Admin {
   readonly #tenants = new Map<string, string>();
 
   constructor(options: Pick<ClientOptions, "url" | "token" | "timeoutMs" | "fetch">) {
-    const carrier = new Carrier("", options.fetch ?? fetch, undefined);
+    const carrier = new Carrier("", options.fetch ?? defaults.fetch(), undefined);
     this.#transport = new Transport(new Nodes(options.url), new Tokens(options.token), carrier);
     this.#timeoutMs = options.timeoutMs ?? 30_000;
   }

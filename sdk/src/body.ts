@@ -1,4 +1,5 @@
 // Signs of life while a body is on its way, so that a slow link is not taken for a silent node.
+import { DecodeUTF8 } from "fflate";
 import { after } from "./timing.js";
 
 const PROBE_MS = 3000;
@@ -47,16 +48,16 @@ export function probeDuringUpload(
   };
 }
 
-/** An answer's text. `onBytes` hears of each piece. */
-export async function textOf(response: Response, onBytes: () => void): Promise<string> {
+/** Hands over an answer's text piece by piece. If `take` throws, the rest is not fetched. */
+export async function readText(response: Response, take: (piece: string) => void): Promise<void> {
   // A `fetch` of the user's own may have no web streams.
   const reader = response.body?.getReader?.();
-  if (!reader) return response.text();
-  const decoder = new TextDecoder();
-  for (let text = ""; ; ) {
-    const { done, value } = await reader.read();
-    text += decoder.decode(value, { stream: !done });
-    if (done) return text;
-    onBytes();
+  if (!reader) return take(await response.text());
+  const decoder = new DecodeUTF8(take);
+  try {
+    for (let piece = await reader.read(); !piece.done; piece = await reader.read()) decoder.push(piece.value);
+  } catch (error) {
+    reader.cancel().catch(() => {});
+    throw error;
   }
 }

@@ -2,12 +2,12 @@
 //
 // A link costs a handshake and outlives its last request by a moment, so a client that makes a few
 // requests is better off without. Reads always use HTTP, where a large answer holds up no other.
-import { probeDuringUpload, textOf } from "./body.js";
+import { probeDuringUpload, readText } from "./body.js";
 import { parse } from "./json.js";
 import { type Answer, Link, REQUESTS_AT_ONCE } from "./link.js";
+import { hasFewConnections, headersOf, newAborter } from "./platform.js";
 import { knock, openSocket, type WebSocketClass } from "./socket.js";
 import { type Stop, within } from "./timing.js";
-import { hasFewConnections } from "./uploads.js";
 
 export interface Request {
   /** Within the space, unless it starts with `/`. */
@@ -91,7 +91,7 @@ export class Carrier {
   }
 
   /** Other tabs may hold all of a browser's connections to the node, but a WebSocket needs none of those. */
-  #probe(url: string, signal: AbortSignal): Promise<Response> {
+  #probe(url: string, signal: AbortSignal | undefined): Promise<Response> {
     const { send, Socket } = this;
     const asked = send(`${url}/healthz`, { signal });
     if (!Socket || !hasFewConnections()) return asked;
@@ -100,12 +100,12 @@ export class Carrier {
 
   async #fetch(method: string, target: string, { body, key }: Request, attempt: Attempt, stop: Stop) {
     const { send } = this;
-    const headers = new Headers({
+    const headers = headersOf({
       authorization: `Bearer ${attempt.token}`,
       ...(key && { "idempotency-key": key }),
     });
     const exchange = async (stop: Stop, renew: () => void): Promise<Answer> => {
-      const controller = new AbortController();
+      const controller = newAborter();
       const { signal } = controller;
       const stopProbing = probeDuringUpload(
         body,
@@ -124,7 +124,12 @@ export class Carrier {
       } finally {
         stopProbing();
       }
-      const text = await textOf(response, renew);
+      let text = "";
+      await readText(response, (piece) => {
+        stop.throwIfStopped();
+        text += piece;
+        renew();
+      });
       const isJson = response.headers.get("content-type")?.startsWith("application/json");
       return {
         status: response.status,

@@ -1,19 +1,21 @@
-import { v7 } from "uuid";
 import { Carrier, type Request } from "./carrier.js";
-import type { EventError, Untyped } from "./context.js";
-import { EventFailedError, PendingError, RejectedError } from "./errors.js";
-import { stringify } from "./json.js";
+import type { Untyped } from "./context.js";
+import { call, eventRequest, follow, type Waiting } from "./events.js";
+import { parse, stringify } from "./json.js";
 import { Live } from "./live.js";
 import { checkedName } from "./names.js";
 import { Nodes } from "./nodes.js";
+import { Optimism } from "./optimism.js";
+import { PagedList, type Source } from "./pages.js";
+import { defaults, newKey } from "./platform.js";
 import type { Definition } from "./program.js";
 import { refusal } from "./refusal.js";
-import type { Accepted, RemoteProgram } from "./remote.js";
+import type { Accepted, EventOptions, Moment, RemoteProgram } from "./remote.js";
 import { type Doc, type Snapshot, snapshotAt, valueIn } from "./snapshot.js";
 import type { WebSocketClass } from "./socket.js";
 import { type TokenSource, Tokens } from "./tokens.js";
 import { type CallOptions, Transport, type WriteOptions } from "./transport.js";
-import { type Selection, Watch, type WatchedQuery, type WatchOptions } from "./watch.js";
+import { type Selection, type Subject, Watch, type WatchedQuery, type WatchOptions } from "./watch.js";
 
 export interface ClientOptions {
   /** One or more nodes, as an array or separated by commas. The client finds the space's leader among them. */
@@ -22,7 +24,7 @@ export interface ClientOptions {
   token: TokenSource;
   /** How long a call keeps trying. The default is 30 s. */
   timeoutMs?: number;
-  /** For watches and many requests at once, where there is no global one, as in Node.js before 22: that of the `ws` package. */
+  /** Makes watches and many requests at once cheaper, where there is no global one, as in Node.js before 22: that of the `ws` package. */
   WebSocket?: WebSocketClass;
   /** Carries every request, in place of both the global one and the WebSocket. */
   fetch?: typeof fetch;
@@ -43,15 +45,8 @@ export interface VersionOptions extends WriteOptions {
   ifVersion?: number;
 }
 
-type EventState = { id: string; seq: number } & (
-  | { status: "accepted" }
-  | { status: "done"; result: Untyped }
-  | { status: "failed"; error: EventError }
-);
-
 const DEFAULT_TIMEOUT_MS = 30_000;
-/** A longer wait is made of several requests, so that a node that hangs is noticed. */
-const WAIT_SLICE_MS = 3000;
+const MOST_KEPT_PROGRAMS = 10_000;
 
 /** One space of a cluster, as one user sees it. */
 export class Client {
@@ -59,26 +54,38 @@ export class Client {
   readonly #timeoutMs: number;
   readonly #carrier: Carrier;
   readonly #transport: Transport;
-  readonly #live: Live | undefined;
+  readonly #live: Live;
+  readonly #optimism: Optimism;
+  /** The watches that are to reach each commit of this client. */
+  readonly #eager = new Set<Watch>();
+  readonly #programs = new Map<string, RemoteProgram>();
 
   constructor(options: ClientOptions) {
     for (const name of ["url", "space", "token"] as const) {
       if (!options[name]) throw new TypeError(`a client needs a \`${name}\``);
     }
     const [nodes, tokens] = [new Nodes(options.url), new Tokens(options.token)];
+    const fetch = options.fetch ?? defaults.fetch();
     const Socket = options.WebSocket ?? globalThis.WebSocket;
     this.space = checkedName(options.space);
     this.#timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
-    this.#carrier = new Carrier(this.space, options.fetch ?? fetch, options.fetch ? undefined : Socket);
+    this.#carrier = new Carrier(this.space, fetch, options.fetch ? undefined : Socket);
     this.#transport = new Transport(nodes, tokens, this.#carrier);
-    this.#live = Socket && new Live(nodes, tokens, Socket, this.#timeoutMs);
+    this.#live = new Live(nodes, tokens, { fetch, Socket }, this.#timeoutMs);
+    this.#optimism = new Optimism(this.#transport, this.#live);
   }
 
   /** A deployed program. Give `typeof` its default export, from an `import type`, to have it typed. */
   program<Program extends Definition = Definition>(name: string): RemoteProgram<Program> {
-    checkedName(name);
+    const remote = this.#programs.get(name) ?? this.#remote(checkedName(name));
+    // A page may ask for it in each render, and hooks tell programs apart by identity.
+    if (this.#programs.size < MOST_KEPT_PROGRAMS) this.#programs.set(name, remote);
+    return remote as Untyped;
+  }
+
+  #remote(name: string): RemoteProgram {
     const id = (derived: string) => `@${name}/${derived}`;
-    const remote: RemoteProgram = {
+    return {
       name,
       id,
       call: (stream, payload, options) => this.#call(name, stream, payload, options),
@@ -94,13 +101,14 @@ export class Client {
       },
       watchQuery: (query, args, listener, options) =>
         this.#watchValue(`${name}/${query}`, { program: name, query, args }, listener, options),
+      watchPages: (query, args, listener, options = {}) =>
+        new PagedList(this.#pagesOf({ program: name, query, args }), listener, options),
     };
-    return remote as RemoteProgram<Untyped>;
   }
 
   /** Waits for the result of an accepted event. */
-  result<Value = Untyped>(eventId: string, options: CallOptions = {}): Promise<Value> {
-    return this.#follow(eventId, undefined, this.#deadline(options), options.signal);
+  async result<Value = Untyped>(eventId: string, options: CallOptions = {}): Promise<Value> {
+    return (await follow(this.#transport, eventId, undefined, this.#waiting(options))).result;
   }
 
   /** A document or derived value, or `undefined` if it does not exist. */
@@ -121,7 +129,7 @@ export class Client {
   ): AsyncGenerator<{ id: string; version: number; value: Value }> {
     let after: string | null = options.after ?? "";
     while (after !== null) {
-      const query = new URLSearchParams({ prefix, after, limit: `${options.pageSize ?? ""}` });
+      const query: string = `prefix=${encodeURIComponent(prefix)}&after=${encodeURIComponent(after)}&limit=${options.pageSize ?? ""}`;
       const page: { docs: Doc[]; next: string | null } = await this.#request(
         { path: `docs?${query}` },
         options,
@@ -141,8 +149,10 @@ export class Client {
     if (Object.values({ ...commit.expect }).some((version) => typeof version !== "number")) {
       throw new TypeError("each expected version must be a number; 0 expects absence");
     }
-    const request = { path: "commit", body: stringify(commit), key: options.key ?? v7() };
-    return (await this.#request(request, options)).seq;
+    const request = { path: "commit", body: stringify(commit), key: options.key ?? newKey() };
+    const { seq } = await this.#request(request, options);
+    this.#onCommit(seq);
+    return seq;
   }
 
   put<Value>(id: string, value: Value, options: VersionOptions = {}): Promise<number> {
@@ -166,28 +176,51 @@ export class Client {
     return this.#watch(selection, listener, options);
   }
 
-  #watch(
-    selection: Selection | WatchedQuery,
-    listener: (snapshot: Snapshot) => void,
-    options: WatchOptions,
-  ): () => void {
-    const live = this.#live;
-    if (!live) {
-      throw new TypeError('watches need a WebSocket: give the client `WebSocket` from the package "ws"');
+  #watch(subject: Subject, listener: (snapshot: Snapshot) => void, options: WatchOptions): () => void {
+    const watch = new Watch(this.space, subject, listener, options);
+    this.#start(watch);
+    if (options.onCurrent) this.#eager.add(watch);
+    return () => {
+      this.#eager.delete(watch);
+      this.#live.remove(watch);
+    };
+  }
+
+  #start(watch: Watch): void {
+    this.#live.add(watch);
+    this.#optimism.welcome(watch);
+  }
+
+  #onCommit(seq: number): void {
+    for (const watch of this.#eager) {
+      if (watch.ask) watch.reach(seq);
+      else this.#eager.delete(watch);
     }
-    const watch = new Watch(stringify({ space: this.space, ...selection }), listener, options);
-    live.add(watch);
-    return () => live.remove(watch);
+  }
+
+  #pagesOf(subject: WatchedQuery): Source {
+    const args = parse(stringify(subject.args));
+    return {
+      id: `${subject.program}/${subject.query}`,
+      make: (page, ...rest) => new Watch(this.space, { ...subject, args: { ...args, page } }, ...rest),
+      start: (watch) => this.#start(watch),
+      stop: (watch) => this.#live.remove(watch),
+    };
   }
 
   /** Stops all watches. Only they keep a process alive for more than a moment. */
   close(): void {
-    this.#live?.clear();
+    this.#live.clear();
+    this.#optimism.close();
     this.#carrier.closeIdleLinks();
   }
 
   #deadline({ timeoutMs = this.#timeoutMs }: CallOptions): number {
     return Date.now() + timeoutMs;
+  }
+
+  #waiting(options: CallOptions): Waiting {
+    return { deadline: this.#deadline(options), signal: options.signal };
   }
 
   #request(request: Request, options: CallOptions): Promise<Untyped> {
@@ -200,10 +233,10 @@ export class Client {
     payload: unknown,
     options: WriteOptions = {},
   ): Promise<Accepted> {
-    const request = eventRequest(program, stream, payload, options);
+    const request = eventRequest(program, stream, payload, options.key);
     const { id, seq } = await this.#request(request, options);
-    const result = (options: CallOptions = {}) =>
-      this.#follow(id, { id, seq, status: "accepted" }, this.#deadline(options), options.signal);
+    const result = async (options: CallOptions = {}) =>
+      (await follow(this.#transport, id, { id, status: "accepted" }, this.#waiting(options))).result;
     return { id, seq, key: request.key, result };
   }
 
@@ -211,37 +244,21 @@ export class Client {
     program: string,
     stream: string,
     payload: unknown,
-    options: WriteOptions = {},
+    options: EventOptions = {},
   ): Promise<Untyped> {
-    const deadline = this.#deadline(options);
-    // The node answers in time for the caller to learn that the event is accepted.
-    const waitMs = Math.max(0, Math.min(WAIT_SLICE_MS, (deadline - Date.now()) / 2));
-    const request = eventRequest(program, stream, payload, options, waitMs);
-    const state = await this.#transport.request(request, deadline, options.signal);
-    return state.status === "done" ? state.result : this.#follow(state.id, state, deadline, options.signal);
-  }
-
-  async #follow(id: string, known: EventState | undefined, deadline: number, signal?: AbortSignal) {
-    // In a path, these would lead to another request.
-    if (/^\.{0,2}$/.test(id)) throw new TypeError(`${JSON.stringify(id)} is not an event's id`);
-    const request = { path: `events/${encodeURIComponent(id)}` };
-    let state: EventState = known ?? (await this.#transport.request(request, deadline, signal));
-    while (state.status === "accepted") {
-      // Any other error would invite the caller to post the event again.
-      state = await this.#transport
-        .request({ ...request, waitMs: WAIT_SLICE_MS }, deadline, signal)
-        .catch((cause) => {
-          throw new PendingError(id, cause);
-        });
-    }
-    if (state.status === "done") return state.result;
-    throw new (state.error.code === "rejected" ? RejectedError : EventFailedError)(id, state.error);
+    const [request, waiting] = [eventRequest(program, stream, payload, options.key), this.#waiting(options)];
+    if (options.optimistic) this.#optimism.begin(program, request, options.optimistic);
+    const { result, commitSeq } = await (this.#optimism.has(request)
+      ? this.#optimism.call(request, waiting)
+      : call(this.#transport, request, waiting));
+    this.#onCommit(commitSeq);
+    return result;
   }
 
   #watchValue(
     id: string,
-    selection: Selection | WatchedQuery,
-    listener: (value: Untyped) => void,
+    selection: Subject,
+    listener: (value: Untyped, moment: Moment) => void,
     options: WatchOptions = {},
   ): () => void {
     const show = (snapshot: Snapshot) => {
@@ -252,27 +269,10 @@ export class Client {
         if (!options.onError) throw error;
         return options.onError(error as Error);
       }
-      listener(value);
+      listener(value, { seq: snapshot.seq });
     };
     return this.#watch(selection, show, options);
   }
-}
-
-type EventRequest = Request & { key: string };
-
-function eventRequest(
-  program: string,
-  stream: string,
-  payload: unknown,
-  options: WriteOptions,
-  waitMs?: number,
-): EventRequest {
-  return {
-    path: `programs/${program}/streams/${checkedName(stream)}`,
-    body: stringify(payload),
-    key: options.key ?? v7(),
-    waitMs,
-  };
 }
 
 function derivedIn(snapshot: Snapshot, id: string): Untyped {

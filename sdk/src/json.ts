@@ -1,7 +1,7 @@
 // JSON as programs see it: integers beyond ±2^53 are BigInts, and exact in both directions.
 import { isInteger, parse as parseLosslessly } from "lossless-json";
-import { v4 } from "uuid";
 import type { Untyped } from "./context.js";
+import { newKey } from "./platform.js";
 
 const LARGEST_EXACT = 2n ** 53n;
 
@@ -27,7 +27,7 @@ export function stringify(value: unknown): string {
     // Applications often give BigInt a `toJSON` that makes a string.
     const digits = spell(typeof this[key] === "bigint" ? this[key] : converted, key);
     if (digits === undefined) return converted;
-    mark ??= v4();
+    mark ??= newKey();
     return mark + digits;
   });
   if (text === undefined) throw new TypeError(`a ${typeof value} is not JSON`);

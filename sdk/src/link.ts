@@ -4,8 +4,8 @@
 // that leaves no outcome open. It closes soon after its last answer, and so keeps no process alive.
 import type { Untyped } from "./context.js";
 import { parse } from "./json.js";
-import { BAD_TOKEN, DOUBTED_TOKEN, hangUp, type WebSocketClass } from "./socket.js";
-import type { Stop } from "./timing.js";
+import { answerOfClose, BAD_TOKEN, DOUBTED_TOKEN, hangUp, type WebSocketClass } from "./socket.js";
+import { type Stop, TimeoutError } from "./timing.js";
 
 export interface Answer {
   status: number;
@@ -67,9 +67,7 @@ export class Link {
     this.#socket.onclose = ({ code, reason }: { code: number; reason: string }) => {
       if (code !== BAD_TOKEN && code !== DOUBTED_TOKEN)
         return this.#fail(`the WebSocket closed with ${code} ${reason}`);
-      const [status, name] = code === BAD_TOKEN ? [401, "unauthorized"] : [503, "unavailable"];
-      const body = { error: { code: name, message: reason } };
-      for (const { resolve } of this.#unsent) resolve({ status, body });
+      for (const { resolve } of this.#unsent) resolve(answerOfClose(code, reason));
       this.#end(reason, false);
     };
   }
@@ -153,7 +151,7 @@ export class Link {
     this.onEnd(wasInVain);
     // As over HTTP, a timeout gives the next attempt more time.
     const isTimeout = problem === SILENT && this.isAdmitted;
-    const error = isTimeout ? new DOMException(problem, "TimeoutError") : new Error(problem);
+    const error = isTimeout ? new TimeoutError(problem) : new Error(problem);
     for (const { reject } of [...this.#sent.values(), ...this.#unsent]) reject(error);
     hangUp(this.#socket);
   }

@@ -1,14 +1,15 @@
-// All of a client's watches, over one WebSocket that exists while there are any.
+// All of a client's watches, over one channel that exists while there are any.
 //
 // A watch gets a new id each time that it is sent, so nothing from an earlier attempt can reach it,
 // and each attempt starts with the whole state. A state older than the last one shown is shown only if
 // the next connection has it too, since the space has then been rolled back.
+import { strToU8 } from "fflate";
+import { CHANNEL_ID, type Channel, connect, type Network } from "./channel.js";
 import type { Untyped } from "./context.js";
 import { TidewellError } from "./errors.js";
 import type { Nodes } from "./nodes.js";
 import { Rebuffs } from "./rebuffs.js";
 import { refusal } from "./refusal.js";
-import { BAD_TOKEN, DOUBTED_TOKEN, hangUp, joiningParts, openSocket, type WebSocketClass } from "./socket.js";
 import { after, backoffMs } from "./timing.js";
 import type { Token, Tokens } from "./tokens.js";
 import type { Watch } from "./watch.js";
@@ -27,7 +28,7 @@ const TOKEN_BYTES = 32 * 1024 - 64;
 const SUBJECT_BYTES = 9 * 1024 * 1024 - 64;
 
 function excess(what: string, text: string, limit: number): Error | undefined {
-  const { length } = new TextEncoder().encode(text);
+  const { length } = strToU8(text);
   const message = `${what} has ${length} bytes; the limit is ${limit}`;
   return length > limit ? refusal(413, { code: "limit_exceeded", message }) : undefined;
 }
@@ -36,8 +37,9 @@ function excess(what: string, text: string, limit: number): Error | undefined {
 interface Link {
   url: string;
   startedAt: number;
-  socket?: InstanceType<WebSocketClass>;
-  isOpen?: boolean;
+  /** Once a node has been reached. */
+  channel?: Channel;
+  close?: () => void;
   /** The last that was sent. */
   token?: string;
   /** Whether the node has accepted a token. */
@@ -54,6 +56,8 @@ interface Link {
 }
 
 export class Live {
+  /** Of all states that have come. */
+  newestSeq = 0;
   /** Each with its id on the current link, or a way to stop waiting for one. */
   readonly #watches = new Map<Watch, { id?: number; stopWaiting?: () => void }>();
   #link: Link | undefined;
@@ -71,16 +75,30 @@ export class Live {
   constructor(
     private readonly nodes: Nodes,
     private readonly tokens: Tokens,
-    private readonly Socket: WebSocketClass,
+    private readonly network: Network,
     private readonly tokenPatienceMs: number,
   ) {
     nodes.onFailure = (url) => this.#probe(url);
   }
 
+  get isEmpty(): boolean {
+    return this.#watches.size === 0;
+  }
+
+  /** `visit` may begin and end watches. */
+  each(visit: (watch: Watch) => void): void {
+    for (const watch of [...this.#watches.keys()]) if (this.#watches.has(watch)) visit(watch);
+  }
+
   add(watch: Watch): void {
-    const error = excess("the watch", watch.subject, SUBJECT_BYTES);
+    const error = excess("the watch", watch.text, SUBJECT_BYTES);
     if (error) throw error;
     this.#watches.set(watch, {});
+    // A watch that has yet to be sent gets there with its first state.
+    watch.ask = (seq) => {
+      const id = this.#watches.get(watch)?.id;
+      if (id && this.#link?.sent.has(id)) this.#link.channel?.reach(id, seq);
+    };
     if (this.#link?.token) this.#subscribe(this.#link, watch);
     else if (!this.#link && !this.#stopPause) this.#connect();
   }
@@ -88,12 +106,13 @@ export class Live {
   remove(watch: Watch): void {
     const { id, stopWaiting } = this.#watches.get(watch) ?? {};
     this.#watches.delete(watch);
+    watch.ask = undefined;
     stopWaiting?.();
     if (this.#watches.size === 0) {
       this.#disconnect();
       this.#rebuffs = this.#tokenlessSince = this.#tokenError = undefined;
     } else if (id && this.#link?.sent.delete(id)) {
-      this.#link.socket?.send(JSON.stringify({ id, cancel: true }));
+      this.#link.channel?.cancel(id);
     }
   }
 
@@ -118,11 +137,12 @@ export class Live {
   }
 
   #withToken(link: Link, use: (token: Token) => void): void {
+    const { channel } = link;
     this.tokens
       .get()
       .then(
         (token) => {
-          if (link !== this.#link) return;
+          if (link !== this.#link || channel !== link.channel) return;
           const error = excess("the token", token.text, TOKEN_BYTES);
           if (error) this.#failAll(error);
           else use(token);
@@ -143,29 +163,28 @@ export class Live {
   }
 
   #open(link: Link): void {
-    const [socket, join] = [openSocket(this.Socket, link.url), joiningParts()];
-    link.socket = socket;
-    socket.onopen = () => {
-      link.isOpen = true;
+    const onOpen = (channel: Channel) => {
+      link.stopRenewal?.();
+      link.sent.clear();
+      [link.channel, link.token] = [channel, undefined];
+      this.#expectWithin(link, CONNECT_MS);
       this.#withToken(link, (token) => {
         this.#present(link, token);
         for (const watch of this.#watches.keys()) this.#subscribe(link, watch);
       });
     };
-    socket.onmessage = ({ data }: { data: string }) => link === this.#link && this.#receive(link, join(data));
-    socket.onerror = () => this.#drop(link, new TidewellError("unavailable", `cannot reach ${link.url}`));
-    socket.onclose = ({ code, reason }: { code: number; reason: string }) => {
-      this.tokens.discardIfDoubted(link.token ?? "", code === DOUBTED_TOKEN ? reason : undefined);
-      if (code === BAD_TOKEN) this.#refused(link, refusal(401, { code: "unauthorized", message: reason }));
-      else this.#drop(link, new TidewellError("unavailable", `${link.url} closed with ${code} ${reason}`));
-    };
+    link.close = connect(link.url, this.network, {
+      onOpen,
+      onMessage: (message) => link === this.#link && this.#receive(link, message),
+      onFailure: (error) => this.#drop(link, error),
+    });
   }
 
   /** Sends a token, and later the next. */
   #present(link: Link, { text, renewAt }: Token): void {
     link.token = text;
     this.#tokenlessSince = this.#tokenError = undefined;
-    link.socket?.send(JSON.stringify({ id: ++this.#lastId, token: text, parts: true }));
+    link.channel?.present(++this.#lastId, text);
     link.stopRenewal = after(renewAt - Date.now(), () =>
       this.#withToken(link, (token) => this.#present(link, token)),
     );
@@ -176,7 +195,7 @@ export class Live {
     this.#watches.get(watch)?.stopWaiting?.();
     this.#watches.set(watch, { id });
     link.sent.set(id, watch);
-    link.socket?.send(`{"id":${id},"watch":${watch.subject}}`);
+    link.channel?.watch(id, watch.text);
   }
 
   #receive(link: Link, message: Untyped): void {
@@ -188,12 +207,16 @@ export class Live {
     const watch = link.sent.get(message.id);
     if (message.status === 200) link.isAdmitted = true;
     else if (message.status === 401) this.#refused(link, refusal(401, message.body.error));
-    else if (!watch) return;
+    else if (message.id === CHANNEL_ID) {
+      this.tokens.discardIfDoubted(link.token ?? "", message.body.error?.message);
+      this.#drop(link, refusal(message.status, message.body.error));
+    } else if (!watch) return;
     else if (message.status) this.#ended(link, watch, message);
     else if (link.takesOlder || !watch.isAheadOf(message)) {
       if (!watch.isLive) link.progressedAt = Date.now();
       this.#rebuffs = undefined;
-      watch.show(message);
+      if (message.seq > this.newestSeq || watch.isAheadOf(message)) this.newestSeq = message.seq;
+      watch.receive(message);
     } else {
       this.#wasStale = true;
       this.#drop(link, new TidewellError("stale", `${link.url} has an older state than was shown`));
@@ -210,7 +233,7 @@ export class Live {
     if (status === 503 && Date.now() > (link.progressedAt ?? 0) + NODE_PATIENCE_MS) {
       this.#drop(link, error);
     } else if (status === 429 || status === 503) {
-      const again = () => link === this.#link && this.#subscribe(link, watch);
+      const again = () => link === this.#link && link.token && this.#subscribe(link, watch);
       this.#watches.set(watch, { stopWaiting: after(OVERLOAD_PAUSE_MS * (1 + Math.random()), again) });
       watch.interrupt(error);
     } else {
@@ -230,16 +253,16 @@ export class Live {
   /** A node that has failed a request must answer here too, without waiting for its heartbeat. */
   #probe(url: string): void {
     const link = this.#link;
-    if (link?.url !== url || !link.isAdmitted || link.isProbed) return;
+    if (link?.url !== url || !link.isAdmitted || !link.token || link.isProbed) return;
     link.isProbed = true;
-    link.socket?.send(JSON.stringify({ id: ++this.#lastId, token: link.token }));
+    link.channel?.probe(++this.#lastId, link.token);
     this.#expectWithin(link, CONNECT_MS);
   }
 
   #expectWithin(link: Link, ms: number): void {
     link.stopWatchdog?.();
     link.stopWatchdog = after(ms, () => {
-      if (!link.isOpen || link.token)
+      if (!link.channel || link.token)
         this.#drop(link, new TidewellError("unavailable", `${link.url} is silent`));
       else if (this.#tokenError) this.#lacksToken(link, this.#tokenError);
       else this.#reconnect(link, new TidewellError("unavailable", "the token function has not answered"));
@@ -260,7 +283,7 @@ export class Live {
     this.#failures = failures + 1;
     if (leavesNode) this.nodes.leave(link.url);
     this.#stopPause = after(backoffMs(failures), () => this.#connect());
-    for (const watch of [...this.#watches.keys()]) if (this.#watches.has(watch)) watch.interrupt(cause);
+    this.each((watch) => watch.interrupt(cause));
   }
 
   #disconnect(): void {
@@ -270,6 +293,6 @@ export class Live {
     this.#failures = 0;
     link?.stopWatchdog?.();
     link?.stopRenewal?.();
-    if (link?.socket) hangUp(link.socket);
+    link?.close?.();
   }
 }

@@ -25,7 +25,7 @@ export class Nodes {
 
   /** Only to a node that the client was given, so that its token goes nowhere else. */
   follow(leader: string): void {
-    const index = this.#urls.indexOf(leader.toLowerCase().replace(/^(http:.*):80$|^(https:.*):443$/, "$1$2"));
+    const index = this.#urls.indexOf(plainOrigin(leader));
     const failedAt = this.#failedAt.get(this.#urls[index] ?? "") ?? 0;
     if (index >= 0 && Date.now() > failedAt + DOUBTED_MS) this.#index = index;
   }
@@ -39,9 +39,14 @@ export class Nodes {
 }
 
 function nodeUrl(text: string): string {
-  const url = text.trim();
-  if (!/^https?:\/\//.test(url)) {
+  const [, origin, path = ""] =
+    /^(https?:\/\/(?:\[[\da-f:.]+\]|[^\s/?#:@]+)(?::\d{1,5})?)(\/[^?#]*)?$/i.exec(text.trim()) ?? [];
+  if (!origin) {
     throw new TypeError(`${JSON.stringify(text)} is not a node's URL, such as http://127.0.0.1:7400`);
   }
-  return new URL(url).href.replace(/\/+$/, "");
+  return plainOrigin(origin) + path.replace(/\/+$/, "");
+}
+
+function plainOrigin(origin: string): string {
+  return origin.toLowerCase().replace(/^(http:.*):80$|^(https:.*):443$/, "$1$2");
 }

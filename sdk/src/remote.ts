@@ -1,5 +1,6 @@
 // A program as a client sees it. Its types come from `typeof` the module's default export.
 import type { Untyped } from "./context.js";
+import type { Page, Pages, PagesOptions, PagesWatch } from "./pages.js";
 import type { Definition } from "./program.js";
 import type { Snapshot } from "./snapshot.js";
 import type { CallOptions, WriteOptions } from "./transport.js";
@@ -56,6 +57,52 @@ type Arguments<Handler, Options = WriteOptions> = Handler extends (
       : [payload: Rest[0], options?: Options]
   : never;
 
+export type Payload<Program, Name extends Stream<Program>> = Arguments<Section<Program, "on">[Name]>[0];
+
+export type Args<Program, Name extends QueryName<Program>> = Arguments<Section<Program, "query">[Name]>[0];
+
+/** The queries that take a `page`, and give entries of an index. */
+export type PagedName<Program> = {
+  [Name in QueryName<Program>]: Args<Program, Name> extends { page: Page } ? Name : never;
+}[QueryName<Program>];
+
+export type PagedArgs<Program, Name extends QueryName<Program>> = Omit<Args<Program, Name>, "page">;
+
+export type PagedRow<Program, Name extends QueryName<Program>> =
+  unknown extends Answer<Program, Name>
+    ? Untyped
+    : Answer<Program, Name> extends readonly (infer Item)[]
+      ? Item
+      : never;
+
+/**
+ * What an event is expected to do to watched values. Each function gets a copy of one, and returns what to show.
+ * It is called again for each update, so it must depend on nothing else that changes.
+ */
+export interface Optimistic<Program = Definition> {
+  /** By id. `undefined` is absence, both ways. */
+  documents?: Record<string, (value: Untyped) => unknown>;
+  derive?: { [Name in DerivedName<Program>]?: (value: Derived<Program, Name>) => Derived<Program, Name> };
+  /** For each watch of that query, whatever its arguments. */
+  query?: {
+    [Name in QueryName<Program>]?: (
+      answer: Answer<Program, Name>,
+      args: Args<Program, Name>,
+    ) => Answer<Program, Name>;
+  };
+}
+
+export interface EventOptions<Program = Definition> extends WriteOptions {
+  /** Shows in this client's watches at once, until each has the event's own writes. A failure takes it back. */
+  optimistic?: Optimistic<Program>;
+}
+
+/** What comes with a watched value. */
+export interface Moment {
+  /** Of the committed state that is shown, under any optimistic edits. */
+  seq: number;
+}
+
 /** An event that is durable, and runs exactly once. */
 export interface Accepted<Value = Untyped> {
   readonly id: string;
@@ -72,7 +119,7 @@ export interface RemoteProgram<Program = Definition> {
   /** Posts an event, and waits for the handler's result. */
   call<Name extends Stream<Program>>(
     stream: Name,
-    ...rest: Arguments<Section<Program, "on">[Name]>
+    ...rest: Arguments<Section<Program, "on">[Name], EventOptions<Program>>
   ): Promise<Result<Program, Name>>;
 
   /** Posts an event, and returns once it is accepted. */
@@ -87,7 +134,7 @@ export interface RemoteProgram<Program = Definition> {
   /** Follows one of its derived values. `onError` also hears of each error that the value holds. */
   watch<Name extends DerivedName<Program>>(
     name: Name,
-    listener: (value: Derived<Program, Name>) => void,
+    listener: (value: Derived<Program, Name>, moment: Moment) => void,
     options?: WatchOptions,
   ): () => void;
 
@@ -100,10 +147,18 @@ export interface RemoteProgram<Program = Definition> {
   /** Follows one of its queries. `onError` also hears of each error that the query gives. */
   watchQuery<Name extends QueryName<Program>>(
     name: Name,
-    args: Arguments<Section<Program, "query">[Name]>[0],
-    listener: (answer: Answer<Program, Name>) => void,
+    args: Args<Program, Name>,
+    listener: (answer: Answer<Program, Name>, moment: Moment) => void,
     options?: WatchOptions,
   ): () => void;
+
+  /** Follows a list page by page. The query hands its argument `page` to an index's `list`, and gives every entry. */
+  watchPages<Name extends PagedName<Program>>(
+    name: Name,
+    args: PagedArgs<Program, Name>,
+    listener: (pages: Pages<PagedRow<Program, Name>>) => void,
+    options?: PagesOptions,
+  ): PagesWatch;
 
   /** The id of one of its derived values, to read or watch together with others. */
   id(name: DerivedName<Program>): string;

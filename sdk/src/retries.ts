@@ -33,8 +33,10 @@ export class RetryBudget {
   }
 
   #release(): void {
-    const now = performance.now();
-    if (now >= this.#periodEndsAt) [this.#spent, this.#periodEndsAt] = [0, now + PERIOD_MS];
+    const now = Date.now();
+    // The clock may have been set back.
+    if (now >= this.#periodEndsAt || now < this.#periodEndsAt - PERIOD_MS)
+      [this.#spent, this.#periodEndsAt] = [0, now + PERIOD_MS];
     for (const resolve of this.#waiting) {
       if (this.#spent >= this.#allowed) break;
       this.#spent++;

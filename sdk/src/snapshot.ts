@@ -33,7 +33,7 @@ export class Snapshot {
   /** As `ctx.list` gives them. Only a prefix that starts with `@` matches derived values. */
   list<Value = Untyped>(prefix = ""): { id: string; version: number; value: Value }[] {
     return [...this.docs.values()]
-      .filter(({ id }) => id.startsWith(prefix) && id.startsWith("@") === prefix.startsWith("@"))
+      .filter(({ id }) => isUnder(prefix, id))
       .sort((a, b) => byBytes(a.id, b.id))
       .map((doc) => ({ id: doc.id, version: doc.version, value: valueIn(doc) }));
   }
@@ -47,6 +47,10 @@ export function snapshotAt(seq: number, changes: readonly Doc[], base?: Snapshot
     else docs.delete(doc.id);
   }
   return new Snapshot(seq, docs);
+}
+
+export function isUnder(prefix: string, id: string): boolean {
+  return id.startsWith(prefix) && id.startsWith("@") === prefix.startsWith("@");
 }
 
 export function valueIn({ id, value, error }: Doc): Untyped {

@@ -21,6 +21,12 @@ export const BAD_TOKEN = 4401;
 export const DOUBTED_TOKEN = 4503;
 const KNOCK_MS = 4000;
 
+/** What HTTP would answer in place of one of those. */
+export function answerOfClose(code: number, message: string): { status: number; body: Untyped } {
+  const [status, name] = code === BAD_TOKEN ? [401, "unauthorized"] : [503, "unavailable"];
+  return { status, body: { error: { code: name, message } } };
+}
+
 export function openSocket(Socket: WebSocketClass, nodeUrl: string): InstanceType<WebSocketClass> {
   return withTerminate(() => new Socket(`${nodeUrl.replace("http", "ws")}/v1/connect`));
 }

@@ -3,6 +3,10 @@ const LONGEST_PAUSE_MS = 2000;
 /** A timer that is set for longer fires at once. */
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
 
+export class TimeoutError extends Error {
+  override name = "TimeoutError";
+}
+
 /** Calls `action` after `ms`, unless the function that it returns is called first. */
 export function after(ms: number, action: () => void): () => void {
   const timer = setTimeout(action, Math.max(0, Math.min(ms, LONGEST_TIMER_MS)));
@@ -19,6 +23,10 @@ export class Stop {
   /** Belongs to whatever is being awaited. */
   listener: ((reason: unknown) => void) | undefined;
   #stopped: { reason: unknown } | undefined;
+
+  get isStopped(): boolean {
+    return this.#stopped !== undefined;
+  }
 
   stop(reason: unknown): void {
     this.#stopped = { reason };
@@ -44,7 +52,7 @@ export function within<Result>(
       reject(reason);
       inner.stop(reason);
     };
-    const start = () => after(ms, () => end(new DOMException("timed out", "TimeoutError")));
+    const start = () => after(ms, () => end(new TimeoutError("timed out")));
     let cancel = start();
     outer.listener = end;
     const renew = () => {

@@ -1,4 +1,4 @@
-import { decodeJwt } from "jose";
+import { decode } from "js-base64";
 
 /** A token, or a function that gets a fresh one, which is called again before that expires. */
 export type TokenSource = string | (() => string | Promise<string>);
@@ -48,9 +48,17 @@ export class Tokens {
   }
 }
 
+function claimsOf(token: string): { exp?: number } {
+  try {
+    return { ...JSON.parse(decode(token.split(".")[1] ?? "")) };
+  } catch (cause) {
+    throw new TypeError("the token function gave something that is no token", { cause });
+  }
+}
+
 async function obtain(source: () => string | Promise<string>): Promise<Token> {
   const text = (await source()).trim();
-  const lifeMs = (decodeJwt(text).exp ?? 0) * 1000 - Date.now();
+  const lifeMs = (claimsOf(text).exp ?? 0) * 1000 - Date.now();
   // A fresh token that looks expired means that this clock is wrong, so the nodes must say when.
   const useMs = lifeMs > 0 ? Math.max(lifeMs * RENEW_AFTER_SHARE_OF_LIFE, SHORTEST_USE_MS) : Infinity;
   return { text, renewAt: Date.now() + useMs };

@@ -9,12 +9,13 @@ import type { Untyped } from "./context.js";
 import { RequestError, UnavailableError } from "./errors.js";
 import type { Answer } from "./link.js";
 import type { Nodes } from "./nodes.js";
+import { hasFewConnections } from "./platform.js";
 import { Rebuffs } from "./rebuffs.js";
 import { refusal } from "./refusal.js";
 import { RetryBudget } from "./retries.js";
 import { after, backoffMs, Stop, sleep, within } from "./timing.js";
 import type { Tokens } from "./tokens.js";
-import { hasFewConnections, type Place, placeForUpload } from "./uploads.js";
+import { type Place, placeForUpload } from "./uploads.js";
 
 export interface CallOptions {
   /** How long to keep trying. The default is the client's. */
@@ -53,11 +54,11 @@ export class Transport {
   /** The body of the final answer. */
   async request(request: Request, deadline: number, signal: AbortSignal | undefined): Promise<Untyped> {
     checkKey(request);
-    signal?.throwIfAborted();
+    if (signal?.aborted) throw reasonOf(signal);
     const { key } = request;
     const trail: Trail = { unanswered: false };
     const outer = new Stop();
-    const abort = () => outer.stop(signal?.reason);
+    const abort = () => outer.stop(reasonOf(signal));
     signal?.addEventListener("abort", abort);
     this.#underWay++;
     try {
@@ -204,5 +205,10 @@ function leavesOpen({ status, body }: Answer): boolean {
 }
 
 function isTimeout(error: unknown): boolean {
-  return error instanceof DOMException && error.name === "TimeoutError";
+  return (error as Error | undefined)?.name === "TimeoutError";
+}
+
+/** React Native's signals have no reason. */
+function reasonOf(signal: AbortSignal | undefined): unknown {
+  return signal?.reason ?? Object.assign(new Error("the call was aborted"), { name: "AbortError" });
 }

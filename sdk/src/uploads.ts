@@ -1,5 +1,4 @@
 // A browser has six connections to a node. If uploads took them all, no probe could show that the node lives.
-import type { Untyped } from "./context.js";
 import type { Nodes } from "./nodes.js";
 import type { Stop } from "./timing.js";
 
@@ -8,8 +7,6 @@ const UPLOADS_TO_A_NODE = 4;
 /** By node. All of a page's clients share its connections. */
 const underWay = new Map<string, number>();
 const waiting = new Set<() => boolean>();
-
-export const hasFewConnections = (): boolean => !(globalThis as Untyped).process?.versions?.node;
 
 export interface Place {
   url: string;

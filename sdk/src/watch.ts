@@ -1,4 +1,11 @@
-import { type Doc, type Snapshot, snapshotAt } from "./snapshot.js";
+// What one watcher is shown, across connections: a committed state, with the edits that it lacks.
+//
+// A state that may or may not have an edit's writes waits until the call's answer tells. Shown with the
+// edit, it could have that twice, and shown without, it could flicker.
+import type { Changes, Edit } from "./edit.js";
+import { parse, stringify } from "./json.js";
+import { type Doc, Snapshot, snapshotAt } from "./snapshot.js";
+import { copyOf, reusing } from "./values.js";
 
 export interface Selection {
   ids?: readonly string[];
@@ -11,11 +18,15 @@ export interface WatchedQuery {
   args: unknown;
 }
 
+export type Subject = Selection | WatchedQuery;
+
 export interface WatchOptions {
   /** The watch has ended for good. Without this, the error is an unhandled rejection. */
   onError?(error: Error): void;
   /** `true` once it is current, and `false`, with the cause, each time that it has to start anew. */
   onStatus?(live: boolean, cause?: unknown): void;
+  /** What was shown last is current through `seq`. After each call or write of this client, that soon reaches it. */
+  onCurrent?(seq: number): void;
 }
 
 export interface Update {
@@ -24,34 +35,99 @@ export interface Update {
   docs: Doc[];
 }
 
-/** What one watcher has been shown, across connections. */
+const MOST_WAITING = 32;
+/** Committed edits that change nothing here cost the cluster nothing, until this many have gathered. */
+const MOST_IDLE_EDITS = 16;
+
 export class Watch {
+  /** What is watched, as JSON. */
+  readonly text: string;
+  /** Set while it is being watched. Asks the node for an update at this seq or later. */
+  ask: ((seq: number) => void) | undefined;
+  /** Like `onCurrent`, but it makes the watch ask for nothing. */
+  onAdvance: (() => void) | undefined;
+  readonly #subject: Subject;
+  readonly #edits = new Map<Edit, Changes>();
+  /** States newer than `#committed`, oldest first. */
+  #waiting: Snapshot[] = [];
+  #committed: Snapshot | undefined;
+  #inherited: Snapshot | undefined;
   #shown: Snapshot | undefined;
+  #isEdited = false;
+  #askedFor = 0;
   #isLive = false;
 
   constructor(
-    /** What is watched, as JSON. */
-    readonly subject: string,
+    space: string,
+    subject: Subject,
     private readonly listener: (snapshot: Snapshot) => void,
     private readonly options: WatchOptions,
-  ) {}
+  ) {
+    this.text = stringify({ space, ...subject });
+    this.#subject = parse(this.text);
+  }
 
   get isLive(): boolean {
     return this.#isLive;
   }
 
-  isAheadOf({ seq }: Update): boolean {
-    return this.#shown !== undefined && seq < this.#shown.seq;
+  /** What is shown, without the edits. */
+  get committed(): Snapshot | undefined {
+    return this.#committed;
   }
 
-  show({ seq, reset, docs }: Update): void {
-    const shown = snapshotAt(seq, docs, reset ? undefined : this.#shown);
-    const isNew = !this.#shown || !isSame(this.#shown, shown);
-    this.#shown = shown;
+  /** Whether `committed` has come from a node, and is not inherited. */
+  get hasOwnState(): boolean {
+    return this.#committed !== this.#inherited;
+  }
+
+  get #newest(): Snapshot | undefined {
+    return this.#waiting.at(-1) ?? this.#committed;
+  }
+
+  isAheadOf({ seq }: Update): boolean {
+    return seq < (this.#newest?.seq ?? 0);
+  }
+
+  /** Begins with a part of another's committed state, and so with the edits that this lacks. */
+  inherit(from: Watch, docs: Doc[]): void {
+    for (const edit of from.#edits.keys()) this.#edits.set(edit, edit.changesTo(this.#subject));
+    this.#inherited = snapshotAt(from.#committed?.seq ?? 0, docs);
+    this.#waiting = [this.#inherited];
+    this.#advance();
+  }
+
+  receive(update: Update): void {
+    const state = this.#stateAfter(update);
+    if (this.isAheadOf(update)) this.#forgetLostCommits();
+    if (this.#waiting.length === MOST_WAITING) this.#waiting.pop();
+    this.#waiting.push(state);
     const wasLive = this.#isLive;
     this.#isLive = true;
-    if (isNew) shielded(() => this.listener(shown));
+    this.#advance();
     if (!wasLive) shielded(() => this.options.onStatus?.(true));
+  }
+
+  addEdit(edit: Edit): void {
+    const changes = edit.changesTo(this.#subject);
+    if (changes.length === 0 || this.#edits.has(edit)) return;
+    this.#edits.set(edit, changes);
+    this.#advance(true);
+  }
+
+  /** More is known of the edit. */
+  review(edit: Edit): void {
+    if (this.#edits.has(edit)) this.#advance();
+  }
+
+  dropEdit(edit: Edit): void {
+    if (this.#edits.delete(edit)) this.#advance(true);
+  }
+
+  reach(seq: number): void {
+    if (seq <= Math.max(this.#askedFor, this.#newest?.seq ?? 0)) return;
+    this.#askedFor = seq;
+    this.ask?.(seq);
   }
 
   interrupt(cause: unknown): void {
@@ -60,22 +136,97 @@ export class Watch {
   }
 
   fail(error: Error): void {
-    shielded(() => {
-      if (!this.options.onError) throw error;
-      this.options.onError(error);
+    report(error, this.options);
+  }
+
+  #stateAfter({ seq, reset, docs }: Update): Snapshot {
+    const newest = this.#newest;
+    if (!reset) return docs.length === 0 ? new Snapshot(seq, newest?.docs) : snapshotAt(seq, docs, newest);
+    // A result's version is only the seq of its run.
+    const given = "query" in this.#subject ? docs.map((doc) => ({ ...doc, version: 0 })) : docs;
+    return snapshotAt(
+      seq,
+      given.map((doc) => reusing(newest?.docs.get(doc.id), doc)),
+    );
+  }
+
+  /** The space has been rolled back, so the seqs that are waited for may not come. */
+  #forgetLostCommits(): void {
+    [this.#waiting, this.#committed, this.#askedFor] = [[], undefined, 0];
+    for (const edit of this.#edits.keys()) {
+      if (edit.commitSeq === undefined) edit.absentThrough = 0;
+      else this.#edits.delete(edit);
+    }
+  }
+
+  /** Goes to the newest state of which it is known which edits it has. */
+  #advance(haveEditsChanged = false): void {
+    const [before, edits] = [this.#committed, [...this.#edits.keys()]];
+    const unclear = this.#waiting.findIndex(({ seq }) => edits.some((edit) => edit.isIn(seq) === undefined));
+    const state = this.#waiting.splice(0, unclear < 0 ? Infinity : unclear).at(-1) ?? before;
+    if (!state) return;
+    this.#committed = state;
+    for (const edit of edits) if (edit.isIn(state.seq)) this.#edits.delete(edit);
+    if (haveEditsChanged || this.#edits.size < edits.length || state.docs !== before?.docs) this.#show(state);
+    const lacking = [...this.#edits.keys()].flatMap((edit) => edit.commitSeq ?? []);
+    if (this.#isEdited || lacking.length > MOST_IDLE_EDITS) this.reach(Math.max(0, ...lacking));
+    if (state === before || state !== this.#committed || !this.ask) return;
+    this.onAdvance?.();
+    if (state.seq !== before?.seq) shielded(() => this.options.onCurrent?.(state.seq));
+  }
+
+  #show(state: Snapshot): void {
+    const [old, edited] = [this.#shown, this.#editedDocs(state)];
+    const wasEdited = this.#isEdited;
+    this.#isEdited = edited.length > 0;
+    let next = this.#isEdited ? snapshotAt(state.seq, edited, state) : state;
+    if (old) {
+      const changed: Doc[] = [];
+      for (const doc of next.docs.values()) if (doc !== old.docs.get(doc.id)) changed.push(doc);
+      const reused = changed.map((doc) => reusing(old.docs.get(doc.id), doc));
+      if (old.docs.size === next.docs.size && reused.every((doc) => doc === old.docs.get(doc.id))) return;
+      if (wasEdited || this.#isEdited || next.docs.size === 1) next = snapshotAt(state.seq, reused, next);
+    }
+    this.#shown = next;
+    shielded(() => this.listener(next));
+  }
+
+  /** Edits work on copies, so they may change what they are given. One that throws is dropped here. */
+  #editedDocs(state: Snapshot): Doc[] {
+    const values = new Map<string, unknown>();
+    for (const [edit, changes] of this.#edits) {
+      try {
+        for (const [id, change] of changes) {
+          const doc = state.docs.get(id);
+          if (doc?.error || (!doc && id.startsWith("@"))) continue;
+          values.set(id, change(copyOf(values.has(id) ? values.get(id) : doc?.value)));
+          if (values.get(id) === undefined && ("query" in this.#subject || id.startsWith("@"))) {
+            throw new TypeError(`the optimistic edit of ${id} must return a value`);
+          }
+        }
+      } catch (error) {
+        void Promise.reject(error);
+        this.#edits.delete(edit);
+        return this.#editedDocs(state);
+      }
+    }
+    return [...values].flatMap(([id, edited]) => {
+      const { version = 0, value: old } = state.docs.get(id) ?? {};
+      const value = reusing(old, edited);
+      return value === old ? [] : { id, version, ...(value !== undefined && { value }) };
     });
   }
 }
 
-/** A rollback may give a seq out again, for other values. */
-function isSame(a: Snapshot, b: Snapshot): boolean {
-  const text = (_: string, value: unknown) => (typeof value === "bigint" ? `${value}` : value);
-  const entries = ({ docs }: Snapshot) => [...docs].sort(([x], [y]) => (x < y ? -1 : 1));
-  return a.seq === b.seq && JSON.stringify(entries(a), text) === JSON.stringify(entries(b), text);
+export function report(error: Error, options: WatchOptions): void {
+  shielded(() => {
+    if (!options.onError) throw error;
+    options.onError(error);
+  });
 }
 
 /** What an application's callback throws is reported as unhandled, and disturbs no other watch. */
-function shielded(callback: () => void): void {
+export function shielded(callback: () => void): void {
   try {
     callback();
   } catch (error) {

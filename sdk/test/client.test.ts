@@ -279,7 +279,7 @@ test("a watch follows a space that was rolled back, also to a seq that it has sh
   }
 });
 
-test("a watch uses the global WebSocket, or says what is needed", async (t) => {
+test("a watch uses the global WebSocket, or does without", async (t) => {
   const { client } = await open({ WebSocket: undefined });
   t.after(() => client.close());
   let seq: number | undefined;
@@ -287,7 +287,6 @@ test("a watch uses the global WebSocket, or says what is needed", async (t) => {
     client.watch({ ids: ["count"] }, (snapshot) => {
       seq = snapshot.seq;
     });
-  if (!globalThis.WebSocket) return assert.throws(watch, /package "ws"/);
   watch();
   await eventually("the first state", () => seq !== undefined);
 });

@@ -134,7 +134,13 @@ test("a token function that goes on failing ends the watches, but not while no n
       super(++attempts <= 3 ? url.replace("/v1/connect", "/healthz") : url);
     }
   }
-  const client = await open(t, { token: () => Promise.reject(failure), WebSocket: Offline, timeoutMs: 1 });
+  const fetch = () => Promise.reject(new Error("offline"));
+  const client = await open(t, {
+    token: () => Promise.reject(failure),
+    WebSocket: Offline,
+    fetch,
+    timeoutMs: 1,
+  });
   client.watch({ ids: ["count"] }, () => {}, { onError: (error) => errors.push(error) });
   await eventually("the error", () => errors.length > 0);
   assert.deepEqual([errors, attempts > 4], [[failure], true]);

@@ -168,8 +168,8 @@ test("a client refuses requests beyond 100,000 under way", async () => {
   const waiting = times(100_000, () => sample.post("nothing").catch((error) => error.name));
   await assert.rejects(sample.post("nothing"), { name: "RequestError", code: "overloaded" });
   release("no token");
-  assert.deepEqual(new Set(await waiting), new Set(["JWTInvalid"]));
-  await assert.rejects(sample.post("nothing"), { name: "JWTInvalid" });
+  assert.deepEqual(new Set(await waiting), new Set(["TypeError"]));
+  await assert.rejects(sample.post("nothing"), { name: "TypeError" });
 });
 
 test("a write that throws a plain abort is never sent, whenever the abort comes", async () => {

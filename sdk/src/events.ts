@@ -1,0 +1,69 @@
+// Posting events, and following them to their outcomes.
+import type { Request } from "./carrier.js";
+import type { EventError, Untyped } from "./context.js";
+import { EventFailedError, PendingError, RejectedError } from "./errors.js";
+import { stringify } from "./json.js";
+import { checkedName } from "./names.js";
+import { newKey } from "./platform.js";
+import type { Transport } from "./transport.js";
+
+export type EventRequest = Request & { key: string };
+
+export interface Done {
+  status: "done";
+  result: Untyped;
+  commitSeq: number;
+}
+
+type EventState = { id: string } & ({ status: "accepted" } | Done | { status: "failed"; error: EventError });
+
+export interface Waiting {
+  deadline: number;
+  signal?: AbortSignal;
+  /** Is asked before each request how long the node may hold it. */
+  nextSliceMs?(): number;
+  /** The last request found the event unfinished. */
+  onUnfinished?(): void;
+}
+
+/** A longer wait is made of several requests, so that a node that hangs is noticed. */
+export const WAIT_SLICE_MS = 3000;
+
+export function eventRequest(program: string, stream: string, payload: unknown, key?: string): EventRequest {
+  return {
+    path: `programs/${program}/streams/${checkedName(stream)}`,
+    body: stringify(payload),
+    key: key ?? newKey(),
+  };
+}
+
+export async function call(transport: Transport, request: EventRequest, waiting: Waiting): Promise<Done> {
+  const { deadline, signal } = waiting;
+  // The node answers in time for the caller to learn that the event is accepted.
+  const waitMs = Math.max(0, Math.min(waiting.nextSliceMs?.() ?? WAIT_SLICE_MS, (deadline - Date.now()) / 2));
+  const state = await transport.request({ ...request, waitMs }, deadline, signal);
+  if (state.status === "accepted") waiting.onUnfinished?.();
+  return state.status === "done" ? state : follow(transport, state.id, state, waiting);
+}
+
+export async function follow(
+  transport: Transport,
+  id: string,
+  known: EventState | undefined,
+  waiting: Waiting,
+): Promise<Done> {
+  // In a path, these would lead to another request.
+  if (/^\.{0,2}$/.test(id)) throw new TypeError(`${JSON.stringify(id)} is not an event's id`);
+  const path = `events/${encodeURIComponent(id)}`;
+  const ask = (waitMs?: number) => transport.request({ path, waitMs }, waiting.deadline, waiting.signal);
+  let state: EventState = known ?? (await ask());
+  while (state.status === "accepted") {
+    // Any other error would invite the caller to post the event again.
+    state = await ask(waiting.nextSliceMs?.() ?? WAIT_SLICE_MS).catch((cause) => {
+      throw new PendingError(id, cause);
+    });
+    if (state.status === "accepted") waiting.onUnfinished?.();
+  }
+  if (state.status === "done") return state;
+  throw new (state.error.code === "rejected" ? RejectedError : EventFailedError)(id, state.error);
+}

@@ -1,0 +1,3 @@
+import "./proxy.js";
+
+export * from "../index.js";

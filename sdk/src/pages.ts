@@ -1,0 +1,264 @@
+// A live list, as one watched query for each stretch of an index.
+//
+// Each stretch ends where the next begins, so a new row falls into exactly one. Only the last has no end: when
+// it has more rows than are wanted, it gets one. A stretch that has grown is split. The new ones begin with the
+// old one's rows and edits, so nothing changes on the page.
+//
+// Stretches are current through different seqs. A row that is in two is shown from the newer. A row that has left
+// one stays until all the others have caught up, since it may be on its way to one of them.
+import type { Key, Untyped } from "./context.js";
+import { type Snapshot, valueIn } from "./snapshot.js";
+import { reusing } from "./values.js";
+import { report, shielded, type Watch, type WatchOptions } from "./watch.js";
+
+/** An entry of an index, or what a query has made of it. */
+export interface Row {
+  id: string;
+  key: Key;
+}
+
+/** What a paged query gets as its argument `page`, to hand to an index's `list`. */
+export interface Page {
+  after?: Row;
+  through?: Row;
+  limit: number;
+}
+
+export interface Pages<Item = Untyped> {
+  rows: readonly Item[];
+  /** Whether rows follow that have not been asked for. */
+  hasMore: boolean;
+  /** Whether rows that have been asked for are still to come. */
+  isLoading: boolean;
+}
+
+export interface PagesOptions extends Omit<WatchOptions, "onCurrent"> {
+  /** How many rows come at first, and with each `loadMore`. The default is 50. */
+  pageSize?: number;
+}
+
+export interface PagesWatch {
+  /** Does nothing while rows are loading, or if there are no more. */
+  loadMore(): void;
+  stop(): void;
+}
+
+/** How the list makes its watches. */
+export interface Source {
+  /** Of the query's result in a snapshot. */
+  id: string;
+  make(page: Page, listener: (snapshot: Snapshot) => void, options: WatchOptions): Watch;
+  start(watch: Watch): void;
+  stop(watch: Watch): void;
+}
+
+interface Stretch {
+  page: Page;
+  watch: Watch;
+  /** With edits. */
+  rows?: Row[];
+  /** The same, when the list was last made. */
+  shown?: Row[];
+  /** The ids of its committed rows, when the list was last made. */
+  ids: Set<string>;
+  /** Its rows may be only the first, until its watch has had a state. */
+  isPartial?: boolean;
+  /** The end of the list has been shown. New rows must not push it out of sight. */
+  keepsEnd?: boolean;
+}
+
+/** A row that has left its stretch. */
+interface Leaver {
+  /** What the stretches must reach. */
+  seq: number;
+  rounds: number;
+}
+
+const DEFAULT_PAGE_SIZE = 50;
+/** In page sizes: when a stretch is split, and how much of it is asked for. */
+const [SPLIT_ABOVE, MOST_IN_A_STRETCH] = [2, 4];
+/** While the stretches are asked, a row can move on to one that has answered. Each round makes that less likely. */
+const ROUNDS = 3;
+
+export class PagedList implements PagesWatch {
+  readonly #size: number;
+  #stretches: Stretch[] = [];
+  #leavers = new Map<string, Leaver>();
+  #shown: Pages<Row> | undefined;
+  #isLive = false;
+  #isDue = false;
+  #hasFailed = false;
+
+  constructor(
+    private readonly source: Source,
+    private readonly listener: (pages: Pages) => void,
+    private readonly options: PagesOptions,
+  ) {
+    this.#size = options.pageSize ?? DEFAULT_PAGE_SIZE;
+    if (!Number.isInteger(this.#size) || this.#size < 1) {
+      throw new TypeError("`pageSize` must be a whole number above 0");
+    }
+    this.#stretches = [this.#open({ limit: this.#size + 1 })];
+  }
+
+  readonly loadMore = (): void => {
+    const last = this.#stretches.at(-1);
+    if (!last || !isLookout(last)) return;
+    this.#stretches.splice(-1, 1, this.#open({ ...last.page, limit: this.#size + 1 }));
+    this.source.stop(last.watch);
+    this.#plan();
+  };
+
+  readonly stop = (): void => {
+    for (const { watch } of this.#stretches.splice(0)) this.source.stop(watch);
+  };
+
+  #open(page: Page, heritage?: { from: Watch; rows: Row[] }): Stretch {
+    const { id } = this.source;
+    const take = (snapshot: Snapshot) => {
+      try {
+        stretch.rows = checkedRows(id, valueIn(snapshot.docs.get(id) ?? { id, version: 0 }));
+        this.#plan();
+      } catch (error) {
+        this.#hasFailed = true;
+        report(error as Error, this.options);
+      }
+    };
+    const onError = (error: Error) => {
+      this.stop();
+      report(error, this.options);
+    };
+    const onStatus = (isLive: boolean, cause: unknown) =>
+      isLive ? this.#plan() : this.#setLive(false, cause);
+    const stretch: Stretch = {
+      page,
+      watch: this.source.make(page, take, { onError, onStatus }),
+      ids: new Set(),
+    };
+    stretch.watch.onAdvance = () => this.#plan();
+    if (heritage) stretch.watch.inherit(heritage.from, [{ id, version: 0, value: heritage.rows }]);
+    this.source.start(stretch.watch);
+    return stretch;
+  }
+
+  #setLive(isLive: boolean, cause?: unknown): void {
+    if (isLive === this.#isLive) return;
+    this.#isLive = isLive;
+    shielded(() => this.options.onStatus?.(isLive, cause));
+  }
+
+  /** An edit reaches the stretches one by one, and must show in all at once. */
+  #plan(): void {
+    if (this.#isDue) return;
+    this.#isDue = true;
+    void Promise.resolve().then(() => {
+      this.#isDue = false;
+      const isSound = ({ watch }: Stretch) =>
+        !watch.committed || isList(watch.committed.docs.get(this.source.id)?.value);
+      if (!this.#stretches[0]?.rows || !this.#stretches.every(isSound)) return;
+      const isLive = this.#stretches.every(({ watch }) => watch.isLive);
+      this.#noteLeavers();
+      this.#stretches = this.#stretches.flatMap((stretch) => this.#reshape(stretch));
+      this.#dismissLeavers();
+      this.#show();
+      if (isLive && this.#stretches.length > 0) this.#setLive(true);
+    });
+  }
+
+  #committedRows({ watch }: Stretch): Row[] | undefined {
+    return watch.committed?.get(this.source.id);
+  }
+
+  /** The stretches that take this one's place. */
+  #reshape(stretch: Stretch): Stretch[] {
+    const [{ page, watch: from }, rows, size] = [stretch, this.#committedRows(stretch), this.#size];
+    const most = page.through ? SPLIT_ABOVE * size : size;
+    if (!rows || stretch.isPartial) return [stretch];
+    stretch.keepsEnd ||= rows.length < page.limit;
+    if (isLookout(stretch) ? rows.length > 0 : rows.length <= most) return [stretch];
+    const parts: Stretch[] = [];
+    const add = (page: Page, rows: Row[], isPartial = false) => {
+      const [ids, { keepsEnd }] = [new Set(rows.map(({ id }) => id)), stretch];
+      parts.push(Object.assign(this.#open(page, { from, rows }), { ids, isPartial, keepsEnd }));
+    };
+    let [after, at] = [page.after, 0];
+    for (; rows.length - at > size; at += size) {
+      const { id, key } = rows[at + size - 1] as Row;
+      add({ after, through: { id, key }, limit: MOST_IN_A_STRETCH * size }, rows.slice(at, at + size));
+      after = { id, key };
+    }
+    const limit = page.through ? page.limit : stretch.keepsEnd ? size + 1 : 1;
+    add({ ...page, after, limit }, rows.slice(at), rows.length >= page.limit);
+    this.source.stop(from);
+    return parts;
+  }
+
+  #noteLeavers(): void {
+    for (const stretch of this.#stretches) {
+      const rows = this.#committedRows(stretch);
+      if (!rows) continue;
+      if (stretch.watch.hasOwnState) stretch.isPartial = false;
+      const ids = new Set(rows.map(({ id }) => id));
+      const seq = stretch.watch.committed?.seq ?? 0;
+      for (const id of stretch.ids) if (!ids.has(id)) this.#leavers.set(id, { seq, rounds: ROUNDS });
+      stretch.ids = ids;
+      if (rows.length < stretch.page.limit || isLookout(stretch)) continue;
+      // An edit's row may have been committed beyond the limit.
+      for (const { id } of stretch.shown ?? [])
+        if (!ids.has(id)) this.#leavers.set(id, { seq, rounds: ROUNDS });
+    }
+  }
+
+  #dismissLeavers(): void {
+    const seqs = this.#stretches.map(({ watch, isPartial }) => (isPartial ? 0 : (watch.committed?.seq ?? 0)));
+    const [least, most] = [Math.min(...seqs), Math.max(...seqs)];
+    let goal = 0;
+    for (const [id, leaver] of this.#leavers) {
+      if (least >= leaver.seq) [leaver.seq, leaver.rounds] = [most, leaver.rounds - 1];
+      const isFound = this.#stretches.some(({ ids }) => ids.has(id));
+      if (isFound || least === most || leaver.rounds === 0) this.#leavers.delete(id);
+      else goal = Math.max(goal, leaver.seq);
+    }
+    for (const { watch } of this.#stretches) watch.reach(goal);
+  }
+
+  #show(): void {
+    const stretches = this.#stretches.filter((stretch) => !isLookout(stretch));
+    const seqOf = ({ watch }: Stretch) => watch.committed?.seq ?? 0;
+    const homes = new Map<string, Stretch>();
+    for (const stretch of [...stretches].sort((a, b) => seqOf(a) - seqOf(b))) {
+      for (const { id } of stretch.rows ?? []) homes.set(id, stretch);
+    }
+    // A leaver keeps its place behind the row that was before it.
+    const behind = new Map<string | undefined, Row[]>();
+    let before: string | undefined;
+    for (const row of this.#leavers.size > 0 ? (this.#shown?.rows ?? []) : []) {
+      if (homes.has(row.id)) before = row.id;
+      else if (this.#leavers.has(row.id)) behind.set(before, [...(behind.get(before) ?? []), row]);
+    }
+    const rows = behind.get(undefined) ?? [];
+    for (const stretch of stretches) {
+      stretch.shown = stretch.rows;
+      for (const row of stretch.rows ?? []) {
+        if (homes.get(row.id) === stretch) rows.push(row, ...(behind.get(row.id) ?? []));
+      }
+    }
+    const isLoading = stretches.some(({ rows }) => !rows);
+    const hasMore = isLoading || stretches.length < this.#stretches.length;
+    const shown = reusing(this.#shown, { rows, hasMore, isLoading });
+    if (shown === this.#shown && !this.#hasFailed) return;
+    [this.#shown, this.#hasFailed] = [shown, false];
+    shielded(() => this.listener(shown));
+  }
+}
+
+/** The last stretch shows nothing while it only looks whether there is more. */
+const isLookout = ({ page }: Stretch): boolean => page.limit === 1;
+
+const isList = (rows: Untyped): boolean =>
+  Array.isArray(rows) && rows.every((row) => typeof row?.id === "string" && Array.isArray(row.key));
+
+function checkedRows(query: string, rows: Untyped): Row[] {
+  if (isList(rows)) return rows;
+  throw new TypeError(`${query} must give an array of an index's entries, each with its \`id\` and \`key\``);
+}

@@ -1,0 +1,111 @@
+// Components that ask for the same thing share one watch. Rendering starts none: only a mounted component does.
+import { useCallback, useEffect, useRef, useSyncExternalStore } from "react";
+import type { Untyped } from "../context.js";
+import { DerivedError } from "../errors.js";
+import { after } from "../timing.js";
+import type { WatchOptions } from "../watch.js";
+
+export interface Status {
+  /** Nothing has come yet, neither a value nor an error. */
+  isLoading: boolean;
+  /** The watch is connected and current. While it is not, the last value stays. */
+  isLive: boolean;
+  /** What the query or derived value gave in place of a value, or why the watch has ended. */
+  error: Error | undefined;
+}
+
+export interface HookOptions {
+  /** Watches nothing. */
+  skip?: boolean;
+  /** When the arguments change, goes on giving the last result, with `isLoading`, until the next has come. */
+  keepPrevious?: boolean;
+}
+
+export interface Running {
+  stop(): void;
+  loadMore?(): void;
+}
+
+type Start<State> = (show: (news: Partial<State>) => void, options: WatchOptions) => Running;
+
+interface Store {
+  state: Untyped;
+  listeners: Set<() => void>;
+  running?: Running;
+  stopLingering?: () => void;
+}
+
+/** A component that takes another's place, or that StrictMode mounts twice, finds the watch still there. */
+const LINGER_MS = 100;
+
+/** By client or program, and then by what is watched. */
+const stores = new WeakMap<object, Map<string, Store>>();
+
+export const runningFor = (owner: object, key: string): Running | undefined =>
+  stores.get(owner)?.get(key)?.running;
+
+/** `start` must depend only on `owner` and `key`. `blank` is a constant: the state before anything has come. */
+export function useShared<State extends Status>(
+  owner: object,
+  key: string,
+  blank: State,
+  start: Start<State>,
+  { skip, keepPrevious }: HookOptions,
+): State {
+  // biome-ignore lint/correctness/useExhaustiveDependencies: see above
+  const listen = useCallback(
+    (listener: () => void) => (skip ? () => {} : subscribe(owner, key, blank, start, listener)),
+    [owner, key, skip],
+  );
+  const read = (): State => (!skip && stores.get(owner)?.get(key)?.state) || blank;
+  const state = useSyncExternalStore(listen, read, () => blank);
+  const previous = useRef<{ owner: object; key: string; state: State }>(undefined);
+  useEffect(() => {
+    if (skip) previous.current = undefined;
+    else if (!state.isLoading) previous.current = { owner, key, state };
+  });
+  if (skip) return { ...blank, isLoading: false };
+  // Another client may be another user's.
+  const kept = keepPrevious && state.isLoading && previous.current?.owner === owner && previous.current;
+  return kept && kept.key !== key ? { ...kept.state, isLoading: true } : state;
+}
+
+function subscribe<State extends Status>(
+  owner: object,
+  key: string,
+  blank: State,
+  start: Start<State>,
+  listener: () => void,
+): () => void {
+  const byKey = stores.get(owner) ?? new Map<string, Store>();
+  const store = byKey.get(key) ?? open(blank, start);
+  stores.set(owner, byKey.set(key, store));
+  store.stopLingering?.();
+  store.listeners.add(listener);
+  return () => {
+    store.listeners.delete(listener);
+    if (store.listeners.size > 0) return;
+    store.stopLingering = after(LINGER_MS, () => {
+      byKey.delete(key);
+      store.running?.stop();
+    });
+  };
+}
+
+function open<State extends Status>(blank: State, start: Start<State>): Store {
+  const store: Store = { state: blank, listeners: new Set() };
+  const change = (news: Partial<Status>) => {
+    if (Object.entries(news).every(([name, value]) => store.state[name] === value)) return;
+    store.state = { ...store.state, ...news };
+    for (const listener of [...store.listeners]) listener();
+  };
+  let isLive = false;
+  store.running = start((news) => change({ isLoading: false, isLive, error: undefined, ...news }), {
+    onStatus(isNowLive) {
+      isLive = isNowLive;
+      change({ isLive });
+    },
+    onError: (error) => change({ error, isLoading: false, isLive: error instanceof DerivedError }),
+  });
+  return store;
+}

@@ -1,0 +1,216 @@
+// Watches over HTTP. One response carries them all, since a browser has few connections.
+//
+// A request cannot be added to. So watches that begin later share a second one, and after a while a new request
+// replaces both. A watch that must reach a seq begins again, as a first state has every acknowledged commit.
+//
+// Where a response cannot stay open, the same request is made again and again for first states only.
+import { readText } from "./body.js";
+import { CHANNEL_ID, type Channel, type Hearer } from "./channel.js";
+import type { Untyped } from "./context.js";
+import { TidewellError } from "./errors.js";
+import { parse } from "./json.js";
+import { hasFewConnections, headersOf, isHidden, newAborter, onVisibilityChange } from "./platform.js";
+import { after, Stop } from "./timing.js";
+
+const TICK_MS = 50;
+/** An update that is on its way saves beginning again. */
+const REACH_GRACE_MS = 200;
+/** The least time until all watches begin again, for each cause. */
+const RENEW_MS = { second: 3000, cancelled: 30_000, poll: 1000, hiddenPoll: 5000 };
+/** Large states are fetched again less often: at most this many characters a millisecond. */
+const REFETCH_RATE = 200;
+/** A response that stops for this long before or within a message is being gathered on its way. */
+const GATHERED_MS = 3000;
+const STREAMING_CLIENTS_IN_A_PAGE = 2;
+
+/** By node. All of a page's clients share its connections. */
+const streaming = new Map<string, Set<Streams>>();
+
+interface Entry {
+  subject: string;
+  /** The request whose messages count. */
+  request?: Stop;
+  /** Of its last update in that request. */
+  seq?: number;
+  goal?: { seq: number; dueAt: number };
+}
+
+export class Streams implements Channel {
+  readonly #watches = new Map<number, Entry>();
+  readonly #stopListening = onVisibilityChange(() => this.#restart());
+  #token = "";
+  #first: Stop | undefined;
+  #second: Stop | undefined;
+  #renewAt = Infinity;
+  /** Of the first states in the first request. */
+  #characters = 0;
+  #isPolling = false;
+  #isGathered = false;
+  #stopTimer: (() => void) | undefined;
+
+  constructor(
+    private readonly url: string,
+    private readonly send: typeof fetch,
+    private readonly isUp: () => Promise<boolean>,
+    private readonly hearer: Hearer,
+  ) {}
+
+  present(_: number, token: string): void {
+    this.#token = token;
+    this.#restart();
+  }
+
+  probe(): void {
+    this.isUp().then((isUp) => isUp && this.hearer.onMessage(), this.hearer.onFailure);
+  }
+
+  watch(id: number, subject: string): void {
+    this.#watches.set(id, { subject });
+    this.#tidyIn(0);
+  }
+
+  reach(id: number, seq: number): void {
+    const entry = this.#watches.get(id);
+    if (!entry) return;
+    entry.goal = { seq, dueAt: entry.goal?.dueAt ?? Date.now() + (this.#isPolling ? 0 : REACH_GRACE_MS) };
+    this.#tidyIn(0);
+  }
+
+  cancel(id: number): void {
+    this.#watches.delete(id);
+    this.#renewIn(RENEW_MS.cancelled);
+  }
+
+  close(): void {
+    this.#watches.clear();
+    this.#stopRequests();
+    this.#stopTimer?.();
+    this.#stopListening();
+  }
+
+  #restart(): void {
+    this.#stopRequests();
+    this.#tidyIn(0);
+  }
+
+  #stopRequests(): void {
+    for (const request of [this.#first, this.#second]) request?.stop(undefined);
+    this.#first = this.#second = undefined;
+    streaming.get(this.url)?.delete(this);
+  }
+
+  #renewIn(ms: number): void {
+    this.#renewAt = Math.min(this.#renewAt, Date.now() + Math.max(ms, this.#characters / REFETCH_RATE));
+    this.#tidyIn(TICK_MS);
+  }
+
+  #tidyIn(ms: number): void {
+    if (this.#watches.size === 0) return;
+    this.#stopTimer ??= after(ms, () => {
+      this.#stopTimer = undefined;
+      this.#tidy();
+    });
+  }
+
+  #tidy(): void {
+    const [now, entries] = [Date.now(), [...this.#watches.values()]];
+    for (const entry of entries) {
+      if (entry.seq !== undefined && now >= (entry.goal?.dueAt ?? Infinity)) entry.request = undefined;
+    }
+    const isDue = now >= this.#renewAt && entries.every(({ seq, request }) => seq !== undefined || !request);
+    if (isDue || !this.#first || !entries.some(({ request }) => request === this.#first)) {
+      this.#stopRequests();
+      [this.#renewAt, this.#characters, this.#isPolling] = [Infinity, 0, !this.#takeConnection()];
+      this.#first = this.#request();
+    } else if (entries.some(({ request }) => !request)) {
+      this.#second?.stop(undefined);
+      this.#second = this.#request();
+      this.#renewIn(RENEW_MS.second);
+    }
+    if (this.#renewAt < Infinity || entries.some(({ goal }) => goal)) this.#tidyIn(TICK_MS);
+  }
+
+  /** Tabs that are not looked at leave the browser's connections to those that are. */
+  #takeConnection(): boolean {
+    if (this.#isGathered || !hasFewConnections()) return !this.#isGathered;
+    const others = streaming.get(this.url) ?? new Set();
+    if (isHidden() || others.size >= STREAMING_CLIENTS_IN_A_PAGE) return false;
+    streaming.set(this.url, others.add(this));
+    return true;
+  }
+
+  /** For all watches that the first request does not carry. */
+  #request(): Stop {
+    const [request, messages] = [new Stop(), [] as string[]];
+    for (const [id, entry] of this.#watches) {
+      if (this.#first && entry.request === this.#first) continue;
+      this.#watches.set(id, { subject: entry.subject, request });
+      messages.push(`{"id":${id},"watch":${entry.subject}}`);
+    }
+    this.#exchange(request, `[${messages}]`).catch(
+      (error) => request.isStopped || this.hearer.onFailure(error),
+    );
+    return request;
+  }
+
+  async #exchange(request: Stop, body: string): Promise<void> {
+    const [send, once, aborter] = [this.send, this.#isPolling, newAborter()];
+    const suspect = () =>
+      once
+        ? undefined
+        : after(GATHERED_MS, () => {
+            this.#isGathered = true;
+            this.#restart();
+          });
+    let [rest, acquit] = ["", suspect()];
+    request.listener = () => {
+      acquit?.();
+      aborter.abort();
+    };
+    const headers = headersOf({ authorization: `Bearer ${this.#token}` });
+    const init = { method: "POST", headers, body, signal: aborter.signal };
+    const response = await send(`${this.url}/v1/watch${once ? "?once=true" : ""}`, init);
+    if (!response.ok) {
+      const text = await response.text();
+      const isJson = response.headers.get("content-type")?.startsWith("application/json");
+      request.throwIfStopped();
+      return this.hearer.onMessage({
+        id: CHANNEL_ID,
+        status: response.status,
+        body: isJson ? parse(text) : {},
+      });
+    }
+    await readText(response, (piece) => {
+      request.throwIfStopped();
+      acquit?.();
+      const lines = piece.split("\n");
+      lines[0] = rest + lines[0];
+      rest = lines.pop() ?? "";
+      if (rest) acquit = suspect();
+      this.hearer.onMessage();
+      for (const line of lines) {
+        if (line.startsWith("data:") && !request.isStopped)
+          this.#take(request, parse(line.slice(5)), line.length);
+      }
+    });
+    request.throwIfStopped();
+    const isOwed = (entry: Entry) => entry.request === request && !(once && entry.seq !== undefined);
+    if ([...this.#watches.values()].some(isOwed)) {
+      throw new TidewellError("unavailable", `${this.url} ended its response`);
+    }
+    request.stop(undefined);
+    if (once) this.#renewIn(isHidden() ? RENEW_MS.hiddenPoll : RENEW_MS.poll);
+  }
+
+  #take(request: Stop, message: Untyped, length: number): void {
+    const entry = this.#watches.get(message.id);
+    if (message.id && entry?.request !== request) return;
+    if (message.status) this.#watches.delete(message.id);
+    else if (entry) {
+      if (entry.seq === undefined && request === this.#first) this.#characters += length;
+      entry.seq = message.seq;
+      if (message.seq >= (entry.goal?.seq ?? 0)) entry.goal = undefined;
+    }
+    this.hearer.onMessage(message);
+  }
+}
