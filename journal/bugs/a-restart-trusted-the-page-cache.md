@@ -18,6 +18,6 @@ So the second sync succeeded, and the copy could vouch for an entry or a vote th
 **Not built.** Writing the last records again would overwrite confirmed ones in the same sector, on a disk that has just failed. Direct I/O for the replay needs a file system of our own
 under raft-engine, whose later reads and writes would still go through the stale pages.
 
-**What it costs.** Each start reads the log from the disk, as after a reboot. The kernel keeps pages that another process has mapped.
+**What it costs.** Each start reads the log from the disk, as after a reboot. A lone store with a log of 335 MiB served 0.3 to 0.5 s after a kill, where 0.3.0 took 0.1 to 0.2 s with 461 MiB (four starts each, a test build against a release build). The kernel keeps pages that another process has mapped.
 
 **Tests.** `disk_faults/syncs.rs`. They stand in for the C library's calls, so they model the kernel: no real device has failed in them.

@@ -70,7 +70,7 @@ pub struct Options {
     /// The most that one space may store [default: a fifth of the store's disk]
     #[arg(long, value_name = "SIZE")]
     pub space_size: Option<ByteSize>,
-    /// With less free disk than this, a store's shards refuse new data [default: a tenth of the disk, at most 4 GiB]
+    /// With less free disk than this beyond what compactions need, a store's shards refuse new data [default: a tenth of the disk, at most 4 GiB]
     #[arg(long, value_name = "SIZE")]
     pub disk_reserve: Option<ByteSize>,
     /// How often a store reads all its data, to find damage early

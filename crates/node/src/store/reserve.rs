@@ -151,10 +151,11 @@ mod tests {
                 store.put(rand::random());
             }
             store.flush();
+            // That ends a compaction which the flush has set off, whose files are not rows that were taken.
+            drop(store.0);
             let used = Store::used(store.2.path());
             // All its files overlap, so one compaction writes them all again.
             assert!((DISK_BYTES / 3..DISK_BYTES / 2).contains(&used), "{used}");
-            drop(store.0);
             let store = Store::open(store.2);
             assert!(store.0.room_to_compact() > DISK_BYTES / 3);
         }
