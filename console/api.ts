@@ -1,4 +1,5 @@
 // The HTTP API of the node that served this page.
+import { nodeUrl } from "./address.js";
 import { parse } from "./json.js";
 
 export type Problem = { code: string; message: string; stack?: string };
@@ -42,7 +43,7 @@ export class Api {
     const wait = () => setTimeout(() => silence.abort(new DOMException("silent", "TimeoutError")), timeoutMs);
     let timer = wait();
     try {
-      const response = await fetch(path, { method, headers, signal, cache: "no-store" });
+      const response = await fetch(nodeUrl() + path, { method, headers, signal, cache: "no-store" });
       const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
       let text = "";
       for (let piece = await reader?.read(); piece && !piece.done; piece = await reader?.read()) {

@@ -1,5 +1,5 @@
 // The frame: signing in, choosing a space and a view. The URL's fragment holds both choices.
-import { address } from "./address.js";
+import { address, nodeUrl } from "./address.js";
 import { Api } from "./api.js";
 import { cluster } from "./cluster.js";
 import { documents } from "./documents.js";
@@ -25,7 +25,7 @@ const TOKEN_KEY = "tidewell-token";
 
 let leaving = new AbortController();
 
-const brand = () => h("h1", {}, h("img", { src: "/console/icon.svg", alt: "" }), "tidewell");
+const brand = () => h("h1", {}, h("img", { src: `${nodeUrl()}/console/icon.svg`, alt: "" }), "tidewell");
 
 /** A token in the fragment moves to the tab's storage, so that a copied address does not hold it. */
 function readAddress(): URLSearchParams {

@@ -1,5 +1,6 @@
 // A watch, over a WebSocket of its own. As server-sent events it would take one of the six connections
 // that all tabs share, and their requests would wait in vain.
+import { nodeUrl } from "./address.js";
 import { type Api, ApiError, type Doc, pause } from "./api.js";
 import { parse } from "./json.js";
 
@@ -37,7 +38,7 @@ async function probe(api: Api): Promise<never> {
 
 function listen({ token, signal }: Api, subject: Subject, listener: Listener): Promise<never> {
   signal.throwIfAborted();
-  const socket = new WebSocket(`${location.origin.replace("http", "ws")}/v1/connect`);
+  const socket = new WebSocket(`${nodeUrl().replace("http", "ws")}/v1/connect`);
   let silence: ReturnType<typeof setTimeout> | undefined;
   let [missingParts, joined] = [0, ""];
   let hasOpened = false;

@@ -683,6 +683,17 @@ paths:
       summary: Make the seqs of all new spaces leap, and then count the spaces in the way
       responses: { "200": *object, default: *error }
 
+  /v1/uploads/{hash}:
+    put:
+      operationId: addPart
+      summary: Add at most 1 MiB to a body that is too large for a proxy
+      description: Needs the right `deploy`. One request with the header `Tidewell-Upload`, whose value is the hash, then has that body.
+      parameters:
+        - { name: hash, in: path, required: true, description: BLAKE3 of the whole body, schema: { type: string, pattern: "^[0-9a-f]{64}$" } }
+        - { name: offset, in: query, schema: { type: integer, minimum: 0, default: 0 } }
+      requestBody: { required: true, content: *binary }
+      responses: { "200": *object, default: *error }
+
   /v1/faults:
     post:
       operationId: injectFault

@@ -74,9 +74,10 @@ test("a space that is too large to watch shows its derived values too", async (t
   await sees(await visit(t, "documents", space), "Documents", "are polled", "@sample/double0");
 });
 
-test("documents are polled for as long as a proxy passes no WebSockets", async (t) => {
+test("under a proxy's path, documents are polled for as long as it passes no WebSockets", async (t) => {
+  const within = (url = "") => (url.startsWith("/db/") ? url.slice(3) : "/elsewhere");
   const proxy = createServer(({ url, headers: { authorization = "" } }, response) => {
-    get(node + url, { headers: { authorization } }, (answer) => {
+    get(node + within(url), { headers: { authorization } }, (answer) => {
       answer.pipe(response.writeHead(answer.statusCode ?? 502, answer.headers));
     }).on("error", () => response.destroy());
   });
@@ -84,7 +85,7 @@ test("documents are polled for as long as a proxy passes no WebSockets", async (
   t.after(() => void proxy.close());
   const [client, open] = [cluster.client("proxied"), await browse(t)];
   await client.put("n", "first");
-  const front = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+  const front = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}/db`;
   const page = await open(address("documents", "proxied").replace(node, front));
   await sees(page, "Documents", "first", "No WebSocket reaches the node");
   await client.put("n", "second");
@@ -94,10 +95,12 @@ test("documents are polled for as long as a proxy passes no WebSockets", async (
   proxy.on("upgrade", ({ url, headers }, browser) => {
     const behind = connect(Number(new URL(node).port), "127.0.0.1");
     const lines = Object.entries(headers).map((header) => header.join(": "));
-    behind.write([`GET ${url} HTTP/1.1`, ...lines, "", ""].join("\r\n"));
+    behind.write([`GET ${within(url)} HTTP/1.1`, ...lines, "", ""].join("\r\n"));
     pipeline(browser, behind, browser, () => {});
   });
   await sees(page, "Documents", "Live");
+  const withSlash = address("documents", "proxied").replace(`${node}/console`, `${front}/console/`);
+  await sees(await open(withSlash), "Documents", "second", "Live");
 });
 
 test("an open view of logs drops a deleted space's lines", async (t) => {

@@ -51,6 +51,12 @@ test("with nothing installed, programs run and the page says what to do", async 
   assert.match((await ask("/main.js")).text, /npm install/);
 });
 
+test("the page's token has every right of a user", async () => {
+  const { token } = JSON.parse((await ask("/session")).text);
+  const { can } = JSON.parse(Buffer.from(token.split(".")[1], "base64url").toString());
+  assert.deepEqual(can, ["read", "write", "post", "query"]);
+});
+
 test("only allowed pages get a token, and only the page's files are served", async () => {
   assert.equal((await ask("/session", { origin: OTHER_ORIGIN })).allowed, OTHER_ORIGIN);
   for (const headers of [{ origin: "http://localhost:1" }, { host: `localhost.example:${port}` }]) {

@@ -1,8 +1,10 @@
 //! The commands' client of the HTTP API. It never turns a user's JSON into numbers, so none is rounded.
 
 pub mod cluster;
+mod proxy;
 mod reply;
 mod request;
+mod uploads;
 
 use std::cell::Cell;
 use std::io::ErrorKind;
@@ -39,6 +41,8 @@ pub struct Client {
     authorization: String,
     /// The node that last answered, or the next to try.
     current: Cell<usize>,
+    /// Lowered by each that a proxy refuses.
+    largest_body: Cell<usize>,
 }
 
 /// How a token travels.
@@ -70,16 +74,22 @@ impl Client {
         {
             bail!("{url:?} is not a node's URL, such as http://127.0.0.1:7400");
         }
+        urls.iter().try_for_each(|url| proxy::for_node(url).map(drop))?;
         tidewell_node::install_cryptography();
         let config = Agent::config_builder()
             .tls_config(TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).build())
             .http_status_as_error(false)
-            .proxy(None)
             .max_redirects(0)
             .timeout_connect(Some(CONNECT_TIMEOUT))
             .timeout_resolve(Some(SILENCE));
         let authorization = format!("Bearer {token}");
-        Ok(Self { agent: config.build().into(), urls, authorization, current: Cell::new(0) })
+        Ok(Self {
+            agent: config.build().into(),
+            urls,
+            authorization,
+            current: Cell::new(0),
+            largest_body: Cell::new(usize::MAX),
+        })
     }
 
     /// Sends a request, and fails unless it succeeds.
@@ -136,6 +146,15 @@ impl Client {
                     return Ok(Reply { is_open: is_open && !request.is_settled_by(reply.status), ..reply });
                 }
                 Ok(reply) => reply.success().err().map(|error| error.context(url.clone())),
+                Err(error)
+                    if is_unsent(&error)
+                        && let Ok(Some(proxy)) = proxy::for_node(url) =>
+                {
+                    let proxy = format!("{}:{}", proxy.host(), proxy.port());
+                    obstacle =
+                        Some(anyhow!(error).context(format!("cannot reach {url} through the proxy {proxy}")));
+                    None
+                }
                 Err(ureq::Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => None,
                 Err(error @ (ureq::Error::Http(_) | ureq::Error::BadUri(_) | ureq::Error::HostNotFound)) => {
                     obstacle = Some(anyhow!(error).context(format!("cannot send a request to {url}")));
@@ -182,8 +201,13 @@ impl Client {
         self.current.set((self.current.get() + 1) % self.urls.len());
     }
 
-    /// Asks one node, once.
-    pub fn attempt(&self, url: &str, request: &Request) -> Result<Reply, ureq::Error> {
+    /// `upload` stands for the request's body.
+    fn exchange(
+        &self,
+        url: &str,
+        request: &Request,
+        upload: Option<blake3::Hash>,
+    ) -> Result<Reply, ureq::Error> {
         let mut head = ureq::http::Request::builder()
             .method(&request.method)
             .uri(format!("{url}{}", request.path))
@@ -194,9 +218,16 @@ impl Client {
         if let Some(version) = request.if_match {
             head = head.header("if-match", format!("\"{version}\""));
         }
+        let mut body = &request.body[..];
+        if let Some(hash) = upload {
+            (head, body) = (head.header("tidewell-upload", hash.to_string()), &[]);
+        }
         let upload = (request.body.len() as u64 / SLOWEST_LINK).min(LONGEST_UPLOAD_SECONDS);
         let silence = Some(SILENCE + Duration::from_secs(upload));
-        let config = self.agent.configure_request(head.body(&request.body)?);
+        let config = self
+            .agent
+            .configure_request(head.body(body)?)
+            .proxy(proxy::for_node(url).map_err(|_| ureq::Error::InvalidProxyUrl)?);
         let config = config.timeout_per_write(silence).timeout_recv_response(silence);
         let sent =
             config.timeout_per_read(silence.max(request.is_endless.then_some(SILENCE_OF_A_STREAM))).build();
@@ -214,6 +245,13 @@ impl Client {
             _ => reply.text = body.with_config().read_to_string()?,
         }
         Ok(reply)
+    }
+}
+
+fn is_unsent(error: &ureq::Error) -> bool {
+    match error {
+        ureq::Error::Io(error) => error.kind() == ErrorKind::ConnectionRefused,
+        error => matches!(error, ureq::Error::HostNotFound | ureq::Error::ConnectProxyFailed(_)),
     }
 }
 

@@ -27,18 +27,24 @@ impl Reply {
             .with_context(|| format!("the answer (HTTP {}) does not look like tidewell's", self.status))
     }
 
+    /// A node's own refusals are JSON.
+    pub(super) fn is_too_large_for_a_proxy(&self) -> bool {
+        self.status == 413 && self.parse::<Failure>().is_err()
+    }
+
     /// Fails with the [`Refusal`] that it holds, if any.
     pub fn success(self) -> Result<Self> {
-        #[derive(Deserialize)]
-        struct Body {
-            error: Refusal,
-        }
         if self.status < 300 {
             return Ok(self);
         }
-        let error = self.parse::<Body>().map_or_else(|error| error, |body| body.error.into());
+        let error = self.parse::<Failure>().map_or_else(|error| error, |body| body.error.into());
         Err(if self.is_open { error.context(NoAnswer) } else { error })
     }
+}
+
+#[derive(Deserialize)]
+struct Failure {
+    error: Refusal,
 }
 
 /// The error of a request or an event, as the API gives it.

@@ -20,7 +20,8 @@ pub struct Asset {
 
 /// A page is given a script that reloads it once `build` is no longer the last.
 pub fn find(folder: &Path, url_path: &str, build: u32) -> Option<Asset> {
-    read(&resolve(folder, url_path)?, build)
+    let way_to_root = "../".repeat(url_path.matches('/').skip(1).count());
+    read(&resolve(folder, url_path)?, build, &way_to_root)
 }
 
 /// Nothing hidden is served, which also rules out `..` and the cluster's usual folder.
@@ -33,7 +34,7 @@ fn resolve(folder: &Path, url_path: &str) -> Option<PathBuf> {
     Some(if path.is_dir() { path.join("index.html") } else { path })
 }
 
-fn read(path: &Path, build: u32) -> Option<Asset> {
+fn read(path: &Path, build: u32, root: &str) -> Option<Asset> {
     let media_type = mime_guess::from_path(path).first_raw().unwrap_or("application/octet-stream");
     let mut sources = SCRIPT_SOURCES.iter().map(|extension| path.with_extension(extension));
     let source = sources.find(|source| path.extension().is_some_and(|it| it == "js") && source.is_file());
@@ -43,7 +44,10 @@ fn read(path: &Path, build: u32) -> Option<Asset> {
     };
     if media_type == "text/html" {
         content.extend(
-            format!("<script type=\"module\" data-build=\"{build}\">{RELOAD_SCRIPT}</script>").bytes(),
+            format!(
+                "<script type=\"module\" data-build=\"{build}\" data-root=\"{root}\">{RELOAD_SCRIPT}</script>"
+            )
+            .bytes(),
         );
     }
     Some(Asset { media_type, content: content.into() })

@@ -30,7 +30,7 @@ use crate::project::Project;
 use crate::signing::{expiry, this_second};
 
 const LOOPBACK_NAMES: [&str; 3] = ["localhost", "127.0.0.1", "[::1]"];
-const PAGE_RIGHTS: &str = "read,write,post";
+const PAGE_RIGHTS: &str = "read,write,post,query";
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(15 * 60);
 

@@ -4,7 +4,7 @@ import type Tasks from "../programs/tasks.js";
 import type { Task } from "../programs/tasks.js";
 
 // `tidewell dev` answers this for anyone, as in /?user=ada. In production your own server does.
-const session = async () => (await fetch(`/session${location.search}`)).json();
+const session = async () => (await fetch(`session${location.search}`)).json();
 
 const { url, space, user } = await session();
 const client = new Client({ url, space, token: async () => (await session()).token });

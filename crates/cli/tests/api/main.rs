@@ -30,6 +30,7 @@ mod operations;
 mod outsiders;
 mod pending;
 mod programs;
+mod proxies;
 mod put_back;
 mod queries;
 mod queue;

@@ -32,7 +32,7 @@ macro_rules! source {
 
 macro_rules! scripts {
     ($($name:literal),*) => {
-        [$((concat!($name, ".js"), strip_types(source!($name, ".ts")))),*]
+        [$((concat!("/", $name, ".js"), strip_types(source!($name, ".ts")))),*]
     };
 }
 
@@ -60,12 +60,16 @@ static SCRIPTS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
     .into()
 });
 
-pub fn file(name: &str) -> Answer {
-    let (media_type, content) = match name {
-        "" => ("text/html; charset=utf-8", source!("index", ".html")),
-        "style.css" => ("text/css; charset=utf-8", source!("style", ".css")),
-        "icon.svg" => ("image/svg+xml", source!("icon", ".svg")),
-        _ => match SCRIPTS.iter().find(|(script, _)| *script == name) {
+/// `path` is what follows `/console`. The page's links are relative, since a proxy may serve it under any path.
+pub fn file(path: &str) -> Answer {
+    const PAGE: &str = source!("index", ".html");
+    static PAGE_IN_FOLDER: LazyLock<String> = LazyLock::new(|| PAGE.replace("\"console/", "\""));
+    let (media_type, content) = match path {
+        "" => ("text/html; charset=utf-8", PAGE),
+        "/" => ("text/html; charset=utf-8", PAGE_IN_FOLDER.as_str()),
+        "/style.css" => ("text/css; charset=utf-8", source!("style", ".css")),
+        "/icon.svg" => ("image/svg+xml", source!("icon", ".svg")),
+        _ => match SCRIPTS.iter().find(|(script, _)| *script == path) {
             Some((_, code)) => ("text/javascript; charset=utf-8", code.as_str()),
             None => return Err(ApiError::new(ErrorCode::NotFound, "the console has no such file")),
         },

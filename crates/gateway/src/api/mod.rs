@@ -20,6 +20,7 @@ mod secrets;
 mod snapshots;
 mod spaces;
 mod status;
+mod uploads;
 mod versions;
 mod watches;
 
@@ -67,6 +68,12 @@ pub async fn answer(gateway: &Arc<Gateway>, request: hyper::Request<Incoming>) -
         },
         Some(Route::Connect) => plain(handshake::handshake(gateway, &head)),
         None if is_preflight(&head) => plain(Ok(Reply::default())),
+        Some(_) if let Some(upload) = head.headers.get(uploads::UPLOAD) => {
+            match Box::pin(respond_to_upload(gateway, route, &Head::of(&head), upload, body)).await {
+                Ok(reply) => reply.map(|body| Either::Left(body.into())),
+                Err(error) => plain(Err(error)),
+            }
+        }
         _ => respond(gateway, route, &Head::of(&head), Source::Arriving(body), |_| {})
             .await
             .map(|body| Either::Left(body.into())),
@@ -121,6 +128,21 @@ async fn respond(
         reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
     reply
+}
+
+async fn respond_to_upload(
+    gateway: &Gateway,
+    route: Option<Route<'_>>,
+    head: &Head<'_>,
+    upload: &HeaderValue,
+    own_body: Incoming,
+) -> Result<hyper::Response<Bytes>, ApiError> {
+    let claims = authenticate(gateway, head)?;
+    if !hyper::body::Body::is_end_stream(&own_body) {
+        return Err(bad_request("a request with Tidewell-Upload has no body of its own"));
+    }
+    let body = uploads::take(gateway, &claims, upload).await?;
+    Ok(respond(gateway, route, head, Source::Whole(body), |_| {}).await)
 }
 
 fn authenticate(gateway: &Gateway, head: &Head<'_>) -> Result<Arc<Claims>, ApiError> {
@@ -187,6 +209,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         }
         Route::Occupancy(step) => Box::pin(backups::occupancy(gateway, &*admit()?, step)).await,
         Route::Restore => Box::pin(backups::restore(gateway, &*admit()?, body)).await,
+        Route::UploadPart(hash) => Box::pin(uploads::add(gateway, &*admit()?, hash, query, body)).await,
         Route::InjectFault => Box::pin(faults::inject(gateway, &*admit()?, body)).await,
         Route::ClearFaults => Box::pin(faults::clear(gateway, &*admit()?)).await,
         Route::Connect | Route::Watch(_) | Route::Watches => {

@@ -12,6 +12,7 @@ pub enum Route<'a> {
     Health,
     Readiness,
     Metrics,
+    /// What follows `/console`.
     Console(&'a str),
     Cluster,
     Found,
@@ -23,6 +24,7 @@ pub enum Route<'a> {
     BackupRenewal,
     Occupancy(CutStep),
     Restore,
+    UploadPart(&'a str),
     InjectFault,
     ClearFaults,
     Connect,
@@ -90,7 +92,10 @@ impl<'a> Route<'a> {
         if let Some(name) = path.strip_prefix("/v1/cluster/nodes/") {
             return (method == "DELETE").then_some(Self::Retire(name));
         }
-        if let Some(file) = path.strip_prefix("/console/") {
+        if let Some(hash) = path.strip_prefix("/v1/uploads/") {
+            return (method == "PUT").then_some(Self::UploadPart(hash));
+        }
+        if let Some(file) = path.strip_prefix("/console").filter(|file| file.starts_with('/')) {
             return (method == "GET").then_some(Self::Console(file));
         }
         Some(match (method, path) {
@@ -132,6 +137,7 @@ impl<'a> Route<'a> {
             Self::Cut | Self::BackupRows | Self::BackupRenewal | Self::Occupancy(_) | Self::Restore => {
                 "backup"
             }
+            Self::UploadPart(_) => "upload",
             Self::Connect => "connect",
             Self::Spaces => "spaces",
             Self::Watch(_) | Self::Watches => "watch",
@@ -157,6 +163,7 @@ impl<'a> Route<'a> {
         matches!(
             self,
             Self::Spaces
+                | Self::UploadPart(_)
                 | Self::Space(
                     _,
                     Post { .. }

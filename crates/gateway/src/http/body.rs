@@ -149,7 +149,7 @@ impl Tab {
 
 pub enum Source {
     Arriving(Incoming),
-    /// From a WebSocket's message.
+    /// From a WebSocket's message, or from parts.
     Whole(Bytes),
 }
 

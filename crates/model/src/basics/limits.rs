@@ -46,6 +46,10 @@ pub const INDEX_AMOUNT: f64 = 1e200;
 pub const COMMIT_DOCS: usize = 10_000;
 pub const COMMIT_BYTES: usize = 8 * MIB;
 
+/// A body that is sent in parts, and all those that one store keeps.
+pub const UPLOAD_BYTES: usize = 64 * MIB;
+pub const UPLOAD_PART_BYTES: usize = MIB;
+
 /// The `onChange` events of one commit, which share its log entry.
 pub const TRIGGER_BYTES: usize = 32 * MIB;
 

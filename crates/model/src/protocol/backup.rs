@@ -74,7 +74,7 @@ pub fn snapshot_has_ended() -> ApiError {
     ApiError::new(ErrorCode::NotFound, message)
 }
 
-/// What is asked of the snapshots that a node keeps. Only the first two go through a leader.
+/// What is asked of the snapshots and uploads that a node keeps. Only the first two and the last two go through a leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PinnedRead {
     /// `Pinned`.
@@ -87,6 +87,10 @@ pub enum PinnedRead {
     Rows(Cursor),
     /// `Pinned`. It reads nothing, and keeps all of the pin's snapshots as a read does.
     Renew(Cursor),
+    /// `Done`. The bytes from this offset on, of the upload whose name stands in place of a space's.
+    AddPart(u64, Bytes),
+    /// `Upload`: all that has come of it, which is then forgotten.
+    TakeUpload,
 }
 
 impl PinnedRead {
@@ -96,7 +100,7 @@ impl PinnedRead {
             Self::KeepShard(_, range)
             | Self::Rows(Cursor { range, .. })
             | Self::Renew(Cursor { range, .. }) => Some(*range),
-            Self::FirstDocs(_) | Self::Docs(..) => None,
+            Self::FirstDocs(_) | Self::Docs(..) | Self::AddPart(..) | Self::TakeUpload => None,
         }
     }
 }

@@ -330,6 +330,7 @@ pub enum Response {
     Pinned(Pin),
     PinnedDocs(Docs, Pin),
     Rows(Box<RowPage>),
+    Upload(bytes::Bytes),
     /// The last document or name that it has dealt with, if the step was too much at once.
     Restored(Option<Text>),
 }

@@ -12,6 +12,7 @@ mod pages;
 mod pending;
 mod pins;
 mod rows;
+mod uploads;
 
 use tidewell_model::backup::being_restored;
 use tidewell_model::message::ReadJob;

@@ -10,6 +10,7 @@ use tidewell_model::request::{Refusal, Response, Selection};
 use tidewell_model::storage::{HashRange, Scan, SharedView, Table, View};
 use tidewell_model::{ErrorCode, Message, Millis, Name, NodeId, Now};
 
+use super::uploads::Uploads;
 use super::{Notes, Served, Snapshot, rows};
 use crate::format::rows::DOCS;
 use crate::format::{Reader, SpacePrefix, successor};
@@ -50,11 +51,12 @@ pub struct Pins {
     node: NodeId,
     /// Oldest first.
     kept: Mutex<Vec<Kept>>,
+    uploads: Mutex<Uploads>,
 }
 
 impl Pins {
     pub fn new(node: NodeId) -> Self {
-        Self { node, kept: Mutex::default() }
+        Self { node, kept: Mutex::default(), uploads: Mutex::default() }
     }
 
     /// Answers a job whose request is `read`. `latest` is the snapshot that came with it.
@@ -77,6 +79,7 @@ impl Pins {
 
     pub fn drop_lapsed(&self, now: Millis, idle: Millis) {
         self.lock().retain(|kept| now < kept.ends_at.min(kept.read_at + idle));
+        self.uploads().drop_lapsed(now);
     }
 
     fn answer(&self, job: &ReadJob, read: &PinnedRead, view: SharedView, now: Now) -> Result<Response> {
@@ -108,6 +111,11 @@ impl Pins {
                 self.find(cursor.pin, &Subject::Shard(cursor.range), now.mono)?;
                 Ok(Response::Pinned(cursor.pin))
             }
+            PinnedRead::AddPart(offset, part) => {
+                self.uploads().add(&job.space, *offset, part, now.mono);
+                Ok(Response::Done)
+            }
+            PinnedRead::TakeUpload => Ok(Response::Upload(self.uploads().take(&job.space))),
             PinnedRead::FirstDocs(selection) => {
                 let id = xxhash_rust::xxh3::xxh3_64(format!("{:?}", job.id).as_bytes());
                 let pin = Pin { node: self.node, id };
@@ -177,6 +185,10 @@ impl Pins {
             .for_each(|kept| (kept.read_at, kept.has_been_read) = (now, true));
         let found = all.iter().find(|kept| kept.pin == pin && kept.subject == *subject);
         found.and_then(|kept| kept.view.clone()).ok_or_else(|| Problem::Refused(snapshot_has_ended()))
+    }
+
+    fn uploads(&self) -> MutexGuard<'_, Uploads> {
+        self.uploads.lock().expect("no holder of the lock panics")
     }
 
     fn lock(&self) -> MutexGuard<'_, Vec<Kept>> {

@@ -17,7 +17,8 @@ use crate::{input, output};
 
 /// Well under a commit's limits, so that an import does not hold up the space's events.
 const BATCH_DOCS: usize = 2_000;
-const BATCH_BYTES: usize = 1 << 20;
+/// With the JSON around them, under the 1 MiB that many proxies take.
+const BATCH_BYTES: usize = 1_000_000;
 
 #[derive(clap::Args)]
 #[command(after_help = "The whole file is checked before anything is written. \
@@ -64,10 +65,15 @@ impl Import {
         let mut done = 0;
         while let Some(batch) = left.pop_front() {
             let body = commit(batch, self.triggers.unwrap_or(Triggers::Run));
+            let bytes = body.len();
+            // Its triggers' events count too, and their size depends on what it replaces.
+            let is_too_large = |error: &anyhow::Error| {
+                is_refusal(error, "limit_exceeded")
+                    || is_refusal(error, "forbidden") && bytes > client.largest_body()
+            };
             match client.call(&self.place.request(Method::POST, "commit").body(body).key(fresh_key())) {
                 Ok(_) => done += batch.len(),
-                // Its triggers' events count too, and their size depends on what it replaces.
-                Err(error) if is_refusal(&error, "limit_exceeded") && batch.len() > 1 => {
+                Err(error) if is_too_large(&error) && batch.len() > 1 => {
                     let (first, second) = batch.split_at(batch.len() / 2);
                     left.push_front(second);
                     left.push_front(first);
@@ -124,9 +130,9 @@ fn batches(mut rest: &[Record]) -> impl Iterator<Item = &[Record]> {
 fn batch_len(records: &[Record]) -> usize {
     let mut bytes = 0;
     let has_room = |record: &&Record| {
-        let fits = bytes < BATCH_BYTES;
+        let is_first = bytes == 0;
         bytes += record.id.len() + record.value.byte_len();
-        fits
+        is_first || bytes <= BATCH_BYTES
     };
     records.iter().take(BATCH_DOCS).take_while(has_room).count()
 }

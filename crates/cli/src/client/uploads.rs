@@ -1,0 +1,43 @@
+//! Sends a body in parts, once a proxy has refused it as too large.
+
+use tidewell_model::limits::UPLOAD_PART_BYTES;
+use ureq::http::Method;
+
+use super::{Client, Reply, Request};
+
+const SMALLEST_PART: usize = 8 << 10;
+
+impl Client {
+    /// Asks one node, once. What a proxy refuses has reached none.
+    pub fn attempt(&self, url: &str, request: &Request) -> Result<Reply, ureq::Error> {
+        loop {
+            let sent = request.body.len().min(self.largest_body.get());
+            let reply = match sent < request.body.len() {
+                true => self.exchange_in_parts(url, request)?,
+                false => self.exchange(url, request, None)?,
+            };
+            if !reply.is_too_large_for_a_proxy() || sent <= SMALLEST_PART {
+                return Ok(reply);
+            }
+            // Limits are mostly powers of two.
+            self.largest_body.set((sent.next_power_of_two() / 2).min(UPLOAD_PART_BYTES));
+        }
+    }
+
+    /// The size from which bodies go in parts, which needs the right `deploy`.
+    pub fn largest_body(&self) -> usize {
+        self.largest_body.get()
+    }
+
+    fn exchange_in_parts(&self, url: &str, request: &Request) -> Result<Reply, ureq::Error> {
+        let (hash, size) = (blake3::hash(&request.body), self.largest_body());
+        for (index, part) in request.body.chunks(size).enumerate() {
+            let path = format!("/v1/uploads/{hash}?offset={}", index * size);
+            let reply = self.exchange(url, &Request::new(Method::PUT, path).body(part), None)?;
+            if reply.status != 200 {
+                return Ok(reply);
+            }
+        }
+        self.exchange(url, request, Some(hash))
+    }
+}

@@ -1,0 +1,81 @@
+//! Bodies that arrive in parts, through any of the gateways, and wait here for their request.
+//!
+//! A client sends a lost one again. So the oldest make room, and none can keep others out by lying here.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tidewell_model::{Millis, Name, limits};
+
+const IDLE: Millis = 120_000;
+const MOST: usize = 256;
+
+struct Upload {
+    name: Name,
+    bytes: Vec<u8>,
+    added_at: Millis,
+}
+
+/// Oldest first.
+#[derive(Default)]
+pub struct Uploads(VecDeque<Upload>);
+
+impl Uploads {
+    /// A part that repeats bytes, or leaves a gap, adds nothing.
+    pub fn add(&mut self, name: &Name, offset: u64, part: &[u8], now: Millis) {
+        match self.0.iter_mut().find(|upload| upload.name == *name) {
+            Some(upload) => {
+                let known = (upload.bytes.len() as u64).checked_sub(offset);
+                upload.bytes.extend(known.and_then(|known| part.get(known as usize..)).unwrap_or_default());
+                upload.added_at = now;
+            }
+            None if offset == 0 => {
+                self.0.push_back(Upload { name: name.clone(), bytes: part.into(), added_at: now })
+            }
+            None => {}
+        }
+        while self.0.len() > MOST
+            || self.0.iter().map(|it| it.bytes.len()).sum::<usize>() > limits::UPLOAD_BYTES
+        {
+            self.0.pop_front();
+        }
+    }
+
+    pub fn take(&mut self, name: &Name) -> Bytes {
+        let index = self.0.iter().position(|upload| upload.name == *name);
+        index.and_then(|index| self.0.remove(index)).map(|upload| upload.bytes.into()).unwrap_or_default()
+    }
+
+    pub fn drop_lapsed(&mut self, now: Millis) {
+        self.0.retain(|upload| now < upload.added_at + IDLE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn name(number: usize) -> Name {
+        Name::new(&number.to_string()).unwrap()
+    }
+
+    #[test]
+    fn parts_may_repeat_and_overlap_but_not_leave_a_gap() {
+        let uploads = &mut Uploads::default();
+        for (offset, part) in [(2, "x"), (0, "ab"), (0, "a"), (1, "bcd"), (5, "x"), (4, "e")] {
+            uploads.add(&name(0), offset, part.as_bytes(), 0);
+        }
+        assert_eq!([uploads.take(&name(0)), uploads.take(&name(0))], ["abcde", ""]);
+    }
+
+    #[test]
+    fn the_oldest_make_room_and_idle_ones_lapse() {
+        for (count, size) in [(MOST, 1), (2, limits::UPLOAD_BYTES / 2)] {
+            let uploads = &mut Uploads::default();
+            (0..=count).for_each(|number| uploads.add(&name(number), 0, &vec![0; size], 0));
+            assert_eq!([0, 1].map(|number| uploads.take(&name(number)).len()), [0, size]);
+            uploads.drop_lapsed(IDLE);
+            assert!(uploads.take(&name(2)).is_empty());
+        }
+    }
+}

@@ -1,0 +1,20 @@
+# Bodies that a proxy refuses
+
+An import of 3,000 small documents failed behind nginx, whose default limit on bodies is 1 MiB: a batch was closed only after it had passed that size.
+Smaller batches mend the import, but not the kind. A bundle with its source map can have 16 MiB, and a restore sends its row whole.
+
+| Option | |
+|---|---|
+| Tell users to raise the limit | Not built. Often the proxy is not theirs. |
+| Smaller batches only | Built for `import`, which then needs no further right. One program or one large document cannot be split so. |
+| Compress bodies | Not built. It moves the limit by a factor that depends on the content. |
+| Gather parts at the gateway | Not built. nginx gives each request to the next node. |
+| Gather parts as stored rows | Not built. They would be synced three times and need a sweep, though the client can simply send them again. |
+| Gather parts in the memory of one store, chosen by the upload's name | Built. It lies below all commands, so none of them knows of it. |
+
+The name is the body's hash, so a late, repeated or missing part can only give a 503, and a change of leader needs no handling.
+The oldest upload is dropped for a new one, because refusing the new would let two idle uploads keep all others out.
+
+The command sends parts only after a 413 that is not a node's, so without a proxy nothing changes. A proxy that resets the connection without an answer is not recognised.
+
+ureq reads `HTTPS_PROXY` itself, but applies it to plain URLs too, which would have sent a local cluster's admin token to the company's proxy. hyper-util's matcher, which reqwest uses, makes the choice instead.
