@@ -23,6 +23,7 @@ mod guards;
 mod handlers;
 mod hops;
 mod https;
+mod imported_files;
 mod indexes;
 mod log_output;
 mod neighbours;

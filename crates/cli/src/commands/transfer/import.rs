@@ -9,7 +9,7 @@ use serde_json::json;
 use tidewell_model::{DocId, HashSet, Json};
 use ureq::http::Method;
 
-use super::records::{self, Record};
+use super::records::{self, Record, Shape};
 use crate::client::{Client, fresh_key, is_refusal};
 use crate::commands::connection::InSpace;
 use crate::commands::docs::Page;
@@ -24,8 +24,10 @@ const BATCH_BYTES: usize = 1_000_000;
 #[command(after_help = "The whole file is checked before anything is written. \
     Documents with the same ids are replaced, and others are left alone.")]
 pub struct Import {
-    /// JSON Lines or a JSON array of { "id": …, "value": … }; - for standard input
+    /// An export, or records as JSON Lines, a JSON array or CSV; - for standard input
     file: PathBuf,
+    #[command(flatten)]
+    shape: Shape,
     /// Whether programs' onChange handlers hear of the documents. Needed only if one would
     #[arg(long)]
     triggers: Option<Triggers>,
@@ -45,7 +47,8 @@ enum Triggers {
 impl Import {
     pub fn run(self) -> Result<()> {
         let nothing = || format!("nothing was imported from {}", self.file.display());
-        let records = records::parse(&input::text(&self.file)?).with_context(nothing)?;
+        let records =
+            records::parse(&self.file, &input::text(&self.file)?, &self.shape).with_context(nothing)?;
         let client = self.place.connection.open()?;
         if self.triggers.is_none() {
             batches(&records)

@@ -1,8 +1,12 @@
 //! `tidewell import` and `export`.
 
+mod cells;
 mod export;
 mod import;
+mod json;
 mod records;
+mod rows;
+mod table;
 
 pub use self::export::Export;
 pub use self::import::Import;

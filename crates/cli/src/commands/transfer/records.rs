@@ -1,9 +1,13 @@
-//! Reads documents to import: `{ id, value }` objects, one after another or in an array.
+//! Reads the documents to import, and checks them against the limits.
 
-use anyhow::{Result, anyhow, bail};
-use serde::Deserialize;
-use serde_json::value::RawValue;
+use std::path::Path;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use tidewell_model::ids::excerpt;
 use tidewell_model::{DocId, HashMap, Json, limits};
+
+use super::cells::Decimal;
+use super::{json, table};
 
 #[derive(Debug)]
 pub struct Record {
@@ -13,71 +17,93 @@ pub struct Record {
     pub line: usize,
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Written<'a> {
-    id: String,
-    #[serde(borrow)]
-    value: &'a RawValue,
-    /// `tidewell list --json` prints it. The store gives out its own.
-    #[serde(rename = "version")]
-    _version: Option<u64>,
+/// How a file's records become documents.
+#[derive(Default, clap::Args)]
+pub struct Shape {
+    /// Each record is a whole document, with its id in this field or column [default: id or _id]
+    #[arg(long, value_name = "FIELD")]
+    pub id: Option<String>,
+    /// Put this before each id, as in tasks/
+    #[arg(long, default_value = "", hide_default_value = true)]
+    pub prefix: String,
+    /// Keep this column of a CSV file as text, or all with '*'; repeat it
+    #[arg(long, value_name = "COLUMN")]
+    pub text: Vec<String>,
+    /// The decimal mark of a CSV file's numbers. Needed only if it is in doubt
+    #[arg(long)]
+    pub decimal: Option<Decimal>,
 }
 
-/// Every record of a file, checked against the limits, or the first fault with its line.
-pub fn parse(text: &str) -> Result<Vec<Record>> {
-    let mut lines = Lines { text, offset: 0, line: 1 };
-    let mut first_lines = HashMap::default();
-    let mut records = Vec::new();
-    for raw in split(text)? {
-        let line = lines.at(raw.get().as_ptr().addr() - text.as_ptr().addr());
-        let (id, value) = check(raw).map_err(|cause| anyhow!("line {line}: {cause}"))?;
-        if let Some(first) = first_lines.insert(id.clone(), line) {
-            bail!("line {line}: the id {id:?} is also on line {first}; keep one of the two");
+impl Shape {
+    pub(super) fn find_id(&self, names: &[&str]) -> Option<usize> {
+        let find = |wanted: &str| {
+            let in_any_case = || names.iter().position(|name| name.eq_ignore_ascii_case(wanted));
+            names.iter().position(|name| *name == wanted).or_else(in_any_case)
+        };
+        self.id.as_deref().map_or_else(|| find("id").or_else(|| find("_id")), find)
+    }
+
+    pub(super) fn no_id_among(&self, names: &[&str]) -> anyhow::Error {
+        let (wanted, names) = (self.id.as_deref().unwrap_or("id"), listed(names));
+        anyhow!("there is no field {wanted:?} among {names}; name the one that has the ids with `--id FIELD`")
+    }
+}
+
+pub(super) fn listed(names: &[&str]) -> String {
+    format!("{:?}", Vec::from_iter(names.iter().take(50).map(|name| excerpt(name))))
+}
+
+/// Every record of a file, or the first fault with its line.
+pub fn parse(path: &Path, text: &str, shape: &Shape) -> Result<Vec<Record>> {
+    let mut records = Records { prefix: &shape.prefix, all: Vec::new(), first_lines: HashMap::default() };
+    let is_json = match path.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
+        Some("json" | "jsonl" | "ndjson") => true,
+        Some("csv" | "tsv") => false,
+        _ => matches!(text.trim_start().chars().next(), Some('{' | '[') | None),
+    };
+    if is_json {
+        ensure!(
+            shape.text.is_empty() && shape.decimal.is_none(),
+            "--text and --decimal are for CSV, and this is JSON"
+        );
+        json::read(text, shape, &mut records)?;
+    } else {
+        table::read(text, shape, &mut records)?;
+    }
+    Ok(records.all)
+}
+
+pub(super) struct Records<'a> {
+    prefix: &'a str,
+    all: Vec<Record>,
+    first_lines: HashMap<DocId, usize>,
+}
+
+impl Records<'_> {
+    pub fn add(&mut self, line: usize, id: &str, value: &[u8]) -> Result<()> {
+        ensure!(!id.is_empty(), "the id is empty");
+        let id = DocId::writable(&[self.prefix, id].concat())?;
+        if let Some(first) = self.first_lines.insert(id.clone(), line) {
+            bail!("the id {id:?} is also on line {first}; keep one of the two");
         }
-        records.push(Record { id, value, line });
+        self.all.push(Record { id, value: Json::parse(value, "the value", limits::DOC_BYTES)?, line });
+        Ok(())
     }
-    Ok(records)
-}
-
-/// The records' own parts of the text.
-fn split(text: &str) -> Result<Vec<&RawValue>> {
-    let invalid = |line, error| anyhow!("line {line}: this is not valid JSON: {error}");
-    if text.trim_start().starts_with('[') {
-        return serde_json::from_str(text).map_err(|error| invalid(error.line(), error));
-    }
-    let mut values = serde_json::Deserializer::from_str(text).into_iter();
-    let mut parts = Vec::new();
-    while let Some(part) = values.next() {
-        // A record that lacks its end is noticed on a later line. The offset is still at its start.
-        let line = || Lines { text, offset: 0, line: 1 }.at(values.byte_offset());
-        parts.push(part.map_err(|error| invalid(line(), error))?);
-    }
-    Ok(parts)
-}
-
-fn check(raw: &RawValue) -> Result<(DocId, Json)> {
-    const SHAPE: &str = r#"a record looks like {"id": "tasks/1", "value": {…}}"#;
-    if !raw.get().starts_with('{') {
-        bail!("this is not an object; {SHAPE}");
-    }
-    let Written { id, value, .. } = serde_json::from_str(raw.get()).map_err(|error| {
-        // Its position counts from the record's start, and would mislead.
-        let position = format!(" at line {} column {}", error.line(), error.column());
-        anyhow!("{}; {SHAPE}", error.to_string().trim_end_matches(&position))
-    })?;
-    Ok((DocId::writable(&id)?, Json::parse(value.get().as_bytes(), "the value", limits::DOC_BYTES)?))
 }
 
 /// Turns rising offsets into line numbers.
-struct Lines<'a> {
+pub(super) struct Lines<'a> {
     text: &'a str,
     offset: usize,
     line: usize,
 }
 
-impl Lines<'_> {
-    fn at(&mut self, offset: usize) -> usize {
+impl<'a> Lines<'a> {
+    pub fn of(text: &'a str) -> Self {
+        Self { text, offset: 0, line: 1 }
+    }
+
+    pub fn at(&mut self, offset: usize) -> usize {
         let passed = &self.text[self.offset..offset];
         self.line += passed.matches(['\n', '\r']).count() - passed.matches("\r\n").count();
         self.offset = offset;
@@ -91,6 +117,10 @@ mod tests {
 
     const A: &str = r#"{"id": "a", "value": 18446744073709551617}"#;
     const B: &str = r#"{"value": null, "id": "b", "version": 7}"#;
+
+    fn parse(text: &str) -> Result<Vec<Record>> {
+        super::parse(Path::new("-"), text, &Shape::default())
+    }
 
     #[test]
     fn reads_lines_and_arrays_alike() {

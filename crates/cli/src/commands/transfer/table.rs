@@ -1,0 +1,115 @@
+//! Records in CSV: a header that names the fields, and a row for each document.
+
+use std::borrow::Cow;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use tidewell_model::ids::excerpt;
+use tidewell_model::{HashSet, Json};
+
+use super::cells::{Decimal, Guess, Type};
+use super::records::{Records, Shape, listed};
+use super::rows::{Row, rows};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// A title, or Excel's `sep=`, may come before the header.
+const ROWS_TO_THE_HEADER: usize = 10;
+
+/// Reads the rows twice, since a column's type follows from all its cells.
+pub(super) fn read(text: &str, shape: &Shape, records: &mut Records<'_>) -> Result<()> {
+    let (delimiter, header, id) = find_header(text, shape)?;
+    let names = header.names();
+    check_names(&names, shape).map_err(|cause| anyhow!("line {}: {cause}", header.line))?;
+    let body =
+        || rows(text, delimiter).skip_while(|row| row.as_ref().is_ok_and(|row| row.line <= header.line));
+
+    let mut guesses = vec![Guess::default(); names.len()];
+    for row in body() {
+        let Row { line, cells } = row?;
+        check_width(&cells, &names).map_err(|cause| anyhow!("line {line}: {cause}"))?;
+        guesses.iter_mut().zip(&cells).for_each(|(guess, cell)| guess.see(cell, line));
+    }
+    // Semicolons part the cells where the comma is the decimal mark.
+    let usual = if delimiter == b';' { Decimal::Comma } else { Decimal::Point };
+    let mut columns = Vec::new();
+    for (index, (name, guess)) in names.iter().zip(guesses).enumerate() {
+        let is_text = shape.text.iter().any(|it| it == name || it == "*");
+        let kind = match guess.conclude(name, shape.decimal, usual) {
+            _ if name.is_empty() && guess.is_blank() => continue,
+            _ if is_text => Type::Text,
+            Err(_) if index == id => Type::Text,
+            kind => kind?,
+        };
+        if let Some((line, cell)) = guess.odd_one_out().filter(|_| !is_text && index != id) {
+            eprintln!(
+                "The column {name:?} is kept as text, since {:?} on line {line} is no number",
+                excerpt(cell)
+            );
+        }
+        columns.push((index, Json::of(name), kind));
+    }
+
+    // Where the header has spaces around its names, they are layout in the rows too.
+    let is_padded = header.cells.iter().skip(1).all(|name| name.starts_with(' ')) && names.len() > 1;
+    let mut value = Vec::new();
+    for row in body() {
+        let Row { line, cells } = row?;
+        value.clear();
+        for (index, key, kind) in &columns {
+            value.push(if value.is_empty() { b'{' } else { b',' });
+            value.extend(key.as_bytes());
+            value.push(b':');
+            let cell = cells.get(*index).map_or("", |cell| cell);
+            kind.write(if is_padded { cell.trim() } else { cell }, &mut value);
+        }
+        value.push(b'}');
+        records.add(line, cells[id].trim(), &value).map_err(|cause| anyhow!("line {line}: {cause}"))?;
+    }
+    Ok(())
+}
+
+/// The header is the first row that names the id's column, with whichever delimiter shows that. Gives that column too.
+fn find_header<'a>(text: &'a str, shape: &Shape) -> Result<(u8, Row<'a>, usize)> {
+    let start = |delimiter| rows(text, delimiter).take(ROWS_TO_THE_HEADER).map_while(Result::ok);
+    let find = |delimiter| {
+        // Only narrower rows are passed over, so no record is.
+        let mut widest = 0;
+        start(delimiter).find_map(|row| {
+            let is_wider = row.filled() > widest;
+            widest = widest.max(row.filled());
+            shape.find_id(&row.names()).filter(|_| is_wider).map(|id| (delimiter, row, id))
+        })
+    };
+    DELIMITERS.into_iter().filter_map(find).min_by_key(|(_, row, _)| row.line).ok_or_else(|| match DELIMITERS
+        .into_iter()
+        .flat_map(start)
+        .min_by_key(|row| std::cmp::Reverse(row.filled()))
+    {
+        Some(row) => anyhow!("line {}: {}", row.line, shape.no_id_among(&row.names())),
+        None => anyhow!("it has no header that names the columns"),
+    })
+}
+
+fn check_names(names: &[&str], shape: &Shape) -> Result<()> {
+    let mut seen = HashSet::default();
+    if let Some(name) = names.iter().find(|name| !name.is_empty() && !seen.insert(**name)) {
+        bail!("two columns are named {name:?}; rename one");
+    }
+    match shape.text.iter().find(|name| *name != "*" && !names.contains(&name.as_str())) {
+        Some(name) => bail!("--text names {name:?}, which is not among the columns {}", listed(names)),
+        None => Ok(()),
+    }
+}
+
+/// Only the first column may have values but no name, as pandas and R write their row numbers.
+fn check_width(cells: &[Cow<'_, str>], names: &[&str]) -> Result<()> {
+    let named = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
+    ensure!(cells.len() >= named, "the row has {} cells, and the header {named}", cells.len());
+    let has_no_name = |index: usize| index > 0 && names.get(index).is_none_or(|name| name.is_empty());
+    match (0..cells.len()).find(|&index| has_no_name(index) && !cells[index].trim().is_empty()) {
+        Some(index) => bail!(
+            "cell {} has no name in the header; name it, or put quotes around a cell that holds the delimiter",
+            index + 1
+        ),
+        None => Ok(()),
+    }
+}

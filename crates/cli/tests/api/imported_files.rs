@@ -1,0 +1,103 @@
+//! `tidewell import` of plain records and CSV, as other tools write them.
+
+use crate::shell::Shell;
+use crate::support::{assert_contains, stderr};
+
+/// The documents that a file becomes, as `ID=VALUE`.
+#[track_caller]
+fn imported(content: &str, options: &str) -> Vec<String> {
+    let shell = Shell::new();
+    shell.write("file", content);
+    shell.prints(format!("import file {options}").trim());
+    let shown = |line: &str| line[7..line.len() - 1].replacen(r#"","value":"#, "=", 1);
+    shell.prints("export").lines().map(shown).collect()
+}
+
+#[test]
+fn a_plain_record_is_a_whole_document_under_the_id_in_one_of_its_fields() {
+    let _keeps_the_cluster = Shell::new();
+    let [a, b] = [r#"{"z":1.50,"id":"007"}"#, r#"{"id":18446744073709551617}"#];
+    for file in [format!("{a}\n{b}\n"), format!("[\n  {a},\n  {b}\n]")] {
+        assert_eq!(
+            imported(&file, "--prefix u/"),
+            [format!("u/007={a}"), format!("u/18446744073709551617={b}")]
+        );
+    }
+    let mongo = r#"{"_id":{"$oid":"65a1"},"sku":"x"}"#;
+    assert_eq!(imported(mongo, ""), [format!("65a1={mongo}")]);
+    assert_eq!(imported(mongo, "--id sku"), [format!("x={mongo}")]);
+    let wrapped = r#"{"id":"a","value":1}"#;
+    assert_eq!(imported(wrapped, "--prefix u/"), ["u/a=1"]);
+    assert_eq!(imported(wrapped, "--id id"), [format!("a={wrapped}")]);
+}
+
+#[test]
+fn a_column_has_one_type_and_no_digit_is_lost() {
+    let _keeps_the_cluster = Shell::new();
+    let file = "id,zip,big,code,ok,land\n007,01234,18446744073709551617,12E3,TRUE,NA\n8,98765,NULL,1,,\n";
+    let expected = [
+        r#"007={"id":"007","zip":"01234","big":18446744073709551617,"code":"12E3","ok":true,"land":"NA"}"#,
+        r#"8={"id":"8","zip":"98765","big":null,"code":"1","ok":null,"land":""}"#,
+    ];
+    assert_eq!(imported(file, ""), expected);
+    assert_eq!(imported(",No,zip\n0,1,98765", "--id no --text zip"), [r#"1={"":0,"No":1,"zip":"98765"}"#]);
+    assert_eq!(imported("id,ok\n1,true", "--text *"), [r#"1={"id":"1","ok":"true"}"#]);
+    assert_eq!(imported("id;n\na;1.234", "--decimal comma"), [r#"a={"id":"a","n":1234}"#]);
+    assert_eq!(
+        imported("id,n,m\na,\"1,234\",1e-05", "--decimal point"),
+        [r#"a={"id":"a","n":1234,"m":1e-05}"#]
+    );
+}
+
+#[test]
+fn a_table_gives_the_same_however_it_was_saved() {
+    let _keeps_the_cluster = Shell::new();
+    for file in [
+        "id,name,price\n1,é 5\" nail,1234.50\n",
+        "\u{feff}\"id\",\"name\",\"price\"\r\n\r\n\"1\",\"é 5\"\" nail\",\"1234.50\"",
+        "sep=;\r\nid;name;price\r\n1;é 5\" nail;1.234,50\r\n;;\r\n",
+        "Prices,,,\n,,,\nid,name,price,\n1,é 5\" nail,1234.50,\n",
+        "id\tname\tprice\r1\té 5\" nail\t1234.50\r",
+        "id,name,price\n1,é 5\" nail,\"1,234.50\"",
+        "id;name;price\n1;é 5\" nail;1\u{a0}234,50",
+        "id, name, price\n1, é 5\" nail, 1234.50\n",
+    ] {
+        assert_eq!(imported(file, ""), [r#"1={"id":1,"name":"é 5\" nail","price":1234.50}"#], "{file}");
+    }
+    assert_eq!(imported("id,a\nx,\" b,\nc\"", ""), [r#"x={"id":"x","a":" b,\nc"}"#]);
+}
+
+#[test]
+fn a_file_that_is_wrong_or_ambiguous_names_the_line_and_writes_nothing() {
+    let shell = Shell::new();
+    for (file, options, words) in [
+        ("sku;n\n1;2", "", r#"line 1: there is no field "id" among ["sku", "n"]"#),
+        ("id,a,a\n1,2,3", "", "line 1: two columns"),
+        ("id,a\n1,2", " --text b", "line 1: --text names"),
+        ("id,a\r\n1,\"x\r\ny\"\r\n\r\n2", "", "line 5: the row has 1 cells"),
+        ("id,a\n1,x,y", "", "line 2: cell 3 has no name"),
+        ("id,a\n1,x\n,y", " --prefix p/", "line 3: the id is empty"),
+        ("id,a\n1,x\n1,y", "", "line 3: the id \"1\" is also on line 2"),
+        ("id,a\n1,\"x\n2,y\n", "", "line 2: a cell that starts with a quote"),
+        ("id,a\n1,\"x\n2,\"y\"\n", "", "line 2: a cell that starts with a quote"),
+        ("id,a\n1,5\n2,\"1,234\"", "", "line 3: \"1,234\" in the column \"a\""),
+        ("id;a\n1;1.234", "", "--decimal comma"),
+        ("{\"id\":1}\n{\"_id\":2}", "", "line 2: the record has no field \"id\""),
+        ("{\"id\":null}", "", "line 1: the id in \"id\" must be"),
+        ("{\"id\":\"a\",\"valeu\":1}\n{\"id\":\"b\",\"value\":1}", "", "line 1: unknown field `valeu`"),
+        ("{\"id\":\"a\",\"value\":1,\"unit\":\"m\"}", "", "add `--id FIELD`"),
+        ("{\"id\":1}", " --text id", "are for CSV"),
+    ] {
+        shell.write("file", file);
+        assert_contains(stderr(&shell.run(&format!("import file{options}"))), words);
+    }
+    assert_eq!(shell.prints("list"), "");
+}
+
+#[test]
+fn a_cell_that_makes_text_of_a_column_of_numbers_is_named() {
+    let shell = Shell::new();
+    shell.write("a.csv", "id,n\na,1\nb,\u{2212}2\nc,#DIV/0!");
+    assert_contains(String::from_utf8_lossy(&shell.run("import a.csv").stderr), "\"#DIV/0!\" on line 4");
+    assert_eq!(shell.space.doc("a")["n"], "1");
+}

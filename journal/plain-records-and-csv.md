@@ -1,0 +1,38 @@
+# Importing other tools' files
+
+`tidewell import` took only `{ id, value }`, which no other tool writes.
+
+## Telling an export from plain records
+
+`{"id": "a", "value": 1}` is either. It stays an export, as released, unless `--id` is given. Judging by the first record would have taken a whole export
+for plain records after one slip such as `valeu`. So any record with `value` decides, and the others must then fit.
+
+## Types in CSV
+
+| Option | |
+|---|---|
+| All strings | Kept as `--text '*'`. As the default, a handler's `+` would join amounts. |
+| Each cell by itself | Not built. Postcodes would be `"01234"` in one document and `98765` in the next. |
+| Each column, from all its cells | Built. It reads the file twice. A number is checked and copied as text, so no digit is lost. |
+
+Two files can still give one column different types, if only one has a leading zero. `--text` settles that.
+
+A small table was saved again in 74 ways. Four results changed the design: a Unicode minus and no-break spaces between thousands made text of a column, `1,234.50` was
+refused though it has one reading, and one `#DIV/0!` made text of a column without a word. Dates, currencies, `(7.25)` and a row of totals are left as they are written.
+
+## The library
+
+The `csv` crate and its parser, `csv-core`, accept any quotes. One stray quote in the last column swallows all later rows, and the row still has the right width.
+So each quoted cell is compared with its source, which is simpler with `csv-core`, since that gives a cell at a time.
+
+## Time
+
+500,000 records of six fields, read and checked by an optimised build of only this code, on a loaded machine, in one run each:
+
+| | Size | Time |
+|---|---|---|
+| CSV | 54 MB | 1.7 s |
+| Plain JSON Lines | 83 MB | 1.7 s |
+| An export | 100 MB | 1.4 s |
+
+Committing them to three local nodes of a development build took about 4 s more. A file of four rows takes 18 ms in all.
