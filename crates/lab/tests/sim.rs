@@ -153,6 +153,16 @@ fn stores_restart_beside_one_that_stays_away_unaided_and_after_a_loss_of_power_o
 }
 
 #[test]
+fn clocks_that_missed_a_suspend_fire_no_timer_early_and_misjudge_no_cancel() {
+    run_all(0..36, tidewell_lab::sim::run_missed_suspend);
+}
+
+#[test]
+fn timers_fire_and_can_be_cancelled_after_a_restart_while_most_machines_are_down() {
+    run_all(0..6, tidewell_lab::sim::run_restart_among_few);
+}
+
+#[test]
 fn a_seed_repeats_itself_message_for_message() {
     run_all(0..10, |seed| {
         let passed = run_seed(seed)?;

@@ -43,8 +43,6 @@ impl Urgency {
 struct Contents<T> {
     items: Vec<T>,
     bytes: usize,
-    /// Of items that the thread has taken and set aside.
-    held: usize,
     is_urgent: bool,
 }
 
@@ -62,7 +60,7 @@ impl<T> Default for Mailbox<T> {
 
 impl<T> Mailbox<T> {
     pub fn sharing(room: Room) -> Self {
-        let contents = Contents { items: Vec::new(), bytes: 0, held: 0, is_urgent: false };
+        let contents = Contents { items: Vec::new(), bytes: 0, is_urgent: false };
         Self { contents: Mutex::new(contents), filled: Condvar::new(), room }
     }
 
@@ -83,7 +81,7 @@ impl<T> Mailbox<T> {
 
     fn add(&self, items: impl IntoIterator<Item = T>, bytes: usize, urgency: Urgency, limit: usize) -> bool {
         let mut contents = self.contents.lock();
-        if contents.bytes + contents.held + size_of_val(&contents.items[..]) >= limit {
+        if contents.bytes + size_of_val(&contents.items[..]) >= limit {
             return false;
         }
         contents.bytes += bytes;
@@ -94,24 +92,6 @@ impl<T> Mailbox<T> {
             self.filled.notify_one();
         }
         true
-    }
-
-    /// Counts what the thread has set aside as if it were still here, until it is released.
-    pub fn hold(&self, bytes: usize) {
-        self.contents.lock().held += bytes;
-        self.room.used.fetch_add(bytes, Relaxed);
-    }
-
-    /// Whether setting so much more aside would leave at least half of the room for all else.
-    pub fn can_hold(&self, bytes: usize) -> bool {
-        let held = self.contents.lock().held + bytes;
-        let has_room = self.room.used.load(Relaxed) + bytes < self.room.size / 2;
-        held < if has_room { MAX_BYTES / 2 } else { OWN_BYTES / 2 }
-    }
-
-    pub fn release(&self, bytes: usize) {
-        self.contents.lock().held -= bytes;
-        self.room.used.fetch_sub(bytes, Relaxed);
     }
 
     /// Moves everything into the empty `batch`, waiting up to `patience` for something urgent to come.

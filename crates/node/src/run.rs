@@ -124,7 +124,7 @@ impl Node {
             MembershipTask::new(self.info.clone(), self.boot, &options.seeds, saved, holds_copies)?;
         let gateway = self.new_gateway(sandbox);
         let transport = self.start_transport(membership.badge().to_bytes(), switchboard.clone())?;
-        let timekeeper = Timekeeper::new(self.info.clone(), self.clock);
+        let timekeeper = Timekeeper::new(self.info.clone(), self.clock, options.data.as_deref());
         switchboard.plug_in(Parts { transport, gateway: gateway.clone(), membership, duty, timekeeper });
 
         let serving = tokio::spawn(gateway.clone().serve(listener, self.max_connections()?, tls));

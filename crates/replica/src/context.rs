@@ -17,7 +17,7 @@ use crate::tickets::{TICKETS, Ticket, Tickets};
 use crate::window::Window;
 use crate::wire::Message;
 use crate::writes::{EngineQueue, LogQueue};
-use crate::{Config, Event};
+use crate::{Clocks, Config, Event};
 
 /// The clock's first reading, so that 0 is long ago and spans can be subtracted.
 const CLOCK_START: Millis = 1 << 40;
@@ -57,6 +57,7 @@ pub(crate) struct Context<T> {
     pub config: Config,
     /// Stands still while the process does, so that a pause does not look like others' silence.
     pub now: Millis,
+    pub clocks: Clocks,
     pub rng: ChaCha8Rng,
     pub peers: Peers,
     pub log: LogQueue,
@@ -109,6 +110,7 @@ impl<T> Context<T> {
     pub fn new(config: Config) -> Self {
         Self {
             now: CLOCK_START,
+            clocks: Clocks::default(),
             rng: ChaCha8Rng::seed_from_u64(config.seed ^ config.boot.rotate_left(32)),
             peers: Peers::new(Start { number: 0, boot: config.boot }),
             log: LogQueue::new(Stamper::new(config.marker.clone(), config.boot)),

@@ -187,10 +187,14 @@ impl GroupLog {
         Ok(entries)
     }
 
-    pub fn append(&mut self, entries: &[Entry]) {
-        while let Some(replaced) = self.cache.pop_back_if(|entry| entry.index >= entries[0].index) {
-            self.cache_bytes -= replaced.data.len();
+    pub fn drop_from(&mut self, index: u64) {
+        while let Some(dropped) = self.cache.pop_back_if(|entry| entry.index >= index) {
+            self.cache_bytes -= dropped.data.len();
         }
+    }
+
+    pub fn append(&mut self, entries: &[Entry]) {
+        self.drop_from(entries[0].index);
         self.cache_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
         self.cache.extend(entries.iter().cloned());
     }

@@ -29,7 +29,7 @@ pub(crate) fn to_raft(from: u64, term: u64, message: RaftMessage) -> eraftpb::Me
     let at =
         |msg_type, at: Position| eraftpb::Message { index: at.index, log_term: at.term, ..new(msg_type) };
     match message {
-        RaftMessage::Append(Append { prev, commit, entries }) => {
+        RaftMessage::Append(Append { prev, commit, entries, .. }) => {
             let entries = entries.into_iter().map(Entry::into_raft).collect();
             eraftpb::Message { commit, entries, ..at(MessageType::MsgAppend, prev) }
         }
@@ -69,7 +69,7 @@ pub(crate) fn from_raft(message: &eraftpb::Message) -> Option<RaftMessage> {
     Some(match message.msg_type {
         MessageType::MsgAppend => {
             let entries = message.entries.iter().map(Entry::from_raft).collect();
-            RaftMessage::Append(Append { prev: at, commit: message.commit, entries })
+            RaftMessage::Append(Append { prev: at, commit: message.commit, entries, check: None })
         }
         MessageType::MsgAppendResponse if granted => RaftMessage::Appended { index },
         MessageType::MsgAppendResponse => RaftMessage::Rejected {

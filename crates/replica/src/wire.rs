@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use tidewell_model::storage::HashRange;
-use tidewell_model::{BootId, NodeId, ShardId};
+use tidewell_model::{BootId, NodeId, ShardId, UnixMs};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::layout::{Layout, MAX_COUNT, MAX_MEMBERS, Position, Record, Rumour};
@@ -52,6 +52,12 @@ pub(crate) enum Message {
     Raft {
         term: u64,
         message: RaftMessage,
+    },
+    Echo(Echo),
+    /// The leader of this term lets a follower store the entries up to this one.
+    Agreed {
+        term: u64,
+        index: u64,
     },
     Probe(Probe),
     Answer(Box<Answer>),
@@ -153,6 +159,33 @@ pub(crate) struct Append {
     pub prev: Position,
     pub commit: u64,
     pub entries: Vec<Entry>,
+    /// `None` once the time in them is agreed.
+    pub check: Option<Check>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Check {
+    /// The latest that it was when the append was sent, by the clock that stamped the entries.
+    pub time: UnixMs,
+    /// They may be stored only on the leader's word.
+    pub awaits_word: bool,
+    pub wants_echo: bool,
+}
+
+/// What a copy's clock showed after it had seen an entry.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Echo {
+    pub term: u64,
+    pub index: u64,
+    pub clock: UnixMs,
+    /// It stores the entry only on the leader's word.
+    pub waits: bool,
+}
+
+impl RaftMessage {
+    pub fn is_from_leader(&self) -> bool {
+        matches!(self, Self::Append(_) | Self::Oldest(_) | Self::Heartbeat { .. })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -276,6 +309,10 @@ impl Chunk {
 }
 
 impl Append {
+    pub fn last_index(&self) -> u64 {
+        self.prev.index + self.entries.len() as u64
+    }
+
     fn is_valid(&self, term: u64) -> bool {
         let mut prev = self.prev;
         let follows = |entry: &Entry| {

@@ -122,6 +122,7 @@ fn event(name: &Name) -> Event {
         key: None,
         accepted_at: 0,
         doubt: Default::default(),
+        moment: None,
         attempt: 1,
         hops: Hops::NONE,
         reply_to: None,

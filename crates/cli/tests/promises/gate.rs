@@ -133,9 +133,8 @@ async fn lose_a_run(
 
 #[derive(Clone, Copy, PartialEq)]
 enum CutFrom {
-    /// The leader still hears the clock of a fourth store, so it takes posts, and handlers run ahead.
+    /// The leader still hears a fourth store.
     OtherCopies,
-    /// Posts wait for the time to be confirmed, and may or may not run before the leader steps down.
     EveryStore,
 }
 
@@ -159,7 +158,7 @@ fn nothing_gets_out(layout: Layout, cut: CutFrom) {
         until("a handler to run while its leader is cut off", async || {
             round += 1;
             let has_run = lose_a_run(cluster, &links, (&source, &tell), (&heard, round)).await?;
-            Ok(has_run.is_some_and(|has_run| has_run || cut == CutFrom::EveryStore))
+            Ok(has_run == Some(true))
         })
         .await?;
 

@@ -74,7 +74,7 @@ mod tests {
     }
 
     fn at(wall: UnixMs) -> Now {
-        Now { mono: 0, wall, doubt: Doubt::NONE }
+        Now { wall, ..Now::default() }
     }
 
     fn accepts(algorithm: Algorithm, claims: &Value) -> bool {
@@ -105,7 +105,8 @@ mod tests {
             (90_000, 10_000, Proven::Both, is_open),
             (90_000, 0, Proven::Earliest, is_open),
         ] {
-            let now = Now { doubt: Doubt { earlier: apart, later: apart, proven }, ..at(wall) };
+            let now =
+                Now { doubt: Doubt { earlier: apart, later: apart, proven, ..Doubt::NONE }, ..at(wall) };
             assert_eq!(claims.check_time(now).err().map(|error| error.code), expected, "{now:?}");
         }
     }

@@ -20,8 +20,7 @@ use super::injected::{disturb_loads, end_load_faults, evict};
 use super::links::Links;
 use super::whole::wait_until_whole;
 use crate::check::history::Entry;
-use crate::fleet;
-use crate::local::{LocalCluster, Role, folder};
+use crate::local::{LocalCluster, folder};
 
 pub struct Injector<'a> {
     pub cluster: &'a mut LocalCluster,
@@ -45,7 +44,7 @@ impl<'a> Injector<'a> {
 
     /// Begins the round's faults, holds them and ends them.
     pub async fn play(&mut self, round: &Round) -> Result<()> {
-        let (began, from) = (self.clients.recorder.now(), fleet::now());
+        let began = self.clients.recorder.now();
         for fault in &round.faults {
             self.begin(fault).await.with_context(|| format!("beginning {fault:?}"))?;
         }
@@ -56,19 +55,8 @@ impl<'a> Injector<'a> {
                 self.clients.recorder.record(space, began, Entry::LoadsFailed);
             }
         }
-        if round.faults.iter().any(|fault| self.silences_a_store(fault)) {
-            self.clients.recorder.record("", began, Entry::Silence { from, until: fleet::now() });
-        }
         self.clients.recorder.record("", began, Entry::Fault(format!("{round:?}")));
         self.check_health()
-    }
-
-    fn silences_a_store(&self, fault: &Fault) -> bool {
-        match fault {
-            Fault::Kill(node) | Fault::Pause(node) => self.cluster.names(Role::Store).contains(node),
-            Fault::KillAll | Fault::Cut(_) | Fault::Disk(..) | Fault::FillDisk(_) => true,
-            Fault::Evict(_) | Fault::Loads { .. } => false,
-        }
     }
 
     async fn begin(&mut self, fault: &Fault) -> Result<()> {

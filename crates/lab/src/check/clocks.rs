@@ -1,15 +1,13 @@
 //! What nodes' wall clocks can have shown. A clock that is set back makes a later event look earlier, so two
 //! readings alone order nothing.
 
-use std::ops::RangeInclusive;
-
 use serde::{Deserialize, Serialize};
 use tidewell_model::UnixMs;
 
 /// Two clocks that count as right may differ by this much.
 const SKEW_MS: u64 = 250;
-/// A comparison of clocks that began during a silence, and the next one, are over by then.
-const DOUBT_AFTER_SILENCE_MS: u64 = 5_000;
+/// A node goes by what a clock has shown for this long.
+const MEMORY_MS: u64 = 5_000;
 
 /// How far one node's clock was ahead during a span of true time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,41 +26,39 @@ impl WallClock {
 }
 
 #[derive(Debug, Default)]
-pub struct Clocks {
-    known: Vec<WallClock>,
-    doubts: Vec<RangeInclusive<UnixMs>>,
-}
+pub struct Clocks(Vec<WallClock>);
 
 impl Clocks {
     pub fn add(&mut self, clock: WallClock) {
-        self.known.push(clock);
+        self.0.push(clock);
     }
 
-    pub fn add_silence(&mut self, from: UnixMs, until: UnixMs) {
-        self.doubts.push(from..=until + DOUBT_AFTER_SILENCE_MS);
+    fn all(&self) -> &[WallClock] {
+        if self.0.is_empty() { &[WallClock::RIGHT] } else { &self.0 }
     }
 
-    /// `None` if no leader had cause to doubt this time.
-    pub fn end_of_doubt(&self, time: UnixMs) -> Option<UnixMs> {
-        // They come in order, and one may run into the next.
-        let extend =
-            |end: Option<UnixMs>, span: &RangeInclusive<UnixMs>| match span.contains(&end.unwrap_or(time)) {
-                true => Some(*span.end()),
-                false => end,
-            };
-        self.doubts.iter().fold(None, extend)
-    }
-
-    /// Whether any clock can have shown `time`, or more, between the moments of two readings.
-    pub fn may_have_shown(&self, time: UnixMs, (first, second): (UnixMs, UnixMs)) -> bool {
-        let clocks = if self.known.is_empty() { &[WallClock::RIGHT] } else { &self.known[..] };
+    /// The earliest true time of the first reading, and the latest of the second.
+    fn span(&self, (first, second): (UnixMs, UnixMs)) -> Option<(UnixMs, UnixMs)> {
         let moments = |reading| {
             let fits = move |it: &&WallClock| (it.from..=it.until).contains(&it.true_time(reading));
-            clocks.iter().filter(fits).map(move |clock| clock.true_time(reading))
+            self.all().iter().filter(fits).map(move |clock| clock.true_time(reading))
         };
-        let Some((earliest, latest)) = moments(first).min().zip(moments(second).max()) else { return false };
-        clocks
-            .iter()
-            .any(|it| it.true_time(time).max(it.from).max(earliest) <= it.until.min(latest + SKEW_MS))
+        moments(first).min().zip(moments(second).max())
+    }
+
+    /// Whether `delay` can have passed between two readings, in truth or by any clock.
+    pub fn may_have_passed(&self, delay: u64, readings: (UnixMs, UnixMs)) -> bool {
+        let Some((earliest, latest)) = self.span(readings) else { return false };
+        let shown_at = |it: &WallClock| it.true_time(readings.0 + delay).max(it.from).max(earliest);
+        earliest + delay <= latest + SKEW_MS
+            || self.all().iter().any(|it| shown_at(it) <= it.until.min(latest + SKEW_MS))
+    }
+
+    /// How far clocks were apart between two readings, or shortly before. It is 0 if all were right.
+    pub fn spread(&self, readings: (UnixMs, UnixMs)) -> u64 {
+        let Some((earliest, latest)) = self.span(readings) else { return 0 };
+        let is_near = |it: &&WallClock| it.from <= latest && earliest <= it.until.saturating_add(MEMORY_MS);
+        let errors = || self.all().iter().filter(is_near).map(|it| it.error_ms);
+        errors().max().zip(errors().min()).map_or(0, |(most, least)| most.abs_diff(least))
     }
 }

@@ -29,19 +29,13 @@ impl Sent<'_> {
     }
 
     fn may_be_due_before(&self, event: &Receipt, clocks: &Clocks) -> bool {
-        clocks.may_have_shown(self.due(), (self.by.receipt.accepted_at, event.accepted_at))
+        clocks.may_have_passed(self.send.delay_ms, (self.by.receipt.accepted_at, event.accepted_at))
     }
 
-    /// In a doubt a cancellation goes by the earliest time. A new timer's delay then counts from its commit, and again
-    /// under each new leader.
-    fn may_be_cancelled_in_a_doubt(&self, index: &Index) -> bool {
-        let Some(at) = self.cancelled_late_at else { return false };
-        let is_in_time_if_held = |doubt_end: UnixMs| {
-            let committed_by = index.first_acceptance_after(self.by).unwrap_or(UnixMs::MAX);
-            at <= committed_by.max(doubt_end).saturating_add(self.send.delay_ms)
-        };
-        index.clocks.end_of_doubt(self.due()).is_some_and(|end| at <= end)
-            || index.clocks.end_of_doubt(self.by.receipt.accepted_at).is_some_and(is_in_time_if_held)
+    /// A store corrects the times that wrong clocks have given to events. No other fault excuses a late cancellation.
+    fn only_seems_cancelled_late(&self, clocks: &Clocks) -> bool {
+        self.cancelled_late_at
+            .is_some_and(|at| at - self.due() <= clocks.spread((self.by.receipt.accepted_at, at)))
     }
 
     /// Otherwise a clock that was ahead may have let it fall due first.
@@ -89,8 +83,8 @@ pub fn check(index: &Index, Sends { all: sent, .. }: &Sends, failures: &Failures
             !index.runs(tag).is_empty() || !index.replies(tag).is_empty() || failures.standing.contains(&tag);
         match by_tag.get(&tag) {
             Some(sent) if sent.cancelled_by.is_some() && !has_left => verdict.count("cancelled effects"),
-            Some(sent) if !has_left && sent.may_be_cancelled_in_a_doubt(index) => {
-                verdict.count("effects that were cancelled in a doubt");
+            Some(sent) if !has_left && sent.only_seems_cancelled_late(&index.clocks) => {
+                verdict.count("effects that were cancelled under wrong clocks");
             }
             Some(sent) if sent.is_cancelled_in_time(&index.clocks) => {
                 verdict.flag(Violation::CancelIgnored, sent.by.space, format_args!("{sent:?} was sent"));

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tidewell_model::{Seq, Text, UnixMs};
+use tidewell_model::{Seq, Text};
 
 use super::clocks::WallClock;
 use super::script::{Cell, Range, Receipt, Script, Tag, Upgrade};
@@ -99,11 +99,6 @@ pub enum Entry {
     },
     /// If there is one of these, they describe every node's clock at all times. Otherwise all clocks were right.
     WallClock(WallClock),
-    /// Stores were down, stalled or cut off between these times, so a leader may have doubted its clock.
-    Silence {
-        from: UnixMs,
-        until: UnixMs,
-    },
     /// Any fault, for people to read.
     Fault(String),
     /// The bytes of a node's `memory`, and of each of its folders.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::{Seq, Text, UnixMs};
+use tidewell_model::{Seq, Text};
 
 use super::clocks::Clocks;
 use super::history::{Entry, Micros, Record, SPACE_FULL};
@@ -69,7 +69,6 @@ impl<'a> Index<'a> {
                 }
                 Entry::SizesLimited => index.size_limits.push((record.sent, record.answered)),
                 Entry::WallClock(clock) => index.clocks.add(*clock),
-                Entry::Silence { from, until } => index.clocks.add_silence(*from, *until),
                 Entry::TriggersLimited => index.are_triggers_limited = true,
                 Entry::NothingFollowed => index.is_nothing_followed = true,
                 Entry::Secret { value, seq } => index.secrets.entry(space).or_default().push((value, *seq)),
@@ -110,13 +109,6 @@ impl<'a> Index<'a> {
     /// The committed runs of a script.
     pub fn runs(&self, tag: Tag) -> &[Run<'a>] {
         self.runs.get(&tag).map_or(&[], Vec::as_slice)
-    }
-
-    /// The run had committed by then.
-    pub fn first_acceptance_after(&self, run: Run) -> Option<UnixMs> {
-        let later =
-            self.runs.values().flatten().filter(|it| it.space == run.space && it.receipt.seq > run.committed);
-        later.map(|it| it.receipt.accepted_at).min()
     }
 
     /// The committed runs that took a script's reply.

@@ -319,22 +319,21 @@ fn a_delayed_effect_must_not_arrive_if_it_was_cancelled_or_replaced_in_time() {
 
 /// The send is from 0 and due at 900.
 #[test]
-fn a_doubt_excuses_a_late_cancellation_but_no_other_loss() {
-    let violations = |steps: &[Step], cancelled_at, from| {
+fn a_late_cancellation_is_excused_only_by_a_clock_that_was_as_wrong() {
+    let is_flagged = |steps: &[Step], cancelled_at, (error_ms, from)| {
         let mut story = Story::sound();
         story.set("second post", post(script(20, steps.to_vec(), End::Return), 8, Outcome::Pending));
         story.receipt("second run").accepted_at = cancelled_at;
-        story.add("silence", "", Entry::Silence { from, until: from + 10 });
+        for (error_ms, from, until) in [(0, 0, 9_000), (error_ms, from, from + 10)] {
+            story.add("clock", "", Entry::WallClock(super::clocks::WallClock { error_ms, from, until }));
+        }
         story.remove("delayed effect");
-        story.violations()
+        story.violations().contains(&Violation::EffectLost)
     };
     let cancel = [Step::Cancel("k".into())];
-    assert_eq!([violations(&cancel, 5_900, 0), violations(&cancel, 5_000, 800)], [[], []]);
-    for (steps, at, from) in
-        [(&cancel[..], 6_000, 0), (&cancel, 6_000, 800), (&cancel, 2_000, 1_000), (&[], 1_000, 0)]
-    {
-        assert!(violations(steps, at, from).contains(&Violation::EffectLost), "{at} {from}");
-    }
+    assert!(!is_flagged(&cancel, 2_900, (2_000, 0)));
+    assert!(is_flagged(&cancel, 901, (0, 0)) && is_flagged(&cancel, 2_901, (2_000, 0)));
+    assert!(is_flagged(&cancel, 1_000, (2_000, 1_100)) && is_flagged(&[], 1_000, (2_000, 0)));
 }
 
 /// The send is due at 900, and a clock that was right accepted its cancellation at 100.

@@ -59,7 +59,7 @@ fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?.block_on(work)
 }
 
-pub(crate) fn now() -> UnixMs {
+fn now() -> UnixMs {
     millis(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
 }
 

@@ -15,6 +15,7 @@ mod missed_splits;
 mod stays_away;
 mod straddled;
 mod summary;
+mod timing;
 mod trial;
 mod troubled_recovery;
 mod world;
@@ -37,7 +38,8 @@ pub use self::missed_splits::{run_return_after_missed_splits, run_return_of_a_na
 pub use self::stays_away::{run_missed_roll_call, run_store_stays_away};
 pub use self::straddled::{run_restore_of_strangers, run_restore_without_a_roll_call, run_straddled_restore};
 pub use self::summary::Summary;
-pub use self::trial::{Passed, run_restoring_seed, run_seed, run_strained_seed};
+pub use self::timing::{run_missed_suspend, run_restart_among_few};
+pub use self::trial::{Passed, run_restoring_seed, run_seed, run_seed_with_wrong_clocks, run_strained_seed};
 pub use self::troubled_recovery::run_troubled_recovery;
 
 #[derive(Debug, clap::Args)]
@@ -65,6 +67,9 @@ pub struct Args {
     /// Has every seed restore all stores from snapshots, again and again, with moves and splits between them
     #[arg(long, conflicts_with_all = ["machines", "sum", "strained"])]
     restoring: bool,
+    /// Has clocks jump and miss suspends in every seed
+    #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring"])]
+    wrong_clocks: bool,
     /// Starts no more seeds once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -106,6 +111,7 @@ fn simulate(args: &Args) -> Result<Summary> {
     let run_seed = match (args.strained, args.restoring) {
         (true, _) => run_strained_seed,
         (_, true) => run_restoring_seed,
+        _ if args.wrong_clocks => run_seed_with_wrong_clocks,
         _ => run_seed,
     };
     Ok(Batch { threads, timeout: args.timeout, fail_fast: args.fail_fast }

@@ -73,6 +73,10 @@ pub fn run_restoring_seed(seed: u64) -> Result<Passed> {
     run_alone(simulate(seed, World::new(seed, Knobs::restoring)))
 }
 
+pub fn run_seed_with_wrong_clocks(seed: u64) -> Result<Passed> {
+    run_alone(simulate(seed, World::new(seed, Knobs::with_wrong_clocks)))
+}
+
 /// It is not drawn, and spares the seeds that the tests pin, so that their runs stay as they are.
 fn following(seed: u64) -> Following {
     if seed >= 120 && seed.is_multiple_of(11) { Following::Nothing } else { Following::OneValue }

@@ -9,13 +9,23 @@ pub type Millis = u64;
 /// Milliseconds since 1970, from a wall clock that may jump.
 pub type UnixMs = u64;
 
+/// What a wall clock would have shown at the start of a process. It stays the same while that clock runs evenly.
+pub type Origin = i64;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
-    /// For timeouts. Comparable only within one start of one process.
+    /// For timeouts, so its pace need only be roughly right. Comparable only within one start of one process.
     pub mono: Millis,
     /// For what users see: acceptance times and delays.
     pub wall: UnixMs,
     pub doubt: Doubt,
+    /// For measuring delays.
+    pub moment: Moment,
+    /// Half of the machines' clocks have been read after every earlier [`Moment::ms`]. `None` in a cluster so small
+    /// that each commit does that for its own writes.
+    pub unchecked_from: Option<Millis>,
+    /// A time that has surely come, even if the doubt has no proven end.
+    pub passed: UnixMs,
 }
 
 impl Now {
@@ -28,7 +38,70 @@ impl Now {
     }
 
     pub fn floor(self) -> UnixMs {
-        self.doubt.floor(self.wall)
+        self.doubt.floor(self.wall).max(self.passed)
+    }
+
+    /// The last [`Moment::ms`] whose time is known for sure.
+    pub fn checked_until(self) -> Option<Millis> {
+        self.unchecked_from
+            .map_or(Some(self.moment.ms), |ms| ms.checked_sub(1))
+            .filter(|_| !self.doubt.is_wide())
+    }
+
+    /// `None` if the time of what is written now needs no later check.
+    pub fn unchecked_moment(self) -> Option<Moment> {
+        (self.checked_until() < Some(self.moment.ms)).then_some(self.moment)
+    }
+}
+
+/// A reading of a monotonic clock that may stand still, as in a suspend, but never runs fast.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moment {
+    /// Each process draws one, and takes another when its machine shows what may have been a suspend.
+    #[serde(with = "postcard::fixint::le")]
+    pub line: u32,
+    pub ms: Millis,
+}
+
+impl Moment {
+    /// `None` if they cannot be compared.
+    pub fn since(self, earlier: Self) -> Option<Millis> {
+        self.ms.checked_sub(earlier.ms).filter(|_| self.line == earlier.line)
+    }
+}
+
+/// Where an origin lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds {
+    pub earliest: Origin,
+    pub latest: Origin,
+}
+
+impl Bounds {
+    pub fn at(origin: Origin) -> Self {
+        Self { earliest: origin, latest: origin }
+    }
+
+    pub fn join(self, other: Self) -> Self {
+        Self { earliest: self.earliest.min(other.earliest), latest: self.latest.max(other.latest) }
+    }
+
+    pub fn width(self) -> Millis {
+        self.latest.abs_diff(self.earliest)
+    }
+
+    /// Whether they leave no doubt.
+    pub fn is_tight(self) -> bool {
+        self.width() <= Doubt::SLACK
+    }
+
+    pub fn nearest_to(self, origin: Origin) -> Origin {
+        origin.clamp(self.earliest, self.latest)
+    }
+
+    pub fn may_agree_with(self, other: Self) -> bool {
+        let nearest = self.nearest_to(other.earliest);
+        nearest.abs_diff(other.nearest_to(nearest)) <= Doubt::TOLERANCE
     }
 }
 
@@ -38,6 +111,8 @@ pub struct Doubt {
     pub earlier: Millis,
     pub later: Millis,
     pub proven: Proven,
+    /// It comes only from silence or slow answers: no clock that was heard contradicts the reading.
+    pub is_unanimous: bool,
 }
 
 /// Which ends of a doubt enough clocks vouch for. Any other is a guess from the few that were heard.
@@ -50,9 +125,11 @@ pub enum Proven {
 }
 
 impl Doubt {
-    pub const NONE: Self = Self { earlier: 0, later: 0, proven: Proven::Both };
+    pub const NONE: Self = Self { earlier: 0, later: 0, proven: Proven::Both, is_unanimous: false };
     /// A timer is set by one reading and fired by another, so it can be early by twice this.
     pub const SLACK: Millis = 500;
+    /// Two clocks agree while they are no further apart than this.
+    pub const TOLERANCE: Millis = 2 * Self::SLACK;
 
     /// Whether the reading may be over a second off.
     pub fn is_wide(self) -> bool {

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::routing::Route;
+use crate::time::{Bounds, Moment};
 use crate::{Name, NodeId, ShardId, Text};
 
 /// The Raft group that holds the map.
@@ -215,22 +216,43 @@ pub enum ClusterMessage {
 }
 
 /// How nodes compare their machines' wall clocks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TimeMessage {
-    /// `wants_finding` also has the receiver ask all stores.
-    Question { stamp: QuestionStamp, wants_finding: bool },
-    /// What the machine's clock shows, and the time on which the node last saw clocks agree, carried forward.
-    Answer { stamp: QuestionStamp, own: crate::UnixMs, agreed: Option<crate::UnixMs> },
-    /// Bounds on the time from clocks that were read after the question came, which was `held` ago.
-    Finding { stamp: QuestionStamp, held: crate::Millis, earliest: crate::UnixMs, latest: crate::UnixMs },
+    /// `is_return` if it was prompted by the receiver, which then does not ask back.
+    Question {
+        asked: Moment,
+        is_return: bool,
+    },
+    Answer(Box<TimeAnswer>),
     /// The sender's clock has jumped.
     Jump,
 }
 
-/// Goes out with a question, and comes back with its replies.
+/// All of its times are those of the moment at which it was `given`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeAnswer {
+    pub asked: Moment,
+    pub given: Moment,
+    /// Of the sender's own clock too.
+    pub sightings: Vec<Sighting>,
+    /// The time on which the sender last saw clocks agree, carried forward.
+    pub agreed: Option<crate::UnixMs>,
+    pub floor: Option<Floor>,
+}
+
+/// What a store's clock has shown, by the monotonic clock of the node that knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct QuestionStamp {
-    pub round: u64,
-    /// By the asker's monotonic clock.
-    pub asked_at: crate::Millis,
+pub struct Sighting {
+    pub store: NodeId,
+    /// It was read no earlier than this.
+    pub after: crate::Millis,
+    pub clock: Bounds,
+}
+
+/// A time that has surely come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Floor {
+    pub time: crate::UnixMs,
+    /// It is behind by a span that nobody has counted, since machines were off.
+    pub has_gap: bool,
 }

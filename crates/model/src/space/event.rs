@@ -95,6 +95,8 @@ pub struct Event {
     pub accepted_at: UnixMs,
     /// That of `accepted_at`.
     pub doubt: Doubt,
+    /// When that was read, unless it needs no later check.
+    pub moment: Option<crate::time::Moment>,
     /// 1 at first, and one more for each retry of a failure.
     pub attempt: u32,
     pub hops: Hops,

@@ -8,6 +8,7 @@ use tidewell_model::message::CallId;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::ReadError;
 use tidewell_model::{Leadership, Millis, NodeId, ShardId, SpaceHash};
+use tidewell_replica::Claim;
 use tidewell_store::{Action, Counters, HttpResult, HttpTicket, Stats};
 
 /// One spell for which this node serves a shard without a break. An election, a handover and a split each end one.
@@ -78,6 +79,7 @@ pub enum Report {
 pub struct Proposal {
     /// No part may be divided between log entries.
     pub rows: Vec<Bytes>,
+    pub claim: Option<Claim>,
     pub held: Vec<Action>,
     pub layer: Layer,
     pub is_last: bool,

@@ -15,7 +15,6 @@ use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
 use tidewell_model::wire::{Label, LaneId};
 use tidewell_model::{Message, Millis, Name, NodeId, Now};
-use tidewell_store::{HttpResult, HttpTicket};
 
 use super::delegation::{News, Report};
 use super::leaders::{Leaders, Load};
@@ -24,8 +23,6 @@ use super::leaders::{Leaders, Load};
 pub enum LaneInput<S> {
     Message(NodeId, Message),
     News(News<S>),
-    /// An answer that was held back from its news.
-    Http(Box<(HttpTicket, HttpResult)>),
     Map(Arc<MapChange>),
     Unreachable(NodeId),
     /// No process listens at the node's address.
@@ -83,7 +80,6 @@ impl<R: Runner, S: View> Lane<R, S> {
             let (leaders, executor) = (self.leaders.as_mut(), self.executor.as_mut());
             match input {
                 LaneInput::Message(from, message) => self.receive(now, from, message),
-                LaneInput::Http(done) => leaders.expect("only a store makes requests").on_http(*done),
                 LaneInput::News(news) => leaders.expect("only a store has news").on_news(news),
                 LaneInput::Map(change) => {
                     leaders.into_iter().for_each(|leaders| leaders.on_map(&change));

@@ -127,7 +127,7 @@ impl<S: View> Leaders<S> {
     }
 
     /// If the shard has another leader by now, that one makes the request again.
-    pub(super) fn on_http(&mut self, (ticket, result): (HttpTicket, HttpResult)) {
+    fn on_http(&mut self, (ticket, result): (HttpTicket, HttpResult)) {
         if let Some(led) = serving(&mut self.led, ticket.space.space_hash()) {
             led.run(&mut self.around, |rules, context| rules.on_http(context, ticket, result));
         }
@@ -152,6 +152,7 @@ impl<S: View> Leaders<S> {
                 let sealed_at = self.around.now.mono;
                 self.around.proposals.push(Proposal {
                     rows: Vec::new(),
+                    claim: None,
                     held: Vec::new(),
                     layer,
                     is_last: true,

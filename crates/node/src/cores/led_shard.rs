@@ -7,7 +7,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
 use tidewell_model::{Millis, Now};
-use tidewell_replica::{Draft, FULL_ENTRY_BYTES, Pending};
+use tidewell_replica::{Claim, Draft, FULL_ENTRY_BYTES, Pending};
 use tidewell_store::{Admission, Burden, Context, Executors, Layers, Output, Shard};
 
 use super::delegation::{Layer, Proposal, Session};
@@ -41,6 +41,8 @@ pub(super) struct LedShard {
     layers: Layers,
     /// Since when something has been written, if it has not been sealed.
     written_at: Option<Millis>,
+    /// What those writes assume about the time.
+    claim: Option<Claim>,
     /// The posts and writes that it has ever taken in, and how many that was at each uncommitted seal and the last committed one.
     pub taken_in: u64,
     taken_in_at_seals: VecDeque<u64>,
@@ -58,6 +60,7 @@ impl LedShard {
             is_group_congested: false,
             layers: Layers { open: 1, committed: 0 },
             written_at: None,
+            claim: None,
             taken_in: 0,
             taken_in_at_seals: [0].into(),
         }
@@ -89,6 +92,11 @@ impl LedShard {
                 out: &mut self.out,
             },
         );
+        let needs_all = std::mem::take(&mut self.out.needs_all_clocks);
+        if self.pending.open_bytes() > 0 {
+            let latest = now.latest() as i64 - now.moment.ms as i64;
+            self.claim = Some(Claim { latest, needs_all }.and(self.claim));
+        }
         if self.pending.open_bytes() >= FULL_ENTRY_BYTES {
             self.propose(around, false);
         } else if self.pending.open_bytes() > 0 {
@@ -117,7 +125,8 @@ impl LedShard {
             || !around.admission.is_empty()
             || self.pending.bytes() >= around.pending_bytes / 2;
         let layer = Layer { session: self.session, lane: around.lane, number, is_awaited };
-        around.proposals.push(Proposal { rows, held, layer, is_last, sealed_at: around.now.mono });
+        let (claim, sealed_at) = (self.claim.take(), around.now.mono);
+        around.proposals.push(Proposal { rows, claim, held, layer, is_last, sealed_at });
     }
 
     pub fn on_applied(&mut self, layer: u64) {

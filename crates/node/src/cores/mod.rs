@@ -15,4 +15,5 @@ mod steering;
 pub mod store_host;
 pub mod store_work;
 pub mod tick;
+pub mod time;
 pub mod vitals;

@@ -298,7 +298,7 @@ impl<E: Engine> StoreHost<E> {
             period: self.tick.period,
             delay,
         });
-        for Proposal { rows, held, layer, is_last, .. } in std::mem::take(&mut self.proposals) {
+        for Proposal { rows, claim, held, layer, is_last, .. } in std::mem::take(&mut self.proposals) {
             let (group, held) = (layer.session.group, Held { actions: held, layer: Some(layer) });
             // Once one of a session's proposals is refused, so are all later ones, which may rest on it.
             let Some(shard) = self.delegated.get_mut(&group).filter(|shard| shard.session == layer.session)
@@ -309,7 +309,7 @@ impl<E: Engine> StoreHost<E> {
             };
             shard.open_lanes -= usize::from(is_last);
             let has_ended = shard.open_lanes == 0;
-            self.replicas.hand_in(group, rows, held).unwrap_or_else(|held| self.abandon(held));
+            self.replicas.hand_in(group, rows, claim, held).unwrap_or_else(|held| self.abandon(held));
             if has_ended {
                 self.delegated.remove(&group);
                 self.replicas.end_delegation(group);

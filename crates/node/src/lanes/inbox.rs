@@ -75,10 +75,6 @@ impl Lanes {
         self.threads.iter().for_each(|thread| thread.inbox.put(input()));
     }
 
-    pub fn wake(&self) {
-        self.threads.iter().for_each(|thread| thread.inbox.put_all([], Urgency::Now));
-    }
-
     pub fn on_unreachable(&self, node: NodeId) {
         self.offer_all(|| LaneInput::Unreachable(node));
     }

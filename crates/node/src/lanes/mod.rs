@@ -1,6 +1,5 @@
 //! The threads that lead and run spaces. Each owns the spaces that hash to it, and a sandbox runner, so they share no lock.
 
-mod gate;
 pub mod inbox;
 
 use std::sync::Arc;
@@ -13,7 +12,6 @@ use tidewell_model::wire::LaneId;
 use tidewell_replica::disk::DiskSnapshot;
 use tidewell_sandbox::Sandbox;
 
-use self::gate::Gate;
 use self::inbox::{Input, Lanes};
 use crate::cores::lane::{Lane, LaneInput};
 use crate::cores::leaders::{self, Leaders};
@@ -65,17 +63,11 @@ fn drive(
     let (thread, clock, mut batch) = (&lanes.threads[index], lanes.clock, Vec::new());
     let (mut measured_since, mut busy) = (clock.elapsed(), Duration::ZERO);
     let mut longest_sleep = vitals::INTERVAL;
-    let (mut gate, mut inputs) = (Gate::default(), Vec::new());
     loop {
         thread.inbox.take(&mut batch, lane.patience(clock.elapsed(), longest_sleep));
-        let opened = clock.elapsed();
-        let keeper = &switchboard.parts().timekeeper;
-        let refusals = gate.admit(&thread.inbox, &mut batch, &mut inputs, || keeper.poll(switchboard));
-        gate.release(&thread.inbox, &mut inputs, |poll| keeper.has_closed(poll));
-        busy += clock.elapsed() - opened;
-        let now = keeper.await_time(switchboard);
+        let now = switchboard.parts().timekeeper.await_time(switchboard);
         let woke = clock.elapsed();
-        lane.take_in(now, inputs.drain(..));
+        lane.take_in(now, batch.drain(..).filter_map(Input::open));
         let began = clock.elapsed();
         // A tick that is due already waits for this round's handlers, or their waves would need another.
         let end = |seals_at: Option<Duration>| {
@@ -87,7 +79,6 @@ fn drive(
             store.report(work.reports);
             store.load(switchboard, work.loads, clock, &mut work.messages);
         }
-        work.messages.extend(refusals);
         switchboard.send_all(work.messages);
         work.addressees.iter().for_each(|node| switchboard.parts().transport.expect(node.0));
 

@@ -31,6 +31,7 @@ impl<T> Group<T> {
             recovered_index: 0,
             contender_index: 0,
 
+            agreement: Default::default(),
             written: Default::default(),
             retention: Default::default(),
             repair_at: 0,

@@ -112,6 +112,9 @@ impl<T> Group<T> {
                 self.retry_recovery(context)
             };
         };
+        if !self.check(context, goal.source, reply.term, &reply.append) {
+            return;
+        }
         context.pace.spend(goal.gain(&reply));
         if let Some(recovery) = self.recovery() {
             recovery.on_reply(context);

@@ -93,10 +93,12 @@ impl<T> Group<T> {
             }
             _ => {}
         }
-        let is_from_leader = matches!(
-            message,
-            RaftMessage::Append(_) | RaftMessage::Oldest(_) | RaftMessage::Heartbeat { .. }
-        );
+        if let RaftMessage::Appended { index } = message
+            && term == self.raft.term
+        {
+            self.store_agreed(context, index);
+        }
+        let is_from_leader = message.is_from_leader();
         let before = (self.raft.term, self.raft.vote);
         if is_from_leader {
             self.wake(context);

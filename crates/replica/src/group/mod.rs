@@ -3,6 +3,7 @@
 //! raft-rs decides elections, appends and commits. Timers, heartbeats, changes of members, snapshots
 //! and the order of writing and sending are decided here, around its `Raft` state machine.
 
+mod agreement;
 mod apply;
 mod birth;
 mod clogging;
@@ -30,6 +31,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{Millis, NodeId, ShardId, mark};
 
+pub use self::agreement::{Claim, Clocks};
 use self::follow::Election;
 pub(crate) use self::lead::Leadership;
 use self::recover::Recovery;
@@ -69,6 +71,7 @@ pub(crate) struct Group<T> {
     /// Since this index it has forgotten nothing, and has been a contender in each layout that it has left behind.
     contender_index: u64,
 
+    agreement: agreement::Agreement,
     written: persist::Written,
     retention: retention::Retention,
     /// A damaged copy does not try to replace itself again before then.
@@ -161,7 +164,13 @@ impl<T> Group<T> {
     pub fn receive(&mut self, context: &mut Context<T>, from: NodeId, message: Message) {
         self.mark_dirty(context);
         match message {
-            Message::Raft { term, message } if self.is_active() => self.on_raft(context, from, term, message),
+            Message::Raft { term, message } if self.is_active() => {
+                if let Some(message) = self.screen(context, from, term, message) {
+                    self.on_raft(context, from, term, message);
+                }
+            }
+            Message::Echo(echo) => self.on_echo(context, from, echo),
+            Message::Agreed { term, index } => self.on_agreed(context, from, term, index),
             Message::Raft { message: RaftMessage::Heartbeat { .. }, .. } if self.is_catching_up() => {
                 self.ask_too(context, from);
                 self.send(context, from, Message::CatchingUp);

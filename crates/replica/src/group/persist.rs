@@ -1,7 +1,7 @@
 //! From raft-rs to the log and the network, in a safe order.
 //!
 //! A message that vouches for this copy's log or vote waits until the group's last write is synced.
-//! Every other waits only for the term, so a leader's appends travel while it syncs them itself.
+//! Every other waits only for the term, so a leader's appends travel before it has synced them itself.
 
 use raft::{Raft, eraftpb};
 use tidewell_model::NodeId;
@@ -37,10 +37,15 @@ impl<T> Group<T> {
     /// Takes over what raft-rs has produced. Follows every call that changes its state.
     pub(super) fn collect(&mut self, context: &mut Context<T>) {
         self.mark_dirty(context);
-        let entries: Vec<_> = self.raft.raft_log.unstable_entries().iter().map(Entry::from_raft).collect();
+        self.drop_unagreed_unless_leading();
+        let mut entries: Vec<_> =
+            self.raft.raft_log.unstable_entries().iter().map(Entry::from_raft).collect();
         if let Some(last) = entries.last() {
             self.raft.mut_store().append(&entries);
             self.raft.raft_log.stable_entries(last.index, last.term);
+        }
+        entries.retain(|entry| entry.index <= self.agreed_index());
+        if !entries.is_empty() {
             context.log.push(self.id, LogWrite::Append(entries));
             self.touch_log(context);
         }
@@ -100,9 +105,9 @@ impl<T> Group<T> {
             context.log.push(self.id, LogWrite::Clear);
         } else {
             let state = LogState { term, vote, commit, base: self.log().base(), lost: self.lost };
-            context.log.push_state(self.id, encode_stored(&state), self.log().last().index);
+            context.log.push_state(self.id, encode_stored(&state), self.agreed_index());
         }
-        context.log.note_end(self.id, self.log().last());
+        context.log.note_end(self.id, self.agreed_end());
     }
 
     pub fn on_synced(&mut self, context: &mut Context<T>, end: Position) {

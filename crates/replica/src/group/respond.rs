@@ -103,10 +103,14 @@ impl<T> Group<T> {
     fn answer_fetch(&self, context: &mut Context<T>, fetch: Fetch, read: Option<Run>) {
         let (log, commit) = (self.log(), self.raft.raft_log.committed);
         let run = read.or_else(|| log.run_after(fetch.after, fetch.window.bytes(&context.config)));
-        let reply = run.map(|Run { prev, entries }| Fetched {
-            term: self.raft.term,
-            last: log.last(),
-            append: Append { prev, commit, entries },
+        let reply = run.map(|Run { prev, mut entries }| {
+            // Entries whose time is not agreed may have to wait, and must not hold up the others.
+            if prev.index < self.agreed_index() {
+                entries.retain(|entry| entry.index <= self.agreed_index());
+            }
+            let mut append = Append { prev, commit, entries, check: None };
+            append.check = self.check_of(context, &append, true);
+            Fetched { term: self.raft.term, last: log.last(), append }
         });
         self.send(context, fetch.from, Message::Fetched { nonce: fetch.nonce, reply });
     }

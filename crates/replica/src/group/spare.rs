@@ -22,10 +22,15 @@ impl<T> Group<T> {
         context: &mut Context<T>,
         to: NodeId,
         term: u64,
-        message: RaftMessage,
+        mut message: RaftMessage,
     ) {
+        let mut is_spare = self.is_vote_synced(context) && self.is_spare(to);
+        if let RaftMessage::Append(append) = &mut message {
+            append.check = self.check_of(context, append, !is_spare);
+            is_spare &= !append.check.is_some_and(|check| check.awaits_word);
+        }
         let message = Message::Raft { term, message };
-        if self.is_vote_synced(context) && self.is_spare(to) {
+        if is_spare {
             let follower = self.leadership.as_ref().and_then(|it| it.follower(to)).filter(|it| !it.reluctant);
             let (least, most) = (context.config.spare_delay_ms(), context.config.heartbeat_ms);
             let due = context.now + follower.map_or(0, |it| it.lag / WRITES_PER_LAG).clamp(least, most);

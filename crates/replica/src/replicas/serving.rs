@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidewell_model::{Millis, ShardId, SpaceHash};
 
 use super::Replicas;
-use crate::{Engine, Leader};
+use crate::{Claim, Clocks, Engine, Leader};
 
 impl<E: Engine, T> Replicas<E, T> {
     /// `Some` from [`Leading`](crate::Event::Leading) until just before
@@ -26,9 +26,14 @@ impl<E: Engine, T> Replicas<E, T> {
 
     /// Adds a sealed layer of a [delegated](Leader::delegate) group to its next entries, and holds the item as
     /// [`Leader::hold`] does. Gives the item back, and writes nothing, if the delegation has ended.
-    pub fn hand_in(&mut self, id: ShardId, rows: Vec<Bytes>, item: T) -> Result<(), T> {
+    pub fn hand_in(&mut self, id: ShardId, rows: Vec<Bytes>, claim: Option<Claim>, item: T) -> Result<(), T> {
         let Some(group) = self.groups.get_mut(&id) else { return Err(item) };
-        group.hand_in(&mut self.context, rows, item)
+        group.hand_in(&mut self.context, rows, claim, item)
+    }
+
+    /// They must have been read after the messages that follow had come.
+    pub fn set_clocks(&mut self, clocks: Clocks) {
+        self.context.clocks = clocks;
     }
 
     /// See [`Leader::is_congested`]. Those who hand in rows bound their own.

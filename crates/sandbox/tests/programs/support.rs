@@ -107,6 +107,7 @@ impl Space {
             key: Some("k1".into()),
             accepted_at: 1_700_000_000_123,
             doubt: Default::default(),
+            moment: None,
             attempt: 1,
             hops: Hops::NONE,
             reply_to: None,

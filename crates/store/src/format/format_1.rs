@@ -214,7 +214,11 @@ impl Row for Vec<u64> {}
 
 impl Row for Vec<(DocId, DocId)> {}
 
-impl Row for TimerKey {}
+impl Row for NamedTimer {
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        whole(bytes).map(|timer_key| Self { timer_key, deadline: None })
+    }
+}
 
 impl Row for StoredSecret {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
@@ -233,6 +237,10 @@ impl Row for Orphans {}
 impl Row for Vec<Fault> {}
 
 impl Row for Event {
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        super::format_3::event(bytes)
+    }
+
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
         type Old =
             (OldEventId, Seq, Name, Text, Json, Source, Option<Text>, UnixMs, u32, u8, Option<ReplyTo>);
@@ -250,6 +258,7 @@ impl Row for Event {
             key,
             accepted_at,
             doubt,
+            moment: None,
             attempt,
             hops,
             reply_to,
@@ -270,6 +279,7 @@ impl Row for Event {
             key,
             accepted_at,
             doubt,
+            moment: None,
             attempt,
             hops,
             reply_to,

@@ -3,13 +3,45 @@
 use serde::Deserialize;
 use tidewell_model::backup::Restoring;
 use tidewell_model::era::Era;
+use tidewell_model::event::Event;
 use tidewell_model::storage::Period;
+use tidewell_model::time::{Doubt, Moment, Proven};
 use tidewell_model::wave::WaveFate;
 use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
 
 use super::rows::GraphRow;
-use super::{Barrier, Deletion, Header, Secrets, Side, Stopwatch, whole};
+use super::{Barrier, Batch, Deletion, Header, Secrets, Side, Stopwatch, whole};
 use crate::executors::Lessee;
+
+type OldStopwatch = (Leadership, Millis, UnixMs, Millis, Millis);
+
+/// No clock gets to its moment, so the next leader goes on from its reading.
+fn stopwatch((_, _, wall, reading, next): OldStopwatch) -> Stopwatch {
+    let (read_at, batch) = (Moment { line: u32::MAX, ms: Millis::MAX }, Batch { last_timer: 0, held_by: 0 });
+    Stopwatch { read_at, wall, reading, next, batch }
+}
+
+pub fn event(bytes: &[u8]) -> Option<Event> {
+    let (id, seq, program, stream, payload, source, key, accepted_at, doubt, attempt, hops, reply_to) =
+        whole(bytes)?;
+    let (earlier, later, proven): (_, _, Proven) = doubt;
+    let (doubt, moment) = (Doubt { earlier, later, proven, is_unanimous: false }, None);
+    Some(Event {
+        id,
+        seq,
+        program,
+        stream,
+        payload,
+        source,
+        key,
+        accepted_at,
+        doubt,
+        moment,
+        attempt,
+        hops,
+        reply_to,
+    })
+}
 
 #[derive(Deserialize)]
 struct OldHeader {
@@ -58,7 +90,7 @@ struct OldHeader {
     vouched_at: Seq,
     has_inherited: bool,
     has_noted_writes: bool,
-    stopwatch: Option<Stopwatch>,
+    stopwatch: Option<OldStopwatch>,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -144,6 +176,6 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
             || old.has_inherited
             || old.vouched_at != 0
             || old.followed == Followed::Joining,
-        stopwatch: old.stopwatch,
+        stopwatch: old.stopwatch.map(stopwatch),
     })
 }

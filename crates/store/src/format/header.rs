@@ -5,6 +5,7 @@ use tidewell_model::backup::{Restoring, being_restored};
 use tidewell_model::era::Era;
 use tidewell_model::feed::Holder;
 use tidewell_model::storage::Period;
+use tidewell_model::time::Moment;
 use tidewell_model::wave::WaveFate;
 use tidewell_model::{Epoch, Leadership, Millis, Name, Seq, UnixMs};
 
@@ -91,27 +92,30 @@ pub struct Header {
     pub stopwatch: Option<Stopwatch>,
 }
 
-/// Times the delays that began while the time was in doubt, by the monotonic clocks of the space's leaders.
+/// Times the delays whose start is not known for sure, by the monotonic clocks of the space's leaders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stopwatch {
-    /// It showed `reading` when this leader's clocks showed `mono` and `wall`.
-    pub leadership: Leadership,
-    pub mono: Millis,
+    /// It showed `reading` at this moment, which its leader took for `wall`.
+    pub read_at: Moment,
     pub wall: UnixMs,
     pub reading: Millis,
     /// No held timer is due before it shows this.
     pub next: Millis,
+    pub batch: Batch,
+}
+
+/// The held timers that are the next to get dates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    pub last_timer: u64,
+    /// A moment of the stopwatch's line.
+    pub held_by: Millis,
 }
 
 impl Stopwatch {
     /// A guess at when it will show `reading`.
     pub fn date_of(self, reading: Millis) -> UnixMs {
-        self.wall + reading.saturating_sub(self.reading)
-    }
-
-    /// When this leader has to look at it, by its monotonic clock.
-    pub fn next_look(self, leadership: Leadership) -> Millis {
-        if leadership == self.leadership { self.mono + self.next.saturating_sub(self.reading) } else { 0 }
+        (self.wall + reading).saturating_sub(self.reading)
     }
 }
 

@@ -12,6 +12,7 @@ use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::{LoadFault, LogEntry, Secret};
 use tidewell_model::storage::Period;
 use tidewell_model::storage::Table::{Data, History, Queues};
+use tidewell_model::time::{Doubt, Moment};
 use tidewell_model::wave::GraphNode;
 use tidewell_model::{CodeHash, DocId, Leadership, Millis, Name, Seq, Text, UnixMs};
 
@@ -43,7 +44,8 @@ pub const OUTBOX_ENDS: Family<Name, OutboxEnds> = Family::new(Data, b's', "outbo
 pub const FAILURES: Family<u64, FailureRow> = Family::new(Data, b'f', "failure");
 pub const FAILURE_NUMBERS: Family<EventId, u64> = Family::new(Data, b'n', "failure's number");
 /// By program, then [`timer_name`].
-pub const TIMER_KEYS: Family<(Name, (u8, Text)), TimerKey> = Family::new(Data, b'k', "key of a delayed send");
+pub const TIMER_KEYS: Family<(Name, (u8, Text)), NamedTimer> =
+    Family::new(Data, b'k', "key of a delayed send");
 /// By program.
 pub const ORPHANS: Family<Name, Orphans> = Family::new(Data, b'r', "note of a removed program's timers");
 pub const SECRETS: Family<Name, StoredSecret> = Family::new(Data, b'w', "secret");
@@ -234,6 +236,21 @@ pub struct PendingRequest {
 pub type TimerKey = (UnixMs, u64);
 /// A timer that is due this late is held: the rest is a reading of its space's stopwatch.
 pub const HELD: u64 = 1 << 62;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NamedTimer {
+    pub timer_key: TimerKey,
+    /// Until when it can be cancelled: its event's acceptance, and its delay. `None` if that is when it is due.
+    pub deadline: Option<(Stamp, Millis)>,
+}
+
+/// What was known of the time when an event was accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub at: UnixMs,
+    pub doubt: Doubt,
+    pub moment: Option<Moment>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Timer {

@@ -71,6 +71,8 @@ pub struct Edit<'a> {
     pub applicant: Option<Ticket>,
     /// The space may be over its limit of size, or under it again.
     pub needs_count: bool,
+    /// See [`crate::Output::needs_all_clocks`].
+    pub needs_all_clocks: bool,
     /// The first of the HTTP requests that it has queued.
     pub first_request: Option<RequestKey>,
     /// What has shown this edit that the space has lost commits.
@@ -117,6 +119,7 @@ impl<'a> Edit<'a> {
             runs: Finished::default(),
             applicant: None,
             needs_count: false,
+            needs_all_clocks: false,
             first_request: None,
             rollback: None,
             before: header,

@@ -11,10 +11,10 @@ use crate::problem::Result;
 use crate::rules::{Edit, Sweep, next_expiry};
 
 const GRANTS_PER_TICK: usize = 512;
-const TIMERS_PER_TICK: usize = 1_000;
+pub(super) const TIMERS_PER_TICK: usize = 1_000;
 const SWEPT_ROWS_PER_TICK: usize = 2_000;
 /// What starting on a space costs, counted in timers or rows.
-const COST_OF_A_SPACE: usize = 8;
+pub(super) const COST_OF_A_SPACE: usize = 8;
 pub(super) const RETRY_AFTER: Millis = 1_000;
 /// While rows wait to expire, the age clock is written down this many times in each retention.
 const AGE_RECORDS: Millis = 16;
@@ -34,8 +34,8 @@ impl Shard {
         self.end_lapsed_hold(context);
         self.check_holders(context);
         self.nudge_quiet_spaces(context);
-        self.tend_held_timers(context);
         self.fire_timers(context);
+        self.tend_held_timers(context);
         self.start_http(context);
         self.reencrypt_secrets(context);
         self.inquire(context);
@@ -52,10 +52,7 @@ impl Shard {
             || self.turns.any_may_lapse()
             || self.deletions.any_is_under_way()
             || self.timers.first_due(now.floor() + span).is_some()
-            || self
-                .held_timers
-                .first_due(if now.doubt.is_wide() { now.mono + span } else { u64::MAX })
-                .is_some()
+            || self.held_timers.first_due(now, span).is_some()
             || self.waiters.any_lapses_by(now.mono + span)
     }
 
@@ -131,27 +128,6 @@ impl Shard {
                     Ok(())
                 });
             }
-        }
-    }
-
-    fn tend_held_timers(&mut self, context: &mut Context<'_>) {
-        let (mut budget, now) = (TIMERS_PER_TICK, context.now);
-        let dates_all = !now.doubt.is_wide() && now.mono >= self.dates_timers_from;
-        let mut failed = Vec::new();
-        while budget > 0
-            && let Some(space) = self.held_timers.first_due(if dates_all { u64::MAX } else { now.mono })
-        {
-            let tend =
-                |edit: &mut Edit<'_>| edit.tend_held_timers(&mut budget).map(|()| edit.header.stopwatch);
-            let tended = self.chore(context, &space, tend);
-            self.held_timers
-                .set(&space, tended.flatten().map(|it| it.next_look(self.leadership).max(now.mono)));
-            failed.extend(tended.is_none().then_some(space));
-            budget = budget.saturating_sub(COST_OF_A_SPACE);
-        }
-        for space in failed {
-            self.dates_timers_from = now.mono + RETRY_AFTER;
-            self.held_timers.set(&space, Some(self.dates_timers_from));
         }
     }
 

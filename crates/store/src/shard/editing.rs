@@ -57,6 +57,7 @@ impl Shard {
         if edit.needs_count {
             self.counts.ask_for(space);
         }
+        context.out.needs_all_clocks |= edit.needs_all_clocks;
         if let Some(key) = edit.first_request {
             self.outbound.on_queued(space, key);
         }
@@ -132,7 +133,7 @@ impl Shard {
             self.timers.set(space, new.next_timer);
         }
         if old.stopwatch != new.stopwatch {
-            self.held_timers.set(space, new.stopwatch.map(|it| it.next_look(self.leadership)));
+            self.held_timers.track(space, new.stopwatch);
         }
         if new.requests > old.requests || (new.requests == 0 && old.requests > 0) {
             self.outbound.agenda.set(space, (new.requests > 0).then_some(0));

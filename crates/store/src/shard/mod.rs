@@ -14,6 +14,7 @@ mod cuts;
 mod deletions;
 mod editing;
 mod feeds;
+mod held_timers;
 mod inquiries;
 mod leases;
 mod meter;
@@ -38,6 +39,7 @@ use self::channels::Channels;
 use self::counts::Counts;
 use self::cuts::Holds;
 use self::deletions::Deletions;
+use self::held_timers::HeldTimers;
 use self::leases::Leases;
 use self::meter::Meter;
 use self::outbound::Outbound;
@@ -79,10 +81,7 @@ pub struct Shard {
     channels: Channels,
     /// By the wall clock.
     timers: Agenda,
-    /// By the monotonic clock.
-    held_timers: Agenda,
-    /// Puts a pause after a failure to date them.
-    dates_timers_from: Millis,
+    held_timers: HeldTimers,
     /// By the age clock.
     sweeps: Agenda,
     sweeping: Option<(Name, Sweep)>,
@@ -158,8 +157,7 @@ impl Shard {
                 now.wall,
             )),
             timers: Agenda::default(),
-            held_timers: Agenda::default(),
-            dates_timers_from: 0,
+            held_timers: HeldTimers::new(now),
             sweeps: Agenda::default(),
             sweeping: None,
             expired: BTreeSet::new(),

@@ -23,6 +23,7 @@ mod room;
 mod secrets;
 mod shorthand;
 mod splits;
+mod stamps;
 mod timers;
 mod tokens;
 mod triggers;

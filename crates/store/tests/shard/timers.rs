@@ -4,6 +4,7 @@ use tidewell_model::event::Source;
 use tidewell_model::outbox::{Effect, Parcel};
 use tidewell_model::request::Request;
 use tidewell_model::storage::Table;
+use tidewell_model::time::Moment;
 use tidewell_model::wave::{Verdict, Wave};
 use tidewell_model::{Doubt, EventErrorCode, Proven};
 
@@ -264,6 +265,7 @@ fn a_new_leader_takes_a_held_timer_over_without_trusting_its_own_monotonic_clock
         world.now.doubt = WIDE_DOUBTS[0];
         world.emit("a", vec![send_later("1", 1_000, None)]);
         (world.now.mono, world.now.doubt) = (world.now.mono + HOUR, doubt);
+        world.now.moment = Moment { line: 1, ms: HOUR };
         world.change_leader();
         world.pass(900);
         assert_eq!(world.keys(Table::Queues, "a", 't').len(), 1);

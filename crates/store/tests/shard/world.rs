@@ -284,6 +284,7 @@ impl World {
     /// Time passes while the store is paused.
     pub fn jump(&mut self, length: Millis) {
         self.now = Now { mono: self.now.mono + length, wall: self.now.wall + length, ..self.now };
+        self.now.moment.ms += length;
     }
 
     pub fn call_id(&mut self) -> CallId {

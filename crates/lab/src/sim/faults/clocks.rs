@@ -1,7 +1,10 @@
-//! Wall clocks that jump, and the record of them that the checker needs.
+//! Wall clocks that jump or miss a suspend, and the record of them that the checker needs.
+
+use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use tokio::time::sleep;
 
 use super::Injector;
 use super::healing::Cure;
@@ -19,7 +22,24 @@ impl Injector {
         self.cure_later(Cure::SetClock(node));
     }
 
+    /// The machine's monotonic clock stands still meanwhile, and as often as not its wall clock too.
+    pub(super) async fn suspend(&mut self, node: usize) {
+        let (span, was_paused) = (self.rng.random_range(500..6_000), self.machines[node].conditions().paused);
+        self.machines[node].hardware.set_paused(true);
+        sleep(Duration::from_millis(span)).await;
+        self.machines[node].conditions().slept += span;
+        let error_ms = self.machines[node].conditions().clock_error_ms;
+        self.set_clock(node, error_ms - span as i64);
+        if self.rng.random() {
+            self.cure_later(Cure::SetClock(node))
+        } else {
+            self.set_clock(node, error_ms)
+        }
+        self.machines[node].hardware.set_paused(was_paused);
+    }
+
     pub(super) fn set_clock(&mut self, node: usize, error_ms: i64) {
+        tracing::info!(node = %self.machines[node].info.name, at = self.world.elapsed(), error_ms, "clock");
         self.machines[node].conditions().clock_error_ms = error_ms;
         self.clock_settings.push((node, self.world.elapsed(), error_ms));
     }

@@ -126,6 +126,7 @@ impl Injector {
             Kind::Cut if self.rng.random() => self.isolate(node),
             Kind::Cut => self.cut_some_links(),
             Kind::Weather => self.spoil_weather(),
+            Kind::ClockJump if self.rng.random_ratio(1, 4) => self.suspend(node).await,
             Kind::ClockJump => self.jump_clock(node),
             Kind::SlowDisk => self.slow_disk(store),
             Kind::FullDisk => self.fill_disk(store),

@@ -2,12 +2,14 @@
 
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
-use tidewell_model::Millis;
+use tidewell_model::{BootId, Millis};
 use tidewell_node::cores::store_work::StoreReadings;
+use tidewell_node::cores::time::{Note, Reading};
 use tidewell_replica::Marker;
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::EPOCH_MS;
 use super::copies::Copies;
 
 /// What is wrong with a machine at the moment.
@@ -23,7 +25,11 @@ pub struct Conditions {
     /// One lane stands still.
     pub thread_stalled: bool,
     pub clock_error_ms: i64,
-    /// Time that the monotonic clock has skipped.
+    /// Time for which the machine was suspended, which its monotonic clock has not counted.
+    pub slept: Millis,
+    /// When it last lost its power, by [`Self::awake`].
+    pub booted_at: Millis,
+    /// Time that the clock for timeouts has skipped.
     pub aged: Millis,
     /// Added to all of the disk's work.
     pub disk_delay: Millis,
@@ -34,11 +40,24 @@ pub struct Conditions {
     pub space_bytes: Option<u64>,
 }
 
+impl Conditions {
+    pub fn awake(self, elapsed: Millis) -> Millis {
+        elapsed - self.slept
+    }
+
+    /// What the clocks show to a process that started then.
+    pub fn reading(self, elapsed: Millis, boot: BootId, started: Millis) -> Reading {
+        let mono = self.awake(elapsed) - started;
+        Reading { line: boot as u32, mono, own: (EPOCH_MS + elapsed - mono) as i64 + self.clock_error_ms }
+    }
+}
+
 /// What the process, its clients and the fault injector all reach.
 #[derive(Default)]
 pub struct Hardware {
     pub conditions: Mutex<Conditions>,
     pub marker: Mutex<Marker>,
+    pub note: Mutex<Option<Note>>,
     pub readings: Mutex<Option<StoreReadings>>,
     pub copies: Mutex<Option<Copies>>,
     pub(super) listener: Mutex<Option<UnboundedSender<DuplexStream>>>,

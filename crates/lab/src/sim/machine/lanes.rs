@@ -122,6 +122,9 @@ impl SimLanes {
     /// Gives each thread a round, unless it has lost its core. Returns how long the next may wait.
     pub fn work(&mut self, mut store: Option<&mut SimStore>) -> Duration {
         let (now, world) = (self.port.now(), &self.port.world);
+        if self.port.time.lock().is_settling(now.moment.ms) {
+            return Duration::ZERO;
+        }
         let at = Duration::from_millis(now.mono);
         let busy = self.port.strain().map_or(world.knobs.executor_busy, |strain| f32::from(strain) / 2e3);
         let mut patience = Vitals::default().good_for();

@@ -125,6 +125,8 @@ impl Machine {
     /// Returns what the machine's memory held.
     pub async fn cut_power(&mut self) -> Marker {
         self.end_process().await;
+        let now = self.conditions().awake(self.world.elapsed());
+        self.conditions().booted_at = now;
         std::mem::take(&mut self.hardware.marker.lock())
     }
 

@@ -6,9 +6,10 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::Rng;
 use tidewell_gateway::{Backend, CompileError};
-use tidewell_model::cluster::{Answer, Question};
+use tidewell_model::cluster::{Answer, NodeInfo, Question};
 use tidewell_model::program::Code;
 use tidewell_model::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name, NodeId, Now};
+use tidewell_node::cores::time::{Comparison, Note, Reading};
 use tokio::sync::oneshot;
 
 use super::hardware::{Conditions, Hardware};
@@ -29,22 +30,45 @@ pub struct Port {
     pub me: NodeId,
     pub boot: BootId,
     started: Millis,
-    /// The speed of the monotonic clock.
+    /// The speed of the clock that timeouts go by.
     pace_percent: u64,
     /// When the host's work was last read, how much it was, and the strain up to then.
     gauge: Mutex<(Millis, Millis, u16)>,
+    pub time: Mutex<Comparison>,
     pub names: Mutex<HashMap<NodeId, Name>>,
     pub questions: Mutex<Vec<(Question, Asker)>>,
 }
 
 impl Port {
-    pub fn new(world: &Arc<World>, hardware: &Arc<Hardware>, me: NodeId) -> Arc<Self> {
-        let (boot, started) = (world.rng().random(), world.elapsed());
+    pub fn new(
+        world: &Arc<World>,
+        hardware: &Arc<Hardware>,
+        info: &NodeInfo,
+        note: Option<Note>,
+    ) -> Arc<Self> {
+        let (me, boot, conditions) = (info.id(), world.rng().random(), *hardware.conditions.lock());
+        let started = conditions.awake(world.elapsed());
+        let reading = conditions.reading(world.elapsed(), boot, started);
+        let mut time = Comparison::new(info.clone(), reading);
+        note.into_iter().for_each(|note| time.recall(note, reading, started - conditions.booted_at));
+        let time = Mutex::new(time);
         let drift = world.knobs.max_drift_percent;
         let pace_percent = world.rng().random_range(100 - drift..=100 + drift);
         let (world, hardware) = (world.clone(), hardware.clone());
         let (gauge, names, questions) = Default::default();
-        Arc::new(Self { world, hardware, me, boot, started, pace_percent, gauge, names, questions })
+        Arc::new(Self { world, hardware, me, boot, started, pace_percent, gauge, time, names, questions })
+    }
+
+    fn awake(&self) -> Millis {
+        self.conditions().awake(self.world.elapsed())
+    }
+
+    pub fn uptime(&self) -> Millis {
+        self.awake() - self.conditions().booted_at
+    }
+
+    pub fn reading(&self) -> Reading {
+        self.conditions().reading(self.world.elapsed(), self.boot, self.started)
     }
 
     /// See [`tidewell_control::Activity::strain`]. `None` where it is not simulated.
@@ -80,12 +104,8 @@ impl Backend for Port {
     }
 
     fn now(&self) -> Now {
-        let (elapsed, conditions) = (self.world.elapsed(), self.conditions());
-        Now {
-            mono: (elapsed - self.started) * self.pace_percent / 100 + conditions.aged,
-            wall: (EPOCH_MS + elapsed).saturating_add_signed(conditions.clock_error_ms),
-            ..Now::default()
-        }
+        let mono = (self.awake() - self.started) * self.pace_percent / 100 + self.conditions().aged;
+        Now { mono, ..self.reading().judged_by(self.time.lock().verdict()) }
     }
 
     fn name_of(&self, node: NodeId) -> Option<Name> {

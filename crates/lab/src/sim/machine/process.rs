@@ -11,9 +11,10 @@ use tidewell_control::{Atlas, Member, MemberAction};
 use tidewell_gateway::{Backend, Gateway, TokenKey};
 use tidewell_model::cluster::NodeInfo;
 use tidewell_model::wire::Label;
-use tidewell_model::{Millis, Name, NodeId, mark};
+use tidewell_model::{Message, Millis, Name, NodeId, mark};
 use tidewell_node::cores::handover::Handover;
 use tidewell_node::cores::routing::{is_for_duty, route};
+use tidewell_node::cores::time::{self, Comparison, Reading};
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -41,6 +42,7 @@ pub struct Process {
     asked: Option<(u64, Asker)>,
     duty: Duty,
     handover: Option<Handover>,
+    compares_at: Millis,
 }
 
 impl Process {
@@ -51,7 +53,7 @@ impl Process {
         disk: &Disk,
         seeds: &[NodeId],
     ) -> Self {
-        let port = Port::new(world, hardware, info.id());
+        let port = Port::new(world, hardware, info, *hardware.note.lock());
         let boot = port.boot;
         let config = tidewell_gateway::Config {
             boot,
@@ -81,6 +83,7 @@ impl Process {
             asked: None,
             duty,
             handover: None,
+            compares_at: 0,
         }
     }
 
@@ -113,16 +116,37 @@ impl Process {
             if self.port.conditions().stopping && self.has_handed_over() {
                 return tracing::info!("stopped");
             }
+            self.keep_time();
             let worked = self.duty.work();
             self.note_marks();
             let Ok(wake_at) = worked else { return tracing::info!("a write failed") };
             drop(span);
-            let wake_at = self.dialling.iter().map(|(at, ..)| *at).fold(wake_at, Millis::min);
+            let wake_at =
+                self.dialling.iter().map(|(at, ..)| *at).fold(wake_at.min(self.compares_at), Millis::min);
             alarm.wait(wake_at, |context| inputs.poll_recv_many(context, &mut batch, usize::MAX)).await;
             if self.port.conditions().paused {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    fn compare_clocks(&self, act: impl FnOnce(&mut Comparison, Reading)) {
+        let (mut time, reading) = (self.port.time.lock(), self.port.reading());
+        act(&mut time, reading);
+        time.advance(reading).into_iter().for_each(|(to, it)| self.port.send(to, Message::Time(it)));
+    }
+
+    fn keep_time(&mut self) {
+        let (now, reading) = (self.port.world.elapsed(), self.port.reading());
+        if now < self.compares_at && !self.port.time.lock().has_jumped(reading) {
+            return;
+        }
+        self.compares_at = now + time::TICK;
+        tracing::debug!(time = ?self.port.now());
+        self.compare_clocks(|time, _| time.set_fenced(self.member.atlas().fenced_stores()));
+        let (note, mut kept) =
+            (self.port.time.lock().note(reading, self.port.uptime()), self.port.hardware.note.lock());
+        *kept = note.filter(|note| self.saved_map.is_some() && note.supersedes(*kept)).or(*kept);
     }
 
     fn has_handed_over(&mut self) -> bool {
@@ -164,7 +188,14 @@ impl Process {
 
     fn take_in(&mut self, input: Input) {
         match input {
+            Input::Message(from, Message::Time(message)) => {
+                self.compare_clocks(|time, reading| time.receive(reading, from, message));
+            }
             Input::Message(from, ref message) if is_for_duty(Label::of(message)) => {
+                if matches!(message, Message::Replica(_)) && self.port.time.lock().lacks_answers() {
+                    let question = self.port.time.lock().on_contact(self.port.reading(), from);
+                    question.into_iter().for_each(|it| self.port.send(from, Message::Time(it)));
+                }
                 self.member.contacted_by(self.port.now().mono, from);
                 self.duty.take_in(input);
             }
@@ -190,6 +221,7 @@ impl Process {
             }
             MemberAction::Map(change) => {
                 self.gateway.on_map(&change);
+                self.compare_clocks(|time, _| time.on_map(&change));
                 self.duty.on_map(&change);
                 self.port.names.lock().extend(change.nodes.into_iter().map(|info| (info.id(), info.name)));
             }

@@ -161,6 +161,13 @@ impl Knobs {
         }
     }
 
+    /// Clocks that jump and miss suspends all the time, often among enough machines for two to be wrong.
+    pub fn with_wrong_clocks(rng: &mut impl Rng) -> Self {
+        let drawn = Self::draw(rng);
+        let faults = [&drawn.faults[..], &[(Kind::ClockJump, one_of(rng, [5, 20]))]].concat();
+        Self { stores: one_of(rng, [3, 5]), faults, ..drawn }
+    }
+
     /// The defaults of real nodes, on a fast network.
     pub fn of_a_fleet(rng: &mut impl Rng) -> Self {
         let replica = tidewell_replica::Config::new(tidewell_model::NodeId(0), 0, 0);

@@ -21,6 +21,14 @@ impl<T> Group<T> {
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
             return self.collect(context);
         }
+        // A follower that was waited for may have fallen behind.
+        self.store_agreed(context, 0);
+        if self.is_time_refuted(context) {
+            tracing::warn!(group = self.id, why = "another copy's clock is ahead", "stepping down");
+            mark!("a leader steps down because its time is refuted");
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            return self.collect(context);
+        }
         let Some(leadership) = &mut self.leadership else { return };
         let heard = leadership.reached_by_quorum(&self.record.layout, |follower| follower.heard);
         let (synced, committed) = (self.raft.raft_log.persisted, self.raft.raft_log.committed);

@@ -10,6 +10,7 @@ use raft::{Progress, StateRole};
 use tidewell_model::storage::HashRange;
 use tidewell_model::{Millis, NodeId, mark};
 
+use super::agreement::{Claim, Echoes};
 use super::slow_disk::DiskWatch;
 use super::{Election, Group, MAX_APPENDS_IN_FLIGHT};
 use crate::command::{Reshape, RowWriter};
@@ -51,6 +52,7 @@ pub(super) struct Follower {
     pub kept_up_at: Millis,
     /// A map of this generation or a later one names it, unless it has retired.
     pub mapped_from: u64,
+    pub echoes: Echoes,
 }
 
 pub(super) struct Handover {
@@ -69,6 +71,7 @@ pub(crate) struct Leadership<T> {
     pub is_delegated: bool,
     /// What they have handed in since the last entry.
     handed_in: Vec<Bytes>,
+    claim: Option<Claim>,
     /// A split that waits for their last rows.
     pub(super) split: Option<Reshape>,
     pub holds: Holds<T>,
@@ -116,6 +119,7 @@ impl<T> Leadership<T> {
                     matched: 0,
                     lag: 0,
                     kept_up_at: 0,
+                    echoes: Echoes::default(),
                     mapped_from: if layout.contenders().any(|it| it == node) { 0 } else { layout.generation },
                 });
             }
@@ -188,6 +192,7 @@ impl<T> Group<T> {
                 pending: Pending::default(),
                 is_delegated: false,
                 handed_in: Vec::new(),
+                claim: None,
                 split: None,
                 holds: Holds::new(),
                 brake: Brake::default(),
@@ -224,7 +229,13 @@ impl<T> Group<T> {
     }
 
     /// Gives the item back unless the group is delegated.
-    pub fn hand_in(&mut self, context: &mut Context<T>, parts: Vec<Bytes>, item: T) -> Result<(), T> {
+    pub fn hand_in(
+        &mut self,
+        context: &mut Context<T>,
+        parts: Vec<Bytes>,
+        claim: Option<Claim>,
+        item: T,
+    ) -> Result<(), T> {
         if !self.leadership.as_ref().is_some_and(|it| it.is_delegated) {
             return Err(item);
         }
@@ -233,7 +244,9 @@ impl<T> Group<T> {
             if gathered > 0 && gathered + part.len() > FULL_ENTRY_BYTES {
                 self.propose_writes(context, true);
             }
-            self.led().handed_in.push(part);
+            let led = self.led();
+            led.handed_in.push(part);
+            led.claim = claim.map(|claim| claim.and(led.claim)).or(led.claim);
         }
         self.led().holds.push(item);
         self.mark_dirty(context);
@@ -252,7 +265,8 @@ impl<T> Group<T> {
     /// Makes one entry of what was written since the last, and gates what was held.
     pub(super) fn propose_writes(&mut self, context: &mut Context<T>, must: bool) {
         let last = self.log().last().index;
-        let Some(Leadership { pending, handed_in, holds, brake, round, .. }) = &mut self.leadership else {
+        let Some(Leadership { pending, handed_in, claim, holds, brake, round, .. }) = &mut self.leadership
+        else {
             return;
         };
         if pending.open_bytes() > 0 && !must && pending.sealed_count() >= MAX_ENTRIES_IN_FLIGHT {
@@ -263,6 +277,9 @@ impl<T> Group<T> {
             holds.gate(last, None);
             let data = joined(std::mem::take(handed_in));
             brake.spend(data.len());
+            if let Some(claim) = claim.take() {
+                self.await_agreement(context, claim);
+            }
             self.propose(context, data);
         } else if holds.has_ungated() {
             holds.gate(last, Some(*round + 1));

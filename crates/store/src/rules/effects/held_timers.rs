@@ -1,47 +1,68 @@
-//! Timers that were set while the time was in doubt. No date would be both safe and timely for them, so they are held:
-//! they go by their space's stopwatch, which may lose time but gains none, and get a date once the time is known.
+//! Timers whose event's time has yet to be checked. No date would be both safe and timely for them, so they are held:
+//! they go by their space's stopwatch, which may lose time but gains none. They get a date once the time is known from
+//! clocks that were read after they were set.
 
-use tidewell_model::{Millis, Now};
+use tidewell_model::{Millis, Now, UnixMs, mark};
 
-use crate::format::Stopwatch;
-use crate::format::rows::{HELD, TIMER_KEYS, TIMERS};
+use crate::format::rows::{HELD, NamedTimer, Stamp, TIMER_KEYS, TIMERS, TimerKey};
+use crate::format::{Batch, Stopwatch};
 use crate::problem::Result;
 use crate::rules::Edit;
 
+/// Two readings of a machine's clocks are not quite at once.
+const JITTER: Millis = 50;
+
+/// Keeps timers in the order of their events' times and delays, and under the same ids, unless a clock has moved.
+pub(super) fn unless_moved(expected: UnixMs, measured: UnixMs) -> UnixMs {
+    if expected.abs_diff(measured) <= JITTER { expected } else { measured }
+}
+
 impl Edit<'_> {
-    /// A new leader goes on from the last reading that was written.
-    fn read_stopwatch(&self) -> Stopwatch {
-        let (leadership, Now { mono, wall, .. }) = (self.setting.leadership, self.setting.now);
-        let new = Stopwatch { leadership, mono, wall, reading: 0, next: Millis::MAX };
-        let last = self.header.stopwatch.unwrap_or(new);
-        let passed = if last.leadership == leadership { mono.saturating_sub(last.mono) } else { 0 };
-        Stopwatch { reading: last.reading + passed, next: last.next, ..new }
+    fn all_held_timers(&self) -> Batch {
+        Batch { last_timer: self.header.last_timer, held_by: self.setting.now.moment.ms }
     }
 
-    /// Returns what stands for the date in the timer's key.
-    pub(super) fn hold_for(&mut self, delay: Millis) -> u64 {
+    /// It starts at the time of day. Another process goes on from the last reading that was written.
+    fn read_stopwatch(&self) -> Stopwatch {
+        let (now @ Now { moment, wall, .. }, batch) = (self.setting.now, self.all_held_timers());
+        let new = Stopwatch { read_at: moment, wall, reading: wall, next: Millis::MAX, batch };
+        let last = self.header.stopwatch.unwrap_or(new);
+        let passed = moment.since(last.read_at);
+        // A batch that kept growing while the clocks are being read would never be checked.
+        let is_closed = passed.is_some() && now.checked_until().is_some_and(|until| until < moment.ms);
+        let batch = if is_closed { last.batch } else { batch };
+        Stopwatch { reading: last.reading + passed.unwrap_or(0), next: last.next, batch, ..new }
+    }
+
+    /// Returns what stands for the date in the key of the newest timer.
+    pub(super) fn hold(&mut self, start: Stamp, delay: Millis) -> u64 {
         let stopwatch = self.read_stopwatch();
-        let due = stopwatch.reading.saturating_add(delay).min(HELD);
+        let began = stopwatch.reading.saturating_sub(start.age(self.setting.now).unwrap_or(0));
+        let due = unless_moved(start.at, began).saturating_add(delay).min(HELD);
         self.header.stopwatch = Some(Stopwatch { next: stopwatch.next.min(due), ..stopwatch });
         HELD + due
     }
 
-    /// Fires those that are due, and dates the others if the time is known, as far as `budget` goes.
+    /// Fires those that are due, and dates those that are checked, as far as `budget` goes.
     pub fn tend_held_timers(&mut self, budget: &mut usize) -> Result<()> {
         if self.header.stopwatch.is_none() {
             return Ok(());
         }
-        let stopwatch = self.read_stopwatch();
-        let (now, reading) = (self.setting.now, HELD + stopwatch.reading);
-        let last = if now.doubt.is_wide() { reading } else { u64::MAX };
-        let (mut due, next) = self.take_timers(HELD + stopwatch.next, last, budget)?;
-        self.header.stopwatch = next.map(|next| Stopwatch { next: next - HELD, ..stopwatch });
+        let (stopwatch @ Stopwatch { batch, .. }, now) = (self.read_stopwatch(), self.setting.now);
+        let (reading, is_checked) = (HELD + stopwatch.reading, Some(batch.held_by) <= now.checked_until());
+        let span = HELD + stopwatch.next..=if is_checked { u64::MAX } else { reading };
+        let is_wanted = |(at, number): TimerKey| at <= reading || number <= batch.last_timer;
+        let (mut due, next) = self.take_timers(span, is_wanted, budget)?;
+        let batch = if is_checked && *budget > 0 { self.all_held_timers() } else { batch };
+        self.header.stopwatch = next.map(|next| Stopwatch { next: next - HELD, batch, ..stopwatch });
         for (held @ (at, number), timer) in due.split_off(due.partition_point(|&((at, _), _)| at <= reading))
         {
-            let dated = (self.date_after(now.latest(), at - reading), number);
-            self.put(&TIMERS, &dated, &timer);
-            if let Some(name) = self.take_name(held, &timer)? {
-                self.put(&TIMER_KEYS, &name, &dated);
+            mark!("a held timer gets its date");
+            let timer_key = (self.date(unless_moved(at - HELD, now.latest() + (at - reading))), number);
+            self.put(&TIMERS, &timer_key, &timer);
+            if let Some((name, deadline)) = self.take_name(held, &timer)? {
+                let deadline = deadline.map(|(start, delay)| (Stamp::exactly(start.bounds(now).1), delay));
+                self.put(&TIMER_KEYS, &name, &NamedTimer { timer_key, deadline });
             }
         }
         self.take_up(due)

@@ -1,4 +1,4 @@
-//! A handler's effects: `timers`, `held_timers`, `unknown_time`, `outbox` and `deliver` for sends,
+//! A handler's effects: `timers`, `held_timers`, `stamps`, `unknown_time`, `outbox` and `deliver` for sends,
 //! and `http`, `responses` and `secrets` for requests.
 
 mod deliver;
@@ -7,5 +7,6 @@ pub mod http;
 pub mod outbox;
 mod responses;
 pub mod secrets;
+mod stamps;
 mod timers;
 mod unknown_time;

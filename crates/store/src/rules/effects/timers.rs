@@ -7,14 +7,17 @@
 //! late, so the event must also have been accepted by the time that the timer was due.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use tidewell_model::event::{Event, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Parcel;
 use tidewell_model::{Json, Millis, Name, Seq, Text, UnixMs, mark};
 
+use super::held_timers::unless_moved;
 use crate::format::rows::{
-    DUE_TIMERS, DueTimer, HELD, ORPHANS, Orphans, TIMER_KEYS, TIMERS, Timer, TimerKey, timer_name,
+    DUE_TIMERS, DueTimer, HELD, NamedTimer, ORPHANS, Orphans, Stamp, TIMER_KEYS, TIMERS, Timer, TimerKey,
+    timer_name,
 };
 use crate::format::{Span, decode, name_in, number_in, pair_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -28,27 +31,33 @@ const BYTES_PER_STEP: usize = 4_096;
 const MARKER_STREAM: &str = "(timers)";
 
 type Taken = Vec<(TimerKey, Timer)>;
+type TakenName = ((Name, (u8, Text)), Option<(Stamp, Millis)>);
 
 impl Edit<'_> {
     /// It falls due once `delay` has surely passed since `cause` was accepted.
     pub(in crate::rules) fn set_timer(&mut self, cause: &Event, delay: Millis, timer: &Timer) {
-        let (now, Event { doubt, accepted_at, .. }) = (self.setting.now, cause);
-        let due = if doubt.is_wide() && now.doubt.is_wide() {
-            self.hold_for(delay)
-        } else {
-            // It was accepted before now, which may be better known by this time.
-            let start = now.latest().clamp(doubt.floor(*accepted_at), doubt.ceiling(*accepted_at));
-            self.date_after(start, delay)
-        };
+        let (now, mut start) = (self.setting.now, Stamp::of(cause));
         self.header.last_timer += 1;
         self.header.timers += 1;
-        let number = self.header.last_timer;
-        self.put(&TIMERS, &(due, number), timer);
-        self.put(
-            &TIMER_KEYS,
-            &(timer.sender.clone(), timer_name(timer.key.as_ref(), number)),
-            &(due, number),
-        );
+        self.needs_all_clocks |= timer.key.is_some() && now.unchecked_from.is_some();
+        let age = start.age(now).unwrap_or(0);
+        let began = if start.moment.is_none() && !start.doubt.is_wide() {
+            Some(start.doubt.latest(start.at))
+        } else {
+            let is_checked = Some(now.moment.ms - age) <= now.checked_until();
+            is_checked.then(|| unless_moved(start.at, now.latest().saturating_sub(age)))
+        };
+        let due = match began {
+            Some(began) => {
+                start = Stamp::exactly(start.bounds(now).1);
+                self.date(began.saturating_add(delay))
+            }
+            None => self.hold(start, delay),
+        };
+        let timer_key @ (_, number) = (due, self.header.last_timer);
+        let named = NamedTimer { timer_key, deadline: timer.key.is_some().then_some((start, delay)) };
+        self.put(&TIMERS, &timer_key, timer);
+        self.put(&TIMER_KEYS, &(timer.sender.clone(), timer_name(timer.key.as_ref(), number)), &named);
     }
 
     /// Frees the key. A timer that was due before `cause` was accepted goes on under its number.
@@ -56,34 +65,36 @@ impl Edit<'_> {
         if self.header.timers == 0 {
             return Ok(());
         }
-        let name = (cause.program.clone(), timer_name(Some(key), 0));
-        let Some(timer_key @ (due, number)) = absent_if_malformed(self.get(&TIMER_KEYS, &name))? else {
+        let (name, now) = ((cause.program.clone(), timer_name(Some(key), 0)), self.setting.now);
+        let Some(NamedTimer { timer_key, deadline }) = absent_if_malformed(self.get(&TIMER_KEYS, &name))?
+        else {
             return Ok(());
         };
         self.delete(&TIMER_KEYS, &name);
-        // One whose time is unknown has no floor, and was accepted only because it is in time.
-        if cause.doubt.floor(cause.accepted_at) <= due {
+        self.needs_all_clocks |= now.unchecked_from.is_some();
+        if Stamp::of(cause).is_within(deadline.unwrap_or((Stamp::exactly(timer_key.0), 0)), now) {
             return self.delete_timer(timer_key);
         }
-        self.put(&TIMER_KEYS, &(name.0, timer_name(None, number)), &timer_key);
+        self.put(
+            &TIMER_KEYS,
+            &(name.0, timer_name(None, timer_key.1)),
+            &NamedTimer { timer_key, deadline: None },
+        );
         Ok(())
     }
 
-    /// Deletes the name that stands for this timer. `None` if none does, since it has been cancelled.
-    pub(super) fn take_name(
-        &mut self,
-        timer_key: TimerKey,
-        timer: &Timer,
-    ) -> Result<Option<(Name, (u8, Text))>> {
+    /// Deletes the name that stands for this timer, and returns it with its deadline. `None` if none does, since it has
+    /// been cancelled.
+    pub(super) fn take_name(&mut self, timer_key: TimerKey, timer: &Timer) -> Result<Option<TakenName>> {
         for key in timer.key.iter().map(Some).chain([None]) {
             let name = (timer.sender.clone(), timer_name(key, timer_key.1));
-            let is_its_own = match self.get(&TIMER_KEYS, &name) {
-                Err(Problem::Malformed(_)) => true,
-                named => named? == Some(timer_key),
+            let own = match self.get(&TIMER_KEYS, &name) {
+                Err(Problem::Malformed(_)) => Some(NamedTimer { timer_key, deadline: None }),
+                named => named?.filter(|named| named.timer_key == timer_key),
             };
-            if is_its_own {
+            if let Some(NamedTimer { deadline, .. }) = own {
                 self.delete(&TIMER_KEYS, &name);
-                return Ok(Some(name));
+                return Ok(Some((name, deadline)));
             }
         }
         Ok(None)
@@ -101,7 +112,7 @@ impl Edit<'_> {
             &TIMER_KEYS,
             &Span::under(program).after(after.as_deref().as_ref()),
             |key, row| {
-                found.push((key.to_vec(), decode::<TimerKey>(row)));
+                found.push((key.to_vec(), decode::<NamedTimer>(row).map(|named| named.timer_key)));
                 *budget = budget.saturating_sub(1);
                 orphans.cursor = (*budget == 0).then(|| key.to_vec());
                 Ok(*budget > 0)
@@ -122,8 +133,8 @@ impl Edit<'_> {
         Ok(())
     }
 
-    pub(super) fn date_after(&mut self, start: UnixMs, delay: Millis) -> UnixMs {
-        let due = start.saturating_add(delay).min(HELD - 1);
+    pub(super) fn date(&mut self, due: UnixMs) -> UnixMs {
+        let due = due.min(HELD - 1);
         self.look_at_timers_by(due);
         due
     }
@@ -136,6 +147,9 @@ impl Edit<'_> {
     pub(in crate::rules) fn cancel_timer_at(&mut self, timer_key: TimerKey) -> Result<Seq> {
         let fate = if timer_key.0 < HELD { "fallen due" } else { "fallen due, or got a date and a new id" };
         let gone = || Problem::not_found(format!("the space has no such timer: it may have {fate}"));
+        // A held timer's date is the one that it was listed with, unless a clock has moved.
+        let is_dated = timer_key.0 >= HELD && self.stored.get(&TIMERS, &timer_key)?.is_none();
+        let timer_key = if is_dated { (timer_key.0 - HELD, timer_key.1) } else { timer_key };
         let timer = self.stored.get(&TIMERS, &timer_key)?.ok_or_else(gone)?;
         self.take_name(timer_key, &timer)?;
         self.delete_timer(timer_key)?;
@@ -162,7 +176,7 @@ impl Edit<'_> {
     /// Fires the timers that are due, and deletes those of removed programs, as far as `budget` goes.
     pub fn fire_timers(&mut self, now: UnixMs, budget: &mut usize) -> Result<()> {
         if let Some(floor) = self.header.next_timer {
-            let (due, next) = self.take_timers(floor, now, budget)?;
+            let (due, next) = self.take_timers(floor..=now, |_| true, budget)?;
             self.header.next_timer = next.filter(|&at| at < HELD);
             self.take_up(due)?;
         }
@@ -174,21 +188,23 @@ impl Edit<'_> {
         removed.into_iter().try_for_each(|(program, orphans)| self.delete_orphans(&program, orphans, budget))
     }
 
-    /// Deletes the rows of the timers that are due from `first` to `last`. Also returns when the next is due.
+    /// Deletes the rows of the wanted timers that are due in that span. Also returns when the next is due.
     pub(super) fn take_timers(
         &mut self,
-        first: u64,
-        last: u64,
+        span: RangeInclusive<u64>,
+        is_wanted: impl Fn(TimerKey) -> bool,
         budget: &mut usize,
     ) -> Result<(Taken, Option<u64>)> {
         let (mut rows, mut next) = (Vec::new(), None);
-        self.stored.scan(&TIMERS, &Span::all().from(&first), |key, row| {
-            next = number_in(key).filter(|&at| at > last || *budget == 0);
-            if next.is_none() {
+        self.stored.scan(&TIMERS, &Span::all().from(span.start()), |key, row| {
+            let is_past = number_in(key).is_some_and(|at| at > *span.end() || *budget == 0);
+            if is_past || pair_in(key).is_some_and(|key| !is_wanted(key)) {
+                next = next.or(number_in(key));
+            } else {
                 *budget = budget.saturating_sub(1 + row.len() / BYTES_PER_STEP);
                 rows.push((key.to_vec(), TIMERS.decode(row)));
             }
-            Ok(next.is_none())
+            Ok(!is_past)
         })?;
         let mut taken = Vec::new();
         for (key, timer) in rows {

@@ -33,6 +33,7 @@ pub(super) fn stand_in(space: &Name, seq: Seq) -> Event {
         key: None,
         accepted_at: 0,
         doubt: Doubt::NONE,
+        moment: None,
         // A real event starts at 1.
         attempt: 0,
         hops: Hops::NONE,
@@ -68,6 +69,7 @@ impl Edit<'_> {
             key: None,
             accepted_at: self.setting.now.wall,
             doubt: self.setting.now.doubt,
+            moment: self.setting.now.unchecked_moment(),
             attempt: 1,
             hops: Hops::NONE,
             reply_to: None,

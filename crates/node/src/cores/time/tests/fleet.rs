@@ -6,19 +6,22 @@ use std::ops::Range;
 use tidewell_model::cluster::{MapChange, NodeInfo, Role, TimeMessage};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
+use tidewell_model::time::Origin;
 use tidewell_model::{Doubt, Millis, Name, NodeId, Now, Proven};
 
-use crate::clock::{Origin, Reading};
-use crate::timekeeping::comparison::Comparison;
+use crate::cores::time::{Comparison, Note, Reading, TICK};
 
 pub const HOUR: i64 = 3_600_000;
 const STEP: Millis = 50;
-const TICK: Millis = crate::timekeeping::TICK.as_millis() as Millis;
 
 #[derive(Default)]
 pub struct Machine {
     node: Option<Comparison>,
+    starts: u32,
     mono: Millis,
+    /// `None` while it has no power.
+    uptime: Option<Millis>,
+    note: Option<Note>,
     /// How far its wall clock is ahead.
     pub error: i64,
     /// How long a message to it takes.
@@ -39,6 +42,8 @@ pub struct Fleet {
     pub groups: Vec<Range<usize>>,
     pub fenced: Range<usize>,
     pub sent: usize,
+    /// The pairs of nodes of which one has ever dialled the other.
+    pub links: BTreeSet<(usize, usize)>,
     /// Senders, and the receivers that they do not reach.
     pub cut: BTreeSet<(usize, usize)>,
     /// With the time of its arrival, and its receiver.
@@ -66,6 +71,7 @@ impl Fleet {
             groups: Vec::from_iter(std::iter::once(0..stores)),
             fenced: 0..0,
             sent: 0,
+            links: BTreeSet::new(),
             cut: BTreeSet::new(),
             in_flight: Vec::new(),
         }
@@ -82,10 +88,14 @@ impl Fleet {
         for node in nodes {
             (self.machines[node].mono, self.machines[node].paused_until) = (0, 0);
             self.in_flight.retain(|&(_, to, _)| to != node);
-            let mut comparison =
-                Comparison::new(self.infos[node].clone(), self.reading(node), (self.sent as u64) << 32);
+            self.machines[node].starts += 1;
+            let mut comparison = Comparison::new(self.infos[node].clone(), self.reading(node));
+            let uptime = *self.machines[node].uptime.get_or_insert(0);
+            if let Some(note) = self.machines[node].note {
+                comparison.recall(note, self.reading(node), uptime);
+            }
             comparison.advance(self.reading(node));
-            comparison.holders.fenced = self.ids(&self.fenced).into_iter().collect();
+            comparison.set_fenced(self.ids(&self.fenced).into_iter());
             comparison.on_map(&self.map());
             self.machines[node].node = Some(comparison);
         }
@@ -105,14 +115,19 @@ impl Fleet {
         MapChange { nodes: self.infos.clone(), routes, control, ..MapChange::default() }
     }
 
-    /// Has a call come to the node, and returns how long it waits for the time to be confirmed.
-    pub fn call(&mut self, node: usize) -> Millis {
-        let (came_at, poll) = (self.time, self.machines[node].node.as_mut().unwrap().confirmation.want());
-        while self.machines[node].node.as_ref().unwrap().confirmation.closed() < poll {
-            assert!(self.time < came_at + 10_000, "a call waits for ever");
+    /// Returns how long it takes until a timer that is set now gets its date, which must not be early.
+    pub fn set_timer(&mut self, node: usize) -> Millis {
+        let (set_at, moment) = (self.time, self.reading(node).mono);
+        while self.now(node).unwrap().checked_until() < Some(moment) {
+            assert!(self.time < set_at + 30_000, "a timer is held for ever");
             self.pass(STEP);
         }
-        self.time - came_at
+        self.makes_no_timer_early(node);
+        self.time - set_at
+    }
+
+    pub fn cut_power(&mut self, nodes: Range<usize>) {
+        self.machines[nodes].iter_mut().for_each(|machine| (machine.node, machine.uptime) = (None, None));
     }
 
     pub fn kill(&mut self, nodes: Range<usize>) {
@@ -130,8 +145,8 @@ impl Fleet {
     }
 
     pub fn reading(&self, node: usize) -> Reading {
-        let Machine { mono, error, .. } = self.machines[node];
-        Reading { mono, own: (self.time - mono) as i64 + error }
+        let Machine { starts, mono, error, .. } = self.machines[node];
+        Reading { line: starts << 16, mono, own: (self.time - mono) as i64 + error }
     }
 
     /// `None` if it is down.
@@ -181,6 +196,7 @@ impl Fleet {
         for _ in 0..span / STEP {
             self.time += STEP;
             self.machines.iter_mut().for_each(|machine| machine.mono += STEP);
+            self.machines.iter_mut().flat_map(|machine| &mut machine.uptime).for_each(|it| *it += STEP);
             let is_awake = Vec::from_iter(self.machines.iter().map(|it| it.paused_until <= self.time));
             let ticks = |&node: &usize| is_awake[node] && self.machines[node].mono.is_multiple_of(TICK);
             let mut queue = VecDeque::from_iter((0..ids.len()).filter(ticks).map(|node| (node, None)));
@@ -196,13 +212,17 @@ impl Fleet {
                 for (to, message) in comparison.advance(reading) {
                     self.sent += 1;
                     let (to, mail) = (ids.binary_search(&to).unwrap(), (ids[node], message));
+                    self.links.insert((node.min(to), node.max(to)));
                     match self.machines[to].delay {
                         _ if self.cut.contains(&(node, to)) => {}
                         0 if is_awake[to] => queue.push_back((to, Some(mail))),
                         delay => self.in_flight.push((self.time + delay, to, mail)),
                     }
                 }
-                self.machines[node].last_read = reading.own;
+                let machine = &mut self.machines[node];
+                let note = machine.node.as_ref().unwrap().note(reading, machine.uptime.unwrap());
+                let is_kept = |note: &Note| self.infos[node].role.stores() && note.supersedes(machine.note);
+                (machine.note, machine.last_read) = (note.filter(is_kept).or(machine.note), reading.own);
                 check(self, node);
             }
         }

@@ -1,15 +1,6 @@
-//! Keeps a minority of wrong clocks from firing timers early, and from refusing fresh keys and tokens.
-//!
-//! A node compares its clock with other machines' (`comparison`), and its [`Clock`] goes by the verdict.
-//! Calls that take the time wait until that has been confirmed (`confirmation`).
+//! Drives a node's [`Comparison`] of clocks, has its [`Clock`] go by the verdict, and tells the operator of trouble.
 
-mod comparison;
-mod confirmation;
-mod holders;
-mod round;
-#[cfg(test)]
-mod tests;
-
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -18,59 +9,44 @@ use parking_lot::Mutex;
 use tidewell_model::cluster::{MapChange, NodeInfo, TimeMessage};
 use tidewell_model::{Message, Millis, NodeId, Now, Proven};
 
-use self::comparison::{Comparison, SILENCE};
-use crate::clock::{Clock, Reading, agree};
+use crate::clock::{Clock, uptime};
+use crate::cores::time::{Comparison, Reading, SILENCE, TICK, agree};
 use crate::switchboard::Switchboard;
 
-const TICK: Duration = Duration::from_millis(250);
-/// How long lanes wait for the others' clocks after this machine's has jumped. Most answer within a round trip.
-const PATIENCE: Millis = 500;
 /// A doubt that may come from a start or a slow link is logged only once it has lasted this long.
 const LONG_DOUBT: Millis = 30_000;
+const NOTE_FILE: &str = "time";
 
 pub(crate) struct Timekeeper {
     clock: Clock,
     comparison: Mutex<Comparison>,
     /// A copy, which spares each delivery the lock.
     lacks_answers: AtomicBool,
+    note_file: Option<PathBuf>,
 }
 
 impl Timekeeper {
-    pub fn new(me: NodeInfo, clock: Clock) -> Self {
-        let comparison = Mutex::new(Comparison::new(me, clock.read(), rand::random()));
-        Self { clock, comparison, lacks_answers: AtomicBool::new(false) }
+    /// A store keeps its note in its data folder. One that cannot be read counts as none.
+    pub fn new(me: NodeInfo, clock: Clock, data: Option<&Path>) -> Self {
+        let note_file = data.filter(|_| me.role.stores()).map(|data| data.join(NOTE_FILE));
+        let mut comparison = Comparison::new(me, clock.read());
+        let note =
+            note_file.as_ref().and_then(|file| serde_json::from_slice(&std::fs::read(file).ok()?).ok());
+        note.into_iter().for_each(|note| comparison.recall(note, clock.read(), uptime()));
+        Self { clock, comparison: comparison.into(), lacks_answers: false.into(), note_file }
     }
 
     fn step(&self, switchboard: &Switchboard, act: impl FnOnce(&mut Comparison, Reading)) {
         let mut comparison = self.comparison.lock();
         let reading = self.clock.read();
-        let closed = comparison.confirmation.closed();
         act(&mut comparison, reading);
         let messages = comparison.advance(reading);
-        let has_closed_poll = comparison.confirmation.closed() != closed;
         self.clock.go_by(comparison.verdict());
         self.lacks_answers.store(comparison.lacks_answers(), Relaxed);
         drop(comparison);
-        if has_closed_poll {
-            switchboard.parts().duty.lanes.wake();
-        }
         if !messages.is_empty() {
             switchboard.send_now(messages.into_iter().map(|(to, it)| (to, Message::Time(it))).collect());
         }
-    }
-
-    /// Returns the poll that a call which has just come must wait for.
-    pub fn poll(&self, switchboard: &Switchboard) -> u64 {
-        let mut poll = 0;
-        // Without other machines there is nothing to wait for.
-        if self.comparison.lock().verdict().is_some() {
-            self.step(switchboard, |comparison, _| poll = comparison.confirmation.want());
-        }
-        poll
-    }
-
-    pub fn has_closed(&self, poll: u64) -> bool {
-        poll <= self.comparison.lock().confirmation.closed()
     }
 
     pub fn on_map(&self, switchboard: &Switchboard, change: &MapChange) {
@@ -78,13 +54,12 @@ impl Timekeeper {
     }
 
     pub fn set_fenced(&self, stores: impl Iterator<Item = NodeId>) {
-        self.comparison.lock().holders.fenced = stores.collect();
+        self.comparison.lock().set_fenced(stores);
     }
 
-    /// A question that goes ahead of all replies to this node is answered before the node's vote can be had.
     pub fn on_contact(&self, switchboard: &Switchboard, from: NodeId) {
         if self.lacks_answers.load(Relaxed) {
-            let question = self.comparison.lock().question_for(from, self.clock.read().mono);
+            let question = self.comparison.lock().on_contact(self.clock.read(), from);
             question.into_iter().for_each(|it| switchboard.send(from, Message::Time(it)));
         }
     }
@@ -103,7 +78,7 @@ impl Timekeeper {
             if self.comparison.lock().has_jumped(self.clock.read()) {
                 self.step(switchboard, |_, _| {});
             }
-            if self.comparison.lock().jumped_at().is_none_or(|at| now.mono > at + PATIENCE) {
+            if !self.comparison.lock().is_settling(now.mono) {
                 return now;
             }
             std::thread::sleep(Duration::from_millis(1));
@@ -114,9 +89,19 @@ impl Timekeeper {
 pub(crate) async fn keep_time(switchboard: Arc<Switchboard>) {
     let keeper = &switchboard.parts().timekeeper;
     let (mut was_wrong, mut was_in_doubt, mut sure_at) = (false, false, keeper.clock.read().mono);
+    let mut kept = None;
     loop {
-        tokio::time::sleep(TICK).await;
+        tokio::time::sleep(Duration::from_millis(TICK)).await;
         keeper.step(&switchboard, |_, _| {});
+        let note = keeper.comparison.lock().note(keeper.clock.read(), uptime());
+        if let Some((note, file)) = note.filter(|note| note.supersedes(kept)).zip(keeper.note_file.clone()) {
+            kept = Some(note);
+            // A failure leaves an older note or none, and either is safe.
+            tokio::task::spawn_blocking(move || {
+                let next = file.with_extension("new");
+                std::fs::write(&next, serde_json::to_vec(&note)?).and_then(|()| std::fs::rename(next, file))
+            });
+        }
         let now = keeper.clock.now();
         let (own, origin) = (keeper.clock.read().own, now.wall as i64 - now.mono as i64);
         if !now.doubt.is_wide() {

@@ -1,12 +1,13 @@
 //! Random faults, under which most stores' clocks are right at all times.
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use tidewell_model::time::Origin;
 use tidewell_model::{Doubt, Millis, Proven};
 
 use super::fleet::{Fleet, HOUR};
-use crate::clock::{Origin, agree};
+use crate::cores::time::{Reading, agree};
 
-/// Nothing on a machine that missed a suspend shows it, so it can date timers wrongly until its next round is over.
+/// Nothing on a machine that missed a suspend shows it, so it believes its time until its sightings are too old.
 const UNNOTICED_FOR: Millis = 9_000;
 /// A clock that has been set right may count as wrong for a round.
 const ROUND: Millis = 3_500;
@@ -22,6 +23,8 @@ struct Run {
     /// For each machine, what its clock must show to hide a recent suspend, and until when that is excused.
     excuses: Vec<Vec<(Origin, Millis)>>,
     elapsed: Millis,
+    /// What each machine's monotonic clock showed at the last suspend.
+    suspended_at: Vec<Reading>,
 }
 
 impl Run {
@@ -30,7 +33,7 @@ impl Run {
         let stores = *[3, 3, 3, 4, 4, 5, 5, 6, 7, 9, 11, 16].choose(&mut random).unwrap();
         let fleet = Fleet::new(stores, random.random_range(0..3));
         let (wrong_until, excuses) = (vec![0; fleet.machines.len()], vec![Vec::new(); fleet.machines.len()]);
-        Self { seed, random, fleet, stores, wrong_until, excuses, elapsed: 0 }
+        Self { seed, random, fleet, stores, wrong_until, excuses, elapsed: 0, suspended_at: Vec::new() }
     }
 
     fn claim_wrong_clock(&mut self, node: usize) -> bool {
@@ -71,6 +74,7 @@ impl Run {
                 for (node, excuses) in self.excuses.iter_mut().enumerate() {
                     excuses.push((self.fleet.machines[node].last_read, self.elapsed + UNNOTICED_FOR));
                 }
+                self.suspended_at = (0..size).map(|node| self.fleet.reading(node)).collect();
                 self.fleet.suspend(HOUR, &missed_by);
             }
             12 => self.set_clock(node, 0),
@@ -86,7 +90,10 @@ impl Run {
             self.fleet.pass_checking(250, |fleet, node| {
                 let now = fleet.now(node).unwrap();
                 let hides = |&(own, until): &_| self.elapsed < until && agree(own, fleet.reading(node).own);
-                let is_aware = !self.excuses[node].iter().any(hides);
+                // Where commits do not check enough clocks, nothing excuses a node that says it has.
+                let is_checked = |at: &Reading| now.unchecked_from.and(now.checked_until()) >= Some(at.mono);
+                let is_aware = !self.excuses[node].iter().any(hides)
+                    || self.suspended_at.get(node).is_some_and(is_checked);
                 let is_early = fleet.fires_early(now) || (is_aware && fleet.dates_early(now));
                 assert!(!is_early, "seed {}: early on {node} at {}: {now:?}", self.seed, fleet.time);
                 // A cancel and the record of early tokens go by the earliest time, and a deletion by the reading.

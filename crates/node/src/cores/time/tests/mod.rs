@@ -25,15 +25,38 @@ impl Fleet {
 }
 
 #[test]
-fn the_questions_grow_with_the_number_of_machines_and_not_with_its_square() {
-    for (size, in_ten_seconds) in [(3, 3 * 2 * 2 * 10), (40, 40 * 42 - 78), (120, 120 * 42 - 78)] {
+fn a_node_asks_no_more_in_a_large_fleet_than_in_a_small_one() {
+    for (size, asked) in [(3, 2), (40, 4), (120, 4)] {
         let mut fleet = Fleet::running(size, 0);
         fleet.set_hours_ahead(size - 1..size, 2);
         fleet.pass_safely(5_000);
         fleet.sent = 0;
         fleet.pass_checking(10_000, |fleet, node| assert_eq!(fleet.now(node).unwrap().doubt, Doubt::NONE));
-        assert_eq!(fleet.sent, in_ten_seconds, "{size}");
+        // Each asks once a second, and now and then asks one back.
+        assert!((20..24).contains(&(fleet.sent / size / asked)), "{size}: {}", fleet.sent);
     }
+}
+
+#[test]
+fn pausing_any_three_of_sixty_adds_few_links_and_raises_no_doubt() {
+    for paused in
+        (0..60).step_by(6).flat_map(|it| [[it, it + 1, it + 2], [it + 3, (it + 22) % 60, (it + 41) % 60]])
+    {
+        let mut fleet = Fleet::running(60, 0);
+        let before = fleet.links.len();
+        paused.iter().for_each(|&node| fleet.machines[node].paused_until = u64::MAX);
+        fleet.pass_checking(15_000, |fleet, node| assert_eq!(fleet.now(node).unwrap().doubt, Doubt::NONE));
+        assert!(fleet.links.len() <= before + 30, "{paused:?}: {before}, {}", fleet.links.len());
+    }
+}
+
+#[test]
+fn a_node_that_hears_nobody_does_not_ask_everyone() {
+    let mut fleet = Fleet::running(120, 0);
+    fleet.kill(1..120);
+    fleet.links.clear();
+    fleet.pass_safely(120_000);
+    assert!(fleet.links.len() <= 30, "{}", fleet.links.len());
 }
 
 /// A jump may be a suspend that the others missed, so all doubt until they have asked again.
@@ -84,23 +107,51 @@ fn a_minority_of_the_machines_with_copies_misleads_no_node() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: timers wait although their shard has a majority")]
-fn known_issue_timers_wait_after_a_restart_while_most_machines_with_copies_are_down() {
-    let mut fleet = restarted(5, 2, &[0..3, 0..3, 2..5], 0..0);
-    fleet.pass_safely(60_000);
-    let fires = fleet.now(0).unwrap().floor() == fleet.time;
-    assert!(fires, "known issue: timers wait although their shard has a majority");
+/// Three of five machines are down, and the first shard has its majority on the other two.
+fn mostly_down() -> Fleet {
+    let mut fleet = restarted(5, 5, &[0..3, 0..3, 2..5], 0..0);
+    fleet.pass(10_000);
+    fleet.kill(2..5);
+    fleet.pass(60_000);
+    fleet
 }
 
 #[test]
-fn others_ask_for_the_many_when_their_helpers_die() {
+fn timers_fire_after_a_restart_while_most_machines_with_copies_are_down() {
+    for rebooted in [0..0, 0..1] {
+        let mut fleet = mostly_down();
+        fleet.kill(0..2);
+        fleet.cut_power(rebooted);
+        fleet.pass(60_000);
+        fleet.start(0..2);
+        fleet.pass_safely(1_000);
+        let now = fleet.now(0).unwrap();
+        assert_eq!((now.floor(), now.doubt.proven), (fleet.time, Proven::Earliest));
+    }
+}
+
+#[test]
+fn after_a_loss_of_power_there_timers_are_late_by_the_outage_whatever_the_clocks_show() {
+    for hours in [0, 25] {
+        let mut fleet = mostly_down();
+        fleet.cut_power(0..2);
+        fleet.pass(60_000);
+        fleet.set_hours_ahead(0..2, hours);
+        fleet.start(0..2);
+        fleet.pass_safely(60_000);
+        let late_by = fleet.time - fleet.now(0).unwrap().floor();
+        assert!((60_000..=70_000).contains(&late_by), "{late_by}");
+    }
+}
+
+#[test]
+fn others_are_asked_in_the_place_of_the_dead() {
     let mut fleet = Fleet::running(40, 0);
     fleet.kill(0..4);
     fleet.pass_safely(30_000);
     fleet.sent = 0;
     fleet.pass_checking(10_000, |fleet, _| fleet.all_are_sure_of(0));
-    assert_eq!(fleet.sent, 2_370);
+    assert!(fleet.sent <= 36 * (4 * 2 + 1) * 10, "{}", fleet.sent);
 }
 
 #[test]
@@ -346,37 +397,19 @@ fn a_node_with_no_other_machine_never_doubts() {
     fleet.all_are_sure_of(-3);
 }
 
+/// Among fewer machines each commit makes the check, which the simulator's `missed_suspend` shows.
 #[test]
-fn no_call_gets_the_time_of_a_clock_that_missed_a_suspend() {
-    for (size, missed, dead) in [(3, 1, 0), (3, 1, 1), (4, 1, 1), (5, 2, 0), (5, 2, 2), (9, 4, 0), (40, 4, 3)]
-    {
-        for moment in (0..5_000).step_by(250) {
+fn no_timer_is_dated_by_a_clock_that_missed_a_suspend() {
+    for (size, missed, dead) in [(5, 2, 0), (5, 2, 1), (9, 4, 0), (40, 4, 3)] {
+        for moment in (0..2_000).step_by(250) {
             let mut fleet = Fleet::running(size, 0);
             fleet.kill(size - dead..size);
             fleet.pass(moment);
             fleet.suspend(HOUR, &Vec::from_iter(0..missed));
-            fleet.call(0);
-            fleet.makes_no_timer_early(0);
+            fleet.dates_nothing_early(0, 15_000);
+            fleet.start(size - dead..size);
+            fleet.set_timer(0);
         }
-    }
-}
-
-/// The model sends a poll's questions only with the node's next tick.
-#[test]
-fn a_call_waits_for_no_round_beside_dead_machines_or_wrong_clocks() {
-    let mut fleets = vec![restarted(3, 1, &[0..1, 0..1], 1..3), restarted(21, 2, &[0..3, 0..3], 0..0)];
-    for (size, dead, wrong) in
-        [(1, 0, 0), (3, 1, 1), (3, 0, 1), (4, 2, 0), (5, 3, 0), (12, 5, 1), (40, 15, 2)]
-    {
-        let mut fleet = Fleet::running(size, 0);
-        fleet.kill(1..1 + dead);
-        fleet.set_hours_ahead(0..wrong, 2);
-        fleets.push(fleet);
-    }
-    for (case, mut fleet) in fleets.into_iter().enumerate() {
-        fleet.pass(20_000);
-        (0..20).for_each(|_| _ = fleet.call(0));
-        assert!((0..60).all(|_| fleet.call(0) <= 250), "{case}");
     }
 }
 
@@ -385,73 +418,73 @@ impl Fleet {
         self.cut.extend(from.flat_map(|other| [(node, other), (other, node)]));
     }
 
-    /// The first few calls may have to find out who answers.
-    #[track_caller]
-    fn calls_soon_wait_for_no_round(&mut self, node: usize) {
-        (0..3).for_each(|_| _ = self.call(node));
-        for pause in [0, 50, 700, 12_000] {
-            for _ in 0..30 {
-                assert!(self.call(node) <= 250, "of {}, after {pause} ms", self.machines.len());
-                self.pass(pause);
+    /// Of a timer that is set now, which may stay held.
+    fn dates_nothing_early(&mut self, node: usize, span: u64) {
+        let moment = self.reading(node).mono;
+        self.pass_checking(span, |fleet, _| {
+            if fleet.now(node).unwrap().checked_until() >= Some(moment) {
+                fleet.makes_no_timer_early(node);
             }
+        });
+    }
+
+    #[track_caller]
+    fn keeps_dating_timers(&mut self, node: usize) {
+        self.pass(20_000);
+        for pause in [0, 50, 700, 12_000].repeat(2) {
+            assert!(self.set_timer(node) <= 10_000, "of {}, after {pause} ms", self.machines.len());
+            self.pass(pause);
         }
     }
 }
 
 #[test]
-fn a_call_waits_for_no_round_at_a_store_that_reaches_few_of_many() {
+fn timers_get_dates_beside_dead_machines_or_wrong_clocks() {
+    let mut fleets = vec![restarted(3, 1, &[0..1, 0..1], 1..3), restarted(21, 2, &[0..3, 0..3], 0..0)];
+    for (size, dead, wrong) in [(1, 0, 0), (3, 0, 1), (4, 2, 0), (12, 5, 1), (40, 15, 2)] {
+        let mut fleet = Fleet::running(size, 0);
+        fleet.kill(1..1 + dead);
+        fleet.set_hours_ahead(0..wrong, 2);
+        fleets.push(fleet);
+    }
+    fleets.iter_mut().for_each(|fleet| fleet.keeps_dating_timers(0));
+}
+
+#[test]
+fn timers_get_dates_at_a_store_that_reaches_few_of_many() {
     for (size, reached, restarts) in
         [(10, 3, false), (10, 3, true), (12, 1, false), (21, 3, true), (21, 4, false)]
     {
         let (mut fleet, node) = (Fleet::running(size, 0), size - 1);
         fleet.cut_off(node, reached..node);
         fleet.start(node..node + usize::from(restarts));
-        fleet.pass(1_000);
-        fleet.calls_soon_wait_for_no_round(node);
+        fleet.keeps_dating_timers(node);
     }
 }
 
 #[test]
-fn a_call_waits_for_no_round_if_the_next_machines_are_slow_wrong_or_dead() {
-    let faults: [fn(&mut Fleet); 5] = [
+fn timers_get_dates_if_the_next_machines_are_slow_wrong_or_dead() {
+    let faults: [fn(&mut Fleet); 4] = [
         |fleet| fleet.machines[5..13].iter_mut().for_each(|machine| machine.delay = 1_200),
         |fleet| fleet.machines[5..13].iter_mut().for_each(|machine| machine.delay = 4_000),
         |fleet| fleet.set_hours_ahead(5..13, 2),
         |fleet| fleet.kill(5..15),
-        |fleet| fleet.kill(5..21),
     ];
     for fault in faults {
         let mut fleet = Fleet::running(21, 0);
         fault(&mut fleet);
-        fleet.pass(20_000);
-        fleet.calls_soon_wait_for_no_round(4);
+        fleet.keeps_dating_timers(4);
     }
 }
 
 #[test]
-fn polls_need_five_clocks_again_once_a_cut_has_healed() {
-    let mut fleet = Fleet::running(12, 0);
-    fleet.cut_off(11, 3..11);
-    fleet.calls_soon_wait_for_no_round(11);
-    fleet.cut.clear();
-    fleet.pass(10_000);
-    fleet.machines[3..11]
-        .iter_mut()
-        .for_each(|machine| machine.paused_until = fleet.time + HOUR as u64 + 500);
-    fleet.suspend(HOUR, &[0, 1, 2, 11]);
-    fleet.call(11);
-    fleet.makes_no_timer_early(11);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a clock that missed a suspend is believed for a moment")]
-fn known_issue_a_clock_that_missed_a_suspend_is_believed_if_four_that_it_asks_did_too() {
-    let mut fleet = Fleet::running(21, 0);
-    fleet.machines[10..].iter_mut().for_each(|machine| machine.paused_until = fleet.time + HOUR as u64 + 500);
-    fleet.suspend(HOUR, &Vec::from_iter(0..10));
-    fleet.call(0);
-    let is_safe = !fleet.dates_early(fleet.now(0).unwrap());
-    assert!(is_safe, "known issue: a clock that missed a suspend is believed for a moment");
+fn a_clock_that_missed_a_suspend_dates_no_timer_although_all_that_it_hears_missed_it_too() {
+    for (size, missed) in [(12, 4), (21, 10)] {
+        let mut fleet = Fleet::running(size, 0);
+        fleet.suspend(HOUR, &Vec::from_iter(0..missed));
+        fleet.machines[missed..].iter_mut().for_each(|machine| machine.paused_until = fleet.time + 2_500);
+        fleet.set_timer(0);
+    }
 }
 
 #[test]

@@ -1,0 +1,127 @@
+//! Timers and cancels, judged by the true time, while a minority of clocks is wrong.
+//! The checker of the ordinary runs knows only what clocks showed, and there any number of them may be wrong.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rand::Rng;
+use serde_json::{Value, json};
+use tidewell_model::cluster::CONTROL_GROUP;
+use tidewell_model::{Millis, Name};
+use tokio::time::{sleep, sleep_until};
+
+use super::lost_majority::found_with_data;
+use super::machine::Machine;
+use super::trial::{Passed, connect, run_alone};
+use super::world::World;
+use super::world::knobs::Knobs;
+use crate::chaos::until;
+use crate::client::{Client, Request};
+
+const SPACE: &str = "alarm";
+const PROGRAM: &str = "export default { on: {
+    arm(ctx, [name, delayMs, key]) { ctx.send('p/_ring', name, { delayMs, key }); },
+    cancel(ctx, key) { ctx.cancel(key); },
+    _ring(ctx, name) { ctx.set('rang/' + name, true); },
+} };";
+const SUSPEND: Millis = 3_600_000;
+const DELAY: Millis = 30_000;
+
+/// The leader of the space comes first, and then its other copies.
+async fn found(seed: u64, stores: usize) -> Result<(Arc<World>, Vec<Machine>, Client)> {
+    let knobs = |rng: &mut _| Knobs { stores, stores_execute: true, executors: 0, ..Knobs::of_a_fleet(rng) };
+    let world = World::new(seed, knobs);
+    let (mut machines, client) = found_with_data(&world).await?;
+    client.deploy(SPACE, "p", &json!({ "source": PROGRAM })).await?;
+    let pause = world.rng().random_range(12_000..13_000);
+    sleep(Duration::from_millis(pause)).await;
+    let hash = Name::new(SPACE)?.space_hash();
+    let own_route = |machine: &Machine| {
+        let copies = machine.hardware.copies.lock();
+        let mut routes = copies.iter().flat_map(|it| &it.groups).filter_map(|it| it.route.clone());
+        routes.find(|it| {
+            it.shard != CONTROL_GROUP && it.range.contains(hash) && it.leader == Some(machine.info.id())
+        })
+    };
+    let route = machines.iter().find_map(own_route).context("the space has no leader")?;
+    machines.sort_by_key(|it| (route.leader != Some(it.info.id()), !route.replicas.contains(&it.info.id())));
+    let client = connect(&machines[..1])?;
+    Ok((world, machines, client))
+}
+
+async fn post(client: &Client, stream: &str, payload: Value) -> Result<()> {
+    let key = format!("{stream}-{}", payload.get(0).unwrap_or(&payload).as_str().unwrap_or_default());
+    client.post_and_wait(&Request::event(SPACE, "p", stream).json(&payload).key(key)).await.map(drop)
+}
+
+async fn rang(client: &Client) -> Result<Vec<String>> {
+    Ok(client.list(SPACE, "rang/").await?.iter().map(|doc| doc.id["rang/".len()..].to_owned()).collect())
+}
+
+/// All machines are suspended, and the clocks of the leader and of as many copies as may be wrong miss it. The leader gets
+/// a post as it wakes, and in every other seed loses its power a moment later.
+pub fn run_missed_suspend(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let (stores, wrong) = [(3, 1), (5, 2), (12, 5)][seed as usize / 6 % 3];
+        let (world, mut machines, client) = found(seed, stores).await?;
+        post(&client, "arm", json!(["old", SUSPEND / 2, "old"])).await?;
+        sleep(Duration::from_secs(8)).await;
+        machines.iter().for_each(|machine| machine.hardware.set_paused(true));
+        sleep(Duration::from_millis(SUSPEND)).await;
+        machines.iter().for_each(|machine| machine.conditions().slept += SUSPEND);
+        machines[..wrong].iter().for_each(|machine| machine.conditions().clock_error_ms = -(SUSPEND as i64));
+        machines.iter().for_each(|machine| machine.hardware.set_paused(false));
+
+        // With all three copies wrong, only the firing of timers is promised.
+        let (woke_at, case) = (world.elapsed(), if wrong < 3 { seed / 2 % 3 } else { 0 });
+        let first = match case {
+            0 => post(&client, "arm", json!(["new", DELAY])),
+            1 => post(&client, "arm", json!(["new", DELAY, "new"])),
+            _ => post(&client, "cancel", json!("old")),
+        };
+        let crash = async {
+            let pause = world.rng().random_range(0..60);
+            sleep(Duration::from_millis(pause)).await;
+            if seed % 2 == 1 {
+                machines[0].cut_power().await;
+                machines[0].start();
+            }
+        };
+        tokio::join!(biased; first, crash).0?;
+        sleep_until(world.instant(woke_at + DELAY - 3_000)).await;
+        let early = rang(&client).await?;
+        ensure!(early == ["old"], "before the new timer is due, these have fired: {early:?}");
+        if case == 1 {
+            post(&client, "cancel", json!("new")).await?;
+        }
+        sleep(Duration::from_secs(20)).await;
+        let all = rang(&client).await?;
+        ensure!(all.len() == 1 + usize::from(case == 0), "in the end, these have fired: {all:?}");
+        Ok(Passed::of(&world, BTreeMap::new()))
+    })
+}
+
+/// Of five machines only two of the space's copies are left. Both restart.
+pub fn run_restart_among_few(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let (world, mut machines, client) = found(seed, 5).await?;
+        let set_at = world.elapsed();
+        post(&client, "arm", json!(["kept", DELAY, "kept"])).await?;
+        post(&client, "arm", json!(["cancelled", DELAY, "cancelled"])).await?;
+        sleep(Duration::from_secs(3)).await;
+        for machine in &mut machines[2..] {
+            machine.cut_power().await;
+        }
+        for machine in &mut machines[..2] {
+            machine.end_process().await;
+        }
+        machines[..2].iter_mut().for_each(Machine::start);
+        post(&client, "cancel", json!("cancelled")).await?;
+        until("the timer", async || Ok(!rang(&client).await?.is_empty())).await?;
+        let (took, all) = (world.elapsed() - set_at, rang(&client).await?);
+        ensure!((DELAY..DELAY + 2_000).contains(&took) && all == ["kept"], "{all:?} fired after {took} ms");
+        Ok(Passed::of(&world, BTreeMap::new()))
+    })
+}

@@ -1,0 +1,336 @@
+//! A node's questions about the time, and what it concludes from the answers.
+//!
+//! Its bounds come from recent sightings alone. It forgets them all when it sees a clock jump, which may mean that its
+//! monotonic clock stood still. Only machines with a store have a say, since the map keeps executors that have stopped.
+
+use std::collections::BTreeSet;
+
+use tidewell_model::cluster::{Floor, MapChange, NodeInfo, Sighting, TimeAnswer, TimeMessage};
+use tidewell_model::time::{Bounds, Moment, Origin};
+use tidewell_model::{Millis, NodeId, Proven};
+
+use super::clocks::{Proof, Sightings};
+use super::holders::Holders;
+use super::neighbours::{Neighbours, SILENT_AFTER, Store};
+use super::note::Note;
+use super::verdict::{Reading, Verdict, agree};
+
+/// How often a driver calls [`Comparison::advance`].
+pub const TICK: Millis = 250;
+const INTERVAL: Millis = 1_000;
+/// Many clocks may jump at once.
+const LEAST_INTERVAL: Millis = 100;
+/// By then a node that can be reached has answered. A sighting counts for that long, and longer where it is relayed.
+pub const SILENCE: Millis = 3_000;
+/// The longest that a node takes to pass a sighting on.
+const RELAY: Millis = 2 * INTERVAL;
+/// A sure verdict outlasts its proof by this much, so that a few late answers raise no doubt.
+const GRACE: Millis = 2_000;
+/// How long lanes wait for the others' clocks after this machine's has jumped. Most answer within a round trip.
+const PATIENCE: Millis = 500;
+/// Among up to this many machines only one clock may be wrong, so the two that check each log entry include a right one.
+const MACHINES_THAT_A_COMMIT_COVERS: usize = 4;
+
+pub struct Comparison {
+    me: NodeInfo,
+    neighbours: Neighbours,
+    /// The stores on this node's machine.
+    local_stores: BTreeSet<NodeId>,
+    other_machines: usize,
+    holders: Holders,
+    sightings: Sightings,
+    /// No clock counts that may have been read before this.
+    since: Millis,
+    /// Until when more machines are waited for. `None` once that has passed.
+    waits_until: Option<Millis>,
+    asks_at: Millis,
+    asked_at: Millis,
+    verdict: Verdict,
+    proved_at: Millis,
+    lacks_answers: bool,
+    /// The time on which clocks last agreed. In a doubt it is the best guess, and proves nothing.
+    agreed: Option<Origin>,
+    jumped_at: Option<Millis>,
+    outgoing: Vec<(NodeId, TimeMessage)>,
+}
+
+impl Comparison {
+    pub fn new(me: NodeInfo, Reading { mono, own, .. }: Reading) -> Self {
+        Self {
+            local_stores: BTreeSet::from_iter(me.role.stores().then(|| me.id())),
+            me,
+            neighbours: Neighbours::default(),
+            other_machines: 0,
+            holders: Holders::default(),
+            sightings: Sightings::default(),
+            since: mono,
+            waits_until: Some(mono + SILENCE),
+            asks_at: 0,
+            asked_at: 0,
+            verdict: Verdict::unproven(own),
+            proved_at: 0,
+            lacks_answers: false,
+            agreed: None,
+            jumped_at: None,
+            outgoing: Vec::new(),
+        }
+    }
+
+    pub fn verdict(&self) -> Option<Verdict> {
+        (self.other_machines > 0).then_some(self.verdict)
+    }
+
+    pub fn has_jumped(&self, reading: Reading) -> bool {
+        !agree(self.verdict.own, reading.own)
+    }
+
+    /// Whether lanes should wait a moment, so that programs see the right time after a jump.
+    pub fn is_settling(&self, now: Millis) -> bool {
+        self.verdict().is_some_and(|it| it.proven != Proven::Both)
+            && self.jumped_at.is_some_and(|at| now <= at + PATIENCE)
+    }
+
+    /// Only then is there any need for [`Self::on_contact`].
+    pub fn lacks_answers(&self) -> bool {
+        self.lacks_answers
+    }
+
+    /// `uptime` is what the machine's monotonic clock shows.
+    pub fn note(&self, reading: Reading, uptime: Millis) -> Option<Note> {
+        self.floor(reading.mono).map(|floor| Note::new(floor, reading, uptime))
+    }
+
+    pub fn recall(&mut self, note: Note, reading: Reading, uptime: Millis) {
+        self.adopt(note.floor_at(reading, uptime), reading.mono);
+    }
+
+    fn floor(&self, now: Millis) -> Option<Floor> {
+        let Verdict { proven, passed, bounds, .. } = self.verdict()?;
+        let has_gap = proven == Proven::Neither;
+        let origin = if has_gap { passed? } else { bounds.earliest };
+        Some(Floor { time: now.saturating_add_signed(origin), has_gap })
+    }
+
+    /// A time that has come stays so, whoever has proved it.
+    fn adopt(&mut self, Floor { time, has_gap }: Floor, now: Millis) {
+        let (verdict, origin) = (&mut self.verdict, time as i64 - now as i64);
+        match verdict.proven {
+            Proven::Neither if has_gap => verdict.passed = verdict.passed.max(Some(origin)),
+            Proven::Neither => {
+                (verdict.proven, verdict.bounds) =
+                    (Proven::Earliest, verdict.bounds.join(Bounds::at(origin)));
+            }
+            Proven::Earliest | Proven::Both => {}
+        }
+    }
+
+    /// The stores that were ever named as lost.
+    pub fn set_fenced(&mut self, stores: impl Iterator<Item = NodeId>) {
+        self.holders.fenced = stores.collect();
+    }
+
+    pub fn on_map(&mut self, change: &MapChange) {
+        self.holders.on_map(change);
+        if change.nodes.is_empty() && change.retired.is_empty() {
+            return;
+        }
+        let stores = &mut self.neighbours.stores;
+        for info in &change.nodes {
+            self.local_stores.remove(&info.id());
+            let known = stores.remove(&info.id()).filter(|store| store.machine == info.machine);
+            if info.role.stores() && info.machine == self.me.machine {
+                self.local_stores.insert(info.id());
+            } else if info.role.stores() {
+                stores.insert(info.id(), known.unwrap_or_else(|| Store::on(info.machine.clone())));
+            }
+        }
+        for node in &change.retired {
+            stores.remove(node);
+            self.local_stores.remove(node);
+        }
+        self.sightings.retain(|it| stores.contains_key(&it.store));
+        let machines = BTreeSet::from_iter(stores.values().map(|store| &store.machine)).len();
+        if std::mem::replace(&mut self.other_machines, machines) > 0 && machines == 0 {
+            (self.verdict, self.agreed) = (Verdict::unproven(self.verdict.own), None);
+        }
+    }
+
+    /// Returns a question for a node that has just been heard, if its clock is missed. One that goes ahead of all
+    /// replies to that node is answered before its vote can be had.
+    pub fn on_contact(&mut self, reading: Reading, from: NodeId) -> Option<TimeMessage> {
+        let (now, half_life) = (reading.mono, self.life_of_sightings() / 2);
+        let store = self.neighbours.stores.get_mut(&from)?;
+        store.has_called = true;
+        let is_known = |it: Sighting| it.clock.is_tight() && now <= it.after + half_life;
+        if self.sightings.of(&store.machine).is_some_and(is_known)
+            || store.asked_at.is_some_and(|at| now < at + LEAST_INTERVAL)
+        {
+            return None;
+        }
+        store.note_question(now);
+        Some(TimeMessage::Question { asked: Moment { line: reading.line, ms: now }, is_return: true })
+    }
+
+    pub fn receive(&mut self, reading: Reading, from: NodeId, message: TimeMessage) {
+        self.catch_up(reading);
+        let Reading { line, mono, own } = reading;
+        match message {
+            TimeMessage::Question { asked, is_return } => {
+                let answer = TimeAnswer {
+                    asked,
+                    given: Moment { line, ms: mono },
+                    sightings: self.with_own(reading),
+                    agreed: self.agreed.map(|origin| mono.saturating_add_signed(origin)),
+                    floor: self.floor(mono),
+                };
+                self.outgoing.push((from, TimeMessage::Answer(answer.into())));
+                let question = (!is_return).then(|| self.on_contact(reading, from)).flatten();
+                self.outgoing.extend(question.map(|question| (from, question)));
+            }
+            TimeMessage::Answer(answer) if answer.asked.line == line && answer.asked.ms >= self.since => {
+                self.hear(reading, from, &answer)
+            }
+            TimeMessage::Answer(_) => {}
+            TimeMessage::Jump => self.start_over(mono, own),
+        }
+    }
+
+    fn hear(&mut self, Reading { mono, own, .. }: Reading, from: NodeId, answer: &TimeAnswer) {
+        let Some(store) = self.neighbours.stores.get_mut(&from) else { return };
+        let Some(sightings) = store.take_answer((answer.asked.ms, answer.given), mono, &answer.sightings)
+        else {
+            return;
+        };
+        if let Some(&Sighting { clock, .. }) = sightings.iter().find(|it| it.store == from)
+            && store.clock.replace(clock).is_some_and(|last| !last.may_agree_with(clock))
+        {
+            return self.start_over(mono, clock.nearest_to(own));
+        }
+        for sighting in sightings.into_iter().filter(|it| it.after >= self.since) {
+            if let Some(store) = self.neighbours.stores.get(&sighting.store)
+                && self.sightings.add(&store.machine, sighting)
+                && self.neighbours.relays() > 0
+            {
+                self.waits_until = self.waits_until.map(|until| until.max(mono + RELAY));
+            }
+        }
+        // The answer was given at some moment since the question.
+        let origin_of =
+            |time| own.clamp(time as i64 - mono as i64, time as i64 - answer.asked.ms.min(mono) as i64);
+        self.agreed = self.agreed.or(answer.agreed.map(origin_of));
+        answer.floor.into_iter().for_each(|floor| self.adopt(floor, mono));
+    }
+
+    fn start_over(&mut self, now: Millis, heard: Origin) {
+        self.verdict = self.verdict.outdated(Bounds::at(heard));
+        self.verdict.is_unanimous &= agree(heard, self.verdict.own);
+        (self.sightings, self.since, self.waits_until) = (Sightings::default(), now, Some(now + SILENCE));
+        self.asks_at = self.asks_at.min(self.asked_at + LEAST_INTERVAL);
+        self.neighbours.stores.values_mut().for_each(|store| store.clock = None);
+    }
+
+    /// Notices a jump of the machine's clock, or that the process has stood still.
+    fn catch_up(&mut self, reading: Reading) {
+        let (now, has_jumped) = (reading.mono, self.has_jumped(reading));
+        if has_jumped && self.me.role.stores() {
+            let mut told = self.choose(now);
+            told.extend(self.neighbours.stores.iter().filter(|(_, it)| it.has_called).map(|(&node, _)| node));
+            self.outgoing.extend(told.into_iter().map(|node| (node, TimeMessage::Jump)));
+        }
+        self.jumped_at = if has_jumped { Some(now) } else { self.jumped_at };
+        self.verdict = self.verdict.at(reading);
+        if has_jumped || now > self.verdict.lapses_at || self.other_machines == 0 {
+            self.start_over(now, self.verdict.likeliest);
+        }
+        self.verdict.lapses_at = now + SILENCE;
+    }
+
+    /// Renews the verdict, and returns what is to be sent. It follows every other call that changes anything.
+    pub fn advance(&mut self, reading: Reading) -> Vec<(NodeId, TimeMessage)> {
+        self.catch_up(reading);
+        let (now, life) = (reading.mono, self.life_of_sightings());
+        self.sightings.retain(|it| now <= it.after + life);
+        if self.other_machines > 0 {
+            self.judge(reading);
+            if now >= self.asks_at {
+                self.ask(Moment { line: reading.line, ms: now });
+            }
+        }
+        std::mem::take(&mut self.outgoing)
+    }
+
+    fn life_of_sightings(&self) -> Millis {
+        SILENCE + self.neighbours.relays() * RELAY
+    }
+
+    fn choose(&self, now: Millis) -> BTreeSet<NodeId> {
+        let hears_nobody = self.sightings.all().next().is_none() && now >= self.since + SILENT_AFTER;
+        self.neighbours.choose(self.me.id(), now, hears_nobody, || self.holders.all().unwrap_or_default())
+    }
+
+    fn ask(&mut self, asked: Moment) {
+        // Each relay takes another question, and all nodes may be starting over at once.
+        let hurries = self.lacks_answers && self.neighbours.relays() > 0 && asked.ms < self.since + INTERVAL;
+        (self.asked_at, self.asks_at) =
+            (asked.ms, asked.ms + if hurries { LEAST_INTERVAL } else { INTERVAL });
+        for node in self.choose(asked.ms) {
+            self.neighbours.stores.entry(node).and_modify(|store| store.note_question(asked.ms));
+            self.outgoing.push((node, TimeMessage::Question { asked, is_return: false }));
+        }
+    }
+
+    /// The sightings, and this machine's clock if it has a say.
+    fn with_own(&self, Reading { mono, own, .. }: Reading) -> Vec<Sighting> {
+        let own = Sighting { store: self.me.id(), after: mono, clock: Bounds::at(own) };
+        self.sightings.all().chain((!self.local_stores.is_empty()).then_some(own)).collect()
+    }
+
+    fn judge(&mut self, reading: Reading) {
+        let Reading { mono, own, .. } = reading;
+        self.waits_until = self.waits_until.filter(|&until| mono < until);
+        let (clocks, is_late) = (self.with_own(reading), self.waits_until.is_none());
+        let machines = self.other_machines + usize::from(!self.local_stores.is_empty());
+        // Half of the clocks are enough, but the other half is waited for, in case that it differs.
+        let proof = Proof::among(&clocks, if is_late { (machines - 1) / 2 } else { machines / 2 })
+            .or_else(|| is_late.then(|| self.proof_without_the_gone(&clocks)).flatten());
+        self.lacks_answers = !proof.is_some_and(|it| it.bounds.is_tight());
+        let is_unopposed = |origin| clocks.iter().all(|it| it.clock.may_agree_with(Bounds::at(origin)));
+        if self.lacks_answers && self.verdict.is_sure() && mono <= self.proved_at + GRACE {
+            return;
+        }
+        let (verdict, guess) = (&mut self.verdict, self.agreed.unwrap_or(own));
+        if let Some(Proof { bounds, .. }) = proof {
+            let is_right = bounds.is_tight() && agree(bounds.nearest_to(own), own);
+            let likeliest = bounds.nearest_to(if is_right { own } else { guess });
+            self.agreed = if bounds.is_tight() { Some(likeliest) } else { self.agreed };
+            self.proved_at = mono;
+            *verdict = Verdict { likeliest, bounds, proven: Proven::Both, passed: None, ..*verdict };
+        } else {
+            // A slow answer is no sign of another time.
+            let nearest = clocks.iter().map(|it| Bounds::at(it.clock.nearest_to(own)));
+            let heard = nearest.fold(Bounds::at(own), Bounds::join);
+            let outvotes_guess = is_late && self.sightings.all().next().is_some();
+            let likeliest = if outvotes_guess { heard.nearest_to(guess) } else { guess };
+            self.agreed = self.agreed.map(|_| likeliest);
+            *verdict = Verdict { likeliest, ..verdict.outdated(heard) };
+            // Before the others could answer, one clock that stepped back would be all that is left.
+            if is_late {
+                verdict.bounds.latest = heard.latest;
+            }
+        }
+        verdict.is_unanimous = (verdict.is_unanimous || is_late || proof.is_some())
+            && agree(verdict.likeliest, own)
+            && is_unopposed(own);
+        verdict.unchecked_from =
+            (machines > MACHINES_THAT_A_COMMIT_COVERS).then(|| proof.map_or(0, |proof| proof.after));
+    }
+
+    /// Silent machines that hold no copy have no say. If half of the rest were heard, one of those is right.
+    fn proof_without_the_gone(&self, heard: &[Sighting]) -> Option<Proof> {
+        let holders = self.holders.all()?;
+        let machines =
+            holders.iter().filter_map(|node| self.neighbours.stores.get(node)).map(|it| &it.machine);
+        let silent = BTreeSet::from_iter(machines.filter(|&it| self.sightings.of(it).is_none()));
+        Proof::among(heard, heard.len().checked_sub(1)?).filter(|_| heard.len() >= silent.len())
+    }
+}

@@ -1,0 +1,21 @@
+//! Keeps a minority of wrong clocks from firing timers early, and from refusing fresh keys and tokens.
+//!
+//! In its `comparison`, a node asks a few `neighbours` what their `clocks` show and what they have heard of others'.
+//! Its time goes by the `verdict`, of which a `note` outlasts the process.
+//!
+//! Nothing on a machine shows a suspend that its clocks have missed, so a verdict may be out of date at any moment.
+//! Two things make up for that: a shard's copies check the time of each log entry before they store it, and a timer
+//! gets its date only once clocks have been read after its event.
+
+mod clocks;
+mod comparison;
+mod holders;
+mod neighbours;
+mod note;
+#[cfg(test)]
+mod tests;
+mod verdict;
+
+pub use self::comparison::{Comparison, SILENCE, TICK};
+pub use self::note::Note;
+pub use self::verdict::{Reading, Verdict, agree};

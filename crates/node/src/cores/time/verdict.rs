@@ -1,0 +1,107 @@
+//! From what a machine's clocks show to the time that its node goes by.
+
+use tidewell_model::time::{Bounds, Moment, Origin};
+use tidewell_model::{Doubt, Millis, Now, Proven};
+use tidewell_replica::Clocks;
+
+pub fn agree(one: Origin, other: Origin) -> bool {
+    one.abs_diff(other) <= Doubt::TOLERANCE
+}
+
+/// The machine's own clocks, however wrong.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    /// Drawn at the start of the process.
+    pub line: u32,
+    pub mono: Millis,
+    pub own: Origin,
+}
+
+/// What the comparison with other machines has found.
+#[derive(Clone, Copy, Debug)]
+pub struct Verdict {
+    /// It holds for as long as the machine's clock keeps this origin.
+    pub(super) own: Origin,
+    pub(super) likeliest: Origin,
+    pub(super) bounds: Bounds,
+    pub(super) proven: Proven,
+    pub(super) is_unanimous: bool,
+    /// See [`Now::unchecked_from`].
+    pub(super) unchecked_from: Option<Millis>,
+    /// See [`Now::passed`].
+    pub(super) passed: Option<Origin>,
+    /// How often the machine's clock has jumped away from a time that was known.
+    pub(super) breaks: u32,
+    /// When it is outdated, if nothing has replaced it.
+    pub(super) lapses_at: Millis,
+}
+
+impl Verdict {
+    pub(super) fn unproven(own: Origin) -> Self {
+        Self {
+            own,
+            likeliest: own,
+            bounds: Bounds::at(own),
+            proven: Proven::Neither,
+            is_unanimous: true,
+            unchecked_from: Some(0),
+            passed: None,
+            breaks: 0,
+            lapses_at: 0,
+        }
+    }
+
+    pub(super) fn is_sure(self) -> bool {
+        self.proven == Proven::Both && self.bounds.is_tight()
+    }
+
+    /// Once time may have passed that the monotonic clock did not count, only the early bound holds.
+    pub(super) fn outdated(self, heard: Bounds) -> Self {
+        let proven = if self.proven == Proven::Neither { Proven::Neither } else { Proven::Earliest };
+        Self { bounds: self.bounds.join(heard), proven, ..self }
+    }
+
+    /// What is left of it at that reading.
+    pub(super) fn at(self, Reading { mono, own, .. }: Reading) -> Self {
+        if !agree(self.own, own) {
+            // Either the wall clock has gone wrong, or the monotonic one stood still, as in a suspend.
+            let breaks = self.breaks + u32::from(self.is_sure());
+            Self { own, breaks, is_unanimous: false, ..self.outdated(Bounds::at(own)) }
+        } else if mono > self.lapses_at {
+            Self { own, ..self.outdated(self.bounds) }
+        } else {
+            Self { own, ..self }
+        }
+    }
+}
+
+impl Reading {
+    /// There is no verdict where there is no other machine.
+    pub fn judged_by(self, verdict: Option<Verdict>) -> Now {
+        let Self { line, mono, own } = self;
+        let time = |origin| mono.saturating_add_signed(origin);
+        let Some(verdict @ Verdict { bounds, proven, is_unanimous, .. }) = verdict.map(|it| it.at(self))
+        else {
+            return Now { mono, wall: time(own), moment: Moment { line, ms: mono }, ..Now::default() };
+        };
+        let is_right = is_unanimous || agree(bounds.earliest, own) && agree(bounds.latest, own);
+        let origin = if is_right { own } else { verdict.likeliest };
+        let excess = |apart: i64| (apart.max(0) as Millis).saturating_sub(Doubt::SLACK);
+        let (earlier, later) = (excess(origin - bounds.earliest), excess(bounds.latest - origin));
+        let doubt = Doubt { earlier, later, proven, is_unanimous: false };
+        Now {
+            mono,
+            wall: time(origin),
+            doubt: Doubt { is_unanimous: is_unanimous && doubt != Doubt::NONE, ..doubt },
+            moment: Moment { line: line.wrapping_add(verdict.breaks), ms: mono },
+            unchecked_from: verdict.unchecked_from,
+            passed: verdict.passed.map_or(0, |passed| time(passed.min(bounds.earliest))),
+        }
+    }
+
+    /// What the node's copies check their leaders' entries by: the machine's clock, unless that is known to be ahead.
+    pub fn for_copies(self, verdict: Option<Verdict>) -> Clocks {
+        let proof = verdict.map(|it| it.at(self)).filter(|it| it.proven == Proven::Both);
+        Clocks { steady: self.mono, origin: proof.map_or(self.own, |it| it.bounds.latest.min(self.own)) }
+    }
+}

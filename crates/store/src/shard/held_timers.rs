@@ -1,0 +1,57 @@
+//! When each space's held timers next have to fire, or can be given dates.
+
+use tidewell_model::{Millis, Name, Now};
+
+use super::Shard;
+use super::agenda::Agenda;
+use super::chores::{COST_OF_A_SPACE, RETRY_AFTER, TIMERS_PER_TICK};
+use crate::Context;
+use crate::format::Stopwatch;
+
+/// Both agendas go by the milliseconds of moments.
+#[derive(Debug)]
+pub(super) struct HeldTimers {
+    line: u32,
+    due: Agenda,
+    undated: Agenda,
+}
+
+impl HeldTimers {
+    pub fn new(now: Now) -> Self {
+        Self { line: now.moment.line, due: Agenda::default(), undated: Agenda::default() }
+    }
+
+    /// A stopwatch that was last read by another clock stands still until it is read by this one.
+    pub fn track(&mut self, space: &Name, stopwatch: Option<Stopwatch>) {
+        let running = stopwatch.filter(|it| it.read_at.line == self.line);
+        let due = running.map(|it| it.read_at.ms.saturating_add(it.next.saturating_sub(it.reading)));
+        self.due.set(space, due.or(stopwatch.map(|_| 0)));
+        self.undated.set(space, running.map(|it| it.batch.held_by));
+    }
+
+    pub fn first_due(&self, now: Now, within: Millis) -> Option<Name> {
+        self.due.first_due(now.moment.ms + within).or_else(|| self.undated.first_due(now.checked_until()?))
+    }
+}
+
+impl Shard {
+    pub(super) fn tend_held_timers(&mut self, context: &mut Context<'_>) {
+        let (mut budget, now) = (TIMERS_PER_TICK, context.now);
+        self.held_timers.line = now.moment.line;
+        while budget > 0
+            && let Some(space) = self.held_timers.first_due(now, 0)
+        {
+            let tended = self.chore(context, &space, |edit| {
+                edit.tend_held_timers(&mut budget).map(|()| edit.header.stopwatch)
+            });
+            let held = &mut self.held_timers;
+            match tended {
+                Some(stopwatch) => held.track(&space, stopwatch),
+                None => [&mut held.due, &mut held.undated]
+                    .into_iter()
+                    .for_each(|agenda| agenda.set(&space, Some(now.moment.ms + RETRY_AFTER))),
+            }
+            budget = budget.saturating_sub(COST_OF_A_SPACE);
+        }
+    }
+}

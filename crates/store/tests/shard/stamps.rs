@@ -1,0 +1,133 @@
+//! Events whose time was not checked when they were accepted.
+
+use tidewell_model::backlog::PendingKind;
+use tidewell_model::request::{Request, Response};
+use tidewell_model::time::Moment;
+use tidewell_model::{Doubt, Millis, Proven};
+
+use crate::shorthand::*;
+use crate::timers::{HOUR, cancel, run_next, sent};
+use crate::world::*;
+
+const SILENCE: Doubt = Doubt { proven: Proven::Earliest, is_unanimous: true, ..Doubt::NONE };
+
+fn restart(world: &mut World) {
+    world.now.moment = Moment { line: world.now.moment.line + 1, ms: 0 };
+    world.now.unchecked_from = world.now.unchecked_from.map(|_| 0);
+    world.change_leader();
+}
+
+/// Half of the clocks are read, and show that the leader's was behind by so much.
+fn compare(world: &mut World, behind: Millis) {
+    world.pass(10);
+    (world.now.wall, world.now.unchecked_from) = (world.now.wall + behind, Some(world.now.moment.ms));
+    world.pass(10);
+}
+
+#[test]
+fn a_timer_whose_event_was_accepted_in_doubt_can_be_cancelled_for_its_delay_and_no_longer() {
+    let disputed = Doubt { earlier: HOUR, later: HOUR, ..Doubt::NONE };
+    let unproven = Doubt { proven: Proven::Neither, ..SILENCE };
+    for (doubt, restarts) in [(SILENCE, false), (SILENCE, true), (unproven, true), (disputed, false)] {
+        for (gap, expected) in [(490, &[][..]), (3_000, &["1"])] {
+            for doubt_at_the_runs in [doubt, Doubt::NONE] {
+                in_every_mode(|world| {
+                    world.install("a");
+                    world.now.doubt = doubt;
+                    world.post("a");
+                    world.jump(gap);
+                    world.now.doubt = doubt_at_the_runs;
+                    if restarts {
+                        restart(world);
+                    }
+                    world.post("a");
+                    world.pass(1_000);
+                    run_next(world, vec![send_later("1", 500, Some("k"))]);
+                    run_next(world, vec![cancel()]);
+                    world.pass(1_000);
+                    assert_eq!(sent(world), expected, "{doubt:?}, {restarts}, {doubt_at_the_runs:?}");
+                });
+            }
+        }
+    }
+}
+
+#[test]
+fn a_stamp_from_before_a_missed_suspend_fires_no_timer_early() {
+    for restarts in [false, true] {
+        in_every_mode(|world| {
+            world.install("a");
+            world.now.unchecked_from = Some(0);
+            world.emit("a", vec![send_later("1", 2_000, None)]);
+            world.post("a");
+            if restarts {
+                restart(world);
+            }
+            compare(world, HOUR);
+            run_next(world, vec![send_later("2", 2_000, None)]);
+            compare(world, 0);
+            world.pass(1_900);
+            assert_eq!(sent(world), [""; 0]);
+            world.pass(200);
+            assert_eq!(sent(world), ["1", "2"]);
+        });
+    }
+}
+
+#[test]
+fn a_stamp_that_a_comparison_has_corrected_leaves_the_whole_delay_for_a_cancel() {
+    for (gap, expected) in [(1_900, &[][..]), (2_100, &["1"])] {
+        in_every_mode(|world| {
+            world.install("a");
+            world.now.unchecked_from = Some(0);
+            world.emit("a", vec![send_later("1", 2_000, Some("k"))]);
+            compare(world, HOUR);
+            world.now.wall += gap;
+            world.emit("a", vec![cancel()]);
+            world.pass(1_000);
+            assert_eq!(sent(world), expected);
+        });
+    }
+}
+
+#[test]
+fn only_timers_that_were_set_after_the_last_comparison_lose_the_time_of_an_outage() {
+    in_every_mode(|world| {
+        world.install("a");
+        compare(world, 0);
+        world.emit("a", vec![send_later("1", 3_000, None)]);
+        world.pass(10);
+        let asked_at = world.now.moment.ms;
+        world.emit("a", vec![send_later("2", 2_000, None)]);
+        world.now.unchecked_from = Some(asked_at);
+        world.pass(10);
+        world.now.wall += HOUR;
+        restart(world);
+        world.post("a");
+        run_next(world, vec![]);
+        world.pass(1_900);
+        assert_eq!(sent(world), ["1"]);
+        world.pass(200);
+        assert_eq!(sent(world), ["1", "2"]);
+    });
+}
+
+#[test]
+fn a_timer_keeps_its_date_and_id_when_its_time_is_confirmed() {
+    let listed = |world: &mut World| match world
+        .ok("a", Request::Pending { kind: PendingKind::Timers, after: None, limit: 9 })
+    {
+        Response::Pending(page) => page.items.first().map(|it| (it.due, it.place)),
+        other => panic!("{other:?}"),
+    };
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.now.unchecked_from = Some(0);
+    world.emit("a", vec![send_later("1", HOUR, None)]);
+    let (due, held) = listed(world).unwrap();
+    assert_eq!(due, world.now.wall + HOUR);
+    compare(world, 1);
+    assert_eq!(listed(world), Some((due, (due, held.1))));
+    world.ok("a", Request::CancelTimer(held.0, held.1));
+    assert_eq!(listed(world), None);
+}
