@@ -24,10 +24,16 @@ export class Api {
   constructor(
     readonly token: string,
     readonly signal: AbortSignal,
+    private readonly tenant?: string,
   ) {}
 
   until(signal: AbortSignal): Api {
-    return new Api(this.token, AbortSignal.any([this.signal, signal]));
+    return new Api(this.token, AbortSignal.any([this.signal, signal]), this.tenant);
+  }
+
+  /** For writes by an event's id, which no other tenant of the name can have. */
+  async forPresentTenant(space: string): Promise<Api> {
+    return new Api(this.token, this.signal, `${JSON.parse(await this.send("GET", space)).tenant}`);
   }
 
   /** The body of the answer. The time starts again with each piece of it. */
@@ -37,7 +43,10 @@ export class Api {
       const message = "the token has a character that no token has, such as a curly quote";
       throw new ApiError({ code: "unauthorized", message });
     }
-    const headers = { authorization: `Bearer ${this.token}` };
+    const headers = {
+      authorization: `Bearer ${this.token}`,
+      ...(this.tenant && { "tidewell-tenant": this.tenant }),
+    };
     const silence = new AbortController();
     const { signal } = this.until(silence.signal);
     const wait = () => setTimeout(() => silence.abort(new DOMException("silent", "TimeoutError")), timeoutMs);

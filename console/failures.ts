@@ -66,7 +66,7 @@ export const failures: View = (api, space) => {
     const act = async (method: string, path: string, done: string) => {
       buttons.disabled = true;
       try {
-        await api.send(method, path);
+        await (await api.forPresentTenant(space)).send(method, path);
         outcome.textContent = `${done} ${id}.`;
       } catch (error) {
         outcome.textContent = describe(error);

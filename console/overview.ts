@@ -2,7 +2,7 @@
 import { badge, code, count, duration, figures, group, muted, row, table } from "./dom.js";
 import { polled, type View } from "./view.js";
 
-type Status = Record<"seq" | "pendingEvents" | "pendingEffects" | "oldestPendingMs", number> & {
+type Status = Record<"seq" | "tenant" | "pendingEvents" | "pendingEffects" | "oldestPendingMs", number> & {
   executor: string | null;
   leader: string;
   replicas: string[];
@@ -35,6 +35,7 @@ function drawStatus(status: Status) {
       ...(status.rollbackNoticedAt && {
         "Rolled back": badge(`noticed ${new Date(status.rollbackNoticedAt).toLocaleString()}`, "bad"),
       }),
+      ...(status.tenant > 0 && { Tenant: `${status.tenant}` }),
       Seq: count(status.seq),
       "Pending events": count(status.pendingEvents),
       "Pending effects": count(status.pendingEffects),

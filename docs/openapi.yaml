@@ -23,9 +23,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [seq, executor, epoch, leader, replicas, pendingEvents, pendingEffects, oldestPendingMs]
+                required: [seq, tenant, executor, epoch, leader, replicas, pendingEvents, pendingEffects, oldestPendingMs]
                 properties:
                   seq: &count { type: integer, minimum: 0 }
+                  tenant: *count
                   executor: { type: [string, "null"] }
                   epoch: *count
                   leader: &text { type: string }
@@ -44,12 +45,13 @@ paths:
       summary: Erase the space, for the admin. After a 202, repeat it under the same key
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/tenant"
         - { name: seen, in: query, description: A deletion since this seq counts as the one that is asked for, schema: *count }
       responses:
         "200":
-          description: The deletion has completed
+          description: The deletion has completed. `tenant` is the name's next
           content: &deletion
-            application/json: { schema: { type: object, required: [status], properties: { status: { enum: [deleted, deleting] } } } }
+            application/json: { schema: { type: object, required: [status, tenant], properties: { status: { enum: [deleted, deleting] }, tenant: *count } } }
         "202": { description: It goes on by itself, content: *deletion }
         default: *error
 
@@ -61,7 +63,7 @@ paths:
     post:
       operationId: postEvent
       summary: Post an event
-      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/wait"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/tenant", $ref: "#/components/parameters/wait"]
       requestBody: { description: The payload; none means null, content: &any { application/json: { schema: {} } } }
       responses:
         "200": &event { $ref: "#/components/responses/Event" }
@@ -125,6 +127,7 @@ paths:
       summary: Write a document
       parameters: &write
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/tenant"
         - $ref: "#/components/parameters/ifMatch"
         - $ref: "#/components/parameters/ifNoneMatch"
       requestBody: { required: true, content: *any }
@@ -164,7 +167,7 @@ paths:
     post:
       operationId: commit
       summary: Write several documents, all or none
-      parameters: &keyed [$ref: "#/components/parameters/key"]
+      parameters: &keyed [$ref: "#/components/parameters/key", $ref: "#/components/parameters/tenant"]
       requestBody:
         required: true
         content:
@@ -316,6 +319,7 @@ paths:
       summary: Put a failure at the back of its queue
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/tenant"
         - name: force
           in: query
           description: Also if it failed under 0.1.0, which did not record whether its sender had a reply
@@ -674,6 +678,7 @@ paths:
     post:
       operationId: restoreRows
       summary: Take a step of a restore in some spaces
+      parameters: [$ref: "#/components/parameters/tenant"]
       requestBody: { required: true, content: *binary }
       responses: { "200": *object, default: *error }
 
@@ -753,6 +758,11 @@ components:
       in: header
       description: A repeat under the same key gets the first answer
       schema: { type: string, minLength: 1, maxLength: 256 }
+    tenant:
+      name: Tidewell-Tenant
+      in: header
+      description: With the admin token, the tenant that the request is for. Any other answers 409 `wrong_tenant`
+      schema: { type: integer, minimum: 0 }
     ifMatch: { name: If-Match, in: header, schema: *text }
     ifNoneMatch: { name: If-None-Match, in: header, schema: *text }
     wait: { name: wait, in: query, description: Seconds to wait for the outcome, schema: { type: number, minimum: 0 } }

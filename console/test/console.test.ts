@@ -123,6 +123,8 @@ test("the graph has what each derived value read, in pages, for operators only",
 });
 
 test("one failure is retried and another dismissed, and markup in errors and logs stays text", async (t) => {
+  // So the console has to name a tenant.
+  await cluster.command("spaces", "delete", "failing", "--yes");
   const { client, shop } = await openShop("failing");
   for (const item of [MARKUP, "tea"]) await assert.rejects(shop.call("sell", { item }), /out of/);
   const page = await visit(t, "view=failures&space=failing");

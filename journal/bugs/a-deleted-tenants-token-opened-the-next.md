@@ -13,3 +13,5 @@
 **Cost.** In a name that has been deleted, each request of a user reads one more row, and a signer whose clock is too far ahead gets 401. A signer that is ahead costs a space one write a second at most.
 
 **Tests.** `a_token_whose_issue_is_not_in_seconds_counts_as_old`, `a_token_that_was_shown_before_its_time_never_opens_the_next_tenant`, `a_signer_that_stays_ahead_leaves_few_rows`; `known_issue_an_unused_token_from_a_clock_that_is_ahead`.
+
+**Since 0.4.0** [tokens and writes name their tenant](../tenants.md), which closes what stayed open here.

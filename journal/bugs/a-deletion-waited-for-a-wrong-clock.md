@@ -15,3 +15,5 @@ A leader now goes by the majority's time, and begins no deletion while it doubts
 **No fix is possible** that keeps the former tenant out. Take two histories. In one, the clocks are an hour ahead at the deletion and are then set right, and a fresh token comes. In the other, they are right at the deletion and then fall an hour behind, and a token comes that the former tenant got an hour before it. Shifted by an hour, every clock reading, row and token is the same in both. Whatever admits the first admits the second.
 
 **Tests.** `no_clock_holds_up_a_deletion_or_decides_which_watches_it_ends`; `known_issue_fresh_tokens_after_a_deletion_under_a_fast_clock`.
+
+**Since 0.4.0** [tokens and writes name their tenant](../tenants.md), which closes what stayed open here.

@@ -23,3 +23,5 @@ A tester of that fix sent the late deletion while the name was empty, as a clean
 **Cost.** A deleted space keeps a small row for each key until the retention ends.
 
 **Tests.** `a_deletion_of_the_command_that_first_arrives_late_…`, and the same in `sdk/test/admin.test.ts`; `a_write_that_is_repeated_under_a_random_key_does_not_run_again_for_the_next_tenant`; `known_issue_an_admins_request_that_first_arrives_after_a_deletion_reaches_the_next_tenant`.
+
+**Since 0.4.0** [tokens and writes name their tenant](../tenants.md), which closes what stayed open here.

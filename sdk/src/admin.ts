@@ -7,6 +7,7 @@ import { ConflictError, UnavailableError } from "./errors.js";
 import { checkedName } from "./names.js";
 import { Nodes } from "./nodes.js";
 import { defaults } from "./platform.js";
+import { checkedTenant, statusOf, Tenants } from "./tenants.js";
 import { Tokens } from "./tokens.js";
 import { type CallOptions, Transport, type WriteOptions } from "./transport.js";
 
@@ -41,18 +42,29 @@ export interface PendingRequest {
   tries: number;
 }
 
+export interface TenantOptions extends WriteOptions {
+  /** The only one that it may act on. The default is the one that the space had when this `Admin` first used it. */
+  tenant?: number;
+}
+
 const pathOf = (space: string) => `/v1/spaces/${checkedName(space)}`;
 
 /** Spaces need the admin token. For timers and requests, the right `operate` will do. */
 export class Admin {
   readonly #transport: Transport;
   readonly #timeoutMs: number;
+  readonly #tenants = new Tenants();
   /** The `seen` of deletions that have not succeeded, for a repeat under the caller's own key. */
-  readonly #tenants = new Map<string, string>();
+  readonly #seen = new Map<string, string>();
 
   constructor(options: Pick<ClientOptions, "url" | "token" | "timeoutMs" | "fetch">) {
     const carrier = new Carrier("", options.fetch ?? defaults.fetch(), undefined);
-    this.#transport = new Transport(new Nodes(options.url), new Tokens(options.token), carrier);
+    this.#transport = new Transport(
+      new Nodes(options.url),
+      new Tokens(options.token),
+      carrier,
+      this.#tenants,
+    );
     this.#timeoutMs = options.timeoutMs ?? 30_000;
   }
 
@@ -62,24 +74,41 @@ export class Admin {
     return this.#pages("/v1/spaces", "spaces", query, options);
   }
 
-  /** Erases it for good, and returns once that has completed. It goes on even if this call times out. */
-  async deleteSpace(space: string, options: WriteOptions = {}): Promise<void> {
+  /** The number of whoever has the name now, for `signToken`. */
+  async tenant(space: string, options: CallOptions = {}): Promise<number> {
+    return (await this.#request(statusOf(checkedName(space)), options)).tenant;
+  }
+
+  /** Erases it for good, and then returns the name's next tenant. It goes on even if this call times out. */
+  async deleteSpace(space: string, options: TenantOptions = {}): Promise<number> {
+    let tenant = checkedTenant(options.tenant);
     const path = pathOf(space);
     const deadline = Date.now() + (options.timeoutMs ?? this.#timeoutMs);
     const ask = (request: Request) => this.#transport.request(request, deadline, options.signal);
     // An error's key carries `seen` after this mark, so that a repeat from any process means the same tenant.
     const mark = `~${space}~seen~`;
     const [key = v7(), carried] = options.key?.split(mark) ?? [];
-    let seen = carried ?? this.#tenants.get(key + mark);
+    let seen = carried ?? this.#seen.get(key + mark);
     let isOpen = seen !== undefined;
     try {
       if (seen === undefined) {
-        const { seq, deleting } = await ask({ path });
-        seen = this.#tenants.get(key + mark) ?? `${deleting ? 0 : seq}`;
-        if (options.key !== undefined) this.#tenants.set(key + mark, seen);
+        const { seq, deleting, tenant: present } = await ask(statusOf(space));
+        tenant ??= this.#tenants.keep(space, present);
+        // An empty name has the number of its next tenant already, whom only `seen` can spare.
+        if (tenant === present) {
+          seen = this.#seen.get(key + mark) ?? `${deleting ? 0 : seq}`;
+          if (options.key !== undefined) this.#seen.set(key + mark, seen);
+        }
       }
-      const request = { method: "DELETE", path: `${path}?${new URLSearchParams({ seen })}`, key } as const;
-      while ((await ask(request)).status !== "deleted") isOpen = true;
+      const query = seen === undefined ? "" : `?${new URLSearchParams({ seen })}`;
+      const request = { method: "DELETE", path: path + query, key, tenant } as const;
+      for (; ; isOpen = true) {
+        const answer = await ask(request);
+        if (answer.status !== "deleted") continue;
+        this.#seen.delete(key + mark);
+        this.#tenants.forget(space);
+        return answer.tenant;
+      }
     } catch (error) {
       const openKey = seen === undefined ? options.key : key + mark + seen;
       if (error instanceof UnavailableError) throw new UnavailableError(openKey, error.cause);
@@ -87,10 +116,9 @@ export class Admin {
       if (error instanceof ConflictError) throw error;
       // Any other error would say that nothing has changed, but the deletion may go on.
       if (isOpen) throw new UnavailableError(openKey, error);
-      this.#tenants.delete(key + mark);
+      this.#seen.delete(key + mark);
       throw error;
     }
-    this.#tenants.delete(key + mark);
   }
 
   timers(space: string, options: CallOptions = {}): AsyncGenerator<PendingTimer> {
@@ -101,20 +129,23 @@ export class Admin {
     return this.#pages(`${pathOf(space)}/requests`, "requests", {}, options);
   }
 
-  cancelTimer(space: string, id: string, options: WriteOptions = {}): Promise<void> {
+  cancelTimer(space: string, id: string, options: TenantOptions = {}): Promise<void> {
     return this.#cancel(`${pathOf(space)}/timers`, id, options);
   }
 
   /** An attempt under way may still arrive. */
-  cancelRequest(space: string, id: string, options: WriteOptions = {}): Promise<void> {
+  cancelRequest(space: string, id: string, options: TenantOptions = {}): Promise<void> {
     return this.#cancel(`${pathOf(space)}/requests`, id, options);
   }
 
-  async #cancel(list: string, id: string, options: WriteOptions): Promise<void> {
+  async #cancel(list: string, id: string, options: TenantOptions): Promise<void> {
     // In a path, these would lead to another request.
     if (/^\.{0,2}$/.test(id)) throw new TypeError(`${JSON.stringify(id)} is not an id`);
     const path = `${list}/${encodeURIComponent(id)}`;
-    await this.#request({ method: "DELETE", path, key: options.key ?? v7() }, options);
+    await this.#request(
+      { method: "DELETE", path, key: options.key ?? v7(), tenant: checkedTenant(options.tenant) },
+      options,
+    );
   }
 
   async *#pages(path: string, field: string, query: Record<string, string>, options: CallOptions) {

@@ -18,11 +18,15 @@ export interface Request {
   key?: string;
   /** How long the node may hold it until an event has finished. */
   waitMs?: number;
+  /** In place of the one that the client keeps. */
+  tenant?: number;
+  asksForTenant?: boolean;
 }
 
 export interface Attempt {
   url: string;
   token: string;
+  tenant: number | undefined;
   patienceMs: number;
   /** Of its whole call. */
   deadline: number;
@@ -58,7 +62,8 @@ export class Carrier {
     const link = isSmall && this.#linkFor(attempt);
     if (!link) return this.#fetch(method, target, request, attempt, stop);
     const more = (key ? `,"key":${JSON.stringify(key)}` : "") + (body ? `,"body":${body}` : "");
-    const fields = `"method":"${method}","path":${JSON.stringify(target)}${more}`;
+    const tenant = attempt.tenant === undefined ? "" : `,"tenant":${attempt.tenant}`;
+    const fields = `"method":"${method}","path":${JSON.stringify(target)}${tenant}${more}`;
     return link.ask({ fields, patienceMs: attempt.patienceMs, onSent: attempt.onSent }, stop);
   }
 
@@ -103,6 +108,7 @@ export class Carrier {
     const headers = headersOf({
       authorization: `Bearer ${attempt.token}`,
       ...(key && { "idempotency-key": key }),
+      ...(attempt.tenant !== undefined && { "tidewell-tenant": `${attempt.tenant}` }),
     });
     const exchange = async (stop: Stop, renew: () => void): Promise<Answer> => {
       const controller = newAborter();

@@ -13,6 +13,7 @@ import { refusal } from "./refusal.js";
 import type { Accepted, EventOptions, Moment, RemoteProgram } from "./remote.js";
 import { type Doc, type Snapshot, snapshotAt, valueIn } from "./snapshot.js";
 import type { WebSocketClass } from "./socket.js";
+import { Tenants } from "./tenants.js";
 import { type TokenSource, Tokens } from "./tokens.js";
 import { type CallOptions, Transport, type WriteOptions } from "./transport.js";
 import { type Selection, type Subject, Watch, type WatchedQuery, type WatchOptions } from "./watch.js";
@@ -22,6 +23,8 @@ export interface ClientOptions {
   url: string | readonly string[];
   space: string;
   token: TokenSource;
+  /** With the admin token, the only tenant that it writes to. The default is the one at its first request. */
+  tenant?: number;
   /** How long a call keeps trying. The default is 30 s. */
   timeoutMs?: number;
   /** Makes watches and many requests at once cheaper, where there is no global one, as in Node.js before 22: that of the `ws` package. */
@@ -70,7 +73,7 @@ export class Client {
     this.space = checkedName(options.space);
     this.#timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
     this.#carrier = new Carrier(this.space, fetch, options.fetch ? undefined : Socket);
-    this.#transport = new Transport(nodes, tokens, this.#carrier);
+    this.#transport = new Transport(nodes, tokens, this.#carrier, new Tenants(this.space, options.tenant));
     this.#live = new Live(nodes, tokens, { fetch, Socket }, this.#timeoutMs);
     this.#optimism = new Optimism(this.#transport, this.#live);
   }

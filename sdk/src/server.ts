@@ -1,5 +1,6 @@
 // For an application's own server. The signing key must never reach a browser.
 import { SignJWT } from "jose";
+import { checkedTenant } from "./tenants.js";
 
 export * from "./admin.js";
 
@@ -16,6 +17,8 @@ export interface Grant {
   /** What `tidewell token --signing-key` prints. */
   signingKey: string;
   space: string;
+  /** 0, the default, until the name is first deleted, and then what `deleteSpace` has returned. */
+  tenant?: number;
   /** Handlers see it as `ctx.event.source.user`. */
   user: string;
   /** A prefix is plain text, so end it with a separator: `read:inbox/7/`. */
@@ -28,6 +31,7 @@ export interface Grant {
 export async function signToken({
   signingKey,
   space,
+  tenant,
   user,
   can,
   expiresInSeconds = 900,
@@ -39,7 +43,7 @@ export async function signToken({
   if (!space || !user || !Array.isArray(can)) {
     throw new TypeError("a token needs a `space`, a `user` and an array `can` of rights");
   }
-  return new SignJWT({ space, can })
+  return new SignJWT({ space, can, tidewell_tenant: checkedTenant(tenant) || undefined })
     .setProtectedHeader({ alg: "HS256" })
     .setSubject(user)
     .setIssuedAt()

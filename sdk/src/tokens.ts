@@ -36,6 +36,16 @@ export class Tokens {
     return current.token;
   }
 
+  async areTheAdmins(): Promise<boolean> {
+    const { text } = await this.get();
+    try {
+      return claimsOf(text).admin === true;
+    } catch {
+      // A node will say what is wrong with it.
+      return false;
+    }
+  }
+
   /** Forgets a token that a node has refused. Says whether another can be had. */
   discard(text: string): boolean {
     if (this.#current?.text === text) this.#current = undefined;
@@ -48,7 +58,7 @@ export class Tokens {
   }
 }
 
-function claimsOf(token: string): { exp?: number } {
+function claimsOf(token: string): { exp?: number; admin?: boolean } {
   try {
     return { ...JSON.parse(decode(token.split(".")[1] ?? "")) };
   } catch (cause) {

@@ -13,6 +13,7 @@ import { hasFewConnections } from "./platform.js";
 import { Rebuffs } from "./rebuffs.js";
 import { refusal } from "./refusal.js";
 import { RetryBudget } from "./retries.js";
+import { statusOf, type Tenants } from "./tenants.js";
 import { after, backoffMs, Stop, sleep, within } from "./timing.js";
 import type { Tokens } from "./tokens.js";
 import { type Place, placeForUpload } from "./uploads.js";
@@ -49,6 +50,7 @@ export class Transport {
     private readonly nodes: Nodes,
     private readonly tokens: Tokens,
     private readonly carrier: Carrier,
+    private readonly tenants: Tenants,
   ) {}
 
   /** The body of the final answer. */
@@ -122,11 +124,20 @@ export class Transport {
     }
   }
 
+  async #learnTenant(space: string, trail: Trail, deadline: number, stop: Stop): Promise<void> {
+    const ask = async (stop: Stop) => (await this.#repeat(statusOf(space), trail, deadline, stop)).tenant;
+    if (await this.tokens.areTheAdmins()) await this.tenants.learn(space, stop, ask);
+    else this.tenants.keep(space, 0);
+  }
+
   async #repeat(request: Request, trail: Trail, deadline: number, stop: Stop): Promise<Untyped> {
+    const space = this.tenants.unknownFor(request);
+    if (space) await this.#learnTenant(space, trail, deadline, stop);
+    const tenant = this.tenants.of(request);
     let attemptMs = FIRST_ATTEMPT_MS;
     let rebuffs: Rebuffs | undefined;
     const onSent = () => {
-      trail.unanswered = true;
+      trail.unanswered = !request.asksForTenant;
     };
     const needsPlace = (request.body ?? "").length > LONGEST_SHARED_BODY && hasFewConnections();
     for (let failures = 0; ; failures++) {
@@ -136,7 +147,7 @@ export class Transport {
       const url = place?.url ?? this.nodes.current;
       const wasUnanswered = trail.unanswered;
       const patienceMs = attemptMs + (request.waitMs ?? 0);
-      const attempt = { url, token, patienceMs, deadline, onSent };
+      const attempt = { url, token, tenant, patienceMs, deadline, onSent };
       const answer = await this.carrier.attempt(request, attempt, stop).catch((error) => {
         if (isTimeout(error)) attemptMs *= 2;
         trail.failure = new Error(`${url}: ${error?.cause?.message ?? error?.message}`, { cause: error });

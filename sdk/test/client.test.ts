@@ -106,7 +106,7 @@ test("an id with dot segments is no way to another document or request", async (
 
 test("a post or commit whose answer is lost takes effect once", async () => {
   let requests = 0;
-  const { client, sample } = await open({ fetch: lossy(() => ++requests % 3 !== 0) });
+  const { client, sample } = await open({ tenant: 0, fetch: lossy(() => ++requests % 3 !== 0) });
   assert.equal(await sample.call("add", { by: 1 }), 1);
   const version = await client.put("doc", 1, { ifVersion: 0 });
   await client.delete("doc", { ifVersion: version });
@@ -121,6 +121,7 @@ test("an unknown outcome is never reported as a refusal, and can be repeated und
   const expiring = await open(
     {
       token: tokens[0],
+      tenant: 0,
       fetch(url, init) {
         const headers = new Headers(init?.headers);
         headers.set("authorization", `Bearer ${tokens[sent.push(`${url}`) - 1]}`);
@@ -138,7 +139,7 @@ test("an unknown outcome is never reported as a refusal, and can be repeated und
 
 test("a missing program is no final refusal while an earlier attempt may still arrive", async () => {
   let attempts = 0;
-  const { client } = await open({ fetch: lossy(() => ++attempts === 1) });
+  const { client } = await open({ tenant: 0, fetch: lossy(() => ++attempts === 1) });
   const post = () => client.program("later").call("add", null);
   const error = await post().catch((error) => error);
   assert.ok(error instanceof UnavailableError && error.cause instanceof RequestError);
@@ -153,7 +154,7 @@ test("time running out and aborting say what is known", async () => {
   await assert.rejects(accepted.result({ timeoutMs: 200 }), { name: "PendingError", eventId: accepted.id });
   assert.equal(await client.result(accepted.id), 1);
 
-  const hung = await open({ fetch: () => new Promise(() => {}) }, space);
+  const hung = await open({ tenant: 0, fetch: () => new Promise(() => {}) }, space);
   await assert.rejects(hung.sample.call("nothing", null, { key: "k", timeoutMs: 200 }), {
     code: "unavailable",
     key: "k",

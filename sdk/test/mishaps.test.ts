@@ -53,6 +53,7 @@ test("a watched query's arguments are written as a query's are, when the call is
 test("a repeat under the key of an unknown outcome is not said to have changed nothing", async (t) => {
   let isLossy = true;
   const client = await open(t, {
+    tenant: 0,
     fetch: (url, init) => (isLossy ? Promise.reject(controller.abort()) : fetch(url, init)),
   });
   const controller = new AbortController();
@@ -71,6 +72,7 @@ test("a key that is left open during another call under it stays open when that 
   let first: Promise<unknown> | undefined;
   let attempts = 0;
   const client = await open(t, {
+    tenant: 0,
     async fetch(url, init) {
       if (++attempts === 2) throw controller.abort();
       // The other call begins and ends within this attempt.
@@ -91,6 +93,7 @@ test("one node's 401 fails no call while another takes the token", async (t) => 
     let wrong: string | undefined;
     const client = await open(t, {
       token,
+      tenant: 0,
       async fetch(url, init) {
         wrong ??= new URL(`${url}`).origin;
         return `${url}`.startsWith(`${wrong}/`) ? Response.json(EXPIRED, { status: 401 }) : fetch(url, init);

@@ -149,7 +149,7 @@ test("a post that is aborted while it waits for its socket is never sent", async
 test("while nodes refuse, a crowd of requests is repeated only within a budget", async () => {
   let attempts = 0;
   const fetch = async () => new Response(`${++attempts}`, { status: 503 });
-  const { sample } = await open({ fetch }, "refused");
+  const { sample } = await open({ tenant: 0, fetch }, "refused");
   const began = Date.now();
   await times(2000, () =>
     assert.rejects(sample.post("nothing", null, { timeoutMs: 1000 }), UnavailableError),

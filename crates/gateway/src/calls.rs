@@ -84,7 +84,7 @@ impl Calls {
         self.ask_as(space, request, None)
     }
 
-    /// With a right that was given at `issued`, and that a deletion of the space ends.
+    /// The same, for one tenant only.
     pub fn ask_as(
         &self,
         space: &Name,
@@ -94,7 +94,7 @@ impl Calls {
         self.call(Call::to_space(space, request, issued), self.deadline())
     }
 
-    /// Watchers share what they are shown, so a user's token is checked apart, once the first update is in hand.
+    /// Watchers share what they are shown, so each one's tenant is checked apart, once the first update is in hand.
     pub async fn check_issued(&self, space: &Name, issued: Option<Issued>) -> Result<(), ApiError> {
         match issued {
             Some(_) => self.ask_as(space, Request::CheckIssued, issued).await.map(drop),

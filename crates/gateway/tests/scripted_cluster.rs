@@ -210,6 +210,7 @@ async fn a_derived_read_asks_the_store_again_when_the_lease_has_moved() {
 async fn a_status_names_nodes_that_the_map_here_does_not_have_yet() {
     let [store, executor] = ["store-1", "executor-1"].map(|name| NodeId::of(&name.parse().unwrap()));
     let status = SpaceStatus {
+        tenant: 0,
         seq: 1,
         executor: Some(executor),
         epoch: Epoch { number: 1, ..Epoch::default() },

@@ -42,6 +42,12 @@ fn seeds_in_which_no_trigger_follows_a_derived_value_keep_every_promise() {
     });
 }
 
+#[test]
+fn no_write_or_token_of_one_tenant_acts_on_another() {
+    let summary = run_all(0..20, tidewell_lab::sim::run_tenants);
+    assert!(summary.counts["deletions"] > 100 && summary.counts["refusals"] > 1_000, "{summary}");
+}
+
 /// Just large enough for relays.
 #[test]
 fn a_slow_fleet_that_starts_at_once_forms_and_comes_back_from_its_faults() {

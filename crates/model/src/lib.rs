@@ -15,7 +15,7 @@ pub use space::{backlog, era, event, hops, index, outbox, program, triggers};
 
 pub use basics::event_error::{EventError, EventErrorCode};
 pub use error::{ApiError, ErrorCode};
-pub use ids::{BootId, CodeHash, DocId, Name, NodeId, Seq, ShardId, SpaceHash, Text};
+pub use ids::{BootId, CodeHash, DocId, Name, NodeId, Seq, ShardId, SpaceHash, Tenant, Text};
 pub use json::Json;
 pub use message::Message;
 pub use space::leadership::{Epoch, Leadership};

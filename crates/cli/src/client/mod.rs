@@ -4,6 +4,7 @@ pub mod cluster;
 mod proxy;
 mod reply;
 mod request;
+mod tenants;
 mod uploads;
 
 use std::cell::Cell;
@@ -18,6 +19,7 @@ use ureq::tls::{RootCerts, TlsConfig};
 
 pub use self::reply::{NoAnswer, Refusal, Reply, is_refusal};
 pub use self::request::{Request, encode, fresh_key};
+use self::tenants::Tenants;
 use crate::output;
 
 /// How long a request that is safe to repeat is tried.
@@ -43,6 +45,7 @@ pub struct Client {
     current: Cell<usize>,
     /// Lowered by each that a proxy refuses.
     largest_body: Cell<usize>,
+    pub tenants: Tenants,
 }
 
 /// How a token travels.
@@ -89,6 +92,7 @@ impl Client {
             authorization,
             current: Cell::new(0),
             largest_body: Cell::new(usize::MAX),
+            tenants: Tenants::new(token),
         })
     }
 
@@ -117,6 +121,7 @@ impl Client {
 
     /// Tries node after node until one gives a final answer, but only while that is safe.
     pub fn send(&self, request: &Request) -> Result<Reply> {
+        self.learn_tenant(request)?;
         let patience = if request.is_impatient { SHORT_PATIENCE } else { PATIENCE };
         let (mut unasked, mut deadline) = (self.urls.len(), None);
         // The last two are of nodes that never got the request, and of those that may have.
@@ -214,6 +219,9 @@ impl Client {
             .header("authorization", &self.authorization);
         if let Some(key) = &request.key {
             head = head.header("idempotency-key", key);
+        }
+        if let Some(tenant) = self.tenants.of(request) {
+            head = head.header("tidewell-tenant", tenant);
         }
         if let Some(version) = request.if_match {
             head = head.header("if-match", format!("\"{version}\""));

@@ -15,6 +15,7 @@ pub struct Request {
     pub(super) is_impatient: bool,
     pub(super) is_binary: bool,
     is_repeatable: bool,
+    space: Option<String>,
 }
 
 impl Request {
@@ -29,6 +30,7 @@ impl Request {
             is_impatient: false,
             is_binary: false,
             is_repeatable: false,
+            space: None,
         }
     }
 
@@ -63,6 +65,17 @@ impl Request {
     /// It is given up early, since the reason for a 503 is what the user wants to know.
     pub fn impatient(self) -> Self {
         Self { is_impatient: true, ..self }
+    }
+
+    /// It writes to a space that its path does not name.
+    pub fn writing_to(self, space: &str) -> Self {
+        Self { space: Some(space.into()), ..self }
+    }
+
+    pub(super) fn written_space(&self) -> Option<&str> {
+        let is_write = self.method != Method::GET && !self.is_repeatable;
+        let in_path = || self.path.strip_prefix("/v1/spaces/")?.split(['/', '?']).next().filter(|_| is_write);
+        self.space.as_deref().or_else(in_path)
     }
 
     /// Whether an answer with this status also holds for an earlier attempt that arrives late.

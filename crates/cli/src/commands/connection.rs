@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use tidewell_model::Name;
+use tidewell_model::{Name, Tenant};
 use ureq::http::Method;
 
 use crate::client::{Client, Request};
@@ -20,6 +20,9 @@ pub struct Connection {
     /// The token to send [default: the admin token of the local cluster]
     #[arg(long, env = "TIDEWELL_TOKEN", hide_env_values = true, global = true)]
     token: Option<String>,
+    /// Write only to this tenant of the space [default: the one that it has when the command first writes]
+    #[arg(long, value_name = "NUMBER", global = true)]
+    tenant: Option<Tenant>,
     /// The folder of a local cluster
     #[arg(long, default_value = local::DEFAULT_DIR, global = true)]
     dir: PathBuf,
@@ -35,6 +38,12 @@ impl Connection {
     }
 
     pub fn open(&self) -> Result<Client> {
+        let mut client = self.client()?;
+        client.tenants.given = self.tenant;
+        Ok(client)
+    }
+
+    fn client(&self) -> Result<Client> {
         let token = self.token.as_deref().map(unpadded);
         // As a rule an empty one is left by a command that failed, and no wish for the local admin's rights.
         ensure!(

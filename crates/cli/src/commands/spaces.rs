@@ -58,7 +58,7 @@ impl Spaces {
     }
 
     fn delete(&self, client: &Client, name: &Name) -> Result<()> {
-        // It names the present tenant, so that an attempt which arrives late spares the next.
+        // If the name is empty now, `seen` spares a tenant that moves in before a late attempt arrives.
         let status: Value = client.call(&Request::new(Method::GET, format!("/v1/spaces/{name}")))?.parse()?;
         let seen = status["seq"].as_u64().filter(|_| status["deleting"] != true).unwrap_or(0);
         let request = Request::new(Method::DELETE, format!("/v1/spaces/{name}?seen={seen}")).key(fresh_key());

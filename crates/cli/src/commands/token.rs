@@ -7,8 +7,9 @@ use anyhow::{Context, Result};
 use clap::ArgGroup;
 use serde_json::json;
 use tidewell_gateway::{Claims, Rights};
-use tidewell_model::Name;
+use tidewell_model::{Name, Tenant};
 
+use crate::client::Client;
 use crate::local::{self, Folder};
 use crate::output;
 use crate::signing::{expiry, read_key, this_second};
@@ -26,6 +27,9 @@ pub struct Token {
     /// read, write, post, query, deploy or operate, separated by commas. The first four take a :PREFIX
     #[arg(long, value_name = "RIGHTS", conflicts_with_all = ["admin", "signing_key"])]
     can: Option<Rights>,
+    /// The tenant of the space that it is good for [default: the present one if the local cluster runs, or else 0]
+    #[arg(long, value_name = "NUMBER", conflicts_with_all = ["admin", "signing_key"])]
+    tenant: Option<Tenant>,
     /// A token that may do everything, in every space
     #[arg(long)]
     admin: bool,
@@ -58,13 +62,29 @@ impl Token {
             return output::line(if self.json { &json } else { key.reveal() });
         }
         let expires_at = expiry(self.expires)?;
-        let token = key.sign(&match (self.space, self.user, self.can) {
-            (Some(space), Some(user), Some(can)) => Claims::user(space, &user, can, expires_at)
-                .map_err(anyhow::Error::msg)?
-                .issued_at(this_second()?),
+        let token = key.sign(&match (&self.space, &self.user, &self.can) {
+            (Some(space), Some(user), Some(can)) => {
+                Claims::user(space.clone(), user, can.clone(), expires_at)
+                    .map_err(anyhow::Error::msg)?
+                    .for_tenant(self.tenant.map_or_else(|| self.local_tenant(space), Ok)?)
+                    .issued_at(this_second()?)
+            }
             _ if self.admin => Claims::admin(expires_at),
             _ => anyhow::bail!("give --space, --user and --can"),
         });
         output::line(if self.json { json!({ "token": token, "exp": expires_at }).to_string() } else { token })
+    }
+
+    fn local_tenant(&self, space: &Name) -> Result<Tenant> {
+        if self.secret_file.is_some() {
+            return Ok(0);
+        }
+        match Folder::new(&self.dir)?.read_cluster_file() {
+            Ok(cluster) if cluster.nodes.iter().any(|node| node.is_running()) => {
+                let tenant = Client::new(cluster.urls(), &cluster.token)?.present_tenant(space);
+                tenant.context("the cluster does not say which tenant the space has; give --tenant")
+            }
+            _ => Ok(0),
+        }
     }
 }

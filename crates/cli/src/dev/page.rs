@@ -26,6 +26,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 use super::assets::{self, Asset};
+use crate::client::Client;
 use crate::project::Project;
 use crate::signing::{expiry, this_second};
 
@@ -179,7 +180,10 @@ impl Site {
         let user = user.map_or("developer".into(), |(_, user)| user);
         let rights = PAGE_RIGHTS.parse().expect("they are valid");
         let claims = Claims::user(space.clone(), &user, rights, expiry(TOKEN_LIFETIME)?);
-        let token = self.key.sign(&claims.map_err(anyhow::Error::msg)?.issued_at(this_second()?));
+        let admin = self.key.sign(&Claims::admin(expiry(TOKEN_LIFETIME)?));
+        let tenant = Client::new(self.nodes.clone(), &admin)?.present_tenant(&space)?;
+        let token =
+            self.key.sign(&claims.map_err(anyhow::Error::msg)?.for_tenant(tenant).issued_at(this_second()?));
         Ok(Json::of(&json!({ "url": self.nodes, "space": space, "user": user, "token": token })))
     }
 }

@@ -36,6 +36,8 @@ impl Session {
 
     /// Deploys what has changed. A program with an error keeps its last good code.
     pub fn deploy(&mut self, page: &Page) -> Result<()> {
+        // A developer deletes a space in order to start it afresh.
+        self.client.tenants.forget();
         let mut problems = Vec::new();
         match Project::load().and_then(|project| Ok((project.programs(&project.space)?, project))) {
             Ok((programs, project)) => {

@@ -179,7 +179,7 @@ fn a_space_that_a_backup_has_as_deleted_does_not_replace_the_next_tenant() {
     stdout(&space.command(&["spaces", "delete", "team", "--yes"]).output().unwrap());
     let backup = TempDir::new().unwrap();
     assert_contains(stdout(&run(&space, "backup --to", backup.path())), "Backed up 0 spaces");
-    space.put("doc", 2);
+    space.present_tenant().put("doc", 2);
     assert_contains(stderr(&run(&space, "restore --space team --from", backup.path())), "has no space");
     assert_eq!(space.doc("doc"), 2);
     for file in fs::read_dir(&backup).unwrap() {

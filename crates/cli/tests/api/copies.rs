@@ -127,7 +127,7 @@ fn a_space_that_does_not_exist_cannot_be_exported_but_an_empty_one_can() {
     for line in ["export", "export --no-snapshot"] {
         assert_contains(stderr(&shell.run(line)), "there is no space");
     }
-    shell.space.put("a", 2);
+    shell.space.present_tenant().put("a", 2);
     assert_eq!(shell.prints("export --prefix b"), "");
 }
 

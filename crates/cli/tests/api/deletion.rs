@@ -22,8 +22,11 @@ fn deploy_peer(space: &Space, other: &Space) {
     space.send("PUT programs/p", json!({ "source": source(PEER), "acceptFrom": accept_from })).is(200);
 }
 
-fn delete(space: &Space) {
+/// Returns the next tenant.
+pub fn delete(space: &Space) -> Space {
+    let space = space.present_tenant();
     eventually("the deletion", || (space.delete("").status == 200).then_some(()));
+    space.present_tenant()
 }
 
 #[track_caller]
@@ -49,14 +52,14 @@ fn nothing_of_a_deleted_space_can_be_read_and_its_name_starts_afresh() {
     );
     space.put("doc", json!("private"));
     space.send("PUT secrets/s", json!("private")).is(200);
-    let post = |stream| {
+    let post = |space: &Space, stream| {
         space.send_with(
             &format!("POST programs/p/streams/{stream}?wait=90"),
             &[("idempotency-key", "k")],
             "1",
         )
     };
-    let old = post("go").is(200);
+    let old = post(space, "go").is(200);
     space.post("fail", "null");
     let former = space.as_user("ada", "read,write,post,operate,deploy");
     let mut watch = BufReader::new(former.stream(0, "watch?id=doc")).lines().map(Result::unwrap);
@@ -67,13 +70,14 @@ fn nothing_of_a_deleted_space_can_be_read_and_its_name_starts_afresh() {
     assert_contains(stderr(&shell.run(&format!("spaces delete {}", space.name))), "--yes");
     assert_eq!(space.doc("doc"), "private");
     assert_contains(shell.prints(&format!("spaces delete {} --yes", space.name)), "Deleted");
+    let space = &space.present_tenant();
     assert_empty(space);
     space.get(&format!("events/{}", old["id"].as_str().unwrap())).fails(404, "not_found");
     space.send_with("DELETE secrets/s", &[("if-match", "*")], "").fails(412, "version_mismatch");
 
     space.deploy("p", COUNTER);
     space.put("doc", json!("the next tenant's"));
-    let new = post("add").is(200);
+    let new = post(space, "add").is(200);
     assert!(new["seq"].as_u64() > old["seq"].as_u64() && new["result"] == 1, "{new}");
     let rest = watch.collect::<String>();
     assert!(rest.contains("event: error") && !rest.contains("next tenant"), "{rest}");
@@ -90,9 +94,10 @@ fn a_deletion_that_is_repeated_under_its_key_spares_the_next_tenant() {
     let space = Space::new();
     space.put("doc", 1);
     let delete = || space.send_with("DELETE", &[("idempotency-key", "once")], "");
-    eventually("the deletion", || (delete().status == 200).then_some(()));
-    space.put("doc", 2);
-    assert_eq!((delete().is(200), space.doc("doc")), (json!({ "status": "deleted" }), json!(2)));
+    let answer = eventually("the deletion", || Some(delete()).filter(|it| it.status == 200)).is(200);
+    assert_eq!(answer, json!({ "status": "deleted", "tenant": space.get("").is(200)["tenant"] }));
+    self::delete(&space).put("doc", 2);
+    assert_eq!((delete().is(200), space.doc("doc")), (answer, json!(2)));
 }
 
 #[test]
@@ -113,8 +118,7 @@ fn a_deletion_of_the_command_that_first_arrives_late_spares_the_next_tenant() {
     stderr(&command_at(&format!("http://{relay}"), &line).output().unwrap());
     let late = heads.try_iter().last().unwrap();
 
-    delete(&space);
-    space.put("doc", 2);
+    delete(&space).put("doc", 2);
     space.send_with(late.trim_end_matches(" HTTP/1.1"), &[("idempotency-key", "late")], "").is(200);
     assert_eq!(space.doc("doc"), 2);
 }
@@ -134,8 +138,8 @@ fn a_deletion_that_is_repeated_without_a_key_spares_the_next_tenant() {
         })
     };
     assert_eq!([without_key(), without_key()], [200; 2]);
-    space.put("doc", 2);
-    assert_eq!((without_key(), space.doc("doc")), (400, json!(2)));
+    space.present_tenant().put("doc", 2);
+    assert_eq!((without_key(), space.doc("doc")), (409, json!(2)));
     delete(&space);
     assert_empty(&space);
 }
@@ -160,7 +164,7 @@ fn other_spaces_get_each_effect_once_and_late_replies_miss_the_next_tenant() {
     tell(&gone, &other, 1);
     tell_gone(2);
     eventually("the effect to wait", || (gone.send("GET", "").is(200)["pendingEvents"] == 1).then_some(()));
-    delete(&gone);
+    let gone = delete(&gone);
     tell_gone(3);
     let codes = each(&each(&other.wait_for_items("replies", 2), "error"), "code");
     assert_eq!(codes, json!(["undeliverable", "undeliverable"]));

@@ -48,6 +48,7 @@ mod socket;
 mod spaces;
 mod support;
 mod suspends;
+mod tenants;
 mod timers;
 mod trigger_limits;
 mod triggers;

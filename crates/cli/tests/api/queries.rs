@@ -77,9 +77,10 @@ async fn the_admins_watched_query_does_not_go_on_into_the_next_tenant() {
         // Time for the next poll to reach the executor, which holds it.
         tokio::time::sleep(std::time::Duration::from_millis(300)).await;
         let key = format!("deletion-{id}");
-        let delete = || space.send_with("DELETE ", &[("idempotency-key", &key)], "");
+        let former = space.present_tenant();
+        let delete = || former.send_with("DELETE ", &[("idempotency-key", &key)], "");
         eventually("the deletion", || (delete().status == 200).then_some(()));
-        space.deploy("p", &format!("query: {{ tenant: () => {id} }}"));
+        space.present_tenant().deploy("p", &format!("query: {{ tenant: () => {id} }}"));
         let end = socket.receive().await.unwrap();
         assert!(matches!(end.status, Some(404 | 503)), "{end:?}");
     }

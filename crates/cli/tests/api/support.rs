@@ -100,6 +100,7 @@ pub struct Space {
     pub cluster: Arc<LocalCluster>,
     pub name: String,
     token: String,
+    tenant: Option<String>,
     agent: Agent,
 }
 
@@ -130,7 +131,7 @@ impl Space {
     pub fn on(cluster: Arc<LocalCluster>, name: &str) -> Self {
         let config = Agent::config_builder().http_status_as_error(false).proxy(None);
         let agent = config.timeout_global(Some(2 * PATIENCE)).build().into();
-        Self { token: cluster.token.clone(), cluster, name: name.into(), agent }
+        Self { token: cluster.token.clone(), tenant: None, cluster, name: name.into(), agent }
     }
 
     /// On a cluster whose nodes have just been started again.
@@ -151,6 +152,12 @@ impl Space {
 
     pub fn with_token(&self, token: &str) -> Self {
         Self { token: token.into(), ..self.clone() }
+    }
+
+    /// Its requests name whoever has the name now.
+    pub fn present_tenant(&self) -> Self {
+        let anyone = Self { tenant: None, ..self.clone() };
+        Self { tenant: Some(anyone.get("").is(200)["tenant"].to_string()), ..anyone }
     }
 
     pub fn token(&self, arguments: &[&str]) -> String {
@@ -188,6 +195,7 @@ impl Space {
         if headers.iter().all(|(name, _)| *name != "idempotency-key") {
             headers.push(("idempotency-key", &key));
         }
+        headers.extend(self.tenant.as_deref().map(|tenant| ("tidewell-tenant", tenant)));
         headers.extend((!self.token.is_empty()).then_some(("authorization", bearer.as_str())));
         eventually(line, || {
             let node = &self.cluster.nodes[unique_number() % self.cluster.nodes.len()];

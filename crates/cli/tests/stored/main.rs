@@ -1,5 +1,7 @@
 //! Data that a released version wrote must open, whole, in every later one. `write` made the archives.
 
+mod deleted;
+
 use std::fmt::Display;
 use std::process::Command;
 use std::time::Duration;

@@ -9,9 +9,11 @@ use hyper::StatusCode;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_model::backup::{
-    Cursor, CutStep, LONGEST_HOLD, Occupancy, Part, PinnedRead, RestoreBatch, being_restored,
+    Cursor, CutStep, LONGEST_HOLD, Occupancy, Part, PinnedRead, PutBack, RestoreBatch, RestoreStep,
+    being_restored,
 };
 use tidewell_model::caller::Call;
+use tidewell_model::message::Issued;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::HashRange;
 use tidewell_model::{ApiError, SpaceHash, limits};
@@ -21,7 +23,7 @@ use super::{Answer, ok};
 use crate::Gateway;
 use crate::auth::Claims;
 use crate::calls::{unavailable, wrong_response};
-use crate::http::{Upload, bad_request, reply_of};
+use crate::http::{Headers, Upload, bad_request, reply_of};
 
 const CURSOR_BYTES: usize = 64 << 10;
 /// Any row has once been part of an edit.
@@ -91,15 +93,23 @@ pub async fn occupancy(gateway: &Gateway, claims: &Claims, step: CutStep) -> Ans
     Ok(ok(&Occupancy { spaces: parts.iter().map(|part| part.spaces).sum(), restoring }))
 }
 
-pub async fn restore(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
+pub async fn restore(
+    gateway: &Gateway,
+    claims: &Claims,
+    headers: &Headers<'_>,
+    body: &mut Upload<'_>,
+) -> Answer {
     claims.require_admin()?;
+    let tenant = Issued::For(headers.tenant()?.unwrap_or(0));
     let RestoreBatch { backup, steps } = decoded(body, "the batch", BATCH_BYTES).await?;
     let mut calls = FuturesUnordered::new();
     for (space, step) in steps {
         if calls.len() == STEPS_AT_ONCE {
             calls.try_next().await?;
         }
-        calls.push(gateway.calls.ask(&space, Request::Restore(backup, step)));
+        // The later steps act only on a space that their run has closed, which a deletion ends.
+        let issued = (step == RestoreStep::PutBack(PutBack::Close)).then_some(tenant);
+        calls.push(gateway.calls.ask_as(&space, Request::Restore(backup, step), issued));
     }
     // A step that can stop early comes alone.
     match calls.try_collect::<Vec<_>>().await?.pop() {

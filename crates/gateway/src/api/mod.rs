@@ -46,6 +46,7 @@ use crate::http::{
 };
 use route::{Route, SpaceRoute};
 use scope::Scope;
+pub use scope::issued;
 
 type Answer = Result<Reply, ApiError>;
 
@@ -159,15 +160,16 @@ async fn watch(
     body: Incoming,
 ) -> Result<hyper::Response<watches::Events>, ApiError> {
     let (claims, space) = (authenticate(gateway, head)?, name(space)?);
+    let issued = issued(&claims, head.headers.tenant()?, false)?;
     if head.method.is_safe() {
-        return watches::serve(gateway, claims, space, head.query).await;
+        return watches::serve(gateway, claims, issued, space, head.query).await;
     }
     claims.require_space(&space)?;
     let mut upload = Upload::new(gateway.memory.account(&space), Source::Arriving(body));
     let form = upload.read("the form", watches::FORM_BYTES).await?;
     let form = str::from_utf8(&form).ok().filter(|_| head.query.is_empty());
     let form = form.ok_or_else(|| bad_request("a POST has all ids and prefixes in its body, as a form"))?;
-    watches::serve(gateway, claims, space.clone(), form).await
+    watches::serve(gateway, claims, issued, space.clone(), form).await
 }
 
 fn refuse_path(path: &str) -> Reply {
@@ -208,7 +210,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
             Box::pin(backups::at_cursor(gateway, &*admit()?, body, PinnedRead::Renew)).await
         }
         Route::Occupancy(step) => Box::pin(backups::occupancy(gateway, &*admit()?, step)).await,
-        Route::Restore => Box::pin(backups::restore(gateway, &*admit()?, body)).await,
+        Route::Restore => Box::pin(backups::restore(gateway, &*admit()?, &head.headers, body)).await,
         Route::UploadPart(hash) => Box::pin(uploads::add(gateway, &*admit()?, hash, query, body)).await,
         Route::InjectFault => Box::pin(faults::inject(gateway, &*admit()?, body)).await,
         Route::ClearFaults => Box::pin(faults::clear(gateway, &*admit()?)).await,
@@ -219,7 +221,10 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
             let claims = admit()?;
             let space = name(space)?;
             claims.require_space(&space)?;
-            let scope = Scope { gateway, claims: &claims, space, headers: &head.headers, query };
+            let only_reads = head.method.is_safe()
+                || matches!(route, SpaceRoute::Read | SpaceRoute::Query { .. } | SpaceRoute::Triggers);
+            let issued = issued(&claims, head.headers.tenant()?, !only_reads)?;
+            let scope = Scope { gateway, claims: &claims, space, headers: &head.headers, query, issued };
             let mut reply = match route {
                 SpaceRoute::Post { program, stream } => events::post(&scope, program, stream, body).await,
                 // Boxed, so that a post does not pay for the size of the others' futures.

@@ -83,7 +83,7 @@ async fn list_pinned(
         Ok(pin) => {
             let call = Call::Pinned(pin.node, Some(space.clone()), PinnedRead::Docs(pin, selection));
             // A snapshot outlasts a deletion, and its pages do not pass the leader.
-            let deleted_at = match scope.claims.issued() {
+            let deleted_at = match scope.issued {
                 Some(_) => scope.ask(Request::CheckIssued).await?,
                 None => Response::Committed(0),
             };
@@ -96,7 +96,7 @@ async fn list_pinned(
         }
         _ if snapshot == "new" => {
             let first = Request::Pinned(Box::new(PinnedRead::FirstDocs(selection)));
-            read(Call::to_space(space, first, scope.claims.issued())).await?
+            read(Call::to_space(space, first, scope.issued)).await?
         }
         _ => return Err(bad_request("`snapshot` must be `new`, or what the page before gave")),
     };

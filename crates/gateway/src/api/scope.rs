@@ -3,8 +3,9 @@
 use std::borrow::Cow;
 
 use serde_json::json;
+use tidewell_model::message::Issued;
 use tidewell_model::request::{Docs, Expect, Guard, Request, Response, Selection};
-use tidewell_model::{ApiError, Name, Text, limits};
+use tidewell_model::{ApiError, ErrorCode, Name, Tenant, Text, limits};
 
 use super::{Answer, ok};
 use crate::Gateway;
@@ -19,15 +20,29 @@ pub struct Scope<'a> {
     pub space: Name,
     pub headers: &'a Headers<'a>,
     pub query: &'a str,
+    pub issued: Option<Issued>,
+}
+
+/// For which tenant a request is made. Only the admin's reads need name none.
+pub fn issued(claims: &Claims, named: Option<Tenant>, is_write: bool) -> Result<Option<Issued>, ApiError> {
+    match (claims.issued(), named) {
+        (None, _) => Ok(named.or(is_write.then_some(0)).map(Issued::For)),
+        (Some(Issued::Token(own, _)), Some(named)) if own != named => {
+            let message =
+                format!("the request names the tenant {named}, but its token is for the tenant {own}");
+            Err(ApiError::new(ErrorCode::WrongTenant, message))
+        }
+        (issued, _) => Ok(issued),
+    }
 }
 
 impl Scope<'_> {
     pub fn ask(&self, request: Request) -> impl Future<Output = Result<Response, ApiError>> + use<> {
-        self.gateway.calls.ask_as(&self.space, request, self.claims.issued())
+        self.gateway.calls.ask_as(&self.space, request, self.issued)
     }
 
     pub async fn select(&self, selection: Selection) -> Result<Docs, ApiError> {
-        self.gateway.calls.select(&self.space, selection, self.claims.issued()).await
+        self.gateway.calls.select(&self.space, selection, self.issued).await
     }
 
     /// Makes a write under the request's idempotency key.

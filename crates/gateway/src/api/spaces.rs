@@ -107,28 +107,33 @@ pub async fn delete(scope: &Scope<'_>) -> Answer {
     let key = scope.idempotency_key()?;
     let [seen] = query_params(scope.query, ["seen"])?;
     let seen_by_client = parse_param("seen", seen, "a seq")?;
+    // `seen` names a tenant too: the one that the space had then.
+    let tenant = scope.headers.tenant()?.or(seen_by_client.is_none().then_some(0));
+    // The request outlasts its tenant, so the store checks that only if it is to begin a deletion.
+    let ask = |request| scope.gateway.calls.ask(&scope.space, request);
     let now = || scope.gateway.backend.now().mono;
     let until = now() + DELETION_WAIT;
-    let Response::Status(status) = scope.ask(Request::Status).await? else { return Err(wrong_response()) };
+    let Response::Status(status) = ask(Request::Status).await? else { return Err(wrong_response()) };
     // The seq that the request names is before any deletion that it joins or begins, so asking again begins no other.
     let seen = if status.is_being_deleted { 0 } else { status.seq.min(seen_by_client.unwrap_or(u64::MAX)) };
     loop {
-        let answer = scope.ask(Request::Delete { seen, key: key.clone() }).await;
-        match answer.map_err(|error| retryable_unless(seen_by_client.is_some(), error))? {
-            Response::Deleted(true) => return Ok(ok(&json!({ "status": "deleted" }))),
-            Response::Deleted(false) if now() < until => tokio::time::sleep(DELETION_POLL).await,
-            Response::Deleted(false) => {
-                return Ok(json_reply(StatusCode::ACCEPTED, &json!({ "status": "deleting" })));
-            }
-            _ => return Err(wrong_response()),
+        let answer = ask(Request::Delete { tenant, seen, key: key.clone() }).await;
+        let answer = answer.map_err(|error| retryable_unless(seen_by_client.is_some(), error))?;
+        let Response::Deleted { next, is_complete } = answer else { return Err(wrong_response()) };
+        if is_complete {
+            return Ok(ok(&json!({ "status": "deleted", "tenant": next })));
         }
+        if now() >= until {
+            return Ok(json_reply(StatusCode::ACCEPTED, &json!({ "status": "deleting", "tenant": next })));
+        }
+        tokio::time::sleep(DELETION_POLL).await;
     }
 }
 
-/// A deletion that names no tenant goes through when it is repeated, also if the space's first write overtook it.
-fn retryable_unless(names_tenant: bool, error: ApiError) -> ApiError {
+/// A deletion without `seen` goes through when it is repeated, also if the space's first write overtook it.
+fn retryable_unless(has_seen: bool, error: ApiError) -> ApiError {
     match error.code {
-        ErrorCode::VersionMismatch if !names_tenant => ApiError { code: ErrorCode::Unavailable, ..error },
+        ErrorCode::VersionMismatch if !has_seen => ApiError { code: ErrorCode::Unavailable, ..error },
         _ => error,
     }
 }

@@ -22,6 +22,7 @@ pub async fn space(scope: &Scope<'_>) -> Answer {
     let name = |id: NodeId| names.get(&id).map_or_else(|| format!("{id:?}"), Name::to_string);
     Ok(ok(&json!({
         "seq": status.seq,
+        "tenant": status.tenant,
         "executor": status.executor.map(name),
         "epoch": status.epoch.number,
         "leader": name(status.leader),

@@ -8,6 +8,7 @@ use futures_util::stream::{self, BoxStream, Stream, StreamExt};
 use hyper::StatusCode;
 use hyper::body::{Frame, Incoming};
 use hyper::header::HeaderValue;
+use tidewell_model::message::Issued;
 use tidewell_model::{ApiError, Name, Text};
 use tokio::time::timeout;
 
@@ -26,6 +27,7 @@ pub type Events = BoxStream<'static, Result<Frame<Bytes>, Infallible>>;
 pub async fn serve(
     gateway: &Arc<Gateway>,
     claims: Arc<Claims>,
+    issued: Option<Issued>,
     space: Name,
     query: &str,
 ) -> Result<hyper::Response<Events>, ApiError> {
@@ -41,7 +43,7 @@ pub async fn serve(
     let watch =
         Watch { watcher: Watcher::new(gateway, space.clone(), targets)?, gateway: gateway.clone(), claims };
     let first = watch.next().await?;
-    gateway.calls.check_issued(&space, watch.claims.issued()).await?;
+    gateway.calls.check_issued(&space, issued).await?;
     let rest = stream::unfold(Some(watch), |watch| async {
         let watch = watch?;
         Some(match watch.next().await {

@@ -7,7 +7,7 @@ use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
 use tidewell_model::ids::excerpt;
 use tidewell_model::message::Issued;
-use tidewell_model::{ApiError, ErrorCode, Name, Now, Text, UnixMs, limits};
+use tidewell_model::{ApiError, ErrorCode, Name, Now, Tenant, Text, UnixMs, limits};
 
 use super::{Right, Rights};
 
@@ -80,6 +80,8 @@ pub struct Claims {
     admin: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     space: Option<Name>,
+    #[serde(rename = "tidewell_tenant", skip_serializing_if = "Option::is_none")]
+    tenant: Option<Tenant>,
     #[serde(default)]
     can: Rights,
     /// Signers may give a fraction.
@@ -97,6 +99,7 @@ impl Claims {
             sub: ADMIN_USER.into(),
             admin: true,
             space: None,
+            tenant: None,
             can: Rights::default(),
             exp,
             nbf: None,
@@ -106,19 +109,37 @@ impl Claims {
 
     pub fn user(space: Name, user: &str, can: Rights, expires_at_s: u64) -> Result<Self, String> {
         let exp = expires_at_s.into();
-        let claims =
-            Self { sub: user.into(), admin: false, space: Some(space), can, exp, nbf: None, iat: None };
+        let claims = Self {
+            sub: user.into(),
+            admin: false,
+            space: Some(space),
+            tenant: None,
+            can,
+            exp,
+            nbf: None,
+            iat: None,
+        };
         claims.check_form().map(|()| claims)
+    }
+
+    /// What a token says of itself, for a client that has no key to check it with.
+    pub fn calls_itself_admin(token: &str) -> bool {
+        jsonwebtoken::dangerous::insecure_decode::<Self>(token).is_ok_and(|data| data.claims.admin)
     }
 
     pub fn issued_at(self, seconds: u64) -> Self {
         Self { iat: Some(seconds.into()), ..self }
     }
 
-    /// `None` for the admin, whose rights outlast a deletion. A token that does not say in seconds counts as old.
+    pub fn for_tenant(self, tenant: Tenant) -> Self {
+        Self { tenant: (tenant != 0).then_some(tenant), ..self }
+    }
+
+    /// `None` for the admin, whose token serves every tenant. A token that does not say in seconds counts as old.
     pub(crate) fn issued(&self) -> Option<Issued> {
         let seconds = || self.iat.as_ref()?.as_f64().filter(|&iat| iat < LAST_SECOND);
-        (!self.admin).then(|| Issued::At((seconds().unwrap_or_default() * 1000.0) as UnixMs))
+        let at = || (seconds().unwrap_or_default() * 1000.0) as UnixMs;
+        (!self.admin).then(|| Issued::Token(self.tenant.unwrap_or(0), at()))
     }
 
     fn check_form(&self) -> Result<(), String> {
@@ -127,6 +148,9 @@ impl Claims {
         }
         match (self.admin, &self.space) {
             (true, Some(_)) => Err("an admin token cannot be limited to a `space`".into()),
+            (true, _) if self.tenant.is_some_and(|tenant| tenant != 0) => {
+                Err("an admin token names no tenant; send the header `Tidewell-Tenant`".into())
+            }
             (false, None) => Err("it names no `space`".into()),
             (false, _) if self.sub == ADMIN_USER => Err(format!("the user {ADMIN_USER} is reserved")),
             _ => Ok(()),

@@ -115,7 +115,7 @@ mod tests {
     fn a_token_whose_issue_is_not_in_seconds_counts_as_old() {
         let user = Claims::user("s".parse().unwrap(), "ada", Default::default(), 0).unwrap();
         let issued = [1_800_000_000, 1_800_000_000_000].map(|iat| user.clone().issued_at(iat).issued());
-        assert_eq!(issued, [1_800_000_000_000, 0].map(|at| Some(Issued::At(at))));
+        assert_eq!(issued, [1_800_000_000_000, 0].map(|at| Some(Issued::Token(0, at))));
     }
 
     #[test]
@@ -150,6 +150,8 @@ mod tests {
             ("space", Value::Null),
             ("can", json!("read:")),
             ("admin", json!(true)),
+            ("tidewell_tenant", json!("7")),
+            ("tidewell_tenant", json!(-1)),
         ];
         for (claim, value) in flaws {
             let mut claims = good.clone();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hyper::Method;
 use hyper::header::{AUTHORIZATION, HeaderValue, IF_MATCH, IF_NONE_MATCH};
 use hyper::http::request::Parts;
-use tidewell_model::ApiError;
+use tidewell_model::{ApiError, Tenant};
 
 use super::bad_request;
 use crate::auth::Claims;
@@ -29,6 +29,16 @@ pub struct Headers<'a> {
     pub key: Header<'a>,
     pub if_match: Header<'a>,
     pub if_none_match: Header<'a>,
+    pub tenant: Header<'a>,
+}
+
+impl Headers<'_> {
+    pub fn tenant(&self) -> Result<Option<Tenant>, ApiError> {
+        let wrong = |_| {
+            bad_request("Tidewell-Tenant takes the number that `GET /v1/spaces/{space}` gives as `tenant`")
+        };
+        self.tenant.get()?.map(|text| text.parse().map_err(wrong)).transpose()
+    }
 }
 
 /// One that may appear once.
@@ -68,6 +78,7 @@ impl<'a> Head<'a> {
                 IF_MATCH => headers.if_match.add("if-match", value),
                 IF_NONE_MATCH => headers.if_none_match.add("if-none-match", value),
                 _ if name.as_str() == "idempotency-key" => headers.key.add("idempotency-key", value),
+                _ if name.as_str() == "tidewell-tenant" => headers.tenant.add("tidewell-tenant", value),
                 _ => {}
             }
         }

@@ -13,7 +13,7 @@ use hyper::StatusCode;
 use tidewell_model::message::Issued;
 use tidewell_model::request::QueryCall;
 use tidewell_model::watch::Target;
-use tidewell_model::{ApiError, ErrorCode, Name};
+use tidewell_model::{ApiError, ErrorCode, Name, Tenant};
 
 use super::wire::{self, OwnedHead, Parsed, Wish};
 use crate::api::queries::require_query;
@@ -178,12 +178,12 @@ impl<'a> Session<'a> {
             (Ok(Wish::Request(head, body)), Some(claims)) => {
                 self.start_request(id, claims.clone(), head, body)
             }
-            (Ok(Wish::Watch(space, targets)), Some(claims)) => {
-                self.start_watch(id, &claims.clone(), Watched::Targets(space, targets))
+            (Ok(Wish::Watch(space, targets, tenant)), Some(claims)) => {
+                self.start_watch(id, &claims.clone(), tenant, Watched::Targets(space, targets))
             }
-            (Ok(Wish::WatchQuery(space, mut call)), Some(claims)) => {
+            (Ok(Wish::WatchQuery(space, mut call, tenant)), Some(claims)) => {
                 call.user = claims.user_name().clone();
-                self.start_watch(id, &claims.clone(), Watched::Query(space, call))
+                self.start_watch(id, &claims.clone(), tenant, Watched::Query(space, call))
             }
             (Err(error), _) => Err(error),
         };
@@ -219,8 +219,15 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    fn start_watch(&mut self, id: u64, claims: &Claims, watched: Watched) -> Result<(), ApiError> {
+    fn start_watch(
+        &mut self,
+        id: u64,
+        claims: &Claims,
+        tenant: Option<Tenant>,
+        watched: Watched,
+    ) -> Result<(), ApiError> {
         watched.require_rights(claims)?;
+        let issued = api::issued(claims, tenant, false)?;
         self.watches.check_room(MAX_WATCHES, "watches")?;
         let watcher = match &watched {
             Watched::Targets(space, targets) => {
@@ -230,11 +237,11 @@ impl<'a> Session<'a> {
                 self.gateway,
                 space.clone(),
                 (**call).clone(),
-                claims.issued(),
+                issued,
             ))),
         };
         let unchecked = match &watched {
-            Watched::Targets(space, _) => Some((space.clone(), claims.issued())),
+            Watched::Targets(space, _) => Some((space.clone(), issued)),
             Watched::Query(..) => None,
         };
         self.await_update(id, watched, watcher, unchecked);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use tidewell_model::request::QueryCall;
 use tidewell_model::watch::Target;
-use tidewell_model::{ApiError, Json, Name, Seq, Text};
+use tidewell_model::{ApiError, Json, Name, Seq, Tenant, Text};
 
 use crate::api::queries::parse_arguments;
 use crate::auth::{Claims, unauthorized};
@@ -33,9 +33,9 @@ pub enum Wish {
         parts: bool,
     },
     Request(OwnedHead, Bytes),
-    Watch(Name, Arc<[Target]>),
+    Watch(Name, Arc<[Target]>, Option<Tenant>),
     /// Its user is yet to be filled in.
-    WatchQuery(Name, Box<QueryCall>),
+    WatchQuery(Name, Box<QueryCall>, Option<Tenant>),
     /// The watch is to say when it is current through this seq, also if nothing has changed.
     Reach(Seq),
     Cancel,
@@ -47,12 +47,12 @@ pub type Parsed = (u64, Result<Wish, ApiError>);
 pub struct OwnedHead {
     method: Method,
     target: Box<str>,
-    /// The key, `If-Match` and `If-None-Match`.
-    headers: [Option<Box<str>>; 3],
+    /// The key, `If-Match`, `If-None-Match` and the tenant.
+    headers: [Option<Box<str>>; 4],
 }
 
 impl OwnedHead {
-    fn new(method: &str, target: Box<str>, headers: [Option<Box<str>>; 3]) -> Result<Self, ApiError> {
+    fn new(method: &str, target: Box<str>, headers: [Option<Box<str>>; 4]) -> Result<Self, ApiError> {
         // Without an early exit, these are vectorized.
         let has = |text: &str, is_bad: fn(u8) -> bool| {
             text.len() > HEAD_BYTES || text.bytes().fold(false, |any, byte| any | is_bad(byte))
@@ -76,9 +76,9 @@ impl OwnedHead {
 
     pub fn with<'a>(&'a self, claims: &'a Arc<Claims>) -> Head<'a> {
         let (path, query) = self.target.split_once('?').unwrap_or((&self.target, ""));
-        let [key, if_match, if_none_match] =
+        let [key, if_match, if_none_match, tenant] =
             self.headers.each_ref().map(|it| it.as_deref().map_or(Header::Absent, Header::Given));
-        let headers = Headers { key, if_match, if_none_match };
+        let headers = Headers { key, if_match, if_none_match, tenant };
         Head { method: &self.method, path, query, credentials: Credentials::Checked(claims), headers }
     }
 }
@@ -95,6 +95,7 @@ struct Fields<'a> {
     key: Option<Box<str>>,
     if_match: Option<Box<str>>,
     if_none_match: Option<Box<str>>,
+    tenant: Option<Tenant>,
     #[serde(default, borrow, deserialize_with = "present")]
     body: Option<&'a RawValue>,
     watch: Option<Box<Watch>>,
@@ -188,13 +189,16 @@ fn wish(fields: Fields<'_>, keep: impl FnOnce(&[u8]) -> Bytes) -> Result<Wish, A
                 .map_err(|_| unauthorized("the token is not valid"))
         }
         (None, Some((method, path)), None, None, None) => {
-            let head = OwnedHead::new(&method, path, [key, if_match, if_none_match])?;
+            let tenant = fields.tenant.map(|tenant| tenant.to_string().into());
+            let head = OwnedHead::new(&method, path, [key, if_match, if_none_match, tenant])?;
             Ok(Wish::Request(head, body.map(|body| keep(body.get().as_bytes())).unwrap_or_default()))
         }
         (None, None, Some(watch), None, None) => {
             let space = Name::new(&watch.space)?;
             match (watch.program, watch.query, watch.args) {
-                (None, None, None) => Ok(Wish::Watch(space, targets(watch.ids, watch.prefixes)?)),
+                (None, None, None) => {
+                    Ok(Wish::Watch(space, targets(watch.ids, watch.prefixes)?, fields.tenant))
+                }
                 (Some(program), Some(name), args) if watch.ids.is_empty() && watch.prefixes.is_empty() => {
                     let args = parse_arguments(args.as_deref().map_or("", RawValue::get).as_bytes())?;
                     if args.byte_len() > WATCHED_ARGUMENT_BYTES {
@@ -204,7 +208,7 @@ fn wish(fields: Fields<'_>, keep: impl FnOnce(&[u8]) -> Bytes) -> Result<Wish, A
                     }
                     let (program, name) = (Name::new(&program)?, Name::new(&name)?);
                     let call = QueryCall { program, name, args, user: Text::default(), unless: None };
-                    Ok(Wish::WatchQuery(space, Box::new(call)))
+                    Ok(Wish::WatchQuery(space, Box::new(call), fields.tenant))
                 }
                 _ => Err(bad_request(
                     "a watch has either `ids` and `prefixes`, or `program`, `query` and `args`",

@@ -15,6 +15,7 @@ mod missed_splits;
 mod stays_away;
 mod straddled;
 mod summary;
+mod tenants;
 mod timing;
 mod trial;
 mod troubled_recovery;
@@ -38,6 +39,7 @@ pub use self::missed_splits::{run_return_after_missed_splits, run_return_of_a_na
 pub use self::stays_away::{run_missed_roll_call, run_store_stays_away};
 pub use self::straddled::{run_restore_of_strangers, run_restore_without_a_roll_call, run_straddled_restore};
 pub use self::summary::Summary;
+pub use self::tenants::run_tenants;
 pub use self::timing::{run_missed_suspend, run_restart_among_few};
 pub use self::trial::{Passed, run_restoring_seed, run_seed, run_seed_with_wrong_clocks, run_strained_seed};
 pub use self::troubled_recovery::run_troubled_recovery;

@@ -48,6 +48,8 @@ pub enum ErrorCode {
     Unavailable,
     /// Some seed has a cluster's map or data.
     AlreadyFounded,
+    /// The request names another tenant than the space has.
+    WrongTenant,
 }
 
 impl ErrorCode {
@@ -59,7 +61,7 @@ impl ErrorCode {
             Forbidden => 403,
             NotFound => 404,
             MethodNotAllowed => 405,
-            KeyReused | NodeNeeded | AlreadyReplied | Outdated | AlreadyFounded => 409,
+            KeyReused | NodeNeeded | AlreadyReplied | Outdated | AlreadyFounded | WrongTenant => 409,
             VersionMismatch => 412,
             LimitExceeded => 413,
             DerivedError => 422,

@@ -15,6 +15,8 @@ use crate::limits;
 pub type Text = smol_str::SmolStr;
 /// A space's counter, which rises with every acceptance and commit. 0 is before the first write.
 pub type Seq = u64;
+/// Whose a space is: 0 until its name is first deleted, and then the seq of the last deletion.
+pub type Tenant = u64;
 /// Names a Raft group. Never reused.
 pub type ShardId = u64;
 /// Drawn at random for each start of a process.

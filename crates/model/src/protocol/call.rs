@@ -10,7 +10,7 @@ use crate::{Message, Millis, Name, NodeId, SpaceHash};
 #[derive(Debug)]
 pub enum Call {
     Space(Name, Request),
-    /// With when the right to ask was given: see [`Issued`].
+    /// For one tenant only.
     Issued(Name, Request, Issued),
     Survey(SpaceHash, Filter),
     ClearFaults(SpaceHash),

@@ -9,7 +9,7 @@ use crate::feed::{Beat, Feed, Holder};
 use crate::request::{Refusal, Request, Response, Selection};
 use crate::roster::Filter;
 use crate::watch::Push;
-use crate::{BootId, Epoch, Millis, Name, NodeId, Seq, SpaceHash, UnixMs};
+use crate::{BootId, Epoch, Millis, Name, NodeId, Seq, SpaceHash, Tenant, UnixMs};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -87,12 +87,14 @@ pub enum Message {
     Time(TimeMessage),
 }
 
-/// When the right to ask was given. A deletion of the space since then ends it.
+/// For which of a name's tenants a call is made. Any other refuses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Issued {
-    /// To a user's token, by its signer's clock.
-    At(UnixMs),
-    /// To a watch, when the space had this seq.
+    /// A user's token names it. The time of signing counts only for a name that was last deleted before format 4.
+    Token(Tenant, UnixMs),
+    /// The admin names it.
+    For(Tenant),
+    /// A watch is for the one that the space had at this seq.
     AtSeq(Seq),
 }
 

@@ -15,7 +15,7 @@ use crate::roster::{Figures, Surveyed};
 use crate::routing::Route;
 use crate::watch::{Position, Target};
 use crate::wave::{GraphNode, IdRange, Wave};
-use crate::{ApiError, CodeHash, DocId, Epoch, Json, Millis, Name, NodeId, Seq, Text, UnixMs};
+use crate::{ApiError, CodeHash, DocId, Epoch, Json, Millis, Name, NodeId, Seq, Tenant, Text, UnixMs};
 
 /// A request to the leader of a space's shard. Each says which [`Response`] it gets.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,8 +71,9 @@ pub enum Request {
     /// `Committed`.
     CancelRequest(EventId),
     /// `Deleted`. Begins to delete the space, unless a deletion has begun since the seq `seen`, or under this key.
-    Delete { seen: Seq, key: Option<Text> },
-    /// `Committed`, with the seq of the space's last deletion or 0, if the call's right to ask still holds.
+    /// With `tenant`, it erases no other.
+    Delete { tenant: Option<Tenant>, seen: Seq, key: Option<Text> },
+    /// `Committed`, with the seq of the space's last deletion or 0, if the call is for its present tenant.
     CheckIssued,
     /// `Committed`. `None` deletes.
     SetSecret { name: Name, value: Option<Secret> },
@@ -312,8 +313,10 @@ pub enum Response {
     Spaces(Surveyed),
     Figures(Figures),
     Pending(Page<Pending>),
-    /// Whether the deletion has completed.
-    Deleted(bool),
+    Deleted {
+        next: Tenant,
+        is_complete: bool,
+    },
     Channel(Position),
     Loaded(LoadReply),
     /// The epoch's lease has ended.
@@ -374,6 +377,7 @@ pub struct LogEntry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpaceStatus {
     pub seq: Seq,
+    pub tenant: Tenant,
     pub executor: Option<NodeId>,
     pub epoch: Epoch,
     pub leader: NodeId,

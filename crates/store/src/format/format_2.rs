@@ -6,8 +6,9 @@ use tidewell_model::storage::Period;
 use tidewell_model::wave::{ALL_STALE, WaveFate};
 use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
 
+use super::format_3::OldDeletion;
 use super::rows::Size;
-use super::{Barrier, Deletion, Header, Secrets, Side, Stage, whole};
+use super::{Barrier, Deletion, Header, Secrets, Side, whole};
 use crate::executors::Lessee;
 
 #[derive(Deserialize)]
@@ -45,7 +46,7 @@ struct OldHeader {
     listed_failures: u64,
     derived_errors: u64,
     failures_uncounted: bool,
-    deletion: Option<(Stage, Seq, Option<u64>, UnixMs)>,
+    deletion: Option<OldDeletion>,
 }
 
 /// Earlier releases computed some programs wrongly, so a space's next executor computes all its values and indexes anew.
@@ -96,12 +97,7 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         listed_failures: old.listed_failures,
         derived_errors: old.derived_errors,
         failures_uncounted: old.failures_uncounted,
-        deletion: old.deletion.map(|(stage, seq, key, tokens_from)| Deletion {
-            stage,
-            seq,
-            key,
-            tokens_from,
-        }),
+        deletion: old.deletion.map(Deletion::from),
         ..Header::default()
     };
     // So its leader looks, and keeps their key before the cluster's secret can be lost.

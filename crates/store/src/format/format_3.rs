@@ -10,7 +10,7 @@ use tidewell_model::wave::WaveFate;
 use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
 
 use super::rows::GraphRow;
-use super::{Barrier, Batch, Deletion, Header, Secrets, Side, Stopwatch, whole};
+use super::{Barrier, Batch, Deletion, Header, Secrets, Side, Stage, Stopwatch, whole};
 use crate::executors::Lessee;
 
 type OldStopwatch = (Leadership, Millis, UnixMs, Millis, Millis);
@@ -80,7 +80,7 @@ struct OldHeader {
     listed_failures: u64,
     derived_errors: u64,
     failures_uncounted: bool,
-    deletion: Option<Deletion>,
+    deletion: Option<OldDeletion>,
     leapt: Option<(Seq, Seq)>,
     unsaved_growth: u64,
     keys_forgotten: Option<(Millis, Millis)>,
@@ -130,6 +130,22 @@ pub fn graph_row(bytes: &[u8]) -> Option<GraphRow> {
     whole(bytes).map(|(node, stale_since, _is_muted): (_, _, bool)| GraphRow { node, stuck_at: stale_since })
 }
 
+/// As in format 2.
+#[derive(Deserialize)]
+#[cfg_attr(test, derive(serde::Serialize))]
+pub struct OldDeletion {
+    stage: Stage,
+    seq: Seq,
+    key: Option<u64>,
+    tokens_from: UnixMs,
+}
+
+impl From<OldDeletion> for Deletion {
+    fn from(OldDeletion { stage, seq, key, tokens_from }: OldDeletion) -> Self {
+        Self { stage, seq, key, tenant: 0, tokens_from }
+    }
+}
+
 pub fn header(bytes: &[u8]) -> Option<Header> {
     let old: OldHeader = whole(bytes)?;
     Some(Header {
@@ -168,7 +184,7 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         listed_failures: old.listed_failures,
         derived_errors: old.derived_errors,
         failures_uncounted: old.failures_uncounted,
-        deletion: old.deletion,
+        deletion: old.deletion.map(Deletion::from),
         leapt: old.leapt,
         unsaved_growth: old.unsaved_growth,
         keys_forgotten: old.keys_forgotten,

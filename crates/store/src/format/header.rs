@@ -7,7 +7,7 @@ use tidewell_model::feed::Holder;
 use tidewell_model::storage::Period;
 use tidewell_model::time::Moment;
 use tidewell_model::wave::WaveFate;
-use tidewell_model::{Epoch, Leadership, Millis, Name, Seq, UnixMs};
+use tidewell_model::{Epoch, Leadership, Millis, Name, Seq, Tenant, UnixMs};
 
 use crate::executors::Lessee;
 use crate::keyring::KeyId;
@@ -166,7 +166,9 @@ pub struct Deletion {
     pub seq: Seq,
     /// A keyed hash of the idempotency key of the last deletion in format 2. Later ones have rows.
     pub key: Option<u64>,
-    /// Tokens that were issued before this belong to the former tenant.
+    /// The name's next tenant. It is 0 after a deletion in format 2 or 3, which named none.
+    pub tenant: Tenant,
+    /// After such a deletion, tokens that were signed before this belong to a former tenant.
     pub tokens_from: UnixMs,
 }
 
@@ -218,6 +220,10 @@ impl Header {
 
     pub fn has_leapt_over(&self, seq: Seq) -> bool {
         self.leapt.is_some_and(|(from, to)| from < seq && seq < to)
+    }
+
+    pub fn tenant(&self) -> Tenant {
+        self.deletion.map_or(0, |it| it.tenant)
     }
 
     pub fn is_erasing(&self) -> bool {

@@ -51,9 +51,10 @@ pub const ORPHANS: Family<Name, Orphans> = Family::new(Data, b'r', "note of a re
 pub const SECRETS: Family<Name, StoredSecret> = Family::new(Data, b'w', "secret");
 /// The keys of the keyed hashes that the space has stored.
 pub const FINGERPRINT_KEYS: Family<(), Vec<StoredSecret>> = Family::new(Data, b'h', "keys of fingerprints");
-/// By the digest of a deletion's idempotency key: the seq of the deletion that it began or joined.
-pub const DELETION_KEYS: Family<[u8; 16], Seq> = Family::new(Data, b'y', "key of a deletion");
-/// By the second that a token named as its issue before that had come: the space's seq then, or 0 if it was refused.
+/// By the digest of the idempotency key of a request that began or joined a deletion.
+pub const DELETION_KEYS: Family<[u8; 16], NextTenant> = Family::new(Data, b'y', "key of a deletion");
+/// Only format 3 wrote these, and the next deletion erases them. By the second that a token named as its issue before
+/// that had come: the space's seq then, or 0 if it was refused.
 pub const EARLY_TOKENS: Family<u64, Seq> = Family::new(Data, b'e', "record of a token");
 pub const SIZE: Family<(), Size> = Family::new(Data, b'z', "size of a space");
 pub const FAULTS: Family<(), Vec<Fault>> = Family::new(Data, b'x', "list of injected faults");
@@ -346,4 +347,14 @@ pub struct Receipt {
     pub user: Option<Text>,
     /// `None` while a retry is pending.
     pub finished: Option<(Outcome, Seq)>,
+}
+
+/// The tenant that followed a deletion.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NextTenant(pub tidewell_model::Tenant);
+
+impl super::Row for NextTenant {
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        super::whole::<Seq>(bytes).map(|_| Self(0))
+    }
 }

@@ -3,26 +3,25 @@
 //! One write shuts clients out, ends the lease and empties the header. The leader then erases the rows in steps,
 //! which any successor can begin again, and a holder delivers what is left in the outbox. What stays is a tombstone:
 //! the header's counters, the marks and the outbox counters, so that no id recurs and no effect is taken twice, and
-//! what keeps the former tenant's requests and tokens from the next.
+//! the number of the name's next tenant.
 
 use tidewell_model::event::{Event, EventId, Source};
+use tidewell_model::message::Issued;
 use tidewell_model::outbox::{Letter, Parcel};
 use tidewell_model::storage::{Scan, Table};
-use tidewell_model::{ErrorCode, Name, Seq, Text, mark};
+use tidewell_model::{ErrorCode, Name, Seq, Tenant, Text, mark};
 
 use super::events::idempotency::Claim;
-use super::{Cache, Edit};
+use super::{Cache, Edit, check_tenant};
 use crate::format::rows::{
-    DELETION_KEYS, EARLY_TOKENS, EVENTS, FINGERPRINT_KEYS, FORMER_KEYS, KEYS, MARKS, OLD_MARKS, OUTBOX,
-    OUTBOX_ENDS, OutboxEnds, PERIODS,
+    DELETION_KEYS, EARLY_TOKENS, EVENTS, FINGERPRINT_KEYS, FORMER_KEYS, KEYS, MARKS, NextTenant, OLD_MARKS,
+    OUTBOX, OUTBOX_ENDS, OutboxEnds, PERIODS,
 };
 use crate::format::{Deletion, Header, Secrets, Span, Stage, decode, name_in, successor, tables_of};
 use crate::problem::{Problem, Result};
 
 const ROWS_PER_STEP: usize = 2_000;
 const BYTES_PER_STEP: usize = 2 << 20;
-/// A token tells its age in whole seconds.
-pub(super) const TOKEN_RESOLUTION: u64 = 1_000;
 
 /// The table that is being erased, and the last key visited in it.
 #[derive(Debug, Default)]
@@ -33,44 +32,45 @@ pub fn being_deleted(space: &Name) -> Problem {
 }
 
 impl Edit<'_> {
-    /// Begins a deletion or joins one, and returns its seq. A late or repeated request must spare the name's next
-    /// tenant, so its key is kept for good, and one without a key erases only a name's first tenant.
-    pub fn ask_for_deletion(&mut self, seen: Seq, key: Option<&Text>) -> Result<Seq> {
+    /// Begins a deletion or joins one, and returns the tenant that follows it. Its key keeps that answer for good.
+    pub fn ask_for_deletion(
+        &mut self,
+        named: Option<Tenant>,
+        seen: Seq,
+        key: Option<&Text>,
+    ) -> Result<Tenant> {
         let claim = key.map(|key| Claim::new(&Text::default(), key, &()));
-        let mut joined = self.header.deletion.filter(|last| last.seq > seen || last.stage != Stage::Complete);
         if let Some((key, claim)) = key.zip(claim.as_ref()) {
-            if let Some(seq) = self.stored.get(&DELETION_KEYS, &claim.digest)? {
-                return Ok(seq);
+            if let Some(NextTenant(next)) = self.stored.get(&DELETION_KEYS, &claim.digest)? {
+                return Ok(next);
             }
             match self.header.deletion.and_then(|last| last.key) {
-                Some(hash) if self.is_keyed_hash(hash, key.as_bytes())? => joined = self.header.deletion,
+                Some(hash) if self.is_keyed_hash(hash, key.as_bytes())? => return Ok(0),
                 _ => self.check_is_young(claim)?,
             }
         }
-        if joined.is_none() && key.is_none() && self.header.deletion.is_some() && self.header.is_in_use {
-            let message = "this name has been deleted before, so this may be a late repeat of that request; \
-                           to delete its present tenant, send a new Idempotency-Key";
-            return Err(Problem::refused(ErrorCode::BadRequest, message));
+        let (Header { is_in_use, vacant_until, seq, deletion, .. }, present) =
+            (self.header, self.header.tenant());
+        // Whoever names a former tenant may just have left the number out, and must not hear that data is gone which is not.
+        let is_done = !is_in_use && named.is_some_and(|named| named < present);
+        if !is_done && deletion.is_none_or(|last| last.seq <= seen && last.stage == Stage::Complete) {
+            check_tenant(Issued::For(named.unwrap_or(present)), present)?;
+            // An empty name already has the number of its next tenant, so that cannot tell these apart.
+            if is_in_use && seen <= vacant_until && seen < seq {
+                let message =
+                    "the space was empty when this deletion was asked for, and has been written to since";
+                return Err(Problem::refused(ErrorCode::VersionMismatch, message));
+            }
+            self.begin_deletion();
         }
-        let Header { is_in_use, vacant_until, seq, .. } = self.header;
-        if joined.is_none() && is_in_use && seen <= vacant_until && seen < seq {
-            let message =
-                "the space was empty when this deletion was asked for, and has been written to since";
-            return Err(Problem::refused(ErrorCode::VersionMismatch, message));
-        }
-        // Its time parts the tenants' tokens, so one that is off either way lets in or bars the wrong ones.
-        if joined.is_none() && self.setting.now.doubt.is_wide() {
-            return Err(Problem::time_in_doubt());
-        }
-        let seq = joined.map_or_else(|| self.begin_deletion(), |deletion| deletion.seq);
-        claim.inspect(|claim| self.put(&DELETION_KEYS, &claim.digest, &seq));
-        Ok(seq)
+        let next = self.header.tenant();
+        claim.inspect(|claim| self.put(&DELETION_KEYS, &claim.digest, &NextTenant(next)));
+        Ok(next)
     }
 
-    fn begin_deletion(&mut self) -> Seq {
+    fn begin_deletion(&mut self) {
         mark!("a deletion begins");
         let (seq, old) = (self.next_seq(), self.header);
-        let tokens_from = (self.setting.now.wall + 1).next_multiple_of(TOKEN_RESOLUTION);
         let key = old.deletion.and_then(|last| last.key);
         self.header = Header {
             seq,
@@ -84,11 +84,10 @@ impl Edit<'_> {
             age: old.age,
             periods: old.periods,
             secrets: if key.is_some() { old.secrets } else { Secrets::None },
-            deletion: Some(Deletion { stage: Stage::Erasing, seq, key, tokens_from }),
+            deletion: Some(Deletion { stage: Stage::Erasing, seq, key, tenant: seq, tokens_from: 0 }),
             ..Header::default()
         };
         *self.cache = Cache::default();
-        seq
     }
 
     /// Erases some rows of one table. After the last it lets the outbox drain.
@@ -139,7 +138,7 @@ impl Edit<'_> {
         }
         let has_hashed_key = self.header.deletion.is_some_and(|it| it.key.is_some());
         if is(DELETION_KEYS.table, DELETION_KEYS.tag)
-            || is(EARLY_TOKENS.table, EARLY_TOKENS.tag)
+            || (is(EARLY_TOKENS.table, EARLY_TOKENS.tag) && self.header.tenant() == 0)
             || (is(FINGERPRINT_KEYS.table, FINGERPRINT_KEYS.tag) && has_hashed_key)
         {
             return Ok(());
@@ -181,11 +180,6 @@ impl Edit<'_> {
 
     /// Bounces that were made later are not waited for, since a sender may never stop.
     pub fn complete_deletion_if_drained(&mut self) -> Result<()> {
-        // A time that is further off is another leader's, and no wait would make the two clocks agree.
-        let wait = self.header.deletion.map_or(0, |it| it.tokens_from.saturating_sub(self.setting.now.wall));
-        if (1..=TOKEN_RESOLUTION).contains(&wait) {
-            return Ok(());
-        }
         let mut is_drained = true;
         self.stored.scan(&OUTBOX_ENDS, &Span::all(), |_, row| {
             is_drained = decode::<OutboxEnds>(row).is_none_or(|ends| ends.delivered >= ends.disowned);

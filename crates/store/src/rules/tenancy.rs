@@ -1,65 +1,43 @@
-//! Keeping a deleted tenant's tokens out of the name's next tenant.
-//!
-//! A token tells only when it was signed, by its signer's clock. If that is ahead, a token from before a deletion
-//! comes to look like one from after it. So a space remembers each time of issue that it is shown too early.
+//! Keeping the calls of a name's tenants apart. Each call names its tenant, so no clock takes part.
 
-use tidewell_model::{Millis, UnixMs};
+use tidewell_model::message::Issued;
+use tidewell_model::{ErrorCode, Tenant, UnixMs};
 
-use super::Edit;
-use super::deletion::TOKEN_RESOLUTION;
 use crate::format::rows::EARLY_TOKENS;
-use crate::format::{Header, Span, decode};
+use crate::format::{Header, Reader};
 use crate::problem::{Problem, Result};
 
-/// A signer may be this far ahead just after a deletion...
-const LEEWAY: Millis = 1_000;
-/// ...and by one more of these parts of the time since.
-const LEEWAY_PARTS: Millis = 100;
-const FORGOTTEN_AT_ONCE: usize = 8;
-
-fn is_early(issued: UnixMs, now: UnixMs) -> bool {
-    issued / TOKEN_RESOLUTION > now / TOKEN_RESOLUTION
+/// All that has to be checked for a name that has never been deleted.
+pub fn check_tenant(issued: Issued, present: Tenant) -> Result<()> {
+    let (code, what, named, how) = match issued {
+        Issued::Token(named, _) if named != present => {
+            (ErrorCode::Unauthorized, "token", named, "sign tokens with the claim `tidewell_tenant")
+        }
+        Issued::For(named) if named != present => {
+            (ErrorCode::WrongTenant, "request", named, "send the header `Tidewell-Tenant")
+        }
+        _ => return Ok(()),
+    };
+    let message = format!(
+        "the space has the tenant {present}, but the {what} is for the tenant {named}; each deletion gives the name a \
+         new tenant, and if the present one is meant, {how}: {present}`"
+    );
+    Err(Problem::refused(code, message))
 }
 
-/// If not, the token is good and leaves no record.
-pub fn token_needs_a_look(header: &Header, issued: UnixMs, now: UnixMs) -> bool {
-    header.deletion.is_some() || is_early(issued, now)
-}
-
-impl Edit<'_> {
-    /// Whether a token that was issued then is the present tenant's.
-    pub fn admits_token(&mut self, issued: UnixMs) -> Result<bool> {
-        let (now, deletion, second) =
-            (self.setting.now.earliest(), self.header.deletion, issued / TOKEN_RESOLUTION);
-        if deletion.is_some_and(|it| issued < it.tokens_from) {
-            return Ok(false);
+pub fn check_issued(issued: Issued, header: &Header, stored: Reader<'_>) -> Result<()> {
+    check_tenant(issued, header.tenant())?;
+    let Some(last) = header.deletion else { return Ok(()) };
+    let was_shown_before = |at: UnixMs| {
+        Ok::<_, Problem>(stored.get(&EARLY_TOKENS, &(at / 1_000))?.is_some_and(|seq| seq < last.seq))
+    };
+    let message = match issued {
+        Issued::AtSeq(seq) if seq < last.seq => "the space has been deleted since",
+        Issued::Token(0, at) if at < last.tokens_from || was_shown_before(at)? => {
+            "the token may be from before the space was deleted: its `iat` is missing, older, not in seconds, \
+                 or from a clock that was ahead"
         }
-        let deleted_at = deletion.map_or(0, |it| it.seq);
-        if let Some(seen_at) = self.stored.get(&EARLY_TOKENS, &second)? {
-            return Ok(seen_at >= deleted_at);
-        }
-        if !is_early(issued, now) {
-            return Ok(true);
-        }
-        // The earliest time may be one wrong clock's. It decides what is recorded, and locks nobody out.
-        let likeliest = self.setting.now.wall;
-        let leeway = |since: UnixMs| LEEWAY + likeliest.saturating_sub(since) / LEEWAY_PARTS;
-        let is_admitted = deletion.is_none_or(|it| issued <= likeliest + leeway(it.tokens_from));
-        if !is_admitted && self.setting.now.doubt.is_wide() {
-            return Err(Problem::time_in_doubt());
-        }
-        self.put(&EARLY_TOKENS, &second, &if is_admitted { self.header.seq } else { 0 });
-
-        // The next deletion shuts out those whose time has come by itself.
-        let (stored, mut visited) = (self.stored, 0);
-        let past = Span::all().before(Some(&(now / TOKEN_RESOLUTION))).reversed(true);
-        stored.scan(&EARLY_TOKENS, &past, |key, row| {
-            if decode::<u64>(row).is_some_and(|seen_at| seen_at >= deleted_at) {
-                self.delete_scanned(&EARLY_TOKENS, key);
-            }
-            visited += 1;
-            Ok(visited < FORGOTTEN_AT_ONCE)
-        })?;
-        Ok(is_admitted)
-    }
+        _ => return Ok(()),
+    };
+    Err(Problem::refused(ErrorCode::Unauthorized, message))
 }

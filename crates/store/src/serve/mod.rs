@@ -102,10 +102,9 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
     }
     match &job.request {
         Request::Figures => snapshot.figures().map(Some),
-        Request::Backlog => snapshot.backlog().map(|backlog| Some(Response::Backlog(backlog))),
         Request::Load(batch) => snapshot.load_batch(batch, notes),
-        // It began after the leader let this read pass.
-        _ if snapshot.header.is_erasing() => Err(being_deleted(&job.space)),
+        _ if is_overtaken(job, &snapshot.header) => Err(being_deleted(&job.space)),
+        Request::Backlog => snapshot.backlog().map(|backlog| Some(Response::Backlog(backlog))),
         _ if snapshot.header.restoring.is_some() => Err(Problem::Refused(being_restored(&job.space))),
         Request::Read(selection) => snapshot.read(selection),
         Request::Event { id, only_for, .. } => snapshot.event(id, only_for.as_ref()).map(Some),
@@ -121,4 +120,9 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
         Request::Pending { kind, after, limit } => snapshot.pending(*kind, *after, *limit).map(Some),
         _ => Ok(None),
     }
+}
+
+/// Whether a deletion has begun since the leader let this read pass. The rows may be the next tenant's by now.
+fn is_overtaken(job: &ReadJob, header: &Header) -> bool {
+    header.deletion.is_some_and(|it| it.seq > job.min_seq)
 }

@@ -119,7 +119,7 @@ impl Pins {
             PinnedRead::FirstDocs(selection) => {
                 let id = xxhash_rust::xxh3::xxh3_64(format!("{:?}", job.id).as_bytes());
                 let pin = Pin { node: self.node, id };
-                let (response, has_more) = documents(&*view, &job.space, selection, pin, now)?;
+                let (response, has_more) = documents(&*view, job, selection, pin, now)?;
                 if has_more {
                     let copy = narrowed_to_documents(&*view, &job.space);
                     let (is_heavy, ends_at) = (copy.is_none(), now.mono + LONGEST_EXPORT);
@@ -133,7 +133,7 @@ impl Pins {
             }
             PinnedRead::Docs(pin, selection) => {
                 let view = self.find(*pin, &space(), now.mono)?;
-                let (response, has_more) = documents(&*view, &job.space, selection, *pin, now)?;
+                let (response, has_more) = documents(&*view, job, selection, *pin, now)?;
                 self.lock().retain(|kept| has_more || kept.pin != *pin);
                 Ok(response)
             }
@@ -210,16 +210,17 @@ fn narrowed_to_documents(view: &dyn View, space: &Name) -> Option<SharedView> {
 /// A page, and whether more follow.
 fn documents(
     view: &dyn View,
-    space: &Name,
+    job: &ReadJob,
     selection: &Selection,
     pin: Pin,
     now: Now,
 ) -> Result<(Response, bool)> {
+    let space = &job.space;
     let rows = Reader { view, space, prefix: &SpacePrefix::of(space) };
     let header = rows.header()?;
     // Either may have begun after the leader let the first page pass.
     header.check_is_open(space)?;
-    if header.is_erasing() {
+    if !job.is_of_kept_snapshot() && super::is_overtaken(job, &header) {
         return Err(being_deleted(space));
     }
     match (Snapshot { rows, header, now, is_last_copy: true, page_bytes: super::pages::PAGE_BYTES })

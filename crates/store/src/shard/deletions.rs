@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 
 use tidewell_model::backup::RestoreStep;
 use tidewell_model::message::Issued;
-use tidewell_model::request::Request;
-use tidewell_model::{ErrorCode, Name, Seq, Text};
+use tidewell_model::request::{Request, Response};
+use tidewell_model::{HashSet, Name, Seq, SpaceHash, Tenant, Text};
 
 use super::Shard;
 use super::agenda::Agenda;
 use super::chores::RETRY_AFTER;
 use crate::Context;
-use crate::problem::{Problem, Result};
-use crate::rules::{Edit, Erasure, being_deleted, token_needs_a_look};
+use crate::format::Reader;
+use crate::problem::Result;
+use crate::rules::{Edit, Erasure, being_deleted, check_issued, check_tenant};
 
 const LOOK_AGAIN_AFTER: u64 = 50;
 
@@ -21,9 +22,15 @@ pub struct Deletions {
     under_way: BTreeMap<Name, Erasure>,
     /// By the monotonic clock.
     agenda: Agenda,
+    /// The names that have ever been deleted. Calls for the others need no look at a header.
+    ever: HashSet<SpaceHash>,
 }
 
 impl Deletions {
+    pub fn note_tombstone(&mut self, space: &Name) {
+        self.ever.insert(space.space_hash());
+    }
+
     pub fn track(&mut self, space: &Name, is_under_way: bool) {
         self.agenda.set(space, is_under_way.then_some(0));
         match is_under_way {
@@ -57,7 +64,7 @@ fn goes_on_during_a_deletion(request: &Request) -> bool {
 }
 
 impl Shard {
-    /// Refuses a call that a deletion or a restore has shut out. A space that is not being deleted costs the admin no look-up.
+    /// Refuses a call that a deletion or a restore has shut out, or that is for another tenant.
     pub(super) fn check_tenancy(
         &mut self,
         context: &mut Context<'_>,
@@ -69,32 +76,32 @@ impl Shard {
             return Err(being_deleted(space));
         }
         self.restores.check(space, request, context.now.mono)?;
-        let Some(issued) = issued else { return Ok(()) };
-        let header = self.header(context, space)?;
-        // A reader does not bring a space into being.
-        let is_absent = header.seq == 0 && !matches!(request, Request::Commit(_) | Request::Guarded(..));
-        let holds = match issued {
-            Issued::AtSeq(seq) => header.deletion.is_none_or(|it| it.seq <= seq),
-            Issued::At(at) if is_absent || !token_needs_a_look(&header, at, context.now.earliest()) => true,
-            Issued::At(at) => self.edit_in_any_state(context, space, |edit| edit.admits_token(at))?,
-        };
-        let message = "the token may be from before the space was deleted: its `iat` is missing, older, not in \
-                       seconds, or from a clock that is ahead";
-        if holds { Ok(()) } else { Err(Problem::refused(ErrorCode::Unauthorized, message)) }
+        let ever = &self.deletions.ever;
+        match issued {
+            None => Ok(()),
+            Some(issued) if ever.is_empty() || !ever.contains(&space.space_hash()) => check_tenant(issued, 0),
+            Some(issued) => {
+                let resident = self.residents.load(context.txn, space)?;
+                let stored = Reader { view: context.txn, space, prefix: &resident.prefix };
+                let checked = check_issued(issued, &resident.header, stored);
+                self.residents.evict();
+                checked
+            }
+        }
     }
 
-    /// Returns whether the deletion has completed.
     pub(super) fn delete(
         &mut self,
         context: &mut Context<'_>,
         space: &Name,
+        tenant: Option<Tenant>,
         seen: Seq,
         key: Option<Text>,
-    ) -> Result<bool> {
+    ) -> Result<Response> {
         let was_under_way = self.deletions.under_way.contains_key(space);
-        let is_complete = self.edit_in_any_state(context, space, |edit| {
-            let seq = edit.ask_for_deletion(seen, key.as_ref())?;
-            Ok(!edit.header.is_being_deleted() || edit.header.deletion.is_some_and(|last| last.seq > seq))
+        let (next, is_complete) = self.edit_in_any_state(context, space, |edit| {
+            let next = edit.ask_for_deletion(tenant, seen, key.as_ref())?;
+            Ok((next, !edit.header.is_being_deleted() || edit.header.tenant() != next))
         })?;
         if !was_under_way && !is_complete {
             tracing::info!(%space, "deleting a space, as the admin asked");
@@ -104,7 +111,7 @@ impl Shard {
             self.end_turn(context, space);
             self.end_line(context, space);
         }
-        Ok(is_complete)
+        Ok(Response::Deleted { next, is_complete })
     }
 
     /// One step of one space in each tick, in turn.

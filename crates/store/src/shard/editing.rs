@@ -126,6 +126,9 @@ impl Shard {
         if old.is_being_deleted() != new.is_being_deleted() {
             self.deletions.track(space, new.is_being_deleted());
         }
+        if old.deletion.is_none() && new.deletion.is_some() {
+            self.deletions.note_tombstone(space);
+        }
         if old.restoring != new.restoring {
             self.restores.track(space, new.restoring);
         }

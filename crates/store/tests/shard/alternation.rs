@@ -195,7 +195,7 @@ fn a_change_that_waits_does_not_outlast_its_space() {
     let world = &mut following();
     let seen = world.put("a", "doc", "0");
     let call = world.send("a", change(true));
-    world.ok("a", Request::Delete { seen, key: None });
+    world.ok("a", Request::Delete { tenant: None, seen, key: None });
     assert!(world.replies[&call].is_err());
 }
 

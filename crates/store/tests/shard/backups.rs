@@ -156,7 +156,7 @@ fn a_space_that_a_whole_restore_has_closed_cannot_be_deleted() {
         for step in [&begin, &write, &seal] {
             new.ok("a", step.clone());
             for _ in 0..2 {
-                let delete = Request::Delete { seen: new.status("a").seq, key: None };
+                let delete = Request::Delete { tenant: None, seen: new.status("a").seq, key: None };
                 assert_eq!(code_of(new.call("a", delete)), ErrorCode::Unavailable);
                 new.change_leader();
             }
@@ -277,20 +277,37 @@ fn a_backup_has_each_program_as_its_last_upgrade_left_it() {
     assert_eq!(Contents::of(rows_of(world)).unwrap().programs[0].code, new);
 }
 
+fn put_back_into(new: &mut World, run: u64, rows: Vec<StoredRow>) {
+    let rows = PutBack::Rows(Contents::of(rows).unwrap().of_former_tenants);
+    [PutBack::Close, rows, PutBack::Open].into_iter().for_each(|step| _ = new.ok("a", put_back(run, step)));
+}
+
 #[test]
 fn a_space_that_is_put_back_into_another_cluster_keeps_its_former_tenant_out() {
     let [old, new] = &mut [Mode::Warm; 2].map(World::new);
     old.put("a", "doc", "1");
-    let former = [0, 60_000].map(|lead| old.now.wall + lead);
-    tokens::admits(old, former[1]);
     keys::delete(old, "a", "deletion");
     old.pass(2_000);
     old.put("a", "doc", "2");
-    let rows = PutBack::Rows(Contents::of(rows_of(old)).unwrap().of_former_tenants);
-    [PutBack::Close, rows, PutBack::Open].into_iter().for_each(|step| _ = new.ok("a", put_back(1, step)));
-    new.jump(120_000);
-    assert_eq!(former.map(|token| tokens::admits(new, token)), [false; 2]);
+    put_back_into(new, 1, rows_of(old));
+    assert_eq!([0, old.status("a").tenant].map(|tenant| tokens::admits(new, tenant, 0)), [false, true]);
     assert!(keys::delete(new, "a", "deletion") && !new.status("a").is_being_deleted);
+}
+
+#[test]
+fn a_space_that_is_put_back_keeps_its_live_tenant() {
+    let world = &mut World::new(Mode::Warm);
+    world.put("a", "doc", "1");
+    let mut saved = Vec::new();
+    let tenants = [0; 2].map(|_| {
+        saved.push(rows_of(world));
+        tokens::pass_name_on(world)
+    });
+    for (rows, run) in saved.into_iter().zip(1..) {
+        put_back_into(world, run, rows);
+        let admitted = [0, tenants[0], tenants[1]].map(|tenant| tokens::admits(world, tenant, 0));
+        assert_eq!(admitted, [false, false, true]);
+    }
 }
 
 #[test]
@@ -388,11 +405,11 @@ fn a_restore_that_waits_does_not_close_a_space_that_is_being_deleted() {
     world.ok("a", deploy("p", code("source", &["d"], &["@p/d"])));
     assert_eq!(code_of(world.call("a", put_back(1, PutBack::Close))), ErrorCode::Unavailable);
     let (late, seen) = (world.wave("a"), world.status("a").seq);
-    let delete = || Request::Delete { seen, key: None };
+    let delete = || Request::Delete { tenant: None, seen, key: None };
     world.ok("a", delete());
     assert_eq!(world.ok("a", Request::Wave(late.into())), Response::Superseded);
     world.pass(2_000);
-    assert_eq!(world.ok("a", delete()), Response::Deleted(true));
+    assert!(matches!(world.ok("a", delete()), Response::Deleted { is_complete: true, .. }));
     assert!(!world.status("a").is_being_restored);
 }
 
@@ -400,14 +417,12 @@ fn a_restore_that_waits_does_not_close_a_space_that_is_being_deleted() {
 fn a_restore_that_has_waited_for_a_former_tenant_leaves_the_next_alone() {
     let world = &mut World::new(Mode::Warm);
     world.ok("a", deploy("p", code("source", &["d"], &["@p/d"])));
-    // A deletion lasts until the next whole second.
-    world.pass((1_600 - world.now.wall % 1_000) % 1_000);
     assert_eq!(code_of(world.call("a", put_back(1, PutBack::Close))), ErrorCode::Unavailable);
     let (late, seen) = (world.wave("a"), world.status("a").seq);
-    let delete = || Request::Delete { seen, key: None };
+    let delete = || Request::Delete { tenant: None, seen, key: None };
     world.ok("a", delete());
     world.pass(700);
-    assert_eq!(world.ok("a", delete()), Response::Deleted(true));
+    assert!(matches!(world.ok("a", delete()), Response::Deleted { is_complete: true, .. }));
     world.ok("a", Request::Wave(late.into()));
     world.put("a", "doc", "1");
 }

@@ -20,10 +20,10 @@ fn a_deletion_waits_for_the_outbox_and_leaves_only_a_tombstone_through_any_chang
         world.emit("gone", vec![send("b", letter("p", "1")), send_later("\"private\"", 500, Some("k"))]);
         world.ok("gone", post("\"private\"", Some("key"), 0));
         let seen = world.status("gone").seq;
-        let delete = || Request::Delete { seen, key: None };
+        let delete = || Request::Delete { tenant: None, seen, key: None };
 
         for pause in [0, 10, 10, 20, 2_000] {
-            assert_eq!(world.ok("gone", delete()), Response::Deleted(false));
+            assert!(matches!(world.ok("gone", delete()), Response::Deleted { is_complete: false, .. }));
             assert_eq!(code_of(world.call("gone", read(&["doc/9/1"]))), ErrorCode::NotFound);
             world.change_leader();
             world.pass(pause);
@@ -31,7 +31,7 @@ fn a_deletion_waits_for_the_outbox_and_leaves_only_a_tombstone_through_any_chang
         assert_eq!(world.outbox("gone", "b").len(), 1, "the timer must not fire");
         world.drain("gone", "b");
         world.pass(200);
-        assert_eq!(world.ok("gone", delete()), Response::Deleted(true));
+        assert!(matches!(world.ok("gone", delete()), Response::Deleted { is_complete: true, .. }));
 
         let own = world.disk.tables.0.keys().filter(|(_, key)| key[8..].starts_with(b"gone\0"));
         let left = Vec::from_iter(own.map(|(table, key)| (*table, key.get(13).copied())));
@@ -43,7 +43,7 @@ fn a_deletion_waits_for_the_outbox_and_leaves_only_a_tombstone_through_any_chang
         assert_eq!(world.get("b", "doc").as_deref(), Some("1"));
 
         assert!(world.put("gone", "doc", "2") > seen);
-        assert_eq!(world.ok("gone", delete()), Response::Deleted(true));
+        assert!(matches!(world.ok("gone", delete()), Response::Deleted { is_complete: true, .. }));
         assert_eq!(world.get("gone", "doc").as_deref(), Some("2"), "a late copy spares the next tenant");
     });
 }
@@ -53,8 +53,11 @@ fn a_deletion_that_saw_an_empty_space_spares_its_next_tenant() {
     in_every_mode(|world| {
         // At first the name has never been used, and then it has a tombstone.
         for key in ["first", "second"] {
-            let late =
-                Request::Delete { seen: world.status("a").seq, key: Some(format!("late {key}").into()) };
+            let late = Request::Delete {
+                tenant: None,
+                seen: world.status("a").seq,
+                key: Some(format!("late {key}").into()),
+            };
             world.put("a", "doc", "1");
             world.change_leader();
             assert_eq!(code_of(world.call("a", late)), ErrorCode::VersionMismatch);

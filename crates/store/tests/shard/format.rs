@@ -13,7 +13,7 @@ use tidewell_model::wave::{DerivedUpdate, GraphNode, IdRange, Input};
 
 use crate::shorthand::*;
 use crate::world::*;
-use crate::{http, keys, tokens};
+use crate::{http, keys};
 
 const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/shard/format-4.txt");
 const ERROR_CODES: [EventErrorCode; 7] =
@@ -69,9 +69,8 @@ fn write_values_and_logs(world: &mut World) {
     }
 }
 
-fn write_keys_and_tokens(world: &mut World) {
+fn write_keys(world: &mut World) {
     world.ok("a", keys::secret("hunter2"));
-    tokens::admits(world, world.now.wall + 5_000);
     keys::delete(world, "z", "key");
 }
 
@@ -101,7 +100,7 @@ fn the_stored_format_has_not_changed() {
     write_values_and_logs(world);
     let failed = world.failures("a").remove(0).id;
     world.ok("a", Request::RetryFailure(failed));
-    write_keys_and_tokens(world);
+    write_keys(world);
     world.ok("a", deploy("r", code("old", &[], &[])));
     world.ok("a", Request::Upgrade { from: CodeHash::of("old"), to: code("source", &["d"], &["x"]) });
     follow_a_value_behind_an_import(world);
@@ -111,7 +110,7 @@ fn the_stored_format_has_not_changed() {
 
     let rows = &world.disk.tables.0;
     let families: BTreeSet<_> = rows.keys().map(|(table, key)| (table, key.get(10))).collect();
-    assert_eq!(families.len(), 33, "the header and every family of rows");
+    assert_eq!(families.len(), 32, "the header and every family of rows");
     let mut dump = String::new();
     for ((table, key), row) in rows {
         writeln!(dump, "{table:?} {} {}", key.escape_ascii(), row.escape_ascii()).unwrap();

@@ -11,7 +11,8 @@ use crate::world::*;
 /// Returns whether it has completed.
 pub fn delete(world: &mut World, space: &str, key: &str) -> bool {
     let seen = world.status(space).seq;
-    world.ok(space, Request::Delete { seen, key: Some(key.into()) }) == Response::Deleted(true)
+    let answer = world.ok(space, Request::Delete { tenant: None, seen, key: Some(key.into()) });
+    matches!(answer, Response::Deleted { is_complete: true, .. })
 }
 
 fn guarded(key: &str, write: Request, expect: Option<Expect>) -> Request {
@@ -46,7 +47,7 @@ fn each_key_that_began_or_joined_a_deletion_spares_all_later_tenants() {
             assert!(delete(world, "a", key));
         }
         let (seen, ancient) = (world.status("a").seq, "01000000-0000-7000-8000-000000000000");
-        let unknown = world.call("a", Request::Delete { seen, key: Some(ancient.into()) });
+        let unknown = world.call("a", Request::Delete { tenant: None, seen, key: Some(ancient.into()) });
         assert_eq!(code_of(unknown), ErrorCode::KeyExpired);
         assert_eq!(world.get("a", "doc").as_deref(), Some("3"));
     });
@@ -139,18 +140,4 @@ fn a_write_that_is_repeated_under_a_random_key_does_not_run_again_for_the_next_t
             assert_eq!(world.pending("a").len(), 1);
         }
     });
-}
-
-#[test]
-#[should_panic(expected = "known issue: a late first attempt reaches the next tenant")]
-fn known_issue_an_admins_request_that_first_arrives_after_a_deletion_reaches_the_next_tenant() {
-    let world = &mut World::new(Mode::Warm);
-    world.install("a");
-    let made_at = format!("{:012x}", world.now.wall);
-    let key = format!("{}-{}-7000-8000-000000000000", &made_at[..8], &made_at[8..]);
-    delete(world, "a", "deletion");
-    world.pass(2_000);
-    world.install("a");
-    drop(world.call("a", post("1", Some(&key), 0)));
-    assert!(world.pending("a").is_empty(), "known issue: a late first attempt reaches the next tenant");
 }

@@ -32,9 +32,13 @@ fn fetch<T: DeserializeOwned>(client: &Client, request: Request) -> Result<T> {
         .context("the answer is not as this version of `tidewell` expects it")
 }
 
+fn request_for(backup: u64, steps: Vec<(Name, RestoreStep)>) -> Result<Request> {
+    post("/v1/restore", &RestoreBatch { backup, steps })
+}
+
 /// Returns where the store has stopped, in a single step that was too much at once.
 fn take_steps(client: &Client, backup: u64, steps: Vec<(Name, RestoreStep)>) -> Result<Option<String>> {
-    client.call(&post("/v1/restore", &RestoreBatch { backup, steps })?)?.parse()
+    client.call(&request_for(backup, steps)?)?.parse()
 }
 
 /// Takes steps that do not depend on each other.

@@ -10,7 +10,7 @@ use tidewell_model::backup::{Piece, PutBack, RestoreStep, StoredRow, VALUES_ARE_
 use tidewell_model::{DocId, Json, Name};
 use tidewell_store::Contents;
 
-use super::{BYTES_IN_A_STEP, NOTHING, batches, steps_of, take_all, take_steps};
+use super::{BYTES_IN_A_STEP, NOTHING, batches, request_for, steps_of, take_all};
 use crate::client::{Client, NoAnswer, Refusal, is_refusal};
 use crate::commands::connection::InSpace;
 use crate::output;
@@ -67,7 +67,8 @@ fn explain(error: anyhow::Error, outcome: &'static str) -> anyhow::Error {
 impl Run<'_> {
     /// Returns where the store has stopped, if it has not taken the whole step.
     fn step(&self, step: PutBack) -> Result<Option<String>> {
-        take_steps(&self.client, self.id, vec![(self.space.clone(), RestoreStep::PutBack(step))])
+        let steps = vec![(self.space.clone(), RestoreStep::PutBack(step))];
+        self.client.call(&request_for(self.id, steps)?.writing_to(self.space))?.parse()
     }
 
     fn inspect(&self) -> Result<()> {

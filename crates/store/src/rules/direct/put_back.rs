@@ -142,7 +142,7 @@ impl Edit<'_> {
                 self.set_secret(&name, Some(&secret))?;
             }
         } else if let Some(key) = DELETION_KEYS.own_key(*table, key) {
-            self.put_scanned(&DELETION_KEYS, key, &0u64);
+            self.put_scanned(&DELETION_KEYS, key, &DELETION_KEYS.decode(value)?);
         } else if let Some(key) = EARLY_TOKENS.own_key(*table, key) {
             self.put_scanned(&EARLY_TOKENS, key, &0u64);
         } else if *table == Table::Spaces {
@@ -151,15 +151,17 @@ impl Edit<'_> {
         Ok(())
     }
 
-    /// In another cluster, the space may never have got as far, nor its name have been deleted.
+    /// In another cluster, the space may never have got as far, nor its name have been deleted. Its tenant there may be
+    /// one that the backup knows as former, so the later of the two stays.
     fn go_on_from(&mut self, Header { seq, deletion, .. }: Header) {
         if seq >= self.header.seq {
             self.header.seq = self.leap_from(seq);
         }
         if let Some(saved) = deletion {
             let own = self.header.deletion.unwrap_or(Deletion { seq: self.header.seq, ..saved });
-            self.header.deletion =
-                Some(Deletion { tokens_from: own.tokens_from.max(saved.tokens_from), ..own });
+            let seq = if saved.tenant > own.tenant { self.header.seq } else { own.seq };
+            let (tenant, tokens_from) = (own.tenant, own.tokens_from).max((saved.tenant, saved.tokens_from));
+            self.header.deletion = Some(Deletion { seq, tenant, tokens_from, ..own });
         }
     }
 

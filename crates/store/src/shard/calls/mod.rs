@@ -115,9 +115,9 @@ impl Shard {
                 self.edit_in_any_state(call.context, call.space, |edit| edit.refresh_figures())?;
                 self.pass_to_reader(call, request)
             }
-            Request::Delete { seen, key } => self
-                .delete(call.context, call.space, seen, key)
-                .map(|is_done| Some(Response::Deleted(is_done))),
+            Request::Delete { tenant, seen, key } => {
+                self.delete(call.context, call.space, tenant, seen, key).map(Some)
+            }
             Request::CheckIssued => {
                 let deletion = self.header(call.context, call.space)?.deletion;
                 Ok(Some(Response::Committed(deletion.map_or(0, |it| it.seq))))
@@ -272,6 +272,7 @@ impl Shard {
                 edit.oldest_pending_ms().or_else(|problem| unreadable.as_ref().map(|_| 0).ok_or(problem))?;
             Ok(Some(Response::Status(SpaceStatus {
                 seq: edit.header.seq,
+                tenant: edit.header.tenant(),
                 executor: edit.header.lease.map(|lessee| lessee.node),
                 epoch: edit.header.epoch,
                 leader,

@@ -1,0 +1,120 @@
+//! Naming a space's tenant, through each interface.
+
+use serde_json::json;
+use tidewell_lab::client::Client;
+
+use crate::deletion::delete;
+use crate::shell::Shell;
+use crate::support::{COUNTER, Space, assert_contains, source, stderr, stdout};
+
+#[test]
+fn no_write_of_the_admin_acts_on_a_tenant_that_it_does_not_name() {
+    let unnamed = Space::running(COUNTER);
+    let second = delete(&unnamed);
+    let third = delete(&second);
+    third.deploy("p", COUNTER);
+    third.put("doc", 1);
+    let before = third.get("").is(200);
+    let writes = [
+        ("PUT docs/doc", json!(2)),
+        ("DELETE docs/doc", json!(null)),
+        ("POST commit", json!({ "delete": ["doc"] })),
+        ("POST programs/p/streams/add", json!(1)),
+        ("PUT programs/q", json!({ "source": source(COUNTER) })),
+        ("DELETE programs/p", json!(null)),
+        ("PUT secrets/s", json!("private")),
+        ("DELETE", json!(null)),
+    ];
+    for (line, body) in writes {
+        for former in [&unnamed, &second] {
+            let message = former.send(line, &body).fails(409, "wrong_tenant");
+            assert_contains(message, &format!("`Tidewell-Tenant: {}`", before["tenant"]));
+        }
+    }
+    assert_eq!(unnamed.get("").is(200)["seq"], before["seq"]);
+
+    assert_eq!(unnamed.doc("doc"), 1);
+    unnamed.send("POST read", json!({ "ids": ["doc"] })).is(200);
+    for read in ["docs/doc", "docs?snapshot=new", "watch?id=doc"] {
+        second.get(read).fails(409, "wrong_tenant");
+    }
+    unnamed.send_with("PUT docs/doc", &[("tidewell-tenant", "next")], "2").fails(400, "bad_request");
+}
+
+#[test]
+fn a_token_opens_only_the_tenant_that_it_names() {
+    let space = Space::new();
+    let former = space.as_user("ada", "read,write");
+    let next = delete(&space);
+    let tenant = next.get("").is(200)["tenant"].to_string();
+    next.as_user("bob", "write").put("doc", 1);
+    assert_contains(
+        former.get("docs/doc").fails(401, "unauthorized"),
+        &format!("`tidewell_tenant: {tenant}`"),
+    );
+    former.send_with("GET docs/doc", &[("tidewell-tenant", &tenant)], "").fails(409, "wrong_tenant");
+    let read_as = |tenant: &str| {
+        let token =
+            space.token(&["--space", &space.name, "--user", "ada", "--can", "read", "--tenant", tenant]);
+        space.with_token(&token).get("docs/doc").status
+    };
+    assert_eq!([read_as("0"), read_as(&tenant)], [401, 200]);
+}
+
+#[tokio::test]
+async fn a_websockets_messages_name_their_tenant() {
+    let space = delete(&Space::new());
+    let tenant = space.get("").is(200)["tenant"].take();
+    let client = Client::new(&space.cluster.urls(), &space.cluster.token).unwrap();
+    let mut socket = client.connect(0).await.unwrap();
+    let path = format!("/v1/spaces/{}/docs/doc", space.name);
+    let watch = json!({ "space": space.name, "ids": ["doc"] });
+    for (message, status) in [
+        (
+            json!({ "id": 1, "method": "PUT", "path": path, "body": 1, "key": "a", "tenant": tenant }),
+            Some(200),
+        ),
+        (json!({ "id": 2, "method": "PUT", "path": path, "body": 2, "key": "b" }), Some(409)),
+        (json!({ "id": 3, "watch": watch, "tenant": 0 }), Some(409)),
+        (json!({ "id": 4, "watch": watch, "tenant": tenant }), None),
+    ] {
+        socket.send(&message).await.unwrap();
+        assert_eq!(socket.receive().await.unwrap().status, status, "{message}");
+    }
+    assert_eq!(space.doc("doc"), 1);
+}
+
+#[test]
+fn the_commands_write_to_the_present_tenant_unless_they_are_given_another() {
+    let shell = Shell::new();
+    let space = delete(&shell.space);
+    shell.write("p.ts", source(COUNTER));
+    shell.write("docs.jsonl", r#"{"id":"imported","value":3}"#);
+    let deletion = format!("spaces delete {} --yes", space.name);
+    for line in ["put doc 1", "deploy p.ts", "post p/add 2", "import docs.jsonl", &deletion] {
+        assert_contains(stderr(&shell.run(&format!("{line} --tenant 0"))), "wrong_tenant");
+        if line == deletion {
+            assert_eq!(["doc", "count", "imported"].map(|id| space.doc(id)), [1, 2, 3]);
+        }
+        shell.prints(line);
+    }
+    space.get("").fails(409, "wrong_tenant");
+}
+
+#[test]
+fn a_restore_of_one_space_keeps_its_live_tenant() {
+    let space = Space::alone();
+    space.put("doc", 1);
+    let former = space.as_user("ada", "read");
+    let backup = tempfile::tempdir().unwrap();
+    let run = |line: &str| space.command(&Vec::from_iter(line.split(' '))).output().unwrap();
+    stdout(&run(&format!("backup --to {}", backup.path().display())));
+    let next = delete(&space);
+    next.put("doc", 2);
+    let restore = format!("restore --space alone --from {}", backup.path().display());
+    assert_contains(stderr(&run(&format!("{restore} --tenant 0"))), "wrong_tenant");
+    assert_eq!(next.doc("doc"), 2);
+    stdout(&run(&restore));
+    assert_eq!(next.doc("doc"), 1);
+    former.get("docs/doc").fails(401, "unauthorized");
+}

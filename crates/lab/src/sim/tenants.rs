@@ -1,0 +1,165 @@
+//! One name passes from tenant to tenant under faults, while the writes, tokens and deletions of all of them keep coming.
+//! Each document's id says whose it is, so every listing shows whether one has acted on another.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use serde_json::Value;
+use tidewell_gateway::Claims;
+use tidewell_model::Tenant;
+use tokio::time::{sleep, timeout};
+
+use super::faults::Injector;
+use super::machine::{EPOCH_MS, Machine, token_key};
+use super::trial::{Passed, connect, run_alone};
+use super::world::World;
+use super::world::fault_kinds::Kind;
+use super::world::knobs::Knobs;
+use crate::client::{Client, Docs, Method, Request};
+
+const SPACE: &str = "/v1/spaces/rented";
+const STRAGGLERS: usize = 6;
+const DAY_S: u64 = 86_400;
+
+pub fn run_tenants(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let world = World::new(seed, |rng| {
+            let mut knobs = Knobs::draw(rng);
+            // These undo deletions, or refuse the owner's writes.
+            knobs
+                .faults
+                .retain(|(kind, _)| !matches!(kind, Kind::Restore | Kind::LimitSizes | Kind::FullDisk));
+            knobs.faults.push((Kind::ClockJump, 8));
+            // Calm spells, in which the name gets through several tenants.
+            Knobs { length: 60_000, fault_gap_percent: 3 * knobs.fault_gap_percent, ..knobs }
+        });
+        tokio::task::spawn_local(world.clone().carry_packets());
+        let mut machines = Machine::all(&world);
+        machines.iter_mut().for_each(Machine::start);
+        let client = connect(&machines)?;
+        client.found().await;
+
+        let mut injector = Injector::new(&world, machines);
+        let (former, present, is_leaving, saved, numbered, is_over) = Default::default();
+        let name = Rented { world: &world, client, former, present, is_leaving, saved, numbered, is_over };
+        let faults = async { injector.play(world.knobs.length).await.map(|()| name.is_over.set(true)) };
+        let stragglers = try_join_all((0..STRAGGLERS).map(|_| name.straggle()));
+        let ((), (), refused) = tokio::try_join!(faults, name.pass_on(), stragglers)?;
+        let counts = [("deletions", name.former.borrow().len() as u64), ("refusals", refused.iter().sum())];
+        Ok(Passed::of(&world, BTreeMap::from(counts.map(|(what, count)| (what.into(), count)))))
+    })
+}
+
+struct Rented<'a> {
+    world: &'a World,
+    client: Client,
+    former: RefCell<Vec<Tenant>>,
+    present: Cell<Tenant>,
+    /// The present tenant's deletion has been sent.
+    is_leaving: Cell<bool>,
+    /// The ids of all acknowledged writes.
+    saved: RefCell<Vec<String>>,
+    numbered: Cell<u64>,
+    is_over: Cell<bool>,
+}
+
+fn as_admin(tenant: Tenant, request: Request) -> Request {
+    request.header("tidewell-tenant", tenant.to_string())
+}
+
+fn listing() -> Request {
+    Request::get(format!("{SPACE}/docs?limit=10000"))
+}
+
+fn belongs_to(tenant: Tenant, id: &str) -> bool {
+    id.starts_with(&format!("{tenant}/"))
+}
+
+fn demand_only_own(tenant: Tenant, Docs { docs, .. }: &Docs) -> Result<()> {
+    let foreign = docs.iter().find(|doc| !belongs_to(tenant, &doc.id));
+    ensure!(foreign.is_none(), "the tenant {tenant} sees {foreign:?}");
+    Ok(())
+}
+
+impl Rented<'_> {
+    fn below(&self, end: u64) -> u64 {
+        self.world.rng().random_range(0..end)
+    }
+
+    fn fresh_id(&self, tenant: Tenant) -> String {
+        format!("{tenant}/{}", self.numbered.replace(self.numbered.get() + 1))
+    }
+
+    /// Its signer's clock is wrong by up to a day.
+    fn as_user(&self, tenant: Tenant, request: Request) -> Request {
+        let (space, can) =
+            ("rented".parse().expect("it is a name"), "read,write".parse().expect("they are rights"));
+        let signed_at = EPOCH_MS / 1_000 - DAY_S + self.below(2 * DAY_S);
+        let claims = Claims::user(space, "ada", can, signed_at + 30 * DAY_S).expect("they are well formed");
+        let token = token_key().sign(&claims.for_tenant(tenant).issued_at(signed_at));
+        request.header("authorization", format!("Bearer {token}"))
+    }
+
+    fn deletion_of(&self, tenant: Tenant) -> Request {
+        as_admin(tenant, Request::new(Method::DELETE, SPACE).key(self.fresh_id(tenant)))
+    }
+
+    async fn pass_on(&self) -> Result<()> {
+        while !self.is_over.get() {
+            sleep(Duration::from_millis(self.below(1_000))).await;
+            let (tenant, saved) = (self.present.get(), self.saved.take());
+            let docs: Docs = self.client.call(&as_admin(tenant, listing())).await?;
+            demand_only_own(tenant, &docs)?;
+            for id in saved.iter().filter(|id| belongs_to(tenant, id)) {
+                ensure!(docs.docs.iter().any(|doc| doc.id == *id), "{id} is gone before its tenant");
+            }
+
+            self.is_leaving.set(true);
+            let (deletion, mut answer) = (self.deletion_of(tenant), Value::Null);
+            while answer["status"] != "deleted" {
+                answer = self.client.call(&deletion).await?;
+            }
+            let next = answer["tenant"].as_u64().filter(|&next| next > tenant);
+            self.present.set(next.with_context(|| format!("the tenant {tenant} is followed by {answer}"))?);
+            self.former.borrow_mut().push(tenant);
+            self.is_leaving.set(false);
+        }
+        Ok(())
+    }
+
+    /// Makes single attempts, which may arrive long after it has gone on. Returns how many were rightly refused.
+    async fn straggle(&self) -> Result<u64> {
+        let mut refused = 0;
+        while !self.is_over.get() {
+            sleep(Duration::from_millis(self.below(100))).await;
+            let (kind, is_late) = (self.below(4), self.world.rng().random());
+            let former = self.former.borrow().choose(&mut *self.world.rng()).copied().filter(|_| is_late);
+            let tenant = former.unwrap_or(self.present.get());
+            let id = self.fresh_id(tenant);
+            let write = Request::new(Method::PUT, format!("{SPACE}/docs/{id}")).body("1").key(&id);
+            let request = match kind {
+                0 if former.is_some() => self.deletion_of(tenant),
+                0 | 1 => as_admin(tenant, write),
+                2 => self.as_user(tenant, write),
+                _ => self.as_user(tenant, listing()),
+            };
+            let patience = Duration::from_millis(self.below(1_500));
+            let attempt = timeout(patience, self.client.send(self.client.next_node(), &request));
+            let Ok(Ok(answer)) = attempt.await else { continue };
+            let has_stayed = tenant == self.present.get() && !self.is_leaving.get();
+            match (answer.status, request.method.as_str()) {
+                (429 | 503, _) | (200 | 202, "DELETE") => {}
+                (200, "PUT") if former.is_none() => self.saved.borrow_mut().push(id),
+                (200, "GET") if former.is_none() => demand_only_own(tenant, &answer.json()?)?,
+                (401 | 404 | 409, _) if !has_stayed => refused += 1,
+                _ => anyhow::bail!("{request}, for the tenant {tenant}, got {answer}"),
+            }
+        }
+        Ok(refused)
+    }
+}

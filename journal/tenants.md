@@ -1,0 +1,53 @@
+# Naming tenants
+
+**Problem.** A name's tenants were told apart by time: a token's `iat` against the deletion's. Each patch left a case. An unused token from a fast signer opened
+the next tenant, a deletion under a fast clock locked fresh tokens out, a leader that doubted the time refused deletions, and the admin's late writes were not told
+apart at all. [Two](bugs/a-deleted-tenants-token-opened-the-next.md) [entries](bugs/a-repeated-write-ran-again-for-the-next-tenant.md) had shown that no rule over
+the same bytes could close them, and had turned down a claim because it would lock out every existing signer. That was the wrong guess: with a default of 0, it locks
+out only those who use a name twice.
+
+## The number
+
+| Option | Verdict |
+|---|---|
+| A counter of deletions | It recurs after a restore, and the lost tenant's tokens then open another. |
+| A random id | It has no default for the first tenant, and no order for a restore to go by. |
+| **The deletion's seq** | Chosen. Seqs leap after every restore, and stay exact in JavaScript. |
+
+A deletion no longer waits for the next whole second, and a signer that is ahead no longer costs a write. The admin's posts now need a check too, which would have
+been a second look-up of the header for each. So a lane keeps the hashes of its names that have ever been deleted, and compares all other calls with 0. That also
+spares users' calls the look-up that they had.
+
+## How clients learn it
+
+| Option | Verdict |
+|---|---|
+| Send 0, and take the number from the refusal | Costs no request. But if the first node is down, that attempt is open when the refusal comes, and may have been meant for tenant 0. So any first write to a reused name could fail. |
+| Ask before each write | A job that runs across a deletion goes on into the next tenant. |
+| **Ask once, before the first attempt, and keep it** | Chosen. One `GET` for each client and space, and none with a user's token. |
+
+`tidewell dev` asks at each deploy, since a developer deletes a space to start afresh. The console asks at each click, since it writes only by event ids, which never recur.
+
+## What the number does not replace
+
+The plan was to remove all three of these.
+
+- **`seen`.** An empty name already has its next tenant's number. A clean-up that runs twice, and whose second deletion is late, names the tenant who has moved in since.
+- **The keys of deletions.** A repeat must get its first answer. Answering 200 to any former tenant's number would do that without rows, but a script that leaves the header out would then hear that data is gone which is not.
+- **The digests of a former tenant's keys.** A new client that repeats a write under its old key learns the new number, and would run it a second time.
+
+## Restores
+
+`restore --space` keeps the live tenant. Taken literally, that fails in another cluster with the same secret: the name is tenant 0 there, so the backup's former
+tenant 0 would open the restored data, which 0.3.0 prevented. The later of the two numbers stays. Within one history that is always the live one.
+A whole restore undoes the deletions after its backup, so their tenants' tokens hold again.
+
+## Names that were deleted before
+
+They stay tenant 0, and keep the time of their deletion and their records of early tokens, which are now only read. A token that is far ahead and was never shown
+used to be refused and recorded. It now passes, as it always did for a holder who waited for its `iat`. Deleting the name again ends that.
+
+## Checks
+
+`lab/src/sim/tenants.rs` passes one name on under faults and jumping clocks, while single attempts of all its tenants keep coming. Its first version passed with
+two deletions a seed, because it took a point in time for a duration. A floor on its counts showed that.
