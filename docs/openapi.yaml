@@ -797,7 +797,7 @@ components:
         queries: *texts
         indexes:
           type: array
-          items: { type: object, required: [name, prefix], properties: { name: *text, prefix: *text } }
+          items: { type: object, required: [name, prefix], properties: { name: *text, prefix: *text, version: *text } }
         source: *text
         annotation: *text
 

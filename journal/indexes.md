@@ -91,3 +91,21 @@ Counts and sums go by entries, and not by documents. Counting a document once un
 Batches were sized by their documents' bytes. An empty document with 256 keys and a long id makes 200 KB of rows, so a full batch
 could pass the 40 MiB that a wave of derived rows may have. Removing such documents runs no function at all, and writes as much.
 So the size is judged where the rows are made: a batch with more than 4 MiB is dropped, and the next aims at 1 MiB.
+
+## Keeping the rows across a deploy
+
+Any change to a program's code scanned all its indexes again, and their readers waited. Hashing only the index's functions would need
+no word from the user, but they can reach anything in a bundle, and a missed dependency gives wrong rows in silence. So the user names a
+`version`, and without one nothing changes. The `s` row holds it in place of the code's hash, so a scan that is under way also goes on.
+
+It is in the manifest, since a space must know that an index is current without loading code. That changed four kinds of stored row,
+whose old layouts are in `format/old_programs.rs`.
+
+From a deploy to a reader's answer, with 20,000 documents of eight words, on a debug build and a shared machine, once each:
+
+| | |
+|---|---|
+| First build, one key each | 1.1 s |
+| From that to 137,053 keys | 3.3 s |
+| New code, no version | 1.2 s |
+| New code, the same version | 0.05 s |

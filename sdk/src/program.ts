@@ -23,6 +23,8 @@ export interface Change<Value = Untyped> {
 export type IndexDefinition<Value = Untyped> = {
   /** Of the ids of the documents that it covers, whoever writes them. */
   prefix: string;
+  /** While this and `prefix` stay the same, a deploy keeps the index as it is. Change it with the functions. */
+  version?: number | string;
   sum?(value: Value, id: string): number | null | undefined;
 } & (
   | {

@@ -1,20 +1,23 @@
 // Indexes: running their functions over documents, and `ctx.index`.
 
 const askIndex = host(Call.Index);
-const INDEX_PARTS = ["prefix", "key", "keys", "sum"];
+const INDEX_PARTS = ["prefix", "version", "key", "keys", "sum"];
 const PAGE_OPTIONS = [...LIST_OPTIONS, "through", "startsWith"];
 
-/** A function for each index, which gives a document's entry. It has the index's `prefix`. */
+/** A function for each index, which gives a document's entry. Its `scope` is the index's prefix and version. */
 function adoptIndexes(definitions) {
   const functions = { __proto__: null };
   for (const [name, definition] of Object.entries(definitions)) {
-    const { prefix, key, keys, sum } = options(definition, `the index "${name}"`, INDEX_PARTS);
+    const { prefix, version, key, keys, sum } = options(definition, `the index "${name}"`, INDEX_PARTS);
     const hasFunctions = typeof (key ?? keys) === "function" && typeof (sum ?? key ?? keys) === "function";
     if (typeof prefix !== "string" || !hasFunctions || (key && keys))
       throw new TypeError(
         `the index "${name}" needs a string "prefix" and either a function "key" or a function "keys", and may have a function "sum"`,
       );
-    functions[name] = Object.assign((_, id) => entryOf(definition, get(id), id), { prefix });
+    if (version !== undefined && typeof version !== "string" && !Number.isFinite(version))
+      throw new TypeError(`the version of the index "${name}" must be a number or a string`);
+    const scope = [prefix, version?.toString()];
+    functions[name] = Object.assign((_, id) => entryOf(definition, get(id), id), { scope });
   }
   return functions;
 }

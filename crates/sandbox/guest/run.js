@@ -30,8 +30,8 @@ function adopt({ default: definition }, index) {
 const NO_SECTION = [undefined, { __proto__: null }];
 
 const describe = (...sections) => [
-  ...sections.map((section) => Object.keys(section[1])),
-  Object.values(sections[SECTIONS.indexOf("indexes")][1]).map((index) => index.prefix),
+  sections.map((section) => Object.keys(section[1])),
+  Object.values(sections[SECTIONS.indexOf("indexes")][1]).map((index) => index.scope),
 ];
 
 /** `await` calls none of the methods of `Promise`, which a program may have replaced. */

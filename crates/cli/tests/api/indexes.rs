@@ -109,6 +109,8 @@ fn a_wrong_definition_is_refused_at_the_deploy() {
     for (index, why) in [
         ("{ prefix: 'a/' }", "a function \\\"key\\\""),
         ("{ prefix: 'a/', key: () => [], keys: () => [] }", "either"),
+        ("{ prefix: 'a/', key: () => [], version: {} }", "a number or a string"),
+        ("{ prefix: 'a/', key: () => [], version: 'v'.repeat(9999) }", "version has at most"),
         ("{ prefix: '@p/', key: () => [] }", "covers documents"),
         ("{ prefix: 'a/', key: () => [], sums: () => 1 }", "sums"),
     ] {
@@ -188,7 +190,7 @@ fn a_document_is_found_under_each_of_its_keys_and_by_their_starts() {
 #[test]
 fn small_documents_with_many_long_keys_are_indexed_and_removed() {
     let space = Space::new();
-    let ids = Vec::from_iter((0..200).map(|n| format!("issues/{n:0400}")));
+    let ids = Vec::from_iter((0..460).map(|n| format!("issues/{n:0500}")));
     let set = serde_json::Map::from_iter(ids.iter().map(|id| (id.clone(), json!({}))));
     space.deploy(
         "p",
@@ -201,4 +203,23 @@ fn small_documents_with_many_long_keys_are_indexed_and_removed() {
     assert_eq!(space.run("totals", json!([])), json!([200 * 256, 0]));
     space.send("POST commit", json!({ "delete": ids })).is(200);
     assert_eq!(space.run("totals", json!([])), json!([0, 0]));
+}
+
+#[test]
+fn changed_functions_reach_the_old_documents_only_with_a_new_version() {
+    let space = with_issues();
+    let deploy = |version: &str, term| {
+        space.deploy(
+            "p",
+            &ISSUES
+                .replace("prefix: '", &format!("version: {version}, prefix: '"))
+                .replace("it.points", term),
+        );
+        space.doc("@p/ada")
+    };
+    assert_eq!([deploy("1", "it.points"), deploy("1", "100")], [3, 3]);
+    space.put("issues/1", json!({ "who": "ada" }));
+    assert_eq!([space.doc("@p/ada"), deploy("'b'", "100")], [102, 300]);
+    let shown = space.get("programs/p").is(200)["indexes"].take();
+    assert_eq!(shown, json!([{ "name": "by", "prefix": "issues/", "version": "b" }]));
 }

@@ -141,6 +141,27 @@ async fn a_program_that_was_miscompiled_is_right_without_a_deploy_and_so_is_what
     assert_eq!(client.call::<Value>(&echo).await.unwrap()["result"], 4);
 }
 
+#[tokio::test]
+async fn indexes_of_format_3_go_on_from_a_folder_and_from_a_backup() {
+    let dir = unpack("3-indexed");
+    for cluster in [start(Some(&dir)), restored("3-indexed")] {
+        let client = Client::new(&cluster.urls(), &cluster.token).unwrap();
+        client
+            .send_retrying(&Request::in_space(Method::PUT, "team", "docs/d/1").json(&json!(4)))
+            .await
+            .unwrap();
+        for program in ["p", "q"] {
+            let query =
+                Request::in_space(Method::POST, "team", format_args!("programs/{program}/queries/odd"));
+            assert_eq!(
+                client.call::<Value>(&query.json(&json!(null))).await.unwrap()["result"],
+                json!([3, "d/3"])
+            );
+        }
+        assert!(!cluster.logs().contains("corrupt"), "{}", cluster.logs());
+    }
+}
+
 /// Documents, programs, logs, keys, failures, timers and pending events.
 async fn check_all_is_there(cluster: &LocalCluster) {
     let client = Client::new(&cluster.urls(), &cluster.token).unwrap();

@@ -57,13 +57,21 @@ struct Shown<'a> {
     derived: &'a [Name],
     on_change: &'a [Text],
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
-    indexes: &'a [IndexSpec],
+    indexes: Vec<ShownIndex<'a>>,
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     queries: &'a [Name],
     #[serde(skip_serializing_if = "Option::is_none")]
     source: Option<&'a str>,
     #[serde(skip_serializing_if = "str::is_empty")]
     annotation: &'a str,
+}
+
+#[derive(Serialize)]
+struct ShownIndex<'a> {
+    name: &'a Name,
+    prefix: &'a Text,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    version: &'a Option<Text>,
 }
 
 impl<'a> Shown<'a> {
@@ -76,7 +84,12 @@ impl<'a> Shown<'a> {
             streams: &program.manifest.streams,
             derived: &program.manifest.derived,
             on_change: &program.manifest.triggers,
-            indexes: &program.manifest.indexes,
+            indexes: program
+                .manifest
+                .indexes
+                .iter()
+                .map(|IndexSpec { name, prefix, version }| ShownIndex { name, prefix, version })
+                .collect(),
             queries: &program.manifest.queries,
             source: None,
             annotation: "",

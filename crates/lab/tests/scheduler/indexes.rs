@@ -306,3 +306,29 @@ fn a_handler_gets_through_bulk_writes_whose_index_rows_fit_a_wave() {
 fn a_handler_gets_through_bulk_writes_whose_index_rows_fill_a_wave() {
     assert!(gets_through_bulk_writes(100_000));
 }
+
+#[test]
+fn new_code_keeps_the_rows_while_the_version_and_the_prefix_stay() {
+    let mut world = World::default();
+    fill(&mut world, 2_000);
+    for (derived, index, prefix, is_built) in [
+        ("a", "by=1", "docs/", true),
+        ("b", "by=1", "docs/", false),
+        ("c", "by=2", "docs/", true),
+        ("d", "by=2", "docs/1", true),
+        ("cold", "by=2", "docs/1", false),
+        ("e", "by", "docs/1", true),
+        ("f", "by", "docs/1", true),
+    ] {
+        if derived == "cold" {
+            world.evict();
+        }
+        let loads = world.total(|stats| stats.loads);
+        world.deploy_indexed("p", &[(index, prefix)], vec![(derived, vec![count()])]);
+        assert!(world.value(&format!("@p/{derived}")) > 1_000);
+        world.settle();
+        assert_eq!(world.take_started().iter().any(|run| run == "@p/#by"), is_built, "{derived}");
+        assert!(is_built || world.total(|stats| stats.loads) - loads < 20, "{derived}");
+    }
+    world.finish();
+}

@@ -89,7 +89,9 @@ pub fn number(value: &Json) -> u64 {
 
 /// The key and the amount of a document in any index of this code, or why it has none.
 pub fn entry(code: &Code, value: &Json) -> Option<Result<(Keys, u64), &'static str>> {
-    let (number, salt) = (number(value), u64::from(code.hash.0[0]));
+    // A program's indexes all have one version, or none.
+    let version = code.manifest.indexes.first().and_then(|index| index.version.as_ref());
+    let (number, salt) = (number(value), version.map_or(u64::from(code.hash.0[0]), |it| it.parse().unwrap()));
     match number {
         BREAKS_A_RUN => Some(Err("thrown")),
         5 if salt % 4 == 0 => Some(Err("no key")),

@@ -110,11 +110,15 @@ impl Dice {
     /// Gives what deploys it.
     fn release<'a>(&mut self, program: &'a str) -> impl Fn(&mut World) -> u64 + use<'a> {
         let names = &INDEXES[..if self.has_indexes { self.below(3) as usize } else { 0 }];
-        let indexes: Vec<_> =
-            names.iter().map(|index| (*index, self.pick(&["a/", "a/", "b/", self.widest]))).collect();
+        let version = if names.is_empty() { "" } else { self.pick(&["", "", "=1", "=1", "=1", "=4"]) };
+        let indexes: Vec<_> = names
+            .iter()
+            .map(|index| ([index, version].concat(), self.pick(&["a/", "a/", "b/", self.widest])))
+            .collect();
         let (derived, own) = (self.derived(), format!("@{program}/"));
         let follows = self.has_triggers && self.below(2) == 0;
         move |world| {
+            let indexes = Vec::from_iter(indexes.iter().map(|(index, prefix)| (index.as_str(), *prefix)));
             world.deploy_all(program, &["run"], &indexes, &[own.as_str()][..follows.into()], derived.clone())
         }
     }

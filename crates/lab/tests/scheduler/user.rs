@@ -30,7 +30,11 @@ pub fn code(streams: &[&str], indexes: &[(&str, &str)], triggers: &[&str], deriv
         derived: derived.iter().map(|derived| name(derived)).collect(),
         indexes: indexes
             .iter()
-            .map(|&(index, prefix)| IndexSpec { name: name(index), prefix: prefix.into() })
+            .map(|&(index, prefix)| {
+                let (index, version) =
+                    index.split_once('=').map_or((index, None), |(index, it)| (index, Some(it.into())));
+                IndexSpec { name: name(index), prefix: prefix.into(), version }
+            })
             .collect(),
         queries: vec![name("ask")],
         triggers: triggers.iter().map(|&prefix| prefix.into()).collect(),
@@ -67,7 +71,7 @@ impl World {
         self.deploy_all(program, streams, &[], &[], derived)
     }
 
-    /// Each index is a name and a prefix.
+    /// Each index is a name, perhaps with `=VERSION`, and a prefix.
     pub fn deploy_indexed(&mut self, program: &str, indexes: &[(&str, &str)], derived: Vec<(&str, Vec<Op>)>) {
         self.deploy_all(program, &["run"], indexes, &[], derived);
     }

@@ -13,6 +13,8 @@ pub struct IndexSpec {
     pub name: Name,
     /// Of the ids of the documents that it covers.
     pub prefix: Text,
+    /// While this and the prefix stay the same, new code keeps the rows.
+    pub version: Option<Text>,
 }
 
 /// A key, or the start of one. Its parts are encoded as text that sorts as they do, when put together:

@@ -26,7 +26,7 @@ pub enum Task {
     /// Never given to the guest: each document becomes an `Index` of its own.
     IndexAll(Name, Vec<DocId>),
     Query(QueryCall),
-    /// The result is the keys of the module's sections, and its indexes' prefixes.
+    /// The result is the keys of the module's sections, and its indexes' prefixes and versions.
     Describe,
 }
 

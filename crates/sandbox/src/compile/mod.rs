@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewell_model::index::{IndexQuery, IndexSpec};
-use tidewell_model::limits::DOC_ID_BYTES;
+use tidewell_model::limits::{DOC_ID_BYTES, KEY_BYTES};
 use tidewell_model::program::{Code, Manifest, check_size};
 use tidewell_model::run::{Blocked, Host, ListQuery, Runner, Step};
 use tidewell_model::wave::DerivedValue;
@@ -75,7 +75,9 @@ fn describe(sandbox: &Sandbox, code: Arc<Code>) -> Result<Json, CompileError> {
 }
 
 fn manifest_of(keys: &Json) -> Result<Manifest, CompileError> {
-    let [streams, derived, triggers, indexes, queries, prefixes]: [Vec<Text>; _] =
+    /// The prefix and the version of each index.
+    type Scopes = Vec<(Text, Option<Text>)>;
+    let ([streams, derived, triggers, indexes, queries], scopes): ([Vec<Text>; _], Scopes) =
         serde_json::from_slice(keys.as_bytes()).map_err(|_| {
             CompileError::new("the module has changed built-ins that are needed to read its exports")
         })?;
@@ -88,15 +90,21 @@ fn manifest_of(keys: &Json) -> Result<Manifest, CompileError> {
         let names = keys.iter().map(|key| Name::new(key)).collect::<Result<_, _>>();
         names.map_err(|error| CompileError::new(format!("in {section:?}: {error}")))
     };
-    if prefixes.iter().any(|prefix| prefix.len() > DOC_ID_BYTES || prefix.starts_with('@')) {
+    if scopes.iter().any(|(prefix, _)| prefix.len() > DOC_ID_BYTES || prefix.starts_with('@')) {
         let message = format!(
             "an index covers documents, so its prefix has no leading '@' and at most {DOC_ID_BYTES} bytes"
         );
         return Err(CompileError::new(message));
     }
+    if scopes.iter().flat_map(|(_, version)| version).any(|version| version.len() > KEY_BYTES) {
+        return Err(CompileError::new(format!("an index's version has at most {KEY_BYTES} bytes")));
+    }
     let indexes: Vec<_> = names(indexes, "indexes")?;
-    let indexes =
-        indexes.into_iter().zip(prefixes).map(|(name, prefix)| IndexSpec { name, prefix }).collect();
+    let indexes = indexes
+        .into_iter()
+        .zip(scopes)
+        .map(|(name, (prefix, version))| IndexSpec { name, prefix, version })
+        .collect();
     let (streams, derived) = (names(streams, "on")?, names(derived, "derive")?);
     Ok(Manifest { streams, derived, triggers, indexes, queries: names(queries, "query")? })
 }

@@ -15,6 +15,7 @@ use tidewell_model::{
     CodeHash, DocId, Doubt, Epoch, EventError, Json, Leadership, Millis, Name, Seq, Text, UnixMs,
 };
 
+use super::old_programs::{self, OldChange};
 use super::old_requests::{self, OldAgain, OldRequest};
 use super::rows::*;
 use super::{Barrier, Header, Row, Secrets, format_2, whole};
@@ -150,6 +151,10 @@ impl Row for GraphRow {
 }
 
 impl Row for Installed {
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        old_programs::installed(bytes)
+    }
+
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
         let (since, program) = whole::<(Seq, OldProgram)>(bytes)?;
         Some(Self { since, program: program.into(), version: since, annotation: Default::default() })
@@ -157,6 +162,10 @@ impl Row for Installed {
 }
 
 impl Row for Arc<Code> {
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        old_programs::code(bytes).map(Self::new)
+    }
+
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
         let (hash, source, javascript, source_map, manifest) = whole::<(_, _, _, _, OldManifest)>(bytes)?;
         Some(Self::new(Code { hash, source, javascript, source_map, manifest: manifest.into() }))
@@ -164,6 +173,10 @@ impl Row for Arc<Code> {
 }
 
 impl Row for CodeUse {
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        old_programs::code_use(bytes)
+    }
+
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
         let (programs, manifest) = whole::<(u64, OldManifest)>(bytes)?;
         Some(Self { programs, manifest: manifest.into() })
@@ -288,6 +301,11 @@ impl Row for Event {
 }
 
 impl Row for Change {
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        let (change, skips_triggers, is_upgrade) = whole::<(OldChange, _, _)>(bytes)?;
+        Some(Self { skips_triggers, is_upgrade, ..change.into() })
+    }
+
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
         let (seq, docs, programs) = whole::<(Seq, _, Vec<(Name, Option<OldProgram>)>)>(bytes)?;
         let programs = programs.into_iter().map(|(name, program)| (name, program.map(Into::into))).collect();
@@ -296,13 +314,7 @@ impl Row for Change {
 
     /// The header alone said whether it skipped triggers.
     fn from_format_2(bytes: &[u8]) -> Option<Self> {
-        whole(bytes).map(|(seq, docs, programs)| Self {
-            seq,
-            docs,
-            programs,
-            skips_triggers: false,
-            is_upgrade: false,
-        })
+        whole::<OldChange>(bytes).map(Into::into)
     }
 }
 

@@ -7,6 +7,7 @@ mod format_2;
 mod format_3;
 mod header;
 mod keys;
+mod old_programs;
 mod old_requests;
 mod reader;
 #[cfg(test)]

@@ -2,7 +2,7 @@
 //!
 //! | After `@#program/#name/` | Holds |
 //! |---|---|
-//! | `s` | The code that made the entries, and while they are being made anew, the last id that has been done |
+//! | `s` | The code or version that made the entries, and while they are being made anew, the last id that has been done |
 //! | `t`, id | That the document has been written since its entry was made |
 //! | `d`, id | The document's entry |
 //! | `k`, key, `0`, id | `[id, key]`, for each of the document's keys |

@@ -3,16 +3,17 @@
 //! A change to the view of a document leaves a `t` row. So after each wave, a document's stored entry is right
 //! unless a `t` row or a change row names it, or a scan has yet to reach it. A withdrawn run is just one more change.
 //!
-//! New code starts a scan over the documents and the old entries together, which mends the rows in place.
-//! A scan for an index that is gone empties it, and only then does its node go too.
+//! A new version, or without one any new code, starts a scan over the documents and the old entries together, which
+//! mends the rows in place. A scan for an index that is gone empties it, and only then does its node go too.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewell_model::index::IndexEntry;
+use tidewell_model::program::Program;
 use tidewell_model::run::{Blocked, Host};
 use tidewell_model::wave::{DerivedValue, IdRange};
-use tidewell_model::{DocId, Json, Text, mark};
+use tidewell_model::{DocId, Json, Name, Text, mark};
 
 use super::rows::{Rows, Section};
 use crate::cache::{CellIx, Edge, JobId, Reader};
@@ -169,8 +170,9 @@ impl Space {
             return Some(batch.clone());
         }
         let range = self.cache[index].indexed_range().cloned();
-        let program = self.programs.get(&self.names_of(index).0).filter(|_| range.is_some());
-        let code = program.map(|program| program.code.to_string()).unwrap_or_default();
+        let (program, name) = self.names_of(index);
+        let program = self.programs.get(&program).filter(|_| range.is_some());
+        let code = program.map(|program| maker_of(program, &name)).unwrap_or_default();
         let (batch, is_demanded) = (self.node(index).batch.into(), self.jobs[&id].demanded);
         let rows = Rows::of(&self.cache[index].id);
         let mut view = self.view(id);
@@ -295,6 +297,13 @@ impl Space {
         let (Task::Derive(cell) | Task::Private { cell, .. }) = self.jobs[&id].task else { return None };
         self.cache[cell].is_index().then_some(cell)
     }
+}
+
+/// What the `s` row calls the code that makes an index's entries. No hash starts with `v`.
+fn maker_of(program: &Program, index: &Name) -> String {
+    let spec = program.manifest.indexes.iter().find(|spec| spec.name == *index);
+    spec.and_then(|spec| spec.version.as_ref())
+        .map_or_else(|| program.code.to_string(), |it| format!("v{it}"))
 }
 
 /// The id that the scan for this code has reached. `None` if it has ended.
