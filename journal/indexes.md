@@ -89,8 +89,9 @@ Counts and sums go by entries, and not by documents. Counting a document once un
 `count` would then differ from the length of `list`, and a list cannot drop repeats without reading all its earlier pages.
 
 Batches were sized by their documents' bytes. An empty document with 256 keys and a long id makes 200 KB of rows, so a full batch
-could pass the 40 MiB that a wave of derived rows may have. Removing such documents runs no function at all, and writes as much.
+would put 100 MB into one wave. Removing such documents runs no function at all, and writes as much.
 So the size is judged where the rows are made: a batch with more than 4 MiB is dropped, and the next aims at 1 MiB.
+We expected the store to refuse such a wave, and a first test relied on that. Its limit does not apply to rows, so the test now measures the waves.
 
 ## Keeping the rows across a deploy
 

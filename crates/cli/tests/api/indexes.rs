@@ -186,25 +186,6 @@ fn a_document_is_found_under_each_of_its_keys_and_by_their_starts() {
     assert_eq!(totals()[0], json!([258, 4]));
 }
 
-/// In one batch their rows would be more than a wave may carry.
-#[test]
-fn small_documents_with_many_long_keys_are_indexed_and_removed() {
-    let space = Space::new();
-    let ids = Vec::from_iter((0..460).map(|n| format!("issues/{n:0500}")));
-    let set = serde_json::Map::from_iter(ids.iter().map(|id| (id.clone(), json!({}))));
-    space.deploy(
-        "p",
-        &ISSUES.replace(
-            "key: (it) => it.hidden ? undefined : [it.who, it.rank]",
-            "keys: () => Array(256).keys()",
-        ),
-    );
-    space.send("POST commit", json!({ "set": set })).is(200);
-    assert_eq!(space.run("totals", json!([])), json!([200 * 256, 0]));
-    space.send("POST commit", json!({ "delete": ids })).is(200);
-    assert_eq!(space.run("totals", json!([])), json!([0, 0]));
-}
-
 #[test]
 fn changed_functions_reach_the_old_documents_only_with_a_new_version() {
     let space = with_issues();

@@ -1,11 +1,11 @@
 //! What indexes cost, and how they are built and removed. `random` checks what they answer.
 
 use tidewell_executor::Config;
-use tidewell_model::Json;
 use tidewell_model::index::{Ask, Key};
 use tidewell_model::request::{LoadFault, Request};
+use tidewell_model::{Json, Message, wire};
 
-use crate::language::{BREAKS_A_RUN, Op, get, increment, name, set};
+use crate::language::{BREAKS_A_RUN, HAS_MOST_KEYS, Op, get, increment, name, set};
 use crate::user::SPACE;
 use crate::world::{Setup, World};
 
@@ -330,5 +330,23 @@ fn new_code_keeps_the_rows_while_the_version_and_the_prefix_stay() {
         assert_eq!(world.take_started().iter().any(|run| run == "@p/#by"), is_built, "{derived}");
         assert!(is_built || world.total(|stats| stats.loads) - loads < 20, "{derived}");
     }
+    world.finish();
+}
+
+#[test]
+fn small_documents_with_many_keys_come_and_go_in_bounded_waves() {
+    let mut world = World::default();
+    world.put_all((0..200).map(|n| (format!("docs/{n:0400}"), Json::of(&HAS_MOST_KEYS))));
+    let oversized = world.record(|message| {
+        let mut frame = Vec::new();
+        wire::encode(message, &mut frame);
+        matches!(message, Message::Call { request: Request::Wave(_), .. }) && frame.len() > 8 << 20
+    });
+    world.deploy_indexed("p", INDEX, vec![("all", vec![count()])]);
+    assert_eq!(world.value("@p/all"), 200 * 256);
+    world.settle();
+    world.evict();
+    world.deploy_indexed("p", &[("by", "none/")], vec![("all", vec![count()])]);
+    assert_eq!((world.value("@p/all"), oversized.borrow().len()), (0, 0));
     world.finish();
 }

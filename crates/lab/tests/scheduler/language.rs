@@ -18,6 +18,8 @@ use crate::told::Change;
 const MODULUS: u64 = 1_000_000_007;
 /// An index's run fails as a whole on a document with this number, as if it had met a limit.
 pub const BREAKS_A_RUN: u64 = 22;
+/// A document with this number has as many keys as it may.
+pub const HAS_MOST_KEYS: u64 = MODULUS + 1;
 
 /// Some may repeat.
 type Keys = Vec<Vec<u64>>;
@@ -96,6 +98,7 @@ pub fn entry(code: &Code, value: &Json) -> Option<Result<(Keys, u64), &'static s
         BREAKS_A_RUN => Some(Err("thrown")),
         5 if salt % 4 == 0 => Some(Err("no key")),
         ..100 if (number + salt) % 7 == 0 => None,
+        HAS_MOST_KEYS => Some(Ok(((0..256).map(|part| vec![part]).collect(), 0))),
         1 => Some(Ok((vec![vec![(number + salt) % 2]], number))),
         _ => {
             let count = if number < 100 && number % 5 == 4 { number % 9 } else { 1 };
