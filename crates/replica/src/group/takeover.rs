@@ -18,6 +18,7 @@ use super::{Group, Phase};
 use crate::command::Territory;
 use crate::context::{Context, Offspring};
 use crate::layout::{Contents, Layout, MAX_MEMBERS, Position, Record, Standing};
+use crate::wire::Answer;
 
 /// The operator's order, and how far it has got.
 pub(super) struct Takeover {
@@ -91,6 +92,15 @@ impl<T> Group<T> {
         recovery: &Recovery,
         survey: &Survey,
     ) -> bool {
+        // A copy that is older than the map may recover, on a former member's word, but stands for no election.
+        let may_lead = |answer: &Answer| {
+            let applied = answer.record.has_state().then_some(&answer.record.layout);
+            let mapped = context.rumour(self.id).generation;
+            answer.leading || answer.proposed.iter().chain(applied).any(|layout| layout.generation >= mapped)
+        };
+        if !recovery.answers.values().chain([&self.own_answer(context, None)]).any(may_lead) {
+            return false;
+        }
         let layout = &survey.newest.layout;
         let voters = || layout.voters().filter_map(|node| recovery.answers.get(&node));
         let best = recovery.answers.values().max_by_key(|answer| answer.last);

@@ -1,6 +1,7 @@
 //! The operator's remedy reaches a group that can go on by itself after all.
 
 use tidewell_model::era::FORCED_LEAP;
+use tidewell_replica::Role;
 
 use crate::cluster::{Cluster, Disk, id};
 use crate::serving::usual;
@@ -134,4 +135,24 @@ fn a_takeover_that_is_called_off_asks_for_no_fence() {
     }
     cluster.check();
     assert!(cluster.learn_routes()[0].generation < FORCED_LEAP);
+}
+
+/// The removed member's proof lets them recover, and the map keeps each from standing for election.
+#[test]
+fn a_majority_that_is_older_than_the_map_is_taken_over_although_it_has_recovered() {
+    let mut cluster = Cluster::new(1, 4, 1, usual);
+    cluster.set_members(1, &[0, 1, 2, 3]);
+    cluster.write(0);
+    cluster.run(1_000);
+    let snapshots = [0, 1, 2].map(|node| cluster.nodes[node].disk.duplicate());
+    cluster.set_members(1, &[0, 1, 2]);
+    cluster.await_that("the removal", |cluster| cluster.is_whole());
+    cluster.run(1_000);
+    (0..4).for_each(|node| cluster.crash(node));
+    cluster.start(3);
+    snapshots.into_iter().enumerate().for_each(|(node, disk)| cluster.restart_with(node, disk));
+    cluster.run(10_000);
+    assert_eq!((cluster.leader(1), cluster.role(1, 1)), (None, Some(Role::Follower)));
+    cluster.core(0).force_parts(1, &[id(1), id(2)], &[], &[0, 1, 2, 3].map(id), &[]).unwrap();
+    cluster.check();
 }
