@@ -1,16 +1,29 @@
 import assert from "node:assert/strict";
+import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import { Client } from "tidewell";
-import { pretendNode } from "../../sdk/test/pretend.js";
-import { BINARY, ENV, eventually, ROOT, reservePorts, Service } from "../../sdk/test/support.js";
-import { browse, photograph, region, sees, servePage } from "./browser.js";
+import type Tracker from "../../examples/tracker.js";
+import {
+  BINARY,
+  ENV,
+  eventually,
+  type Node,
+  PATIENCE_MS,
+  ROOT,
+  reservePorts,
+  Service,
+  scratchFolder,
+} from "../../sdk/test/support.js";
+import { browse, photograph, sees } from "./browser.js";
 
 const press = (page: Page, name: string) => page.getByRole("button", { name }).first().click();
 
 async function startDemo(t: TestContext) {
-  const env = { ...ENV, EXAMPLES_PORT: String(await reservePorts()) };
+  const folder = scratchFolder();
+  const env = { ...ENV, TMPDIR: folder, EXAMPLES_PORT: String(await reservePorts()) };
   const examples = new Service(join(ROOT, "examples/run"), ["--stay", BINARY], ROOT, env);
   t.after(() => examples.stop());
   const [, demoUrl = "", consoleUrl = ""] = await eventually(
@@ -19,54 +32,61 @@ async function startDemo(t: TestContext) {
       /Demo: +(\S+)\nConsole: (\S+)\n/.exec(examples.output) ??
       assert.ok(examples.isRunning, examples.output),
   );
-  return { examples, demoUrl, consoleUrl };
+  const { url } = await (await fetch(`${demoUrl}session.json`)).json();
+  const token = new URLSearchParams(new URL(consoleUrl).hash).get("token") ?? "";
+  const client = new Client({ url, space: "team", token, timeoutMs: PATIENCE_MS });
+  const ask = async (path: string) =>
+    (await fetch(url[0] + path, { headers: { authorization: `Bearer ${token}` } })).json();
+  const leaderPid = async (): Promise<number> => {
+    const { nodes } = JSON.parse(
+      readFileSync(join(folder, `${readdirSync(folder)[0]}/cluster.json`), "utf8"),
+    );
+    const { leader } = await ask("/v1/spaces/team");
+    return nodes.find(({ name }: Node) => name === leader).pid;
+  };
+  return {
+    examples,
+    demoUrl,
+    consoleUrl,
+    leaderPid,
+    tracker: client.program<typeof Tracker>("tracker"),
+    client,
+  };
 }
 
-test("two tabs of the demo see each other, and its approval flow goes on without them", async (t) => {
-  const { examples, demoUrl, consoleUrl } = await startDemo(t);
-  const open = await browse(t);
+const issue = (page: Page, hasText: string) => page.locator("li").filter({ hasText });
+
+const lists = (page: Page, count: number) =>
+  eventually(`${count} rows`, async () => (await page.locator("li").count()) === count);
+
+async function add(page: Page, title: string) {
+  await page.getByLabel("Title").fill(title);
+  await page.getByLabel("Title").press("Enter");
+}
+
+test("two tabs of the demo see each other, and a snoozed issue wakes without them", async (t) => {
+  const [{ examples, demoUrl, consoleUrl, client }, open] = [await startDemo(t), await browse(t)];
   const [first, second] = [await open(demoUrl), await open(demoUrl)];
+  await lists(second, 10);
+  await add(first, "<b>Zoë's</b> calendar");
+  await sees(second, "Issues", "<b>Zoë's</b> calendar#25 · visitor", "open 25");
+  await lists(second, 11);
+  await issue(second, "passkey").getByRole("button", { name: "Vote" }).click();
+  await issue(first, "passkey").getByRole("button", { name: "1 so far" }).waitFor();
+  await photograph(first, "demo");
 
-  await sees(second, "Counter", "5 odd");
-  await press(first, "+1");
-  await sees(second, "Counter", "6 even");
+  await second.getByLabel("Search").pressSequentially("CALEN");
+  await lists(second, 3);
+  await issue(first, "meeting room").getByLabel("Done").click();
+  await issue(second, "meeting room").getByRole("checkbox", { checked: true }).waitFor();
+  await photograph(second, "demo-search");
+  await second.getByLabel("Search").fill("zoë cal");
+  await lists(second, 1);
 
-  await second.getByLabel("Message").fill("<b>Hello</b>");
-  await press(second, "Send");
-  await sees(first, "Inbox", "<b>Hello</b> from visitor");
-  const unread = await region(first, "Inbox").getByRole("button", { name: "Mark read" }).count();
-  await sees(first, "Inbox", `${unread} unread`);
-  await press(first, "Mark read");
-  await sees(second, "Inbox", `${unread - 1} unread`);
-
-  await first.getByLabel("Purpose").fill("a lamp");
-  await press(first, "Submit");
-  await sees(second, "Expenses", "100 for a lamp", "1 waiting");
+  await issue(first, "passkey").getByRole("button", { name: "Snooze" }).click();
+  await sees(second, "Issues", "snoozed 1", "done 1");
   await Promise.all([first.close(), second.close()]);
-
-  // Only the manager's space is asked, so nothing wakes the one that holds the timer.
-  const { origin, hash } = new URL(consoleUrl);
-  const manager = new Client({
-    url: origin,
-    space: "manager",
-    token: new URLSearchParams(hash).get("token") ?? "",
-  });
-  async function countReminders() {
-    let reminders = 0;
-    for await (const { value } of manager.list("inbox/"))
-      reminders += Number(/^Reminder.*lamp/.test(value.text));
-    return reminders;
-  }
-  const whenClosed = await countReminders();
-  await eventually("a reminder", async () => (await countReminders()) > whenClosed);
-
-  const back = await open(demoUrl);
-  await sees(back, "Inbox", "Reminder: 100 for a lamp");
-  await sees(back, "Expenses", new RegExp(`a lamp reminded [${whenClosed + 1}-3]×`));
-  await photograph(back, "demo");
-  await press(back, "Approve");
-  await sees(back, "Expenses", /a lamp reminded .×paid/, "0 waiting");
-  await sees(back, "Budget", "650");
+  await eventually("the issue to wake", async () => (await client.get("issues/23")).state === "open");
 
   const operator = await open(consoleUrl);
   await operator.getByRole("link", { name: "Cluster" }).click();
@@ -75,45 +95,99 @@ test("two tabs of the demo see each other, and its approval flow goes on without
   await eventually("the page's server to end", () => fetch(demoUrl).then(() => false, Boolean));
 });
 
-test("the demo pays the expense that was pointed at, and is not live while its node is silent", async (t) => {
-  const [{ demoUrl }, open] = [await startDemo(t), await browse(t)];
-  const [page, other] = [await open(demoUrl), await open(demoUrl)];
-  const submit = async (purpose: string) => {
-    await other.getByLabel("Purpose").fill(purpose);
-    await press(other, "Submit");
-  };
-  await submit("a chair");
-  await page.getByRole("button", { name: "Approve" }).hover();
-  await submit("a yacht");
-  await sees(page, "Expenses", "2 waiting");
-  await page.mouse.down();
-  await page.mouse.up();
-  await sees(page, "Expenses", "1 waiting");
-  await page.mouse.move(0, 0);
-  const expense = (hasText: string) => region(page, "Expenses").getByRole("listitem").filter({ hasText });
-  await expense("a yacht").getByText("waiting").waitFor();
-  await expense("a chair").getByText("paid").waitFor();
-
-  const status = (text: string) => page.locator("#status").getByText(text).waitFor();
+test("the demo keeps a title that it cannot send, and is not live while its nodes are silent", async (t) => {
+  const [{ demoUrl, client }, open] = [await startDemo(t), await browse(t)];
+  const [page, long] = [await open(demoUrl), "A long story. ".repeat(10).trim()];
+  const status = (text: string) => page.getByRole("status").getByText(text).waitFor();
   await status("live");
+  await add(page, long);
+  await page.getByText("title too long").waitFor();
+  assert.equal(await page.getByLabel("Title").inputValue(), long);
+  await lists(page, 10);
+
   await page.route("**/v1/spaces/**", () => {});
+  await add(page, "From the tunnel");
+  await sees(page, "Issues", "From the tunnelsaving", "open 25");
   await status("connecting");
+  await page.getByText("No answer came").waitFor();
+  assert.equal(await page.getByLabel("Title").inputValue(), "From the tunnel");
+  await photograph(page, "demo-offline");
   await page.unrouteAll();
+  await press(page, "Add issue");
+  await add(page, "From the station");
+  await sees(page, "Issues", "From the tunnel#", "From the station#", "open 26");
   await status("live");
+  assert.equal(await client.get("last-issue"), 26);
 });
 
-test("a paused list catches up once the pointer has left, even if no event tells of that", async (t) => {
-  const { url } = await pretendNode(t, (_, response) => servePage(response, "examples/demo/lists.ts"));
-  const page = await (await browse(t))(url);
-  await page.evaluate(`
-    addEventListener("mouseleave", (event) => event.stopPropagation(), true);
-    const list = document.body.appendChild(document.createElement("ul"));
-    const row = (id) => [id, Object.assign(document.createElement("li"), { textContent: id })];
-    globalThis.show = (...ids) => loaded.showRows(list, new Map(ids.map(row)));
-    show("first")`);
-  await page.getByText("first").hover();
-  await page.evaluate(`show("second", "first")`);
-  assert.equal(await page.getByText("second").count(), 0);
-  await page.mouse.move(0, 300);
-  await page.getByText("second").waitFor();
-});
+for (const way of ["a WebSocket", "HTTP"]) {
+  test(`no row flickers, is missing or is doubled while others write and the leader is killed, over ${way}`, async (t) => {
+    const [{ demoUrl, tracker, leaderPid }, open] = [await startDemo(t), await browse(t)];
+    const page = await open("about:blank");
+    if (way === "HTTP") await page.addInitScript("delete globalThis.WebSocket");
+    await page.goto(demoUrl);
+    for (const count of [10, 20]) await lists(page, count).then(() => press(page, "Show more"));
+    await lists(page, 24);
+    // Notes each state of the document, with what the user had done by then.
+    await page.evaluate(`
+      const done = { votes: 0, added: 0, closed: [] };
+      const titleOf = (row) => row.querySelector("h2").textContent;
+      globalThis.states = [];
+      addEventListener("submit", () => setTimeout(() => done.added++), true);
+      addEventListener("click", ({ target }) => {
+        if (target.matches(".votes")) done.votes++;
+        if (target.matches("li input")) done.closed.push(titleOf(target.closest("li")));
+      }, true);
+      new MutationObserver(() => {
+        const rows = [...document.querySelectorAll("li")].map((row) => [titleOf(row), +row.querySelector(".votes").textContent]);
+        states.push({ rows, ...structuredClone(done) });
+      }).observe(document.querySelector("ul"), { subtree: true, childList: true, characterData: true })`);
+
+    let [isOver, others] = [false, 0];
+    const writing = (async () => {
+      for (; !isOver; await sleep(100)) {
+        await tracker.call("add", { id: `issues/other-${++others}`, title: `other ${others}` });
+        await tracker.call("vote", { id: `issues/${13 + (others % 12)}` });
+      }
+    })();
+    t.after(() => {
+      isOver = true;
+    });
+    const rounds = 10;
+    for (let round = 1; round <= rounds; round++) {
+      if (round === 4) process.kill(await leaderPid(), "SIGKILL");
+      for (const _ of [1, 2]) await issue(page, "#12 ·").locator(".votes").dispatchEvent("click");
+      await add(page, `own ${round}`);
+      await issue(page, `#${round} ·`).getByLabel("Done").dispatchEvent("click");
+      // The rounds just after the kill do not wait for the cluster.
+      const before = others;
+      if (round < 4 || round > 6) await eventually("others' writes", () => others > before + 2);
+    }
+    isOver = true;
+    await writing;
+
+    type State = { rows: [string, number][]; votes: number; added: number; closed: string[] };
+    await eventually("the page to show what is stored", async () => {
+      const stored = await tracker.query("list", { state: "open", page: { limit: 10_000 } });
+      const { rows } = await page.evaluate<State>("states.at(-1)");
+      return (
+        rows.length === 24 + others && `${rows}` === `${stored.map(({ title, votes }) => [title, votes])}`
+      );
+    });
+    const [states, gone] = [await page.evaluate<State[]>("states"), new Set<string>()];
+    let before = new Map<string, number>();
+    for (const { rows, votes, added, closed } of states) {
+      const now = new Map(rows);
+      assert.equal(now.size, rows.length, "a row is doubled");
+      assert.equal(now.get("Archive projects that have been idle for a year"), votes);
+      for (let own = 1; own <= added; own++) assert.ok(now.has(`own ${own}`), `own ${own} is missing`);
+      for (const [title, votes] of before) {
+        if (!closed.includes(title)) assert.ok((now.get(title) ?? -1) >= votes, `${title} went back`);
+        else if (!now.has(title)) gone.add(title);
+      }
+      for (const title of gone) assert.ok(!now.has(title), `${title} came back`);
+      before = now;
+    }
+    assert.deepEqual([gone.size, states.at(-1)?.votes], [rounds, 2 * rounds]);
+  });
+}

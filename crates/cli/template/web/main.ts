@@ -36,7 +36,15 @@ function render(snapshot: Snapshot) {
 
 function row(id: string, task: Task) {
   const box = Object.assign(document.createElement("input"), { type: "checkbox", checked: task.done });
-  box.onchange = () => tasks.call("setDone", { id, done: box.checked }).catch(complain);
+  box.onchange = () => {
+    const done = box.checked;
+    // The page shows this at once, until the watch has what the handler did. A failure takes it back.
+    const optimistic = {
+      documents: { [id]: (task?: Task) => task && { ...task, done } },
+      derive: { open: (open: number) => open + (done ? -1 : 1) },
+    };
+    tasks.call("setDone", { id, done }, { optimistic }).catch(complain);
+  };
   const label = document.createElement("label");
   label.append(box, `${task.title} (${task.addedBy})`);
   return label;
