@@ -21,6 +21,8 @@ export interface Request {
   /** In place of the one that the client keeps. */
   tenant?: number;
   asksForTenant?: boolean;
+  /** It is not sent until then. */
+  after?: Promise<void>;
 }
 
 export interface Attempt {

@@ -1,4 +1,7 @@
 // Calls that edit watched values at once, from the call until its outcome is known.
+//
+// Calls that overlap may be accepted in any order. So one whose edit gives another result if it overtakes the
+// others is sent only once those are accepted.
 import { Edit } from "./edit.js";
 import { PendingError, RequestError, UnavailableError } from "./errors.js";
 import { call, type Done, type EventRequest, follow, WAIT_SLICE_MS, type Waiting } from "./events.js";
@@ -18,6 +21,9 @@ const ROUND_MS = 10_000;
 interface Open {
   edit: Edit;
   request: EventRequest;
+  /** Once the event is accepted, or will not be sent any more. */
+  placed: Promise<void>;
+  onPlaced(): void;
   stopPursuit?: () => void;
 }
 
@@ -43,8 +49,20 @@ export class Optimism {
   begin(program: string, request: EventRequest, optimistic: Optimistic): void {
     if (this.has(request)) return;
     const edit = new Edit(program, optimistic, this.live.newestSeq);
-    this.#open.set(request.key, { edit, request });
-    this.live.each((watch) => watch.addEdit(edit));
+    const earlier = [...this.#open.values()];
+    let [onPlaced, mustFollow] = [() => {}, false];
+    const placed = new Promise<void>((resolve) => {
+      onPlaced = resolve;
+    });
+    this.#open.set(request.key, { edit, request, placed, onPlaced });
+    this.live.each((watch) => {
+      if (watch.addEdit(edit)) mustFollow = true;
+    });
+    if (!mustFollow) return;
+    edit.absentThrough = Infinity;
+    request.after = Promise.all(earlier.map(({ placed }) => placed)).then(() => {
+      edit.absentThrough = this.live.newestSeq;
+    });
   }
 
   async call(request: EventRequest, waiting: Waiting): Promise<Done> {
@@ -75,6 +93,7 @@ export class Optimism {
       return Math.min(FIRST_SLICE_MS * SLICE_GROWTH ** slices++, WAIT_SLICE_MS / 3);
     };
     const onUnfinished = () => {
+      open.onPlaced();
       edit.absentThrough = Math.max(edit.absentThrough, seqAtAsking);
       this.live.each((watch) => watch.review(edit));
     };
@@ -114,6 +133,7 @@ export class Optimism {
     if (this.#open.get(request.key) !== open) return;
     this.#open.delete(request.key);
     open.stopPursuit?.();
+    open.onPlaced();
     edit.commitSeq = commitSeq;
     this.live.each((watch) => (commitSeq === undefined ? watch.dropEdit(edit) : watch.review(edit)));
   }

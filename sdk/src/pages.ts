@@ -59,7 +59,8 @@ interface Stretch {
   rows?: Row[];
   /** The same, when the list was last made. */
   shown?: Row[];
-  /** The ids of its committed rows, when the list was last made. */
+  /** Its committed rows at that time, and their ids. */
+  noted?: Row[];
   ids: Set<string>;
   /** Its rows may be only the first, until its watch has had a state. */
   isPartial?: boolean;
@@ -198,6 +199,8 @@ export class PagedList implements PagesWatch {
       const rows = this.#committedRows(stretch);
       if (!rows) continue;
       if (stretch.watch.hasOwnState) stretch.isPartial = false;
+      if (rows === stretch.noted) continue;
+      stretch.noted = rows;
       const ids = new Set(rows.map(({ id }) => id));
       const seq = stretch.watch.committed?.seq ?? 0;
       for (const id of stretch.ids) if (!ids.has(id)) this.#leavers.set(id, { seq, rounds: ROUNDS });
@@ -240,7 +243,9 @@ export class PagedList implements PagesWatch {
     for (const stretch of stretches) {
       stretch.shown = stretch.rows;
       for (const row of stretch.rows ?? []) {
-        if (homes.get(row.id) === stretch) rows.push(row, ...(behind.get(row.id) ?? []));
+        if (homes.get(row.id) !== stretch) continue;
+        rows.push(row);
+        if (behind.size > 0) rows.push(...(behind.get(row.id) ?? []));
       }
     }
     const isLoading = stretches.some(({ rows }) => !rows);

@@ -134,6 +134,7 @@ export class Transport {
     const space = this.tenants.unknownFor(request);
     if (space) await this.#learnTenant(space, trail, deadline, stop);
     const tenant = this.tenants.of(request);
+    if (request.after) await request.after;
     let attemptMs = FIRST_ATTEMPT_MS;
     let rebuffs: Rebuffs | undefined;
     const onSent = () => {

@@ -13,35 +13,37 @@ export function copyOf(value: Untyped): Untyped {
   return copy;
 }
 
+/** The order of fields counts, since a page can show it. */
+export function isEqual(a: Untyped, b: Untyped): boolean {
+  if (a === b) return true;
+  if (!isComposite(a) || !isComposite(b) || Array.isArray(a) !== Array.isArray(b)) return false;
+  if (Array.isArray(a)) return a.length === b.length && a.every((row, at) => isEqual(row, b[at]));
+  const keys = Object.keys(b);
+  let at = 0;
+  for (const key in a) if (key !== keys[at++] || !isEqual(a[key], b[key])) return false;
+  return at === keys.length;
+}
+
 /** A value equal to `next`, made of as much of `old` as can be. Rows of a list are matched by `id`. */
 export function reusing<Value>(old: Untyped, next: Value): Value;
 export function reusing(old: Untyped, next: Untyped): Untyped {
-  if (old === next || !isComposite(old) || !isComposite(next)) return next;
+  if (isEqual(old, next)) return old;
+  if (!isComposite(old) || !isComposite(next)) return next;
   if (Array.isArray(old) !== Array.isArray(next)) return next;
   return Array.isArray(next) ? reusingRows(old, next) : reusingFields(old, next);
 }
 
 function reusingRows(old: Untyped[], next: Untyped[]): Untyped[] {
   let byId: Map<unknown, unknown> | undefined;
-  const rows = next.map((row, index) => {
+  return next.map((row, index) => {
     if (row?.id === old[index]?.id) return reusing(old[index], row);
     byId ??= new Map(old.map((row) => [row?.id, row]));
     return reusing(byId.get(row?.id), row);
   });
-  const isMadeOf = (list: unknown[]) =>
-    list.length === rows.length && rows.every((row, at) => row === list[at]);
-  return isMadeOf(old) ? old : isMadeOf(next) ? next : rows;
 }
 
 function reusingFields(old: Untyped, next: Untyped): Untyped {
-  const [oldKeys, keys] = [Object.keys(old), Object.keys(next)];
-  let [isSame, result] = [oldKeys.length === keys.length, next];
-  keys.forEach((key, index) => {
-    const field = Object.hasOwn(old, key) ? reusing(old[key], next[key]) : next[key];
-    isSame &&= key === oldKeys[index] && field === old[key];
-    if (field === next[key]) return;
-    if (result === next) result = { ...next };
-    result[key] = field;
-  });
-  return isSame ? old : result;
+  const fields = { ...next };
+  for (const key in fields) if (Object.hasOwn(old, key)) fields[key] = reusing(old[key], fields[key]);
+  return fields;
 }

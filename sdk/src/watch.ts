@@ -2,10 +2,10 @@
 //
 // A state that may or may not have an edit's writes waits until the call's answer tells. Shown with the
 // edit, it could have that twice, and shown without, it could flicker.
-import type { Changes, Edit } from "./edit.js";
+import { applied, areAlike, type Changes, type Edit } from "./edit.js";
 import { parse, stringify } from "./json.js";
 import { type Doc, Snapshot, snapshotAt } from "./snapshot.js";
-import { copyOf, reusing } from "./values.js";
+import { isEqual, reusing } from "./values.js";
 
 export interface Selection {
   ids?: readonly string[];
@@ -53,7 +53,8 @@ export class Watch {
   #committed: Snapshot | undefined;
   #inherited: Snapshot | undefined;
   #shown: Snapshot | undefined;
-  #isEdited = false;
+  /** What the edits make of `#committed`, where that differs. */
+  #edited: Doc[] = [];
   #askedFor = 0;
   #isLive = false;
 
@@ -108,11 +109,20 @@ export class Watch {
     if (!wasLive) shielded(() => this.options.onStatus?.(true));
   }
 
-  addEdit(edit: Edit): void {
-    const changes = edit.changesTo(this.#subject);
-    if (changes.length === 0 || this.#edits.has(edit)) return;
+  /** Says whether it matters here that the edit comes after the others. */
+  addEdit(edit: Edit): boolean {
+    const [changes, state, before] = [edit.changesTo(this.#subject), this.#committed, this.#edited];
+    if (changes.length === 0 || this.#edits.has(edit)) return false;
+    const others = [...this.#edits.keys()];
     this.#edits.set(edit, changes);
-    this.#advance(true);
+    if (!state) return false;
+    const edited = this.#apply(state, before, [edit]);
+    const open = others.filter(({ commitSeq }) => commitSeq === undefined);
+    const overtaking = () =>
+      this.#apply(state, [], [...others.filter((it) => it.commitSeq !== undefined), edit, ...open]);
+    const matters = open.length > 0 && before.length + edited.length > 0 && !areAlike(edited, overtaking());
+    if (!areAlike(before, edited)) this.#show(state, edited);
+    return matters;
   }
 
   /** More is known of the edit. */
@@ -167,55 +177,47 @@ export class Watch {
     if (!state) return;
     this.#committed = state;
     for (const edit of edits) if (edit.isIn(state.seq)) this.#edits.delete(edit);
-    if (haveEditsChanged || this.#edits.size < edits.length || state.docs !== before?.docs) this.#show(state);
+    if (haveEditsChanged || this.#edits.size < edits.length || state.docs !== before?.docs)
+      this.#show(state, this.#apply(state, [], [...this.#edits.keys()]));
     const lacking = [...this.#edits.keys()].flatMap((edit) => edit.commitSeq ?? []);
-    if (this.#isEdited || lacking.length > MOST_IDLE_EDITS) this.reach(Math.max(0, ...lacking));
+    if (this.#edited.length > 0 || lacking.length > MOST_IDLE_EDITS) this.reach(Math.max(0, ...lacking));
     if (state === before || state !== this.#committed || !this.ask) return;
     this.onAdvance?.();
     if (state.seq !== before?.seq) shielded(() => this.options.onCurrent?.(state.seq));
   }
 
-  #show(state: Snapshot): void {
-    const [old, edited] = [this.#shown, this.#editedDocs(state)];
-    const wasEdited = this.#isEdited;
-    this.#isEdited = edited.length > 0;
-    let next = this.#isEdited ? snapshotAt(state.seq, edited, state) : state;
-    if (old) {
-      const changed: Doc[] = [];
-      for (const doc of next.docs.values()) if (doc !== old.docs.get(doc.id)) changed.push(doc);
-      const reused = changed.map((doc) => reusing(old.docs.get(doc.id), doc));
-      if (old.docs.size === next.docs.size && reused.every((doc) => doc === old.docs.get(doc.id))) return;
-      if (wasEdited || this.#isEdited || next.docs.size === 1) next = snapshotAt(state.seq, reused, next);
-    }
+  #show(state: Snapshot, edited: Doc[]): void {
+    const [old, wereEdited] = [this.#shown, this.#edited];
+    this.#edited = edited;
+    // What an edit has guessed right stays the same object.
+    const committed = ("query" in this.#subject ? [...state.docs.values()] : wereEdited).flatMap(
+      ({ id }) => state.docs.get(id) ?? [],
+    );
+    const overlay = [...committed, ...edited].map((doc) => reusing(old?.docs.get(doc.id), doc));
+    const next = overlay.length > 0 ? snapshotAt(state.seq, overlay, state) : state;
+    if (old && haveSameDocs(old, next)) return;
     this.#shown = next;
     shielded(() => this.listener(next));
   }
 
-  /** Edits work on copies, so they may change what they are given. One that throws is dropped here. */
-  #editedDocs(state: Snapshot): Doc[] {
-    const values = new Map<string, unknown>();
-    for (const [edit, changes] of this.#edits) {
+  /** An edit that throws is dropped here. */
+  #apply(state: Snapshot, edited: Doc[], edits: Edit[]): Doc[] {
+    return edits.reduce((docs, edit) => {
       try {
-        for (const [id, change] of changes) {
-          const doc = state.docs.get(id);
-          if (doc?.error || (!doc && id.startsWith("@"))) continue;
-          values.set(id, change(copyOf(values.has(id) ? values.get(id) : doc?.value)));
-          if (values.get(id) === undefined && ("query" in this.#subject || id.startsWith("@"))) {
-            throw new TypeError(`the optimistic edit of ${id} must return a value`);
-          }
-        }
+        return applied(state, docs, this.#edits.get(edit) ?? []);
       } catch (error) {
         void Promise.reject(error);
         this.#edits.delete(edit);
-        return this.#editedDocs(state);
+        return docs;
       }
-    }
-    return [...values].flatMap(([id, edited]) => {
-      const { version = 0, value: old } = state.docs.get(id) ?? {};
-      const value = reusing(old, edited);
-      return value === old ? [] : { id, version, ...(value !== undefined && { value }) };
-    });
+    }, edited);
   }
+}
+
+function haveSameDocs(old: Snapshot, next: Snapshot): boolean {
+  if (old.docs.size !== next.docs.size) return false;
+  for (const doc of next.docs.values()) if (!isEqual(old.docs.get(doc.id), doc)) return false;
+  return true;
 }
 
 export function report(error: Error, options: WatchOptions): void {

@@ -159,6 +159,21 @@ for (const lost of ["request", "answer"]) {
   });
 }
 
+test("calls keep their order where their edits depend on it, and overtake each other elsewhere", async (t) => {
+  const { sample, link } = await open(t);
+  let [posts, release] = [0, () => {}];
+  const held = new Promise<void>((resolve) => {
+    release = resolve;
+  });
+  link.post = (send) => (++posts === 1 ? held.then(send) : send());
+  const first = sample.call("add", { by: 1 }, { optimistic: adding(1) });
+  assert.equal(await sample.call("add", { by: 2 }, { optimistic: adding(2) }), 2);
+  const last = sample.call("add", { by: 3 }, { optimistic: { documents: { count: (count) => 2 * count } } });
+  await sleep(200);
+  release();
+  assert.deepEqual([await first, await last], [3, 6]);
+});
+
 test("an abort takes the edit back, and nothing more is sent", async (t) => {
   const [{ sample, link, hasShown }, aborter] = [await open(t), new AbortController()];
   let posts = 0;

@@ -12,7 +12,9 @@ import { buildSync } from "esbuild";
 import type { Client, ClientOptions } from "tidewell";
 import { signToken } from "tidewell/server";
 import WebSocket from "ws";
+import { browse, servePage } from "../../console/test/browser.js";
 import { startNginx } from "./nginx.js";
+import { pretendNode } from "./pretend.js";
 import { Cluster, ENV, eventually, ROOT, run, scratchFolder } from "./support.js";
 
 const cluster = await Cluster.start(1, 1);
@@ -100,6 +102,29 @@ test("over HTTP a token is renewed unnoticed, and one that expires or lacks a ri
   await renewing.put("a", 1);
   await eventually("the write", () => shown.length > 1);
   assert.deepEqual(shown, [undefined, 1]);
+});
+
+test("many tabs and clients without a WebSocket leave the browser connections for calls", async (t) => {
+  const { url } = await pretendNode(t, (_, response) => servePage(response, "sdk/src/index.ts"));
+  const routes = `location = / { proxy_pass ${url}; } location / { proxy_pass http://nodes; }`;
+  const [origin, open] = [`http://127.0.0.1:${await startNginx(t, cluster, routes)}`, await browse(t)];
+  const options = JSON.stringify({ url: origin, space: await cluster.space(), token: cluster.token });
+  const tabs = [];
+  for (const isHidden of [true, true, true, false]) {
+    const tab = await open(origin);
+    // A browser under a test's control calls every tab visible.
+    await tab.evaluate(`
+      globalThis.shown = [];
+      globalThis.clients = Array.from({ length: 7 }, () => new loaded.Client(${options}));
+      clients.forEach((client, at) => client.watch({ ids: ["a"] }, (state) => shown[at] = state.get("a") ?? 0))`);
+    await tab.waitForFunction(`shown.join("") === "0000000"`);
+    await tab.evaluate(`
+      Object.defineProperty(document, "hidden", { value: ${isHidden} });
+      document.dispatchEvent(new Event("visibilitychange"))`);
+    tabs.push(tab);
+  }
+  await tabs[3]?.evaluate(`clients[0].put("a", 1)`);
+  for (const tab of tabs) await tab.waitForFunction(`shown.join("") === "1111111"`);
 });
 
 test("watches move to a WebSocket once one gets through", async (t) => {
