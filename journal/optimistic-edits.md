@@ -1,0 +1,78 @@
+# Optimistic edits and live pages
+
+An issue tracker was built on 0.3.0 as a new user would. All of 20 toggles flickered, because a watch trails its call
+and neither showed its seq. With two watched pages, an insert hid a row.
+
+Options marked "not built" were only reasoned about.
+
+## When an edit ends
+
+Convex's client applies each pending update again over every server result, and drops it by its mutation's id. Here a
+call and a watch may use different connections and nodes, and each watch has a seq of its own. So each watch drops an
+edit by itself, at the first state at or past the event's `commitSeq`.
+
+A result that the event did not change gets no update, so a wrong guess would stay for ever.
+
+| Option | Outcome |
+|---|---|
+| Tell every watcher of every seq | Not built: watchers times commits. |
+| Send the seq when a query's 3 s poll ends | Not built: a wrong guess stays for 3 s, and document watches have no polls. |
+| The client asks: `{ id, reach }` | Chosen. It asks only where an edit shows. Today that costs one run or one read; subscriptions could answer it from their position. |
+
+The asked run goes beside the held poll, since the executor keeps an abandoned poll for its 3 s. It also skips the 50 ms
+for which changes gather: an edit settles in 10 ms, against 55 ms over HTTP, where nothing can be asked.
+
+## An update before the answer
+
+Such a state may or may not have the event's writes.
+
+| Option | Outcome |
+|---|---|
+| Require edits that can be applied twice | Not built: a vote or a new row is not one. |
+| Updates name the keys that they include | Not built: neither pushes nor query results know of keys. It would remove the wait below. |
+| The state waits for the answer | Chosen. |
+
+Waiting until no call is open would starve a user who keeps clicking. So states queue, and each edit knows a seq through
+which it is absent: the newest that the client had seen when it asked, and was told that the event was unfinished. A slow event
+thus delays others' writes, but does not stop them. A call with no answer at all does stop the watches that it edits.
+
+After an unknown outcome the edit stays, so the client goes on under the same key. Otherwise it would show for ever
+what may never happen.
+
+## The order of calls
+
+The first version let "on" and "off" race. Sending all optimistic calls in turn costs a round trip each: 20 s for 200
+rows at 100 ms. Comparing which fields they touch would do the same, since all touch one count. The client instead applies the new edit both last
+and first. Only if the results differ does its call wait until the earlier ones are accepted.
+
+## Pages
+
+| Option | Outcome |
+|---|---|
+| One query with a growing limit | Always one moment, but each change sends all rows, and a result has at most 1 MiB. See the last row below. |
+| A watch for each page, shown only when all have one seq | Not built: each change runs all pages, and under steady writes they may never agree. |
+| A watch for each page, and only a row that leaves one makes the others catch up | Chosen. |
+
+A split page hands its rows and edits to its successors, so there is no time in which two sets of watches compete.
+One guess was wrong: that an edit can end once its page has reached the commit. The page may have been cut off by its
+limit just before the new row, which then vanished for a round trip. A test that appends rows quickly found it.
+
+Pages that have become empty are not merged.
+
+## Times
+
+`npx tsx sdk/test/bench-page.ts`, on Node.js 20 with a dev build of the cluster, on 8 cores of a heavily loaded VM.
+Medians of 60 edits in ms, from single runs. "Settled" is until the committed value shows.
+
+| Watched | Edit shown, at first | Edit shown | Settled | Settled over HTTP |
+|---|---|---|---|---|
+| 1 document | 0.5 | 0.6 | 8 | 11 |
+| 10,000 documents | 4.8 | 2.4 | 14 | 17 |
+| 1 query | 0.4 | 0.5 | 10 | 55 |
+| 1,000 queries | 8.3 | 5.5 | 23 | 61 |
+| 1,000 rows in pages of 50 | 7.3 | 2.1 | 13 | 75 |
+| 10,000 rows in pages of 100 | 82 | 16 | 43 | 186 |
+| 5,000 rows in one page | 27 | 10 | 85 | 123 |
+
+At first each new edit applied all earlier ones again, and a page that they did not change kept up to 16. Now it is
+applied over their result. Comparing values before rebuilding them came in the same step, and was not timed alone.
