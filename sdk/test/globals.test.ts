@@ -1,6 +1,6 @@
 // The type check of a new project knows which globals a program has.
 import assert from "node:assert/strict";
-import { mkdirSync, symlinkSync, writeFileSync } from "node:fs";
+import { mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { BINARY, ROOT, run, scratchFolder } from "./support.js";
@@ -33,9 +33,10 @@ ${[
 
 test("programs have only the sandbox's globals, and the page has a browser's", async () => {
   await run(BINARY, ["init", folder]);
-  mkdirSync(join(folder, "node_modules"));
+  mkdirSync(join(folder, "node_modules/@types"), { recursive: true });
   symlinkSync(join(folder, "vendor/tidewell"), join(folder, "node_modules/tidewell"));
-  for (const name of ["jose", "lossless-json", "uuid"]) {
+  const { dependencies, devDependencies } = JSON.parse(readFileSync(join(ROOT, "sdk/package.json"), "utf8"));
+  for (const name of Object.keys({ ...dependencies, ...devDependencies })) {
     symlinkSync(join(ROOT, "node_modules", name), join(folder, "node_modules", name));
   }
   writeFileSync(join(folder, "programs/globals.ts"), PROGRAM);
