@@ -48,6 +48,12 @@ fn no_write_or_token_of_one_tenant_acts_on_another() {
     assert!(summary.counts["deletions"] > 100 && summary.counts["refusals"] > 1_000, "{summary}");
 }
 
+#[test]
+fn seeds_with_imports_keep_every_promise() {
+    let seeds = (120..).filter(|seed| seed % 12 == 1 && seed % 11 != 0);
+    assert!(run_all(seeds.take(20), run_seed).counts.contains_key("commits that skipped triggers"));
+}
+
 /// Just large enough for relays.
 #[test]
 fn a_slow_fleet_that_starts_at_once_forms_and_comes_back_from_its_faults() {

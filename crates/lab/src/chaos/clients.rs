@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::recorder::Recorder;
 use crate::check::history::{
-    Accepted, Commit, CommitAnswer, Entry, Failure, Micros, Outcome, SeenDoc, Selection,
+    Accepted, Commit, CommitAnswer, Entry, Failure, Gap, Micros, Outcome, SeenDoc, Selection,
 };
 use crate::check::script::{self, COMMIT_RECEIPTS, Following, SECRET, Script, Tag, Upgrade, secret_value};
 use crate::client::{Carrier, Client, Doc, Docs, EventState, Method, Request, Response, escape};
@@ -156,8 +156,9 @@ impl Clients {
         set.insert(format!("{COMMIT_RECEIPTS}{}", commit.tag), commit.tag.into());
         let delete: Vec<_> =
             commit.writes.iter().filter(|(_, cell)| cell.is_none()).map(|(id, _)| id).collect();
+        let triggers = if commit.skips_triggers { "skip" } else { "run" };
         let request = keyed(Request::in_space(Method::POST, space, "commit"), commit.tag, effort)
-            .json(&json!({ "expect": commit.expect, "set": set, "delete": delete }));
+            .json(&json!({ "expect": commit.expect, "set": set, "delete": delete, "triggers": triggers }));
         let unanswered = || Entry::Commit { commit: commit.clone(), answer: CommitAnswer::Unknown };
         let sent = self.recorder.begin(space, unanswered);
         let response = self.exchange(&request, effort).await;
@@ -244,7 +245,7 @@ impl Clients {
                 matches!(failure.code.as_str(), "undeliverable" | "rejected") || failure.is_for_triggers();
             self.recorder.record(space, sent, Entry::Failure(failure));
             if !is_hopeless {
-                // Only a failure that was its sender's reply may refuse.
+                // Only a failure that was its sender's reply, or an outdated gap, may refuse.
                 let Some(response) = self.exchange(&retry, effort).await else { return };
                 if response.status != 409 {
                     continue;
@@ -272,6 +273,7 @@ impl Clients {
                 tag: Tag::deserialize(&failure["payload"]["tag"]).ok(),
                 code: text(&failure["error"]["code"]).into(),
                 message: text(&failure["error"]["message"]),
+                gap: gap_in(failure),
             }));
             if page.next.is_null() {
                 return Ok(failures);
@@ -279,6 +281,12 @@ impl Clients {
             after = format!("?after={}", text(&page.next));
         }
     }
+}
+
+fn gap_in(failure: &Value) -> Option<Gap> {
+    let is_gap = failure["error"]["code"] == "load_failed" && failure["stream"].as_str()?.starts_with('@');
+    let [before, after] = ["before", "after"].map(|side| u32::deserialize(&failure["payload"][side]).ok());
+    is_gap.then_some(Gap { program: failure["program"].as_str()?.into(), before, after, is_in_doubt: false })
 }
 
 fn keyed(request: Request, tag: Tag, effort: Effort) -> Request {

@@ -17,7 +17,7 @@ use super::clients::{Clients, Effort};
 use super::dice::{Dice, ROOMS};
 use super::until;
 use crate::check::history::{Commit, CommitAnswer, SeenDoc, Selection};
-use crate::check::script::{COLD_CELLS, Cell, PROGRAMS_PER_ROOM, cold_cell, program_name};
+use crate::check::script::{COLD_CELLS, Cell, Following, PROGRAMS_PER_ROOM, cold_cell, program_name};
 
 /// While the cluster is down, further requests are not made.
 const MAX_IN_FLIGHT: usize = 500;
@@ -57,7 +57,12 @@ async fn furnish(clients: &Clients, space: &str, seed: u64) -> Result<()> {
         let cells = (0..COLD_CELLS).map(|number| (cold_cell(room, Some(number)), new_value(&mut dice)));
         let writes: BTreeMap<_, _> = cells.collect();
         until("the first cells to be written", async || {
-            let commit = Commit { tag: clients.new_tag(), expect: BTreeMap::new(), writes: writes.clone() };
+            let commit = Commit {
+                tag: clients.new_tag(),
+                expect: BTreeMap::new(),
+                writes: writes.clone(),
+                skips_triggers: false,
+            };
             Ok(matches!(clients.commit(space, commit, Effort::Retrying).await, CommitAnswer::Committed(_)))
         })
         .await?;
@@ -147,7 +152,8 @@ async fn commit(clients: &Clients, dice: &mut Dice<'_>, space: &str, room: &str,
         sleep(Duration::from_millis(dice.rng.random_range(0..200))).await;
     }
     let writes = (0..dice.rng.random_range(1..4)).map(|_| (dice.cell(room), new_value(dice))).collect();
-    clients.commit(space, Commit { tag: clients.new_tag(), expect, writes }, effort).await;
+    let skips_triggers = clients.following == Following::ThroughImports && dice.percent(25);
+    clients.commit(space, Commit { tag: clients.new_tag(), expect, writes, skips_triggers }, effort).await;
     if dice.percent(30) {
         clients.read(space, dice.selection(room), Effort::Once).await;
     }

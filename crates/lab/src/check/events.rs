@@ -86,6 +86,7 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
         }
         let code = failure.code.as_str();
         verdict.count(match code {
+            _ if failure.gap.is_some() => "gaps",
             "load_failed" => "load failures",
             _ if failure.is_for_triggers() => "runs with too many triggers",
             SPACE_FULL => "failures in full spaces",
@@ -97,7 +98,10 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
             // Nothing else can fail a reply or a trigger.
             None if failure.is_for_triggers() => false,
             None if failure.lost_effects().is_some() => explains_loss(history, index, record, failure),
-            None => code == SPACE_FULL && index.fault_explains(code, &record.space, 0, record.answered),
+            None => {
+                (code == SPACE_FULL || failure.gap.is_some())
+                    && index.fault_explains(code, &record.space, 0, record.answered)
+            }
         };
         if !is_explained {
             verdict.flag(Violation::NeedlessFailure, &record.space, format_args!("{record:?}"));

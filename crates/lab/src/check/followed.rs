@@ -1,13 +1,15 @@
-//! Whether `onChange` on a derived value told of committed states only, in their order, and left no gap.
+//! Whether `onChange` on a derived value told of committed states only, in their order, and of no import.
 //!
 //! The system may pass over a state, so the changes that it tells must form a chain from the value at the deploy to
-//! the one at the read-out.
+//! the one at the read-out. Only imports may lie between two links, and none within one. The exception is a link that was
+//! listed as a gap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use tidewell_model::event::EventId;
 use tidewell_model::{Seq, Text};
 
-use super::history::{Entry, Record};
+use super::history::{Entry, Failure, Gap, Record};
 use super::script::{Cell, PROGRAMS_PER_ROOM, Receipt, followed_value, program_name, room_of};
 use super::state::State;
 use super::verdict::{Verdict, Violation};
@@ -16,10 +18,15 @@ use super::verdict::{Verdict, Violation};
 struct Told {
     before: Cell,
     after: Cell,
-    /// Its event's.
+    /// The one that its event had at first.
     seq: Seq,
-    /// It failed at first, and so lost its place in the order.
-    is_retry: bool,
+    /// The one at which it ran, if it did.
+    ran_at: Option<Seq>,
+    gap: Option<Gap>,
+}
+
+fn first_seq(id: &str) -> Option<Seq> {
+    if let Ok(EventId::Local { seq, .. }) = id.parse() { Some(seq) } else { None }
 }
 
 #[derive(Debug, Default)]
@@ -31,31 +38,44 @@ struct Room {
 }
 
 impl Room {
-    fn judge(&self, told: &[Told]) -> Result<(), String> {
-        let since_deploy = &self.values[self.values.partition_point(|(seq, _)| *seq <= self.deployed) - 1..];
-        let mut rest = since_deploy;
-        for change in told {
-            let states = if change.is_retry { since_deploy } else { rest };
-            let at = states.iter().position(|&(seq, value)| value == change.after && seq < change.seq);
-            let at = at.ok_or_else(|| format!("{change:?} is of no committed state, or out of order"))?;
-            rest = if change.is_retry { rest } else { &rest[at + 1..] };
+    fn judge(&self, told: &[Told], imports: &BTreeSet<Seq>) -> Result<(), String> {
+        let states = &self.values[self.values.partition_point(|(seq, _)| *seq <= self.deployed) - 1..];
+        // The states that the stored value may be of, given those that the last change may have led to.
+        let silently = |reached: Vec<bool>| {
+            let (mut values, mut is_reached) = (BTreeSet::new(), false);
+            Vec::from_iter(states.iter().zip(reached).map(|((seq, value), is_told)| {
+                is_reached = is_told || values.contains(value) || is_reached && imports.contains(seq);
+                values.extend(is_reached.then_some(*value));
+                is_reached
+            }))
+        };
+        let mut stored = silently((0..states.len()).map(|at| at == 0).collect());
+        for (number, change) in told.iter().enumerate() {
+            let is_first_value = change.before.is_none() && number == 0;
+            let (mut began, mut reached) = (is_first_value.then_some(0), Vec::new());
+            for (&(seq, value), &is_stored) in states.iter().zip(&stored) {
+                began =
+                    began.filter(|_| seq < change.seq && (change.gap.is_some() || !imports.contains(&seq)));
+                let has_its_cause =
+                    |since| change.gap.is_none() || imports.range(since..change.seq).next().is_some();
+                let is_undone = is_stored && change.gap.as_ref().is_some_and(|gap| gap.is_in_doubt);
+                reached.push(value == change.after && began.is_some_and(has_its_cause) || is_undone);
+                began = began.or((is_stored && value == change.before).then_some(seq));
+            }
+            if !reached.contains(&true) {
+                return Err(format!("{change:?} is of no committed states, out of order, or of an import"));
+            }
+            let overtakes = |later: &&Told| later.ran_at.is_some() && later.ran_at < change.ran_at;
+            if let Some(later) = change.gap.as_ref().and_then(|_| told[number..].iter().find(overtakes)) {
+                return Err(format!("{change:?} was delivered after {later:?}"));
+            }
+            stored = silently(reached);
         }
-        let is_in_order = !told.iter().any(|change| change.is_retry);
-        if let Some(pair) = told.windows(2).find(|pair| is_in_order && pair[0].after != pair[1].before) {
-            return Err(format!("{:?} does not follow from {:?}", pair[1], pair[0]));
-        }
-        // In any order, a chain leaves each value as often as it comes to it, but for its two ends.
-        let Some(last) = self.last_read else { return Ok(()) };
-        let first = if told.iter().any(|change| change.before.is_none()) { None } else { since_deploy[0].1 };
-        let mut befores = Vec::from_iter(told.iter().map(|change| change.before).chain([last]));
-        let mut afters = Vec::from_iter(told.iter().map(|change| change.after).chain([first]));
-        befores.sort_unstable();
-        afters.sort_unstable();
-        if befores == afters {
-            Ok(())
-        } else {
-            Err(format!("its changes do not lead from {first:?} to {last:?}"))
-        }
+        let is_stored =
+            |last: &Cell| states.iter().zip(&stored).any(|((_, value), may)| *may && value == last);
+        self.last_read
+            .filter(|last| !is_stored(last))
+            .map_or(Ok(()), |last| Err(format!("its changes do not lead to {last:?}")))
     }
 }
 
@@ -64,6 +84,9 @@ pub struct Followed {
     rooms: BTreeMap<Text, Room>,
     /// By program.
     told: BTreeMap<Text, Vec<Told>>,
+    /// By event, until that runs.
+    gaps: BTreeMap<Text, Gap>,
+    imports: BTreeSet<Seq>,
 }
 
 impl Followed {
@@ -75,9 +98,18 @@ impl Followed {
                 let room = followed.rooms.entry(room_of(program).into()).or_insert(room);
                 room.deployed = room.deployed.min(*seq);
             }
+            if let Entry::Failure(Failure { id, gap: Some(gap), .. })
+            | Entry::FailureLeft(Failure { id, gap: Some(gap), .. }) = &record.entry
+            {
+                followed.gaps.entry(id.clone()).or_insert_with(|| gap.clone()).is_in_doubt &= gap.is_in_doubt;
+            }
         }
         followed.end_commit(0, &State::default());
         followed
+    }
+
+    pub fn skip_commit(&mut self, seq: Seq) {
+        self.imports.insert(seq);
     }
 
     pub fn end_commit(&mut self, seq: Seq, state: &State) {
@@ -95,16 +127,34 @@ impl Followed {
     }
 
     pub fn fired(&mut self, receipt: &Receipt, before: Cell, after: Cell) {
-        let told = Told { before, after, seq: receipt.seq, is_retry: receipt.attempt > 1 };
+        let (seq, gap) = (first_seq(&receipt.id).unwrap_or(receipt.seq), self.gaps.remove(&receipt.id));
+        let told = Told {
+            before,
+            after,
+            seq,
+            ran_at: Some(receipt.seq),
+            gap: gap.map(|gap| Gap { is_in_doubt: false, ..gap }),
+        };
         self.told.entry(receipt.program.clone()).or_default().push(told);
     }
 
-    pub fn finish(self, space: &str, verdict: &mut Verdict) {
+    pub fn finish(mut self, space: &str, verdict: &mut Verdict) {
         self.told.values().flatten().for_each(|_| verdict.count("triggers of derived values"));
+        for (id, gap) in self.gaps {
+            let (before, after, seq) = (gap.before, gap.after, first_seq(&id).unwrap_or(0));
+            self.told.entry(gap.program.clone()).or_default().push(Told {
+                before,
+                after,
+                seq,
+                ran_at: None,
+                gap: Some(gap),
+            });
+        }
+        self.told.values_mut().for_each(|told| told.sort_by_key(|change| change.seq));
         for (name, room) in &self.rooms {
             for program in (0..PROGRAMS_PER_ROOM).map(|index| program_name(name, index)) {
                 let told = self.told.get(&program).map_or(&[][..], Vec::as_slice);
-                if let Err(problem) = room.judge(told) {
+                if let Err(problem) = room.judge(told, &self.imports) {
                     let id = followed_value(name);
                     verdict.flag(
                         Violation::WrongTrigger,

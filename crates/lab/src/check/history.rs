@@ -143,6 +143,7 @@ pub struct Commit {
     pub tag: Tag,
     pub expect: BTreeMap<Text, Seq>,
     pub writes: BTreeMap<Text, Cell>,
+    pub skips_triggers: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,6 +191,17 @@ pub struct Failure {
     pub tag: Option<Tag>,
     pub code: Text,
     pub message: String,
+    pub gap: Option<Gap>,
+}
+
+/// A followed value's change that was listed as a failure of this program's trigger.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gap {
+    pub program: Text,
+    pub before: Cell,
+    pub after: Cell,
+    /// A restore may have undone it.
+    pub is_in_doubt: bool,
 }
 
 impl Failure {

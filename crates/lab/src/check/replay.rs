@@ -165,6 +165,11 @@ impl<'a> Replay<'a, '_> {
             }
         }
         commit.writes.iter().for_each(|(id, &cell)| self.write(id, cell));
+        if commit.skips_triggers {
+            self.verdict.count("commits that skipped triggers");
+            self.triggers.skip_commit();
+            self.followed.skip_commit(self.seq);
+        }
     }
 
     /// A refusal is right if an expectation was unmet at any seq between the request and its answer.

@@ -70,6 +70,7 @@ fn unanswered(mut record: Record) -> Option<Record> {
         Entry::Post { answer, .. } => *answer = None,
         Entry::Commit { answer, .. } | Entry::Upgrade { answer, .. } => *answer = CommitAnswer::Unknown,
         Entry::Deploy { seq, .. } | Entry::Secret { seq, .. } => *seq = None,
+        Entry::Failure(Failure { gap: Some(gap), .. }) => gap.is_in_doubt = true,
         // A watch that outlives a restore is judged by its last state, and its seqs may fall.
         Entry::Read { .. } | Entry::Update { .. } => return None,
         Entry::Surprise { request, .. } if request.starts_with("watch ") => return None,

@@ -202,12 +202,14 @@ pub fn installation(release: u32, edition: u32) -> u32 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Following {
     OneValue,
+    /// The same, and some commits skip triggers.
+    ThroughImports,
     Nothing,
 }
 
 fn source(room: &str, edition: u32, following: Following) -> String {
     let is_kept =
-        |line: &&str| following == Following::OneValue || !line.contains(r#"/followed": signChange"#);
+        |line: &&str| following != Following::Nothing || !line.contains(r#"/followed": signChange"#);
     String::from_iter(include_str!("program.ts").split_inclusive('\n').filter(is_kept))
         .replace("$ROOM", room)
         .replace("$EDITION", &(edition % EDITIONS).to_string())

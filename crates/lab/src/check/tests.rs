@@ -32,7 +32,10 @@ fn post(script: Script, seq: Seq, outcome: Outcome) -> Entry {
 
 fn commit(tag: Tag, expect: &[(&str, Seq)], id: &str, answer: CommitAnswer) -> Entry {
     let expect = expect.iter().map(|&(id, version)| (id.into(), version)).collect();
-    Entry::Commit { commit: Commit { tag, expect, writes: BTreeMap::from([(id.into(), Some(7))]) }, answer }
+    Entry::Commit {
+        commit: Commit { tag, expect, writes: BTreeMap::from([(id.into(), Some(7))]), skips_triggers: false },
+        answer,
+    }
 }
 
 fn read(seq: Seq, id: &str, version: Seq, value: u32) -> Entry {
@@ -41,7 +44,7 @@ fn read(seq: Seq, id: &str, version: Seq, value: u32) -> Entry {
 }
 
 fn failure(id: &str, tag: Tag, code: &str) -> Failure {
-    Failure { id: id.into(), tag: Some(tag), code: code.into(), message: String::new() }
+    Failure { id: id.into(), tag: Some(tag), code: code.into(), message: String::new(), gap: None }
 }
 
 fn attempt(tag: Tag, key: &str, answer: Option<u32>) -> Entry {
@@ -416,6 +419,31 @@ fn a_trigger_on_a_derived_value_may_pass_over_states_but_not_make_one_up_or_lose
         &[(first, last), (last, second), (second, last)],
     ];
     wrong.into_iter().for_each(|chain| finds(Violation::WrongTrigger, |story| told(story, chain)));
+
+    // The commit that leads to the second value skips triggers.
+    let violations = |chain: &[(Cell, Cell)], gap: Option<(Cell, Cell)>, [skips, loads_fail]: [bool; 2]| {
+        let mut story = Story::sound();
+        let Entry::Commit { commit, .. } = &mut story.record("commit").entry else { unreachable!() };
+        commit.skips_triggers = skips;
+        story.add("", if loads_fail { "one" } else { "two" }, Entry::LoadsFailed);
+        for ((before, after), n) in gap.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+            let gap = Some(Gap { program: program_name("a", n), before, after, is_in_doubt: false });
+            story.add(
+                "",
+                "one",
+                Entry::Failure(Failure { tag: None, gap, ..failure(&format!("one~3{n}"), 0, "load_failed") }),
+            );
+        }
+        told(&mut story, chain);
+        story.violations()
+    };
+    assert_eq!(violations(&[(second, last)], None, [true, false]), []);
+    assert_eq!(violations(&[], Some((first, last)), [true, true]), []);
+    assert!(violations(&[], Some((first, last)), [true, false]).contains(&Violation::NeedlessFailure));
+    assert!(violations(&[], Some((first, last)), [false, true]).contains(&Violation::WrongTrigger));
+    for chain in [&[][..], &[(first, last)], &[(first, second), (second, last)]] {
+        assert!(violations(chain, None, [true, true]).contains(&Violation::WrongTrigger));
+    }
 }
 
 #[test]

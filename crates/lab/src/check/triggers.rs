@@ -49,6 +49,10 @@ impl Triggers {
         }
     }
 
+    pub fn skip_commit(&mut self) {
+        self.written.clear();
+    }
+
     pub fn end_commit(&mut self, state: &State) {
         for (id, before) in std::mem::take(&mut self.written) {
             let after = state.get(&id);

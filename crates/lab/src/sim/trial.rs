@@ -79,7 +79,11 @@ pub fn run_seed_with_wrong_clocks(seed: u64) -> Result<Passed> {
 
 /// It is not drawn, and spares the seeds that the tests pin, so that their runs stay as they are.
 fn following(seed: u64) -> Following {
-    if seed >= 120 && seed.is_multiple_of(11) { Following::Nothing } else { Following::OneValue }
+    match seed {
+        120.. if seed.is_multiple_of(11) => Following::Nothing,
+        120.. if seed % 12 == 1 => Following::ThroughImports,
+        _ => Following::OneValue,
+    }
 }
 
 /// A client with the admin token.
