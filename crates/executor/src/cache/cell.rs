@@ -150,6 +150,8 @@ pub struct Node {
     pub rests_until: Millis,
     /// How many documents an index takes at a time. 0 for a derived value.
     pub batch: u16,
+    /// How many writes an index has fallen behind since it was last current, or was found to be lagging.
+    pub backlog: u16,
     /// How many waves in a row have found its new value out of date, if a trigger follows it.
     pub missed_waves: u8,
     /// No value of it that is stored, or that a run may have seen, is longer. 0 once all those have been doubted.

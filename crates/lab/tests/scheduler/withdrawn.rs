@@ -172,3 +172,31 @@ fn a_lost_race_makes_the_store_read_a_shared_values_inputs_once() {
         assert_eq!(told(&world).len(), COUNT);
     }
 }
+
+#[test]
+fn an_evaluation_over_a_withdrawn_write_does_not_end_a_gap() {
+    for pause in [5, 10, 20] {
+        let mut world = World::default();
+        let inner = vec![get("switch"), Op::IfEven(vec![get("broken"), get("imported"), Op::Add(1)])];
+        world.deploy_following("p", &["@p/v"], vec![("inner", inner), ("v", vec![get("@p/inner")])]);
+        world.settle();
+        world.fault("broken", LoadFault::Fail);
+        world.evict();
+        assert_eq!(world.run("p", ["guard", "switch", "@p/v"].map(get).to_vec()), 1);
+        import(&mut world, "imported", 100).unwrap();
+        write(&mut world, "other", false);
+        world.run_for(100);
+        slow_down_waves(&mut world, 50);
+        world.post("p", Vec::new());
+        world.run_for(10);
+        // Over this write, the value needs no load and is as stored.
+        world.post("p", vec![get("guard"), Op::IfEven(increment("switch"))]);
+        world.post("p", vec![get("@p/v")]);
+        world.run_for(pause);
+        world.fault("broken", LoadFault::Delay(500));
+        write(&mut world, "guard", false);
+        world.run_for(200);
+        assert!(world.read("switch").is_none(), "the run was withdrawn");
+        assert_eq!(heard_once_mended(world), LISTED, "{pause}");
+    }
+}

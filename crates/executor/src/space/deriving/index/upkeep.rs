@@ -28,8 +28,10 @@ use crate::space::running::view::View;
 pub const FIRST_BATCH: u16 = 64;
 const MOST_BATCH: u16 = 512;
 const BATCH_BYTES: usize = MIB;
-/// With this much waiting for a wave, no batch ends. An index with as much of new `t` rows is lagging.
+/// With this much waiting for a wave, no batch ends.
 const UNSENT_BYTES: usize = 4 * MIB;
+/// About as many small documents as fill a wave with their rows.
+const LAGGING_AT: u16 = 15_000;
 /// Beyond this, a scan stands in for more `t` rows.
 const TODO_BYTES: usize = 16 * MIB;
 const MESSAGE_BYTES: usize = 1024;
@@ -80,7 +82,9 @@ impl Space {
     }
 
     pub(in crate::space) fn note_for_index(&mut self, index: CellIx, id: &DocId) {
-        if self.graph.rows.todo_bytes >= UNSENT_BYTES {
+        let node = self.node(index);
+        node.backlog = (node.backlog + 1) % LAGGING_AT;
+        if node.backlog == 0 {
             self.graph.lagging.indexes.insert(index);
         }
         if self.graph.rows.todo_bytes >= TODO_BYTES {
@@ -277,6 +281,8 @@ impl Space {
         }
         self.graph.rows.bytes += bytes;
         self.graph.unsent_bytes += bytes;
+        let node = self.node(index);
+        node.backlog = if batch.is_last { 0 } else { node.backlog.saturating_sub(batch.docs.len() as u16) };
         self.graph.lagging.indexed += batch.docs.len();
         if batch.is_last && self.graph.lagging.indexes.remove(&index) && self.jobs[&id].demanded {
             self.get_into_next_wave(self.jobs[&id].patron.job, cx.now);
