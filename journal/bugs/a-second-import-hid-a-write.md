@@ -17,3 +17,5 @@
 The same tester showed the reverse on real processes, which this fix brought in. If the first import made the value stop reading a document, a write to that document and any second import make it fire for the first import alone. The store sees the same rows as in the case above, since the state between the imports cannot be computed. So one of the two must be wrong, and a trigger too many is the smaller harm.
 
 **Tests.** `a_second_import_does_not_hide_a_write_…`. `known_issue_a_write_to_what_a_muted_value_reads_only_…` and `known_issue_a_write_to_what_a_muted_value_no_longer_reads_…` show the open cases, and `muted_values_that_list_others_…` counts the scanned rows. Beyond their usual seeds, the random histories that found it meet such a sequence in about 1 of 12,000, such as seed 11426.
+
+**Since 0.4.0** [another mechanism](../imports.md) covers this, with what was left open here.

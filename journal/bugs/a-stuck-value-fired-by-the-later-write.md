@@ -23,3 +23,5 @@
 **A write that overtook its wave.** The store found the note of a write that the value did not hold yet, and fired for the import alone. Now it refuses that wave as a conflict, and the value is computed again. Under steady writes the holder takes a turn.
 
 **Tests.** `a_value_that_cannot_be_computed_after_an_import_fires_only_for_…`, `an_import_does_not_mute_a_value_that_could_not_be_computed_after_a_write`, and `a_value_that_cannot_be_computed_stays_muted_through_…`, which are two, and `…_stays_muted_though_what_it_reads_fills_many_waves`. `overdue::a_muted_value_…`, `a_write_that_overtakes_…` and `split_waves::a_muted_cycle_…` show the last four cases with the real executor. The scheduler's random histories now demand every ordinary write's trigger also where loads fail.
+
+**Since 0.4.0** [another mechanism](../imports.md) covers this, with what was left open here.

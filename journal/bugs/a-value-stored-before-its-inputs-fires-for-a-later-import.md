@@ -17,3 +17,5 @@
 **Still open.** A wave does not vouch for a value if it also leaves out a changed list of inputs that the value rests on. The store could not tell which later writes that value is owed, and to lose one is worse. Nor does it vouch beyond 4 MiB of ids, which takes tens of thousands of followed values that are right and behind by turns. Those values fire as before. Left to try: vouch for the first kind too, but only until any ordinary write comes. That would help only in a quiet space.
 
 **Tests.** `split_waves::a_value_that_…` move the lease after each wave, and write at each step of two handovers. `an_import_that_changes_what_a_value_reads_…` and `random::triggers_hear_of_each_write_through_handovers_…` look for lost triggers. `known_issue_a_value_that_is_stored_before_…` shows the open case.
+
+**Since 0.4.0** [another mechanism](../imports.md) covers this, with what was left open here.

@@ -13,3 +13,5 @@
 **What is left.** The news takes a heartbeat or two to arrive, as that of a first bad file does.
 
 **Test.** `a_vouch_ends_with_new_damage_or_a_restart`.
+
+**Since 0.4.0** [another mechanism](../imports.md) covers this, with what was left open here.

@@ -17,3 +17,5 @@ A value may have read other documents over the withdrawn write. That list of inp
 **Still open.** The mark stays an ordinary one if no trigger follows the value until after the withdrawal. By the code it may also do so where full waves are under way, though one try did not show that: if the mark has no room in the next wave, or the value is stored ahead of an input that is still marked. Neither fix has been built. Left to try: for the first, treat all values so, which would make every space with conflicts compute more and take notes. For the second, let [vouching](a-value-stored-before-its-inputs-fires-for-a-later-import.md) cover these values, and count under the same holder.
 
 **Tests.** Those in the scheduler's `withdrawn.rs`, where `known_issue_…` shows the first open case, and `random::triggers_hear_of_each_write_and_of_no_import_after_lost_races`. The older random histories could not find it, as they let a value fire in doubt once a load may fail.
+
+**Since 0.4.0** [another mechanism](../imports.md) covers this, with what was left open here.

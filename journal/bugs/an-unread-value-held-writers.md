@@ -11,3 +11,5 @@
 **Still open.** A space with any trigger on derived values takes no such rest. A followed value may come to need any other, does not end its rest, and has writers waiting for it. Letting it end the rests of its inputs was not tried.
 
 **Tests.** In `lab/tests/scheduler/queries.rs`: `a_value_with_slow_loads_that_nobody_reads_…` and `known_issue_an_unread_value_beside_a_followed_one_…`.
+
+**Since 0.4.0** [another mechanism](../imports.md) covers this, with what was left open here.

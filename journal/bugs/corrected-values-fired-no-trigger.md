@@ -11,3 +11,5 @@
 **What remains, and why no fix is possible.** A value that the commit did touch fires nothing, even if the upgrade changes it too. To tell the correction alone, its `before` would have to be what 0.2.0 makes of the state after the commit, or its `after` what 0.3.0 makes of the state before it. The first needs the engine of 0.2.0 with its faults, and the second needs the documents that the commit has overwritten. To fire for both would run the triggers that the commit asked to skip. If 0.2.0 itself had no room for its marks, it kept no record of what the commit touched, so every value counts as touched. The changelog has the step that avoids it.
 
 **Tests.** `corrected_values_fire_triggers_unless_an_import_was_still_being_derived`, `corrections_fire_for_the_values_that_an_unfinished_import_has_not_touched`, `corrections_fire_though_the_first_wave_has_no_room_…`, `the_first_wave_after_an_upgrade_…` and `known_issue_corrections_are_muted_with_an_import_that_was_still_being_derived`.
+
+**Since 0.4.0** [another mechanism](../imports.md) covers this, with what was left open here.
