@@ -1,6 +1,8 @@
 # A missed suspend is believed for a moment
 
-**Partly open. Found by** a tester of the fix for [wrong clocks without a majority](wrong-clocks-without-a-majority.md).
+The gate that this tells of has since been [replaced](../clocks.md).
+
+**Found by** a tester of the fix for [wrong clocks without a majority](wrong-clocks-without-a-majority.md).
 
 **How it shows.** A leader's machine is suspended, and neither of its clocks counts that time. An event that it accepts just after waking gets the old time, and a delay that starts from it is short by the suspend. With three processes, all 24 timers of ten minutes that were set just then fired within 6 s.
 

@@ -17,3 +17,5 @@
 A fenced store still counts while a group that kept its majority lists it. It may have returned under its name, so leaving it out would let two wrong clocks decide among five. Its copies are replaced once there is a machine for them, and then it stops counting.
 
 **Tests.** `silent_machines_that_hold_no_copy_or_only_lost_shards_stop_no_timers`, `a_minority_of_the_machines_with_copies_misleads_no_node`, `the_members_of_a_shard_with_no_survivor_are_fenced_…`; `known_issue_timers_wait_after_a_restart_while_most_machines_with_copies_are_down`.
+
+**Later.** A store now [keeps a floor under the time](../clocks.md#after-a-restart) across restarts.

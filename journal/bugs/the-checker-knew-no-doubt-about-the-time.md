@@ -11,3 +11,5 @@
 **Cost.** Near such faults, runs on real processes no longer find a cancellation that wrongly counts though it is late. The simulator and the tests of timers still do.
 
 **Test.** `a_doubt_excuses_a_late_cancellation_but_no_other_loss`.
+
+**Later.** The checker had been right: [a late cancel did count](a-late-cancel-counted-after-a-stall.md). This excuse has been taken out again.

@@ -165,6 +165,11 @@ fn stores_restart_beside_one_that_stays_away_unaided_and_after_a_loss_of_power_o
 }
 
 #[test]
+fn seeds_with_clocks_that_keep_jumping_keep_every_promise() {
+    run_all((0..10).chain([144, 279]), tidewell_lab::sim::run_seed_with_wrong_clocks);
+}
+
+#[test]
 fn clocks_that_missed_a_suspend_fire_no_timer_early_and_misjudge_no_cancel() {
     run_all(0..36, tidewell_lab::sim::run_missed_suspend);
 }

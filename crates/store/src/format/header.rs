@@ -117,6 +117,10 @@ impl Stopwatch {
     pub fn date_of(self, reading: Millis) -> UnixMs {
         (self.wall + reading).saturating_sub(self.reading)
     }
+
+    pub fn reading_at(self, date: UnixMs) -> Millis {
+        self.reading.saturating_add(date).saturating_sub(self.wall)
+    }
 }
 
 /// Keeps the changes that skip triggers apart from those that fire them: see `rules/direct/barrier.rs`.

@@ -3,14 +3,46 @@
 use tidewell_model::UnixMs;
 use tidewell_model::backlog::{Pending, PendingEffect, PendingKind};
 use tidewell_model::event::EventId;
+use tidewell_model::load::Page;
 use tidewell_model::request::Response;
 
 use super::Snapshot;
-use crate::format::rows::{HELD, PendingRequest, REQUESTS, TIMERS, Timer};
+use crate::format::rows::{HELD, PendingRequest, REQUESTS, TIMERS, Timer, TimerKey};
 use crate::format::{Span, decode, pair_in};
 use crate::problem::Result;
 
 impl Snapshot<'_> {
+    /// A held timer is listed among the others, under the date that it is expected to get.
+    fn timers(&self, after: Option<TimerKey>, limit: u32) -> Result<Page<Pending>> {
+        let dated =
+            self.timers_in(&Span::all().after(after.as_ref()).before(Some(&HELD)), limit, |due| due)?;
+        let Some(stopwatch) = self.header.stopwatch else { return Ok(dated) };
+        let after = after.map(|(date, number)| (HELD.saturating_add(stopwatch.reading_at(date)), number));
+        let span = Span::all().after(Some(&after.unwrap_or((HELD, 0))));
+        let pages = [dated, self.timers_in(&span, limit, |due| stopwatch.date_of(due - HELD))?];
+        let end =
+            pages.iter().filter(|page| page.more).filter_map(|page| Some(page.items.last()?.place)).min();
+        let mut items = Vec::from_iter(pages.into_iter().flat_map(|page| page.items));
+        items.retain(|item| end.is_none_or(|end| item.place <= end));
+        items.sort_by_key(|item| item.place);
+        let most = limit.max(1) as usize;
+        let more = end.is_some() || items.len() > most;
+        items.truncate(most);
+        Ok(Page { items, more })
+    }
+
+    fn timers_in(&self, span: &Span, limit: u32, date_of: impl Fn(u64) -> UnixMs) -> Result<Page<Pending>> {
+        self.page(&TIMERS, span, limit, |key, row| {
+            Ok(pair_in(key).zip(decode(row)).map(
+                |((due, number), Timer { sender, key, target, letter, .. })| {
+                    let (due, to) = (date_of(due), format!("{target}/{}/{}", letter.program, letter.stream));
+                    let what = PendingEffect::Timer { key, to, payload: letter.payload };
+                    Pending { due, place: (due, number), program: sender, what }
+                },
+            ))
+        })
+    }
+
     pub(super) fn pending(
         &self,
         kind: PendingKind,
@@ -19,17 +51,7 @@ impl Snapshot<'_> {
     ) -> Result<Response> {
         let span = Span::all().after(after.as_ref());
         let page = match kind {
-            PendingKind::Timers => self.page(&TIMERS, &span, limit, |key, row| {
-                Ok(pair_in(key).zip(decode(row)).map(
-                    |((due, number), Timer { sender, key, target, letter, .. })| {
-                        let to = format!("{target}/{}/{}", letter.program, letter.stream);
-                        let what = PendingEffect::Timer { key, to, payload: letter.payload };
-                        let held = self.header.stopwatch.zip(due.checked_sub(HELD));
-                        let date = held.map_or(due, |(stopwatch, reading)| stopwatch.date_of(reading));
-                        Pending { due: date, place: (due, number), program: sender, what }
-                    },
-                ))
-            }),
+            PendingKind::Timers => self.timers(after, limit),
             PendingKind::Requests => self.page(&REQUESTS, &span, limit, |key, row| {
                 Ok(pair_in(key).zip(decode(row)).map(|((due, seq), pending)| {
                     let PendingRequest { leadership, program, request, tries, .. } = pending;

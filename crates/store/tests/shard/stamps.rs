@@ -113,21 +113,32 @@ fn only_timers_that_were_set_after_the_last_comparison_lose_the_time_of_an_outag
 }
 
 #[test]
-fn a_timer_keeps_its_date_and_id_when_its_time_is_confirmed() {
-    let listed = |world: &mut World| match world
-        .ok("a", Request::Pending { kind: PendingKind::Timers, after: None, limit: 9 })
-    {
-        Response::Pending(page) => page.items.first().map(|it| (it.due, it.place)),
-        other => panic!("{other:?}"),
+fn held_timers_are_listed_in_order_and_keep_their_ids_when_their_time_is_confirmed() {
+    let listed = |world: &mut World, limit| {
+        let mut places = Vec::new();
+        loop {
+            let request =
+                Request::Pending { kind: PendingKind::Timers, after: places.last().copied(), limit };
+            let Response::Pending(page) = world.ok("a", request) else { panic!("no page") };
+            assert!(page.items.len() <= limit as usize);
+            places.extend(page.items.iter().map(|it| it.place));
+            if !page.more {
+                return places;
+            }
+        }
     };
+    let timers = |hours: [u64; 3]| hours.map(|hours| send_later("1", hours * HOUR, None)).to_vec();
     let world = &mut World::new(Mode::Warm);
     world.install("a");
+    world.emit("a", timers([2, 3, 5]));
     world.now.unchecked_from = Some(0);
-    world.emit("a", vec![send_later("1", HOUR, None)]);
-    let (due, held) = listed(world).unwrap();
-    assert_eq!(due, world.now.wall + HOUR);
+    world.emit("a", timers([1, 3, 4]));
+    let all = [(1, 4), (2, 1), (3, 2), (3, 5), (4, 6), (5, 3)].map(|it| (world.now.wall + it.0 * HOUR, it.1));
+    (1..8).for_each(|limit| assert_eq!(listed(world, limit), all));
+    world.ok("a", Request::CancelTimer(all[0].0, all[0].1));
     compare(world, 1);
-    assert_eq!(listed(world), Some((due, (due, held.1))));
-    world.ok("a", Request::CancelTimer(held.0, held.1));
-    assert_eq!(listed(world), None);
+    world.now.wall += 1_000;
+    restart(world);
+    world.pass(10);
+    assert_eq!(listed(world, 9), all[1..]);
 }

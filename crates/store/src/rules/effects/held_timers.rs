@@ -31,14 +31,21 @@ impl Edit<'_> {
         // A batch that kept growing while the clocks are being read would never be checked.
         let is_closed = passed.is_some() && now.checked_until().is_some_and(|until| until < moment.ms);
         let batch = if is_closed { last.batch } else { batch };
-        Stopwatch { reading: last.reading + passed.unwrap_or(0), next: last.next, batch, ..new }
+        let reading = last.reading + passed.unwrap_or(0);
+        Stopwatch {
+            read_at: moment,
+            wall: unless_moved(last.date_of(reading), wall),
+            reading,
+            next: last.next,
+            batch,
+        }
     }
 
     /// Returns what stands for the date in the key of the newest timer.
     pub(super) fn hold(&mut self, start: Stamp, delay: Millis) -> u64 {
         let stopwatch = self.read_stopwatch();
         let began = stopwatch.reading.saturating_sub(start.age(self.setting.now).unwrap_or(0));
-        let due = unless_moved(start.at, began).saturating_add(delay).min(HELD);
+        let due = unless_moved(stopwatch.reading_at(start.at), began).saturating_add(delay).min(HELD);
         self.header.stopwatch = Some(Stopwatch { next: stopwatch.next.min(due), ..stopwatch });
         HELD + due
     }
@@ -58,7 +65,8 @@ impl Edit<'_> {
         for (held @ (at, number), timer) in due.split_off(due.partition_point(|&((at, _), _)| at <= reading))
         {
             mark!("a held timer gets its date");
-            let timer_key = (self.date(unless_moved(at - HELD, now.latest() + (at - reading))), number);
+            let date = unless_moved(stopwatch.date_of(at - HELD), now.latest() + (at - reading));
+            let timer_key = (self.date(date), number);
             self.put(&TIMERS, &timer_key, &timer);
             if let Some((name, deadline)) = self.take_name(held, &timer)? {
                 let deadline = deadline.map(|(start, delay)| (Stamp::exactly(start.bounds(now).1), delay));

@@ -143,13 +143,13 @@ impl Edit<'_> {
         self.header.next_timer = Some(self.header.next_timer.map_or(time, |next| next.min(time)));
     }
 
-    /// For an operator.
-    pub(in crate::rules) fn cancel_timer_at(&mut self, timer_key: TimerKey) -> Result<Seq> {
-        let fate = if timer_key.0 < HELD { "fallen due" } else { "fallen due, or got a date and a new id" };
-        let gone = || Problem::not_found(format!("the space has no such timer: it may have {fate}"));
-        // A held timer's date is the one that it was listed with, unless a clock has moved.
-        let is_dated = timer_key.0 >= HELD && self.stored.get(&TIMERS, &timer_key)?.is_none();
-        let timer_key = if is_dated { (timer_key.0 - HELD, timer_key.1) } else { timer_key };
+    /// For an operator, who knows a held timer by the date that it is listed with.
+    pub(in crate::rules) fn cancel_timer_at(&mut self, listed @ (date, number): TimerKey) -> Result<Seq> {
+        let held = self.header.stopwatch.map(|it| (HELD.saturating_add(it.reading_at(date)), number));
+        let timer_key =
+            if self.stored.get(&TIMERS, &listed)?.is_some() { listed } else { held.unwrap_or(listed) };
+        let gone =
+            || Problem::not_found("the space has no such timer: it may have fallen due, or got a new date");
         let timer = self.stored.get(&TIMERS, &timer_key)?.ok_or_else(gone)?;
         self.take_name(timer_key, &timer)?;
         self.delete_timer(timer_key)?;

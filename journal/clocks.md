@@ -1,0 +1,80 @@
+# Clocks: no post waits for a poll
+
+## The problem
+
+A machine cannot see that its clocks have missed a suspend, so 0.3.0 polled other clocks before each post. That cost one or two more round
+trips. In the background all nodes had the same three stores ask for them, and asked every store if those were late. The simulator ran none
+of it, and the checker had been taught to excuse [a real bug](bugs/a-late-cancel-counted-after-a-stall.md).
+
+## What the model shows
+
+`node journal/clocks-model.mjs` tries every order of events for one entry on three copies. The leader's clock, and up to two followers', miss a suspend.
+"Cover" means that a timer waits until half of all clocks have been read after its event.
+
+| Rule | One wrong clock | Two | Three |
+|---|---|---|---|
+| Cover alone | cancel | cancel | cancel |
+| Followers check, and the leader syncs at once | early, cancel | early, cancel | early, cancel |
+| No sync until two clocks agree | safe | early, cancel | early, cancel |
+| That, and cover | safe | cancel | cancel |
+| No sync until three clocks agree, and cover | safe | safe | cancel |
+
+So a check afterwards always saves the firing, and never the cancels. A next leader that finds an unchecked stamp an hour old cannot tell a
+missed suspend from an outage. It can fire late in both cases, but a cancel is in time in one and late in the other.
+Only a right clock that is read before any copy syncs rules that out. With two wrong clocks that takes the third copy's, which one follower cannot hear within one round trip.
+
+## What was built
+
+**Each entry is checked** (`replica/group/agreement.rs`). Among up to four machines only one clock may be wrong, so that is all.
+Among more, a timer is held until it is covered, and an entry that sets or cancels a timer with a key waits for all three copies.
+
+| Plan | Built | Why |
+|---|---|---|
+| Each envelope has its leader's time, and a step of that time ends the leadership | Each append has the time that its own entries assume. A leader steps down if that is refused for an election timeout | Setting a clock costs no election. A leader in doubt claims the latest time that it has heard, and so goes on. |
+| On a slow link, wait for a heartbeat and then go on in doubt | The follower keeps the append, and the leader judges the echo | The leader reads its clock after the echo was sent, so no delay looks like a wrong clock. A suspend shorter than that round trip passes, as it did the poll. |
+| An event is covered in the log | A held timer's date is that record | Held timers existed already, and other events need no cover. Among five machines or more, a timer that lives for over a second is written twice. |
+| Compare with a fixed few | Ask a fixed few, who pass on what they have heard | Four neighbours can all be wrong while most clocks are right, which 0.3.0 survived. Messages and links are constant. An answer's size is not, and no proof from half of the clocks avoids hearing of them. |
+
+Leaving out the echo, and syncing on the acknowledgement, would save a message for each tick. It was not built, since it puts two syncs in a row. A spare follower sends none.
+
+Passing on a reading's age would be wrong, because monotonic clocks miss suspends too. A relayed reading counts as made after the last own question that the relay had answered by then.
+In the tests' fleet a timer got its date within 1 s among 5 machines, 3 s among 60 and 5.1 s among 1,000. Killing a third of 26, 80 or 240 raised no doubt.
+
+## Two dates for a timer
+
+Firing can wait for proof, and a cancel cannot. So a timer fires by the latest time that its event can have had, and is cancelled by the event's stamp.
+A stamp stands if no clock contradicted it, however few were heard. Otherwise the process that made it reads it again by its monotonic clock, once the time is known.
+
+## After a restart
+
+A time that has come stays so. A store notes one every 10 s, with the machine's uptime, and any store passes its own on. That ends the wait of
+timers after a restart while most machines are down.
+
+No fix exists for the rest. Say that all reachable machines have rebooted, and show an hour more than their notes. Either they were off for an hour,
+or for a second and are the wrong minority. Disks, clocks and messages are the same. A timer that is due in between must not fire in the second case, and
+a cancel must count only there. So timers are late by the outage, and events that could cancel are refused.
+
+## What got weaker
+
+Among five machines or more, the poll asked up to five clocks. Now a cancel can be misjudged, in the seconds until the next comparison, if the leader and a follower miss the same suspend, and
+the third copy is silent or wrong too, or the event was stored before its handler ran. A late cancel can then count. One that is in time fails only if the leader is also lost, or its clock is set, before that comparison.
+Nobody knows at acceptance what a handler will do, so by the model only making every post wait would close this. `Date.now()` can be behind in the same seconds. No timer is early.
+
+## Figures
+
+Processes on one loaded machine, 0.3.0's release build against a development build.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| Mean connections of 60 idle nodes | 10.0 | 10.3 |
+| After 15 s with the three busiest paused, the controller aside | 61.2 | 12.8 |
+| After those woke, and three others were paused | 65.3 | 17.5 |
+
+With 50 ms between three machines, a read takes 53 ms. A post that sets a timer with a key takes 54 ms, and 56 among eight clients.
+
+## Wrong guesses
+
+- Held timers were listed last, which nobody minded while they were rare. A checker on five machines found the lists out of order at once. They are now merged in by date.
+- The simulator's checker compared stamps, and two of 300 seeds with jumping clocks failed where a stamp came from a wrong clock. In one the timers had fired on time, and the stamp was 485 ms ahead.
+  It now allows for true time, and for a cancel as late as clocks were apart. With right clocks it allows none. `sim/timing.rs` judges by the true time.
+- Relaying was too slow when all nodes start over together, so a node that lacks answers asks more often for its first second.
