@@ -76,3 +76,6 @@ Medians of 60 edits in ms, from single runs. "Settled" is until the committed va
 
 At first each new edit applied all earlier ones again, and a page that they did not change kept up to 16. Now it is
 applied over their result. Comparing values before rebuilding them came in the same step, and was not timed alone.
+
+Plain calls at first cost about 68 µs of the client's CPU against 57 in 0.3.0 (`sdk/test/bench.ts`, means of four or five noisy
+runs). Without a copy of each request by spreading, they cost 58. The bundled client has grown from 13 to 21 kB, gzipped.

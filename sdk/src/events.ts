@@ -40,8 +40,11 @@ export function eventRequest(program: string, stream: string, payload: unknown, 
 export async function call(transport: Transport, request: EventRequest, waiting: Waiting): Promise<Done> {
   const { deadline, signal } = waiting;
   // The node answers in time for the caller to learn that the event is accepted.
-  const waitMs = Math.max(0, Math.min(waiting.nextSliceMs?.() ?? WAIT_SLICE_MS, (deadline - Date.now()) / 2));
-  const state = await transport.request({ ...request, waitMs }, deadline, signal);
+  request.waitMs = Math.max(
+    0,
+    Math.min(waiting.nextSliceMs?.() ?? WAIT_SLICE_MS, (deadline - Date.now()) / 2),
+  );
+  const state = await transport.request(request, deadline, signal);
   if (state.status === "accepted") waiting.onUnfinished?.();
   return state.status === "done" ? state : follow(transport, state.id, state, waiting);
 }
