@@ -46,8 +46,8 @@ to be lifted then. A followed value's is now lifted only while it is clean.
 
 **Row `j` stayed,** against the plan. The last two variants show that the store must know which triggers a deploy has added. Making the
 deploy wait beforehand would need no row. But the holder does not know of a deploy that has not committed, so it would have to bring *all*
-values up to date, and values that nobody follows would hold up writers. The walk that decided whether a deploy needs the row is gone,
-so writes now wait for one wave after any such deploy that meets an import's stale values.
+values up to date, and values that nobody follows would hold up writers. The walk that decides whether a deploy needs the row was
+removed, and [had to come back](bugs/an-old-import-silenced-later-deploys.md).
 
 **A retry must keep the order.** Comparing the value's version would refuse it after a silent change too, and the first of two gaps
 always. So a row for each trigger and value lists the gaps that can still be delivered. Telling a change deletes it, at the cost of one

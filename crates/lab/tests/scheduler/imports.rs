@@ -259,6 +259,46 @@ fn a_value_that_is_stuck_when_a_trigger_first_follows_it_has_a_gap_only_once_a_w
     }
 }
 
+/// `@u/behind` has yet to catch up with an import, and no trigger follows it.
+fn beside_a_value_that_stays_behind(reads: Vec<Op>) -> World {
+    let mut world = World::default();
+    world.deploy("u", vec![("behind", vec![get("imported"), get("far")])]);
+    world.deploy("p", vec![("v", reads)]);
+    world.settle();
+    world.fault("far", LoadFault::Delay(3_000));
+    world.evict();
+    import(&mut world, "imported", 100).unwrap();
+    world.run_for(200);
+    world
+}
+
+#[test]
+fn a_value_that_is_behind_an_import_does_not_silence_the_deploy_that_first_follows_another() {
+    let mut world = beside_a_value_that_stays_behind(vec![Op::Add(1)]);
+    world.deploy_following("p", &["@p/v"], vec![("v", vec![Op::Add(2)])]);
+    assert_eq!(heard_once_mended(world), TOLD);
+}
+
+#[test]
+fn a_value_that_is_behind_an_import_makes_no_write_wait_for_a_new_one() {
+    let mut world = beside_a_value_that_stays_behind(Vec::new());
+    let deploy = world.deploy_following("n", &["@n/v"], vec![("v", vec![get("far")])]);
+    world.answer(deploy).unwrap();
+    world.put("other", 1);
+    world.run_for(100);
+    assert!(world.read("other").is_some());
+    world.finish();
+}
+
+#[test]
+fn a_new_trigger_hears_no_import_through_a_value_that_its_own_reads_or_lists() {
+    for reading in [get("@u/behind"), list("@u/")] {
+        let mut world = beside_a_value_that_stays_behind(vec![reading]);
+        world.deploy_following("ear", &["@p/v"], Vec::new());
+        assert_eq!(heard_once_mended(world), SILENT);
+    }
+}
+
 /// A skipping commit waits in vain for a followed value whose input has an outage.
 fn beside_a_waiting_import() -> World {
     let mut world = following(vec![get("input"), get("slow")]);

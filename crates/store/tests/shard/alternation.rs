@@ -277,7 +277,6 @@ fn a_new_follower_holds_no_write_for_other_values_or_for_those_that_have_caught_
     world.ok("a", change(true));
     mark(world, true);
     world.ok("a", deploy("r", code("other", &[], &["@r/"])));
-    world.commit_wave("a", |wave| (wave.stale_count, wave.followed_are_current) = (1, true));
     world.ok("a", change(false));
     mark(world, false);
     world.ok("a", change(false));

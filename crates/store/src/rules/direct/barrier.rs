@@ -7,12 +7,14 @@
 //! Nothing waits for values that no trigger follows, so they may be behind both kinds. A deploy that is the first to follow
 //! one is therefore a third kind: all writes wait until the value has caught up, which fires nothing.
 
-use tidewell_model::program::Manifest;
-use tidewell_model::wave::Wave;
-use tidewell_model::{DocId, ErrorCode, mark};
+use std::collections::BTreeSet;
 
-use crate::format::rows::{JOINING, Joining};
-use crate::format::{Barrier, Side};
+use tidewell_model::program::Manifest;
+use tidewell_model::wave::{ALL_STALE, Input, Wave};
+use tidewell_model::{DocId, ErrorCode, Text, mark};
+
+use crate::format::rows::{GRAPH, JOINING, Joining};
+use crate::format::{Barrier, Side, Span};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -72,8 +74,58 @@ impl Edit<'_> {
                 prefixes.push(prefix.clone());
             }
         }
+        let mut values = Vec::new();
+        for prefix in &prefixes {
+            for id in self.nodes_under(prefix)? {
+                if !id.is_index() && !self.is_followed(&id)? {
+                    values.push(id);
+                }
+            }
+        }
+        let may_be_behind = !prefixes.is_empty()
+            && (self.header.stale_count == ALL_STALE
+                || self.has_skipping_change()?
+                || self.rest_on_a_stale_mark(values)?);
         let replaced = old.map(|old| old.triggers.to_vec()).unwrap_or_default();
-        Ok((!prefixes.is_empty()).then_some(Joining { prefixes, replaced }))
+        Ok(may_be_behind.then_some(Joining { prefixes, replaced }))
+    }
+
+    /// The header cannot tell, since a value that nobody reads may stay stale for ever.
+    fn rest_on_a_stale_mark(&self, mut next: Vec<DocId>) -> Result<bool> {
+        let (mut ids, mut prefixes) = (BTreeSet::new(), BTreeSet::new());
+        while let Some(id) = next.pop() {
+            if !ids.insert(id.clone()) {
+                continue;
+            }
+            let node = match self.stored.get(&GRAPH, &id) {
+                Err(Problem::Malformed(_)) => return Ok(true),
+                row => row?.unwrap_or_default().node,
+            };
+            if node.stale {
+                return Ok(true);
+            }
+            for input in node.inputs {
+                match input {
+                    Input::Doc(id) if id.is_derived() => next.push(id),
+                    Input::Range(range)
+                        if range.prefix.starts_with('@') && prefixes.insert(range.prefix.clone()) =>
+                    {
+                        next.append(&mut self.nodes_under(&range.prefix)?);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    fn nodes_under(&self, prefix: &Text) -> Result<Vec<DocId>> {
+        let mut ids = Vec::new();
+        self.stored.scan(&GRAPH, &Span::under(prefix), |key, _| {
+            ids.extend(str::from_utf8(key).ok().and_then(|id| DocId::new(id).ok()));
+            Ok(true)
+        })?;
+        Ok(ids)
     }
 
     /// Comes after the deploy.

@@ -28,6 +28,7 @@ struct Touched {
     programs: Vec<Name>,
     /// The row is malformed, so it may have touched anything.
     unknown: bool,
+    skips_triggers: bool,
     weight: u64,
 }
 
@@ -45,12 +46,13 @@ impl Touched {
             docs: change.docs.iter().map(|(id, _)| id.clone()).collect(),
             programs: change.programs.iter().map(|(name, _)| name.clone()).collect(),
             unknown: false,
+            skips_triggers: change.skips_triggers,
             weight: docs.chain(programs).map(|bytes| (bytes + ENTRY_WEIGHT) as u64).sum(),
         }
     }
 
     fn unknown(seq: Seq) -> Self {
-        Self { seq, docs: Vec::new(), programs: Vec::new(), unknown: true, weight: 0 }
+        Self { seq, docs: Vec::new(), programs: Vec::new(), unknown: true, skips_triggers: true, weight: 0 }
     }
 
     fn bytes(&self) -> usize {
@@ -128,6 +130,10 @@ impl Edit<'_> {
             || reads.ranges.iter().any(|range| holds_any(range, &docs))
             || (reads.all_programs && !programs.is_empty())
             || reads.programs.iter().any(|name| programs.contains(name)))
+    }
+
+    pub(super) fn has_skipping_change(&mut self) -> Result<bool> {
+        Ok(self.header.change_weight > 0 && self.changes()?.rows.iter().any(|change| change.skips_triggers))
     }
 
     /// Deletes the change rows up to `seen`.
