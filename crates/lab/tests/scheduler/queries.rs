@@ -41,6 +41,28 @@ fn twice_as_many_slow_queries_as_fit_their_patience_still_get_answers_and_the_re
     world.finish();
 }
 
+#[test]
+fn queries_that_never_leave_the_thread_idle_keep_no_trigger_from_firing() {
+    for (clients, slices) in [(12, 15), (400, 0)] {
+        let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });
+        let names = Vec::from_iter((0..20).map(|n| format!("v{n}")));
+        let values = names.iter().map(|name| (name.as_str(), vec![get("count"), Op::Spin(2)]));
+        world.deploy_following("p", &["@p/"], values.collect());
+        world.settle();
+        let (asked, mut calls) = (query(&world, vec![Op::Spin(slices)], None), Vec::new());
+        for ms in 0..8_000 {
+            calls.retain(|call| !world.answers.contains_key(call));
+            calls.resize_with(clients, || world.start_read_within(SPACE, asked.clone(), PATIENCE));
+            if ms == 200 {
+                world.put("count", 1);
+            }
+            world.step();
+        }
+        assert_eq!(crate::followers::told(&world).len(), names.len(), "{clients}");
+        world.finish();
+    }
+}
+
 /// Which try is the first to be answered, and how many writes did not wait. Each names another cold document.
 fn chase_under_writes(loads: &[&'static str], delay: Millis, pause: Millis) -> (Option<usize>, usize) {
     let mut world = World::default();

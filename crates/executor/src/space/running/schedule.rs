@@ -33,7 +33,7 @@ const BUDGET_PER_RUN: Duration = Duration::from_micros(100);
 /// The least that a run counts for, and one that is preempted, where the runner cannot tell the time.
 const SHORT_RUN: Duration = Duration::from_micros(20);
 pub const SLICE: Duration = Duration::from_millis(2);
-/// With as many preempted runs, a closing starts no other.
+/// With as many preempted runs that nobody waits for, a closing starts no other.
 const LONG_RUNS: usize = 4;
 /// The end of any closing.
 const MAX_CLOSING: Millis = 250;
@@ -132,16 +132,15 @@ impl Space {
     fn step<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Progress {
         self.ask_for_turn_if_wanted(cx);
         self.await_portion_if_spent(cx);
+        let was_closing = self.pace.closing_since.is_some();
         let closing_for = self.update_phase(cx);
         self.put_favourite_first();
         if let Some(time) = closing_for {
             if (time >= MAX_CLOSING || self.keeps_others_waiting(cx)) && !self.must_use_turn() {
                 return self.end_closing(cx);
             }
-            let is_long = |id| self.jobs.get(id).is_some_and(|job| job.is_long);
-            let is_free = self.ready_readers.front().is_none_or(is_long) && self.preempted.len() < LONG_RUNS;
-            if is_free && self.pace.spent < self.budget() / 2 && self.may_derive_now(cx) {
-                self.derive_next(false);
+            if self.pace.spent < self.budget() / 2 && self.may_derive_now(cx) {
+                self.derive_ahead_of_readers(!was_closing);
             }
         }
         // A preempted run may be waiting for the memory of another, so none may be left standing.
@@ -169,6 +168,17 @@ impl Space {
             self.start_handler(cx, next, Losses::default());
         }
         self.ready_writers.pop_front().map_or(Progress::Little, |job| self.step_job(cx, engine, job))
+    }
+
+    /// Clients may never let the line of readers run empty. So values go ahead of long runs, and one in each closing of any.
+    fn derive_ahead_of_readers(&mut self, closing_begins: bool) {
+        let long_runs = self.preempted.iter().filter(|id| !self.jobs[id].demanded).count();
+        let is_long = |id| self.jobs.get(id).is_some_and(|job| job.is_long);
+        let is_free = self.ready_readers.front().is_none_or(is_long);
+        let has_started = is_free && long_runs < LONG_RUNS && self.derive_next(false);
+        if !has_started && long_runs == 0 && (is_free || closing_begins) {
+            self.derive_next(true);
+        }
     }
 
     fn readers_go_first(&mut self, cx: &Context) -> bool {
