@@ -70,7 +70,9 @@ Processes on one loaded machine, 0.3.0's release build against a development bui
 | After 15 s with the three busiest paused, the controller aside | 61.2 | 12.8 |
 | After those woke, and three others were paused | 65.3 | 17.5 |
 
-With 50 ms between three machines, a read takes 53 ms. A post that sets a timer with a key takes 54 ms, and 56 among eight clients.
+With 50 ms between three machines, a read takes 53 ms. A post that sets a timer with a key takes 54 ms, and 56 among eight clients. With 0.3.0 those were 108 and 139 ms.
+
+Each part was switched off in turn, under the 36 seeds of the simulator's missed suspend. Without the check of entries 18 fail, without the wait for the third copy 6, and without the cover 16.
 
 ## Wrong guesses
 

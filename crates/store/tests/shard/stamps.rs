@@ -142,3 +142,18 @@ fn held_timers_are_listed_in_order_and_keep_their_ids_when_their_time_is_confirm
     world.pass(10);
     assert_eq!(listed(world, 9), all[1..]);
 }
+
+/// The same steps could be a cancel that is in time, and then a suspend.
+#[test]
+#[should_panic(expected = "known issue: a late cancel counts")]
+fn known_issue_a_late_cancel_counts_if_the_copies_that_checked_its_time_all_missed_a_suspend() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.emit("a", vec![send_later("1", HOUR / 2, Some("k"))]);
+    compare(world, 0);
+    world.post("a");
+    compare(world, HOUR);
+    run_next(world, vec![cancel()]);
+    crate::timers::finish_marker(world);
+    assert!(sent(world) == ["1"], "known issue: a late cancel counts");
+}
