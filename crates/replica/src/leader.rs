@@ -5,7 +5,7 @@ use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, Txn, View};
 
 use crate::group::Leadership;
-use crate::{Draft, Engine};
+use crate::{Claim, Draft, Engine};
 
 /// A group's own [`Draft`], and its output gate.
 ///
@@ -36,6 +36,11 @@ impl<E, T> Leader<'_, E, T> {
     /// [`Dropped`](crate::Event::Dropped).
     pub fn hold(&mut self, item: T) {
         self.leadership.holds.push(item);
+    }
+
+    /// Says what the rows that are written through this handle assume about the time.
+    pub fn assume(&mut self, claim: Claim) {
+        self.leadership.assume(claim);
     }
 
     /// Too much is waiting to commit, to be stored, or to be copied. New work must be refused or delayed: nothing else

@@ -4,12 +4,13 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewell_model::storage::{Table, View};
 use tidewell_model::{BootId, Millis, ShardId};
-use tidewell_replica::{Config, Marker, Ousted};
+use tidewell_replica::{Claim, Config, Marker, Ousted};
 
 use crate::cluster::{Cluster, Disk, Node, STEP_MS, Stalled, Weather, id};
 use crate::history::{SPACES, hash, key};
 
 const STORM_MS: Millis = 60_000;
+const HOUR: i64 = 3_600_000;
 
 /// Small enough for logs to be cut, and snapshots to take several chunks.
 pub fn tiny(config: &mut Config) {
@@ -46,14 +47,26 @@ struct Chaos {
 
 /// Returns how many operations were released.
 pub fn run(seed: u64) -> u64 {
-    storm(seed, false)
+    storm(seed, Extra::None)
 }
 
 pub fn run_with_twins(seed: u64) -> u64 {
-    storm(seed, true)
+    storm(seed, Extra::Twins)
 }
 
-fn storm(seed: u64, has_twins: bool) -> u64 {
+pub fn run_with_clocks(seed: u64) -> u64 {
+    storm(seed, Extra::Clocks)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Extra {
+    None,
+    Twins,
+    /// Each write waits for other clocks to agree with its time, as a shard's do.
+    Clocks,
+}
+
+fn storm(seed: u64, extra: Extra) -> u64 {
     let (nodes, shards) = (3 + seed as usize % 3, 1 + seed / 3 % 3);
     let mut cluster = Cluster::new(seed, nodes, shards, if seed % 5 < 2 { long_logs } else { tiny });
     cluster.map_lags = seed % 7 < 5;
@@ -67,11 +80,14 @@ fn storm(seed: u64, has_twins: bool) -> u64 {
         next_group: shards + 1,
         load: 0.3,
         writes_everywhere: seed.is_multiple_of(2),
-        twins: (0..nodes).filter(|_| has_twins).map(|_| None).collect(),
+        twins: (0..nodes).filter(|_| extra == Extra::Twins).map(|_| None).collect(),
         woken: None,
     };
     let mean_gap_ms = *[100.0, 300.0, 1_000.0].choose(&mut chaos.cluster.rng).unwrap();
     for _ in 0..STORM_MS / STEP_MS {
+        if extra == Extra::Clocks {
+            chaos.disturb_clocks();
+        }
         chaos.offer_load();
         if chaos.cluster.rng.random_bool(STEP_MS as f64 / mean_gap_ms) {
             chaos.disturb();
@@ -81,7 +97,8 @@ fn storm(seed: u64, has_twins: bool) -> u64 {
     }
     chaos.heal();
     chaos.cluster.weather = Weather::default();
-    chaos.cluster.nodes.iter_mut().for_each(|node| node.max_disk_delay_ms = 0);
+    chaos.cluster.nodes.iter_mut().for_each(|node| (node.max_disk_delay_ms, node.clock_error_ms) = (0, 0));
+    chaos.cluster.claim.iter_mut().for_each(|claim| claim.latest = 0);
     chaos.cluster.map_lags = false;
     chaos.repair();
     chaos.cluster.check();
@@ -108,6 +125,18 @@ impl Chaos {
                     let is_newest = Some(term) == terms.iter().max();
                     cluster.begin(node, space, writes && (is_newest || self.writes_everywhere));
                 }
+            }
+        }
+    }
+
+    /// Now and then a write is from before a missed suspend, or a clock is ahead for about a second.
+    fn disturb_clocks(&mut self) {
+        let Cluster { rng, nodes, claim, .. } = &mut self.cluster;
+        let latest = if rng.random_ratio(1, 300) { -HOUR } else { 0 };
+        *claim = Some(Claim { latest, needs_all: rng.random_ratio(1, 3) });
+        for node in nodes {
+            if rng.random_ratio(1, 100) {
+                node.clock_error_ms = if rng.random_ratio(1, 20) { HOUR } else { 0 };
             }
         }
     }

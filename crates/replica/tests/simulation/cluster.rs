@@ -10,12 +10,15 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{BootId, Millis, NodeId, ShardId};
 use tidewell_replica::memory::{MemoryEngine, MemoryLog};
-use tidewell_replica::{Config, Engine, EngineWrite, GroupStatus, Marker, Ousted, Replicas, Role};
+use tidewell_replica::{
+    Claim, Clocks, Config, Engine, EngineWrite, GroupStatus, Marker, Ousted, Replicas, Role,
+};
 
 use crate::history::{History, Op};
 
 pub const STEP_MS: Millis = 10;
 const MAP_INTERVAL_MS: Millis = 500;
+const EPOCH: Millis = 1 << 40;
 
 #[derive(Clone, Default)]
 pub struct Disk {
@@ -37,6 +40,8 @@ pub struct Node {
     pub core: Option<Replicas<MemoryEngine, Op>>,
     pub paused_until: Millis,
     pub disk_is_stuck: bool,
+    /// How far its wall clock is ahead.
+    pub clock_error_ms: i64,
     /// Each sync takes up to this much longer.
     pub max_disk_delay_ms: Millis,
     /// And always this much.
@@ -76,6 +81,8 @@ pub struct Cluster {
     /// While set, envelopes collect here, by sender and receiver, instead of travelling.
     pub parked: Option<Vec<(usize, usize, Bytes)>>,
     pub history: History,
+    /// What the next writes assume about the time. The true origin is 0.
+    pub claim: Option<Claim>,
     /// While set, the map changes and spreads only when a test says so.
     pub map_lags: bool,
     /// What the control group has been told.
@@ -129,6 +136,7 @@ impl Cluster {
             cuts: BTreeSet::new(),
             parked: None,
             history: History::default(),
+            claim: None,
             map_lags: false,
             map: BTreeMap::new(),
             tune,
@@ -344,6 +352,7 @@ impl Cluster {
         let _span = tracing::info_span!("node", at, now).entered();
         let number = core.start_number();
         core.tick(now);
+        core.set_clocks(Clocks { steady: EPOCH + now, origin: node.clock_error_ms });
         node.inbox.drain(..).for_each(|(from, bytes)| core.receive(id(from), bytes));
         while let Some((_, token)) = node.syncs.pop_front_if(|(due, _)| *due <= now && !node.disk_is_stuck) {
             node.disk.log.sync(token);

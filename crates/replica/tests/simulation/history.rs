@@ -16,6 +16,8 @@ use crate::cluster::{Cluster, id};
 pub const SPACES: u64 = 16;
 /// Each write also queues a row, and deletes the one this far back.
 const QUEUE_LENGTH: u64 = 3;
+/// The element of a write with whose time no clock agrees.
+const STALE: u64 = u64::MAX;
 
 pub fn hash(space: u64) -> SpaceHash {
     space * (u64::MAX / (SPACES - 1))
@@ -104,7 +106,9 @@ impl Cluster {
         };
         if writes {
             self.history.written += 1;
-            (length, last) = (length + 1, self.history.written);
+            let is_stale = self.claim.is_some_and(|claim| claim.latest < 0);
+            (length, last) = (length + 1, if is_stale { STALE } else { self.history.written });
+            self.claim.into_iter().for_each(|claim| leader.assume(claim));
             leader.put(Table::Spaces, &key(space, 0), &key(space, length));
             leader.put(Table::History, &key(space, length), &key(space, last));
             leader.put(Table::Queues, &key(space, length), &[]);
@@ -180,6 +184,7 @@ impl Cluster {
                 others.iter().all(|&node| self.rows(node, space).is_empty()),
                 "space {space} is left behind"
             );
+            assert!(!rows.values().any(|it| *it == key(space, STALE)), "space {space} has a stale write");
             for (&(_, place), &element) in self.history.elements.range((space, 1)..(space + 1, 0)) {
                 let stored = rows.get(&(Table::History, key(space, place)));
                 assert_eq!(stored, Some(&key(space, element)), "lost: element {place} of space {space}");

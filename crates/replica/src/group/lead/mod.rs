@@ -126,6 +126,10 @@ impl<T> Leadership<T> {
         }
     }
 
+    pub fn assume(&mut self, claim: Claim) {
+        self.claim = Some(claim.and(self.claim));
+    }
+
     pub(super) fn brief_learners(&mut self) {
         self.briefing_round = self.round + 1;
     }
@@ -246,7 +250,7 @@ impl<T> Group<T> {
             }
             let led = self.led();
             led.handed_in.push(part);
-            led.claim = claim.map(|claim| claim.and(led.claim)).or(led.claim);
+            claim.into_iter().for_each(|claim| led.assume(claim));
         }
         self.led().holds.push(item);
         self.mark_dirty(context);
