@@ -369,8 +369,10 @@ impl<T> Group<T> {
         if self.ticket.is_claim {
             return self.weigh_claim(context, &survey);
         }
+        let rumoured = self.rumoured_members(context);
         let is_complete = match &recovery.takeover {
-            Some(takeover) if !takeover.needs(context, &survey).all(has_answered) => false,
+            Some(takeover) if takeover.is_overtaken(&survey) => return self.call_off_takeover(context),
+            Some(takeover) if !takeover.needs(context, &survey, &rumoured).all(has_answered) => false,
             Some(takeover) if takeover.is_decided => true,
             Some(_) if self.can_others_go_on(context, recovery, &survey) => {
                 return self.call_off_takeover(context);

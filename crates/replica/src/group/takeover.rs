@@ -5,6 +5,8 @@
 //!    best of these logs has all that they will ever acknowledge, however slow the heir is.
 //! 3. It copies that log, waits until its store has saved the fences, and writes the new members.
 //!
+//! A repeated command may choose a second heir. The one with the later halt goes on, and the other is a survivor.
+//!
 //! After a restore the copy may be from before splits that the map remembers. It then divides its rows in the same
 //! write, so that it never serves a range which another group has.
 
@@ -30,7 +32,7 @@ pub(super) struct Takeover {
     running: Vec<NodeId>,
     /// The stores that were named as lost, until their fences are saved.
     unfenced: Vec<NodeId>,
-    /// It can no longer be called off.
+    /// Only another heir can now call it off.
     pub is_decided: bool,
     /// The generation that halted copies wait for, just below the heir's first. A copy from before a split halts
     /// nobody, since its group may be going on with the lower part.
@@ -43,14 +45,20 @@ impl Takeover {
         &'a self,
         context: &'a Context<T>,
         survey: &'a Survey,
+        rumoured: &'a [NodeId],
     ) -> impl Iterator<Item = &'a NodeId> {
         let runs = |node: NodeId| {
             self.running.contains(&node)
                 || context.now < context.peers.last_heard(node) + context.config.election_ms
         };
-        self.survivors
-            .iter()
-            .chain(survey.contenders.iter().filter(move |&&it| self.parts.is_empty() && runs(it)))
+        // An earlier heir is among the rumoured, and may have no vote.
+        let others = survey.contenders.iter().chain(rumoured);
+        self.survivors.iter().chain(others.filter(move |&&it| self.parts.is_empty() && runs(it)))
+    }
+
+    /// Whether another heir has begun a history that this one's halt does not stop.
+    pub fn is_overtaken(&self, survey: &Survey) -> bool {
+        self.halt.is_some_and(|halt| survey.last_generation >= halt)
     }
 
     /// The others may have the copy's first part alone.
@@ -114,7 +122,7 @@ impl<T> Group<T> {
     }
 
     pub(super) fn call_off_takeover(&mut self, context: &mut Context<T>) {
-        tracing::warn!(group = self.id, "no members are forced after all: the group has a majority");
+        tracing::warn!(group = self.id, "no members are forced after all: the others go on");
         if let Some(recovery) = self.recovery() {
             recovery.takeover = None;
         }
@@ -143,8 +151,12 @@ impl<T> Group<T> {
     pub(super) fn halt(&mut self, context: &mut Context<T>, heir: NodeId, generation: u64) -> bool {
         if self.record.layout.generation >= generation || self.is_dormant() {
             return true;
-        } else if self.is_rewriting() {
+        }
+        let own = self.called_halt().map(|own| (own, context.me()));
+        if self.is_rewriting() || own > Some((generation, heir)) {
             return false;
+        } else if own.is_some() {
+            self.call_off_takeover(context);
         }
         note_halt(context, self.id, generation, heir, &self.record.layout);
         if !self.may_be_old() || self.recovery().is_some_and(|it| !matches!(it.step, Step::Probing)) {

@@ -156,3 +156,26 @@ fn a_majority_that_is_older_than_the_map_is_taken_over_although_it_has_recovered
     cluster.core(0).force_parts(1, &[id(1), id(2)], &[], &[0, 1, 2, 3].map(id), &[]).unwrap();
     cluster.check();
 }
+
+/// The command is repeated until it finds nothing, and an heir that is fetching a snapshot has no copy to show it.
+#[test]
+fn a_second_heir_loses_nothing_whenever_its_order_comes_and_whichever_is_faster() {
+    let running = [0, 1].map(id);
+    for (steps, first) in (0..40).flat_map(|steps| [(steps, 0), (steps, 1)]) {
+        for (survivors, faster) in [(&running[..], 0), (&running, 1), (&[], 0), (&[], 1)] {
+            let mut cluster = stranded(steps);
+            cluster.core(first).force_parts(1, &running, &[], &running, &[id(2)]).unwrap();
+            write_for(&mut cluster, steps);
+            cluster.core(1 - first).force_parts(1, survivors, &[], &running, &[id(2)]).unwrap();
+            for heir in [faster, 1 - faster] {
+                write_for(&mut cluster, 150);
+                let wanted = cluster.core(heir).wanted_fences();
+                cluster.core(heir).note_fences(&wanted);
+            }
+            cluster.await_that("one takeover", |cluster| cluster.leader(1).is_some());
+            write_for(&mut cluster, 200);
+            cluster.nodes[2].disk = Disk::default();
+            cluster.check();
+        }
+    }
+}
