@@ -3,13 +3,17 @@
 //! Disks and file systems have many names for damage: a bad sector is `EIO` through the page cache, and `ENODATA` past it.
 //! So this lists the causes that lie with the process or its setup, and all others are damage.
 
+use std::fmt::Display;
 use std::io;
+use std::time::Duration;
 
 use libc::{EACCES, EAGAIN, EINTR, EINVAL, EMFILE, ENFILE, ENOMEM, EPERM};
 use tidewell_model::storage::ReadError;
 
 /// A file system without direct I/O gives `EINVAL`.
 const NOT_THE_DISKS: [i32; 8] = [ENOMEM, EMFILE, ENFILE, EAGAIN, EINTR, EACCES, EPERM, EINVAL];
+const PAUSE: Duration = Duration::from_millis(50);
+const ATTEMPTS_BETWEEN_ALARMS: u64 = 200;
 
 /// Why the scrub has not read something to its end.
 pub enum Unread {
@@ -24,4 +28,31 @@ pub(super) fn blames_the_disk(error: &str) -> bool {
         let text = io::Error::from_raw_os_error(errno).to_string();
         error.contains(text.trim_end_matches(&format!(" (os error {errno})")))
     })
+}
+
+/// For raft-engine, which keeps only the kind. A lack of open files shares its kind with `EIO`, but fails no read.
+pub(super) fn is_hindrance(kind: io::ErrorKind) -> bool {
+    let kind_of = |errno| io::Error::from_raw_os_error(errno).kind();
+    kind != kind_of(libc::EIO) && NOT_THE_DISKS.map(kind_of).contains(&kind)
+}
+
+/// Repeats a read for as long as it `is_hindered`. Whoever got that error would give up sound data for it, while a
+/// read that waits is only a slow disk.
+pub(super) fn patiently<T, E: Display>(
+    mut read: impl FnMut() -> Result<T, E>,
+    is_hindered: impl Fn(&E) -> bool,
+) -> Result<T, E> {
+    let mut attempts: u64 = 0;
+    loop {
+        match read() {
+            Err(error) if is_hindered(&error) => {
+                if attempts.is_multiple_of(ATTEMPTS_BETWEEN_ALARMS) {
+                    tracing::error!(%error, "a read fails through no fault of the disk, and is repeated");
+                }
+                attempts += 1;
+                std::thread::sleep(PAUSE);
+            }
+            result => return result,
+        }
+    }
 }

@@ -3,6 +3,7 @@
 //! Batches are joined into checksummed records, and each record is synced before the next is written. So a
 //! crash leaves a prefix of whole batches. After a failed write or sync, nothing more is written.
 
+mod patient;
 mod scrub;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use raft_engine::{Command, Config, Error, ReadableSize, RecoveryMode};
 use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
 
+use self::patient::PatientFiles;
 use super::entries::Entries;
 use super::folder::Damage;
 use super::outline::Outline;
@@ -42,7 +44,7 @@ pub struct DiskLog {
 }
 
 struct Files {
-    engine: raft_engine::Engine,
+    engine: raft_engine::Engine<PatientFiles>,
     failure: OnceLock<WriteError>,
     /// Held while purging copies entries forward, so that their group is not cleared and refilled meanwhile.
     purges: Mutex<Purges>,
@@ -64,7 +66,9 @@ impl DiskLog {
             purge_threshold: ReadableSize(PURGE_BYTES),
             ..Config::default()
         };
-        let engine = panics::catch_from_any_thread(|| raft_engine::Engine::open(config));
+        let engine = panics::catch_from_any_thread(|| {
+            raft_engine::Engine::open_with_file_system(config, Arc::new(PatientFiles))
+        });
         let engine = engine.map_err(open_panic)?.map_err(open_error)?;
         let files = Files {
             engine,

@@ -5,6 +5,7 @@
 //! waits, until the files have grown by a third or much of that log is gone.
 
 use raft_engine::Engine;
+use raft_engine::env::FileSystem;
 use tidewell_model::ShardId;
 
 use super::entries::Entries;
@@ -23,7 +24,7 @@ pub struct Purges {
 
 impl Purges {
     /// Frees the files that hold only cut entries, and moves idle groups' few entries out of the way.
-    pub fn run_if_due(&mut self, engine: &Engine) -> raft_engine::Result<()> {
+    pub fn run_if_due(&mut self, engine: &Engine<impl FileSystem>) -> raft_engine::Result<()> {
         self.kept.retain(|span| engine.first_index(span.group).is_some_and(|first| first <= span.middle));
         let is_dear = self.kept.iter().map(|span| span.bytes).sum::<usize>() > self.file_bytes / CHEAP_SHARE;
         if is_dear && engine.get_used_size() < self.file_bytes + self.file_bytes / 3 {
@@ -46,7 +47,7 @@ struct Span {
 
 impl Span {
     /// `None` if it is cut meanwhile.
-    fn of(engine: &Engine, group: ShardId) -> Option<Self> {
+    fn of(engine: &Engine<impl FileSystem>, group: ShardId) -> Option<Self> {
         let (first, last) = engine.first_index(group).zip(engine.last_index(group))?;
         let (middle, mut sample) = (first.midpoint(last), Vec::new());
         engine.fetch_entries_to::<Entries>(group, middle, last + 1, Some(SAMPLE_BYTES), &mut sample).ok()?;

@@ -9,7 +9,7 @@ use tidewell_model::NodeId;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, Scan, Table, View};
 use tidewell_replica::disk::{Copies, Disk, ScrubCounts, Scrubber};
-use tidewell_replica::{Engine, GroupStatus, Others, Role};
+use tidewell_replica::{Engine, Entry, GroupStatus, Log, LogBatch, LogWrite, Others, Role};
 
 use crate::{file_in, kernel, open, write_rows};
 
@@ -77,12 +77,64 @@ fn every_pass_finds_a_bad_sector_whatever_the_disk_calls_it() {
 
 #[test]
 fn a_read_judges_errors_as_the_scrub_does() {
-    for errno in OF_THE_DISK.into_iter().chain([libc::ENOMEM]) {
+    for errno in OF_THE_DISK {
         let (_folder, disk, _) = filled(Some(errno));
         let all = Scan { table: Table::Data, start: &[], end: None, reverse: false };
         disk.engine.scan(all, &mut |_, _| true).unwrap_err();
-        assert_eq!(disk.engine.has_bad_file(), errno != libc::ENOMEM, "error {errno}");
+        assert!(disk.engine.has_bad_file(), "error {errno}");
     }
+}
+
+#[test]
+fn a_scan_outlasts_a_lack_of_memory_and_visits_each_row_once() {
+    for reverse in [false, true] {
+        let ((_folder, disk, file), mut rows) = (filled(None), Vec::new());
+        kernel::starve_reads(&file, 5);
+        let mut visit = |key: &[u8], _: &[u8]| {
+            rows.push(if reverse { 99 - key[15] } else { key[15] });
+            true
+        };
+        disk.engine.scan(Scan { table: Table::Data, start: &[], end: None, reverse }, &mut visit).unwrap();
+        assert_eq!(rows, Vec::from_iter(0..100));
+        assert_eq!((kernel::starve_reads(&file, 0), disk.engine.has_bad_file()), (0, false));
+    }
+}
+
+#[test]
+fn a_read_of_one_row_outlasts_a_lack_of_memory() {
+    let (_folder, disk, file) = filled(None);
+    kernel::starve_reads(&file, 5);
+    for row in 0..100 {
+        disk.engine.get(Table::Data, &[7, row].map(u64::to_be_bytes).concat()).unwrap().unwrap();
+    }
+    assert_eq!((kernel::starve_reads(&file, 0), disk.engine.has_bad_file()), (0, false));
+}
+
+fn logged() -> (TempDir, Disk, PathBuf) {
+    let (folder, disk, _) = filled(None);
+    for index in 1..=200 {
+        let entries = vec![Entry { index, term: 1, data: vec![7; 10_000].into() }];
+        let writes = vec![(1, LogWrite::State("vote".into())), (1, LogWrite::Append(entries))];
+        disk.log.write(&[LogBatch { token: index, writes }]).unwrap();
+    }
+    let file = file_in(folder.path().join("log"), ".raftlog");
+    (folder, disk, file)
+}
+
+#[test]
+fn a_start_that_lacks_memory_cuts_nothing_off_the_log() {
+    let (folder, disk, file) = logged();
+    drop(disk);
+    kernel::starve_reads(&file, 1);
+    assert_eq!(open(folder.path()).log.groups().unwrap()[0].last_index, Some(200));
+    assert_eq!(kernel::starve_reads(&file, 0), 0);
+}
+
+#[test]
+fn a_scrub_that_lacks_memory_finds_no_damage_in_the_log() {
+    let (_folder, disk, file) = logged();
+    kernel::starve_reads(&file, 5);
+    assert_eq!((scrub_of(&disk)(), kernel::starve_reads(&file, 0)), ((1, 0), 0));
 }
 
 #[test]

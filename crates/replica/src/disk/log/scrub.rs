@@ -12,7 +12,7 @@ use raft_engine::{Command, Engine, Error};
 use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
 
-use super::DiskLog;
+use super::{DiskLog, PatientFiles};
 use crate::disk::blame::{Unread, blames_the_disk};
 use crate::disk::{page_cache, panics};
 use crate::{Entry, Log, WriteError};
@@ -140,15 +140,21 @@ fn read_records(path: &Path, fence: Option<ShardId>, may_end_in_zeros: bool) -> 
         result => result.map_err(Unread::Hindered)?,
     }
     let read = || {
-        for item in Engine::dump(path)? {
+        for item in Engine::dump_with_file_system(path, PatientFiles.into())? {
             if Some(item?.raft_group_id) == fence {
                 break;
             }
         }
         Ok::<_, Error>(())
     };
-    // raft-engine keeps too little of a failed read to tell its cause.
-    match panics::catch(read).and_then(|result| result.map_err(|error| super::describe(&error))) {
+    let result = match panics::catch(read) {
+        // It has just been opened, so the process has run out of files or memory.
+        Ok(Err(Error::Io(error))) if error.to_string() == "open" => {
+            return Err(Unread::Hindered(super::describe(&Error::Io(error))));
+        }
+        result => result.and_then(|result| result.map_err(|error| super::describe(&error))),
+    };
+    match result {
         Err(error) if may_end_in_zeros && error.contains(ZEROS) => Ok(()),
         result => result.map_err(|error| Unread::Damaged(ReadError(error))),
     }

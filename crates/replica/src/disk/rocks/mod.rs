@@ -33,6 +33,7 @@ pub use self::emptied::Shrinkage;
 use self::keys::{NO_ROW, RECORDS, bounded, end_key, row_key};
 use self::new_file::{is_empty_range, read_into_page_cache, write_file};
 pub use self::scrub::{Rereader, read_records};
+use super::blame::{blames_the_disk, patiently};
 use super::leisure::Leisure;
 use super::tuning::{self, Budget};
 use super::{DataFolder, OpenError};
@@ -288,12 +289,18 @@ impl RocksSnapshot {
         options.set_snapshot(self.borrow_dependent());
         options
     }
+
+    fn read<T>(&self, read: impl FnMut() -> Result<T, rocksdb::Error>) -> Result<T, ReadError> {
+        let is_hindered =
+            |it: &rocksdb::Error| it.kind() == ErrorKind::IOError && !blames_the_disk(it.as_ref());
+        patiently(read, is_hindered).map_err(|error| self.borrow_owner().read_error(error))
+    }
 }
 
 impl View for RocksSnapshot {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        let value = self.borrow_owner().db.get_pinned_opt(row_key(table, key), &self.options());
-        let value = value.map_err(|error| self.borrow_owner().read_error(error))?;
+        let value =
+            self.read(|| self.borrow_owner().db.get_pinned_opt(row_key(table, key), &self.options()))?;
         Ok(value.map(|value| Bytes::copy_from_slice(&value)))
     }
 
@@ -302,18 +309,23 @@ impl View for RocksSnapshot {
         if end <= start {
             return Ok(());
         }
-        let mut rows = self.borrow_owner().db.raw_iterator_opt(bounded(self.options(), &start, &end));
-        let section = start.len() - scan.start.len();
-        if scan.reverse {
-            rows.seek_to_last()
-        } else {
-            rows.seek(start)
-        }
-        while rows.item().is_some_and(|(key, value)| visit(&key[section..], value)) {
-            if scan.reverse { rows.prev() } else { rows.next() }
-        }
-        // An iterator that fails just looks exhausted.
-        rows.status().map_err(|error| self.borrow_owner().read_error(error))
+        let (section, mut visited) = (start.len() - scan.start.len(), 0);
+        self.read(|| {
+            let mut rows = self.borrow_owner().db.raw_iterator_opt(bounded(self.options(), &start, &end));
+            if scan.reverse {
+                rows.seek_to_last()
+            } else {
+                rows.seek(&start)
+            }
+            let mut passed: u64 = 0;
+            while rows.item().is_some_and(|(key, value)| passed < visited || visit(&key[section..], value)) {
+                passed += 1;
+                if scan.reverse { rows.prev() } else { rows.next() }
+            }
+            visited = visited.max(passed);
+            // An iterator that fails just looks exhausted.
+            rows.status()
+        })
     }
 }
 
