@@ -6,12 +6,12 @@ use tidewell_lab::client::Request;
 use tidewell_lab::local::{LocalCluster, Role};
 
 use crate::fenced::recover;
-use crate::{await_ready, client_of, start};
+use crate::{await_exit, await_ready, client_of, start};
 
 const STORES: [&str; 3] = ["node-1", "node-2", "node-3"];
 
 /// Returns the executor too, which keeps running.
-async fn restore_after_a_recovery() -> Result<(LocalCluster, String)> {
+async fn save_and_recover() -> Result<(LocalCluster, String)> {
     let mut cluster = start(3, &[]).await?;
     let executor = cluster.add(Role::Executor)?;
     await_ready(&cluster, &executor).await?;
@@ -21,7 +21,6 @@ async fn restore_after_a_recovery() -> Result<(LocalCluster, String)> {
     until("the survivor to start", async || Ok(store.send(0, &Request::get("/healthz")).await.is_ok()))
         .await?;
     recover(&client, &STORES[1..]).await?;
-    put_back(&mut cluster)?;
     Ok((cluster, executor))
 }
 
@@ -42,7 +41,11 @@ async fn check_all_serve(cluster: &mut LocalCluster, executor: &str) -> Result<(
 
 #[tokio::test]
 async fn a_restore_undoes_a_recovery_once_the_executors_are_stopped_too() -> Result<()> {
-    let (mut cluster, executor) = restore_after_a_recovery().await?;
+    let (mut cluster, executor) = save_and_recover().await?;
+    // At the first try the heir keeps running.
+    STORES[1..].iter().try_for_each(|store| cluster.roll_back(store))?;
+    cluster.restart_killed()?;
+    ensure!(await_exit(&mut cluster, "node-2").await?.contains("put every one's snapshot back again"));
     cluster.kill_all()?;
     put_back(&mut cluster)?;
     check_all_serve(&mut cluster, &executor).await
@@ -50,7 +53,8 @@ async fn a_restore_undoes_a_recovery_once_the_executors_are_stopped_too() -> Res
 
 #[tokio::test]
 async fn an_executor_that_outlives_a_restore_stops_no_store_and_drops_its_fences() -> Result<()> {
-    let (mut cluster, executor) = restore_after_a_recovery().await?;
+    let (mut cluster, executor) = save_and_recover().await?;
+    put_back(&mut cluster)?;
     let has_dropped =
         async || Ok(std::fs::read_to_string(cluster.log_path(&executor))?.contains("dropping a fence"));
     until("the executor to drop its fences", has_dropped).await?;

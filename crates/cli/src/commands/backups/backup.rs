@@ -168,3 +168,20 @@ impl Renewal<'_> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn default_of<A: clap::Args>(flag: &str) -> Duration {
+        let command = A::augment_args(clap::Command::new("tidewell"));
+        let flag = command.get_arguments().find(|it| it.get_id() == flag).unwrap();
+        humantime::parse_duration(flag.get_default_values()[0].to_str().unwrap()).unwrap()
+    }
+
+    #[test]
+    fn by_default_a_snapshot_is_renewed_long_before_it_lapses() {
+        let idle = default_of::<tidewell_node::Options>("snapshot_idle");
+        assert!(idle.as_secs() >= 120 && 4 * default_of::<Backup>("renew_every") <= idle);
+    }
+}
