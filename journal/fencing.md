@@ -63,15 +63,20 @@ Options marked *reasoned* were dropped for the counterexample, and not built.
 | | Whatever it had at its start, or a map with which a controller has admitted it | Chosen. |
 | An executor's fence | Executors keep none (*reasoned*) | They would send writes to woken stores that cannot reach the heir. |
 | | It pauses the store (*reasoned*) | After a restore the others wait for that store, so nobody could ever refute the fence. |
-| | It only refuses the link, and is dropped once an admitted store lacks it | Chosen. |
+| | It only refuses the link, and is dropped once an admitted store lacks it | Built. With no restore at all, a store that had stalled with the named ones lacked it too. The executor then read an old value after the new one, and acknowledged writes. |
+| | The same, but only on the word of a store that has shown the fence before | Chosen. |
 | An heir is cut off, is named as lost itself, and returns | Believe it (*reasoned*) | Its fence stops the stores that have followed the second heir. |
-| | Believe no store that is itself kept out | Chosen. |
+| | Believe no store that is itself kept out | Built. An heir died, a named store's disk turned up and took over, and the first returned. Both acknowledged writes for good, in full contact. |
+| | Stop both, as 0.3.0 did | Safe, but it takes down the cluster that the operator meant to keep. |
+| | Believe it only if it has later fences around the heirs that fenced it | Chosen. "Later" is by the heirs' clocks. A wrong one picks the other side, and one side still stops with its folders whole. |
+| Each heir fences each named store | Show every pair in the handshake | Built. 48 stores that lost 32 made 512 fences of about 200 bytes. So 150 that lose 100 would pass a greeting's 1 MiB, and never link again. |
+| | Show each set of named stores once | Chosen. 200 heirs and 200 stores take under 64 KiB. Memory, `map` and `LABEL` still hold every pair. |
 
 A shard with no copy left has no heir, and now no fence: nothing has forked, and [a copy keeps its rows](bugs/a-salvaged-store-deleted-a-split-off-shards-last-rows.md)
 until it has seen later ones. So such a store needs a salvage only if it also holds something that was taken over. Earlier releases' fences cover everything, as they did.
 
-**Costs.** A lost store that meets only executors is refused, and not stopped. Each batch of takeovers renews the links, where a recovery did so once. Two sides of a cut that were
-each recovered without the other used to stop each other, and now refuse each other. An emptied store that is restarted before the control group's heir
+**Costs.** A lost store that meets only executors is refused, and not stopped. Each batch of takeovers renews the links, where a recovery did so once.
+An emptied store that is restarted before the control group's heir
 has told it is stopped, and must be emptied again. No controller has run by then, so it is in no group that was taken over.
 
 ## What cannot be had

@@ -92,7 +92,7 @@ pub(crate) struct Delta {
 }
 
 impl Delta {
-    pub fn fences(&self) -> Vec<Fence> {
+    pub fn fences(&self) -> BTreeSet<Fence> {
         let fence =
             |(_, entry): &(u64, Entry)| if let Entry::Fence(it) = entry { Some(it.clone()) } else { None };
         self.entries.iter().filter_map(fence).collect()
@@ -128,7 +128,7 @@ pub struct Atlas {
     /// Of all entries. A restore gives versions out again, so two maps of one version may differ.
     digest: u64,
     /// Saved with the map but under no version, since they spread without the control group.
-    pub(crate) fences: Vec<Fence>,
+    pub(crate) fences: BTreeSet<Fence>,
     /// Its holder has met the fence around itself.
     pub(crate) is_fenced: bool,
 }
@@ -362,12 +362,13 @@ pub(crate) fn decode<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Result<T, Atla
     decode_first(bytes).map(|(value, _)| value)
 }
 
-fn decode_earlier_file(bytes: &[u8]) -> Result<(Delta, Vec<Fence>, bool), AtlasError> {
+fn decode_earlier_file(bytes: &[u8]) -> Result<(Delta, BTreeSet<Fence>, bool), AtlasError> {
     let (delta, rest) = decode_first(bytes)?;
     // A map that was saved before there were fences ends here.
     let (fences, is_fenced): (Vec<_>, _) =
         if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest)? };
-    let upgrade = |(cluster, store, stamp)| Fence { cluster, store, stamp, ground: whole_store() };
+    let upgrade =
+        |(cluster, store, stamp)| Fence { cluster, store, stamp, ground: whole_store(), origin: None };
     Ok((delta, fences.into_iter().map(upgrade).collect(), is_fenced))
 }
 

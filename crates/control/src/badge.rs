@@ -3,11 +3,13 @@
 //! Node names and the secret do not tell two clusters apart, nor a store from the one that was given up for lost
 //! under its name. Both ends apply the same rule to the same two badges.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::ClusterId;
 use tidewell_model::{Name, NodeId};
 
-use crate::fence::{Fence, Ground};
+use crate::fence::{Fence, Ground, Packed};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Badge {
@@ -20,7 +22,8 @@ pub struct Badge {
     pub(crate) is_empty: bool,
     /// The fences that it knows. One around its own name is here only if it held nothing on that ground when it
     /// heard of it, or has since been cut down to shards that nobody took over.
-    pub(crate) fences: Vec<Fence>,
+    #[serde(skip)]
+    pub(crate) fences: BTreeSet<Fence>,
     /// The ground of its copies. It is not shown, so that no link need be renewed when a copy moves.
     #[serde(skip)]
     pub(crate) held: Vec<Ground>,
@@ -31,7 +34,7 @@ pub struct Badge {
 pub struct Allegiance {
     /// `None` until the control group has published a map.
     pub(crate) cluster: Option<ClusterId>,
-    pub(crate) fences: Vec<Fence>,
+    pub(crate) fences: BTreeSet<Fence>,
     pub(crate) is_fenced: bool,
 }
 
@@ -52,11 +55,12 @@ pub enum Objection {
 
 impl Badge {
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a badge encodes into memory")
+        postcard::to_stdvec(&(self, Packed::of(&self.fences))).expect("a badge encodes into memory")
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, postcard::Error> {
-        postcard::from_bytes(bytes)
+        let (badge, fences): (Self, Packed) = postcard::from_bytes(bytes)?;
+        Ok(Self { fences: fences.unpack(), ..badge })
     }
 
     /// Why the node `me` with this badge and `peer` must not be linked.
@@ -72,11 +76,16 @@ impl Badge {
         fence.map(|fence| Objection::Fenced(fence.store.name.clone()))
     }
 
-    /// Whether `me` must stop for good, on the word of `peer`.
+    /// Whether `me` must stop for good, on the word of `peer`. One that is itself kept out is believed only if
+    /// the heirs that have fenced it were named as lost afterwards.
     pub fn is_fenced_by(&self, me: NodeId, peer: NodeId, theirs: &Self) -> bool {
+        let is_overruled = |fence: &Fence| {
+            let heir = fence.origin.map_or(me, |origin| origin.heir);
+            theirs.fences.range(fence..).any(|later| later.store.id() == heir && !self.fences.contains(later))
+        };
         theirs.is_store
-            && !self.keeps_out(peer, theirs)
             && theirs.fences.iter().any(|fence| self.is_stopped_by(me, fence))
+            && self.fences.iter().filter(|fence| theirs.is_kept_out_by(peer, fence)).all(is_overruled)
     }
 
     /// Whether a fence in this badge names `peer`, which does not show it.
@@ -86,9 +95,7 @@ impl Badge {
 
     /// Whether a link may stay after this badge has changed, without both ends showing theirs again.
     pub fn matches(&self, theirs: &Self) -> bool {
-        theirs.cluster.is_some()
-            && self.cluster == theirs.cluster
-            && self.fences.iter().all(|fence| theirs.fences.contains(fence))
+        theirs.cluster.is_some() && self.cluster == theirs.cluster && self.fences.is_subset(&theirs.fences)
     }
 
     pub fn has_fences(&self) -> bool {
@@ -169,7 +176,7 @@ mod tests {
         let knowing = |stamps: &[u64]| Badge {
             fences: stamps
                 .iter()
-                .map(|&stamp| Fence { cluster, store: store(), stamp, ground: whole_store() })
+                .map(|&stamp| Fence { cluster, store: store(), stamp, ground: whole_store(), origin: None })
                 .collect(),
             ..of(cluster)
         };

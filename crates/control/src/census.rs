@@ -4,7 +4,7 @@
 //! the newest holds all that the others do. Copies may be later still. A controller that has taken both in has a map
 //! which no store's disk is ahead of, and nothing of the lost history can then outrank it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::CONTROL_GROUP;
@@ -23,13 +23,13 @@ pub struct Census {
     pub(crate) map: Delta,
     pub(crate) copies: Copies,
     /// Around the stores that it did without. They hold only once a controller has put them in the map.
-    pub(crate) fences: Vec<Fence>,
+    pub(crate) fences: BTreeSet<Fence>,
     /// The control group's latest generation, and its members.
     pub control: (u64, Vec<NodeId>),
 }
 
 impl Census {
-    pub(crate) fn new(map: &Atlas, copies: Copies, fences: Vec<Fence>) -> Self {
+    pub(crate) fn new(map: &Atlas, copies: Copies, fences: BTreeSet<Fence>) -> Self {
         let held = copies.0.get(&CONTROL_GROUP).map(|copy| (copy.generation, copy.replicas.clone()));
         let control = held.unwrap_or_default().max((map.control_generation(), map.control().to_vec()));
         Self { map: map.since(0), copies, fences, control }

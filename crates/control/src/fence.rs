@@ -1,9 +1,12 @@
 //! The record that the cluster has gone on without a store's copies.
 
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::{CONTROL_GROUP, ClusterId, NodeInfo};
 use tidewell_model::storage::HashRange;
-use tidewell_model::{ShardId, SpaceHash};
+use tidewell_model::{NodeId, ShardId, SpaceHash, UnixMs};
 
 /// What a group governs. Shards split, so their ids would not do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +39,29 @@ pub(crate) struct Fence {
     pub stamp: u64,
     #[serde(default = "whole_store")]
     pub ground: Vec<Ground>,
+    /// `None` in one of 0.2.0 or 0.3.0.
+    #[serde(default)]
+    pub origin: Option<Origin>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    /// By the heir's clock. It only decides which of two heirs that have fenced each other stops.
+    pub at: UnixMs,
+    pub heir: NodeId,
+}
+
+/// The later is the greater.
+impl Ord for Fence {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.origin, self.stamp, &self.store.name).cmp(&(other.origin, other.stamp, &other.store.name))
+    }
+}
+
+impl PartialOrd for Fence {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Fence {
@@ -47,4 +73,31 @@ impl Fence {
 /// The ground of a fence of 0.2.0 or 0.3.0, which named none.
 pub(crate) fn whole_store() -> Vec<Ground> {
     vec![Ground::Control, Ground::Hashes(0, SpaceHash::MAX)]
+}
+
+/// Each heir fences each named store, and all those pairs would outgrow a handshake. So for each set of stores that
+/// were named together, this has the fences around the first, and the stores.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Packed(Vec<(Vec<Fence>, Vec<NodeInfo>)>);
+
+impl Packed {
+    pub fn of(fences: &BTreeSet<Fence>) -> Self {
+        let (fences, mut sets) = (Vec::from_iter(fences), BTreeMap::new());
+        let are_alike = |one: &&Fence, other: &&Fence| {
+            let Fence { cluster, store: _, stamp, ground, origin } = one;
+            (cluster, stamp, ground, origin) == (&other.cluster, &other.stamp, &other.ground, &other.origin)
+        };
+        for alike in fences.chunk_by(are_alike) {
+            let names = Vec::from_iter(alike.iter().map(|it| (&it.store.name, &it.store.address)));
+            let new = || (Vec::new(), alike.iter().map(|it| it.store.clone()).collect());
+            sets.entry(names).or_insert_with(new).0.push(alike[0].clone());
+        }
+        Self(sets.into_values().collect())
+    }
+
+    pub fn unpack(&self) -> BTreeSet<Fence> {
+        let pairs = self.0.iter().flat_map(|(fences, stores)| fences.iter().map(move |it| (it, stores)));
+        let around = |fence: &Fence, store: &NodeInfo| Fence { store: store.clone(), ..fence.clone() };
+        pairs.flat_map(|(fence, stores)| stores.iter().map(move |store| around(fence, store))).collect()
+    }
 }

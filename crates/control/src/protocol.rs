@@ -10,7 +10,7 @@ use tidewell_model::{ApiError, BootId, Message, NodeId, ShardId, SpaceHash};
 
 use crate::atlas::Delta;
 use crate::census::Census;
-use crate::fence::{Fence, Ground};
+use crate::fence::Ground;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToMember {
@@ -84,8 +84,8 @@ pub(crate) enum ToMember {
     Knock,
     /// From an executor that has met a store without one of its fences.
     ShowFences,
-    /// The answer: all that stand.
-    Fences(Vec<Fence>),
+    /// The answer: the stamps of all that stand.
+    Fences(BTreeSet<u64>),
     /// From the store's own foreman: the ground of its copies of shards.
     Held(Vec<Ground>),
     /// Likewise, before it goes on without some stores. The same stamp makes the same fences.

@@ -5,19 +5,20 @@
 //! when it first hears has it from another history. It saves that and stops. Any other takes the fence in and goes on.
 //!
 //! Two kinds of node are not believed. An executor may have outlived a restore, so it only refuses links. A store that
-//! is itself kept out may have made fences in the history that was given up.
+//! is itself kept out may have made fences in the history that was given up. But of two heirs that have fenced each
+//! other, one must stop, and the later fence is the operator's last word.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewell_model::cluster::ClusterId;
-use tidewell_model::{Millis, NodeId};
+use tidewell_model::{Millis, NodeId, UnixMs};
 
 use super::{Member, MemberAction};
 use crate::atlas::GENESIS_VERSION;
 use crate::badge::{Allegiance, Badge};
-use crate::fence::{Fence, Ground};
+use crate::fence::{Fence, Ground, Origin};
 use crate::protocol::ToMember;
 
 const SEEK_EVERY: Millis = 250;
@@ -36,9 +37,13 @@ pub(super) struct Fencing {
     made_for_control: BTreeSet<(NodeId, u64)>,
     /// The stores that were kept out at their last handshake.
     kept_out: BTreeSet<NodeId>,
+    /// For an executor, the stamps that each store has shown it. Only a store that has had a fence can have lost it
+    /// to a restore. Any other may just have been cut off with the named ones.
+    witnesses: BTreeMap<NodeId, BTreeSet<u64>>,
     /// A store has lacked one of this executor's fences since it last heard which of them stand.
     has_doubt: bool,
     seek_at: Millis,
+    wall: UnixMs,
 }
 
 impl Member {
@@ -82,9 +87,13 @@ impl Member {
         }
         self.cluster_of_copies = cluster;
         self.atlas.is_fenced |= is_fenced;
-        self.atlas.fences.retain(|known| !fences.contains(known));
-        self.atlas.fences.splice(..0, fences);
+        self.atlas.fences.extend(fences);
         self.shown_badge = self.badge();
+    }
+
+    /// For the fences that it makes.
+    pub fn note_wall_time(&mut self, wall: UnixMs) {
+        self.fencing.wall = wall;
     }
 
     /// Then it must not be started.
@@ -95,24 +104,31 @@ impl Member {
     /// A node has shown its badge, whether or not the link was then refused.
     pub fn shown(&mut self, peer: NodeId, theirs: &Badge) {
         let (me, ours) = (self.info.id(), self.badge());
-        self.fencing.has_doubt |= theirs.is_store && ours.fences.iter().any(|it| !theirs.fences.contains(it));
-        if self.atlas.is_fenced {
+        self.fencing.has_doubt |= theirs.is_store && !ours.fences.is_subset(&theirs.fences);
+        if self.atlas.is_fenced || ours.is_fenced_by(me, peer, theirs) {
             self.stay_fenced(&theirs.fences);
         } else if ours.keeps_out(peer, theirs) {
             self.fencing.kept_out.insert(peer);
             // Or two stores that were named on different ground would keep each other out for good.
             let is_harmless =
                 |it: &&Fence| theirs.is_store && it.store.id() == me && !it.covers_any(&ours.held);
-            self.hear_of_fences(&Vec::from_iter(theirs.fences.iter().filter(is_harmless).cloned()));
+            self.hear_of_fences(&theirs.fences.iter().filter(is_harmless).cloned().collect());
         } else if theirs.is_store {
             self.fencing.kept_out.remove(&peer);
             let own = theirs.fences.iter().filter(|fence| fence.store.id() == peer);
             self.fencing.harmless.extend(own.map(|fence| (peer, fence.stamp)));
+            if !self.info.role.stores() && theirs.has_fences() {
+                self.fencing
+                    .witnesses
+                    .entry(peer)
+                    .or_default()
+                    .extend(theirs.fences.iter().map(|it| it.stamp));
+            }
             self.hear_of_fences(&theirs.fences);
         }
     }
 
-    pub(super) fn hear_of_fences(&mut self, fences: &[Fence]) {
+    pub(super) fn hear_of_fences(&mut self, fences: &BTreeSet<Fence>) {
         if fences.iter().all(|fence| self.atlas.fences.contains(fence)) {
             return;
         }
@@ -128,7 +144,7 @@ impl Member {
         {
             if !self.atlas.fences.contains(fence) {
                 tracing::info!(store = %fence.store.name, "a store that was named as lost is fenced");
-                self.atlas.fences.push(fence.clone());
+                self.atlas.fences.insert(fence.clone());
             }
         }
         if self.atlas.fences.len() > known {
@@ -138,7 +154,7 @@ impl Member {
     }
 
     /// It keeps all fences that name it, since a salvage lifts only those.
-    fn stay_fenced(&mut self, fences: &[Fence]) {
+    fn stay_fenced(&mut self, fences: &BTreeSet<Fence>) {
         let (me, badge) = (self.info.id(), self.badge());
         let is_new = |fence: &&Fence| badge.is_kept_out_by(me, fence) && !self.atlas.fences.contains(fence);
         let new = Vec::from_iter(fences.iter().filter(is_new).cloned());
@@ -164,13 +180,17 @@ impl Member {
     }
 
     pub(super) fn make_fences(&mut self, stamp: u64, lost: &[(NodeId, Ground)]) {
+        let me = self.info.id();
+        if self.atlas.fences.iter().any(|it| it.stamp == stamp && it.origin.is_some_and(|it| it.heir == me)) {
+            return;
+        }
         let from_control = lost.iter().filter(|(_, ground)| *ground == Ground::Control);
         self.fencing.made_for_control.extend(from_control.map(|&(store, _)| (store, stamp)));
         self.hear_of_fences(&self.draw_fences(stamp, lost.iter().copied()));
     }
 
     /// For a census that lacks these stores. A second fence for one loss would come later, and might undo a salvage.
-    pub(super) fn fences_for_census(&mut self, mut missing: BTreeSet<NodeId>) -> Vec<Fence> {
+    pub(super) fn fences_for_census(&mut self, mut missing: BTreeSet<NodeId>) -> BTreeSet<Fence> {
         for (store, _) in self.fencing.made_for_control.difference(&self.fencing.harmless) {
             missing.remove(store);
         }
@@ -179,12 +199,13 @@ impl Member {
     }
 
     /// One for each store among the nodes.
-    fn draw_fences(&self, stamp: u64, lost: impl Iterator<Item = (NodeId, Ground)>) -> Vec<Fence> {
+    fn draw_fences(&self, stamp: u64, lost: impl Iterator<Item = (NodeId, Ground)>) -> BTreeSet<Fence> {
         let (cluster, mut grounds) = (self.atlas.cluster().unwrap_or_default(), BTreeMap::<_, Vec<_>>::new());
         lost.for_each(|(node, ground)| grounds.entry(node).or_default().push(ground));
+        let origin = Some(Origin { at: self.fencing.wall, heir: self.info.id() });
         let draw = |(node, ground)| {
             let store = self.atlas.node(node).filter(|info| info.role.stores())?.clone();
-            Some(Fence { cluster, store, stamp, ground })
+            Some(Fence { cluster, store, stamp, ground, origin })
         };
         grounds.into_iter().filter_map(draw).collect()
     }
@@ -217,14 +238,17 @@ impl Member {
         }
     }
 
-    /// A restore may have undone an executor's fence, so it asks the stores that it does not keep out.
+    /// A restore may have undone an executor's fence, so it asks the witnesses that it does not keep out.
     fn doubt_fences(&mut self, now: Millis) {
         if self.fencing.has_doubt && self.has_map() {
             self.fencing.seek_at = now + SEEK_EVERY;
-            let others = self.atlas.stores().filter(|store| !self.fencing.kept_out.contains(store));
-            match others.choose(&mut self.rng) {
-                Some(store) => self.send(store, ToMember::ShowFences),
-                None => self.keep_fences(&[]),
+            let Fencing { kept_out, witnesses, .. } = &self.fencing;
+            let others = || self.atlas.stores().filter(|store| !kept_out.contains(store));
+            if others().next().is_none() {
+                self.drop_fences(|_| true);
+            } else if let Some(store) = others().filter(|it| witnesses.contains_key(it)).choose(&mut self.rng)
+            {
+                self.send(store, ToMember::ShowFences);
             }
         }
     }
@@ -232,13 +256,18 @@ impl Member {
     /// Only a store that a controller has admitted has met all that a running cluster knows.
     pub(super) fn show_fences(&mut self, executor: NodeId) {
         if self.has_current_map() {
-            self.send(executor, ToMember::Fences(self.atlas.fences.clone()));
+            self.send(executor, ToMember::Fences(self.atlas.fences.iter().map(|it| it.stamp).collect()));
         }
     }
 
-    pub(super) fn keep_fences(&mut self, standing: &[Fence]) {
+    pub(super) fn keep_fences(&mut self, store: NodeId, standing: &BTreeSet<u64>) {
+        let undone = self.fencing.witnesses.get(&store).map(|shown| shown - standing).unwrap_or_default();
+        self.drop_fences(|fence| undone.contains(&fence.stamp));
+    }
+
+    fn drop_fences(&mut self, is_undone: impl Fn(&Fence) -> bool) {
         self.fencing.has_doubt = false;
-        for fence in self.atlas.fences.extract_if(.., |fence| !standing.contains(fence)) {
+        for fence in self.atlas.fences.extract_if(.., is_undone) {
             tracing::info!(store = %fence.store.name, "dropping a fence that the stores do not know");
         }
         self.show_badge();

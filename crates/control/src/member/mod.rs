@@ -244,7 +244,7 @@ impl Member {
             ToMember::AskInstead(_) => {}
             ToMember::Knock => {}
             ToMember::ShowFences => self.show_fences(from),
-            ToMember::Fences(standing) => self.keep_fences(&standing),
+            ToMember::Fences(standing) => self.keep_fences(from, &standing),
             ToMember::Held(ground) => self.note_held(ground),
             // Without a map it could neither draw nor save one.
             ToMember::Fence { .. } if !self.has_map() => {}

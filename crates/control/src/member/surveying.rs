@@ -158,7 +158,7 @@ mod tests {
         let (mut member, refusal) = (surveying(1), Err(ErrorCode::Unavailable));
         member.ask(2 * OVER, 2, recover());
         assert_eq!(conclusion(&mut member, 2 * OVER), (vec![(1, refusal), (2, refusal)], 0));
-        assert_eq!(member.atlas.fences, []);
+        assert!(member.atlas.fences.is_empty());
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use tidewell_control::{Activity, Member, MemberAction};
 use tidewell_model::cluster::{MapChange, NodeInfo, Question};
-use tidewell_model::{BootId, Millis, NodeId};
+use tidewell_model::{BootId, Millis, NodeId, Now};
 use tokio::sync::mpsc;
 
 use self::inbox::{Asker, Input, Membership};
@@ -87,7 +87,8 @@ impl MembershipTask {
                 input = self.inbox.recv() => input,
                 _ = ticks.tick() => None,
             };
-            let now = clock.now().mono;
+            let Now { mono: now, wall, .. } = clock.now();
+            self.member.note_wall_time(wall);
             match input {
                 Some(Input::Message(from, bytes)) => self.member.receive(now, from, &bytes),
                 Some(Input::Seed(index, Ok(node))) => self.member.seed_found(index, node),

@@ -32,6 +32,7 @@ fn tell(member: &mut Member, message: &ToMember) {
 fn heir(name: &str, stamp: u64, lost: &[&str], ground: Ground) -> Member {
     let (mut heir, lost) =
         (holding(name, &[ground]), lost.iter().map(|it| (store(it).id(), ground)).collect());
+    heir.note_wall_time(stamp as UnixMs);
     tell(&mut heir, &ToMember::Fence { stamp, lost, once_saved: ToForeman::Fenced(stamp) });
     heir
 }
@@ -101,6 +102,54 @@ fn an_heir_that_was_itself_given_up_stops_nobody() {
     assert!(first.is_fenced() && meet(&mut second, &mut named));
 }
 
+#[test]
+fn of_two_heirs_that_have_fenced_each_other_the_earlier_stops() {
+    for (early, late) in [("a", "b"), ("b", "a")] {
+        let [mut first, mut second] = [(early, late, 1), (late, early, 2)].map(|(name, other, at)| {
+            let mut heir = holding(name, &[LOW]);
+            heir.note_wall_time(at);
+            heir.make_fences(store(name).id().0, &[other, "c"].map(|it| (store(it).id(), LOW)));
+            heir
+        });
+        assert!(!meet(&mut first, &mut second));
+        assert_eq!([first.is_fenced(), second.is_fenced()], [true, false]);
+    }
+}
+
+#[test]
+fn a_fast_clock_gives_an_heir_that_was_given_up_no_say_over_another_heirs_stores() {
+    let (mut given_up, mut named) = (heir("a", 9, &["b"], LOW), emptied("b"));
+    assert!(meet(&mut heir("c", 2, &["a", "b"], LOW), &mut named));
+    named.note_held(vec![LOW]);
+    assert!(!meet(&mut given_up, &mut named) && !named.is_fenced());
+}
+
+#[test]
+fn a_repeated_request_makes_no_second_fence() {
+    let mut heir = heir("a", 1, &["b"], LOW);
+    heir.note_wall_time(2);
+    heir.make_fences(1, &[(store("b").id(), LOW)]);
+    assert_eq!(heir.atlas.fences.len(), 1);
+}
+
+/// A handshake takes 1 MiB.
+#[test]
+fn a_badge_stays_small_when_many_heirs_have_each_fenced_many_stores() {
+    let one = heir("a", 1, &["b"], LOW).atlas.fences.pop_first().unwrap();
+    let fence = |stamp: u64, named: u64| Fence {
+        store: store(&format!("store-{named}")),
+        stamp,
+        ground: vec![Ground::Hashes(stamp, u64::MAX - u64::from((stamp, named) == (7, 7)))],
+        ..one.clone()
+    };
+    let fences = (0..200).flat_map(|stamp| (0..200).map(move |named| (stamp, named)));
+    let badge =
+        Badge { fences: fences.map(|(stamp, named)| fence(stamp, named)).collect(), ..Badge::default() };
+    let bytes = badge.to_bytes();
+    assert!(bytes.len() < 64 << 10, "{}", bytes.len());
+    assert!(Badge::from_bytes(&bytes).unwrap() == badge);
+}
+
 /// Both takeovers begin the same generation, so only the stamp tells their histories apart.
 #[test]
 fn an_heir_from_a_snapshot_stops_a_store_that_has_followed_its_first_takeover() {
@@ -117,7 +166,7 @@ fn a_fence_in_the_map_stops_a_store_that_another_controller_has_admitted() {
         if is_admitted {
             admit(&mut named);
         }
-        let fence = heir("a", 1, &["b"], Ground::Control).atlas.fences.remove(0);
+        let fence = heir("a", 1, &["b"], Ground::Control).atlas.fences.pop_first().unwrap();
         named.learn(Some(Delta { since: 1, entries: vec![(2, Entry::Fence(fence))] }));
         assert_eq!((named.is_fenced(), named.badge().has_fences()), (is_admitted, !is_admitted));
     }
@@ -153,6 +202,23 @@ fn an_executor_refuses_a_named_store_until_an_admitted_one_lacks_the_fence() {
             pass_on(&mut survivor, &mut executor);
         }
         assert_eq!(meet(&mut executor, &mut named), is_restored && is_admitted);
+    }
+}
+
+#[test]
+fn an_executor_keeps_its_fence_against_a_store_that_has_never_heard_of_it() {
+    let mut executor = Member::new(NodeInfo { role: Role::Executor, ..store("x") }, 0, map(), false, 1);
+    let (mut named, mut cut_off) = (holding("b", &[LOW]), holding("c", &[HIGH]));
+    admit(&mut cut_off);
+    assert!(meet(&mut heir("a", 1, &["b"], LOW), &mut executor));
+    // It has witnessed another.
+    cut_off.make_fences(2, &[(store("b").id(), HIGH)]);
+    assert!(meet(&mut cut_off, &mut named));
+    for round in 0..40 {
+        assert!(meet(&mut executor, &mut cut_off) && !meet(&mut executor, &mut named));
+        executor.tick(round * SEEK_EVERY, Activity::default);
+        pass_on(&mut executor, &mut cut_off);
+        pass_on(&mut cut_off, &mut executor);
     }
 }
 

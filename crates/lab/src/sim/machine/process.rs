@@ -105,7 +105,9 @@ impl Process {
             batch.drain(..).for_each(|input| self.take_in(input));
             self.pass_on_questions();
             self.end_dialling();
-            self.member.tick(self.port.now().mono, || self.duty.activity());
+            let now = self.port.now();
+            self.member.note_wall_time(now.wall);
+            self.member.tick(now.mono, || self.duty.activity());
             self.member.take_actions().into_iter().for_each(|action| self.act(action));
             if self.port.conditions().retired {
                 return tracing::info!("retired");
