@@ -19,14 +19,8 @@ build:
 dist: build node_modules
 	scripts/package target/release
 
-# Every step uses the dev profile and the whole workspace, so RocksDB is compiled only once.
-# A run that fails ends with the messages of its failed tests, which would otherwise lie far above.
-test: test-packages lint
-	mkdir -p target
-	cargo test --workspace --locked --no-fail-fast 2>&1 | tee target/test.log || \
-		{ grep -E -A 6 "^thread '.*panicked at|^Error: " target/test.log | cut -c 1-400; exit 1; }
-	examples/run target/debug/tidewell
-	npm test
+test: test-packages
+	scripts/test
 
 lint: node_modules
 	cargo fmt --all --check

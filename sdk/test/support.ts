@@ -27,10 +27,14 @@ export function scratchFolder(): string {
   return mkdtempSync(join(scratch, "folder-"));
 }
 
+/** The stores of `crates/cli/tests/stored` dial their former addresses there. */
+const STORED_BLOCK = 18_600;
+
 /** The first of 100 ports. As in the Rust tests, a block belongs to whoever holds its first UDP port. */
 export async function reservePorts(): Promise<number> {
   for (;;) {
     const first = 10_000 + 100 * Math.floor(Math.random() * 220);
+    if (first === STORED_BLOCK) continue;
     const claim = createSocket("udp4").bind(first, "127.0.0.1").unref();
     if (await once(claim, "listening").catch(() => false)) return first;
     claim.close();

@@ -20,7 +20,7 @@ const ONCE_FAILED: &[u64] = &[
 const ONCE_FAILED_STRAINED: &[u64] = &[2, 22, 30, 31, 54, 69, 74, 79, 82, 113];
 
 fn run_all(seeds: impl Iterator<Item = u64>, run: fn(u64) -> anyhow::Result<Passed>) -> Summary {
-    let threads = std::thread::available_parallelism().unwrap().min(4.try_into().unwrap());
+    let threads = std::thread::available_parallelism().unwrap();
     let summary =
         Batch { threads, timeout: Duration::from_secs(600), fail_fast: false }.run(seeds.collect(), run);
     assert!(summary.failed.is_empty(), "{summary}");
