@@ -112,7 +112,9 @@ fn a_trigger_that_mends_a_stale_total_keeps_up_with_handlers() {
 #[test]
 fn a_trigger_that_mends_a_stale_total_keeps_up_with_direct_writes() {
     mends_under_eight_clients("ctx.get('@p/sum')", |space, client, round| {
-        space.put(&format!("cart/item/{client}"), round);
+        // Writers do not wait for their triggers, so on a slow machine they are told to slow down.
+        let put = || space.send(&format!("PUT docs/cart/item/{client}"), round);
+        eventually("room for a write", || Some(put()).filter(|reply| reply.status != 429)).is(200);
     });
 }
 
