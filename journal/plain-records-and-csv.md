@@ -20,6 +20,9 @@ Two files can still give one column different types, if only one has a leading z
 A small table was saved again in 74 ways. Four results changed the design: a Unicode minus and no-break spaces between thousands made text of a column, `1,234.50` was
 refused though it has one reading, and one `#DIV/0!` made text of a column without a word. Dates, currencies, `(7.25)` and a row of totals are left as they are written.
 
+A second model's review found three files that were imported wrongly without an error. `1, "Ann"` kept its quotes. The second header of two joined files became a document.
+And pandas' `0,Ann,ID` was taken for the header, as it was wider than `,name,state` and seemed to name the id. It also suspected long integers, but programs read those as `BigInt`s.
+
 ## The library
 
 The `csv` crate and its parser, `csv-core`, accept any quotes. One stray quote in the last column swallows all later rows, and the row still has the right width.

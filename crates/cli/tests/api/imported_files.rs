@@ -61,6 +61,7 @@ fn a_table_gives_the_same_however_it_was_saved() {
         "id,name,price\n1,é 5\" nail,\"1,234.50\"",
         "id;name;price\n1;é 5\" nail;1\u{a0}234,50",
         "id, name, price\n1, é 5\" nail, 1234.50\n",
+        "\"id\", \"name\", \"price\"\n1, \"é 5\"\" nail\", \"1,234.50\"\n",
     ] {
         assert_eq!(imported(file, ""), [r#"1={"id":1,"name":"é 5\" nail","price":1234.50}"#], "{file}");
     }
@@ -72,6 +73,8 @@ fn a_file_that_is_wrong_or_ambiguous_names_the_line_and_writes_nothing() {
     let shell = Shell::new();
     for (file, options, words) in [
         ("sku;n\n1;2", "", r#"line 1: there is no field "id" among ["sku", "n"]"#),
+        (",name,state\n0,Ann,ID\n1,Bob,TX", "", "there is no field \"id\""),
+        ("id,a\n1,2\n\u{feff}id,a\n3,4", "", "line 3: the header comes again"),
         ("id,a,a\n1,2,3", "", "line 1: two columns"),
         ("id,a\n1,2", " --text b", "line 1: --text names"),
         ("id,a\r\n1,\"x\r\ny\"\r\n\r\n2", "", "line 5: the row has 1 cells"),

@@ -25,6 +25,9 @@ pub(super) fn read(text: &str, shape: &Shape, records: &mut Records<'_>) -> Resu
     let mut guesses = vec![Guess::default(); names.len()];
     for row in body() {
         let Row { line, cells } = row?;
+        // As after `cat a.csv b.csv`. It would become a document, and make text of every column.
+        let is_header = cells.iter().map(|cell| cell.trim()).eq(names.iter().copied());
+        ensure!(!is_header, "line {line}: the header comes again; remove it");
         check_width(&cells, &names).map_err(|cause| anyhow!("line {line}: {cause}"))?;
         guesses.iter_mut().zip(&cells).for_each(|(guess, cell)| guess.see(cell, line));
     }
@@ -69,7 +72,11 @@ pub(super) fn read(text: &str, shape: &Shape, records: &mut Records<'_>) -> Resu
 
 /// The header is the first row that names the id's column, with whichever delimiter shows that. Gives that column too.
 fn find_header<'a>(text: &'a str, shape: &Shape) -> Result<(u8, Row<'a>, usize)> {
-    let start = |delimiter| rows(text, delimiter).take(ROWS_TO_THE_HEADER).map_while(Result::ok);
+    // A numbered row is wider than a header that leaves the numbers without a name, and `ID` may be among its values.
+    let is_numbered = |row: &Row<'_>| row.line > 1 && row.cells[0].parse::<u64>().is_ok();
+    let start = |delimiter| {
+        rows(text, delimiter).take(ROWS_TO_THE_HEADER).map_while(Result::ok).filter(|row| !is_numbered(row))
+    };
     let find = |delimiter| {
         // Only narrower rows are passed over, so no record is.
         let mut widest = 0;
