@@ -44,8 +44,8 @@ A whole restore undoes the deletions after its backup, so their tenants' tokens 
 
 ## Names that were deleted before
 
-They stay tenant 0, and keep the time of their deletion and their records of early tokens, which are now only read. A token that is far ahead and was never shown
-used to be refused and recorded. It now passes, as it always did for a holder who waited for its `iat`. Deleting the name again ends that.
+They stay tenant 0, and keep the time of their deletion and their records of early tokens. At first a token that was far ahead and had never been shown
+was let pass, since its holder could always wait for its `iat`. But the upgrade then let in a former tenant's token that 0.3.0 refused, so it is refused and recorded as before.
 
 ## Checks
 

@@ -19,7 +19,7 @@ export interface Channel {
   present(id: number, token: string): void;
   /** Makes the node show that it lives. */
   probe(id: number, token: string): void;
-  watch(id: number, subject: string): void;
+  watch(id: number, subject: { fields: string }): void;
   reach(id: number, seq: number): void;
   cancel(id: number): void;
 }
@@ -124,7 +124,7 @@ function channelOver(socket: InstanceType<WebSocketClass>, hearer: Hearer): Chan
   return {
     present: (id, token) => send({ id, token, parts: true }),
     probe: (id, token) => send({ id, token }),
-    watch: (id, subject) => socket.send(`{"id":${id},"watch":${subject}}`),
+    watch: (id, subject) => socket.send(`{"id":${id},${subject.fields}}`),
     reach: (id, reach) => send({ id, reach }),
     cancel: (id) => send({ id, cancel: true }),
   };

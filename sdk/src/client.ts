@@ -23,7 +23,7 @@ export interface ClientOptions {
   url: string | readonly string[];
   space: string;
   token: TokenSource;
-  /** With the admin token, the only tenant that it writes to. The default is the one at its first request. */
+  /** With the admin token, the only tenant that it writes to. The default is the one at its first request or watch. */
   tenant?: number;
   /** How long a call keeps trying. The default is 30 s. */
   timeoutMs?: number;
@@ -73,8 +73,9 @@ export class Client {
     this.space = checkedName(options.space);
     this.#timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
     this.#carrier = new Carrier(this.space, fetch, options.fetch ? undefined : Socket);
-    this.#transport = new Transport(nodes, tokens, this.#carrier, new Tenants(this.space, options.tenant));
-    this.#live = new Live(nodes, tokens, { fetch, Socket }, this.#timeoutMs);
+    const tenants = new Tenants(this.space, options.tenant);
+    this.#transport = new Transport(nodes, tokens, this.#carrier, tenants);
+    this.#live = new Live(nodes, tokens, tenants, { fetch, Socket }, this.#timeoutMs);
     this.#optimism = new Optimism(this.#transport, this.#live);
   }
 

@@ -10,8 +10,9 @@ import { TidewellError } from "./errors.js";
 import type { Nodes } from "./nodes.js";
 import { Rebuffs } from "./rebuffs.js";
 import { refusal } from "./refusal.js";
+import type { Tenants } from "./tenants.js";
 import { after, backoffMs } from "./timing.js";
-import type { Token, Tokens } from "./tokens.js";
+import { type Token, type Tokens, tenantOf } from "./tokens.js";
 import type { Watch } from "./watch.js";
 
 const CONNECT_MS = 7000;
@@ -75,6 +76,7 @@ export class Live {
   constructor(
     private readonly nodes: Nodes,
     private readonly tokens: Tokens,
+    private readonly tenants: Tenants,
     private readonly network: Network,
     private readonly tokenPatienceMs: number,
   ) {
@@ -195,7 +197,7 @@ export class Live {
     this.#watches.get(watch)?.stopWaiting?.();
     this.#watches.set(watch, { id });
     link.sent.set(id, watch);
-    link.channel?.watch(id, watch.text);
+    link.channel?.watch(id, watch);
   }
 
   #receive(link: Link, message: Untyped): void {
@@ -216,6 +218,11 @@ export class Live {
       if (!watch.isLive) link.progressedAt = Date.now();
       this.#rebuffs = undefined;
       if (message.seq > this.newestSeq || watch.isAheadOf(message)) this.newestSeq = message.seq;
+      if (watch.tenant === undefined) {
+        const { tenant = 0 } = message;
+        watch.tenant = tenant;
+        if (tenantOf(link.token ?? "") === undefined) this.tenants.keepOwn(tenant);
+      }
       watch.receive(message);
     } else {
       this.#wasStale = true;

@@ -27,7 +27,7 @@ const STREAMING_CLIENTS_IN_A_PAGE = 2;
 const streaming = new Map<string, Set<Streams>>();
 
 interface Entry {
-  subject: string;
+  subject: { fields: string };
   /** The request whose messages count. */
   request?: Stop;
   /** Of its last update in that request. */
@@ -64,7 +64,7 @@ export class Streams implements Channel {
     this.isUp().then((isUp) => isUp && this.hearer.onMessage(), this.hearer.onFailure);
   }
 
-  watch(id: number, subject: string): void {
+  watch(id: number, subject: { fields: string }): void {
     this.#watches.set(id, { subject });
     this.#tidyIn(0);
   }
@@ -145,7 +145,7 @@ export class Streams implements Channel {
     for (const [id, entry] of this.#watches) {
       if (this.#first && entry.request === this.#first) continue;
       this.#watches.set(id, { subject: entry.subject, request });
-      messages.push(`{"id":${id},"watch":${entry.subject}}`);
+      messages.push(`{"id":${id},${entry.subject.fields}}`);
     }
     this.#exchange(request, `[${messages}]`).catch(
       (error) => request.isStopped || this.hearer.onFailure(error),

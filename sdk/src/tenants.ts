@@ -14,7 +14,11 @@ export class Tenants {
     private readonly own?: string,
     tenant?: number,
   ) {
-    if (own !== undefined && tenant !== undefined) this.keep(own, checkedTenant(tenant));
+    if (tenant !== undefined) this.keepOwn(checkedTenant(tenant));
+  }
+
+  keepOwn(tenant: number): void {
+    if (this.own !== undefined) this.keep(this.own, tenant);
   }
 
   /** The space whose tenant must be learnt before this request can go. */

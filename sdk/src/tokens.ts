@@ -36,16 +36,6 @@ export class Tokens {
     return current.token;
   }
 
-  async areTheAdmins(): Promise<boolean> {
-    const { text } = await this.get();
-    try {
-      return claimsOf(text).admin === true;
-    } catch {
-      // A node will say what is wrong with it.
-      return false;
-    }
-  }
-
   /** Forgets a token that a node has refused. Says whether another can be had. */
   discard(text: string): boolean {
     if (this.#current?.text === text) this.#current = undefined;
@@ -58,7 +48,18 @@ export class Tokens {
   }
 }
 
-function claimsOf(token: string): { exp?: number; admin?: boolean } {
+/** `undefined` for the admin's, which serves every tenant. */
+export function tenantOf(token: string): number | undefined {
+  try {
+    const claims = claimsOf(token);
+    return claims.admin === true ? undefined : (claims.tidewell_tenant ?? 0);
+  } catch {
+    // A node will say what is wrong with it.
+    return 0;
+  }
+}
+
+function claimsOf(token: string): { exp?: number; admin?: boolean; tidewell_tenant?: number } {
   try {
     return { ...JSON.parse(decode(token.split(".")[1] ?? "")) };
   } catch (cause) {

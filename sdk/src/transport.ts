@@ -15,7 +15,7 @@ import { refusal } from "./refusal.js";
 import { RetryBudget } from "./retries.js";
 import { statusOf, type Tenants } from "./tenants.js";
 import { after, backoffMs, Stop, sleep, within } from "./timing.js";
-import type { Tokens } from "./tokens.js";
+import { type Tokens, tenantOf } from "./tokens.js";
 import { type Place, placeForUpload } from "./uploads.js";
 
 export interface CallOptions {
@@ -42,8 +42,8 @@ const MOST_OPEN_KEYS = 100_000;
 
 export class Transport {
   readonly #retries = new RetryBudget();
-  /** The keys of calls that ended with their outcome unknown, oldest first. */
-  readonly #openKeys = new Set<string>();
+  /** The keys of calls that ended with their outcome unknown, oldest first, each with its trail's token. */
+  readonly #openKeys = new Map<string, string | undefined>();
   #underWay = 0;
 
   constructor(
@@ -58,7 +58,7 @@ export class Transport {
     checkKey(request);
     if (signal?.aborted) throw reasonOf(signal);
     const { key } = request;
-    const trail: Trail = { unanswered: false };
+    const trail: Trail = { unanswered: false, token: key && this.#openKeys.get(key) };
     const outer = new Stop();
     const abort = () => outer.stop(reasonOf(signal));
     signal?.addEventListener("abort", abort);
@@ -88,11 +88,11 @@ export class Transport {
     }
   }
 
-  #note(key: string, { unanswered }: Trail): void {
+  #note(key: string, { unanswered, token }: Trail): void {
     this.#openKeys.delete(key);
-    if (unanswered) this.#openKeys.add(key);
+    if (unanswered) this.#openKeys.set(key, token);
     if (this.#openKeys.size <= MOST_OPEN_KEYS) return;
-    const [oldest = key] = this.#openKeys;
+    const [oldest = key] = this.#openKeys.keys();
     this.#openKeys.delete(oldest);
   }
 
@@ -126,14 +126,14 @@ export class Transport {
 
   async #learnTenant(space: string, trail: Trail, deadline: number, stop: Stop): Promise<void> {
     const ask = async (stop: Stop) => (await this.#repeat(statusOf(space), trail, deadline, stop)).tenant;
-    if (await this.tokens.areTheAdmins()) await this.tenants.learn(space, stop, ask);
+    if (tenantOf((await this.tokens.get()).text) === undefined) await this.tenants.learn(space, stop, ask);
     else this.tenants.keep(space, 0);
   }
 
   async #repeat(request: Request, trail: Trail, deadline: number, stop: Stop): Promise<Untyped> {
     const space = this.tenants.unknownFor(request);
     if (space) await this.#learnTenant(space, trail, deadline, stop);
-    const tenant = this.tenants.of(request);
+    const named = this.tenants.of(request);
     if (request.after) await request.after;
     let attemptMs = FIRST_ATTEMPT_MS;
     let rebuffs: Rebuffs | undefined;
@@ -146,8 +146,12 @@ export class Transport {
       // A stop may have come during that `await`, and the caller was then told that nothing was sent.
       stop.throwIfStopped();
       const url = place?.url ?? this.nodes.current;
-      const wasUnanswered = trail.unanswered;
+      const { unanswered: wasUnanswered, token: firstToken } = trail;
+      if (request.key !== undefined) trail.token ??= token;
       const patienceMs = attemptMs + (request.waitMs ?? 0);
+      // A renewed token may be the next tenant's.
+      const tenant =
+        named ?? (trail.token && trail.token !== token ? changedTenant(trail.token, token) : undefined);
       const attempt = { url, token, tenant, patienceMs, deadline, onSent };
       const answer = await this.carrier.attempt(request, attempt, stop).catch((error) => {
         if (isTimeout(error)) attemptMs *= 2;
@@ -161,7 +165,7 @@ export class Transport {
       }
       if (answer && !leavesOpen(answer)) {
         this.#retries.onAnswer();
-        trail.unanswered = wasUnanswered;
+        [trail.unanswered, trail.token] = [wasUnanswered, firstToken];
         if (answer.status !== 401) throw refusal(answer.status, answer.body?.error);
         rebuffs ??= new Rebuffs(this.nodes, this.tokens);
         // A token that grew old in a queue or on a slow link says nothing of the next.
@@ -195,7 +199,14 @@ interface Turn {
 /** What the attempts so far have left open. */
 interface Trail {
   unanswered: boolean;
+  /** Of a write's first attempt that got no final answer. */
+  token: string | undefined;
   failure?: unknown;
+}
+
+/** The first token's tenant, if the second has another. */
+function changedTenant(first: string, second: string): number | undefined {
+  return tenantOf(first) === tenantOf(second) ? undefined : tenantOf(first);
 }
 
 function checkKey({ key }: Request): void {

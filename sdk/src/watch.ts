@@ -42,6 +42,8 @@ const MOST_IDLE_EDITS = 16;
 export class Watch {
   /** What is watched, as JSON. */
   readonly text: string;
+  /** That of its first state. It goes on with no other. */
+  tenant: number | undefined;
   /** Set while it is being watched. Asks the node for an update at this seq or later. */
   ask: ((seq: number) => void) | undefined;
   /** Like `onCurrent`, but it makes the watch ask for nothing. */
@@ -66,6 +68,11 @@ export class Watch {
   ) {
     this.text = stringify({ space, ...subject });
     this.#subject = parse(this.text);
+  }
+
+  /** Of the message that begins it. */
+  get fields(): string {
+    return `"watch":${this.text},"tenant":${this.tenant ?? null}`;
   }
 
   get isLive(): boolean {

@@ -3,7 +3,7 @@ import { after, before, test } from "node:test";
 import { UnsecuredJWT } from "jose";
 import { Client } from "tidewell";
 import { Admin, signToken } from "tidewell/server";
-import { Cluster } from "./support.js";
+import { Cluster, eventually } from "./support.js";
 
 let cluster: Cluster;
 before(async () => {
@@ -81,4 +81,45 @@ test("first calls share one question for the tenant, and another asks if the ask
   const stopped = assert.rejects(client.put("a", 1, { signal: controller.signal }), { name: "AbortError" });
   await Promise.all([stopped, client.put("b", 1), client.put("c", 1)]);
   assert.deepEqual(sent, ["GET null", "GET null", "POST 7", "POST 7"]);
+});
+
+test("a lost write does not follow its renewed token to the next tenant, but a new one does", async () => {
+  const [signingKey, space] = [await cluster.command("token", "--signing-key"), "renewed"];
+  let [tenant, isLosing] = [0, true];
+  const controller = new AbortController();
+  const client = cluster.client(space, {
+    token: () => signToken({ signingKey, space, tenant, user: "ada", can: ["write"] }),
+    async fetch(url, init) {
+      if (!isLosing) return fetch(url, init);
+      isLosing = false;
+      const isSecond = tenant > 0;
+      tenant = await newAdmin().deleteSpace(space);
+      throw isSecond ? controller.abort() : new Error("the link broke");
+    },
+  });
+  const lost = await client.put("doc", 1).catch((error) => error);
+  isLosing = true;
+  const { key } = await client.put("doc", 2, { signal: controller.signal }).catch((error) => error);
+  const repeated = await client.put("doc", 2, { key }).catch((error) => error);
+  assert.deepEqual([lost.cause?.code, repeated.cause?.code], ["wrong_tenant", "wrong_tenant"]);
+  assert.equal(await cluster.client(space).get("doc"), undefined);
+  tenant = await newAdmin().deleteSpace(space);
+  await client.put("doc", 3);
+});
+
+test("an admin's watches end with their tenant, and its client then writes to no other", async (t) => {
+  for (const options of [{}, { WebSocket: undefined }]) {
+    const client = cluster.client("watched", options);
+    t.after(() => client.close());
+    await cluster.client("watched").put("doc", "former");
+    const seen: unknown[] = [];
+    const onError = (error: Error) => seen.push(error.name);
+    client.watch({ ids: ["doc"] }, (snapshot) => seen.push(snapshot.get("doc")), { onError });
+    await eventually("the first state", () => seen.length > 0);
+    await newAdmin().deleteSpace("watched");
+    await cluster.client("watched").put("doc", "next");
+    await eventually("the end", () => seen.length > 1);
+    assert.deepEqual(seen, ["former", "RequestError"]);
+    await assert.rejects(client.put("copy", seen[0]), WRONG);
+  }
 });

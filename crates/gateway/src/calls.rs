@@ -17,7 +17,7 @@ use tidewell_model::message::{CallId, Issued};
 use tidewell_model::request::{Docs, Refusal, Request, Response, Selection};
 use tidewell_model::routing::Route;
 use tidewell_model::time::TICK;
-use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, Text};
+use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, Seq, Tenant, Text};
 use tokio::sync::{Notify, oneshot};
 
 use crate::roll_call::RollCall;
@@ -94,10 +94,18 @@ impl Calls {
         self.call(Call::to_space(space, request, issued), self.deadline())
     }
 
-    /// Watchers share what they are shown, so each one's tenant is checked apart, once the first update is in hand.
+    /// The space's tenant, and the seq from which it has been that.
+    pub async fn tenancy(&self, space: &Name, issued: Option<Issued>) -> Result<(Tenant, Seq), ApiError> {
+        match self.ask_as(space, Request::CheckIssued, issued).await? {
+            Response::Tenancy { tenant, since } => Ok((tenant, since)),
+            _ => Err(wrong_response()),
+        }
+    }
+
+    /// For what does not pass the space's leader in the asker's name, such as an update that watchers share.
     pub async fn check_issued(&self, space: &Name, issued: Option<Issued>) -> Result<(), ApiError> {
         match issued {
-            Some(_) => self.ask_as(space, Request::CheckIssued, issued).await.map(drop),
+            Some(_) => self.tenancy(space, issued).await.map(drop),
             None => Ok(()),
         }
     }

@@ -67,12 +67,12 @@ impl Request {
         Self { is_impatient: true, ..self }
     }
 
-    /// It writes to a space that its path does not name.
-    pub fn writing_to(self, space: &str) -> Self {
+    /// It keeps to one tenant of this space, as every write does whose path names one.
+    pub fn for_one_tenant_of(self, space: &str) -> Self {
         Self { space: Some(space.into()), ..self }
     }
 
-    pub(super) fn written_space(&self) -> Option<&str> {
+    pub(super) fn tenants_space(&self) -> Option<&str> {
         let is_write = self.method != Method::GET && !self.is_repeatable;
         let in_path = || self.path.strip_prefix("/v1/spaces/")?.split(['/', '?']).next().filter(|_| is_write);
         self.space.as_deref().or_else(in_path)

@@ -1,4 +1,4 @@
-//! For which tenant of each space the admin's writes are meant. A user's token says that itself.
+//! For which tenant of each space the admin's writes and watches are meant. A user's token says that itself.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -29,7 +29,7 @@ impl Tenants {
     }
 
     pub(super) fn of(&self, request: &Request) -> Option<Tenant> {
-        let space = request.written_space()?;
+        let space = request.tenants_space()?;
         self.given.or_else(|| self.learnt.borrow().get(space).copied())
     }
 }
@@ -37,7 +37,7 @@ impl Tenants {
 impl Client {
     /// Before the first attempt at the first write, so that none can be meant for one tenant and reach another.
     pub(super) fn learn_tenant(&self, request: &Request) -> Result<()> {
-        if let Some(space) = request.written_space()
+        if let Some(space) = request.tenants_space()
             && self.tenants.are_asked_for
             && self.tenants.of(request).is_none()
         {

@@ -20,7 +20,7 @@ pub struct Connection {
     /// The token to send [default: the admin token of the local cluster]
     #[arg(long, env = "TIDEWELL_TOKEN", hide_env_values = true, global = true)]
     token: Option<String>,
-    /// Write only to this tenant of the space [default: the one that it has when the command first writes]
+    /// Write to or watch only this tenant of the space [default: the one that it has when that begins]
     #[arg(long, value_name = "NUMBER", global = true)]
     tenant: Option<Tenant>,
     /// The folder of a local cluster

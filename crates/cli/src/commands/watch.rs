@@ -48,6 +48,7 @@ impl Watch {
         let query: Vec<_> =
             ids.chain(self.prefixes.iter().map(|prefix| format!("prefix={}", encode(prefix)))).collect();
         let request = self.place.request(Method::POST, "watch").body(query.join("&")).repeatable().endless();
+        let request = request.for_one_tenant_of(&self.place.space);
         let client = self.place.connection.open()?;
         let mut reply = client.call(&request)?;
         loop {

@@ -1,11 +1,16 @@
 //! Naming a space's tenant, through each interface.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tidewell_lab::client::Client;
+use tidewell_lab::local::{LocalCluster, Options, Role};
 
 use crate::deletion::delete;
 use crate::shell::Shell;
-use crate::support::{COUNTER, Space, assert_contains, source, stderr, stdout};
+use crate::support::{COUNTER, Space, assert_contains, options, source, stderr, stdout};
 
 #[test]
 fn no_write_of_the_admin_acts_on_a_tenant_that_it_does_not_name() {
@@ -117,4 +122,70 @@ fn a_restore_of_one_space_keeps_its_live_tenant() {
     stdout(&run(&restore));
     assert_eq!(next.doc("doc"), 1);
     former.get("docs/doc").fails(401, "unauthorized");
+}
+
+#[test]
+fn a_former_tenants_token_can_neither_add_to_an_upload_nor_take_it() {
+    let space = Space::new();
+    let former = space.as_user("ada", "deploy,write");
+    let next = delete(&space).as_user("bob", "deploy,write");
+    let hash = blake3::hash(b"7").to_string();
+    let (add, named) = (format!("PUT /v1/uploads/{hash}"), [("tidewell-upload", hash.as_str())]);
+    former.send(&add, 8).fails(401, "unauthorized");
+    next.send(&add, 7).is(200);
+    former.send_with("PUT docs/doc", &named, "").fails(401, "unauthorized");
+    next.send_with("PUT docs/doc", &named, "").is(200);
+    assert_eq!(space.doc("doc"), 7);
+}
+
+#[tokio::test]
+async fn no_watch_goes_back_to_the_tenant_that_a_disks_snapshot_has() {
+    let mut cluster =
+        LocalCluster::start(Options { stores: 1, executors: 1, ..options("") }.apart()).unwrap();
+    let [store, executor] = [Role::Store, Role::Executor].map(|role| cluster.names(role).remove(0));
+    let client = Client::new(&[&cluster.node(&executor).url], &cluster.token).unwrap();
+    let space = Space::once_ready(cluster, "a");
+    space.deploy("p", "query: { q: () => 'former' }");
+    space.put("doc", 1);
+    cluster = space.into_cluster();
+    cluster.save(&store).unwrap();
+    cluster.restart_killed().unwrap();
+    let space = delete(&Space::once_ready(cluster, "a"));
+    space.deploy("p", "query: { q: () => 'next' }");
+
+    let mut socket = client.connect(0).await.unwrap();
+    let watches =
+        [json!({ "space": "a", "ids": ["doc"] }), json!({ "space": "a", "program": "p", "query": "q" })];
+    for (watch, id) in watches.iter().zip(1..) {
+        socket.send(&json!({ "id": id, "watch": watch })).await.unwrap();
+        assert_eq!(socket.receive().await.unwrap().status, None);
+    }
+    cluster = space.into_cluster();
+    cluster.roll_back(&store).unwrap();
+    cluster.restart_killed().unwrap();
+    for _ in watches {
+        assert_eq!(socket.receive().await.unwrap().status, Some(503));
+    }
+}
+
+#[test]
+fn the_commands_watch_does_not_reconnect_to_the_next_tenant() {
+    let space = Space::once_ready(LocalCluster::start(options("")).unwrap(), "a");
+    space.put("doc", 1);
+    let mut command = space.command(&["watch", "doc", "--json", "-s", "a"]);
+    let mut watch = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines().map(Result::unwrap);
+    lines.next().unwrap();
+    let signal = |signal| kill_process(Pid::from_child(&watch), signal).unwrap();
+    signal(Signal::STOP);
+    let mut cluster = space.into_cluster();
+    cluster.kill_all().unwrap();
+    cluster.restart_killed().unwrap();
+    let next = delete(&Space::once_ready(cluster, "a"));
+    next.put("doc", 2);
+    signal(Signal::CONT);
+    let shown = lines.next();
+    watch.kill().unwrap();
+    assert_eq!(shown, None);
+    assert_contains(String::from_utf8_lossy(&watch.wait_with_output().unwrap().stderr), "wrong_tenant");
 }

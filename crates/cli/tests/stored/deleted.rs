@@ -47,6 +47,8 @@ async fn check_tenants(cluster: &LocalCluster, dir: &TempDir) {
         user.send_retrying(&Request::in_space(Method::GET, "team", "docs")).await.unwrap().status
     };
     assert_eq!([list_as(0, former).await, list_as(0, ahead).await, list_as(0, later).await], [401, 401, 200]);
+    let never_shown = former + 50 * 365 * 86_400;
+    assert_eq!(list_as(0, never_shown).await, 401);
 
     let admin = Client::new(&cluster.urls(), &cluster.token).unwrap();
     let delete = async |key| loop {

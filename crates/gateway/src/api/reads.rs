@@ -84,14 +84,14 @@ async fn list_pinned(
             let call = Call::Pinned(pin.node, Some(space.clone()), PinnedRead::Docs(pin, selection));
             // A snapshot outlasts a deletion, and its pages do not pass the leader.
             let deleted_at = match scope.issued {
-                Some(_) => scope.ask(Request::CheckIssued).await?,
-                None => Response::Committed(0),
+                Some(_) => calls.tenancy(space, scope.issued).await?.1,
+                None => 0,
             };
-            match (read_on(scope.gateway, pin, || read(call)).await?, deleted_at) {
-                (Response::PinnedDocs(docs, _), Response::Committed(seq)) if docs.seq < seq => {
+            match read_on(scope.gateway, pin, || read(call)).await? {
+                Response::PinnedDocs(docs, _) if docs.seq < deleted_at => {
                     return Err(snapshot_has_ended());
                 }
-                (page, _) => page,
+                page => page,
             }
         }
         _ if snapshot == "new" => {

@@ -24,7 +24,7 @@ pub async fn add(
     query: &str,
     body: &mut Upload<'_>,
 ) -> Answer {
-    let name = name_of(claims, parsed(hash.as_bytes())?)?;
+    let name = name_of(gateway, claims, parsed(hash.as_bytes())?).await?;
     let [offset] = query_params(query, ["offset"])?;
     let offset = offset.map_or(Ok(0), |text| text.parse::<u64>());
     let offset = offset.map_err(|_| bad_request("`offset` must be a count of bytes"))?;
@@ -41,7 +41,7 @@ pub async fn add(
 pub async fn take(gateway: &Gateway, claims: &Claims, header: &HeaderValue) -> Result<Bytes, ApiError> {
     let hash = parsed(header.as_bytes())?;
     let take = Request::Pinned(Box::new(PinnedRead::TakeUpload));
-    match gateway.calls.ask(&name_of(claims, hash)?, take).await? {
+    match gateway.calls.ask(&name_of(gateway, claims, hash).await?, take).await? {
         Response::Upload(body) if blake3::hash(&body) == hash => Ok(body),
         Response::Upload(_) => {
             Err(unavailable("parts of the upload are lost, or do not make its hash; send all again"))
@@ -55,9 +55,12 @@ fn parsed(hash: &[u8]) -> Result<blake3::Hash, ApiError> {
         .map_err(|_| bad_request("an upload is named by its BLAKE3 hash, in hexadecimal"))
 }
 
-/// Each space has uploads of its own. Its users have none, since they could crowd out others'.
-fn name_of(claims: &Claims, hash: blake3::Hash) -> Result<Name, ApiError> {
+/// Each space has uploads of its own. Its users and former tenants have none, since they could crowd out others'.
+async fn name_of(gateway: &Gateway, claims: &Claims, hash: blake3::Hash) -> Result<Name, ApiError> {
     claims.require_any(Right::Deploy)?;
+    if let Some(space) = claims.space() {
+        gateway.calls.check_issued(space, claims.issued()).await?;
+    }
     let space = claims.space().map_or("", |space| space.as_str());
     Name::new(&blake3::keyed_hash(hash.as_bytes(), space.as_bytes()).to_hex())
 }

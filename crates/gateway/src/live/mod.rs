@@ -34,10 +34,10 @@ pub use watcher::{Framing, HEARTBEAT, Watcher};
 /// How long a watch may be out of touch with its space, or without room for an update, before it ends.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// A call under `Issued::AtSeq` is refused as a token would be, but the watcher's token may be sound.
+/// A watch names the tenant that it began with, but its watcher may be welcome to the present one.
 fn name_a_deletion(error: ApiError) -> ApiError {
     match error.code {
-        ErrorCode::Unauthorized => unavailable("the space has been deleted since the watch began"),
+        ErrorCode::WrongTenant => unavailable("the space has been deleted or restored since the watch began"),
         _ => error,
     }
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tidewell_model::message::Issued;
 use tidewell_model::request::{Docs, QueryCall, Selection};
 use tidewell_model::{ApiError, ErrorCode, Name, Seq};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -32,7 +32,9 @@ pub struct QueryWatcher {
     gateway: Arc<Gateway>,
     space: Name,
     call: QueryCall,
-    issued: Option<Issued>,
+    /// If the watcher names no tenant, the first poll asks for the present one.
+    issued: Arc<OnceCell<Issued>>,
+    names_tenant: bool,
     polled_at: Instant,
     /// From then until the next poll.
     pause: Duration,
@@ -57,7 +59,19 @@ impl Task {
 impl QueryWatcher {
     pub fn new(gateway: &Arc<Gateway>, space: Name, call: QueryCall, issued: Option<Issued>) -> Self {
         let (polled_at, pause, goal) = (Instant::now(), Duration::ZERO, watch::channel(0));
-        Self { gateway: gateway.clone(), space, call, issued, polled_at, pause, held: None, told: 0, goal }
+        let (names_tenant, issued) = (issued.is_some(), Arc::new(OnceCell::new_with(issued)));
+        Self {
+            gateway: gateway.clone(),
+            space,
+            call,
+            issued,
+            names_tenant,
+            polled_at,
+            pause,
+            held: None,
+            told: 0,
+            goal,
+        }
     }
 
     pub fn reach(&self) -> Reach {
@@ -67,9 +81,9 @@ impl QueryWatcher {
     pub async fn next(&mut self, framing: Framing) -> Result<Bytes, ApiError> {
         let mut patience = PATIENCE;
         loop {
-            let mut docs = self.next_answer().await?;
-            // The admin's token outlasts a deletion, but the watch must not.
-            self.issued.get_or_insert(Issued::AtSeq(docs.seq));
+            let answer = self.next_answer().await;
+            let mut docs = if self.names_tenant { answer? } else { answer.map_err(name_a_deletion)? };
+            let tenant = self.issued.get().ok_or_else(wrong_response)?.tenant();
             let Some((id, Some(found))) = docs.docs.pop() else { return Err(wrong_response()) };
             let digest = Some(QueryCall::digest(&found.value));
             let update = if digest != self.call.unless {
@@ -79,7 +93,7 @@ impl QueryWatcher {
             } else {
                 continue;
             };
-            match hold_rendered(&self.gateway, &self.space, &update, framing) {
+            match hold_rendered(&self.gateway, &self.space, tenant, &update, framing) {
                 Err(_) if !patience.is_zero() => patience = patience.saturating_sub(AFTER_NONE),
                 text => {
                     self.told = update.seq;
@@ -130,7 +144,7 @@ impl QueryWatcher {
 
     fn start(&self, call: QueryCall) -> Task {
         let (mut task, has_begun) = (JoinSet::new(), self.call.unless.is_some());
-        task.spawn(poll(self.gateway.clone(), self.space.clone(), call, self.issued, has_begun));
+        task.spawn(poll(self.gateway.clone(), self.space.clone(), call, self.issued.clone(), has_begun));
         Task(task)
     }
 }
@@ -139,21 +153,29 @@ async fn poll(
     gateway: Arc<Gateway>,
     space: Name,
     mut call: QueryCall,
-    issued: Option<Issued>,
+    issued: Arc<OnceCell<Issued>>,
     has_begun: bool,
 ) -> Result<Docs, ApiError> {
     let (began, mut pause) = (Instant::now(), FIRST_RETRY);
     let held_for = Duration::from_millis(Selection::Query(Box::new(call.clone())).wait());
     let mut out_of_touch_at = began + held_for + PATIENCE;
     loop {
-        match gateway.calls.select(&space, Selection::Query(Box::new(call.clone())), issued).await {
+        let answer = async {
+            let present = || {
+                Box::pin(async {
+                    gateway.calls.tenancy(&space, None).await.map(|(tenant, _)| Issued::For(tenant))
+                })
+            };
+            let issued = *issued.get_or_try_init(present).await?;
+            gateway.calls.select(&space, Selection::Query(Box::new(call.clone())), Some(issued)).await
+        };
+        match answer.await {
             Err(error) if error.code == ErrorCode::Unavailable && Instant::now() < out_of_touch_at => {}
             Err(error)
                 if error.code == ErrorCode::Overloaded && has_begun && began.elapsed() < BUSY_PATIENCE =>
             {
                 out_of_touch_at = Instant::now() + PATIENCE;
             }
-            Err(error) if matches!(issued, Some(Issued::AtSeq(_))) => return Err(name_a_deletion(error)),
             outcome => return outcome,
         }
         // A call that is not held shows at once whether the executor is back.

@@ -10,7 +10,7 @@ use std::task::Waker;
 use bytes::Bytes;
 use tidewell_model::load::Versioned;
 use tidewell_model::watch::Target;
-use tidewell_model::{ApiError, DocId, ErrorCode, Seq, limits, mark};
+use tidewell_model::{ApiError, DocId, ErrorCode, Seq, Tenant, limits, mark};
 
 use crate::shown_doc::ShownDoc;
 
@@ -99,6 +99,8 @@ pub struct Topic {
     /// Sorted.
     pub targets: Arc<[Target]>,
     pub has_derived: bool,
+    /// From its first subscription. All its later calls name it, so that no reader sees another's documents.
+    pub tenant: Option<Tenant>,
     seq: Seq,
     state: Entries<()>,
     /// A read has been applied since the last gap, so the state can follow the pushes.
@@ -122,6 +124,7 @@ impl Topic {
         Self {
             has_derived: targets.iter().any(Target::is_derived),
             targets,
+            tenant: None,
             seq: 0,
             state: Entries::default(),
             is_following: false,

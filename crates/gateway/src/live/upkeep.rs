@@ -14,7 +14,7 @@ use tidewell_model::{ApiError, ErrorCode, Millis, Seq, mark};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::hub::{Chore, Errand};
-use super::topic::{Entry, too_large};
+use super::topic::{Entry, Topic, too_large};
 use super::{PATIENCE, name_a_deletion};
 use crate::Gateway;
 use crate::calls::{unavailable, wrong_response};
@@ -87,8 +87,6 @@ fn next_step(gateway: &Gateway, errand: &Errand, overdue: Seq) -> Step {
 
 async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
     let (mut overdue, mut give_up_at) = (0, None);
-    // A topic ends with a deletion of its space, so that none of its watchers sees the next tenant's documents.
-    let mut began = None;
     loop {
         let subscribes = match next_step(gateway, &errand, overdue) {
             Step::Remove => return Box::pin(remove(gateway, &errand)).await,
@@ -107,14 +105,9 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
         let limit = give_up_at.get_or_insert_with(|| Instant::now() + PATIENCE);
         let out_of_touch = || unavailable(format!("the space could not be reached for {PATIENCE:?}"));
         // Boxed, so that a topic at rest stays small.
-        let called = Box::pin(call_in_turn(gateway, &errand, subscribes, began, limit)).await;
+        let called = Box::pin(call_in_turn(gateway, &errand, subscribes, limit)).await;
         match called.ok_or_else(out_of_touch) {
-            Ok(Ok(true)) => {
-                give_up_at = None;
-                began.get_or_insert_with(|| {
-                    Issued::AtSeq(gateway.watches.0.lock().slot(errand.id).topic.seen())
-                });
-            }
+            Ok(Ok(true)) => give_up_at = None,
             Ok(Ok(false)) => {}
             // A leader that has no room for the targets will have none in a moment either.
             Ok(Err(error))
@@ -136,7 +129,6 @@ async fn call_in_turn(
     gateway: &Gateway,
     errand: &Errand,
     subscribes: bool,
-    began: Option<Issued>,
     limit: &mut Instant,
 ) -> Option<Result<bool, ApiError>> {
     let reads_derived = !subscribes && gateway.watches.0.lock().slot(errand.id).topic.has_derived;
@@ -144,9 +136,9 @@ async fn call_in_turn(
     let turn = line.take_turn(limit).await?;
     let mut call = pin!(timeout_at(*limit, async {
         if subscribes {
-            subscribe(gateway, errand, began).await.map(|()| false)
+            subscribe(gateway, errand).await.map(|()| false)
         } else {
-            read(gateway, errand, began).await
+            read(gateway, errand).await
         }
     }));
     let outcome = match timeout(if reads_derived { DERIVED_TURN } else { PATIENCE }, call.as_mut()).await {
@@ -163,27 +155,34 @@ async fn call_in_turn(
     Some(outcome)
 }
 
-async fn subscribe(gateway: &Gateway, errand: &Errand, began: Option<Issued>) -> Result<(), ApiError> {
-    let (stamp, seen) = {
+fn known_by(topic: &Topic) -> (Seq, Option<Issued>) {
+    (topic.seen(), topic.tenant.map(Issued::For))
+}
+
+async fn subscribe(gateway: &Gateway, errand: &Errand) -> Result<(), ApiError> {
+    let (stamp, (seen, issued)) = {
         let mut hub = gateway.watches.0.lock();
-        (hub.next_number(), hub.slot(errand.id).topic.seen())
+        (hub.next_number(), known_by(&hub.slot(errand.id).topic))
     };
     let request = Request::Watch { targets: errand.targets.to_vec(), stamp, seen };
-    let Response::Channel(position) = gateway.calls.ask_as(&errand.space, request, began).await? else {
+    let Response::Watching(position, tenant) = gateway.calls.ask_as(&errand.space, request, issued).await?
+    else {
         return Err(wrong_response());
     };
-    gateway.watches.0.lock().attach(errand.id, &position);
+    let mut hub = gateway.watches.0.lock();
+    hub.slot(errand.id).topic.tenant = Some(tenant);
+    hub.attach(errand.id, &position);
     Ok(())
 }
 
-async fn read(gateway: &Gateway, errand: &Errand, began: Option<Issued>) -> Result<bool, ApiError> {
-    let (last_reader, seen) = {
+async fn read(gateway: &Gateway, errand: &Errand) -> Result<bool, ApiError> {
+    let (last_reader, (seen, issued)) = {
         let mut hub = gateway.watches.0.lock();
         hub.counts.reads += 1;
         hub.slot(errand.id).is_in_doubt = false;
-        (hub.next_number(), hub.slot(errand.id).topic.seen())
+        (hub.next_number(), known_by(&hub.slot(errand.id).topic))
     };
-    let read = gateway.calls.select(&errand.space, Selection::Targets(errand.targets.to_vec()), began).await;
+    let read = gateway.calls.select(&errand.space, Selection::Targets(errand.targets.to_vec()), issued).await;
     let read = match read {
         Ok(read) if read.more => return Err(too_large()),
         Err(error) if error.code == ErrorCode::LimitExceeded => return Err(too_large()),

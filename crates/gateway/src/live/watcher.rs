@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_model::watch::Target;
-use tidewell_model::{ApiError, Name};
+use tidewell_model::{ApiError, Name, Tenant};
 
 use super::hub::TopicId;
 use super::topic::{ReaderId, Update};
@@ -19,7 +19,7 @@ use crate::Gateway;
 pub const HEARTBEAT: Duration = Duration::from_secs(15);
 /// How often an update asks for the memory that slow clients hold.
 const ROOM_RETRY: Duration = Duration::from_millis(100);
-const FRAMING_BYTES: usize = 96;
+const FRAMING_BYTES: usize = 128;
 
 /// What goes around an update's fields.
 #[derive(Clone, Copy)]
@@ -52,11 +52,13 @@ impl Watcher {
         let mut patience = PATIENCE;
         loop {
             let update = poll_fn(|context| {
-                let taken = hub.lock().slot(self.topic).topic.take(self.reader, context.waker());
-                taken.transpose().map_or(Poll::Pending, Poll::Ready)
+                let mut hub = hub.lock();
+                let topic = &mut hub.slot(self.topic).topic;
+                let taken = topic.take(self.reader, context.waker())?.zip(topic.tenant);
+                taken.map_or(Poll::Pending, |taken| Poll::Ready(Ok::<_, ApiError>(taken)))
             });
-            let update = update.await?;
-            match hold_rendered(&self.gateway, &self.space, &update, framing) {
+            let (update, tenant) = update.await?;
+            match hold_rendered(&self.gateway, &self.space, tenant, &update, framing) {
                 Err(_) if !patience.is_zero() => patience = patience.saturating_sub(ROOM_RETRY),
                 held => return held,
             }
@@ -77,20 +79,24 @@ impl Drop for Watcher {
 pub(super) fn hold_rendered(
     gateway: &Gateway,
     space: &Name,
+    tenant: Tenant,
     update: &Update,
     framing: Framing,
 ) -> Result<Bytes, ApiError> {
     let bytes = FRAMING_BYTES + update.docs.iter().map(|text| text.len() + 1).sum::<usize>();
-    let text = gateway.memory.account(space).hold_made(bytes, || render(update, framing, bytes))?;
+    let text = gateway.memory.account(space).hold_made(bytes, || render(tenant, update, framing, bytes))?;
     gateway.metrics.count_update(update.reset);
     Ok(text)
 }
 
-fn render(Update { seq, reset, docs }: &Update, framing: Framing, bytes: usize) -> Vec<u8> {
+fn render(tenant: Tenant, Update { seq, reset, docs }: &Update, framing: Framing, bytes: usize) -> Vec<u8> {
     let mut text = Vec::with_capacity(bytes);
+    let tenant = if *reset && tenant != 0 { format!(r#""tenant":{tenant},"#) } else { String::new() };
     let head = match framing {
-        Framing::Event => write!(text, r#"data: {{"seq":{seq},"reset":{reset},"docs":["#),
-        Framing::Message { id } => write!(text, r#"{{"id":{id},"seq":{seq},"reset":{reset},"docs":["#),
+        Framing::Event => write!(text, r#"data: {{"seq":{seq},"reset":{reset},{tenant}"docs":["#),
+        Framing::Message { id } => {
+            write!(text, r#"{{"id":{id},"seq":{seq},"reset":{reset},{tenant}"docs":["#)
+        }
     };
     head.expect("writing to memory succeeds");
     for doc in docs.iter() {

@@ -26,6 +26,8 @@ impl Rig {
                     let (delay, value) = read(&selection);
                     (delay, value.map(|value| docs(&value)))
                 }
+                Request::Watch { .. } => (BRIEFLY, Ok(Response::Watching(channel, 0))),
+                Request::CheckIssued => (Duration::ZERO, Ok(Response::Tenancy { tenant: 0, since: 0 })),
                 _ => (BRIEFLY, Ok(Response::Channel(channel))),
             };
             let gateway = gateway.upgrade().unwrap();

@@ -92,10 +92,15 @@ pub enum Message {
 pub enum Issued {
     /// A user's token names it. The time of signing counts only for a name that was last deleted before format 4.
     Token(Tenant, UnixMs),
-    /// The admin names it.
+    /// The admin names it, or a watch has begun with it.
     For(Tenant),
-    /// A watch is for the one that the space had at this seq.
-    AtSeq(Seq),
+}
+
+impl Issued {
+    pub fn tenant(self) -> Tenant {
+        let (Self::Token(tenant, _) | Self::For(tenant)) = self;
+        tenant
+    }
 }
 
 /// Matches a reply to its request.

@@ -73,7 +73,7 @@ pub enum Request {
     /// `Deleted`. Begins to delete the space, unless a deletion has begun since the seq `seen`, or under this key.
     /// With `tenant`, it erases no other.
     Delete { tenant: Option<Tenant>, seen: Seq, key: Option<Text> },
-    /// `Committed`, with the seq of the space's last deletion or 0, if the call is for its present tenant.
+    /// `Tenancy`, if the call is for the space's present tenant or for any.
     CheckIssued,
     /// `Committed`. `None` deletes.
     SetSecret { name: Name, value: Option<Secret> },
@@ -86,7 +86,7 @@ pub enum Request {
     /// `Restored`. A step in restoring the space from the backup with this id.
     Restore(u64, RestoreStep),
 
-    /// `Channel`. From then on, the asker is pushed the writes to these targets. A node's stamps rise.
+    /// `Watching`. From then on, the asker is pushed the writes to these targets. A node's stamps rise.
     /// `seen` is a seq that the asker knows to have committed.
     Watch { targets: Vec<Target>, stamp: u64, seen: Seq },
     /// `Done`. Undoes the `Watch` requests with lower stamps.
@@ -317,6 +317,12 @@ pub enum Response {
         next: Tenant,
         is_complete: bool,
     },
+    Tenancy {
+        tenant: Tenant,
+        /// The seq of the space's last deletion, or 0.
+        since: Seq,
+    },
+    Watching(Position, Tenant),
     Channel(Position),
     Loaded(LoadReply),
     /// The epoch's lease has ended.

@@ -53,7 +53,7 @@ pub const SECRETS: Family<Name, StoredSecret> = Family::new(Data, b'w', "secret"
 pub const FINGERPRINT_KEYS: Family<(), Vec<StoredSecret>> = Family::new(Data, b'h', "keys of fingerprints");
 /// By the digest of the idempotency key of a request that began or joined a deletion.
 pub const DELETION_KEYS: Family<[u8; 16], NextTenant> = Family::new(Data, b'y', "key of a deletion");
-/// Only format 3 wrote these, and the next deletion erases them. By the second that a token named as its issue before
+/// Only a name that an earlier format deleted needs these. By the second that a token named as its issue before
 /// that had come: the space's seq then, or 0 if it was refused.
 pub const EARLY_TOKENS: Family<u64, Seq> = Family::new(Data, b'e', "record of a token");
 pub const SIZE: Family<(), Size> = Family::new(Data, b'z', "size of a space");

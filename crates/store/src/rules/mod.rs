@@ -28,4 +28,4 @@ pub use events::post::Post;
 pub use events::queue::{decode_event, event_weight};
 pub use events::sweep::Sweep;
 pub use room::Count;
-pub use tenancy::{check_issued, check_tenant};
+pub use tenancy::{check_issued, check_tenant, may_be_former};

@@ -1,11 +1,20 @@
 //! Keeping the calls of a name's tenants apart. Each call names its tenant, so no clock takes part.
 
 use tidewell_model::message::Issued;
-use tidewell_model::{ErrorCode, Tenant, UnixMs};
+use tidewell_model::{ErrorCode, Millis, Now, Tenant, UnixMs};
 
+use super::Edit;
 use crate::format::rows::EARLY_TOKENS;
 use crate::format::{Header, Reader};
 use crate::problem::{Problem, Result};
+
+/// A signer may be this far ahead just after a deletion...
+const LEEWAY: Millis = 1_000;
+/// ...and by one more of these parts of the time since.
+const LEEWAY_PARTS: Millis = 100;
+
+/// A time of signing so far ahead that the token must be refused, and barred.
+pub struct TooEarly(UnixMs);
 
 /// All that has to be checked for a name that has never been deleted.
 pub fn check_tenant(issued: Issued, present: Tenant) -> Result<()> {
@@ -25,19 +34,36 @@ pub fn check_tenant(issued: Issued, present: Tenant) -> Result<()> {
     Err(Problem::refused(code, message))
 }
 
-pub fn check_issued(issued: Issued, header: &Header, stored: Reader<'_>) -> Result<()> {
+/// The tenants of a name that was last deleted in format 2 or 3 all have the number 0, so only the time of signing
+/// tells their tokens apart.
+pub fn check_issued(
+    issued: Issued,
+    header: &Header,
+    stored: Reader<'_>,
+    now: Now,
+) -> Result<Option<TooEarly>> {
     check_tenant(issued, header.tenant())?;
-    let Some(last) = header.deletion else { return Ok(()) };
-    let was_shown_before = |at: UnixMs| {
-        Ok::<_, Problem>(stored.get(&EARLY_TOKENS, &(at / 1_000))?.is_some_and(|seq| seq < last.seq))
-    };
-    let message = match issued {
-        Issued::AtSeq(seq) if seq < last.seq => "the space has been deleted since",
-        Issued::Token(0, at) if at < last.tokens_from || was_shown_before(at)? => {
-            "the token may be from before the space was deleted: its `iat` is missing, older, not in seconds, \
-                 or from a clock that was ahead"
-        }
-        _ => return Ok(()),
-    };
-    Err(Problem::refused(ErrorCode::Unauthorized, message))
+    let (Issued::Token(0, at), Some(last)) = (issued, header.deletion) else { return Ok(None) };
+    let shown_at = stored.get(&EARLY_TOKENS, &(at / 1_000))?;
+    if at < last.tokens_from || shown_at.is_some_and(|seq| seq < last.seq) {
+        return Err(may_be_former());
+    }
+    let leeway = LEEWAY + now.wall.saturating_sub(last.tokens_from) / LEEWAY_PARTS;
+    match shown_at.is_none() && at > now.wall + leeway {
+        true if now.doubt.is_wide() => Err(Problem::time_in_doubt()),
+        is_too_early => Ok(is_too_early.then_some(TooEarly(at))),
+    }
+}
+
+pub fn may_be_former() -> Problem {
+    let message = "the token may be from before the space was deleted: its `iat` is missing, older, not in seconds, \
+                   or from a clock that was ahead";
+    Problem::refused(ErrorCode::Unauthorized, message)
+}
+
+impl Edit<'_> {
+    /// Once its time has come, it would look like a token from after the deletion.
+    pub fn bar_token(&mut self, TooEarly(at): TooEarly) {
+        self.put(&EARLY_TOKENS, &(at / 1_000), &0);
+    }
 }

@@ -13,7 +13,7 @@ use super::chores::RETRY_AFTER;
 use crate::Context;
 use crate::format::Reader;
 use crate::problem::Result;
-use crate::rules::{Edit, Erasure, being_deleted, check_issued, check_tenant};
+use crate::rules::{Edit, Erasure, being_deleted, check_issued, check_tenant, may_be_former};
 
 const LOOK_AGAIN_AFTER: u64 = 50;
 
@@ -83,9 +83,14 @@ impl Shard {
             Some(issued) => {
                 let resident = self.residents.load(context.txn, space)?;
                 let stored = Reader { view: context.txn, space, prefix: &resident.prefix };
-                let checked = check_issued(issued, &resident.header, stored);
+                let checked = check_issued(issued, &resident.header, stored, context.now);
                 self.residents.evict();
-                checked
+                let Some(token) = checked? else { return Ok(()) };
+                self.edit_in_any_state(context, space, |edit| {
+                    edit.bar_token(token);
+                    Ok(())
+                })?;
+                Err(may_be_former())
             }
         }
     }

@@ -125,7 +125,7 @@ fn deleting_a_former_tenant_again_ends_no_token_of_the_next() {
 #[test]
 fn a_deletion_under_a_fast_clock_ends_only_the_former_tenants_watches_and_tokens() {
     let world = &mut World::new(Mode::Warm);
-    let before = world.put("a", "doc", "1");
+    world.put("a", "doc", "1");
     world.now.wall += HOUR;
     delete(world, "a", "key");
     world.now.wall -= HOUR;
@@ -133,7 +133,10 @@ fn a_deletion_under_a_fast_clock_ends_only_the_former_tenants_watches_and_tokens
     world.pass(500);
     assert!(delete(world, "a", "key"));
     let after = world.status("a");
-    assert_eq!([before, after.seq].map(|seq| holds_for(world, Issued::AtSeq(seq))), [false, true]);
+    let watch = || Request::Watch { targets: Vec::new(), stamp: 1, seen: 0 };
+    assert_eq!(code_of(call_as(world, Issued::For(0), watch())), ErrorCode::WrongTenant);
+    let next = call_as(world, Issued::For(after.tenant), watch());
+    assert!(matches!(next, Ok(Response::Watching(_, tenant)) if tenant == after.tenant));
     assert_eq!([0, after.tenant].map(|tenant| admits(world, tenant, world.now.wall)), [false, true]);
 }
 

@@ -7,7 +7,7 @@ use crate::shorthand::{code, deploy, derived, id, name};
 use crate::world::{Mode, World, executor};
 
 fn watch(world: &mut World, targets: &[Target], stamp: u64) -> Position {
-    let Response::Channel(position) =
+    let Response::Watching(position, 0) =
         world.ok("s", Request::Watch { targets: targets.to_vec(), stamp, seen: 0 })
     else {
         panic!("a watch is answered with its channel")

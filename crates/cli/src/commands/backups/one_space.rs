@@ -68,7 +68,7 @@ impl Run<'_> {
     /// Returns where the store has stopped, if it has not taken the whole step.
     fn step(&self, step: PutBack) -> Result<Option<String>> {
         let steps = vec![(self.space.clone(), RestoreStep::PutBack(step))];
-        self.client.call(&request_for(self.id, steps)?.writing_to(self.space))?.parse()
+        self.client.call(&request_for(self.id, steps)?.for_one_tenant_of(self.space))?.parse()
     }
 
     fn inspect(&self) -> Result<()> {

@@ -120,7 +120,8 @@ impl Shard {
             }
             Request::CheckIssued => {
                 let deletion = self.header(call.context, call.space)?.deletion;
-                Ok(Some(Response::Committed(deletion.map_or(0, |it| it.seq))))
+                let (tenant, since) = deletion.map_or((0, 0), |it| (it.tenant, it.seq));
+                Ok(Some(Response::Tenancy { tenant, since }))
             }
             Request::Status => self.status(call),
             Request::InjectFault(InjectedFault::Load { prefix, mode }) => {
@@ -139,7 +140,7 @@ impl Shard {
                         let evidence = format!("a watcher has seen seq {seen}, which it never had");
                         edit.notice_rollback(seen, evidence);
                     }
-                    Ok(Response::Channel(position))
+                    Ok(Response::Watching(position, edit.header.tenant()))
                 })
             }
             Request::Unwatch { targets, stamp } => {
