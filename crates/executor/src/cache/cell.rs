@@ -143,6 +143,8 @@ pub struct Node {
     pub queued: bool,
     /// A load that it needs failed for good. Only a reader, a change or a slow timer tries again.
     pub stuck: bool,
+    /// It is stuck, and its next try is not yet due.
+    pub awaits_retry: bool,
     /// The fewest hops of the writers that made it dirty.
     pub hops: Option<Hops>,
     pub logs: Vec<LogLine>,

@@ -267,7 +267,7 @@ impl Space {
         self.end_rests(cx.now);
         self.drop_abandoned_queries(cx);
         if self.graph.retry_at.is_some_and(|at| at <= cx.now) {
-            self.retry_stuck_nodes();
+            self.probe_stuck_nodes();
         }
         if cx.now - self.last_active >= cx.config.idle_after {
             self.last_active = cx.now;

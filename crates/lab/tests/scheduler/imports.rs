@@ -7,7 +7,7 @@ use tidewell_model::{ErrorCode, Json};
 use crate::followers::{NOTHING, following, listed, slow_down_waves, told};
 use crate::language::{Op, get, id, increment, list, name};
 use crate::user::SPACE;
-use crate::world::World;
+use crate::world::{Setup, World};
 
 pub fn import(world: &mut World, doc: &str, value: u64) -> Result<(), ErrorCode> {
     let call = world.commit_as(SPACE, vec![(id(doc), Some(Json::of(&value)))], true);
@@ -257,6 +257,24 @@ fn a_value_that_is_stuck_when_a_trigger_first_follows_it_has_a_gap_only_once_a_w
         }
         assert_eq!(heard_once_mended(world), heard);
     }
+}
+
+#[test]
+fn stuck_values_that_take_longer_than_the_pause_between_their_tries_hold_no_write_for_good() {
+    let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });
+    let names = Vec::from_iter((0..50).map(|n| format!("v{n}")));
+    let ops = vec![get("imported"), Op::Add(1), Op::IfEven(vec![Op::Spin(500), get("broken")])];
+    world.deploy_following("p", &["@p/"], names.iter().map(|name| (name.as_str(), ops.clone())).collect());
+    world.settle();
+    world.fault("broken", LoadFault::Fail);
+    world.evict();
+    import(&mut world, "imported", 1).unwrap();
+    world.run_for(100_000);
+    let write = world.put("other", 1);
+    world.answer(write).unwrap();
+    world.clear_faults();
+    world.run_for(100_000);
+    assert_eq!(heard_once_mended(world).0, 0);
 }
 
 /// `@u/behind` has yet to catch up with an import, and no trigger follows it.

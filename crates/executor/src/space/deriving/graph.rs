@@ -54,7 +54,7 @@ pub struct Graph {
     pub unsent_bytes: usize,
     pub rows: UnsentRows,
     pub lagging: Lagging,
-    stuck: Vec<CellIx>,
+    stuck: BTreeSet<CellIx>,
     stuck_retries: u32,
     pub retry_at: Option<Millis>,
 }
@@ -146,8 +146,13 @@ impl Space {
     }
 
     fn enqueue_outdated(&mut self, ix: CellIx) {
+        self.node(ix).stuck = false;
+        self.enqueue(ix);
+    }
+
+    fn enqueue(&mut self, ix: CellIx) {
         let node = self.node(ix);
-        node.stuck = false;
+        node.awaits_retry = false;
         if !std::mem::replace(&mut node.queued, true) {
             self.graph.outdated.push_back(ix);
         }
@@ -173,7 +178,7 @@ impl Space {
         {
             let Some(node) = self.cache.node(ix) else { continue };
             node.queued = false;
-            if node.status != Status::Clean && node.job.is_none() && !node.stuck {
+            if node.status != Status::Clean && node.job.is_none() && !node.awaits_retry {
                 let job = self.start_deriving(ix);
                 self.graph.unasked.insert(job);
                 return true;
@@ -239,15 +244,15 @@ impl Space {
 
     pub(in crate::space) fn mark_clean(&mut self, ix: CellIx) {
         let node = self.node(ix);
-        node.hops = None;
-        let (was, was_stuck) = (std::mem::take(&mut node.status), std::mem::take(&mut node.stuck));
+        (node.hops, node.stuck) = (None, false);
+        let (was, was_waiting) = (std::mem::take(&mut node.status), std::mem::take(&mut node.awaits_retry));
         if was == Status::Dirty {
             self.graph.dirty_count -= 1;
         }
         self.on_node_at_rest(ix);
-        if was_stuck {
+        if was_waiting {
             self.graph.stuck_retries = 0;
-            self.retry_stuck_nodes();
+            self.probe_stuck_nodes();
         }
     }
 
@@ -259,22 +264,26 @@ impl Space {
         if self.cache[ix].ledger.stored != StoredNode::Stuck && self.is_followed(ix) {
             self.list_unsent(ix);
         }
-        if !std::mem::replace(&mut self.node(ix).stuck, true) {
-            self.graph.stuck.push(ix);
-        }
+        let node = self.node(ix);
+        (node.stuck, node.awaits_retry) = (true, true);
+        self.graph.stuck.insert(ix);
         self.on_node_at_rest(ix);
         let wait = backoff(FIRST_STUCK_RETRY, MAX_STUCK_RETRY, self.graph.stuck_retries);
         self.graph.retry_at.get_or_insert(now + wait);
     }
 
-    pub(in crate::space) fn retry_stuck_nodes(&mut self) {
+    /// They count as stuck meanwhile. Otherwise those that take longer than the pause between tries would never all be at rest.
+    pub(in crate::space) fn probe_stuck_nodes(&mut self) {
         self.graph.retry_at = None;
+        self.graph.stuck.retain(|ix| self.cache.node(*ix).is_some_and(|node| node.stuck));
         self.graph.stuck_retries += u32::from(!self.graph.stuck.is_empty());
-        for ix in std::mem::take(&mut self.graph.stuck) {
-            if self.cache.node(ix).is_some_and(|node| node.stuck) {
-                self.enqueue_outdated(ix);
-            }
-        }
+        self.graph.stuck.clone().into_iter().for_each(|ix| self.enqueue(ix));
+    }
+
+    /// None counts as stuck until it has failed again.
+    pub(in crate::space) fn retry_stuck_nodes(&mut self) {
+        self.probe_stuck_nodes();
+        std::mem::take(&mut self.graph.stuck).into_iter().for_each(|ix| self.enqueue_outdated(ix));
     }
 
     /// A node that is not marked stale should have a stored value, but can be made to have one.

@@ -203,7 +203,7 @@ impl Space {
             self.private_job(owner, cell)
         } else if let Some(other) = node.job {
             other
-        } else if node.stuck && !demanded {
+        } else if node.awaits_retry && !demanded {
             let error = EventError::new(EventErrorCode::LoadFailed, "");
             return self.fail_waiters(cx, vec![Waiter { job: id, ticket }], &error, self.last_job);
         } else {
