@@ -242,7 +242,22 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              properties: { source: *text, code: *text, config: {}, acceptFrom: *texts, annotation: *text }
+              properties:
+                source: *text
+                code: *text
+                config: {}
+                acceptFrom: *texts
+                annotation: *text
+                can:
+                  description: Confines the program to these rights; `null` sets it free
+                  type: [array, "null"]
+                  items: *text
+                  maxItems: 256
+                limits: &limits
+                  type: object
+                  additionalProperties: false
+                  properties: { cpuMs: { type: integer, minimum: 1, maximum: 1000 } }
+                paused: { type: boolean }
       responses: &deployed { "200": { $ref: "#/components/responses/Deployed" }, default: *error }
     delete: { operationId: removeProgram, summary: Remove a program, parameters: *write, responses: *committed }
 
@@ -791,6 +806,9 @@ components:
         code: *text
         config: {}
         acceptFrom: *texts
+        can: *texts
+        limits: *limits
+        paused: { type: boolean }
         streams: *texts
         derived: *texts
         onChange: *texts

@@ -267,3 +267,11 @@ test("rates and percentiles are those of the requests between two readings", () 
   assert.deepEqual(between(earlier, readSample(reading(1080, 20), 2000)), expected);
   assert.deepEqual(between(earlier, readSample(reading(80, 20), 2000)), expected, "after a restart");
 });
+
+test("a program shows its rights and its limit, and that it is paused", async (t) => {
+  const flags = ["--space", "confined", "--can", "read:<b>stock/", "--cpu-ms", "50"];
+  await cluster.command("deploy", ...flags, join(ROOT, "console/test/readers.ts"));
+  await cluster.command("programs", "--space", "confined", "pause", "readers");
+  const page = await visit(t, "view=programs&space=confined");
+  await sees(page, "Programs", "read:<b>stock/", "50 ms of CPU a run", "paused");
+});

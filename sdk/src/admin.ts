@@ -3,7 +3,9 @@ import { v7 } from "uuid";
 import { Carrier, type Request } from "./carrier.js";
 import type { ClientOptions } from "./client.js";
 import type { Untyped } from "./context.js";
+import type { Deployment, ListedProgram } from "./deployment.js";
 import { ConflictError, UnavailableError } from "./errors.js";
+import { stringify } from "./json.js";
 import { checkedName } from "./names.js";
 import { Nodes } from "./nodes.js";
 import { defaults } from "./platform.js";
@@ -48,8 +50,9 @@ export interface TenantOptions extends WriteOptions {
 }
 
 const pathOf = (space: string) => `/v1/spaces/${checkedName(space)}`;
+const programAt = (space: string, name: string) => `${pathOf(space)}/programs/${checkedName(name)}`;
 
-/** Spaces need the admin token. For timers and requests, the right `operate` will do. */
+/** Spaces need the admin token. For timers and requests, the right `operate` will do, and for programs `deploy`. */
 export class Admin {
   readonly #transport: Transport;
   readonly #timeoutMs: number;
@@ -121,6 +124,32 @@ export class Admin {
     }
   }
 
+  /** Installs or changes a program. Returns the hash of its source, and its version. */
+  async deploy(
+    space: string,
+    name: string,
+    deployment: Deployment,
+    options: TenantOptions = {},
+  ): Promise<{ code: string; seq: number }> {
+    return this.#write({ method: "PUT", path: programAt(space, name), body: stringify(deployment) }, options);
+  }
+
+  async program(
+    space: string,
+    name: string,
+    options: CallOptions = {},
+  ): Promise<ListedProgram & { source: string }> {
+    return this.#request({ path: programAt(space, name) }, options);
+  }
+
+  programs(space: string, options: CallOptions = {}): AsyncGenerator<ListedProgram> {
+    return this.#pages(`${pathOf(space)}/programs`, "programs", {}, options);
+  }
+
+  async removeProgram(space: string, name: string, options: TenantOptions = {}): Promise<void> {
+    await this.#write({ method: "DELETE", path: programAt(space, name) }, options);
+  }
+
   timers(space: string, options: CallOptions = {}): AsyncGenerator<PendingTimer> {
     return this.#pages(`${pathOf(space)}/timers`, "timers", {}, options);
   }
@@ -142,8 +171,12 @@ export class Admin {
     // In a path, these would lead to another request.
     if (/^\.{0,2}$/.test(id)) throw new TypeError(`${JSON.stringify(id)} is not an id`);
     const path = `${list}/${encodeURIComponent(id)}`;
-    await this.#request(
-      { method: "DELETE", path, key: options.key ?? v7(), tenant: checkedTenant(options.tenant) },
+    await this.#write({ method: "DELETE", path }, options);
+  }
+
+  #write(request: Request, options: TenantOptions): Promise<Untyped> {
+    return this.#request(
+      { ...request, key: options.key ?? v7(), tenant: checkedTenant(options.tenant) },
       options,
     );
   }

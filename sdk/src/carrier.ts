@@ -12,8 +12,8 @@ import { type Stop, within } from "./timing.js";
 export interface Request {
   /** Within the space, unless it starts with `/`. */
   path: string;
-  method?: "DELETE";
-  /** Makes it a POST. */
+  method?: "DELETE" | "PUT";
+  /** Makes it a POST, unless it has a method. */
   body?: string;
   key?: string;
   /** How long the node may hold it until an event has finished. */

@@ -158,7 +158,9 @@ export interface EventError {
     | "limit_exceeded"
     | "invalid_value"
     | "no_handler"
-    | "undeliverable";
+    | "undeliverable"
+    | "forbidden"
+    | "paused";
   message: string;
   retryable: boolean;
   /** In the source's own line numbers. */

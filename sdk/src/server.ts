@@ -3,6 +3,7 @@ import { SignJWT } from "jose";
 import { checkedTenant } from "./tenants.js";
 
 export * from "./admin.js";
+export type * from "./deployment.js";
 
 export type Right =
   | "read"
@@ -11,7 +12,7 @@ export type Right =
   | "query"
   | "deploy"
   | "operate"
-  | `${"read" | "write" | "post" | "query"}:${string}`;
+  | `${"read" | "write" | "post" | "query" | "deploy"}:${string}`;
 
 export interface Grant {
   /** What `tidewell token --signing-key` prints. */

@@ -39,7 +39,7 @@ sample.call("nothing", { by: 1 });
 // @ts-expect-error: no such derived value
 sample.get("triple");
 // @ts-expect-error: no such right
-signToken({ signingKey: "", space: "s", user: "u", can: ["deploy:x"] });
+signToken({ signingKey: "", space: "s", user: "u", can: ["operate:x"] });
 
 // Without a type, anything goes.
 const untyped = client.program("other");

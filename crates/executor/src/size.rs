@@ -170,7 +170,10 @@ impl Size for Program {
         let manifest = &self.manifest;
         let names = manifest.streams.len() + manifest.derived.len() + manifest.triggers.len();
         let names = names + 2 * manifest.indexes.len() + manifest.queries.len();
-        RECORD + self.config.size() + (names + self.accept_from.len()) * size_of::<Text>()
+        RECORD
+            + self.config.size()
+            + self.bounds.bytes()
+            + (names + self.accept_from.len()) * size_of::<Text>()
     }
 }
 

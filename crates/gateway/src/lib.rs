@@ -40,7 +40,7 @@ use tokio_rustls::TlsAcceptor;
 
 pub use auth::{Claims, Rights, TokenKey};
 pub use backend::{Backend, CompileError};
-pub use http::{AllowedOrigin, Pairs};
+pub use http::{AllowedOrigin, Pairs, present};
 pub use rest::rest_after_refusals;
 
 /// Callers from this lane up are the gateway's. Replies to them go to [`Gateway::on_reply`].

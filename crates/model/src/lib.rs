@@ -11,7 +11,7 @@ pub use protocol::{
     backup, caller, cluster, feed, load, message, request, roster, routing, watch, wave, wire,
 };
 pub use seams::{mark, prefetch, run, storage};
-pub use space::{backlog, era, event, hops, index, outbox, program, triggers};
+pub use space::{backlog, bounds, era, event, hops, index, outbox, program, triggers};
 
 pub use basics::event_error::{EventError, EventErrorCode};
 pub use error::{ApiError, ErrorCode};

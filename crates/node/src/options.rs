@@ -83,7 +83,7 @@ pub struct Options {
     #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = humantime::parse_duration)]
     pub retention: Duration,
     /// A host that programs may send HTTP requests to, on any port unless one is given; repeat it.
-    /// Stores make the requests
+    /// `public` adds those that programs' `can` names, at public addresses only. Stores make the requests
     #[arg(long = "allow-host", value_name = "HOST[:PORT]")]
     pub allowed_hosts: Vec<AllowedHost>,
     /// The origin of web pages that may use the API, as in https://app.example.com, or '*'; repeat it

@@ -139,7 +139,14 @@ fn deploy(program: &str, manifest: Manifest) -> Request {
     let (source, javascript, source_map) = Default::default();
     let code = Arc::new(Code { hash: CodeHash::of(""), source, javascript, source_map, manifest });
     let (program, code) = (Name::new(program).unwrap(), Some(CodeRef::New(code)));
-    Request::Deploy { program, code, config: None, accept_from: None, annotation: None }
+    Request::Deploy {
+        program,
+        code,
+        config: None,
+        accept_from: None,
+        annotation: None,
+        bounds: Default::default(),
+    }
 }
 
 fn write() -> Request {

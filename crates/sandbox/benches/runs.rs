@@ -89,7 +89,17 @@ fn measure(sandbox: &Sandbox, codes: &[Arc<Code>], entry: &str, first: usize) ->
     let mut turns = codes.iter().cycle().skip(first);
     let mut run = || {
         let code = turns.next().expect("it cycles");
-        let mut step = runner.start(RunSpec { space: &name, program: &name, config, code, entry }, &mut host);
+        let mut step = runner.start(
+            RunSpec {
+                space: &name,
+                program: &name,
+                config,
+                code,
+                entry,
+                bounds: tidewell_model::bounds::Bounds::NONE,
+            },
+            &mut host,
+        );
         while let Step::Preempted(run) = step {
             step = runner.resume(run, &mut host);
         }

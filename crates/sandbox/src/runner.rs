@@ -8,7 +8,6 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
-use tidewell_model::limits::RUN_CPU_MS;
 use tidewell_model::outbox::Effect;
 use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Host, RunOutput, RunSpec, Runner, Step};
@@ -21,8 +20,9 @@ use crate::{Shared, abi, course, growth, ticker};
 
 /// A run gives way at the first tick after this long.
 const SLICE: Duration = Duration::from_millis(2);
-/// A thread's CPU clock may run on while its whole virtual machine is stopped. So of one slice in a run, only this counts.
-const FORGIVEN_BEYOND: Duration = Duration::from_millis(100);
+/// A thread's CPU clock may run on while its whole virtual machine is stopped. So of one slice in a run, only
+/// this part of the run's limit counts.
+const FORGIVEN_BEYOND_ONE_IN: u32 = 10;
 /// A blocked run that is kept makes the next run use another machine, which the processor's caches do not
 /// hold. That costs about as much as this.
 pub(crate) const CHEAP_RUN: Duration = Duration::from_micros(100);
@@ -40,7 +40,7 @@ pub struct SandboxRunner {
     flag: Arc<ticker::Flag>,
     time_spent: Duration,
     last_run_cpu: Duration,
-    cpu_limit: Duration,
+    limits_cpu: bool,
     /// When the thread's CPU clock was last read, and what it showed.
     cpu_reading: Option<(Instant, Duration)>,
     paused_bytes: Arc<AtomicUsize>,
@@ -51,6 +51,7 @@ pub struct SandboxRunner {
 pub struct Paused {
     course: Pin<Box<dyn Future<Output = Ending> + Send>>,
     mailbox: Arc<Mailbox>,
+    cpu_limit: Duration,
     cpu_used: Duration,
     /// The part of that which went into compiling.
     compile_cpu: Duration,
@@ -95,7 +96,7 @@ impl SandboxRunner {
             flag,
             time_spent: Duration::ZERO,
             last_run_cpu: Duration::ZERO,
-            cpu_limit: Duration::from_millis(RUN_CPU_MS),
+            limits_cpu: true,
             cpu_reading: None,
             paused_bytes: Arc::default(),
             turns: growth::Turns::default(),
@@ -104,16 +105,18 @@ impl SandboxRunner {
 
     /// For tests whose outcome must not depend on the machine's speed.
     pub fn without_cpu_limit(self) -> Self {
-        Self { cpu_limit: Duration::MAX, ..self }
+        Self { limits_cpu: false, ..self }
     }
 
     pub(crate) fn start_job(&mut self, job: Job, host: &mut dyn Host) -> Step<Paused> {
         let mailbox = Arc::new(Mailbox::default());
+        let cpu_limit = Duration::from_millis(job.bounds.cpu_ms.unwrap_or_default().get());
         let course = Box::pin(course::run(self.pool.clone(), job, mailbox.clone()));
         self.resume(
             Paused {
                 course,
                 mailbox,
+                cpu_limit,
                 cpu_used: Duration::ZERO,
                 compile_cpu: Duration::ZERO,
                 was_forgiven: false,
@@ -195,8 +198,9 @@ impl Runner for SandboxRunner {
             }
             Halt::Preempted => Step::Preempted,
         };
-        if self.last_run_cpu > self.cpu_limit {
-            return run.finish(Err(exceeded(format!("{RUN_CPU_MS} ms of CPU time"))));
+        if self.limits_cpu && self.last_run_cpu > run.cpu_limit {
+            let limit = format!("{} ms of CPU time", run.cpu_limit.as_millis());
+            return run.finish(Err(exceeded(limit)));
         } else if run.compile_cpu > COMPILE_CPU {
             return run.finish(Err(exceeded(format!("{} s of CPU time to compile", COMPILE_CPU.as_secs()))));
         }
@@ -213,8 +217,9 @@ impl Runner for SandboxRunner {
 
 impl Paused {
     fn charge(&mut self, mut cpu: Duration, was_compiling: bool) {
-        if cpu > FORGIVEN_BEYOND && !mem::replace(&mut self.was_forgiven, true) {
-            cpu = FORGIVEN_BEYOND;
+        let most = (self.cpu_limit / FORGIVEN_BEYOND_ONE_IN).max(3 * SLICE);
+        if cpu > most && !mem::replace(&mut self.was_forgiven, true) {
+            cpu = most;
         }
         self.cpu_used += cpu;
         if was_compiling || self.mailbox.lock().is_compiling {

@@ -74,6 +74,7 @@ fn deploy() -> Request {
         config: None,
         accept_from: None,
         annotation: None,
+        bounds: Default::default(),
     }
 }
 

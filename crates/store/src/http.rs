@@ -20,6 +20,8 @@ pub struct HttpJob {
     pub body: Option<Bytes>,
     /// How long to wait for a silent server.
     pub timeout: Millis,
+    /// Its program's `can` names the host.
+    pub is_granted: bool,
 }
 
 /// Names an attempt.

@@ -8,6 +8,7 @@ use serde_json::json;
 use tidewell_model::{CodeHash, Name, limits};
 use ureq::http::Method;
 
+use super::bounds::{BoundsFlags, items};
 use super::connection::InSpace;
 use crate::client::{Client, fresh_key};
 use crate::project::{Deployed, Origin, Program, Project, Source};
@@ -17,6 +18,7 @@ use crate::{input, output};
 #[command(after_help = "Examples:
   tidewell deploy
   tidewell deploy --space demo counter.ts --config '{\"doc\": \"count\"}'")]
+#[command(mut_group("bounds", |flags| flags.requires("file")))]
 pub struct Deploy {
     /// One program's source [default: every program in this folder's tidewell.json]
     file: Option<PathBuf>,
@@ -30,7 +32,9 @@ pub struct Deploy {
     /// [default: what it has now]
     #[arg(long, value_name = "SENDERS", requires = "file")]
     accept_from: Option<String>,
-    /// Give the project's config and senders even to programs whose space has set others
+    #[command(flatten)]
+    bounds: BoundsFlags,
+    /// Give the project's config, senders, rights and limits even to programs whose space has set others
     #[arg(long, conflicts_with = "file")]
     reset: bool,
     #[command(flatten)]
@@ -64,13 +68,13 @@ impl Deploy {
         let name = self.program.clone().map_or_else(|| Name::new(&stem), Ok);
         let config =
             self.config.as_deref().map(|text| input::json(text, "the config", limits::PAYLOAD_BYTES));
-        let senders = self.accept_from.as_deref().map(|text| text.split(',').map(str::trim));
         Ok(Program {
             space: self.place.space.clone(),
             name: name.context("name the program with --program")?,
             source: Source::alone(file),
             config: config.transpose()?,
-            accept_from: senders.map(|all| all.filter(|it| !it.is_empty()).map(String::from).collect()),
+            accept_from: self.accept_from.as_deref().map(items),
+            bounds: self.bounds.bounds()?,
             origin: Origin::CommandLine,
         })
     }

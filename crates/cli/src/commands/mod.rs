@@ -1,6 +1,7 @@
 //! The commands of daily work.
 
 pub mod backups;
+mod bounds;
 mod connection;
 pub mod deploy;
 pub mod docs;

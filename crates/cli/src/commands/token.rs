@@ -24,7 +24,7 @@ pub struct Token {
     /// Who holds it. Handlers see this as ctx.event.source.user
     #[arg(long, conflicts_with_all = ["admin", "signing_key"])]
     user: Option<String>,
-    /// read, write, post, query, deploy or operate, separated by commas. The first four take a :PREFIX
+    /// read, write, post, query, deploy or operate, separated by commas. All but the last take a :PREFIX
     #[arg(long, value_name = "RIGHTS", conflicts_with_all = ["admin", "signing_key"])]
     can: Option<Rights>,
     /// The tenant of the space that it is good for [default: the present one if the local cluster runs, or else 0]

@@ -13,11 +13,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tidewell_gateway::Pairs;
+use tidewell_gateway::{Pairs, present};
+use tidewell_model::bounds::Limits;
 use tidewell_model::{Json, Name, Text, limits};
 
 pub use self::bundler::Bundler;
 pub use self::program::{Deployed, Origin, Program};
+pub use self::settings::Bounds;
 pub use self::source::Source;
 use crate::input;
 
@@ -38,6 +40,10 @@ struct Entry {
     config: Option<Box<RawValue>>,
     #[serde(default)]
     accept_from: Vec<String>,
+    #[serde(default, deserialize_with = "present")]
+    can: Option<Option<Vec<String>>>,
+    #[serde(default, deserialize_with = "present")]
+    limits: Option<Limits>,
 }
 
 pub struct Project {
@@ -66,7 +72,7 @@ impl Project {
     }
 
     /// Those that name no space of their own go to `space`. A config or sender that is taken out of the
-    /// file is gone after the next deploy.
+    /// file is gone after the next deploy, but `can` and `limits` stay.
     pub fn programs(&self, space: &Name) -> Result<Vec<Program>> {
         let program = |address: &str, entry: &Entry| {
             let (space, name) = address.split_once('/').unwrap_or((space, address));
@@ -77,6 +83,7 @@ impl Project {
                 source: Source::in_project(&entry.source),
                 config: Some(Json::parse(config.as_bytes(), "the config", limits::PAYLOAD_BYTES)?),
                 accept_from: Some(entry.accept_from.clone()),
+                bounds: Bounds::new(entry.can.clone(), entry.limits)?,
                 origin: Origin::Project,
             })
         };

@@ -6,7 +6,7 @@ use serde_json::json;
 use tidewell_model::{Json, Name, Seq};
 use ureq::http::Method;
 
-use super::settings::{Own, Settings};
+use super::settings::{Bounds, Own, Settings};
 use super::source::Source;
 use crate::client::{Client, Request, fresh_key, is_refusal};
 use crate::output;
@@ -18,6 +18,7 @@ pub struct Program {
     pub source: Source,
     pub config: Option<Json>,
     pub accept_from: Option<Vec<String>>,
+    pub bounds: Bounds,
     pub origin: Origin,
 }
 
@@ -56,17 +57,23 @@ impl Program {
             accept_from: Option<&'a [String]>,
             #[serde(skip_serializing_if = "Option::is_none")]
             annotation: Option<String>,
+            #[serde(flatten)]
+            bounds: Bounds,
         }
         Json::of(&Body {
             source,
             config: self.config.as_ref().filter(|_| !own.config),
             accept_from: self.accept_from.as_deref().filter(|_| !own.accept_from),
             annotation: self.project_settings().map(Settings::annotation),
+            bounds: Bounds {
+                can: self.bounds.can.clone().filter(|_| !own.can),
+                limits: self.bounds.limits.filter(|_| !own.limits),
+            },
         })
     }
 
     fn project_settings(&self) -> Option<Settings<'_>> {
-        let settings = Settings(self.config.as_ref()?, self.accept_from.as_deref()?);
+        let settings = Settings(self.config.as_ref()?, self.accept_from.as_deref()?, &self.bounds);
         (self.origin != Origin::CommandLine).then_some(settings)
     }
 
@@ -88,7 +95,13 @@ impl Program {
 
     pub fn report(&self, Deployed { code, seq, own }: &Deployed, as_json: bool) -> Result<()> {
         let Self { space, name, .. } = self;
-        for (field, _) in [("config", own.config), ("acceptFrom", own.accept_from)].iter().filter(|it| it.1) {
+        let fields = [
+            ("config", own.config),
+            ("acceptFrom", own.accept_from),
+            ("`can`", own.can),
+            ("limits", own.limits),
+        ];
+        for (field, _) in fields.iter().filter(|it| it.1) {
             eprintln!(
                 "{space}/{name} keeps its own {field}; `tidewell deploy --reset` gives it the project's"
             );

@@ -1,28 +1,52 @@
-//! Whose config and senders a project's program gets: the project's, or those that its space was given.
+//! Whose config, senders and bounds a project's program gets: the project's, or those that its space was given.
 //!
 //! It is a three-way merge. Each deploy leaves hashes of the project's values in the program's annotation.
 //! A value that no longer has its hash was changed in that space, and stays.
 
 use anyhow::{Context, Result};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use tidewell_model::bounds::{Can, Limits};
 use tidewell_model::{CodeHash, Json, Seq};
 use ureq::http::Method;
 
 use crate::client::{Client, Request, is_refusal};
 
-/// A program's `config` and `acceptFrom`.
+/// A program's `can` and `limits`, as a deploy sends them. What is `None` stays as it is.
+#[derive(Default, Serialize)]
+pub struct Bounds {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) can: Option<Option<Vec<String>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) limits: Option<Limits>,
+}
+
+impl Bounds {
+    /// Spells the rights as a node will show them.
+    pub fn new(mut can: Option<Option<Vec<String>>>, limits: Option<Limits>) -> Result<Self> {
+        if let Some(Some(rights)) = &mut can {
+            *rights = Can::parse(rights)?.texts();
+        }
+        Ok(Self { can, limits })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.can.is_none() && self.limits.is_none()
+    }
+}
+
+/// A program's `config`, `acceptFrom` and bounds.
 #[derive(Clone, Copy)]
-pub struct Settings<'a>(pub &'a Json, pub &'a [String]);
+pub struct Settings<'a>(pub &'a Json, pub &'a [String], pub &'a Bounds);
 
 impl Settings<'_> {
     pub fn annotation(self) -> String {
-        self.hashes().join(" ")
+        self.hashes()[..if self.2.is_empty() { 2 } else { 4 }].join(" ")
     }
 
-    fn hashes(self) -> [String; 2] {
-        let hash = |value: &Json| format!("{:.16}", CodeHash::of(&value.to_string()).to_string());
-        [hash(self.0), hash(&Json::of(&self.1))]
+    fn hashes(self) -> [String; 4] {
+        [self.0, &Json::of(&self.1), &Json::of(&self.2.can), &Json::of(&self.2.limits)]
+            .map(|value| format!("{:.16}", CodeHash::of(&value.to_string()).to_string()))
     }
 }
 
@@ -32,6 +56,8 @@ pub struct Own {
     pub version: Seq,
     pub config: bool,
     pub accept_from: bool,
+    pub can: bool,
+    pub limits: bool,
 }
 
 impl Own {
@@ -42,17 +68,23 @@ impl Own {
             config: Box<RawValue>,
             accept_from: Vec<String>,
             annotation: Option<String>,
+            can: Option<Vec<String>>,
+            limits: Option<Limits>,
         }
         let reply = match client.call(&Request::new(Method::GET, path)) {
             Err(error) if is_refusal(&error, "not_found") => return Ok(Self::default()),
             reply => reply?,
         };
-        let Installed { config, accept_from, annotation } = reply.parse()?;
-        let now = Settings(&Json::from_compact(config.get().to_owned()), &accept_from).hashes();
-        let last = annotation.unwrap_or_else(|| Settings(&Json::from_compact("{}"), &[]).annotation());
+        let Installed { config, accept_from, annotation, can, limits } = reply.parse()?;
+        let bounds = Bounds { can: can.map(Some), limits };
+        let now = Settings(&Json::from_compact(config.get().to_owned()), &accept_from, &bounds).hashes();
+        let last = annotation
+            .unwrap_or_else(|| Settings(&Json::from_compact("{}"), &[], &Bounds::default()).annotation());
         let wanted = project.hashes();
         let is_own = |at: usize| now[at] != wanted[at] && last.split(' ').nth(at) != Some(&now[at]);
         let version = reply.version.context("the program came without its ETag")?;
-        Ok(Self { version, config: is_own(0), accept_from: is_own(1) })
+        // The lack of a bound is never kept against a project that sets one.
+        let (can, limits) = (bounds.can.is_some() && is_own(2), limits.is_some() && is_own(3));
+        Ok(Self { version, config: is_own(0), accept_from: is_own(1), can, limits })
     }
 }

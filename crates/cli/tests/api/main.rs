@@ -8,6 +8,7 @@ mod clocks;
 mod cluster_up;
 mod command_links;
 mod commands;
+mod confinement;
 mod connections;
 mod copies;
 mod deletion;

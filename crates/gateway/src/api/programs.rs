@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
+use tidewell_model::bounds::{BoundsChange, Can, Deployer, Limits};
 use tidewell_model::ids::excerpt;
 use tidewell_model::index::IndexSpec;
 use tidewell_model::program::{Code, Program, check_size};
@@ -14,7 +15,7 @@ use tidewell_model::{ApiError, CodeHash, ErrorCode, Json, Name, Seq, Text, limit
 use super::versions::{delete_if_present, read_version, with_etag, write_precondition};
 use super::{Answer, Scope, name, off_thread, ok, page_reply};
 use crate::CompileError;
-use crate::auth::Right;
+use crate::auth::{Claims, Right};
 use crate::calls::wrong_response;
 use crate::http::{
     Reply, Upload, bad_request, error_reply_with, page_limit, parse_object, present, query_params,
@@ -37,6 +38,12 @@ struct Deploy<'a> {
     accept_from: Option<Vec<Text>>,
     #[serde(default, deserialize_with = "present")]
     annotation: Option<Text>,
+    #[serde(default, deserialize_with = "present")]
+    can: Option<Option<Vec<String>>>,
+    #[serde(default, deserialize_with = "present")]
+    limits: Option<Limits>,
+    #[serde(default, deserialize_with = "present")]
+    paused: Option<bool>,
 }
 
 #[derive(Deserialize)]
@@ -53,6 +60,12 @@ struct Shown<'a> {
     code: String,
     config: &'a Json,
     accept_from: &'a [Text],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    can: Option<Vec<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    limits: Option<Limits>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    paused: bool,
     streams: &'a [Name],
     derived: &'a [Name],
     on_change: &'a [Text],
@@ -81,6 +94,9 @@ impl<'a> Shown<'a> {
             code: program.code.to_string(),
             config: &program.config,
             accept_from: &program.accept_from,
+            can: program.bounds.can.as_ref().map(Can::texts),
+            limits: program.bounds.cpu_ms.map(|cpu_ms| Limits { cpu_ms: Some(cpu_ms) }),
+            paused: program.bounds.is_paused,
             streams: &program.manifest.streams,
             derived: &program.manifest.derived,
             on_change: &program.manifest.triggers,
@@ -98,10 +114,16 @@ impl<'a> Shown<'a> {
 }
 
 pub async fn deploy(scope: &Scope<'_>, program: &str, body: &mut Upload<'_>) -> Answer {
-    scope.claims.require_any(Right::Deploy)?;
+    let by = deployer(scope.claims, program)?;
     let program = name(program)?;
     let text = body.read("the source with its config", BODY_BYTES).await?;
-    let Deploy { source, code, config, accept_from, annotation } = parse_object(&text)?;
+    let Deploy { source, code, config, accept_from, annotation, can, limits, paused } = parse_object(&text)?;
+    let can = can.map(|can| can.as_deref().map(Can::parse).transpose()).transpose()?;
+    let bounds = BoundsChange { can, cpu_ms: limits.map(|limits| limits.cpu_ms), is_paused: paused, by };
+    if by == Deployer::Customer && !(bounds.is_empty() && accept_from.is_none() && annotation.is_none()) {
+        let message = "`deploy:PREFIX` sets only `source` and `config`; the rest needs the right `deploy`";
+        return Err(ApiError::new(ErrorCode::Forbidden, message));
+    }
     let config = config.map(|raw| Json::parse(raw.get().as_bytes(), "the config", limits::PAYLOAD_BYTES));
     let config = config.transpose()?;
     check_accept_from(accept_from.as_deref().unwrap_or_default())?;
@@ -119,9 +141,19 @@ pub async fn deploy(scope: &Scope<'_>, program: &str, body: &mut Upload<'_>) -> 
         (None, Some(hash)) => Some(CodeRef::Stored(hash.parse()?)),
         (None, None) => None,
     };
-    let deploy = Request::Deploy { program, code, config, accept_from, annotation };
+    let deploy = Request::Deploy { program, code, config, accept_from, annotation, bounds };
     let (reply, version) = deployed(scope.write(deploy, expect).await?)?;
     Ok(with_etag(reply, version))
+}
+
+fn deployer(claims: &Claims, program: &str) -> Result<Deployer, ApiError> {
+    if claims.require_admin().is_ok() {
+        Ok(Deployer::Admin)
+    } else if claims.has_any(Right::Deploy) || !claims.has_any(Right::Redeploy) {
+        claims.require_any(Right::Deploy).map(|()| Deployer::Owner)
+    } else {
+        claims.require(Right::Redeploy, program).map(|()| Deployer::Customer)
+    }
 }
 
 pub async fn upgrade(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {

@@ -18,6 +18,8 @@ pub enum Right {
     /// Its prefix is of `program/query`.
     Query,
     Deploy,
+    /// `deploy:PREFIX`, whose prefix is of programs. It is a right apart, so that it passes no check for `Deploy`.
+    Redeploy,
     Operate,
 }
 
@@ -30,7 +32,7 @@ impl Right {
             Self::Write => "write",
             Self::Post => "post",
             Self::Query => "query",
-            Self::Deploy => "deploy",
+            Self::Deploy | Self::Redeploy => "deploy",
             Self::Operate => "operate",
         }
     }
@@ -53,9 +55,10 @@ impl FromStr for Grant {
             return Err(format!("{name:?} is not a right: use read, write, post, query, deploy or operate"));
         };
         match (right, prefix) {
-            (Right::Deploy | Right::Operate, Some(_)) => Err(format!("{} takes no prefix", right.name())),
+            (Right::Operate, Some(_)) => Err(format!("{} takes no prefix", right.name())),
             // An empty variable in a signer's template must not grant the whole space.
             (_, Some("")) => Err(format!("{text:?} has an empty prefix: leave out the ':' to allow all")),
+            (Right::Deploy, Some(prefix)) => Ok(Self { right: Right::Redeploy, prefix: prefix.into() }),
             _ => Ok(Self { right, prefix: prefix.unwrap_or_default().into() }),
         }
     }
@@ -135,7 +138,7 @@ mod tests {
 
     #[test]
     fn refuses_what_it_does_not_understand() {
-        for text in ["", "read,", "admin", "Read", "read:", "deploy:x", "operate:x"] {
+        for text in ["", "read,", "admin", "Read", "read:", "deploy:", "operate:x"] {
             assert!(text.parse::<Rights>().is_err(), "{text}");
         }
     }

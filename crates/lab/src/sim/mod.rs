@@ -6,6 +6,7 @@
 //! A `trial` starts each `machine` in a `world`, and plays `faults` on them. A `batch` runs many.
 
 mod batch;
+mod confined;
 mod faults;
 mod fleet;
 mod last_word;
@@ -30,6 +31,7 @@ use anyhow::{Context, Result, ensure};
 use tracing_subscriber::EnvFilter;
 
 pub use self::batch::Batch;
+pub use self::confined::run_confined;
 pub use self::fleet::{FleetShape, run_fleet};
 pub use self::last_word::{run_power_loss_at_a_retirement, run_restore_of_a_retired_store};
 pub use self::lost_majority::{

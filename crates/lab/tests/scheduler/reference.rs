@@ -80,8 +80,17 @@ impl State {
     pub fn run(&mut self, program: &Name, entry: Entry<'_>) -> Option<RunOutput> {
         let (space, (code, config)) = (self.space.clone(), self.programs.get(program)?.clone());
         let mut runner = ScriptedRunner::new(1, self.script.clone());
-        let mut step =
-            runner.start(RunSpec { space: &space, program, config: &config, code: &code, entry }, self);
+        let mut step = runner.start(
+            RunSpec {
+                space: &space,
+                program,
+                config: &config,
+                code: &code,
+                entry,
+                bounds: tidewell_model::bounds::Bounds::NONE,
+            },
+            self,
+        );
         loop {
             step = match step {
                 Step::Finished(output) => return Some(output),

@@ -102,6 +102,7 @@ impl World {
             config: Some(self.library.config(derived)),
             accept_from: Some(vec!["*".into()]),
             annotation: None,
+            bounds: Default::default(),
         };
         self.request(space, request)
     }

@@ -57,4 +57,7 @@ pub enum EventErrorCode {
     InvalidValue,
     NoHandler,
     Undeliverable,
+    /// A confined program lacks a right.
+    Forbidden,
+    Paused,
 }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::bounds::Bounds;
 use crate::program::Code;
 use crate::request::Selection;
 use crate::storage::{HashRange, Table};
@@ -220,6 +221,7 @@ pub struct SavedProgram {
     pub code: Arc<Code>,
     pub config: Json,
     pub accept_from: Vec<Text>,
+    pub bounds: Bounds,
     pub annotation: Text,
 }
 

@@ -61,7 +61,7 @@ pub struct Change {
     pub docs: Vec<(DocId, Option<Json>)>,
     pub programs: Vec<(Name, Option<Program>)>,
     pub skips_triggers: bool,
-    /// The programs keep their configs and `accept_from`, which are left out here. Only the first has their manifest.
+    /// The programs keep their configs, bounds and `accept_from`, which are left out here. Only the first has their manifest.
     pub is_upgrade: bool,
 }
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::backlog::{Backlog, Pending, PendingKind, Waits};
 use crate::backup::{Part, Pin, PinnedRead, RestoreStep, RowPage};
+use crate::bounds::BoundsChange;
 use crate::event::{EventId, EventStatus, ListedFailure, LogLine, Outcome};
 use crate::feed::Holder;
 use crate::load::{LoadBatch, LoadReply, Page, Versioned};
@@ -37,6 +38,7 @@ pub enum Request {
         config: Option<Json>,
         accept_from: Option<Vec<Text>>,
         annotation: Option<Text>,
+        bounds: BoundsChange,
     },
     /// `Deployed`.
     Upgrade { from: CodeHash, to: Arc<Code> },

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::bounds::Bounds;
 use crate::event::{Event, LogLine, Outcome};
 use crate::index::IndexQuery;
 use crate::outbox::Effect;
@@ -20,6 +21,8 @@ pub struct RunSpec<'a> {
     pub space: &'a Name,
     pub program: &'a Name,
     pub config: &'a Json,
+    /// The runner holds the run to its `can` and its CPU time.
+    pub bounds: &'a Bounds,
     pub code: &'a Arc<Code>,
     pub entry: Entry<'a>,
 }
@@ -47,7 +50,7 @@ pub struct ListQuery {
     pub reverse: bool,
 }
 
-/// A run's view of its space. The runner has checked ids, values and the limits of a run.
+/// A run's view of its space. The runner has checked ids, values, rights and the limits of a run.
 pub trait Host {
     /// `None` is absence. A derived value's error is raised in the program.
     fn get(&mut self, id: &DocId) -> Result<Option<DerivedValue>, Blocked>;

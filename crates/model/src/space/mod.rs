@@ -1,6 +1,7 @@
 //! What a space holds, and the numbers that order it.
 
 pub mod backlog;
+pub mod bounds;
 pub mod era;
 pub mod event;
 pub mod hops;

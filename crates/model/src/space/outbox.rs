@@ -42,6 +42,8 @@ pub struct HttpRequest {
     pub reply_to: Option<ReplyTo>,
     /// How long an attempt waits for a silent server.
     pub timeout: Millis,
+    /// A confined program made it, so it does not outlive that program's rights.
+    pub is_confined: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::bounds::Bounds;
 use crate::index::IndexSpec;
 use crate::limits::{SOURCE_BYTES, SOURCE_MAP_BYTES};
 use crate::wave::is_under;
@@ -72,16 +73,30 @@ pub struct Program {
     pub config: Json,
     /// `*`, `space` or `space/program`.
     pub accept_from: Vec<Text>,
+    pub bounds: Bounds,
 }
 
 impl Program {
     /// As an upgrade's change names it.
     pub fn without_settings(code: CodeHash, manifest: Manifest) -> Self {
-        Self { code, manifest, config: Json::from_compact("{}"), accept_from: Vec::new() }
+        Self {
+            code,
+            manifest,
+            config: Json::from_compact("{}"),
+            accept_from: Vec::new(),
+            bounds: Bounds::default(),
+        }
     }
 
     pub fn with_settings_of(self, old: &Self) -> Self {
-        Self { config: old.config.clone(), accept_from: old.accept_from.clone(), ..self }
+        let (config, accept_from, bounds) = (old.config.clone(), old.accept_from.clone(), old.bounds.clone());
+        Self { code: self.code, manifest: self.manifest, config, accept_from, bounds }
+    }
+
+    /// Whether its derived values are those that `other` would have.
+    pub fn computes_as(&self, other: &Self) -> bool {
+        (self.code, &self.config, &self.bounds.can, self.bounds.cpu_ms)
+            == (other.code, &other.config, &other.bounds.can, other.bounds.cpu_ms)
     }
 
     pub fn accepts_effects_from(&self, space: &Name, program: &Name) -> bool {

@@ -16,17 +16,21 @@ use parking_lot::Mutex;
 use tokio::sync::broadcast;
 use tower_service::Service;
 
+use super::requests::{NotPublic, Reach};
+
 type Found = Result<Vec<SocketAddr>, Arc<io::Error>>;
 
 #[derive(Clone)]
 pub(super) struct Resolver {
     look_up: fn(&str) -> io::Result<Vec<SocketAddr>>,
+    /// What is dialled is what was judged here, so a name gains nothing by changing its address.
+    reach: Reach,
     under_way: Arc<Mutex<HashMap<String, broadcast::Sender<Found>>>>,
 }
 
 impl Resolver {
-    pub fn of_the_system() -> Self {
-        Self { look_up: |name| Ok((name, 0).to_socket_addrs()?.collect()), under_way: Arc::default() }
+    pub fn of_the_system(reach: Reach) -> Self {
+        Self { look_up: |name| Ok((name, 0).to_socket_addrs()?.collect()), reach, under_way: Arc::default() }
     }
 
     fn join_or_start(&self, name: &str) -> io::Result<broadcast::Receiver<Found>> {
@@ -48,16 +52,24 @@ impl Resolver {
 
 impl Service<Name> for Resolver {
     type Response = std::vec::IntoIter<SocketAddr>;
-    type Error = anyhow::Error;
-    type Future = BoxFuture<'static, anyhow::Result<Self::Response>>;
+    /// Not `anyhow`'s, which would hide [`NotPublic`] once it is boxed.
+    type Error = Box<dyn std::error::Error + Send + Sync>;
+    type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
 
-    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<anyhow::Result<()>> {
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
         Poll::Ready(Ok(()))
     }
 
     fn call(&mut self, name: Name) -> Self::Future {
-        let receiver = self.join_or_start(name.as_str());
-        Box::pin(async move { Ok(receiver?.recv().await??.into_iter()) })
+        let (receiver, reach) = (self.join_or_start(name.as_str()), self.reach);
+        Box::pin(async move {
+            let mut found = receiver?.recv().await??;
+            found.retain(|address| reach.admits(address.ip()));
+            if reach == Reach::Public && found.is_empty() {
+                return Err(NotPublic.into());
+            }
+            Ok(found.into_iter())
+        })
     }
 }
 
@@ -67,6 +79,20 @@ mod tests {
     use std::sync::atomic::{AtomicU16, Ordering};
 
     use super::*;
+
+    /// It dials nothing.
+    #[tokio::test]
+    async fn a_name_gives_only_its_public_addresses_each_time_that_it_is_looked_up() {
+        static LOOK_UPS: AtomicU16 = AtomicU16::new(0);
+        let look_up = |_: &str| {
+            let all = ["127.0.0.1:0", "[::ffff:10.0.0.1]:0", "11.0.0.1:0"].map(|it| it.parse().unwrap());
+            Ok(all[..3 - usize::from(LOOK_UPS.fetch_add(1, Ordering::Relaxed))].to_vec())
+        };
+        let mut resolver = Resolver { look_up, reach: Reach::Public, under_way: Arc::default() };
+        let found: Vec<_> = resolver.call("turncoat.test".parse().unwrap()).await.unwrap().collect();
+        assert_eq!(found, ["11.0.0.1:0".parse().unwrap()]);
+        assert!(resolver.call("turncoat.test".parse().unwrap()).await.unwrap_err().is::<NotPublic>());
+    }
 
     #[test]
     fn a_slow_name_has_one_look_up_and_holds_up_neither_other_names_nor_the_blocking_pool() {
@@ -82,7 +108,7 @@ mod tests {
             }
             _ => Err(io::Error::other("no such name")),
         };
-        let resolver = Resolver { look_up, under_way: Arc::default() };
+        let resolver = Resolver { look_up, reach: Reach::Any, under_way: Arc::default() };
         let resolve = |name: &str| resolver.clone().call(name.parse().unwrap());
         let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
         runtime.block_on(async {

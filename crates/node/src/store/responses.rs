@@ -14,7 +14,7 @@ use tidewell_model::limits;
 use tidewell_store::{HttpBody, HttpResult};
 
 use super::codings;
-use super::requests::Patience;
+use super::requests::{NotPublic, Patience};
 
 /// Leaves room for a body within the limit that compression has made larger.
 const CODED_BYTES: usize = 2 * limits::PAYLOAD_BYTES;
@@ -71,6 +71,9 @@ pub(super) async fn read(mut response: Response<Incoming>, patience: &Patience) 
 
 /// The result of an attempt that got no response's head.
 pub(super) fn missing(error: anyhow::Error) -> HttpResult {
+    if error.chain().any(|cause| cause.is::<NotPublic>()) {
+        return HttpResult::Refused(NotPublic.to_string());
+    }
     let in_protocol = error.chain().find_map(|cause| cause.downcast_ref::<hyper::Error>());
     match in_protocol.filter(|cause| cause.is_parse()) {
         // The server has had the request, and would say the same again.

@@ -1,6 +1,7 @@
 //! Reading and writing documents.
 
 use smallvec::SmallVec;
+use tidewell_model::bounds::Access;
 use tidewell_model::ids::excerpt;
 use tidewell_model::index::{Ask, IndexQuery, Key, Page};
 use tidewell_model::limits::{DOC_BYTES, DOC_ID_BYTES, RUN_READS, RUN_WRITES};
@@ -53,7 +54,7 @@ impl Run {
         reply: &mut Reply<'_>,
     ) -> Result<(), Refusal> {
         let id = self.documents.id_to_read(args)?;
-        match self.ask(Question::Get(id)).await.as_slice() {
+        match self.ask(Question::Get(id)).await?.as_slice() {
             [(id, Some(value))] => put_json(reply, or_raise(id, value)?, &mut self.views),
             _ => Ok(()),
         }
@@ -70,7 +71,7 @@ impl Run {
             within(count, RUN_READS, "documents read")?;
             self.documents.id_to_read(args)
         })?;
-        let answer = self.ask(Question::GetMany(ids)).await;
+        let answer = self.ask(Question::GetMany(ids)).await?;
         self.send_many(answer, false, reply)
     }
 
@@ -87,7 +88,7 @@ impl Run {
             return Ok(());
         }
         let query = ListQuery { prefix, after, limit: Some(limit), reverse: args.skip(Tag::True) };
-        let answer = self.ask(Question::List(query)).await;
+        let answer = self.ask(Question::List(query)).await?;
         answer.iter().try_for_each(|(id, _)| self.documents.count_read(id))?;
         self.send_many(answer, true, reply)
     }
@@ -122,14 +123,22 @@ impl Run {
             Ask::Totals
         };
         let query = IndexQuery { index: DocId::index(&self.job.program, &spec.name), prefix, ask };
-        let answer = self.ask(Question::Index(Box::new(query))).await;
+        let answer = self.ask(Question::Index(Box::new(query))).await?;
         let [(id, Some(value))] = answer.as_slice() else { unreachable!("an index answers") };
         put_json(reply, or_raise(id, value)?, &mut self.views)
     }
 
-    async fn ask(&mut self, question: Question) -> Answer {
+    async fn ask(&mut self, question: Question) -> Result<Answer, Refusal> {
+        match &question {
+            Question::Get(id) => self.job.permit([Access::Read(id)]),
+            Question::GetMany(ids) => self.job.permit(ids.iter().map(|id| Access::Read(id))),
+            Question::List(query) => self.job.permit([Access::Read(&query.prefix)]),
+            Question::Index(query) => self.job.permit([Access::Read(&query.index)]),
+        }?;
         self.mailbox.lock().held_bytes = self.output_bytes + self.views.held_bytes();
-        mailbox::ask(&self.mailbox, question).await
+        let mut answer = mailbox::ask(&self.mailbox, question).await;
+        self.job.hide_errors_of_others(&mut answer);
+        Ok(answer)
     }
 
     fn send_many(&mut self, answer: Answer, shows_ids: bool, reply: &mut Reply<'_>) -> Result<(), Refusal> {
@@ -174,6 +183,7 @@ impl Run {
     }
 
     fn write(&mut self, id: DocId, value: Option<Json>) -> Result<(), Refusal> {
+        self.job.permit([Access::Write(&id)])?;
         let bytes = id.len() + value.as_ref().map_or(0, Json::byte_len);
         self.output_bytes -= self.documents.written.insert(id.clone(), bytes).unwrap_or(0);
         within(self.documents.written.len(), RUN_WRITES, "documents written")?;

@@ -3,6 +3,7 @@
 use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
 use base64::{Engine, alphabet};
 use bytes::Bytes;
+use tidewell_model::bounds::Access;
 use tidewell_model::event::ReplyTo;
 use tidewell_model::hops::Hops;
 use tidewell_model::ids::excerpt;
@@ -68,8 +69,17 @@ impl Run {
         let default_method = if body.is_some() { "POST" } else { "GET" };
         let method = method.map_or(default_method.into(), |method| method.to_ascii_uppercase().into());
         let bytes = head.bytes + body.as_ref().map_or(0, Bytes::len) + context_bytes(&reply_to);
+        let is_confined = self.job.bounds.can.is_some();
         self.add_effect(
-            Effect::Request(Box::new(HttpRequest { url, method, headers, body, reply_to, timeout })),
+            Effect::Request(Box::new(HttpRequest {
+                url,
+                method,
+                headers,
+                body,
+                reply_to,
+                timeout,
+                is_confined,
+            })),
             bytes,
         )
     }
@@ -100,6 +110,7 @@ impl Run {
     }
 
     fn add_effect(&mut self, effect: Effect, bytes: usize) -> Result<(), Refusal> {
+        self.job.permit(Access::of(&effect))?;
         self.effects.push(effect);
         within(self.effects.len(), RUN_EFFECTS, "effects")?;
         self.add_output(bytes)

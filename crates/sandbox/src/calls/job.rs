@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
+use tidewell_model::bounds::{Access, Bounds};
 use tidewell_model::event::Event;
 use tidewell_model::program::Code;
 use tidewell_model::request::QueryCall;
 use tidewell_model::run::{Entry, RunSpec};
-use tidewell_model::{DocId, Json, Name};
+use tidewell_model::{DocId, EventError, Json, Name};
 
 use super::refusal::Refusal;
+use crate::mailbox::Answer;
 
 /// A `RunSpec` that a paused run can keep.
 pub struct Job {
@@ -16,6 +18,7 @@ pub struct Job {
     pub space: Name,
     pub program: Name,
     pub config: Json,
+    pub bounds: Bounds,
     pub task: Task,
 }
 
@@ -31,7 +34,7 @@ pub enum Task {
 }
 
 impl Job {
-    pub fn of(RunSpec { space, program, config, code, entry }: RunSpec<'_>) -> Self {
+    pub fn of(RunSpec { space, program, config, bounds, code, entry }: RunSpec<'_>) -> Self {
         let task = match entry {
             Entry::Handler(event) => Task::Handle(event.clone()),
             Entry::Derived(name) => Task::Derive(name.clone()),
@@ -43,18 +46,42 @@ impl Job {
             space: space.clone(),
             program: program.clone(),
             config: config.clone(),
+            bounds: bounds.clone(),
             task,
         }
     }
 
     pub fn with(&self, task: Task) -> Self {
-        let Self { code, space, program, config, .. } = self;
+        let Self { code, space, program, config, bounds, .. } = self;
         Self {
             code: code.clone(),
             space: space.clone(),
             program: program.clone(),
             config: config.clone(),
+            bounds: bounds.clone(),
             task,
+        }
+    }
+
+    /// A run reaches beyond its own memory by a question, a write or an effect, and each of the three begins here.
+    pub(super) fn permit<'a>(&self, accesses: impl IntoIterator<Item = Access<'a>>) -> Result<(), Refusal> {
+        let Some(can) = &self.bounds.can else { return Ok(()) };
+        let checked =
+            accesses.into_iter().try_for_each(|access| can.check(&self.space, &self.program, access));
+        checked.map_err(|lack| Refusal::Fail(Box::new(lack.into())))
+    }
+
+    /// What another program has thrown may quote whatever that one read.
+    pub(super) fn hide_errors_of_others(&self, answer: &mut Answer) {
+        if self.bounds.can.is_none() {
+            return;
+        }
+        for (id, value) in answer {
+            if let Some(Err(error)) = value
+                && id.derived_parts().is_some_and(|(owner, _)| owner != self.program.as_str())
+            {
+                **error = EventError::new(error.code, format!("the derived value {id:?} holds an error"));
+            }
         }
     }
 

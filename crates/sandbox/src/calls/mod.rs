@@ -1,6 +1,6 @@
 //! Answers the guest's calls during one run.
 //!
-//! A program's mistake in using `ctx` is thrown at it. A limit, an invalid value or a rejection is
+//! A program's mistake in using `ctx` is thrown at it. A limit, a missing right, an invalid value or a rejection is
 //! recorded as the run's failure first, and from then on every call traps, so nothing can undo it.
 
 mod ambient;
@@ -128,9 +128,9 @@ impl Run {
                 return true;
             }
             Refusal::Fail(failure) => {
-                use EventErrorCode::{InvalidValue, LimitExceeded};
-                let wants_stack =
-                    matches!(failure.code, InvalidValue | LimitExceeded) && failure.stack.is_none();
+                use EventErrorCode::{Forbidden, InvalidValue, LimitExceeded};
+                let wants_stack = matches!(failure.code, Forbidden | InvalidValue | LimitExceeded)
+                    && failure.stack.is_none();
                 self.failure = Some(failure);
                 tape.clear();
                 tape.push(Tag::Abort as u8);

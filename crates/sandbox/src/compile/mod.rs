@@ -14,6 +14,7 @@ mod worker;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidewell_model::bounds::Bounds;
 use tidewell_model::index::{IndexQuery, IndexSpec};
 use tidewell_model::limits::{DOC_ID_BYTES, KEY_BYTES};
 use tidewell_model::program::{Code, Manifest, check_size};
@@ -59,7 +60,14 @@ pub fn compile(sandbox: &Sandbox, source: &str) -> Result<Code, CompileError> {
 
 fn describe(sandbox: &Sandbox, code: Arc<Code>) -> Result<Json, CompileError> {
     let nobody = Name::new("_").expect("a valid name");
-    let job = Job { code, space: nobody.clone(), program: nobody, config: Json::NULL, task: Task::Describe };
+    let job = Job {
+        code,
+        space: nobody.clone(),
+        program: nobody,
+        config: Json::NULL,
+        bounds: Bounds::default(),
+        task: Task::Describe,
+    };
     let mut runner = sandbox.runner();
     let mut step = runner.start_job(job, &mut NoSpace);
     let outcome = loop {

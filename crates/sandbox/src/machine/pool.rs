@@ -148,7 +148,14 @@ mod tests {
 
     fn job(code: Arc<Code>) -> Job {
         let name = Name::new("it").unwrap();
-        Job { code, space: name.clone(), program: name.clone(), config: Json::NULL, task: Task::Derive(name) }
+        Job {
+            bounds: Default::default(),
+            code,
+            space: name.clone(),
+            program: name.clone(),
+            config: Json::NULL,
+            task: Task::Derive(name),
+        }
     }
 
     fn assert_next_machine_is_clean(pool: &Pool) {

@@ -121,6 +121,7 @@ fn effects_carry_their_options_in_order() {
         body: Some(r#"{"a":1}"#.into()),
         timeout: 120_000,
         reply_to: None,
+        is_confined: false,
     };
     assert_eq!(
         Space::new().handle(&program(body)).effects,

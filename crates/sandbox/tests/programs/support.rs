@@ -131,7 +131,14 @@ impl Space {
     pub fn start(&mut self, code: &Arc<Code>, derived: Option<&Name>) -> Step<Paused> {
         let entry = derived.map_or(Entry::Handler(&self.event), Entry::Derived);
         let config = &json(r#"{"doc":"count"}"#);
-        let spec = RunSpec { space: &self.name, program: &self.event.program, config, code, entry };
+        let spec = RunSpec {
+            space: &self.name,
+            program: &self.event.program,
+            config,
+            code,
+            entry,
+            bounds: tidewell_model::bounds::Bounds::NONE,
+        };
         self.runner.start(spec, &mut self.docs)
     }
 
@@ -158,8 +165,14 @@ impl Space {
     /// The entries of these documents in the index `by`.
     pub fn index(&mut self, code: &Arc<Code>, ids: &[DocId]) -> RunOutput {
         let entry = Entry::Index(&name("by"), ids);
-        let spec =
-            RunSpec { space: &self.name, program: &self.event.program, config: &Json::NULL, code, entry };
+        let spec = RunSpec {
+            space: &self.name,
+            program: &self.event.program,
+            config: &Json::NULL,
+            code,
+            entry,
+            bounds: tidewell_model::bounds::Bounds::NONE,
+        };
         let step = self.runner.start(spec, &mut self.docs);
         self.finish(step)
     }

@@ -103,8 +103,8 @@ impl Contents {
             let Installed { program, annotation, .. } = installed;
             let hash = upgrades.get(&name).map_or(program.code, |upgrade| upgrade.code);
             let code = sources.get(&hash).ok_or(CODE.malformed())?.clone();
-            let (config, accept_from) = (program.config, program.accept_from);
-            contents.programs.push(SavedProgram { name, code, config, accept_from, annotation });
+            let (config, accept_from, bounds) = (program.config, program.accept_from, program.bounds);
+            contents.programs.push(SavedProgram { name, code, config, accept_from, bounds, annotation });
         }
         Ok(contents)
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::Deserialize;
+use tidewell_model::bounds::Bounds;
 use tidewell_model::event::{Event, EventId, Failure, Outcome, ReplyTo, Source};
 use tidewell_model::feed::Change;
 use tidewell_model::hops::Hops;
@@ -82,7 +83,7 @@ struct OldProgram(CodeHash, OldManifest, Json, Vec<Text>);
 
 impl From<OldProgram> for Program {
     fn from(OldProgram(code, manifest, config, accept_from): OldProgram) -> Self {
-        Self { code, manifest: manifest.into(), config, accept_from }
+        Self { code, manifest: manifest.into(), config, accept_from, bounds: Bounds::default() }
     }
 }
 

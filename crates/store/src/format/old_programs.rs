@@ -1,6 +1,7 @@
 //! The rows with a manifest, as formats 2 and 3 had them. Their indexes have no version.
 
 use serde::Deserialize;
+use tidewell_model::bounds::Bounds;
 use tidewell_model::feed::Change;
 use tidewell_model::index::IndexSpec;
 use tidewell_model::program::{Code, Manifest, Program};
@@ -24,7 +25,7 @@ struct OldProgram(CodeHash, OldManifest, Json, Vec<Text>);
 
 impl From<OldProgram> for Program {
     fn from(OldProgram(code, manifest, config, accept_from): OldProgram) -> Self {
-        Self { code, manifest: manifest.into(), config, accept_from }
+        Self { code, manifest: manifest.into(), config, accept_from, bounds: Bounds::default() }
     }
 }
 

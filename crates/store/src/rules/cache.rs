@@ -54,7 +54,7 @@ impl<T: Clone> Partners<T> {
 fn program_weight(row: &Installed) -> usize {
     let program = &row.program;
     let names = program.manifest.streams.len() + program.manifest.derived.len() + program.accept_from.len();
-    PROGRAM_BYTES + program.config.byte_len() + names * size_of::<Name>()
+    PROGRAM_BYTES + program.config.byte_len() + program.bounds.bytes() + names * size_of::<Name>()
 }
 
 impl Cache {

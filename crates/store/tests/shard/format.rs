@@ -5,6 +5,7 @@ use std::fmt::Write as _;
 
 use tidewell_model::CodeHash;
 use tidewell_model::EventErrorCode::{self, *};
+use tidewell_model::bounds::{Bounds, BoundsChange, Can, CpuMs, Deployer};
 use tidewell_model::event::{LogLevel, LogLine};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Letter;
@@ -16,8 +17,17 @@ use crate::world::*;
 use crate::{http, keys};
 
 const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/shard/format-4.txt");
-const ERROR_CODES: [EventErrorCode; 7] =
-    [HandlerThrew, Rejected, LoadFailed, LimitExceeded, InvalidValue, NoHandler, Undeliverable];
+const ERROR_CODES: [EventErrorCode; 9] = [
+    HandlerThrew,
+    Rejected,
+    LoadFailed,
+    LimitExceeded,
+    InvalidValue,
+    NoHandler,
+    Undeliverable,
+    Forbidden,
+    Paused,
+];
 
 fn write_outcomes_and_effects(world: &mut World) {
     let asking = |program| Letter { reply_to: reply_to(), ..letter(program, "1") };
@@ -92,6 +102,15 @@ fn list_a_gap(world: &mut World) {
     world.commit_wave("g", |wave| (wave.derived, wave.stale_count) = (vec![derived("@p/d", "1")], 1));
 }
 
+fn confine(world: &mut World) {
+    let can = Can::parse(&["read:r", "write:w", "send:a/p/add", "secret:s", "request:a.test:1"]).ok();
+    let mut request = deploy("p", code("confined", &[], &[]));
+    let Request::Deploy { bounds, .. } = &mut request else { panic!() };
+    *bounds =
+        BoundsChange::to(Bounds { can, cpu_ms: CpuMs::new(50.0).ok(), is_paused: true }, Deployer::Admin);
+    world.ok("c", request);
+}
+
 #[test]
 fn the_stored_format_has_not_changed() {
     let world = &mut World::new(Mode::Warm);
@@ -105,6 +124,7 @@ fn the_stored_format_has_not_changed() {
     world.ok("a", Request::Upgrade { from: CodeHash::of("old"), to: code("source", &["d"], &["x"]) });
     follow_a_value_behind_an_import(world);
     list_a_gap(world);
+    confine(world);
     // Starts the request that has a secret.
     world.pass(10);
 

@@ -17,6 +17,7 @@ pub fn request() -> Effect {
         body: Some("hello".into()),
         reply_to: reply_to(),
         timeout: 120_000,
+        is_confined: false,
     }))
 }
 

@@ -107,6 +107,7 @@ fn the_keys_of_format_2_hold_through_a_later_deletion_and_a_change_of_the_secret
         config: Some(json(r#"{"n":1}"#)),
         accept_from: Some(vec!["b".into()]),
         annotation: None,
+        bounds: Default::default(),
     };
     let upgrade = Request::Upgrade { from: CodeHash::of(SOURCE), to: code(&format!("{SOURCE};"), &[], &[]) };
     let seq = world.status("a").seq;

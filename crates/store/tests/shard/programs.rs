@@ -16,6 +16,7 @@ fn change(program: &str, source: Option<&str>, config: Option<&str>) -> Request 
         config: config.map(json),
         accept_from: None,
         annotation: None,
+        bounds: Default::default(),
     }
 }
 
@@ -111,7 +112,17 @@ fn upgrade_programs(count: usize, config_bytes: usize, senders: usize, values: u
         let (program, code) = (name(&format!("p{number}")), Some(CodeRef::New(old.clone())));
         let (config, accept_from) =
             (Some(config.clone()), Some(senders.iter().map(|it| it.as_str().into()).collect()));
-        world.ok("a", Request::Deploy { program, code, config, accept_from, annotation: None });
+        world.ok(
+            "a",
+            Request::Deploy {
+                program,
+                code,
+                config,
+                accept_from,
+                annotation: None,
+                bounds: Default::default(),
+            },
+        );
     }
     // With a holder, a change row names each program again.
     world.ok("a", deploy("p", old.clone()));
@@ -148,7 +159,19 @@ fn lists_of_senders_count_towards_the_changes_that_an_executor_may_be_behind() {
     let refusal = (0..130).find_map(|number| {
         let (program, accept_from) = (name(&format!("p{number}")), Some(senders.clone()));
         let code = code.clone();
-        world.call("a", Request::Deploy { program, code, config: None, accept_from, annotation: None }).err()
+        world
+            .call(
+                "a",
+                Request::Deploy {
+                    program,
+                    code,
+                    config: None,
+                    accept_from,
+                    annotation: None,
+                    bounds: Default::default(),
+                },
+            )
+            .err()
     });
     assert_eq!(refusal.map(|refusal| code_of(Err(refusal))), Some(ErrorCode::Overloaded));
 }

@@ -64,6 +64,7 @@ pub fn deploy(program: &str, code: Arc<Code>) -> Request {
         config: None,
         accept_from,
         annotation: None,
+        bounds: Default::default(),
     }
 }
 

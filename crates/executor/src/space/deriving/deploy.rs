@@ -26,7 +26,7 @@ impl Space {
         for (name, new) in programs {
             let old = self.install(name.clone(), new);
             let stays = old.zip(self.programs.get(&name));
-            let stays = stays.is_some_and(|(old, new)| (old.code, &old.config) == (new.code, &new.config));
+            let stays = stays.is_some_and(|(old, new)| old.computes_as(new));
             self.match_nodes_to(&name, !stays);
         }
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_model::bounds::CpuMs;
 use tidewell_model::event::Event;
 use tidewell_model::ids::INDEX_ROWS;
 use tidewell_model::program::Code;
@@ -68,6 +69,8 @@ pub struct Attempt {
     pub writes: BTreeMap<DocId, Option<Json>>,
     pub write_count: u32,
     pub overlay: Option<Box<Overlay>>,
+    /// For all the runs of its overlay together.
+    pub cpu_ms: CpuMs,
     /// It has evaluated a value privately that it might have shared, had that been current.
     pub evaluated_stale: bool,
     pub indexing: Option<Box<Indexing>>,

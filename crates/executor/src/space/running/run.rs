@@ -177,13 +177,16 @@ impl Space {
             (attempt.writes, attempt.write_count) = Default::default();
             attempt.indexing.iter_mut().for_each(|indexing| indexing.forget_writes());
         }
-        let (hash, config) = match self.program_for(&name, &target) {
-            Ok(program) => (program.code, program.config.clone()),
+        let (hash, config, bounds) = match self.program_for(&name, &target) {
+            Ok(program) => (program.code, program.config.clone(), program.bounds.clone()),
             Err(error) => {
                 self.finish(cx, id, failed(error));
                 return Progress::Little;
             }
         };
+        if let Some(cpu_ms) = bounds.cpu_ms.filter(|_| owner == id) {
+            self.job(id).attempt.cpu_ms = cpu_ms;
+        }
         let Some(code) = self.prepare(cx, &engine.runner, id, hash) else { return Progress::Little };
         // Most runs end within one slice and need no room, so long ones must not keep them from trying.
         let has_room = engine.make_room();
@@ -200,7 +203,8 @@ impl Space {
             Target::Query(call) => Entry::Query(call),
         };
         let space = self.name.clone();
-        let spec = RunSpec { space: &space, program: &name, config: &config, code: &code, entry };
+        let spec =
+            RunSpec { space: &space, program: &name, config: &config, bounds: &bounds, code: &code, entry };
         let mut view = self.view(owner);
         let step = engine.runner.start(spec, &mut view);
         let lacks = view.lacks;
@@ -245,6 +249,9 @@ impl Space {
             Source::Timers => false,
             _ => program.manifest.streams.iter().any(|stream| stream.as_str() == event.stream),
         };
+        if exists && program.bounds.is_paused {
+            return Err(EventError::new(EventErrorCode::Paused, format!("the program {name:?} is paused")));
+        }
         let no_stream = || missing(format!("the program {name:?} has no handler for {:?}", event.stream));
         exists.then_some(program).ok_or_else(no_stream)
     }

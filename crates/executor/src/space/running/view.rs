@@ -81,10 +81,10 @@ impl View<'_> {
     /// The limit that the attempt has gone over, if any.
     pub fn exceeded(&self) -> Option<EventError> {
         let private_cpu = self.attempt.overlay.as_ref().map_or(0, |overlay| overlay.cpu.as_millis());
-        if private_cpu > limits::RUN_CPU_MS.into() {
+        if private_cpu > self.attempt.cpu_ms.get().into() {
             let message = format!(
                 "the run exceeded its limit of {} ms of CPU time for derived values and indexes over its own writes",
-                limits::RUN_CPU_MS
+                self.attempt.cpu_ms.get()
             );
             return Some(EventError::new(EventErrorCode::LimitExceeded, message));
         }

@@ -23,6 +23,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 use tower_service::Service;
 
+use super::Reach;
 use crate::https::cryptography;
 use crate::store::resolver::Resolver;
 
@@ -38,14 +39,14 @@ const RESPONSE_HEADERS: usize = 1_000;
 /// It follows no redirect and uses no proxy.
 pub type Client = hyper_util::client::legacy::Client<HttpsConnector<Connector>, Full<Bytes>>;
 
-pub fn new_client(is_secure: bool) -> Result<Client, rustls::Error> {
+pub fn new_client(is_secure: bool, reach: Reach) -> Result<Client, rustls::Error> {
     let tls =
         ClientConfig::builder_with_provider(cryptography().into()).with_safe_default_protocol_versions()?;
     let tls = match is_secure {
         true => tls.with_platform_verifier()?,
         false => tls.with_root_certificates(RootCertStore::empty()),
     };
-    let mut tcp = HttpConnector::new_with_resolver(Resolver::of_the_system());
+    let mut tcp = HttpConnector::new_with_resolver(Resolver::of_the_system(reach));
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
     let connector = HttpsConnectorBuilder::new()

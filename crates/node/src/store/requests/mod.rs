@@ -4,6 +4,7 @@
 
 mod connections;
 mod patience;
+mod reach;
 
 use std::str::FromStr;
 use std::sync::Arc;
@@ -25,48 +26,21 @@ use url::{Position, Url};
 
 use self::connections::{Client, new_client};
 pub(super) use self::patience::Patience;
+pub use self::reach::AllowedHost;
+pub(super) use self::reach::{NotPublic, Reach};
 use super::inbox::{Input, StoreInbox};
 use super::{codings, responses};
 
 /// For all shards, beside their reserves. One host, or one space, gets half of them at most.
 const PLACES: usize = 2_048;
 
-/// A host, on one port or on any.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct AllowedHost {
-    /// As URLs spell it once parsed: lower case, and addresses in their usual form.
-    host: String,
-    port: Option<u16>,
-}
-
-impl FromStr for AllowedHost {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        const EXPECTED: &str = "expected HOST or HOST:PORT, such as api.example.com or [::1]:8080";
-        let authority: http::uri::Authority = text.parse().map_err(|_| EXPECTED)?;
-        let port = authority.port_u16();
-        let spelled =
-            port.map_or_else(|| authority.host().to_owned(), |port| format!("{}:{port}", authority.host()));
-        let host = url::Host::parse(authority.host()).ok().filter(|_| spelled == text && !text.contains('*'));
-        Ok(Self { host: host.ok_or(EXPECTED)?.to_string(), port })
-    }
-}
-
-impl AllowedHost {
-    fn allows(&self, url: &Url) -> bool {
-        matches!(url.scheme(), "http" | "https")
-            && url.host_str() == Some(&self.host)
-            && self.port.is_none_or(|port| url.port_or_known_default() == Some(port))
-    }
-}
-
 pub(super) struct Requester {
     allowed: Vec<AllowedHost>,
-    /// Made at the first request, because loading the system's certificates is slow.
-    secure: OnceCell<Client>,
-    /// Needs no certificates, which a machine may lack.
-    plain: OnceCell<Client>,
+    /// Made at the first request, because loading the system's certificates is slow. One for each [`Reach`], so that
+    /// no request gets a connection that it could not have made.
+    secure: [OnceCell<Client>; 2],
+    /// These need no certificates, which a machine may lack.
+    plain: [OnceCell<Client>; 2],
     places: Mutex<Places>,
     runtime: Handle,
     born: Instant,
@@ -77,8 +51,8 @@ impl Requester {
         let places = Mutex::new(Places::new(PLACES));
         Arc::new(Self {
             allowed,
-            secure: OnceCell::new(),
-            plain: OnceCell::new(),
+            secure: Default::default(),
+            plain: Default::default(),
             places,
             runtime: Handle::current(),
             born: Instant::now(),
@@ -109,8 +83,11 @@ impl Requester {
         let (Ok(url), Ok(method)) = (Url::parse(&job.url.0), Method::from_str(&job.method)) else {
             return HttpResult::Refused("the request's URL or method is not valid".into());
         };
-        if !self.allowed.iter().any(|host| host.allows(&url)) {
+        let Some(reach) = Reach::of(&self.allowed, &url, job.is_granted) else {
             return HttpResult::Forbidden(url[Position::BeforeHost..Position::AfterPort].into());
+        };
+        if !reach.admits_host_of(&url) {
+            return HttpResult::Refused(NotPublic.to_string());
         }
         let is_secure = url.scheme() == "https";
         let mut request = match request_for(job, method, url) {
@@ -118,7 +95,8 @@ impl Requester {
             Err(error) => return HttpResult::Refused(format!("{error:#}")),
         };
         let client = if is_secure { &self.secure } else { &self.plain };
-        let client = match client.get_or_try_init(async || new_client(is_secure)).await {
+        let client = match client[reach as usize].get_or_try_init(async || new_client(is_secure, reach)).await
+        {
             Ok(client) => client,
             Err(error) => {
                 let cause = format!("the node cannot make requests: {error}");
@@ -164,38 +142,4 @@ fn request_for(job: &HttpJob, method: Method, mut url: Url) -> anyhow::Result<Re
         request.headers_mut().try_entry(name)?.or_try_insert(HeaderValue::from_static(value))?;
     }
     Ok(request)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn allows(host: &str, url: &str) -> bool {
-        host.parse::<AllowedHost>().unwrap().allows(&url.parse().unwrap())
-    }
-
-    #[test]
-    fn a_host_allows_itself_and_nothing_that_only_looks_like_it() {
-        assert!(allows("API.example.com", "https://api.example.com:8443/a"));
-        assert!(allows("api.example.com:443", "https://api.example.com/a"));
-        assert!(allows("[::1]:80", "http://[0::1]/"));
-        assert!(!allows("api.example.com:443", "http://api.example.com/"));
-        assert!(!allows("api.example.com", "https://api.example.com@other.example/"));
-        assert!(!allows("example.com", "https://api.example.com/"));
-        assert!(!allows("example.com", "ftp://example.com/"));
-    }
-
-    #[test]
-    fn anything_but_a_host_and_port_is_refused() {
-        for text in [
-            "",
-            "https://example.com",
-            "example.com/a",
-            "me@example.com",
-            "example.com:99999",
-            "*.example.com",
-        ] {
-            assert!(text.parse::<AllowedHost>().is_err(), "{text}");
-        }
-    }
 }

@@ -32,8 +32,8 @@ struct Touched {
     weight: u64,
 }
 
-fn weight_of(Program { config, manifest, accept_from, .. }: &Program) -> usize {
-    let lists = postcard::experimental::serialized_size(&(manifest, accept_from));
+fn weight_of(Program { config, manifest, accept_from, bounds, .. }: &Program) -> usize {
+    let lists = postcard::experimental::serialized_size(&(manifest, accept_from, bounds));
     config.byte_len() + lists.expect("programs encode")
 }
 

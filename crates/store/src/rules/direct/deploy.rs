@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidewell_model::bounds::{Bounds, BoundsChange};
 use tidewell_model::feed::Change;
 use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::CodeRef;
@@ -41,6 +42,28 @@ impl Edit<'_> {
             .ok_or_else(|| Problem::not_found(format!("the program {program:?} has no query {query:?}")))
     }
 
+    /// One refusal for a program that is absent and one that is not confined, so that it tells of neither.
+    pub(super) fn check_customer(&mut self, name: &Name, code: Option<&CodeRef>) -> Result<()> {
+        let message = match self.program(name)?.filter(|row| row.program.bounds.can.is_some()) {
+            None => format!(
+                "`deploy:PREFIX` changes only programs that exist and have `can`, and {name:?} is none"
+            ),
+            Some(row) if matches!(code, Some(CodeRef::Stored(hash)) if *hash != row.program.code) => {
+                "`deploy:PREFIX` cannot name another program's `code`: give a `source`".to_owned()
+            }
+            Some(_) => return Ok(()),
+        };
+        Err(Problem::refused(ErrorCode::Forbidden, message))
+    }
+
+    fn check_code(&self, name: &Name, bounds: &Bounds, manifest: &Manifest) -> Result<()> {
+        bounds
+            .can
+            .iter()
+            .try_for_each(|can| can.check_code(self.space(), name, manifest))
+            .map_err(Problem::Refused)
+    }
+
     /// Returns the program's code and version.
     pub(super) fn deploy(
         &mut self,
@@ -49,6 +72,7 @@ impl Edit<'_> {
         config: Option<Json>,
         accept_from: Option<Vec<Text>>,
         annotation: Option<Text>,
+        bounds: BoundsChange,
     ) -> Result<(CodeHash, Seq)> {
         self.check_room()?;
         let old = absent_if_malformed(self.program(&name))?;
@@ -62,12 +86,16 @@ impl Edit<'_> {
                 return Err(Problem::refused(ErrorCode::BadRequest, message));
             }
         };
+        let bounds =
+            bounds.applied_to(kept.map_or(Bounds::NONE, |kept| &kept.bounds)).map_err(Problem::Refused)?;
+        self.check_code(&name, &bounds, &manifest)?;
         let joining = self.joining(kept.map(|kept| &kept.manifest), &manifest)?;
         let program = Program {
             code: hash,
             manifest,
             config: config.or(kept.map(|kept| kept.config.clone())).unwrap_or(Json::from_compact("{}")),
             accept_from: accept_from.or(kept.map(|kept| kept.accept_from.clone())).unwrap_or_default(),
+            bounds,
         };
         if let Some(CodeRef::New(code)) = &code {
             self.store_code(code)?;
@@ -87,6 +115,9 @@ impl Edit<'_> {
         let mut moved = Vec::new();
         self.stored.scan(&PROGRAMS, &Span::all(), |key, row| {
             let found = self.stored.scanned_program(key, row)?.filter(|(_, old)| old.program.code == from);
+            if let Some((name, old)) = &found {
+                self.check_code(name, &old.program.bounds, &to.manifest)?;
+            }
             moved.extend(found.map(|(name, old)| (name, old.program.manifest)));
             Ok(true)
         })?;

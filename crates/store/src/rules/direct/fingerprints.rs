@@ -19,14 +19,17 @@ fn as_given(write: &Request, expect: Option<Expect>) -> Json {
         Json::of(&(given, expect))
     }
     match write {
-        Request::Deploy { program, code, config, accept_from, annotation } => {
+        Request::Deploy { program, code, config, accept_from, annotation, bounds } => {
             let (source, hash) = match code {
                 Some(CodeRef::New(code)) => (Some(&code.source), None),
                 Some(CodeRef::Stored(hash)) => (None, Some(hash.to_string())),
                 None => (None, None),
             };
             let config = config.as_ref().map(Json::to_string);
-            text(("deploy", program, source, hash, config, accept_from, annotation), expect)
+            let given = ("deploy", program, source, hash, config, accept_from, annotation);
+            // As lists, since JSON would not tell a value that is left out from one that is taken away.
+            let bounds_given = (bounds.can.as_slice(), bounds.cpu_ms.as_slice(), bounds.is_paused);
+            if bounds.is_empty() { text(given, expect) } else { text((given, bounds_given), expect) }
         }
         Request::Upgrade { from, to } => text(("upgrade", from.to_string(), &to.source), expect),
         Request::RemoveProgram(name) => text(("remove", name), expect),

@@ -1,5 +1,6 @@
 //! Clients' writes of programs, secrets and failures, each under its idempotency key and its condition.
 
+use tidewell_model::bounds::Deployer;
 use tidewell_model::event::EventStatus;
 use tidewell_model::request::{Expect, Guard, Request, Response};
 use tidewell_model::{ApiError, ErrorCode, Seq};
@@ -22,6 +23,11 @@ impl Edit<'_> {
         if let Some(answer) = self.first_answer(claim.as_ref())? {
             return Ok(response_of(answer));
         }
+        if let Request::Deploy { program, code, bounds, .. } = &write
+            && bounds.by == Deployer::Customer
+        {
+            self.check_customer(program, code.as_ref())?;
+        }
         let answer = match self.unmet(&write, expect)? {
             Some(message) => FirstAnswer::Mismatch(message),
             None => self.carry_out(write)?,
@@ -32,8 +38,8 @@ impl Edit<'_> {
 
     fn carry_out(&mut self, write: Request) -> Result<FirstAnswer> {
         Ok(match write {
-            Request::Deploy { program, code, config, accept_from, annotation } => {
-                let (code, seq) = self.deploy(program, code, config, accept_from, annotation)?;
+            Request::Deploy { program, code, config, accept_from, annotation, bounds } => {
+                let (code, seq) = self.deploy(program, code, config, accept_from, annotation, bounds)?;
                 FirstAnswer::Deployed(code, seq)
             }
             Request::Upgrade { from, to } => FirstAnswer::Deployed(to.hash, self.upgrade(from, &to)?),

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::backup::{PutBack, Restoring, SavedProgram, StoredRow};
+use tidewell_model::bounds::{BoundsChange, Deployer};
 use tidewell_model::request::{CodeRef, Commit};
 use tidewell_model::storage::Table;
 use tidewell_model::{DocId, Json, Name, Text};
@@ -75,13 +76,14 @@ impl Edit<'_> {
             PutBack::Documents { after, documents, is_last } => {
                 return self.replace_documents(after, documents, is_last);
             }
-            PutBack::Program(SavedProgram { name, code, config, accept_from, annotation }) => {
+            PutBack::Program(SavedProgram { name, code, config, accept_from, bounds, annotation }) => {
                 self.deploy(
                     name,
                     Some(CodeRef::New(code)),
                     Some(config),
                     Some(accept_from),
                     Some(annotation),
+                    BoundsChange::to(bounds, Deployer::Admin),
                 )?;
             }
         }

@@ -15,8 +15,10 @@ use tidewell_model::{EventError, EventErrorCode, Json, Name, limits, mark};
 
 use super::outbox::GAP;
 use crate::format::rows::{Installed, MARKS, OLD_MARKS};
-use crate::problem::{Problem, Result};
+use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
+
+const UNTOLD: &str = "the event failed; a confined program is not told why, but the list of failures is";
 
 impl Edit<'_> {
     pub fn deliver(&mut self, source: &Name, mut after: Place, rows: Vec<OutboxRow>) -> Result<Mark> {
@@ -98,6 +100,7 @@ impl Edit<'_> {
                 self.accept(event)
             }
             Parcel::Reply { program, reply_to, outcome, .. } => {
+                let outcome = self.as_shown_to(&program, outcome)?;
                 self.accept_reply(Some(id), hops, program, reply_to, &outcome)
             }
             Parcel::Bounce { place, sender, attempt, letter, reason } => {
@@ -113,6 +116,17 @@ impl Edit<'_> {
                 Ok(())
             }
         }
+    }
+
+    /// A result and a rejection are what a handler chose to answer. Any other error may quote whatever it read.
+    fn as_shown_to(&mut self, program: &Name, outcome: Outcome) -> Result<Outcome> {
+        let code = match &outcome {
+            Err(error) if error.code != EventErrorCode::Rejected => error.code,
+            _ => return Ok(outcome),
+        };
+        let is_confined =
+            absent_if_malformed(self.program(program))?.is_some_and(|row| row.program.bounds.can.is_some());
+        Ok(if is_confined { Err(Box::new(EventError::new(code, UNTOLD))) } else { outcome })
     }
 
     fn reason_to_refuse(&mut self, source: &Name, sender: &Name, letter: &Letter) -> Result<Option<String>> {
@@ -138,7 +152,7 @@ impl Edit<'_> {
     }
 
     /// One that did not come through an outbox gets a local id.
-    pub(super) fn accept_reply(
+    pub(in crate::rules) fn accept_reply(
         &mut self,
         id: Option<EventId>,
         hops: Hops,

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use tidewell_model::bounds::Access;
 use tidewell_model::event::EventId;
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{HttpRequest, MaybeSecret};
@@ -36,6 +37,7 @@ pub struct Due {
     pub next_in: Option<Millis>,
 }
 
+type Permitted<T> = std::result::Result<T, EventError>;
 type Moved = Vec<(RequestKey, Host)>;
 
 impl Edit<'_> {
@@ -176,7 +178,8 @@ impl Edit<'_> {
                 continue;
             }
             match self.prepare(host, key, &pending) {
-                Ok(job) => jobs.push(job),
+                Ok(Ok(job)) => jobs.push(job),
+                Ok(Err(forbidden)) => self.fail_request(key, pending, forbidden)?,
                 Err(Problem::NoKey(_)) => self.wait_for_key(key, pending),
                 Err(problem) => self.give_up_unless_disk_failed(key, pending, problem)?,
             }
@@ -184,7 +187,16 @@ impl Edit<'_> {
         Ok((jobs, moved))
     }
 
-    fn prepare(&mut self, host: Host, key: RequestKey, pending: &PendingRequest) -> Result<HttpJob> {
+    fn prepare(
+        &mut self,
+        host: Host,
+        key: RequestKey,
+        pending: &PendingRequest,
+    ) -> Result<Permitted<HttpJob>> {
+        let is_granted = match self.is_granted(key, pending)? {
+            Ok(is_granted) => is_granted,
+            Err(forbidden) => return Ok(Err(forbidden)),
+        };
         let request = &pending.request;
         let mut secrets = Vec::new();
         // The run has counted a secret by its name.
@@ -210,7 +222,31 @@ impl Edit<'_> {
         self.record_carried(key.1, secrets)?;
         let ticket = HttpTicket { space: self.space().clone(), host, key };
         let (method, body) = (request.method.clone(), request.body.clone());
-        Ok(HttpJob { ticket, method, url, headers, body, timeout: request.timeout })
+        Ok(Ok(HttpJob { ticket, method, url, headers, body, timeout: request.timeout, is_granted }))
+    }
+
+    /// Judges each attempt by the rights that its program has now. False if that is not confined.
+    fn is_granted(&mut self, key: RequestKey, pending: &PendingRequest) -> Result<Permitted<bool>> {
+        let PendingRequest { program, request, .. } = pending;
+        if self.is_orphan(key, pending)? {
+            let message = format!("the program {program:?} was removed, and its rights with it");
+            return Ok(if request.is_confined {
+                Err(EventError::new(EventErrorCode::Forbidden, message))
+            } else {
+                Ok(false)
+            });
+        }
+        let row = match self.program(program) {
+            Err(Problem::Malformed(_)) if !request.is_confined => None,
+            row => row?,
+        };
+        let Some(can) = row.and_then(|row| row.program.bounds.can.clone()) else { return Ok(Ok(false)) };
+        let url = match &request.url {
+            MaybeSecret::Secret(name) => Some(self.secret(name)?.0),
+            MaybeSecret::Plain(_) => None,
+        };
+        let checked = can.check(self.space(), program, Access::Request(request, url.as_deref()));
+        Ok(checked.map(|()| true).map_err(Into::into))
     }
 
     /// `asked` is how long the server wants to be left alone.
@@ -272,13 +308,21 @@ impl Edit<'_> {
     pub(super) fn give_up_request(
         &mut self,
         key: RequestKey,
-        mut pending: PendingRequest,
+        pending: PendingRequest,
         cause: String,
+    ) -> Result<()> {
+        self.fail_request(key, pending, EventError::new(EventErrorCode::Undeliverable, cause))
+    }
+
+    fn fail_request(
+        &mut self,
+        key: RequestKey,
+        mut pending: PendingRequest,
+        error: EventError,
     ) -> Result<()> {
         if self.is_orphan(key, &pending)? {
             pending.request.reply_to = None;
         }
-        let error = EventError::new(EventErrorCode::Undeliverable, cause);
         let (reply_to, program, hops) =
             (pending.request.reply_to.clone(), pending.program.clone(), pending.hops);
         self.remove_request(key, Some(&pending.request));

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use tidewell_model::bounds::Access;
 use tidewell_model::event::{Event, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Parcel;
@@ -267,14 +268,20 @@ impl Edit<'_> {
     }
 
     fn fire_timer(&mut self, Timer { set_at, sender, target, letter, .. }: Timer) -> Result<()> {
-        let program_lives = match self.program(&sender) {
-            Err(Problem::Malformed(_)) => true,
-            row => row?.is_some_and(|row| row.since < set_at),
+        let can = match self.program(&sender) {
+            Err(Problem::Malformed(_)) => None,
+            row => match row?.filter(|row| row.since < set_at) {
+                Some(row) => row.program.bounds.can.clone(),
+                None => return Ok(()),
+            },
         };
-        if program_lives {
-            mark!("a timer fires");
-            self.send(&target, Hops::AFTER_A_DELAY, Parcel::Letter { sender, attempt: 1, letter })?;
+        if let Some(Err(lack)) =
+            can.map(|can| can.check(self.space(), &sender, Access::Send(&target, &letter)))
+        {
+            return self.fail_timer(sender, target, letter, lack.into());
         }
+        mark!("a timer fires");
+        self.send(&target, Hops::AFTER_A_DELAY, Parcel::Letter { sender, attempt: 1, letter })?;
         Ok(())
     }
 }

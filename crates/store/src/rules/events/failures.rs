@@ -61,6 +61,25 @@ impl Edit<'_> {
         self.list_effect(Failure { id, target, program, stream, payload, attempt, failed_at, error }, again);
     }
 
+    /// Lists a delayed send that its program no longer has the right to make.
+    pub(in crate::rules) fn fail_timer(
+        &mut self,
+        sender: Name,
+        target: Name,
+        Letter { program, stream, payload, reply_to }: Letter,
+        error: EventError,
+    ) -> Result<()> {
+        let (seq, leadership) = (self.next_seq(), self.setting.leadership);
+        let (id, outcome) =
+            (EventId::Local { space: self.space().clone(), seq, leadership }, Err(Box::new(error.clone())));
+        let (target, stream, failed_at) = (Some(target), stream.as_str().into(), self.setting.now.wall);
+        self.list_effect(
+            Failure { id, target, program, stream, payload, attempt: 1, failed_at, error },
+            Again::Never,
+        );
+        reply_to.map_or(Ok(()), |to| self.accept_reply(None, Hops::AFTER_A_DELAY, sender, to, &outcome))
+    }
+
     /// Lists the effects that `target` has lost. Only their numbers are left, so they cannot be retried.
     pub(in crate::rules) fn list_missed(&mut self, target: &Name, first: u64, last: u64) {
         #[derive(Serialize)]
@@ -162,6 +181,12 @@ impl Edit<'_> {
             Again::Never if program.as_str() == LOST && failure.target.is_some() => {
                 let message = format!("nothing is left of the effects that \"{id}\" tells of: dismiss it");
                 return Err(Problem::refused(ErrorCode::BadRequest, message));
+            }
+            Again::Never if failure.error.code == EventErrorCode::Forbidden && failure.target.is_some() => {
+                let message = format!(
+                    "the failure \"{id}\" is final, since its sender had lost the right to send it: dismiss it"
+                );
+                return Err(Problem::refused(ErrorCode::AlreadyReplied, message));
             }
             Again::IfForced(_) => {
                 let message = format!(

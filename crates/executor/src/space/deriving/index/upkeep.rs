@@ -308,8 +308,12 @@ impl Space {
 /// What the `s` row calls the code that makes an index's entries. No hash starts with `v`.
 fn maker_of(program: &Program, index: &Name) -> String {
     let spec = program.manifest.indexes.iter().find(|spec| spec.name == *index);
-    spec.and_then(|spec| spec.version.as_ref())
-        .map_or_else(|| program.code.to_string(), |it| format!("v{it}"))
+    match (spec.and_then(|spec| spec.version.as_ref()), program.bounds.cpu_ms) {
+        (Some(version), _) => format!("v{version}"),
+        // A document that has failed under one limit may pass under another.
+        (None, Some(cpu_ms)) => format!("{} {}", program.code, cpu_ms.get()),
+        (None, None) => program.code.to_string(),
+    }
 }
 
 /// The id that the scan for this code has reached. `None` if it has ended.

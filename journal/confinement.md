@@ -1,0 +1,37 @@
+# Confining customers' programs
+
+**Problem.** Every program could do everything in its space. In a trial, one customer's automation read a private issue, made a user an admin, and sent the
+workspace's secret away.
+
+## Where rights are checked
+
+| Option | Verdict |
+|---|---|
+| Wrap `ctx` in the guest | It shares a heap with the code that it guards. |
+| In the executor's view, behind `Host` | A handler's view also serves the values that it evaluates over its own writes, which are other programs' and have other rights. Effects do not pass it at all. |
+| At the store, on a wave | Too late for queries and logs, and a wave does not say which run read what. |
+| **In the sandbox's host calls** | Chosen. A run leaves its memory by a question, a write or an effect. Each has one function, which begins with `Job::permit`. Questions and effects are matched without a wildcard, so a new kind does not compile until it is judged. The executor only hands over `RunSpec::bounds`. |
+
+One function, `Can::check`, is the judge everywhere. The store calls it for what a program gets without asking, and for what it does later:
+
+- **Triggers and indexes** are checked by deploys and upgrades, and not at each change. So none is ever installed beyond its rights. A change that is queued or listed when
+  the rights narrow, a gap too, finds its trigger gone and fails as `no_handler`, by a rule that was there already. The price is that such a narrowing needs a new source.
+- **Delayed sends and requests** are checked again when they go. Otherwise a year of timers would keep a right alive. A secret URL can be checked only there.
+  A request remembers that its program was confined, or removing the program would have freed it.
+- **Sends without a delay** are not. They committed before the narrowing, and the target's space cannot see the sender's rights.
+
+## Smaller choices
+
+| Choice | Why not otherwise |
+|---|---|
+| `deploy:PREFIX` is a right apart in the gateway | As a prefix of `deploy`, it would have passed each check that asks for any `deploy`, among them those of secrets and of skipping triggers. |
+| A confined program gets only the code of another's failure | `throw new Error(JSON.stringify(doc))` is common, and a stack shows another's source. |
+| `send:PROGRAM/` leaves out streams that start with `_` | Those are where programs take their own replies and timers, and trust them. |
+| Leaving `can` out keeps it, in `tidewell.json` too | `config` goes when it is left out there. For `can`, a stale checkout would then free a program. |
+| Public addresses are filtered in the resolver, with connections of their own | A look-up ahead of the dial can get another answer, and a shared pool could hand over a connection that was never judged. The table is ours, as `is_global` is not stable. |
+| `cpuMs` also bounds values evaluated over a handler's writes | That is a budget of its own, so a handler could have moved a second of work there. |
+
+## Evidence
+
+`lab/src/sim/confined.rs` widens and narrows a program under faults. A document says "secret" only between an acknowledged narrowing and the next widening, and the
+program tries nine ways to read it, in handlers and queries, and follows it by triggers.
