@@ -6,7 +6,7 @@ use std::{env, fs};
 use walkdir::WalkDir;
 
 /// Where files come from, and where they go in a new project.
-const PLACES: [(&str, &str); 13] = [
+const PLACES: [(&str, &str); 14] = [
     ("template/tidewell.json", "tidewell.json"),
     ("template/package.json", "package.json"),
     ("template/tsconfig.json", "tsconfig.json"),
@@ -14,6 +14,7 @@ const PLACES: [(&str, &str); 13] = [
     ("template/README.md", "README.md"),
     ("template/programs", "programs"),
     ("template/web", "web"),
+    ("template/test", "test"),
     ("../../sdk/package.json", "vendor/tidewell/package.json"),
     ("../../sdk/tsconfig.json", "vendor/tidewell/tsconfig.json"),
     ("../../sdk/globals.d.ts", "vendor/tidewell/globals.d.ts"),

@@ -49,9 +49,9 @@ class Reader {
     for (const [command] of this.#onOwnPorts(text).matchAll(COMMAND)) await this.#run(command);
   }
 
-  /** Checks the saved TypeScript against the package's own declarations. */
+  /** Checks the saved TypeScript against the package's own declarations. A page checks its tests for vitest itself. */
   async checkTypes(): Promise<void> {
-    const files = this.#saved.filter((path) => path.endsWith(".ts"));
+    const files = this.#saved.filter((path) => path.endsWith(".ts") && !path.endsWith(".spec.ts"));
     if (files.length === 0) return;
     const paths = {
       tidewell: [join(ROOT, "sdk/dist/index.d.ts")],
@@ -128,7 +128,14 @@ async function read(t: TestContext, page: string): Promise<Reader> {
   return reader;
 }
 
-for (const page of ["README.md", "docs/programs.md", "docs/indexes.md", "docs/sdk.md", "docs/backups.md"]) {
+for (const page of [
+  "README.md",
+  "docs/programs.md",
+  "docs/indexes.md",
+  "docs/sdk.md",
+  "docs/backups.md",
+  "docs/testing.md",
+]) {
   test(`${page} works as written`, async (t) => void (await read(t, page)));
 }
 

@@ -8,6 +8,7 @@ mod local;
 mod output;
 mod project;
 mod signing;
+mod test_engine;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
@@ -81,6 +82,9 @@ enum Command {
     Cluster(Cluster),
     /// Run one node of a real cluster
     Node(Box<tidewell_node::Options>),
+    /// The throwaway cluster that the npm package's `tidewell/test` starts
+    #[command(hide = true)]
+    TestEngine(test_engine::Options),
 }
 
 #[derive(Subcommand)]
@@ -173,11 +177,18 @@ fn run(command: Command) -> Result<()> {
         Command::Cluster(Cluster::Resume(command)) => command.run(),
         Command::Cluster(Cluster::Recover(command)) => command.run(),
         Command::Cluster(Cluster::Salvage(command)) => command.run(),
-        Command::Node(options) => run_node(*options),
+        Command::Node(options) => {
+            start_log();
+            tidewell_node::run(*options)
+        }
+        Command::TestEngine(options) => {
+            start_log();
+            options.run()
+        }
     }
 }
 
-fn run_node(options: tidewell_node::Options) -> Result<()> {
+fn start_log() {
     // At each start raft-engine cuts the unused end off its newest file, and warns of "corruption". Damage that
     // matters fails the opening, or shows against the marker or the state, and the store reports that itself.
     let default = "warn,tidewell=info,raft_engine::file_pipe_log::pipe_builder=error";
@@ -186,5 +197,4 @@ fn run_node(options: tidewell_node::Options) -> Result<()> {
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(colour);
     // It would report a failed write to the same stream, with a panic.
     log.log_internal_errors(false).init();
-    tidewell_node::run(options)
 }

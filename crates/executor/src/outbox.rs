@@ -22,8 +22,7 @@ const ROWS_A_DELIVERY: usize = 1024;
 const LOADS_AT_ONCE: usize = 8;
 const FIRST_RETRY: Millis = 20;
 const MAX_RETRY: Millis = 1_000;
-/// Trims are writes to the log, so they wait for company.
-const TRIM_DELAY: Millis = 500;
+pub const TRIM_DELAY: Millis = 500;
 const TRIM_ROWS: u64 = 10_000;
 const TRIM_TARGETS: usize = 10_000;
 
@@ -183,7 +182,13 @@ impl Outbox {
 
     /// `mark` is `None` if the target did not answer. Gives the number of rows that it has passed, or a mark to ask
     /// the store about.
-    pub fn on_delivered(&mut self, name: &Name, mark: Option<Mark>, now: Millis) -> Result<u64, Mark> {
+    pub fn on_delivered(
+        &mut self,
+        name: &Name,
+        mark: Option<Mark>,
+        now: Millis,
+        trim_delay: Millis,
+    ) -> Result<u64, Mark> {
         let before = self.targets[name].delivered;
         let Some(place) = mark.as_ref().and_then(|mark| self.edit(name, |target| target.pass(mark))) else {
             if let Some(mark) = mark.filter(|mark| Some(mark.head()) != self.targets[name].expected_head()) {
@@ -200,7 +205,7 @@ impl Outbox {
         }
         let passed = place.number - before;
         self.rows_to_trim += passed;
-        let at = if self.rows_to_trim >= TRIM_ROWS { now } else { now + TRIM_DELAY };
+        let at = if self.rows_to_trim >= TRIM_ROWS { now } else { now + trim_delay };
         self.trim_at = Some(self.trim_at.map_or(at, |set| set.min(at)));
         self.line.push_back(name.clone());
         Ok(passed)
@@ -308,7 +313,7 @@ mod tests {
         mark.advance_to(row(2).place);
         let deliver = |outbox: &mut Outbox| {
             assert!(matches!(outbox.next_errand(), Some(Errand::Deliver { .. })));
-            assert_eq!(outbox.on_delivered(&name(), Some(mark.clone()), 0), Ok(1));
+            assert_eq!(outbox.on_delivered(&name(), Some(mark.clone()), 0, TRIM_DELAY), Ok(1));
             assert!(outbox.next_errand().is_none());
         };
         outbox.on_feed(&name(), vec![row(2)]);

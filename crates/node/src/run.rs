@@ -34,6 +34,7 @@ use crate::metrics::NodeMetrics;
 use crate::pacing::keep_pace;
 use crate::stop::{Stop, abort_on_panic};
 use crate::switchboard::{Duty, Parts, Switchboard};
+use crate::test_engine::Fakes;
 use crate::timekeeping::{Timekeeper, keep_time};
 use crate::{Options, https, lanes, marker, store};
 
@@ -48,6 +49,13 @@ const FILES_IN_ADVANCE: u64 = 65_536;
 
 /// Runs a node until SIGINT or SIGTERM, or until it cannot go on.
 pub fn run(options: Options) -> anyhow::Result<()> {
+    // Mistakes in the options are told first.
+    options.info()?;
+    let secret = read_secret(&options.secret_file)?;
+    run_with(options, secret, None)
+}
+
+pub(crate) fn run_with(options: Options, secret: Vec<u8>, fakes: Option<Fakes>) -> anyhow::Result<()> {
     abort_on_panic();
     keep_files_private();
     make_room_for_files().context("cannot raise the limit on open files")?;
@@ -58,8 +66,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         .on_thread_park(tidewell_gateway::rest_after_refusals)
         .enable_all()
         .build()?;
-    let data = options.data.clone();
-    let result = runtime.block_on(Node::new(options)?.serve());
+    let data = options.data.clone().filter(|_| fakes.is_none());
+    let result = runtime.block_on(Node::new(options, secret, fakes)?.serve());
     runtime.shutdown_background();
     match result {
         Err(error)
@@ -93,13 +101,14 @@ struct Node {
     boot: BootId,
     clock: Clock,
     switchboard: Arc<Switchboard>,
+    fakes: Option<Fakes>,
 }
 
 impl Node {
-    fn new(options: Options) -> anyhow::Result<Self> {
-        let (info, secret) = (options.info()?, read_secret(&options.secret_file)?);
+    fn new(options: Options, secret: Vec<u8>, fakes: Option<Fakes>) -> anyhow::Result<Self> {
+        let info = options.info()?;
         let switchboard = Switchboard::new(info.id());
-        Ok(Self { options, info, secret, boot: rand::random(), clock: Clock::start(), switchboard })
+        Ok(Self { options, info, secret, boot: rand::random(), clock: Clock::start(), switchboard, fakes })
     }
 
     async fn serve(self) -> anyhow::Result<()> {
@@ -130,7 +139,10 @@ impl Node {
         let serving = tokio::spawn(gateway.clone().serve(listener, self.max_connections()?, tls));
         let membership_task = tokio::spawn(membership_task.run(switchboard.clone(), self.clock));
         tokio::spawn(keep_time(switchboard.clone()));
-        tokio::spawn(keep_pace(switchboard.clone(), self.clock, options.cores()));
+        // A test waits for each commit in turn, so there is nothing to gather.
+        if self.fakes.is_none() {
+            tokio::spawn(keep_pace(switchboard.clone(), self.clock, options.cores()));
+        }
         tracing::info!(name = %self.info.name, url = %self.info.url, "started");
         tokio::select! {
             Some(failure) = failures.recv() => return Err(failure),
@@ -204,12 +216,19 @@ impl Node {
         let (role, (for_store, for_executor)) = (self.options.role, self.memory());
         let inbox_room = Room::within(for_store + for_executor);
         let lanes = Lanes::new(self.boot, self.clock, self.lane_count(), &inbox_room);
-        let executor = tidewell_executor::Config {
+        let mut executor = tidewell_executor::Config {
             memory_budget: for_executor / 2,
             ..tidewell_executor::Config::new(self.boot, 0)
         };
-        let mut jobs =
-            lanes::Jobs { leading: None, executing: role.executes().then(|| (executor, sandbox.clone())) };
+        if self.fakes.is_some() {
+            // Only an empty outbox shows that its effects have arrived.
+            executor.trim_delay = 0;
+        }
+        let mut jobs = lanes::Jobs {
+            leading: None,
+            executing: role.executes().then(|| (executor, sandbox.clone())),
+            fake_time: self.fakes.as_ref().map(|fakes| fakes.time.clone()),
+        };
         let (mut store, mut drop_spare_buffers) = (None, None);
         if let Some(saved) = saved {
             let data = saved.0.path();
@@ -218,8 +237,9 @@ impl Node {
             drop_spare_buffers = Some(disk.engine.spares_dropper());
             let replica =
                 tidewell_replica::Config::new(self.info.id(), self.boot, rand::random()).within(for_store);
-            let (marker, first_start_number) =
-                (marker::open(&self.secret, &self.info.name), self.clock.now().wall);
+            // A test's engine never starts again, and a marker would outlive it.
+            let marker = self.fakes.is_none().then(|| marker::open(&self.secret, &self.info.name));
+            let (marker, first_start_number) = (marker.unwrap_or_default(), self.clock.now().wall);
             let replica = tidewell_replica::Config { marker, first_start_number, ..replica };
             let (machine, pending_bytes) = (self.info.machine.clone(), replica.pending_bytes);
             jobs.leading = Some(leaders::Config { machine, shard: self.shard_config(data)?, pending_bytes });
@@ -232,7 +252,7 @@ impl Node {
                 config,
                 disk,
                 (reserve, inbox_room),
-                &self.options,
+                (&self.options, self.fakes.clone()),
             )?);
         }
         lanes::start(self.info.id(), &lanes, &self.switchboard, stop, &jobs)?;

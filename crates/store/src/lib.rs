@@ -29,5 +29,5 @@ pub use http::{Host, HttpBody, HttpJob, HttpResult, HttpTicket};
 pub use keyring::Keyring;
 pub use places::{Place, Places};
 pub use serve::{Pins, Served, serve};
-pub use shard::Shard;
+pub use shard::{Outlook, Shard};
 pub use stats::{Counters, Stats};

@@ -80,6 +80,6 @@ impl Init {
                  For any other, see docs/sdk.md."
             );
         }
-        format!("Made a project {place}. In its folder, run:\n\n  npm install\n  tidewell dev")
+        format!("Made a project {place}. In its folder, run:\n\n  npm install\n  npm test\n  tidewell dev")
     }
 }

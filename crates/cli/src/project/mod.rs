@@ -51,6 +51,8 @@ pub struct Project {
     /// The folder that `tidewell dev` serves.
     pub page: Option<PathBuf>,
     programs: Vec<(Text, Entry)>,
+    /// What messages call its text.
+    label: &'static str,
 }
 
 impl Project {
@@ -65,10 +67,20 @@ impl Project {
             path.exists(),
             "this folder has no {FILE}: go to a project, or make one with `tidewell init`"
         );
+        Self::parse(&input::text(path)?, FILE)
+    }
+
+    pub fn parse(text: &str, label: &'static str) -> Result<Self> {
         let ProjectFile { space, page, programs: Pairs(mut programs) } =
-            serde_json::from_str(&input::text(path)?).context(FILE)?;
+            serde_json::from_str(text).context(label)?;
         programs.sort_by(|a, b| a.0.as_str().cmp(b.0.as_str()));
-        Ok(Self { space: Name::new(&space).context("`space`").context(FILE)?, page, programs })
+        Ok(Self { space: Name::new(&space).context("`space`").context(label)?, page, programs, label })
+    }
+
+    /// Without the programs that name a space of their own.
+    pub fn without_other_spaces(mut self) -> Self {
+        self.programs.retain(|(address, _)| !address.contains('/'));
+        self
     }
 
     /// Those that name no space of their own go to `space`. A config or sender that is taken out of the
@@ -88,11 +100,11 @@ impl Project {
             })
         };
         let programs = self.programs.iter().map(|(address, entry)| {
-            program(address, entry).with_context(|| format!("{FILE}: the program {address:?}"))
+            program(address, entry).with_context(|| format!("{}: the program {address:?}", self.label))
         });
         let (programs, mut seen) = (programs.collect::<Result<Vec<_>>>()?, BTreeSet::new());
         for Program { space, name, .. } in &programs {
-            ensure!(seen.insert((space, name)), "{FILE}: the program {space}/{name} is named twice");
+            ensure!(seen.insert((space, name)), "{}: the program {space}/{name} is named twice", self.label);
         }
         Ok(programs)
     }

@@ -178,6 +178,12 @@ impl<R: Runner, S: View> Lane<R, S> {
         }
     }
 
+    /// Between rounds, for a test's engine. The next round then starts what is due, however soon it comes.
+    pub fn look_ahead(&mut self) -> tidewell_store::Outlook {
+        self.tick_at = 0;
+        self.leaders.as_mut().map(Leaders::look_ahead).unwrap_or_default()
+    }
+
     /// Between rounds. It looks at every space, so it is for the simulator.
     pub fn check_invariants(&mut self) {
         self.leaders.iter_mut().for_each(Leaders::check_invariants);

@@ -14,7 +14,9 @@ use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
 use tidewell_model::{Message, Millis, NodeId, Now, SpaceHash, Text};
 use tidewell_replica::Frozen;
-use tidewell_store::{Action, Arrival, Burden, Counters, Executors, HttpResult, HttpTicket, Shard, Stats};
+use tidewell_store::{
+    Action, Arrival, Burden, Counters, Executors, HttpResult, HttpTicket, Outlook, Shard, Stats,
+};
 
 use super::delegation::{Item, LaneReadings, Layer, News, Proposal, Report, Session};
 use super::led_shard::{LedShard, Surroundings};
@@ -289,6 +291,14 @@ impl<S: View> Leaders<S> {
         }
         self.reports.extend(self.around.proposals.drain(..).map(Report::Proposal));
         self.is_behind = self.around.admission.end_round();
+    }
+
+    pub(super) fn look_ahead(&mut self) -> Outlook {
+        let mut outlook = Outlook::default();
+        for led in self.led.values_mut() {
+            led.run(&mut self.around, |rules, context| rules.look_ahead(context, &mut outlook));
+        }
+        outlook
     }
 
     pub(super) fn check_invariants(&mut self) {

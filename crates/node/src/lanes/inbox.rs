@@ -64,6 +64,10 @@ impl Lanes {
         self.threads[lane].inbox.put_all([Input::News(news)], urgency);
     }
 
+    pub fn wake(&self) {
+        self.threads.iter().for_each(|thread| thread.inbox.put_all([], Urgency::Now));
+    }
+
     pub fn on_beat(&self, from: NodeId, beat: Beat) {
         for thread in &self.threads {
             thread.inbox.offer([Input::Mail(from, Mail::Open(Message::Beat(beat)))], 0, Urgency::Later);

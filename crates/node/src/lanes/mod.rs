@@ -18,6 +18,7 @@ use crate::cores::leaders::{self, Leaders};
 use crate::cores::vitals;
 use crate::stop::Stop;
 use crate::switchboard::Switchboard;
+use crate::test_engine::FakeTime;
 
 /// How long a thread runs handlers before it sends what they produced and looks at its inbox.
 const WORK_SLICE: Duration = Duration::from_micros(1_000);
@@ -26,6 +27,7 @@ const WORK_SLICE: Duration = Duration::from_micros(1_000);
 pub(crate) struct Jobs {
     pub leading: Option<leaders::Config>,
     pub executing: Option<(tidewell_executor::Config, Sandbox)>,
+    pub fake_time: Option<Arc<FakeTime>>,
 }
 
 pub(crate) fn start(
@@ -36,6 +38,7 @@ pub(crate) fn start(
     jobs: &Jobs,
 ) -> std::io::Result<()> {
     let count = lanes.count();
+    jobs.fake_time.iter().for_each(|time| _ = time.lanes.set(lanes.clone()));
     (0..count).try_for_each(|index| {
         let id = LaneId { index, count };
         let leading = jobs.leading.clone().map(|mut config| {
@@ -46,10 +49,11 @@ pub(crate) fn start(
             (config.lane, config.memory_budget) = (index as u16, config.memory_budget / count);
             (config, sandbox)
         });
-        let (lanes, switchboard) = (lanes.clone(), switchboard.clone());
+        let (lanes, switchboard, fake_time) = (lanes.clone(), switchboard.clone(), jobs.fake_time.clone());
         stop.spawn(&format!("lane-{index}"), move || -> anyhow::Result<()> {
             let executor = executing.map(|(config, sandbox)| Executor::new(config, sandbox.runner()));
-            drive(Lane::new(me, id, leading.map(Leaders::new), executor), index, &lanes, &switchboard)
+            let lane = Lane::new(me, id, leading.map(Leaders::new), executor);
+            drive(lane, index, &lanes, &switchboard, fake_time.as_deref())
         })
     })
 }
@@ -59,6 +63,7 @@ fn drive(
     index: usize,
     lanes: &Lanes,
     switchboard: &Arc<Switchboard>,
+    fake_time: Option<&FakeTime>,
 ) -> ! {
     let (thread, clock, mut batch) = (&lanes.threads[index], lanes.clock, Vec::new());
     let (mut measured_since, mut busy) = (clock.elapsed(), Duration::ZERO);
@@ -66,6 +71,7 @@ fn drive(
     loop {
         thread.inbox.take(&mut batch, lane.patience(clock.elapsed(), longest_sleep));
         let now = switchboard.parts().timekeeper.await_time(switchboard);
+        let now = fake_time.map_or(now, |time| time.replace(now));
         let woke = clock.elapsed();
         lane.take_in(now, batch.drain(..).filter_map(Input::open));
         let began = clock.elapsed();
@@ -81,6 +87,9 @@ fn drive(
         }
         switchboard.send_all(work.messages);
         work.addressees.iter().for_each(|node| switchboard.parts().transport.expect(node.0));
+        if let Some(time) = fake_time {
+            time.step(|| lane.look_ahead());
+        }
 
         let ended = clock.elapsed();
         busy += ended - woke;

@@ -29,6 +29,7 @@ use crate::cores::store_work::StoreReadings;
 use crate::mailbox::{Mailbox, Room, Urgency};
 use crate::stop::Stop;
 use crate::switchboard::Switchboard;
+use crate::test_engine::Fakes;
 use crate::time_slice;
 use crate::usage::thread_cpu_time;
 
@@ -41,7 +42,7 @@ pub(crate) fn start(
     config: Config,
     disk: Disk,
     (reserve, inbox_room): (Reserve, Room),
-    options: &Options,
+    (options, fakes): (&Options, Option<Fakes>),
 ) -> anyhow::Result<Arc<StoreInbox>> {
     let node = config.replica.node;
     let (scrub, folder) = (Arc::default(), Some(disk.log.folder()));
@@ -65,7 +66,7 @@ pub(crate) fn start(
         switchboard: switchboard.clone(),
         log_queue: log_queue.clone(),
         snapshot_queue: snapshot_queue.clone(),
-        requester: Requester::new(options.allowed_hosts.clone()),
+        requester: Requester::new(options.allowed_hosts.clone(), fakes),
         reserve: reserve.clone(),
         bad_files: bad_files.clone(),
         has_map: false,

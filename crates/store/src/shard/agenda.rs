@@ -21,6 +21,11 @@ impl Agenda {
         }
     }
 
+    /// The earliest first.
+    pub fn iter(&self) -> impl Iterator<Item = &(u64, Name)> {
+        self.in_order.iter()
+    }
+
     pub fn first_due(&self, now: u64) -> Option<Name> {
         self.in_order.first().filter(|(due, _)| *due <= now).map(|(_, space)| space.clone())
     }

@@ -215,6 +215,16 @@ impl Leases {
         !self.checks.is_empty() || !self.homeless.is_empty()
     }
 
+    /// A space with work for a holder. It may look at every lease.
+    pub fn any_busy(&self) -> Option<&Name> {
+        self.watches
+            .iter()
+            .filter(|(_, watch)| watch.busy)
+            .map(|(space, _)| space)
+            .chain(&self.homeless)
+            .next()
+    }
+
     pub fn holders_to_check(&mut self, now: Millis) -> Option<Vec<Lessee>> {
         (now >= self.next_holder_check).then(|| {
             self.next_holder_check = now + CHECK_HOLDERS_EVERY;

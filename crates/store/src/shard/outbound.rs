@@ -64,6 +64,11 @@ impl Outbound {
         }
     }
 
+    /// One with a request that is due or in flight.
+    pub fn any_space(&self) -> Option<&Name> {
+        self.spaces.keys().next()
+    }
+
     pub fn has_any_of(&self, space: &Name) -> bool {
         self.spaces.contains_key(space)
     }

@@ -13,7 +13,7 @@ use crate::format::Header;
 #[derive(Debug, Default)]
 pub struct Roster {
     all: BTreeSet<Name>,
-    failing: BTreeSet<Name>,
+    pub(super) failing: BTreeSet<Name>,
 }
 
 impl Roster {

@@ -54,7 +54,7 @@ impl Space {
         answer: Option<Response>,
     ) {
         let mark = if let Some(Response::Delivered(mark)) = answer { Some(mark) } else { None };
-        match self.outbox.on_delivered(&target, mark, cx.now) {
+        match self.outbox.on_delivered(&target, mark, cx.now, cx.config.trim_delay) {
             Ok(passed) => cx.stats.effects_delivered += passed,
             Err(mark) => {
                 let purpose = Purpose::Resume { target: target.clone(), head: mark.head() };

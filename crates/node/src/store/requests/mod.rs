@@ -5,6 +5,7 @@
 mod connections;
 mod patience;
 mod reach;
+mod stand_in;
 
 use std::str::FromStr;
 use std::sync::Arc;
@@ -30,6 +31,7 @@ pub use self::reach::AllowedHost;
 pub(super) use self::reach::{NotPublic, Reach};
 use super::inbox::{Input, StoreInbox};
 use super::{codings, responses};
+use crate::test_engine::Fakes;
 
 /// For all shards, beside their reserves. One host, or one space, gets half of them at most.
 const PLACES: usize = 2_048;
@@ -44,10 +46,11 @@ pub(super) struct Requester {
     places: Mutex<Places>,
     runtime: Handle,
     born: Instant,
+    fakes: Option<Fakes>,
 }
 
 impl Requester {
-    pub fn new(allowed: Vec<AllowedHost>) -> Arc<Self> {
+    pub fn new(allowed: Vec<AllowedHost>, fakes: Option<Fakes>) -> Arc<Self> {
         let places = Mutex::new(Places::new(PLACES));
         Arc::new(Self {
             allowed,
@@ -56,6 +59,7 @@ impl Requester {
             places,
             runtime: Handle::current(),
             born: Instant::now(),
+            fakes,
         })
     }
 
@@ -69,7 +73,10 @@ impl Requester {
         };
         let (requester, inbox) = (self.clone(), inbox.clone());
         self.runtime.spawn(async move {
-            let result = requester.attempt(&job).await;
+            let result = match &requester.fakes {
+                Some(fakes) => stand_in::attempt(fakes, &job).await,
+                None => requester.attempt(&job).await,
+            };
             requester.places.lock().give_back(&job.ticket.space, host, place, &result, requester.now());
             inbox.mailbox.put(Input::HttpDone(Box::new((job.ticket, result))));
         });

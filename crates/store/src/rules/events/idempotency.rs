@@ -99,7 +99,7 @@ impl Edit<'_> {
     /// For a key that is not known.
     pub(in crate::rules) fn check_is_young(&self, claim: &Claim) -> Result<()> {
         let (Some(made_at), now) = (claim.made_at, self.setting.now) else { return Ok(()) };
-        let is_young_at = |time: UnixMs| made_at > time.saturating_sub(self.reach_of_keys());
+        let is_young_at = |time: UnixMs| made_at.saturating_add(self.reach_of_keys()) > time;
         if is_young_at(now.latest()) {
             return Ok(());
         }

@@ -1,0 +1,37 @@
+//! What a shard has yet to do, for a test that moves the wall clock itself.
+
+use tidewell_model::{Name, UnixMs};
+
+use super::Shard;
+use crate::Context;
+
+#[derive(Debug, Default)]
+pub struct Outlook {
+    /// One of the spaces with work that needs no time to pass.
+    pub busy: Option<Name>,
+    /// Nothing that waits for the wall clock is due before this.
+    pub next: Option<(UnixMs, Name)>,
+    /// The spaces that may have failures.
+    pub failing: Vec<Name>,
+}
+
+impl Shard {
+    /// Adds this shard's part. Whatever waits for the wall clock must show here, as all in `timers` does.
+    pub fn look_ahead(&mut self, context: &mut Context<'_>, outlook: &mut Outlook) {
+        let mut next = outlook.next.take().into_iter().chain(self.timers.iter().next().cloned()).min();
+        for (_, space) in Vec::from_iter(self.outbound.agenda.iter().cloned()) {
+            let Ok(header) = self.header(context, &space) else { continue };
+            if header.requests > 0 && !self.outbound.has_any_of(&space) {
+                // That agenda goes by the monotonic clock, which has not moved along.
+                if header.request_floor <= context.now.wall {
+                    self.outbound.agenda.set(&space, Some(0));
+                }
+                next = next.into_iter().chain([(header.request_floor, space)]).min();
+            }
+        }
+        outlook.next = next;
+        let busy = || self.leases.any_busy().or(self.outbound.any_space()).cloned();
+        outlook.busy = outlook.busy.take().or_else(busy);
+        outlook.failing.extend(self.roster.failing.iter().cloned());
+    }
+}

@@ -1,0 +1,81 @@
+// The server that stands for every host. The engine brings it each request, with the real address in a header.
+import { once } from "node:events";
+import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { buffer } from "node:stream/consumers";
+import { TidewellError } from "../errors.js";
+
+/** `now` is the fake time. `Response.error()` stands for a failure of the network. */
+export type OnRequest = (
+  request: Request,
+  from: { space: string; now: number },
+) => Response | Promise<Response>;
+
+const ENVELOPE = "tidewell-envelope";
+const HEAD_BYTES = 1 << 20;
+/** No request is tried again after it. */
+const FAILED_DEPENDENCY = 424;
+
+export class Outside {
+  /** The requests that `onRequest` has yet to answer, as `METHOD URL`. */
+  readonly unanswered = new Map<ServerResponse, string>();
+  readonly #server = createServer({ maxHeaderSize: HEAD_BYTES, requireHostHeader: false } as object);
+  #mistakes: unknown[] = [];
+
+  constructor(private readonly onRequest: OnRequest = refuse) {
+    this.#server.on("request", (message, reply) =>
+      this.#answer(message, reply).catch((mistake) => {
+        this.#mistakes.push(mistake);
+        reply.writeHead(FAILED_DEPENDENCY).end();
+      }),
+    );
+    this.#server.on("connection", (socket) => socket.unref());
+  }
+
+  /** Returns its port. */
+  async listen(): Promise<number> {
+    await once(this.#server.listen(0, "127.0.0.1"), "listening");
+    return (this.#server.unref().address() as AddressInfo).port;
+  }
+
+  /** Throws the first that `onRequest` has made since the last call. */
+  throwMistake(): void {
+    const mistakes = this.#mistakes.splice(0);
+    if (mistakes.length > 0) throw mistakes[0];
+  }
+
+  close(): void {
+    this.#server.close().closeAllConnections();
+  }
+
+  async #answer(message: IncomingMessage, reply: ServerResponse): Promise<void> {
+    const { [ENVELOPE]: envelope, ...fields } = message.headersDistinct;
+    const bytes = await buffer(message).catch(() => undefined);
+    // Either the engine has given it up, or it is not the engine's.
+    if (!envelope || !bytes) return void reply.destroy();
+    const { method, url, space, now } = JSON.parse(`${envelope}`);
+    const headers = Object.entries(fields).map(([name, values = []]): [string, string] => [
+      name,
+      values.join(", "),
+    ]);
+    const body = ["GET", "HEAD"].includes(method) ? null : new Uint8Array(bytes);
+    this.unanswered.set(reply, `${method} ${url}`);
+    reply.on("close", () => this.unanswered.delete(reply));
+    const response = await this.onRequest(new Request(url, { method, headers, body }), { space, now });
+    if (typeof response?.arrayBuffer !== "function") {
+      throw new TypeError(`\`onRequest\` must return a Response, and did not for ${method} ${url}`);
+    }
+    if (response.type === "error") return void reply.destroy();
+    const answer = Buffer.from(await response.arrayBuffer());
+    const head = [...response.headers].filter(([name]) => !/^(content-length|transfer-encoding)$/.test(name));
+    // It would be the real one.
+    reply.sendDate = false;
+    reply.writeHead(response.status, head.flat());
+    reply.end(method === "HEAD" ? undefined : answer);
+  }
+}
+
+function refuse({ method, url }: Request): never {
+  const message = `a program has made the request ${method} ${url}, so testCluster needs an \`onRequest\``;
+  throw new TidewellError("unexpected_request", message);
+}
