@@ -98,8 +98,9 @@ impl<R: Runner> Executor<R> {
                 let query = Query { asker: from, call, min_seq: holder.seq, selection, deadline };
                 self.wake(id, |space, cx| space.on_query(cx, query));
             }
-            Message::Inspect { id: call, space } => {
-                let waits = self.ids.get(&space).map(|id| Response::Waits(self.slots[id].space.waits()));
+            Message::Inspect { id: call, space, epoch } => {
+                let space = self.ids.get(&space).map(|id| &self.slots[id].space);
+                let waits = space.filter(|it| it.epoch() == epoch).map(|it| Response::Waits(it.waits()));
                 self.cx.reply(from, call, waits.ok_or(Refusal::Elsewhere(None)));
             }
             Message::Reply { id, result } => {

@@ -152,6 +152,21 @@ fn a_load_that_failed_before_an_event_or_read_was_made_does_not_fail_it() {
     world.finish();
 }
 
+/// By then the name may have another tenant.
+#[test]
+fn a_late_question_about_an_earlier_lease_is_not_told_what_waits() {
+    let mut world = World::default();
+    world.deploy_plain(&["p"]);
+    world.fault("slow/", LoadFault::Flaky(30_000));
+    world.post("p", vec![get("slow/doc")]);
+    world.run_for(100);
+    let earlier = world.epoch();
+    world.evict();
+    world.run_for(100);
+    assert_eq!(world.waits().programs.len(), 1);
+    assert!(world.waits_at(earlier).is_none());
+}
+
 #[test]
 fn a_parked_program_with_a_long_queue_holds_up_no_other_and_stays_in_the_store() {
     let mut world = World::default();

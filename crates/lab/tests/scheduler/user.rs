@@ -13,7 +13,7 @@ use tidewell_model::request::{
     CodeRef, Commit, Docs, InjectedFault, LoadFault, Refusal, Request, Response, Selection, SpaceStatus,
 };
 use tidewell_model::wave::IdRange;
-use tidewell_model::{CodeHash, DocId, EventErrorCode, Json, Message, Millis, Name};
+use tidewell_model::{CodeHash, DocId, Epoch, EventErrorCode, Json, Message, Millis, Name};
 
 use crate::language::{Op, id, name, number};
 use crate::world::{CLIENT, STORE, World};
@@ -268,11 +268,21 @@ impl World {
         self.nodes[holder].executor.stats()
     }
 
+    pub fn epoch(&mut self) -> Epoch {
+        let Ok(Response::Backlog(backlog)) = self.ask(SPACE, Request::Backlog) else { panic!("no backlog") };
+        backlog.holder.unwrap().epoch
+    }
+
     pub fn waits(&mut self) -> Waits {
+        let epoch = self.epoch();
+        self.waits_at(epoch).expect("the holder answers")
+    }
+
+    pub fn waits_at(&mut self, epoch: Epoch) -> Option<Waits> {
         let (holder, id) = (self.holder(), self.call_id());
-        self.deliver(CLIENT, self.nodes[holder].id, Message::Inspect { id, space: name(SPACE) });
-        let Ok(Response::Waits(waits)) = self.answer(id.number) else { panic!("the holder does not answer") };
-        waits
+        self.deliver(CLIENT, self.nodes[holder].id, Message::Inspect { id, space: name(SPACE), epoch });
+        let Ok(Response::Waits(waits)) = self.answer(id.number) else { return None };
+        Some(waits)
     }
 
     pub fn fault(&mut self, prefix: &str, mode: LoadFault) {

@@ -79,7 +79,9 @@ impl Call {
             Self::Pinned(_, space, read) => {
                 Message::Pinned { id, space: space.clone(), read: Box::new(read.clone()) }
             }
-            Self::Inspect(space, _) => Message::Inspect { id, space: space.clone() },
+            Self::Inspect(space, holder) => {
+                Message::Inspect { id, space: space.clone(), epoch: holder.epoch }
+            }
             Self::Query(space, holder, selection) => Message::Query {
                 id,
                 space: space.clone(),

@@ -53,10 +53,11 @@ pub enum Message {
         /// How long the asker waits. The holder then drops the read.
         patience: Millis,
     },
-    /// To a lease holder, which answers with `Waits` at once.
+    /// To a lease holder, which answers with `Waits` at once. Another epoch may be another tenant's.
     Inspect {
         id: CallId,
         space: Name,
+        epoch: Epoch,
     },
     /// The answer to any of those above. It may come from another node than was asked.
     Reply {
