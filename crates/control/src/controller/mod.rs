@@ -43,6 +43,7 @@ pub struct Controller {
     atlas: Atlas,
     /// Above every version that any node has. After a lost majority, that may be above the stored map's.
     next_version: u64,
+    era: Era,
     roll: Roll,
     planner: Planner,
     plan_at: Millis,
@@ -85,6 +86,7 @@ impl Controller {
         tracing::info!(term, nodes = atlas.node_count(), "leading the control group");
         let mut controller = Self {
             next_version: (atlas.version() + 1).max(term << TERM_SHIFT),
+            era: Era::of(term),
             roll: Roll::new(now, atlas.node_count()),
             atlas,
             planner: Planner::new(policy),
@@ -259,6 +261,12 @@ impl Controller {
     }
 
     fn store(&mut self, txn: &mut dyn Txn, entry: Entry) {
+        // Without that entry the next controller goes by the version, which a lost history's map may have raised.
+        let is_misleading =
+            Era::of(self.next_version >> TERM_SHIFT) != self.era && self.atlas.era().is_none();
+        if is_misleading && !matches!(entry, Entry::Era(_)) {
+            self.store(txn, Entry::Era(self.era));
+        }
         let version = self.next_version;
         self.next_version = version.saturating_add(1);
         put(txn, &mut self.atlas, version, entry);
@@ -348,6 +356,18 @@ mod tests {
         assert!(needs_census(&stored, Era::after(taken_over).start()));
         assert!(needs_census(&stored, taken_over + FORCED_LEAP));
         assert!(needs_census(&[(3, Entry::Control(vec![NodeId(1)]))], taken_over));
+    }
+
+    #[test]
+    fn a_version_that_is_raised_in_the_first_era_makes_the_next_controller_call_no_roll() {
+        let open = |tables: &mut MemoryTables, term| {
+            Controller::open(0, tables, term, &MapChange::default(), None, Policy::default()).unwrap()
+        };
+        let mut tables = MemoryTables::default();
+        let mut controller = open(&mut tables, 3).unwrap();
+        controller.next_version = (FORCED_LEAP + 3) << TERM_SHIFT;
+        controller.store(&mut tables, Entry::Control(vec![NodeId(1)]));
+        assert!(open(&mut tables, 4).is_some() && open(&mut tables, FORCED_LEAP + 4).is_none());
     }
 
     /// An executor that outlives a restore raises the version to that of the lost history.
