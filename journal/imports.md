@@ -51,7 +51,8 @@ removed, and [had to come back](bugs/an-old-import-silenced-later-deploys.md).
 
 **A retry must keep the order.** Comparing the value's version would refuse it after a silent change too, and the first of two gaps
 always. So a row for each trigger and value lists the gaps that can still be delivered. Telling a change deletes it, at the cost of one
-read in a space that has failures.
+read in a space that has had a gap. At first a retry took its gap off that row, and made an ordinary event of it. If the handler then failed,
+the next retry could follow a later change. Now the event's source says that it is a gap, and it leaves the row only once it is handled.
 
 **First values** had borrowed the notes, once 16,384 ids had been written while they were awaited. Treating each such deploy as a boundary
 would have removed the witness too, but would stop writes for the whole build of an index that the value reads. The witness now keeps

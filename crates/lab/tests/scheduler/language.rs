@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tidewell_executor::testing::{Entrance, Halt, Run, Script, Spec};
-use tidewell_model::event::Source;
 use tidewell_model::index::{Ask, IndexQuery, Key};
 use tidewell_model::outbox::{Effect, Letter};
 use tidewell_model::program::Code;
@@ -153,7 +152,7 @@ impl Library {
         let library = self.clone();
         Rc::new(move |spec: &Spec, run: &mut Run<'_>| {
             let (ops, label) = match &spec.entry {
-                Entrance::Handler(event) if event.source == Source::Change => (
+                Entrance::Handler(event) if event.source.is_change() => (
                     library.on_change.borrow().get(&event.stream).cloned().unwrap_or_default(),
                     "trigger".to_owned(),
                 ),

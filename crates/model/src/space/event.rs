@@ -9,7 +9,7 @@ use crate::error::{ApiError, ErrorCode};
 use crate::hops::Hops;
 use crate::ids::excerpt;
 use crate::outbox::Place;
-use crate::{Doubt, EventError, Json, Leadership, Name, Seq, Text, UnixMs};
+use crate::{DocId, Doubt, EventError, Json, Leadership, Name, Seq, Text, UnixMs};
 
 /// Names an event for good, through retries and rollbacks. It also seeds the event's random numbers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -71,6 +71,14 @@ pub enum Source {
     Change,
     /// Holds the place in its program's order at which some of its timers fell due. No handler runs for it.
     Timers,
+    /// A change of this derived value over a gap. Its handler takes it for any other.
+    Gap(DocId),
+}
+
+impl Source {
+    pub fn is_change(&self) -> bool {
+        matches!(self, Self::Change | Self::Gap(_))
+    }
 }
 
 /// The sender's stream that gets an effect's outcome, and the value to hand back with it.

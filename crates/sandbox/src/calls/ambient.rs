@@ -63,7 +63,7 @@ pub fn describe(event: &Event) -> Json {
             Source::User { user } => ShownSource::User { user },
             Source::Effect { space, program } => ShownSource::Effect { space, program },
             Source::Reply => ShownSource::Reply,
-            Source::Change => ShownSource::Change,
+            Source::Change | Source::Gap(_) => ShownSource::Change,
             Source::Timers => unreachable!("no handler runs for a marker of timers"),
         },
     })

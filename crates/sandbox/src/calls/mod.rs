@@ -19,7 +19,6 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewell_model::event::Source;
 use tidewell_model::ids::excerpt;
 use tidewell_model::limits::{DOC_BYTES, KEY_BYTES, PAYLOAD_BYTES, RUN_OUTPUT_BYTES};
 use tidewell_model::outbox::Effect;
@@ -214,7 +213,7 @@ impl Run {
     fn begin(&mut self, reply: &mut Reply<'_>) -> Result<(), Refusal> {
         match &self.job.task {
             Task::Handle(event) => {
-                reply.int(if event.source == Source::Change { 2 } else { 0 });
+                reply.int(if event.source.is_change() { 2 } else { 0 });
                 reply.string(&event.stream);
                 put_json(reply, &event.payload, &mut self.views)?;
                 reply.array(3);
@@ -275,9 +274,7 @@ impl Run {
 
     fn no_handler(&self) -> Refusal {
         let (kind, key) = match &self.job.task {
-            Task::Handle(event) if event.source == Source::Change => {
-                ("onChange handler", event.stream.as_str())
-            }
+            Task::Handle(event) if event.source.is_change() => ("onChange handler", event.stream.as_str()),
             Task::Handle(event) => ("stream", event.stream.as_str()),
             Task::Derive(name) => ("derived value", name.as_str()),
             Task::Index(name, _) | Task::IndexAll(name, _) => ("index", name.as_str()),

@@ -224,7 +224,7 @@ impl Row for Upgraded {}
 
 impl Row for Joining {}
 
-impl Row for Vec<u64> {}
+impl Row for Vec<EventId> {}
 
 impl Row for Vec<(DocId, DocId)> {}
 

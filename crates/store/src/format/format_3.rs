@@ -182,6 +182,7 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         is_in_use: old.is_in_use,
         vacant_until: old.vacant_until,
         listed_failures: old.listed_failures,
+        has_had_gaps: false,
         derived_errors: old.derived_errors,
         failures_uncounted: old.failures_uncounted,
         deletion: old.deletion.map(Deletion::from),

@@ -76,6 +76,8 @@ pub struct Header {
     /// While it is in use: its last seq before that.
     pub vacant_until: Seq,
     pub listed_failures: u64,
+    /// It has had a gap at some time, so a followed value's change may outdate one.
+    pub has_had_gaps: bool,
     pub derived_errors: u64,
     /// Format 1 kept neither count.
     pub failures_uncounted: bool,

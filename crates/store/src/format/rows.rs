@@ -23,8 +23,8 @@ pub const DOCS: Family<DocId, Versioned> = Family::new(Data, b'd', "document");
 pub const DERIVED: Family<DocId, Versioned> = Family::new(Data, b'v', "derived value");
 pub const INDEXES: Family<DocId, Versioned> = Family::new(Data, b'i', "row of an index");
 pub const GRAPH: Family<DocId, GraphRow> = Family::new(Data, b'g', "graph node");
-/// The numbers of the failures that list a value's gaps, since its trigger was last told of a change.
-pub const GAPS: Family<GapKey, Vec<u64>> = Family::new(Data, b'o', "list of gaps");
+/// A value's gaps that its trigger has yet to handle, oldest first, since it was last told of a change.
+pub const GAPS: Family<GapKey, Vec<EventId>> = Family::new(Data, b'o', "list of gaps");
 /// Only format 3 wrote these two, and a sweep deletes them.
 pub const RETIRED_NOTES: Family<Text, Seq> = Family::new(Data, b'a', "note of a write");
 pub const RETIRED_LISTS: Family<Seq, Vec<(DocId, DocId)>> = Family::new(Data, b'b', "list of current values");
@@ -195,8 +195,6 @@ pub enum Again {
     },
     /// The failure was its sender's one reply.
     Never,
-    /// The change of this derived value over a gap.
-    Gap(DocId),
     /// From format 1, which did not record whether the sender had a reply. It is only ever read.
     #[serde(skip)]
     IfForced(Box<Again>),

@@ -45,6 +45,7 @@ fn a_gap_is_listed_with_before_and_after_and_a_retry_delivers_it() {
     world.ok("a", Request::RetryFailure(failure.id.clone()));
     let [event] = &world.pending("a")[..] else { panic!("one event") };
     assert_eq!((&event.id, &event.payload, event.attempt), (&failure.id, &failure.payload, 2));
+    world.handle_next("a", Ok(json("1")), vec![]);
     assert!(world.failures("a").is_empty() && !has_gap_rows(world));
 }
 
@@ -62,11 +63,36 @@ fn a_gap_can_only_be_dismissed_once_a_later_change_has_been_told() {
 }
 
 #[test]
+fn a_gap_whose_retry_fails_is_still_refused_after_a_later_change() {
+    for changes_at in [None, Some(0), Some(1)] {
+        let world = &mut with_gaps(1);
+        let gap = world.failures("a").remove(0).id;
+        world.ok("a", Request::RetryFailure(gap.clone()));
+        for step in 0..2 {
+            if changes_at == Some(step) {
+                world.ok("a", change(false));
+                compute(world, &[("@p/d", "2")]);
+            }
+            if step == 0 {
+                world.handle_next("a", failed(EventErrorCode::HandlerThrew), vec![]);
+            }
+        }
+        world.change_leader();
+        let retry = world.call("a", Request::RetryFailure(gap));
+        match changes_at {
+            Some(_) => assert_eq!(code_of(retry), ErrorCode::Outdated),
+            None => assert_eq!(world.pending("a")[0].attempt, 3),
+        }
+    }
+}
+
+#[test]
 fn gaps_are_delivered_only_in_their_order() {
     let world = &mut with_gaps(5);
     let gaps = Vec::from_iter(world.failures("a").into_iter().map(|failure| failure.id));
     let taken = [0, 2, 1, 3].map(|at| world.call("a", Request::RetryFailure(gaps[at].clone())).is_ok());
     assert_eq!(taken, [true, true, false, true]);
+    (0..3).for_each(|_| _ = world.handle_next("a", Ok(json("1")), vec![]));
     assert!(has_gap_rows(world));
     world.ok("a", Request::DismissFailure(gaps[4].clone()));
     assert!(!has_gap_rows(world));

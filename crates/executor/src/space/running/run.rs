@@ -244,7 +244,7 @@ impl Space {
         let Target::Handler(event) = target else { return Ok(program) };
         prefetch(event.payload.as_bytes());
         let exists = match event.source {
-            Source::Change => program.manifest.triggers.contains(&event.stream),
+            Source::Change | Source::Gap(_) => program.manifest.triggers.contains(&event.stream),
             // It need only be finished in its turn: the store ignores its outcome.
             Source::Timers => false,
             _ => program.manifest.streams.iter().any(|stream| stream.as_str() == event.stream),

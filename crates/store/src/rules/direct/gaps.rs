@@ -3,11 +3,11 @@
 //! Its next change may then be of writes that skip triggers, of others, or of both. Nothing can tell which, so it is listed
 //! as a failure of each trigger. A retry delivers it, but never after a later change.
 
-use tidewell_model::event::Event;
+use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::wave::GraphNode;
 use tidewell_model::{DocId, ErrorCode, EventError, Name, Seq, mark};
 
-use crate::format::rows::{Again, GAPS, GRAPH, GapKey, GraphRow};
+use crate::format::rows::{GAPS, GRAPH, GapKey, GraphRow};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -57,59 +57,64 @@ impl Edit<'_> {
     pub(super) fn list_gap(&mut self, event: Event, id: &DocId, error: EventError) -> Result<()> {
         mark!("a followed value's change over a gap is listed");
         let key = key_of(&event.program, &event.stream, id);
-        let mut numbers = self.gaps(&key)?;
-        numbers.push(self.list_unqueued(event, error, Again::Gap(id.clone())));
-        self.put(&GAPS, &key, &numbers);
-        Ok(())
+        let mut gaps = self.gaps(&key)?;
+        gaps.push(event.id.clone());
+        self.put_gaps(&key, &gaps);
+        self.header.has_had_gaps = true;
+        self.fail_unqueued(Event { source: Source::Gap(id.clone()), ..event }, error)
     }
 
     /// The trigger is told of a change, so it can no longer be told of earlier ones.
     pub(super) fn outdate_gaps(&mut self, program: &Name, prefix: &str, id: &DocId) -> Result<()> {
-        if self.header.listed_failures > 0 && id.is_derived() {
-            self.keep_gaps(&key_of(program, prefix, id), |_| false)?;
+        if self.header.has_had_gaps && id.is_derived() {
+            let key = key_of(program, prefix, id);
+            if !self.gaps(&key)?.is_empty() {
+                self.delete(&GAPS, &key);
+            }
         }
         Ok(())
     }
 
+    /// Outdates the gaps before it. It keeps its own place until it has been handled, since the retry may fail too.
     pub(in crate::rules) fn retry_gap(
         &mut self,
         program: &Name,
         prefix: &str,
         id: &DocId,
-        number: u64,
+        gap: &EventId,
     ) -> Result<()> {
         let key = key_of(program, prefix, id);
-        if !self.gaps(&key)?.contains(&number) {
+        let gaps = Vec::from_iter(self.gaps(&key)?.into_iter().skip_while(|other| other != gap));
+        if gaps.is_empty() {
             let message = format!(
                 "the program {program:?} has since been told of a later change of {id:?}: dismiss this one"
             );
             return Err(Problem::refused(ErrorCode::Outdated, message));
         }
-        self.keep_gaps(&key, |other| other > number)
+        self.put_gaps(&key, &gaps);
+        Ok(())
     }
 
-    pub(in crate::rules) fn dismiss_gap(
+    /// It has been handled or dismissed.
+    pub(in crate::rules) fn end_gap(
         &mut self,
         program: &Name,
         prefix: &str,
         id: &DocId,
-        number: u64,
+        gap: &EventId,
     ) -> Result<()> {
-        self.keep_gaps(&key_of(program, prefix, id), |other| other != number)
+        let key = key_of(program, prefix, id);
+        let mut gaps = self.gaps(&key)?;
+        gaps.retain(|other| other != gap);
+        self.put_gaps(&key, &gaps);
+        Ok(())
     }
 
-    fn gaps(&mut self, key: &GapKey) -> Result<Vec<u64>> {
+    fn gaps(&mut self, key: &GapKey) -> Result<Vec<EventId>> {
         Ok(absent_if_malformed(self.get(&GAPS, key))?.unwrap_or_default())
     }
 
-    fn keep_gaps(&mut self, key: &GapKey, is_kept: impl Fn(u64) -> bool) -> Result<()> {
-        let (kept, dropped): (Vec<u64>, Vec<u64>) =
-            self.gaps(key)?.into_iter().partition(|number| is_kept(*number));
-        match (dropped.is_empty(), kept.is_empty()) {
-            (true, _) => {}
-            (false, true) => self.delete(&GAPS, key),
-            (false, false) => self.put(&GAPS, key, &kept),
-        }
-        Ok(())
+    fn put_gaps(&mut self, key: &GapKey, gaps: &Vec<EventId>) {
+        if gaps.is_empty() { self.delete(&GAPS, key) } else { self.put(&GAPS, key, gaps) }
     }
 }

@@ -21,23 +21,11 @@ const LOST: &str = "_lost";
 impl Edit<'_> {
     pub(super) fn list_failed_event(&mut self, event: &Event, error: &EventError) {
         let again = Again::Event { source: event.source.clone(), key: event.key.clone() };
-        self.list_event(
-            event.clone(),
-            error.clone(),
-            if event.reply_to.is_some() { Again::Never } else { again },
-        );
-    }
-
-    /// Fails a new event that has no sender, and returns the failure's number.
-    pub(in crate::rules) fn list_unqueued(&mut self, event: Event, error: EventError, again: Again) -> u64 {
-        self.write_receipt(event.id.clone(), event.seq, None, (Err(Box::new(error.clone())), event.seq));
-        self.list_event(event, error, again);
-        self.header.last_failure
-    }
-
-    fn list_event(&mut self, event: Event, error: EventError, again: Again) {
-        let (Event { id, program, stream, payload, attempt, .. }, failed_at) = (event, self.setting.now.wall);
-        let failure = Failure { id, target: None, program, stream, payload, attempt, failed_at, error };
+        let again = if event.reply_to.is_some() { Again::Never } else { again };
+        let (Event { id, program, stream, payload, attempt, .. }, failed_at) =
+            (event.clone(), self.setting.now.wall);
+        let failure =
+            Failure { id, target: None, program, stream, payload, attempt, failed_at, error: error.clone() };
         self.list(&FailureRow { failure, again });
     }
 
@@ -159,10 +147,10 @@ impl Edit<'_> {
     pub fn dismiss_failure(&mut self, id: &EventId) -> Result<Seq> {
         let number = self.unlist(id)?;
         // One that cannot be read can still be dismissed.
-        if let Ok(Some(FailureRow { failure, again: Again::Gap(value) })) =
+        if let Ok(Some(FailureRow { failure, again: Again::Event { source: Source::Gap(value), .. } })) =
             self.stored.get(&FAILURES, &number)
         {
-            self.dismiss_gap(&failure.program, &failure.stream, &value, number)?;
+            self.end_gap(&failure.program, &failure.stream, &value, id)?;
         }
         Ok(self.next_seq())
     }
@@ -203,13 +191,11 @@ impl Edit<'_> {
                 return Err(Problem::refused(ErrorCode::AlreadyReplied, message));
             }
             Again::Event { source, key } => {
+                if let Source::Gap(value) = &source {
+                    self.retry_gap(&program, &stream, value, &id)?;
+                }
                 let event = self.new_event(program, stream, payload, source);
                 self.requeue(Event { id: id.clone(), key, attempt, ..event })?
-            }
-            Again::Gap(value) => {
-                self.retry_gap(&program, &stream, &value, number)?;
-                let event = self.new_event(program, stream, payload, Source::Change);
-                self.requeue(Event { id: id.clone(), attempt, ..event })?
             }
             Again::Letter { sender, target, stream } => {
                 let letter = Letter { program, stream, payload, reply_to: None };

@@ -66,7 +66,12 @@ impl Edit<'_> {
             Err(error) if error.code != EventErrorCode::Rejected || !is_heard => {
                 self.list_failed_event(&event, error)
             }
-            _ => self.counters.events_done += 1,
+            _ => {
+                self.counters.events_done += 1;
+                if let Source::Gap(value) = &event.source {
+                    self.end_gap(&event.program, &event.stream, value, &event.id)?;
+                }
+            }
         }
         if event.attempt > 1 {
             self.delete(&RECEIPTS, &event.id);
