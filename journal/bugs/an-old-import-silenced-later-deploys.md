@@ -6,6 +6,14 @@
 
 **Fix.** Such a deploy counts only if a skipping commit is unconsumed, or a value that it first follows is marked stale, or reads or lists one that is. The stored graph is exact about that, since each new holder resumes from it. 0.3.0 had a like walk, which missed listings. Having writers give way to every value once after each import would have ended the state too, but would let an unread value hold them up.
 
-**Left.** A mark does not say which commit caused it. So a newly followed value that is stale from ordinary writes counts as behind, until all values have been current once since the import.
+**A second case.** A mark does not say which commit caused it. So a newly followed value that was stale from ordinary writes still counted as behind, and the deploy's own change of it was silent. So was that change if the value really was behind, as in 0.3.0. The scheduler's oracle excused both.
 
-**Tests.** `a_value_that_is_behind_an_import_does_not_silence_the_deploy_that_first_follows_another`, and the two after it.
+| Option | Verdict |
+|---|---|
+| Date each mark | Not built: a reader of a stale value is marked only later, though it is as far behind. |
+| Date the value | Built. One that was stored since a wave saw the last import is not behind, and is told as usual. A value that came out unchanged keeps its old version, so this cannot clear all. |
+| List the rest as gaps | Built, if the deploy's old or new code derives anything. Other code computes no value, so its deploy stays silent. |
+
+The price is a needless gap where such a deploy left the value alone. The oracle now demands the deploy's own change.
+
+**Tests.** `a_value_that_is_behind_an_import_does_not_silence_the_deploy_that_first_follows_another`, and the five after it.

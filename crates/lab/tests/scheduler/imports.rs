@@ -298,6 +298,39 @@ fn a_value_that_is_behind_an_import_does_not_silence_the_deploy_that_first_follo
 }
 
 #[test]
+fn a_deploy_that_changes_a_stale_value_and_first_follows_it_is_never_silent() {
+    let reads = |add| vec![get("written"), Op::Follow("near/"), Op::Add(add)];
+    for (has_changed_since, heard) in [(true, TOLD), (false, LISTED)] {
+        let mut world = beside_a_value_that_stays_behind(reads(10));
+        if has_changed_since {
+            world.put("written", 1);
+            world.put("near/1", 5);
+            world.run_for(200);
+        }
+        world.fault("near/", LoadFault::Delay(1_000));
+        world.put("written", 2);
+        world.run_for(200);
+        world.deploy_following("p", &["@p/v"], vec![("v", reads(20))]);
+        assert_eq!(heard_once_mended(world), heard);
+    }
+}
+
+#[test]
+fn a_change_that_is_of_an_import_and_of_the_deploy_that_first_follows_it_is_listed() {
+    let mut world = beside_a_value_that_stays_behind(vec![get("@u/behind")]);
+    world.deploy_following("p", &["@p/v"], vec![("v", vec![get("@u/behind"), Op::Add(1)])]);
+    assert_eq!(heard_once_mended(world), LISTED);
+}
+
+#[test]
+fn a_first_value_just_after_an_import_is_neither_told_nor_listed() {
+    let mut world = beside_a_value_that_stays_behind(Vec::new());
+    import(&mut world, "imported", 200).unwrap();
+    world.deploy_following("n", &["@n/v"], vec![("v", vec![get("@u/behind")])]);
+    assert_eq!(heard_once_mended(world), SILENT);
+}
+
+#[test]
 fn a_value_that_is_behind_an_import_makes_no_write_wait_for_a_new_one() {
     let mut world = beside_a_value_that_stays_behind(Vec::new());
     let deploy = world.deploy_following("n", &["@n/v"], vec![("v", vec![get("far")])]);

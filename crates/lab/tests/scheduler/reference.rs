@@ -122,6 +122,10 @@ impl State {
         Some(output)
     }
 
+    pub fn deriving(&self) -> impl Iterator<Item = &Name> {
+        self.programs.iter().filter(|(_, (code, _))| code.manifest.derives()).map(|(name, _)| name)
+    }
+
     /// Each program with a prefix that it follows.
     pub fn triggers(&self) -> impl Iterator<Item = (&Name, &Text)> {
         self.programs

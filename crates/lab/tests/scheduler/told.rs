@@ -41,6 +41,7 @@ impl Change {
 struct Committed {
     skips_triggers: bool,
     triggers: Vec<(Name, Text)>,
+    deriving: BTreeSet<Name>,
     /// `None` if there are too many to work out.
     values: Option<BTreeMap<DocId, DerivedValue>>,
 }
@@ -63,7 +64,8 @@ impl Told {
         self.states.entry(0).or_default();
         let values = state.is_small().then(|| state.all_derived());
         let triggers = state.triggers().map(|(program, prefix)| (program.clone(), prefix.clone())).collect();
-        self.states.insert(seq, Committed { skips_triggers, triggers, values });
+        let deriving = state.deriving().cloned().collect();
+        self.states.insert(seq, Committed { skips_triggers, triggers, deriving, values });
     }
 
     pub fn on_update(&mut self, update: &DerivedUpdate, seq: Seq) {
@@ -90,6 +92,17 @@ impl Told {
         })
     }
 
+    /// Whether the last commit is a deploy after an import that first follows the value, and whose code derives or derived.
+    fn may_mix_with_its_deploy(&self, id: &DocId) -> bool {
+        let mut past = self.states.values().rev();
+        let (Some(last), Some(earlier)) = (past.next(), past.next()) else { return false };
+        let follows = |(_, prefix): &&(Name, Text)| is_under(id, prefix);
+        let derives = |program| [last, earlier].iter().any(|it| it.deriving.contains(program));
+        self.has_skipped()
+            && !earlier.triggers.iter().any(|it| follows(&it))
+            && last.triggers.iter().filter(follows).any(|(program, _)| derives(program))
+    }
+
     /// A wave has replaced a value with that of the state at `at`.
     pub fn on_stored(
         &mut self,
@@ -113,13 +126,14 @@ impl Told {
         let steps = steps.take_while(|((value, _), _)| shown(*value) != before).enumerate();
         let causes = steps.filter(|(_, ((value, _), earlier))| shown(*value) != shown(*earlier));
         let causes = Vec::from_iter(causes.map(|(age, ((_, it), _))| (age, it.skips_triggers)));
-        // After an import, a value's first trigger need not hear of its own deploy, or of what came before.
+        // After an import, a value's first trigger need not hear of what came before its deploy.
         let is_followed = |it: &Committed| {
             !self.has_skipped() || it.triggers.iter().any(|(_, prefix)| is_under(id, prefix))
         };
-        let is_owed = |age: usize| past().take(age + 2).all(|(_, it)| is_followed(it));
+        let is_owed = |age: usize| past().take(age + 1).all(|(_, it)| is_followed(it));
         let fires = causes.is_empty() || causes.iter().any(|(age, skips)| !skips && is_owed(*age));
-        let (skips, may_have_a_gap) = (causes.iter().any(|(_, skips)| *skips), self.may_have_a_gap(id));
+        let skips = causes.iter().any(|(_, skips)| *skips);
+        let may_have_a_gap = self.may_have_a_gap(id) || self.may_mix_with_its_deploy(id);
         assert!(
             may_have_a_gap || !(fires && skips),
             "{place}: one change of {id} is of writes with and without triggers"

@@ -108,7 +108,7 @@ impl OldHeader {
     fn barrier(&self) -> Barrier {
         let side = match self.followed {
             Followed::Behind | Followed::Current => Side::Firing,
-            Followed::Joining => Side::Joining,
+            Followed::Joining => Side::Joining { derives: false },
             Followed::Muted | Followed::CaughtUp if self.muted_since != 0 || self.restoring.is_some() => {
                 Side::Skipping
             }
@@ -118,10 +118,10 @@ impl OldHeader {
         // A restore left no seq, but 0 until the next write and then 1.
         let any_mark_may_have_crossed = match side {
             Side::Skipping | Side::Unknown => self.muted_since == 0,
-            Side::Firing | Side::Joining => self.muted_since == 1 || self.muted_marks > 0,
+            Side::Firing | Side::Joining { .. } => self.muted_since == 1 || self.muted_marks > 0,
         };
         let crossed_at = if any_mark_may_have_crossed { self.seq + 1 } else { self.muted_since };
-        Barrier { side, is_closed: true, crossed_at }
+        Barrier { side, is_closed: true, crossed_at, skips_seen_at: None }
     }
 }
 

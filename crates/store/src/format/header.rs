@@ -133,6 +133,8 @@ pub struct Barrier {
     pub is_closed: bool,
     /// The seq that last changed the side, or 0 if all derived values have been current since.
     pub crossed_at: Seq,
+    /// The first wave that had seen all changes that skip triggers. No value that was stored since is behind one.
+    pub skips_seen_at: Option<Seq>,
 }
 
 /// The kind of change that followed values are catching up with.
@@ -141,8 +143,11 @@ pub enum Side {
     #[default]
     Firing,
     Skipping,
-    /// As `Firing`, but the values that the last deploy was the first to follow fire nothing.
-    Joining,
+    /// As `Firing`, but the values that the last deploy was the first to follow fire nothing, if they may be behind a
+    /// change that skips triggers. If its old or new code `derives`, it may have changed them too, so they have gaps.
+    Joining {
+        derives: bool,
+    },
     /// An earlier release has left them behind both kinds, so each has a gap.
     Unknown,
 }
@@ -150,6 +155,10 @@ pub enum Side {
 impl Side {
     pub fn of(skips_triggers: bool) -> Self {
         if skips_triggers { Self::Skipping } else { Self::Firing }
+    }
+
+    pub fn is_joining(self) -> bool {
+        matches!(self, Self::Joining { .. })
     }
 }
 
@@ -160,7 +169,9 @@ impl Barrier {
 
     /// As the change at `seq` leaves it.
     pub fn after(self, side: Side, seq: Seq) -> Self {
-        Self { side, is_closed: true, crossed_at: if side == self.side { self.crossed_at } else { seq } }
+        let crossed_at = if side == self.side { self.crossed_at } else { seq };
+        let skips_seen_at = self.skips_seen_at.filter(|_| side != Side::Skipping);
+        Self { side, is_closed: true, crossed_at, skips_seen_at }
     }
 }
 

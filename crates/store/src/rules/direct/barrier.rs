@@ -5,7 +5,8 @@
 //! Only a value that is stuck on an unreadable input is not waited for: see `gaps`.
 //!
 //! Nothing waits for values that no trigger follows, so they may be behind both kinds. A deploy that is the first to follow
-//! one is therefore a third kind: all writes wait until the value has caught up, which fires nothing.
+//! one is therefore a third kind: all writes wait until the value has caught up, which fires nothing. If the deploy itself may
+//! have changed the value, that is a gap.
 
 use std::collections::BTreeSet;
 
@@ -13,7 +14,7 @@ use tidewell_model::program::Manifest;
 use tidewell_model::wave::{ALL_STALE, Input, Wave};
 use tidewell_model::{DocId, ErrorCode, Text, mark};
 
-use crate::format::rows::{GRAPH, JOINING, Joining};
+use crate::format::rows::{GRAPH, JOINING, Joining, values_of};
 use crate::format::{Barrier, Side, Span};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
@@ -57,14 +58,18 @@ impl Edit<'_> {
     }
 
     fn set_barrier(&mut self, barrier: Barrier) {
-        if self.header.barrier.side == Side::Joining && barrier.side != Side::Joining {
+        if self.header.barrier.side.is_joining() && !barrier.side.is_joining() {
             self.delete(&JOINING, &());
         }
         self.header.barrier = barrier;
     }
 
     /// Comes before `new` replaces `old`. It is `None` unless a value that it first follows may be behind a skipping commit.
-    pub(super) fn joining(&mut self, old: Option<&Manifest>, new: &Manifest) -> Result<Option<Joining>> {
+    pub(super) fn joining(
+        &mut self,
+        old: Option<&Manifest>,
+        new: &Manifest,
+    ) -> Result<Option<(Joining, Side)>> {
         if self.header.restoring.is_some() || self.header.barrier().crossed_at == 0 {
             return Ok(None);
         }
@@ -77,7 +82,7 @@ impl Edit<'_> {
         let mut values = Vec::new();
         for prefix in &prefixes {
             for id in self.nodes_under(prefix)? {
-                if !id.is_index() && !self.is_followed(&id)? {
+                if !id.is_index() && !self.is_followed(&id)? && !self.has_caught_up(&id)? {
                     values.push(id);
                 }
             }
@@ -87,7 +92,15 @@ impl Edit<'_> {
                 || self.has_skipping_change()?
                 || self.rest_on_a_stale_mark(values)?);
         let replaced = old.map(|old| old.triggers.to_vec()).unwrap_or_default();
-        Ok(may_be_behind.then_some(Joining { prefixes, replaced }))
+        let derives = new.derives() || old.is_some_and(Manifest::derives);
+        Ok(may_be_behind.then_some((Joining { prefixes, replaced }, Side::Joining { derives })))
+    }
+
+    /// Whether the stored value is known to be of a state after all changes that skip triggers.
+    fn has_caught_up(&self, id: &DocId) -> Result<bool> {
+        let Some(seen_at) = self.header.barrier().skips_seen_at else { return Ok(false) };
+        let value = absent_if_malformed(self.stored.get(values_of(id), id))?;
+        Ok(value.is_some_and(|value| value.version >= seen_at))
     }
 
     /// The header cannot tell, since a value that nobody reads may stay stale for ever.
@@ -129,11 +142,11 @@ impl Edit<'_> {
     }
 
     /// Comes after the deploy.
-    pub(super) fn begin_joining(&mut self, joining: Option<Joining>) {
-        if let Some(joining) = joining {
+    pub(super) fn begin_joining(&mut self, joining: Option<(Joining, Side)>) {
+        if let Some((joining, side)) = joining {
             mark!("a deploy follows values that are behind a skipping commit");
             self.put(&JOINING, &(), &joining);
-            self.header.barrier.side = Side::Joining;
+            self.header.barrier.side = side;
         }
     }
 
@@ -157,22 +170,23 @@ impl Edit<'_> {
     }
 
     pub(super) fn telling(&mut self, barrier: Barrier, id: &DocId) -> Result<Telling> {
-        if barrier.side == Side::Joining {
+        if let Side::Joining { derives } = barrier.side {
             let Some(Joining { prefixes, replaced }) = absent_if_malformed(self.stored.get(&JOINING, &()))?
             else {
                 return Ok(Telling::Gap);
             };
             if !replaced.iter().any(|prefix| id.starts_with(prefix.as_str()))
                 && self.is_followed_only_by(id, &prefixes)?
+                && !self.has_caught_up(id)?
             {
-                return Ok(Telling::Silent);
+                return Ok(if derives { Telling::Gap } else { Telling::Silent });
             }
         }
         Ok(match barrier.side {
             Side::Unknown => Telling::Gap,
             _ if self.was_stuck_before(id, barrier.crossed_at)? => Telling::Gap,
             Side::Skipping => Telling::Silent,
-            Side::Firing | Side::Joining => Telling::Told,
+            Side::Firing | Side::Joining { .. } => Telling::Told,
         })
     }
 
@@ -182,7 +196,11 @@ impl Edit<'_> {
         self.consume_changes(wave.seen)?;
         self.header.stale_count = wave.stale_count;
         let all_are_current = self.header.derived_values_are_current();
-        self.set_barrier(if all_are_current { Barrier::default() } else { Barrier { is_closed, ..barrier } });
+        let mut barrier = if all_are_current { Barrier::default() } else { Barrier { is_closed, ..barrier } };
+        if barrier.crossed_at > 0 && barrier.skips_seen_at.is_none() && !self.has_skipping_change()? {
+            barrier.skips_seen_at = Some(self.header.seq);
+        }
+        self.set_barrier(barrier);
         Ok(())
     }
 }

@@ -20,7 +20,7 @@ use crate::rules::Edit;
 
 const ROWS_OF_A_FAILURE: usize = 3;
 const PREFIX_BYTES: usize = 64;
-const GAP: &str = "this value could not be computed between a commit that skipped triggers and another change, so its \
+const GAP: &str = "this value was not computed between a commit that skipped triggers and another change, so its \
                    change may be of either: retry to deliver it, or dismiss it";
 const OLD_VALUE_TOO_LARGE: &str = "so many triggers follow this derived value that its old value does not fit in their \
                                    events; a retry runs without `before`";

@@ -6,7 +6,7 @@
 use tidewell_model::Millis;
 
 use crate::format::rows::{JOINING, RECEIPTS, RETIRED_LISTS, RETIRED_NOTES, STAMPED_KEYS};
-use crate::format::{Family, Side, Span, decode_start};
+use crate::format::{Family, Span, decode_start};
 use crate::problem::Result;
 use crate::rules::Edit;
 
@@ -47,7 +47,7 @@ impl Edit<'_> {
             }
             // There is at most one for each handover.
             self.delete_some(&RETIRED_LISTS, &mut sweep, &mut { usize::MAX })?;
-            if self.header.barrier().side != Side::Joining {
+            if !self.header.barrier().side.is_joining() {
                 self.delete(&JOINING, &());
             }
             self.header.has_retired_rows = false;
