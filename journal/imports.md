@@ -55,8 +55,13 @@ read in a space that has had a gap. At first a retry took its gap off that row, 
 the next retry could follow a later change. Now the event's source says that it is a gap, and it leaves the row only once it is handled.
 
 **First values** had borrowed the notes, once 16,384 ids had been written while they were awaited. Treating each such deploy as a boundary
-would have removed the witness too, but would stop writes for the whole build of an index that the value reads. The witness now keeps
-32 MiB of ids. Beyond that a first value fires its own program, without `before`, as it does after a move of the lease.
+would have removed the witness too, but would stop writes for the whole build of an index that the value reads. For a while the witness
+kept 32 MiB of ids, and beyond that a first value fired its own program. That broke a promise of 0.3.0. Versions cannot stand in for the record, since a deletion
+leaves none. So row `a` is back, for this alone:
+
+- The store takes notes only from the wave that says that the holder's record is full, at 4 MiB. In 0.3.0 it began with each such deploy.
+- The value follows a wave after the inputs of all that it rests on. So the store walks only stored rows, and no order within a wave or a cycle matters.
+- This walk guesses nothing, since the value has been computed, and the rows are what it really read.
 
 **Earlier formats.** A mark of format 3 counts as stuck since its seq, and the start of the muting as the last crossing. Where that does
 not tell, as with muted marks or after a restore, all marks count as older. A space that 0.2.0 left in an import has its corrections

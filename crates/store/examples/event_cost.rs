@@ -105,6 +105,8 @@ fn event(round: u64) -> [Request; 2] {
         keeps_turn: false,
         index_lag: None,
         spares_followed: false,
+        needs_notes: false,
+        first_values: Vec::new(),
         asks_to_write: false,
     };
     [

@@ -253,6 +253,76 @@ fn a_first_value_whose_listing_lies_among_very_many_written_ids_fires_only_if_th
     assert_eq!(first_values_told(list("a/25005/"), neighbours().chain(["a/25005/1".into()])), 1);
 }
 
+fn long_ids(prefix: &str, count: usize) -> impl Iterator<Item = String> {
+    (0..count).map(move |n| format!("{prefix}/{n:0500}"))
+}
+
+/// Writes more ids than the holder remembers.
+fn flood(world: &mut World, prefix: &str) {
+    world.put_all(long_ids(prefix, 34_000).map(|doc| (doc, Json::of(&1))));
+    world.run_for(100);
+}
+
+/// Its first values cannot be computed until the faults are cleared.
+fn awaiting(values: Vec<(&str, Op)>) -> World {
+    let mut world = World::default();
+    write(&mut world, "gone", false);
+    world.fault("broken", LoadFault::Fail);
+    let values = values.into_iter().map(|(name, reads)| (name, vec![get("broken"), reads]));
+    world.deploy_all("p", &["run"], &[("i", "i/"), ("j", "j/")], &["@p/"], values.collect());
+    world
+}
+
+fn values_told_once_mended(mut world: World) -> Vec<String> {
+    world.clear_faults();
+    world.settle();
+    world.run_until("the notes are swept", |world| world.tables.0.len() < 68_200);
+    let mut told = Vec::from_iter(world.history.changes(&name(SPACE)).iter().map(|it| it.id[3..].to_owned()));
+    told.sort();
+    told
+}
+
+#[test]
+fn a_first_value_fires_its_own_program_only_if_it_holds_a_change_however_much_is_written() {
+    let count = |index| Op::Index(name(index), Default::default(), Ask::Totals);
+    let mut world = awaiting(vec![
+        ("doc", get("m/1")),
+        ("early", get("early")),
+        ("gone", get("gone")),
+        ("index", count("i")),
+        ("list", list("n/")),
+        ("listed", list("@p/doc")),
+        ("nested", get("@p/doc")),
+        ("sameDoc", get("m/2")),
+        ("sameIndex", count("j")),
+        ("sameList", list("l/")),
+        ("sameNested", get("@p/sameDoc")),
+    ]);
+    write(&mut world, "early", false);
+    flood(&mut world, "a");
+    for (doc, by_handler) in [("m/1", true), ("n/1", false), ("i/1", false)] {
+        write(&mut world, doc, by_handler);
+    }
+    world.commit(SPACE, vec![(id("gone"), None)]);
+    world.run_for(100);
+    flood(&mut world, "z");
+    assert_eq!(values_told_once_mended(world), ["doc", "early", "gone", "index", "list", "listed", "nested"]);
+}
+
+#[test]
+fn a_first_value_whose_inputs_fill_several_waves_is_told_apart_from_very_many_writes() {
+    for changes in [false, true] {
+        let ids = Vec::from_iter(long_ids("in", 36_000).map(|doc| id(&doc)));
+        let parts = ids.chunks(9_000).map(|ids| Op::Many(ids.to_vec()));
+        let parts = ["part0", "part1", "part2", "part3"].into_iter().zip(parts);
+        let mut world = awaiting(parts.chain([("all", list("@p/part"))]).collect());
+        flood(&mut world, "a");
+        write(&mut world, if changes { &ids[35_999] } else { "other" }, false);
+        flood(&mut world, "z");
+        assert_eq!(values_told_once_mended(world), ["all", "part3"][..2 * usize::from(changes)]);
+    }
+}
+
 #[test]
 fn a_handler_that_reads_seconds_of_followed_values_ends_while_their_input_keeps_changing() {
     let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });

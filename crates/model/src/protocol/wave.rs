@@ -179,6 +179,11 @@ pub struct Wave {
     /// It does not end the present turn, which is for a run that still has loads to make.
     pub keeps_turn: bool,
     pub index_lag: Option<IndexLag>,
+    /// The store is to note all writes until the next wave, since the holder's record of them for first values is full.
+    pub needs_notes: bool,
+    /// The values that are initial only if the notes agree, each with its deploy's seq. Earlier waves have brought the
+    /// inputs of all that they rest on.
+    pub first_values: Vec<(DocId, Seq)>,
 }
 
 /// Some indexes are more than a wave behind, so direct writes under their prefixes must slow down.

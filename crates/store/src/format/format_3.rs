@@ -10,7 +10,7 @@ use tidewell_model::wave::WaveFate;
 use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
 
 use super::rows::GraphRow;
-use super::{Barrier, Batch, Deletion, Header, Secrets, Side, Stage, Stopwatch, whole};
+use super::{Barrier, Batch, Deletion, Header, Notes, Secrets, Side, Stage, Stopwatch, whole};
 use crate::executors::Lessee;
 
 type OldStopwatch = (Leadership, Millis, UnixMs, Millis, Millis);
@@ -189,10 +189,15 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         leapt: old.leapt,
         unsaved_growth: old.unsaved_growth,
         keys_forgotten: old.keys_forgotten,
-        has_retired_rows: old.has_noted_writes
+        notes: if old.has_noted_writes
             || old.has_inherited
             || old.vouched_at != 0
-            || old.followed == Followed::Joining,
+            || old.followed == Followed::Joining
+        {
+            Notes::Spent
+        } else {
+            Notes::None
+        },
         stopwatch: old.stopwatch.map(stopwatch),
     })
 }

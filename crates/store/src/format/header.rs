@@ -88,8 +88,7 @@ pub struct Header {
     pub unsaved_growth: u64,
     /// The age at which it last forgot keys, and how far back those reached that it kept.
     pub keys_forgotten: Option<(Millis, Millis)>,
-    /// Rows of families that only format 3 had are left for a sweep.
-    pub has_retired_rows: bool,
+    pub notes: Notes,
     /// `None` if no timer is held.
     pub stopwatch: Option<Stopwatch>,
 }
@@ -135,6 +134,16 @@ pub struct Barrier {
     pub crossed_at: Seq,
     /// The first wave that had seen all changes that skip triggers. No value that was stored since is behind one.
     pub skips_seen_at: Option<Seq>,
+}
+
+/// Whether a space has notes of its writes: see `rules/direct/notes.rs`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notes {
+    #[default]
+    None,
+    /// They are left for a sweep, which also takes the rows that only format 3 had.
+    Spent,
+    Taken,
 }
 
 /// The kind of change that followed values are catching up with.

@@ -60,7 +60,7 @@ fn read_all(golden: &str, version: u8) -> usize {
         kind(&INDEXES),
         kind(&DUE_TIMERS),
         kind(&PERIODS),
-        kind(&RETIRED_NOTES),
+        kind(&NOTES),
         kind(&RETIRED_LISTS),
         kind(&JOINING),
         kind(&UPGRADES),

@@ -25,8 +25,9 @@ pub const INDEXES: Family<DocId, Versioned> = Family::new(Data, b'i', "row of an
 pub const GRAPH: Family<DocId, GraphRow> = Family::new(Data, b'g', "graph node");
 /// A value's gaps that its trigger has yet to handle, oldest first, since it was last told of a change.
 pub const GAPS: Family<GapKey, Vec<EventId>> = Family::new(Data, b'o', "list of gaps");
-/// Only format 3 wrote these two, and a sweep deletes them.
-pub const RETIRED_NOTES: Family<Text, Seq> = Family::new(Data, b'a', "note of a write");
+/// The seq of each document's last write, while the header says [`Notes::Taken`](super::Notes).
+pub const NOTES: Family<DocId, Seq> = Family::new(Data, b'a', "note of a write");
+/// Only format 3 wrote these. They are swept with the notes.
 pub const RETIRED_LISTS: Family<Seq, Vec<(DocId, DocId)>> = Family::new(Data, b'b', "list of current values");
 /// It counts only while the header says `Joining`.
 pub const JOINING: Family<(), Joining> = Family::new(Data, b'j', "list of new triggers");

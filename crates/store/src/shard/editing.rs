@@ -4,7 +4,7 @@ use tidewell_model::era::Era;
 use tidewell_model::{Millis, Name};
 
 use super::Shard;
-use crate::format::{Header, Reader};
+use crate::format::{Header, Notes, Reader};
 use crate::problem::Result;
 use crate::rules::{Edit, Setting, next_expiry};
 use crate::{Action, Context};
@@ -144,7 +144,7 @@ impl Shard {
         if old.secrets != new.secrets {
             self.track_secrets(space, old.secrets, new.secrets);
         }
-        if (old.periods, old.oldest_stamp) != (new.periods, new.oldest_stamp) || new.has_retired_rows {
+        if (old.periods, old.oldest_stamp) != (new.periods, new.oldest_stamp) || new.notes == Notes::Spent {
             self.sweeps.set(space, next_expiry(new, self.config.retention));
         }
         match (old.has_faults, new.has_faults) {

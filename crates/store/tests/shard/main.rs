@@ -15,6 +15,7 @@ mod http;
 mod keys;
 mod leases;
 mod loads;
+mod notes;
 mod periods;
 mod pins;
 mod programs;

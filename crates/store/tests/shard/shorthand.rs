@@ -195,6 +195,8 @@ impl World {
             stale_count: 0,
             followed_are_current: false,
             spares_followed: false,
+            needs_notes: false,
+            first_values: Vec::new(),
             asks_to_write: false,
             handled,
             derived_logs,

@@ -61,6 +61,7 @@ impl Space {
         let for_awaited = ANSWER_BYTES.saturating_sub(self.graph.rows.bytes + self.journal.bytes());
         self.graph.unsent_bytes = 0;
         self.on_rows_sent();
+        let early = self.first_values_ahead_of_their_inputs();
         for ix in std::mem::take(&mut self.graph.unsent) {
             self.drop_unchanged_value(ix);
             let (before, logs) = (self.cache[ix].ledger, part.logs.len());
@@ -68,7 +69,10 @@ impl Space {
                 self.row_update(ix, &mut part)
             } else {
                 let max_bytes = max_bytes + if awaited.contains(&ix) { for_awaited } else { 0 };
-                let update = self.node_update(ix, &mut part, max_bytes);
+                let update = match early.contains(&ix) {
+                    true => self.inputs_alone(ix, &mut part, max_bytes),
+                    false => self.node_update(ix, &mut part, max_bytes),
+                };
                 part.items -= usize::from(update.is_some() || part.logs.len() > logs);
                 update
             };
@@ -118,6 +122,25 @@ impl Space {
             is_marked_so || part.fits_mark(cell.id.size() + ledger.stored_bytes as usize)
         };
         if fits { self.update(ix, part) } else { self.postponement(ix, part) }
+    }
+
+    /// For a clean node whose value must follow in a later wave.
+    fn inputs_alone(
+        &mut self,
+        ix: CellIx,
+        part: &mut DerivedPart,
+        max_bytes: usize,
+    ) -> Option<DerivedUpdate> {
+        if !(self.cache[ix].ledger.inputs_changed && part.bytes < max_bytes && part.items > 0) {
+            return self.postponement(ix, part);
+        }
+        let node = Some(self.sent_node(ix, true, part));
+        let (id, ledger) = (self.cache[ix].id.clone(), &mut self.cache[ix].ledger);
+        (ledger.stored, ledger.inputs_changed) = (ledger.stored.max(StoredNode::Stale), false);
+        part.bytes += id.size();
+        // The node carries the mark.
+        self.postponement(ix, part);
+        Some(DerivedUpdate::Set { id, value: None, node, hops: Hops::NONE, is_initial: false })
     }
 
     /// It may have changed and changed back.

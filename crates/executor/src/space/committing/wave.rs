@@ -145,6 +145,8 @@ impl Space {
             asks_to_write: !followed_are_current
                 && self.followers.must_catch_up.is_some_and(|at| at <= cx.now),
             writes,
+            needs_notes: self.newborn.needs_notes(),
+            first_values: self.newborn.for_the_store(&derived.updates),
             derived: derived.updates,
             stale_count: derived.stale_count,
             followed_are_current,
@@ -211,6 +213,9 @@ impl Space {
                 cx.stats.waves_committed += 1;
                 self.commit_runs(cx, fate.seq);
                 self.commit_derived(&flight.wave.derived, &flight.undo, fate.seq);
+                if flight.wave.needs_notes {
+                    self.on_notes_taken(cx.now);
+                }
                 self.answer_riding_queries(cx, fate.seq);
                 self.contention.on_committed();
                 self.oversize.on_committed();

@@ -4,10 +4,11 @@
 //! which must. So a witness watches the values that their own programs follow, from their deploys until they are stored.
 
 use tidewell_model::program::Program;
-use tidewell_model::{DocId, Name, Seq};
+use tidewell_model::{DocId, HashSet, Millis, Name, Seq};
 
+use super::graph::downstream;
 use super::witness::Witness;
-use crate::cache::{CellIx, StoredNode};
+use crate::cache::{CellIx, Status, StoredNode};
 use crate::space::Space;
 
 impl Witness {
@@ -39,6 +40,32 @@ impl Space {
             writes
                 .for_each(|(ix, value)| self.newborn.on_write(&self.cache[*ix].id, value.is_none(), seq + 1));
         }
+    }
+
+    /// A wave that asked for them has committed.
+    pub(in crate::space) fn on_notes_taken(&mut self, now: Millis) {
+        if self.newborn.needs_notes() {
+            self.newborn.rely_on_notes();
+        } else {
+            // Only another wave ends them.
+            self.waves.send_no_later_than(now);
+        }
+    }
+
+    /// The first values that the store must check, but cannot yet: it lacks their inputs, or those of one that they rest on.
+    pub(in crate::space) fn first_values_ahead_of_their_inputs(&self) -> HashSet<CellIx> {
+        if !self.newborn.relies_on_notes() {
+            return HashSet::default();
+        }
+        let unsent = self.graph.unsent.iter().filter(|ix| self.cache[**ix].ledger.inputs_changed);
+        let mut values = downstream(&self.cache, unsent.clone().map(|ix| &self.cache[*ix].id), |_| {});
+        values.extend(unsent);
+        values.retain(|ix| {
+            self.status_of(*ix) == Status::Clean
+                && self.cache[*ix].ledger.value_changed
+                && self.newborn.vouches_for(*ix, &self.cache)
+        });
+        values
     }
 
     /// A space that is opening has taken all values that the change rows name for new.

@@ -1,9 +1,10 @@
 //! Vouches that nothing which a derived value reads has changed since some seq.
 //!
-//! Its record is exact, and bounded. Once that is full it vouches for none of its values, as after a move of the lease.
+//! Its record is exact, and bounded. Once that is full the store notes all further writes on disk, and has the last word.
 
 use std::collections::BTreeMap;
 
+use tidewell_model::wave::DerivedUpdate;
 use tidewell_model::{DocId, Name, Seq};
 
 use crate::cache::span::Span;
@@ -11,7 +12,7 @@ use crate::cache::{Cache, Cell, CellIx};
 use crate::size::{MIB, Size};
 use crate::space::committing::footprint::Footprint;
 
-const RECORD_BYTES: usize = 32 * MIB;
+const RECORD_BYTES: usize = 4 * MIB;
 
 #[derive(Default)]
 pub struct Witness {
@@ -21,6 +22,8 @@ pub struct Witness {
     written: BTreeMap<DocId, Written>,
     deployed: BTreeMap<Name, Seq>,
     pub bytes: usize,
+    /// What it held when the store began to take notes.
+    unnoted_bytes: Option<usize>,
 }
 
 #[derive(Default)]
@@ -28,6 +31,8 @@ struct Written {
     seq: Seq,
     /// A deletion leaves no version.
     deleted_at: Seq,
+    /// The store knows of it too. It is kept for a while so that a busy input does not overtake wave after wave.
+    is_noted: bool,
 }
 
 impl Witness {
@@ -37,13 +42,35 @@ impl Witness {
         }
         let last = self.written.entry(id.clone()).or_insert_with(|| {
             self.bytes += id.size() + size_of::<Written>();
-            Written::default()
+            Written { is_noted: self.unnoted_bytes.is_some(), ..Written::default() }
         });
         last.seq = last.seq.max(seq);
         last.deleted_at = last.deleted_at.max(if deletes { seq } else { 0 });
-        if self.bytes > RECORD_BYTES {
-            *self = Self::default();
+        if let Some(unnoted_bytes) = self.unnoted_bytes.filter(|bytes| self.bytes > bytes + RECORD_BYTES) {
+            self.written.retain(|_, it| !it.is_noted);
+            self.bytes = unnoted_bytes;
         }
+    }
+
+    pub fn needs_notes(&self) -> bool {
+        self.bytes > RECORD_BYTES
+    }
+
+    pub(super) fn rely_on_notes(&mut self) {
+        self.unnoted_bytes.get_or_insert(self.bytes);
+    }
+
+    pub(super) fn relies_on_notes(&self) -> bool {
+        self.unnoted_bytes.is_some()
+    }
+
+    /// The values for which it has vouched as far as it knows, each with its seq.
+    pub fn for_the_store(&self, updates: &[DerivedUpdate]) -> Vec<(DocId, Seq)> {
+        let vouched = updates.iter().filter_map(|update| match update {
+            DerivedUpdate::Set { id, is_initial: true, .. } => Some((id.clone(), *self.values.get(id)?)),
+            _ => None,
+        });
+        if self.relies_on_notes() { vouched.collect() } else { Vec::new() }
     }
 
     pub(super) fn on_deploy(&mut self, name: &Name, seq: Seq) {

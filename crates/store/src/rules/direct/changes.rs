@@ -74,7 +74,7 @@ impl Changes {
     }
 }
 
-fn holds_any(range: &IdRange, ids: &BTreeSet<&str>) -> bool {
+pub(super) fn holds_any(range: &IdRange, ids: &BTreeSet<&str>) -> bool {
     let start = match &range.above {
         Some(above) if *above >= range.prefix => Bound::Excluded(above.as_str()),
         _ => Bound::Included(range.prefix.as_str()),

@@ -69,6 +69,7 @@ impl Edit<'_> {
 
     /// Writes or deletes a document or a derived value.
     pub(in crate::rules) fn write_value(&mut self, id: &DocId, value: Option<DerivedValue>, version: Seq) {
+        self.note_write(id, version);
         let doc = value.map(|value| Versioned { version, value });
         match &doc {
             Some(doc) => self.put(values_of(id), id, doc),

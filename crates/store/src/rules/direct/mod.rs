@@ -1,5 +1,6 @@
 //! What clients change directly: `commit`, `deploy` and `faults`, with the `changes` that they leave and
 //! the `triggers` that they fire. The `barrier` keeps those that skip triggers apart, and `gaps` are where it could not.
+//! `notes` tell whether a first value holds a change.
 
 pub(super) mod barrier;
 pub mod changes;
@@ -9,5 +10,6 @@ mod faults;
 mod fingerprints;
 mod gaps;
 mod guarded;
+mod notes;
 mod put_back;
 pub mod triggers;

@@ -138,6 +138,7 @@ impl Edit<'_> {
             }
         }
         let barrier = self.barrier_of(wave);
+        let Some(changed) = self.changed_first_values(wave)? else { return Ok(Err(Verdict::Conflict)) };
         for (at, update) in (0..).zip(&wave.derived) {
             let Some((id, value, hops)) = update.written() else { continue };
             if !self.is_followed(id)? {
@@ -153,7 +154,8 @@ impl Edit<'_> {
             if telling == Telling::Silent {
                 continue;
             }
-            let is_initial = matches!(update, DerivedUpdate::Set { is_initial: true, .. });
+            let is_initial =
+                matches!(update, DerivedUpdate::Set { is_initial: true, .. }) && !changed.contains(id);
             let Some(mut firing) = self.firing(id, after, hops.through_change(), is_initial)? else {
                 continue;
             };

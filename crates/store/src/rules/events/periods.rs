@@ -14,7 +14,7 @@ use tidewell_model::{Millis, mark};
 
 use super::sweep::Sweep;
 use crate::format::rows::PERIODS;
-use crate::format::{Aging, Header, KeyPart, Reader, Row, Span, period_around, tables_of};
+use crate::format::{Aging, Header, KeyPart, Notes, Reader, Row, Span, period_around, tables_of};
 use crate::problem::Result;
 use crate::rules::{Edit, Setting};
 
@@ -47,7 +47,7 @@ fn due(period: Period, retention: Millis) -> Millis {
 
 /// The age at which a space next has something to forget.
 pub fn next_expiry(header: &Header, retention: Millis) -> Option<Millis> {
-    if header.has_retired_rows {
+    if header.notes == Notes::Spent {
         return Some(0);
     }
     let of_period = header.periods.map(|(oldest, _)| due(oldest, retention));

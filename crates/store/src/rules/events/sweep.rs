@@ -5,14 +5,16 @@
 
 use tidewell_model::Millis;
 
-use crate::format::rows::{JOINING, RECEIPTS, RETIRED_LISTS, RETIRED_NOTES, STAMPED_KEYS};
-use crate::format::{Family, Span, decode_start};
+use crate::format::rows::{JOINING, NOTES, RECEIPTS, RETIRED_LISTS, STAMPED_KEYS};
+use crate::format::{Family, Notes, Span, decode_start};
 use crate::problem::Result;
 use crate::rules::Edit;
 
 /// How far the sweep of one space has come.
 #[derive(Clone, Debug, Default)]
 pub struct Sweep {
+    /// Notes can be spent at any point of a sweep, so they have a cursor of their own.
+    last_note: Option<Vec<u8>>,
     keys_done: bool,
     /// The last row visited in the current family.
     cursor: Option<Vec<u8>>,
@@ -40,17 +42,18 @@ impl Sweep {
 impl Edit<'_> {
     /// Visits up to `budget` rows, and takes them off it. Returns the sweep if it is not finished.
     pub fn sweep(&mut self, mut sweep: Sweep, budget: &mut usize) -> Result<Option<Sweep>> {
-        if self.header.has_retired_rows {
-            self.delete_some(&RETIRED_NOTES, &mut sweep, budget)?;
-            if sweep.cursor.is_some() {
+        let last_note = sweep.last_note.take();
+        if self.header.notes == Notes::Spent {
+            sweep.last_note = self.delete_some(&NOTES, last_note, budget)?;
+            if sweep.last_note.is_some() {
                 return Ok(Some(sweep));
             }
             // There is at most one for each handover.
-            self.delete_some(&RETIRED_LISTS, &mut sweep, &mut { usize::MAX })?;
+            self.delete_some(&RETIRED_LISTS, None, &mut { usize::MAX })?;
             if !self.header.barrier().side.is_joining() {
                 self.delete(&JOINING, &());
             }
-            self.header.has_retired_rows = false;
+            self.header.notes = Notes::None;
         }
         let due = self.header.oldest_stamp.map(|stamp| Sweep::due(stamp, self.setting.retention));
         if due.is_none_or(|due| due > self.setting.age) {
@@ -67,18 +70,19 @@ impl Edit<'_> {
         Ok(Some(sweep))
     }
 
-    /// Leaves a cursor unless it reached the family's end.
+    /// Returns the last key that it deleted, unless it reached the family's end.
     fn delete_some<K, R>(
         &mut self,
         family: &Family<K, R>,
-        sweep: &mut Sweep,
+        after: Option<Vec<u8>>,
         budget: &mut usize,
-    ) -> Result<()> {
-        let (stored, span) = (self.stored, Span::all().after(sweep.cursor.take().as_deref().as_ref()));
-        stored.scan(family, &span, |key, _| {
+    ) -> Result<Option<Vec<u8>>> {
+        let (stored, mut sweep) = (self.stored, Sweep::default());
+        stored.scan(family, &Span::all().after(after.as_deref().as_ref()), |key, _| {
             self.delete_scanned(family, key);
             Ok(sweep.goes_on_after(key, budget))
-        })
+        })?;
+        Ok(sweep.cursor)
     }
 
     /// Returns whether it reached the family's end.

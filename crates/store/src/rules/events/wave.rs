@@ -105,6 +105,7 @@ impl Edit<'_> {
     fn commit_wave(&mut self, wave: &Wave, events: Vec<Event>, firings: Firings) -> Result<()> {
         let barrier = self.barrier_of(wave);
         let seq = self.record_fate(wave, Verdict::Committed);
+        self.start_or_stop_notes(wave);
         for write in &wave.writes {
             self.write_value(&write.id, write.value.clone().map(Ok), seq);
         }
