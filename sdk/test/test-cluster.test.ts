@@ -1,6 +1,7 @@
 // What `tidewell/test` does with time and requests. The manual's page on it runs under vitest too.
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
+import { Admin } from "tidewell/server";
 import { type TestClusterOptions, testCluster } from "tidewell/test";
 import type { Step } from "./relay.js";
 import { BINARY, PATIENCE_MS } from "./support.js";
@@ -242,4 +243,17 @@ test("bad arguments are named", async (t) => {
   const { cluster } = await start(t);
   for (const ms of [-1, 0.5, NaN, Infinity, "1"])
     await assert.rejects(cluster.advance(ms as number), TypeError);
+});
+
+test("after a deletion, a new client is for the next tenant, which gets the programs once", async (t) => {
+  const { cluster, client, relay, notes } = await start(t);
+  const admin = new Admin({ url: cluster.url, token: cluster.token });
+  await relay.call("pass", [{ note: "former" }]);
+  const tenant = await admin.deleteSpace("a", { tenant: 0 });
+  const next = cluster.client("a").program("relay");
+  await next.call("pass", [{ note: "next" }]);
+  await admin.deploy("a", "relay", { config: 7 }, { tenant });
+  await cluster.advance(0);
+  assert.deepEqual([await notes(), (await next.call("about")).config], [[["next", 0]], 7]);
+  await assert.rejects(client.get("notes"), /tenant/);
 });

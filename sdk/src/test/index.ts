@@ -44,6 +44,7 @@ class TestCluster {
   readonly #outside: Outside;
   readonly #inspector: Inspector;
   readonly #clients: Client[] = [];
+  /** For each space, the tenant that was last given the programs. */
   readonly #deploys = new Map<string, Promise<unknown>>();
   /** The last that has yet to end. */
   #advance: Promise<void> | undefined;
@@ -65,13 +66,14 @@ class TestCluster {
     return this.#now;
   }
 
-  /** A user's client. The first for a space gives it the programs. */
+  /** A user's client. The first for a space, or since its deletion, gives it the programs. */
   client(space: string, user = "test", { can = USERS_RIGHTS }: { can?: readonly Right[] } = {}): Client {
     if (!user || typeof user !== "string") throw new TypeError("a client's `user` must be a name");
-    const deployed = this.#deploys.get(space) ?? this.#engine.ask({ open: checkedName(space) });
+    const open = (openedFor?: unknown) => this.#engine.ask({ open: { space, openedFor } });
+    const deployed = this.#deploys.get(checkedName(space))?.then(open) ?? open();
     this.#deploys.set(space, deployed);
     // The engine signs it, since a runner may have replaced `Date` or `Uint8Array` here.
-    const token = deployed.then(() => this.#engine.ask({ sign: { space, user, can } }));
+    const token = deployed.then((tenant) => this.#engine.ask({ sign: { space, tenant, user, can } }));
     // The client's first call reports it.
     token.catch(() => {});
     const client = new Client({ url: this.url, space, token: () => token });

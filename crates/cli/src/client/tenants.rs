@@ -41,7 +41,7 @@ impl Client {
             && self.tenants.are_asked_for
             && self.tenants.of(request).is_none()
         {
-            let tenant = self.tenant_in(&status_of(space)).map_err(|error| match error.is::<NoAnswer>() {
+            let tenant = self.await_tenant(space).map_err(|error| match error.is::<NoAnswer>() {
                 true => {
                     anyhow!("the space gave no answer, so nothing was written to it: {}", error.root_cause())
                 }
@@ -55,6 +55,10 @@ impl Client {
     /// For signing a token.
     pub fn present_tenant(&self, space: &str) -> Result<Tenant> {
         self.tenant_in(&status_of(space).impatient())
+    }
+
+    pub fn await_tenant(&self, space: &str) -> Result<Tenant> {
+        self.tenant_in(&status_of(space))
     }
 
     fn tenant_in(&self, request: &Request) -> Result<Tenant> {

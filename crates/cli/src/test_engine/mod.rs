@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tidewell_gateway::Claims;
-use tidewell_model::{Millis, Name, UnixMs};
+use tidewell_model::{Millis, Name, Tenant, UnixMs};
 use tidewell_node::TestEngine;
 use ureq::http::Method;
 
@@ -36,8 +36,8 @@ pub struct Options {
 #[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
 enum Order {
     Start(Setup),
-    Open(Name),
-    Sign { space: Name, user: String, can: Value },
+    Open { space: Name, opened_for: Option<Tenant> },
+    Sign { space: Name, tenant: Tenant, user: String, can: Value },
     Advance { ms: Millis, timeout_ms: Millis },
     Interrupt,
 }
@@ -102,13 +102,20 @@ impl Session {
             Order::Advance { ms, timeout_ms } => {
                 return Ok(json!(engine.time().advance(ms, Duration::from_millis(timeout_ms))));
             }
-            Order::Sign { space, user, can } => {
+            Order::Sign { space, tenant, user, can } => {
                 let claims =
                     Claims::user(space, &user, serde_json::from_value(can)?, signing::expiry(TOKEN_LIFE)?);
                 let claims = claims.map_err(anyhow::Error::msg)?.issued_at(signing::this_second()?);
-                return Ok(engine.token_key().sign(&claims).into());
+                return Ok(engine.token_key().sign(&claims.for_tenant(tenant)).into());
             }
-            Order::Open(space) => programs.get().context("it has not started")?.open(&client()?, &space)?,
+            Order::Open { space, opened_for } => {
+                let client = client()?;
+                let tenant = client.await_tenant(&space)?;
+                if opened_for != Some(tenant) {
+                    programs.get().context("it has not started")?.open(&client, &space, tenant)?;
+                }
+                return Ok(tenant.into());
+            }
             Order::Interrupt => engine.time().interrupt(),
         }
         Ok(Value::Null)

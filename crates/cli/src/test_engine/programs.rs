@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
-use tidewell_model::Name;
+use tidewell_model::{Name, Tenant};
 use ureq::http::Method;
 
 use crate::client::{Client, Request, encode, fresh_key};
@@ -48,10 +48,11 @@ impl Programs {
         Ok(programs)
     }
 
-    pub fn open(&self, client: &Client, space: &Name) -> Result<()> {
+    /// Only a space's first tenant has what was deployed at the start.
+    pub fn open(&self, client: &Client, space: &Name, tenant: Tenant) -> Result<()> {
         self.set_secrets(client, space)?;
         for program in self.common.programs(space)?.into_iter().map(outright) {
-            if !self.sources.contains_key(&(space.clone(), program.name.clone())) {
+            if tenant != 0 || !self.sources.contains_key(&(space.clone(), program.name.clone())) {
                 program.send(client, &self.sources[&(self.common.space.clone(), program.name.clone())])?;
             }
         }
