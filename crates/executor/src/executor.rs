@@ -12,7 +12,7 @@ use tidewell_model::{BootId, Epoch, HashMap, Message, Millis, Name, NodeId, Now,
 use crate::context::{Context, SpaceId};
 use crate::engine::Engine;
 use crate::line::{Appetite, Line};
-use crate::space::{Ending, Levels, Query, Space, Start};
+use crate::space::{Ending, Levels, Query, Space, Start, Watch};
 use crate::{Config, Stats};
 
 /// How many cells eviction may look at in one round, while all the thread's spaces wait.
@@ -95,7 +95,8 @@ impl<R: Runner> Executor<R> {
                     return self.cx.reply(from, call, Err(Refusal::Elsewhere(None)));
                 };
                 let deadline = now.mono.saturating_add(patience);
-                let query = Query { asker: from, call, min_seq: holder.seq, selection, deadline };
+                let watch = Watch::of(&selection, now.mono);
+                let query = Query { asker: from, call, min_seq: holder.seq, selection, deadline, watch };
                 self.wake(id, |space, cx| space.on_query(cx, query));
             }
             Message::Inspect { id: call, space, epoch } => {

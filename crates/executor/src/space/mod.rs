@@ -34,6 +34,7 @@ use committing::{causes, gate, journal, oversize, turn, wave};
 pub use delivering::spare::Window;
 use delivering::{drain, spare};
 pub use deriving::query::Query;
+pub use deriving::watched::Watch;
 use deriving::{graph, query};
 use feeding::{feed, opening};
 use running::job::Job;
@@ -109,6 +110,7 @@ pub struct Space {
     /// Ready jobs that may write, and those that only read, which go first.
     ready_writers: VecDeque<JobId>,
     ready_readers: VecDeque<JobId>,
+    reruns: running::reruns::Reruns,
     /// Those of them whose runs used up a time slice.
     preempted: VecDeque<JobId>,
     resting: deriving::resting::Resting,
@@ -156,6 +158,7 @@ impl Space {
             last_job: JobId(0),
             ready_writers: Default::default(),
             ready_readers: Default::default(),
+            reruns: Default::default(),
             preempted: Default::default(),
             resting: Default::default(),
             set_aside: Default::default(),
@@ -252,6 +255,8 @@ impl Space {
             self.graph.retry_at,
             self.resting.next_timer(),
             self.queries.line.next_timer(),
+            self.queries.kept.next_timer(),
+            self.reruns.next_timer(),
         ];
         timers.into_iter().flatten().fold(self.last_active.saturating_add(cx.config.idle_after), Millis::min)
     }
@@ -266,6 +271,7 @@ impl Space {
         self.prolong_turn_if_due(cx);
         self.end_rests(cx.now);
         self.drop_abandoned_queries(cx);
+        self.drop_unclaimed_results(cx.now);
         if self.graph.retry_at.is_some_and(|at| at <= cx.now) {
             self.probe_stuck_nodes();
         }

@@ -20,6 +20,11 @@ pub const BREAKS_A_RUN: u64 = 22;
 /// A document with this number has as many keys as it may.
 pub const HAS_MOST_KEYS: u64 = MODULUS + 1;
 
+/// Documents with the numbers from here on have words in their keys.
+pub const HAS_WORDS: u64 = MODULUS + 2;
+/// A part of a key from here on stands for the string of its digits.
+const FIRST_WORD: u64 = 1_000;
+
 /// Some may repeat.
 type Keys = Vec<Vec<u64>>;
 
@@ -50,6 +55,8 @@ pub enum Op {
     Send(Name, Name, Json),
     /// Holds back the last send for this many milliseconds.
     Delay(u64),
+    /// Adds the length of the name of a query's user.
+    User,
     Spin(u32),
     Throw,
 }
@@ -88,6 +95,15 @@ pub fn number(value: &Json) -> u64 {
     digits.fold(0, |number, digit| number * 10 + u64::from(digit - b'0'))
 }
 
+pub fn word(part: u64) -> Option<String> {
+    (part >= FIRST_WORD).then(|| part.to_string())
+}
+
+pub fn key_json(parts: &[u64]) -> Json {
+    let show = |part: &u64| word(*part).map_or_else(|| Json::of(part), |word| Json::of(&word));
+    Json::of(&Vec::from_iter(parts.iter().map(show)))
+}
+
 /// The key and the amount of a document in any index of this code, or why it has none.
 pub fn entry(code: &Code, value: &Json) -> Option<Result<(Keys, u64), &'static str>> {
     // A program's indexes all have one version, or none.
@@ -98,6 +114,11 @@ pub fn entry(code: &Code, value: &Json) -> Option<Result<(Keys, u64), &'static s
         5 if salt % 4 == 0 => Some(Err("no key")),
         ..100 if (number + salt) % 7 == 0 => None,
         HAS_MOST_KEYS => Some(Ok(((0..256).map(|part| vec![part]).collect(), 0))),
+        HAS_WORDS.. => {
+            let nth = number - HAS_WORDS;
+            let words = [nth, 7 * nth].map(|it| FIRST_WORD + it);
+            Some(Ok((vec![vec![words[0]], vec![words[1], 1], vec![(nth + salt) % 2, words[1]]], nth)))
+        }
         1 => Some(Ok((vec![vec![(number + salt) % 2]], number))),
         _ => {
             let count = if number < 100 && number % 5 == 4 { number % 9 } else { 1 };
@@ -113,7 +134,7 @@ fn entries(code: &Code, values: Vec<Option<DerivedValue>>) -> Result<Json, Halt>
         Ok(match entry(code, &value) {
             _ if number(&value) == BREAKS_A_RUN => return Err(thrown()),
             Some(Ok((keys, amount))) => {
-                Json::of(&Vec::from_iter(keys.iter().map(Json::of).chain([Json::of(&amount)])))
+                Json::of(&Vec::from_iter(keys.iter().map(|key| key_json(key)).chain([Json::of(&amount)])))
             }
             Some(Err(why)) => Json::of(&why),
             None => Json::NULL,
@@ -251,6 +272,10 @@ impl Machine<'_> {
                 Some(Effect::Send { delay_ms, .. }) => *delay_ms = *millis,
                 _ => panic!("there is no send to delay"),
             },
+            Op::User => {
+                let Entrance::Query(call) = &self.spec.entry else { panic!("only a query has this") };
+                self.number += call.user.len() as u64;
+            }
             Op::Spin(slices) => (0..*slices).try_for_each(|_| run.spin())?,
             Op::Throw => return Err(thrown()),
         }

@@ -31,6 +31,8 @@ mod stale;
 mod strained;
 mod told;
 mod user;
+mod watched;
+mod watchers;
 mod wave_size;
 mod withdrawn;
 mod world;

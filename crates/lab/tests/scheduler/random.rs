@@ -15,9 +15,10 @@ use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, Json};
 
 use crate::followers::{listed, told};
-use crate::language::{Op, id, name};
+use crate::language::{HAS_WORDS, Op, id, name};
 use crate::reference::cycle;
 use crate::user::SPACE;
+use crate::watchers::Watchers;
 use crate::withdrawn::lose_a_race;
 use crate::world::{Setup, World};
 
@@ -101,6 +102,32 @@ impl Dice {
         let (limit, reverse) = (self.pick(&[0, 1, 2, 100]), self.below(2) == 0);
         let list = Ask::List(Page { starts_with: None, after, through, limit, reverse });
         Op::Index(name(self.pick(&INDEXES)), self.key(), if self.below(2) == 0 { Ask::Totals } else { list })
+    }
+
+    fn search(&mut self) -> Op {
+        let starts_with = Some(self.pick(&["", "100", "101", "102", "1007", "2"]).into());
+        let (limit, reverse) = (self.pick(&[1, 2, 100]), self.below(2) == 0);
+        let page = Page { starts_with, after: None, through: None, limit, reverse };
+        let prefix = Key::parse(self.pick(&["[]", "[]", "[0]"]).as_bytes()).unwrap();
+        Op::Index(name(self.pick(&INDEXES)), prefix, Ask::List(page))
+    }
+
+    fn watched_query(&mut self) -> Vec<Op> {
+        let steps = self.several(2, |dice| match dice.below(4) {
+            0 => vec![dice.search()],
+            1 => vec![dice.index_read()],
+            _ => dice.reads(),
+        });
+        [steps.concat(), vec![Op::User]].concat()
+    }
+
+    /// Some of the documents have words, or several keys.
+    fn varied_writes(&mut self) -> Vec<(DocId, Option<Json>)> {
+        let mut writes = self.writes();
+        for value in writes.iter_mut().flat_map(|(_, value)| value) {
+            *value = Json::of(&(self.pick(&[0, HAS_WORDS]) + self.below(15)));
+        }
+        writes
     }
 
     fn deploy(&mut self, world: &mut World, program: &str) {
@@ -293,6 +320,50 @@ fn act_and_harm(seed: u64, has_indexes: bool) {
         world.run_for(dice.below(pause + 1));
     }
     world.finish();
+}
+
+#[test]
+fn watched_queries_show_only_committed_results_of_their_own_and_reach_the_last_through_faults() {
+    let (mut updates, mut unchanged) = (0, 0);
+    for seed in seeds(0..100) {
+        let mut dice = Dice { has_indexes: true, ..Dice::new(seed) };
+        let mut setup = dice.setup(seed);
+        setup.executor.derived_bytes = dice.pick(&[100, 4 << 20]);
+        let (mut world, mut watchers) = (World::new(setup), Watchers::default());
+        world.deploy_plain(&["sink", "away:sink"]);
+        PROGRAMS.iter().for_each(|program| dice.deploy(&mut world, program));
+        for _ in 0..8 {
+            let args = world.library.steps(dice.watched_query());
+            let [one, other] = [(); 2].map(|()| dice.pick(&PROGRAMS));
+            for (program, user) in [(one, "ada"), (one, "grace"), (other, "ada")] {
+                watchers.add(program, &args, user);
+            }
+        }
+        let (pause, calm) = (dice.pick(&[4, 100, 200]), dice.pick(&[15, 60, 10_000]));
+        for _ in 0..100 {
+            match dice.below(12) {
+                0..3 => drop(world.commit(SPACE, dice.varied_writes())),
+                3 => watchers.reach(&mut world, dice.below(24) as usize),
+                _ => dice.act(&mut world),
+            }
+            if dice.below(calm) == 0 {
+                dice.harm(&mut world);
+            }
+            watchers.run_for(&mut world, dice.below(pause + 1));
+        }
+        world.clear_faults();
+        world.setup.loss = 0.0;
+        watchers.run_until_current(&mut world);
+        // Now each must hear of a change before its call would have ended anyway.
+        for _ in 0..2 {
+            world.commit(SPACE, dice.varied_writes());
+            watchers.run_for(&mut world, 2_000);
+            assert!(watchers.are_current(&mut world), "seed {seed}: a watcher was not told");
+        }
+        (updates, unchanged) = (updates + watchers.updates().sum::<usize>(), unchanged + watchers.unchanged);
+        world.finish();
+    }
+    assert!(updates > 0 && unchanged > 0);
 }
 
 #[test]

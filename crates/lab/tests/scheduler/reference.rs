@@ -13,7 +13,7 @@ use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunOutput, RunSpec, R
 use tidewell_model::wave::{DerivedValue, is_under};
 use tidewell_model::{CodeHash, DocId, EventError, EventErrorCode, Json, Name, Text};
 
-use crate::language::{Library, entry};
+use crate::language::{Library, entry, key_json, word};
 
 #[derive(Clone, Debug)]
 pub enum Question {
@@ -217,7 +217,7 @@ impl Host for State {
         for id in self.ids(&spec.prefix) {
             match entry(code, &self.docs[&id]) {
                 Some(Ok((keys, amount))) => found.extend(keys.into_iter().map(|parts| {
-                    (Key::parse(Json::of(&parts).as_bytes()).unwrap(), id.clone(), parts, amount)
+                    (Key::parse(key_json(&parts).as_bytes()).unwrap(), id.clone(), parts, amount)
                 })),
                 Some(Err(why)) => {
                     let message = format!("the index {name:?} failed on the document {id:?}: {why}");
@@ -229,12 +229,17 @@ impl Host for State {
         found.retain(|(key, ..)| key.0.starts_with(&prefix.0));
         found.sort();
         found.dedup();
-        let Ask::List(Page { after, through, limit, reverse, .. }) = ask else {
+        let Ask::List(Page { starts_with, after, through, limit, reverse }) = ask else {
             return Ok(Ok(Json::of(&(
                 found.len(),
                 found.iter().map(|entry| entry.3).sum::<u64>().to_string(),
             ))));
         };
+        if let Some(start) = starts_with {
+            let next_word = |parts: &[u64]| word(*parts.get(prefix.0.len())?);
+            found
+                .retain(|(_, _, parts, _)| next_word(parts).is_some_and(|it| it.starts_with(start.as_str())));
+        }
         if *reverse {
             found.reverse();
         }
@@ -253,7 +258,7 @@ impl Host for State {
             None => true,
         });
         Ok(Ok(Json::of(&Vec::from_iter(
-            found.iter().take(*limit as usize).map(|(_, id, parts, _)| (id, parts)),
+            found.iter().take(*limit as usize).map(|(_, id, parts, _)| (id, key_json(parts))),
         ))))
     }
 

@@ -30,7 +30,7 @@ use crate::space::Space;
 use crate::space::deriving::graph::{Cause, downstream};
 use crate::space::running::job::{Losses, Task, Wait};
 
-const LOSSES_ALLOWED: u32 = 3;
+pub const LOSSES_ALLOWED: u32 = 3;
 const CONTENDED_FOR: Millis = 100;
 /// Less than the wait at which an overloaded space is held, or it would stay overloaded by its losses.
 const FAR_BEHIND: Millis = 50;
@@ -145,9 +145,10 @@ impl Space {
         self.pace.put_off_closing();
     }
 
-    /// Something that a job read has changed.
+    /// Something that a job read has changed. One that has ended may have left its result.
     pub(in crate::space) fn lose(&mut self, id: JobId, cause: Cause) {
-        if self.job(id).spoiled {
+        let Some(job) = self.jobs.get(&id) else { return self.drop_result(id) };
+        if job.spoiled {
             return;
         }
         let earlier = self.handler_behind(id).map_or(0, |handler| self.jobs[&handler].losses.count);
@@ -161,9 +162,7 @@ impl Space {
             self.job(id).losses = Losses::default();
             self.lift_shield(id);
         }
-        if let Wait::Rest(until) = self.job(id).wait {
-            self.on_held_query_spoiled(id, until);
-        }
+        self.shorten_hold(id);
         self.withdrawn_runs += 1;
         self.spoil(id);
         // It has lost as its turn began. A read has no time to wait for a load that it may not need.
@@ -177,8 +176,9 @@ impl Space {
     }
 
     pub(in crate::space) fn shield_if_starved(&mut self, id: JobId, now: Millis) {
-        let losses = self.job(id).losses;
-        if !losses.are_too_many() || !self.jobs[&id].is_wanted || self.is_hopeless(id) {
+        let job = &self.jobs[&id];
+        let losses = job.losses;
+        if !losses.are_too_many() || !job.is_wanted || job.rerun_due().is_some() || self.is_hopeless(id) {
             return;
         }
         // The handler's shield outlasts this job, so the turn goes on for the next value that it needs.
@@ -329,7 +329,7 @@ impl Space {
         };
         let mut first = id;
         downstream(&self.cache, self.jobs[&id].attempt.writes.keys(), |reader| {
-            let job = &self.jobs[&reader];
+            let Some(job) = self.jobs.get(&reader) else { return };
             let goes_first = job.shield.is_some() && (job.is_writer() || reader < id);
             if goes_first && rank(reader) < rank(first) && !self.waits_for_scan(reader) {
                 first = reader;

@@ -22,6 +22,7 @@ impl Space {
         for job in affected.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.lose(job, Cause::Client);
         }
+        self.drop_results_of(&names);
         self.retry_large_values();
         for (name, new) in programs {
             let old = self.install(name.clone(), new);

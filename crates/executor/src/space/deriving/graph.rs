@@ -117,6 +117,7 @@ impl Space {
         let hops = Some(if let Cause::Run { hops } = cause { hops } else { Hops::NONE });
         while let Some((reader, status)) = readers.pop_front() {
             match reader {
+                Reader::Job(job) if status == Status::Suspect => self.doubt(job, cause),
                 Reader::Job(job) => self.lose(job, cause),
                 Reader::Node(ix) if self.mark(ix, status, hops) == Status::Clean => {
                     readers.extend(self.cache[ix].readers().map(|reader| (reader, Status::Suspect)));
@@ -214,8 +215,9 @@ impl Space {
         // A reader in the same cycle got that error without reading it, so an equal value says nothing.
         if changed || value.as_ref() == Some(&*CYCLE) {
             for reader in self.cache[ix].readers().collect::<Vec<_>>() {
-                if let Reader::Node(reader) = reader {
-                    self.mark(reader, Status::Dirty, hops);
+                match reader {
+                    Reader::Node(reader) => _ = self.mark(reader, Status::Dirty, hops),
+                    Reader::Job(watcher) => self.lose(watcher, Cause::Run { hops: hops.unwrap_or_default() }),
                 }
             }
         }

@@ -6,7 +6,7 @@
 
 use tidewell_model::load::Versioned;
 use tidewell_model::message::CallId;
-use tidewell_model::request::{Docs, QueryCall, Refusal, Selection};
+use tidewell_model::request::{Docs, Refusal, Selection};
 use tidewell_model::run::{Blocked, Host};
 use tidewell_model::watch::Target;
 use tidewell_model::wave::{DerivedValue, IdRange};
@@ -14,7 +14,9 @@ use tidewell_model::{
     ApiError, DocId, ErrorCode, EventError, EventErrorCode, HashSet, Millis, NodeId, Seq, limits, mark,
 };
 
-use super::query_line::{QUERIES_AT_ONCE, QueryLine};
+use super::kept::Kept;
+use super::query_line::QueryLine;
+use super::watched::Watch;
 use crate::cache::span::Span;
 use crate::cache::{CellIx, Edge, JobId, Value};
 use crate::context::Context;
@@ -22,11 +24,9 @@ use crate::size::{MIB, Size};
 use crate::space::Space;
 use crate::space::committing::footprint::{Footprint, Touched};
 use crate::space::committing::gate::Output;
-use crate::space::running::job::{HeldSpans, Losses, Task, Wait};
+use crate::space::running::job::{Losses, Task, Wait};
 use crate::space::running::view::View;
 
-/// How long a held query lets changes gather before it runs again.
-const CHANGES_GATHER: Millis = 50;
 const PAGE_BYTES: usize = 4 * MIB;
 /// How many values a page reads at a time.
 const LEAST_PART: usize = 16;
@@ -42,6 +42,7 @@ pub struct Query {
     pub selection: Selection,
     /// When the asker gives up.
     pub deadline: Millis,
+    pub watch: Option<Watch>,
 }
 
 pub struct Riding {
@@ -55,6 +56,7 @@ pub struct Riding {
 pub struct Queries {
     pub count: usize,
     pub line: QueryLine,
+    pub kept: Kept,
     /// Those for a seq that the feed has not reached.
     pub(super) early: Vec<Query>,
     /// Jobs that wait for a wave to be cut.
@@ -79,43 +81,19 @@ impl Space {
         }
     }
 
-    /// Keeps a watcher's call while it has nothing new to tell. Such calls leave room for other reads.
-    fn holds_query(&mut self, id: JobId, cx: &Context) -> bool {
-        let (now, has_room) = (cx.now, self.queries.count <= QUERIES_AT_ONCE / 2 && !cx.is_out_of_memory());
-        let job = self.job(id);
-        let Task::Answer(query) = &job.task else { unreachable!("the job is a query's") };
-        let Selection::Query(call) = &query.selection else { return false };
-        let is_old =
-            call.unless.is_some() && call.unless == job.attempt.outcome.as_ref().map(QueryCall::digest);
-        let until = *job.held_until.get_or_insert(now + query.selection.wait());
-        let holds = is_old && has_room && now < until;
-        if holds {
-            job.losses = Losses::default();
-            // It needs only to hear of changes.
-            job.held_spans = HeldSpans::default();
-            job.holding.let_go();
-            self.rest(id, until);
-            self.lift_shield(id);
-        }
-        holds
-    }
-
-    pub(in crate::space) fn on_held_query_spoiled(&mut self, id: JobId, until: Millis) {
-        self.rest(id, until.min(self.last_active + CHANGES_GATHER));
-    }
-
     pub(in crate::space) fn step_query(&mut self, cx: &mut Context, id: JobId) {
-        if self.holds_query(id, cx) {
+        if self.keeps_watcher_waiting(cx, id) {
             return;
         }
         let Some(docs) = self.evaluate_query(cx, id) else { return };
         if self.journal.is_empty() && !has_uncommitted(&docs) && self.removals_seen(id).next().is_none() {
+            self.keep_result(cx, id);
             let (query, _) = self.take_query(id);
             self.answer(cx, &query, docs);
         } else {
             self.park_query(id);
             // Were it spoiled, it would miss the next wave too.
-            if self.jobs[&id].is_long {
+            if self.jobs[&id].is_long && self.jobs[&id].rerun_due().is_none() {
                 self.shield_until_cut(id, cx.now);
             }
         }
@@ -187,10 +165,21 @@ impl Space {
         cell.filter(|cell| cell.pending().is_none()).map_or(UNCOMMITTED, |cell| cell.version())
     }
 
-    /// Has the parked queries look again: all, or those whose reads have changed. True if there were any.
-    pub(in crate::space) fn wake_parked_queries(&mut self, only_spoiled: bool) -> bool {
-        let due: Vec<_> =
-            self.queries.parked.extract_if(.., |id| !only_spoiled || self.jobs[id].spoiled).collect();
+    /// Whether the job's result is not known to be that of the present view.
+    fn is_unsure(&self, id: JobId) -> bool {
+        self.jobs[&id].spoiled || self.doubts(id).next().is_some()
+    }
+
+    /// Has the parked queries look again: all, or those whose reads may have changed. True if there were any.
+    /// A watcher's call that is fit for a wave which goes anyway stays, since it might not get a step before that.
+    pub(in crate::space) fn wake_parked_queries(&mut self, only_unsure: bool) -> bool {
+        let parked = std::mem::take(&mut self.queries.parked);
+        let stays = |id: &JobId| {
+            let has_a_seat = self.jobs[id].rerun_due().is_some() && !self.journal.is_empty();
+            (only_unsure || has_a_seat) && !self.is_unsure(*id)
+        };
+        let (parked, due): (Vec<_>, _) = parked.into_iter().partition(stays);
+        self.queries.parked = parked;
         due.iter().for_each(|id| self.wake(*id, false));
         !due.is_empty()
     }
@@ -206,7 +195,7 @@ impl Space {
     /// Takes the parked queries' answers from the view as the wave that is being cut will commit it.
     pub(in crate::space) fn board_queries(&mut self, cx: &mut Context) {
         for id in std::mem::take(&mut self.queries.parked) {
-            if self.job(id).spoiled {
+            if self.is_unsure(id) {
                 self.lift_shield(id);
                 self.wake(id, false);
                 continue;
@@ -221,6 +210,7 @@ impl Space {
             }
             let job = self.jobs.get_mut(&id).expect("the job has not ended");
             let footprint = Footprint::of(&mut job.attempt, &mut self.cache);
+            self.keep_result(cx, id);
             let (query, losses) = self.take_query(id);
             mark!("a read rides with a wave");
             self.queries.riding.push(Riding { query, docs, footprint, losses });
@@ -280,6 +270,7 @@ impl Space {
     }
 
     pub(super) fn take_query(&mut self, id: JobId) -> (Box<Query>, Losses) {
+        self.leave_reruns(id);
         let job = self.remove_job(id);
         let Task::Answer(query) = job.task else { unreachable!("the job is a query's") };
         self.queries.line.forget(id, &query);

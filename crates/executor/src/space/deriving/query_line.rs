@@ -15,7 +15,7 @@ use crate::cache::JobId;
 use crate::context::Context;
 use crate::space::Space;
 use crate::space::committing::turn::LOSSES_OF_A_WHOLE_CALL;
-use crate::space::running::job::{Losses, Task, Wait};
+use crate::space::running::job::{Job, Losses, Task, Wait};
 
 pub const QUERIES_AT_ONCE: usize = 4096;
 /// New queries are refused while more jobs than this have been in line for this long without a break. A longer line would
@@ -72,7 +72,8 @@ impl Space {
         let is_crowded = self.queries.count > SHORT_LINE && self.ready_readers.len() > SHORT_LINE;
         let since = is_crowded.then(|| self.queries.line.crowded_since.unwrap_or(cx.now));
         self.queries.line.crowded_since = since;
-        if since.is_some_and(|since| cx.now >= since + STANDING_LINE) || !self.make_room_for_a_query(cx) {
+        let is_standing = query.watch.is_none() && since.is_some_and(|since| cx.now >= since + STANDING_LINE);
+        if is_standing || !self.make_room_for_a_query(cx) {
             mark!("a read is refused, as too many wait");
             return cx.reply(query.asker, query.call, Err(too_many().into()));
         }
@@ -140,6 +141,7 @@ impl Space {
         let deadline = query.deadline;
         let id = self.spawn(Task::Answer(query), losses, false);
         self.queries.line.deadlines.insert((deadline, id));
+        self.take_over_result(id);
     }
 
     pub(in crate::space) fn drop_abandoned_queries(&mut self, cx: &mut Context) {
@@ -164,9 +166,10 @@ impl Space {
         if line.leader.is_none_or(|leader| !self.preempted.contains(&leader)) {
             let earliest = (now + 2 * Millis::from(limits::RUN_CPU_MS), JobId(0));
             let mut in_time = line.deadlines.range(earliest..).map(|(_, id)| *id);
-            line.leader = in_time.find(|id| self.jobs[id].slices > 0 && self.preempted.contains(id));
+            let may_lead = |job: &Job| job.slices > 0 && job.rerun_due().is_none();
+            line.leader = in_time.find(|id| may_lead(&self.jobs[id]) && self.preempted.contains(id));
         }
-        if line.leader == Some(id) {
+        if line.leader == Some(id) && self.ready_readers.back() == Some(&id) {
             self.ready_readers.pop_back();
             self.ready_readers.insert(self.ready_readers.len().min(1), id);
         }

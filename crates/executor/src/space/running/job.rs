@@ -168,8 +168,6 @@ pub struct Job {
     pub held_spans: HeldSpans,
     pub holding: Holding,
     pub has_waited: bool,
-    /// When a query that waits for another outcome is answered with the same.
-    pub held_until: Option<Millis>,
     /// How often it has waited for a single document, and for which last.
     pub lone_misses: u32,
     pub last_miss: Option<DocId>,
@@ -231,20 +229,19 @@ impl Space {
             held_spans: HeldSpans::default(),
             holding: Holding::default(),
             has_waited: false,
-            held_until: None,
             lone_misses: 0,
             last_miss: None,
             tried_old_value: false,
             counted_outbox: false,
         };
-        self.line_up(id, job.is_writer(), first);
         self.jobs.insert(id, Box::new(job));
+        self.line_up(id, first);
         id
     }
 
     /// For a job that has been interrupted.
     pub(in crate::space) fn line_up_first(&mut self, id: JobId) {
-        self.line_up(id, self.jobs[&id].is_writer(), true);
+        self.line_up(id, true);
     }
 
     /// For a job that has had a slice or a batch, and needs more. Those that only read take turns.
@@ -252,11 +249,16 @@ impl Space {
         let job = self.job(id);
         job.is_long = true;
         let is_writer = job.is_writer();
-        self.line_up(id, is_writer, is_writer);
+        self.line_up(id, is_writer);
     }
 
-    fn line_up(&mut self, id: JobId, is_writer: bool, first: bool) {
-        let ready = if is_writer { &mut self.ready_writers } else { &mut self.ready_readers };
+    fn line_up(&mut self, id: JobId, first: bool) {
+        let job = &self.jobs[&id];
+        if let Some(due) = job.rerun_due() {
+            self.reruns.line.insert((due, id));
+            return;
+        }
+        let ready = if job.is_writer() { &mut self.ready_writers } else { &mut self.ready_readers };
         if first { ready.push_front(id) } else { ready.push_back(id) }
     }
 
@@ -267,6 +269,9 @@ impl Space {
         self.resting.forget(id, &job.wait);
         if std::mem::replace(&mut job.wait, Wait::Nothing) != Wait::Nothing {
             job.ticket += 1;
+            if job.rerun_due().is_some() {
+                return self.line_up(id, first);
+            }
             // A derived value goes before clients' reads, which would each take a step only to wait for it.
             let first = match job.task {
                 Task::Derive(_) => first || self.queries.count > 0,
@@ -354,12 +359,7 @@ impl Space {
         self.resting.forget(id, &job.wait);
         self.dropped_runs.extend(job.paused.take());
         self.preempted.retain(|other| *other != id);
-        for edge in &job.attempt.reads {
-            self.cache.unlink(edge, Reader::Job(id));
-            if let Edge::Cell(ix) = edge {
-                self.cache.unpin(*ix);
-            }
-        }
+        self.release_reads(id, &job.attempt.reads);
         job.held_cells.iter().for_each(|ix| self.cache.unpin(*ix));
         self.end_private_jobs(job.attempt.overlay.take());
         match job.task {
@@ -375,6 +375,15 @@ impl Space {
             Task::Answer(_) => {}
         }
         job
+    }
+
+    pub(in crate::space) fn release_reads(&mut self, id: JobId, reads: &[Edge]) {
+        for edge in reads {
+            self.cache.unlink(edge, Reader::Job(id));
+            if let Edge::Cell(ix) = edge {
+                self.cache.unpin(*ix);
+            }
+        }
     }
 
     fn end_private_jobs(&mut self, overlay: Option<Box<Overlay>>) -> bool {

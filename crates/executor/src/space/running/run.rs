@@ -293,9 +293,11 @@ impl Space {
         engine: &mut Engine<R>,
     ) -> Progress {
         let Some(&id) = self.preempted.front() else { return Progress::Preempted };
-        let ready =
-            if self.jobs[&id].is_writer() { &mut self.ready_writers } else { &mut self.ready_readers };
-        ready.remove(ready.iter().position(|job| *job == id).expect("a preempted job is ready"));
+        if !self.leave_reruns(id) {
+            let ready =
+                if self.jobs[&id].is_writer() { &mut self.ready_writers } else { &mut self.ready_readers };
+            ready.remove(ready.iter().position(|job| *job == id).expect("a preempted job is ready"));
+        }
         self.step_job(cx, engine, id)
     }
 

@@ -6,6 +6,7 @@
 //! A closing that others wait for has a budget. What it leaves is marked stale and follows in later waves, each
 //! of which gives the first half of its budget to the values that its own runs have changed.
 //! Between closings, jobs that only read go first, but for no longer than handlers then get.
+//! Watched queries are outside all that (`reruns`). A few run as a closing ends, when no handler can spoil them before the wave.
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use tidewell_model::run::Runner;
 use tidewell_model::{Millis, Name};
 
 use super::job::{Losses, Task};
+use super::reruns::OTHERS_PER_RERUN;
 use crate::cache::JobId;
 use crate::context::Context;
 use crate::engine::Engine;
@@ -65,8 +67,11 @@ pub struct Pace {
     closes_after: Option<JobId>,
     readers_since: Option<Millis>,
     handlers_until: Millis,
-    /// What this closing's runs have taken.
+    /// What this closing's runs have taken, apart from those of watched queries.
     spent: Duration,
+    spent_on_reruns: Duration,
+    /// The present step is of one of those.
+    is_rerunning: bool,
 }
 
 impl Pace {
@@ -95,12 +100,24 @@ impl Space {
                 Progress::Preempted => (TURN_COST, SLICE),
             };
             cost += step_cost;
-            if self.pace.closing_since.is_some() {
-                self.pace.spent += least.max(engine.runner.time_spent() - before);
-            }
+            self.charge_for_step(least.max(engine.runner.time_spent() - before), cx.now);
         }
         cx.stats.withdrawn_runs += std::mem::take(&mut self.withdrawn_runs);
         progress != Progress::None && self.opening.is_none()
+    }
+
+    fn charge_for_step(&mut self, took: Duration, now: Millis) {
+        let (spent, took) = if std::mem::take(&mut self.pace.is_rerunning) {
+            let took = took.max(SHORT_RUN);
+            self.reruns.charge(took, now);
+            (&mut self.pace.spent_on_reruns, took)
+        } else {
+            self.reruns.credit(took);
+            (&mut self.pace.spent, took)
+        };
+        if self.pace.closing_since.is_some() {
+            *spent += took;
+        }
     }
 
     pub fn standing(&self, appetite: Appetite) -> Standing {
@@ -132,12 +149,13 @@ impl Space {
     fn step<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Progress {
         self.ask_for_turn_if_wanted(cx);
         self.await_portion_if_spent(cx);
+        self.notice_end_of_favour(cx.now);
         let was_closing = self.pace.closing_since.is_some();
         let closing_for = self.update_phase(cx);
         self.put_favourite_first();
         if let Some(time) = closing_for {
             if (time >= MAX_CLOSING || self.keeps_others_waiting(cx)) && !self.must_use_turn() {
-                return self.end_closing(cx);
+                return self.end_closing(cx, engine);
             }
             if self.pace.spent < self.budget() / 2 && self.may_derive_now(cx) {
                 self.derive_ahead_of_readers(!was_closing);
@@ -149,6 +167,11 @@ impl Space {
         {
             return self.resume_preempted(cx, engine);
         }
+        let writes_wait =
+            self.contention.holds_turn() || closing_for.is_some() && !self.journal.open.is_empty();
+        if self.may_rerun(cx.now, false) && self.reruns.owe_nothing() && !writes_wait {
+            return self.rerun_next(cx, engine);
+        }
         if (closing_for.is_some() || self.readers_go_first(cx))
             && let Some(job) = self.ready_readers.pop_front()
         {
@@ -157,10 +180,10 @@ impl Space {
         if closing_for.is_some() {
             let derives = self.may_derive_now(cx) && (self.derive_next(true) || self.derive_next(false));
             let more_to_do = derives || self.wake_parked_queries(true);
-            return if more_to_do { Progress::Little } else { self.end_closing(cx) };
+            return if more_to_do { Progress::Little } else { self.end_closing(cx, engine) };
         }
         if !self.can_run_handler(cx) {
-            return Progress::None;
+            return if self.may_rerun(cx.now, false) { self.rerun_next(cx, engine) } else { Progress::None };
         }
         self.pace.batch_since.get_or_insert(cx.now);
         if self.ready_writers.is_empty() {
@@ -168,6 +191,12 @@ impl Space {
             self.start_handler(cx, next, Losses::default());
         }
         self.ready_writers.pop_front().map_or(Progress::Little, |job| self.step_job(cx, engine, job))
+    }
+
+    fn rerun_next<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Progress {
+        let Some(job) = self.pop_rerun(cx.now) else { return Progress::None };
+        self.pace.is_rerunning = true;
+        self.step_job(cx, engine, job)
     }
 
     /// Clients may never let the line of readers run empty. So values go ahead of long runs, and one in each closing of any.
@@ -254,7 +283,10 @@ impl Space {
         self.pace.closing_since.map(|since| cx.now - since)
     }
 
-    fn end_closing(&mut self, cx: &mut Context) -> Progress {
+    fn end_closing<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Progress {
+        if self.may_rerun(cx.now, true) && self.pace.spent_on_reruns < self.budget() / OTHERS_PER_RERUN {
+            return self.rerun_next(cx, engine);
+        }
         let mut last_closing = self.pace.closing_since.map_or(0, |since| cx.now - since);
         if self.pace.spent >= self.budget() {
             // For the rest of that time nothing waited.
@@ -279,6 +311,7 @@ impl Space {
         self.opening.is_none()
             && (self.can_run_handler(cx)
                 || !self.ready_readers.is_empty()
+                || self.may_rerun(cx.now, false)
                 || may_derive && self.may_derive_now(cx))
     }
 

@@ -188,7 +188,7 @@ impl Space {
     }
 
     /// Waits for the derived value at the front of the job's needs, starting a job for it if none has.
-    pub(super) fn wait_for_first_need(&mut self, cx: &mut Context, id: JobId) {
+    pub(in crate::space) fn wait_for_first_need(&mut self, cx: &mut Context, id: JobId) {
         let job = &self.jobs[&id];
         let Some(&Edge::Cell(cell)) = job.needs.front() else {
             unreachable!("a blocked run lacks something")

@@ -1,0 +1,132 @@
+//! How often watched queries run, and who waits for them. `random` checks what they answer.
+
+use tidewell_model::Json;
+use tidewell_model::index::{Ask, Key, Page};
+use tidewell_model::request::LoadFault;
+
+use crate::language::{Op, get, increment, name, set};
+use crate::watchers::Watchers;
+use crate::world::{Setup, World};
+
+/// With this version, the first part of a key is the document's number modulo 2.
+const INDEX: &[(&str, &str)] = &[("by=2", "docs/")];
+
+fn ask(prefix: &str, ask: Ask) -> Vec<Op> {
+    vec![Op::Index(name("by"), Key::parse(prefix.as_bytes()).unwrap(), ask)]
+}
+
+fn first(limit: u32) -> Ask {
+    Ask::List(Page { starts_with: None, after: None, through: None, limit, reverse: false })
+}
+
+/// Their first calls that are held have run.
+fn watch(world: &mut World, queries: Vec<Vec<Op>>) -> Watchers {
+    let mut watchers = Watchers::default();
+    queries.into_iter().for_each(|ops| watchers.add("p", &world.library.steps(ops), "ada"));
+    watchers.run_until_current(world);
+    watchers.run_until_current(world);
+    world.take_started();
+    watchers
+}
+
+fn runs(world: &mut World) -> usize {
+    world.take_started().iter().filter(|run| *run == "query").count()
+}
+
+#[test]
+fn a_watched_query_runs_once_for_a_change_of_what_it_read_and_for_nothing_else() {
+    let mut world = World::default();
+    world.put_all([("docs/even".into(), Json::of(&100)), ("docs/odd".into(), Json::of(&101))].into_iter());
+    world.deploy_indexed("p", INDEX, vec![("parity", vec![get("docs/odd"), Op::Modulo(2)])]);
+    let of_even = [ask("[0]", first(100)), ask("[0]", Ask::Totals), ask("[]", first(1))];
+    let others = [ask("[7]", first(100)), vec![get("@p/parity")], vec![get("absent")]];
+    let mut watchers = watch(&mut world, [of_even, others].concat());
+    for round in 0..100 {
+        let odd = 103 + 2 * round;
+        if round % 2 == 0 {
+            world.put("docs/odd", odd);
+        } else {
+            world.post("p", vec![Op::Add(odd), set("docs/odd")]);
+        }
+        world.deploy_plain(&["other"]);
+        watchers.run_for(&mut world, 100);
+    }
+    assert_eq!(runs(&mut world), 0);
+    world.put("docs/even", 102);
+    watchers.run_for(&mut world, 500);
+    assert!(watchers.are_current(&mut world));
+    assert_eq!(runs(&mut world), 3);
+    world.finish();
+}
+
+#[test]
+fn no_watcher_hears_that_nothing_has_changed_while_its_index_is_behind() {
+    let mut world = World::default();
+    world.deploy_indexed("p", INDEX, Vec::new());
+    world.settle();
+    world.evict();
+    let mut watchers = watch(&mut world, vec![ask("[0]", first(100)), ask("[1]", first(100))]);
+    world.fault("@#p/#by/d", LoadFault::Flaky(4_000));
+    world.put("docs/new", 100);
+    watchers.unchanged = 0;
+    watchers.run_for(&mut world, 3_900);
+    assert_eq!((watchers.unchanged, watchers.updates().max()), (0, Some(1)));
+    watchers.run_until_current(&mut world);
+    assert_eq!(runs(&mut world), 1);
+    world.finish();
+}
+
+#[test]
+fn a_costly_value_does_not_rest_while_a_watched_query_reads_it() {
+    let mut world = World::default();
+    world.deploy("p", vec![("costly", vec![get("input"), Op::Spin(200)])]);
+    let mut watchers = watch(&mut world, vec![vec![get("@p/costly")]]);
+    for round in 1..=5 {
+        world.put("input", round as u64);
+        watchers.run_for(&mut world, 300);
+        assert!(watchers.updates().eq([1 + round]));
+    }
+    world.finish();
+}
+
+#[test]
+fn an_event_waits_for_few_of_the_reruns_that_it_causes_and_each_watcher_still_gets_updates() {
+    const WATCHERS: usize = 1_000;
+    let mut world = World::new(Setup { steps_per_ms: 3, ..Setup::default() });
+    world.deploy_plain(&["p"]);
+    let mut watchers = watch(&mut world, vec![vec![get("hot")]; WATCHERS]);
+    for _ in 0..200 {
+        let events = [(); 2].map(|()| world.post("p", increment("hot")));
+        while !world.is_done(&events[0]) {
+            watchers.run_for(&mut world, 1);
+        }
+        let runs = runs(&mut world);
+        assert!(runs < WATCHERS / 3, "it waited for {runs} runs");
+    }
+    assert!(watchers.updates().all(|updates| updates > 3));
+    watchers.run_until_current(&mut world);
+    world.finish();
+}
+
+#[test]
+fn slow_watched_queries_get_through_writes_that_never_pause_and_hold_up_few_of_them() {
+    for is_direct in [true, false] {
+        let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });
+        world.deploy_plain(&["p"]);
+        let mut watchers = watch(&mut world, vec![vec![get("hot"), Op::Spin(30)]; 10]);
+        let mut prompt = 0;
+        for round in 1..=600 {
+            let write = is_direct.then(|| world.put("hot", round));
+            let event = (!is_direct).then(|| world.post("p", increment("hot")));
+            watchers.run_for(&mut world, 15);
+            let is_answered = write.is_some_and(|call| world.answers.contains_key(&call));
+            prompt += usize::from(is_answered || event.is_some_and(|event| world.is_done(&event)));
+        }
+        let updates = Vec::from_iter(watchers.updates());
+        assert!(
+            prompt > 450 && updates.iter().all(|it| *it > 2),
+            "{is_direct}: {prompt} of 600, {updates:?}"
+        );
+        world.finish();
+    }
+}
