@@ -15,7 +15,7 @@ const ONCE_FAILED: &[u64] = &[
     76, 370, 560, 600, 719, 885, 1003, 1421, 1461, 1602, 1668, 1739, 1999, 2052, 1215, 1220, 1394, 2075,
     2298, 2454, 102_678, 104_496, 105_212, 112_401, 113_775, 115_937, 117_504, 121_192, 123_824, 200_906,
     1_077_427, 1_089_938, 204_834, 10_004_224, 10_086_810, 10_052_776, 10_092_444, 5_002_171, 5_004_144,
-    5_005_030, 20_032_185, 30_088_567, 30_057_466, 9_101_762,
+    5_005_030, 20_032_185, 30_088_567, 30_057_466, 9_101_762, 42_000_332,
 ];
 const ONCE_FAILED_STRAINED: &[u64] = &[2, 22, 30, 31, 54, 69, 74, 79, 82, 113];
 
@@ -113,6 +113,19 @@ fn groups_whose_copies_are_all_older_than_the_map_go_on_at_the_operators_word() 
 #[test]
 fn groups_whose_newest_log_has_lost_its_state_go_on_at_the_operators_word() {
     run_all(0..3, run_newest_state_lost);
+}
+
+#[test]
+fn a_restored_shard_that_loses_the_source_of_its_transfers_is_whole_once_that_disk_is_back() {
+    run_all(0..6, tidewell_lab::sim::run_lost_source);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the older copies")]
+fn known_issue_a_restored_shard_waits_if_its_newest_copy_is_lost_while_the_others_fetch_it() {
+    let counts = run_all(0..2, tidewell_lab::sim::run_lost_source).counts;
+    let returns = counts.get("Restore, and then a source's disk was put back");
+    assert!(returns != Some(&2), "known issue: the older copies have dropped their rows, and cannot go on");
 }
 
 #[test]

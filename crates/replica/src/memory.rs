@@ -9,6 +9,7 @@ use tidewell_model::storage::{HashRange, MemoryTables, Period, ReadError, Scan, 
 use tidewell_model::{ShardId, SpaceHash};
 
 use crate::command::Territory;
+use crate::layout::{Record, decode_stored};
 use crate::{Engine, EngineWrite, Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
 
 #[derive(Clone, Default)]
@@ -235,6 +236,12 @@ impl MemoryEngine {
     pub fn duplicate(&self) -> Self {
         let flushed = self.0.lock().flushed.clone();
         Self(Arc::new(Mutex::new(EngineDisk { current: flushed.clone(), flushed, ..EngineDisk::default() })))
+    }
+
+    /// The index up to which it holds a group's state, unless that is absent or partial.
+    pub fn state_index(&self, group: ShardId) -> Option<u64> {
+        let record: Record = decode_stored(group, self.0.lock().current.records.get(&group)?).ok()?;
+        record.has_state().then_some(record.applied.index)
     }
 
     /// Makes every read of a row fail, until it is written or deleted.

@@ -32,6 +32,7 @@ use tracing_subscriber::EnvFilter;
 
 pub use self::batch::Batch;
 pub use self::confined::run_confined;
+pub use self::faults::lost_source::run_lost_source;
 pub use self::fleet::{FleetShape, run_fleet};
 pub use self::last_word::{run_power_loss_at_a_retirement, run_restore_of_a_retired_store};
 pub use self::lost_majority::{

@@ -82,6 +82,7 @@ impl Injector {
     /// Now and then, only some of its files.
     async fn replace_disk(&mut self, store: usize, other: Disk) {
         self.crash(store).await;
+        self.set_disk_aside(store);
         let disk = &mut self.machines[store].disk;
         match self.rng.random_range(0..10) {
             0 => disk.log = other.log,
@@ -135,6 +136,7 @@ impl Injector {
         self.machines[leader].kill().await;
         self.cure_after(absence, Cure::Start(leader));
         self.machines[forgetful].kill().await;
+        self.set_disk_aside(forgetful);
         self.machines[forgetful].disk = old;
         if let Some(marker) = former_memory {
             *self.machines[forgetful].hardware.marker.lock() = marker;

@@ -94,6 +94,7 @@ impl Injector {
                     machine.empty_if_asked().await;
                 }
                 if self.world.elapsed() > began + OPERATORS_PATIENCE {
+                    self.return_lost_source().await;
                     self.help_only_copies().await;
                 }
             }
@@ -103,7 +104,7 @@ impl Injector {
             Ok(self.world.elapsed() > whole_since + WHOLE_FOR)
         });
         whole.await.with_context(|| self.describe_copies())?;
-        (self.are_all_old, self.robbed) = (false, None);
+        (self.are_all_old, self.robbed, self.taken) = (false, None, Vec::new());
         Ok(())
     }
 

@@ -6,6 +6,7 @@ mod clocks;
 mod disks;
 mod healing;
 mod links;
+pub mod lost_source;
 mod outage;
 mod placement;
 mod restore;
@@ -45,6 +46,8 @@ pub struct Injector {
     are_all_old: bool,
     /// The store whose state has been replaced meanwhile, beside its own log.
     robbed: Option<usize>,
+    /// What stores' disks held before they were replaced meanwhile.
+    taken: Vec<(usize, Disk)>,
     /// The nodes whose retirement has been asked for.
     leaving: BTreeSet<usize>,
     /// No packet that is still under way was held back.
@@ -73,6 +76,7 @@ impl Injector {
             damaged,
             are_all_old: false,
             robbed: None,
+            taken: Vec::new(),
             leaving,
             calm_at,
             clock_settings: Vec::new(),

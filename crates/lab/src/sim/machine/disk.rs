@@ -30,9 +30,14 @@ impl Disk {
 
     /// What a snapshot of the block device would hold.
     pub fn copy(&self, rng: &mut impl Rng) -> Self {
-        let map = Arc::new(Mutex::new(self.map.lock().clone()));
-        let copy = Self { log: self.log.duplicate(), engine: self.engine.duplicate(), map };
+        let copy = self.duplicate();
         copy.crash(rng);
         copy
+    }
+
+    /// A separate disk with the contents of one that is not in use.
+    pub fn duplicate(&self) -> Self {
+        let map = Arc::new(Mutex::new(self.map.lock().clone()));
+        Self { log: self.log.duplicate(), engine: self.engine.duplicate(), map }
     }
 }

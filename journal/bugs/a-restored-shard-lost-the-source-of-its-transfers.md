@@ -1,0 +1,41 @@
+# A restored shard lost the copy that the others were fetching
+
+**Found by** the simulator, with seed 42000332 at commit `74d75d5e`.
+
+**How it showed.** After a restore from snapshots, one shard never got a leader. Two copies stayed recovering, at entries 50 and 56, and logged
+`no copy has a state that leads up to the newest log`. The third was gone. No answer was wrong. Fences, timekeeping and imports had all just been replaced,
+and were suspected, but had no part in it. The scripted runs below end alike at `a2ee685b`, which is 0.3.0.
+
+**Cause.**
+
+| At | What happened |
+|---|---|
+| 5.7 s | All stores were restored. The shard's copies had applied 50, 56 and 63 entries, and the newest had cut its log past the others. |
+| 9.425 s | The copy at 56 dropped its rows, to fetch those of the newest. |
+| 9.683 s | In mid-transfer, the fault Amnesia emptied the newest copy's disk. |
+
+That left a state at 50, and a log that began after it. The entries between were on no disk.
+
+This takes two old disks and an empty one at once, so it is beyond the fault model. With one, a majority has every entry up to the start of any log, so
+at most one voter besides the damaged one needs a snapshot, and the source is a third that may not be harmed.
+The shard must wait for the [same reason as before](three-recovering-copies-wait-for-each-other.md): the operator still has the snapshot, and to go on unasked would give up what it holds.
+The simulator played the operator only if it had taken a copy's state directly, and not if it had taken the source of a transfer.
+
+A scripted run showed a worse form that no seed had. If both older copies have dropped their rows, the cluster has no state of the shard at all.
+
+**Options.**
+
+| Option | Verdict |
+|---|---|
+| Keep the old rows until the new ones are whole | The only full cure. But a snapshot's rows go straight into the tables so that a nearly full disk can still catch up. Not tried. |
+| Older voters fetch one at a time, the oldest first | Some whole state would always be left. But an oldest copy that answers and cannot fetch, as on a full disk, would then keep the shard from a majority. That trades a fault within the model for one beyond it. Not tried. |
+| The simulator harms no disk until a restore has settled | It would no longer check that a shard goes on from older copies that are whole. |
+| The simulator runs `cluster recover` | That has nothing to go on from in the worse form, and takes over other stuck groups too, which could hide a bug. |
+| The simulator puts back the disk that it took | Chosen. It is the manual's first remedy, serves both forms, and loses nothing of that shard. |
+
+**Fix.** The simulator does so only after a restore, 15 s after all faults have ended, and only if all copies of some group recover, the newest of them is on another store and lacks its rows,
+and the disk that was taken has a newer state of that group. So a copy that drops its rows with no such source is not rescued. It draws no random number, so other runs stay as they are.
+At the same commit the seed then ran as before up to that point, and passed. The product is unchanged, and the wait is a known issue.
+
+**Tests.** `a_restored_shard_that_loses_the_source_of_its_transfers_is_whole_once_that_disk_is_back` plays both forms, and demands every document of the newest snapshot.
+`known_issue_a_restored_shard_waits_if_its_newest_copy_is_lost_while_the_others_fetch_it` pins the wait. The seed is among those that once failed.
