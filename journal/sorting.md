@@ -39,3 +39,17 @@ CPU time for a run, the best of 49 rounds of `benches/runs.rs` on a shared machi
 | An `Int32Array` of 10,000 | 14.2 ms | 6.3 ms |
 
 The machine's speed varied up to twofold between rounds. By medians the last three rows gain 2.5, 2.2 and 1.5 times.
+
+## What the old sort had stored
+
+At first the upgrade kept derived values and index rows. That gave wrong answers: an index whose key is a sorted list held 0.3.0's order, and a query
+that sorted the same list to look it up found nothing.
+
+| Option | |
+|---|---|
+| Tell users to deploy changed code | They cannot know whether a package of theirs has such a comparator. |
+| Only for programs that call `sort` | Not built. A header is converted without its space's code, and nearly every bundle has the word. |
+| Read a header of format 3 as all stale, as those of formats 1 and 2 are | Built. Each space computes its values and scans its indexes once, and their readers wait for that. |
+
+A corrected value fires its triggers, also if the space's last commit skipped them. Only where followed values were still behind that commit does the
+correction count as a part of it. The test is `what_format_3_sorted_otherwise_is_computed_again_and_fires_triggers`.

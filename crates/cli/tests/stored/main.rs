@@ -141,6 +141,20 @@ async fn a_program_that_was_miscompiled_is_right_without_a_deploy_and_so_is_what
     assert_eq!(client.call::<Value>(&echo).await.unwrap()["result"], 4);
 }
 
+/// The last commit of `written` fired triggers. That of the others skipped them, and `unread` has a stale value.
+#[tokio::test]
+async fn what_format_3_sorted_otherwise_is_computed_again_and_fires_triggers() {
+    let dir = unpack("3-sorted");
+    let cluster = start(Some(&dir));
+    let client = Client::new(&cluster.urls(), &cluster.token).unwrap();
+    for space in ["written", "imported", "unread"] {
+        let query = Request::in_space(Method::POST, space, "programs/p/queries/found").json(&json!(null));
+        assert_eq!(client.call::<Value>(&query).await.unwrap()["result"], json!(["abc", 1]), "{space}");
+        assert_eq!(client.get(space, "@p/order").await.unwrap(), "abc", "{space}");
+        until(space, async || Ok(client.get(space, "told").await? == "abc")).await.unwrap();
+    }
+}
+
 #[tokio::test]
 async fn indexes_of_format_3_go_on_from_a_folder_and_from_a_backup() {
     let dir = unpack("3-indexed");

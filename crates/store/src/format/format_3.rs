@@ -10,7 +10,7 @@ use tidewell_model::wave::WaveFate;
 use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
 
 use super::rows::GraphRow;
-use super::{Barrier, Batch, Deletion, Header, Notes, Secrets, Side, Stage, Stopwatch, whole};
+use super::{Barrier, Batch, Deletion, Header, Notes, Secrets, Side, Stage, Stopwatch, format_2, whole};
 use crate::executors::Lessee;
 
 type OldStopwatch = (Leadership, Millis, UnixMs, Millis, Millis);
@@ -106,7 +106,12 @@ enum Followed {
 impl OldHeader {
     /// It is closed, so that the next holder evaluates each followed value before a change crosses it.
     fn barrier(&self) -> Barrier {
+        // What the upgrade itself changes must fire, though the last commit may have skipped triggers.
+        if self.stale_count == 0 && self.derived_change == 0 && self.restoring.is_none() {
+            return Barrier { is_closed: true, ..Barrier::default() };
+        }
         let side = match self.followed {
+            Followed::CaughtUp if self.muted_marks == 0 && self.restoring.is_none() => Side::Firing,
             Followed::Behind | Followed::Current => Side::Firing,
             Followed::Joining => Side::Joining { derives: false },
             Followed::Muted | Followed::CaughtUp if self.muted_since != 0 || self.restoring.is_some() => {
@@ -158,7 +163,7 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         change_weight: old.change_weight,
         change_floor: old.change_floor,
         derived_change: old.derived_change,
-        stale_count: old.stale_count,
+        stale_count: format_2::stale_count(old.deriving_programs, old.stale_count),
         deriving_programs: old.deriving_programs,
         triggering_programs: old.triggering_programs,
         outbox_rows: old.outbox_rows,
