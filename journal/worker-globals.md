@@ -43,7 +43,12 @@ so that a run can be paused or ended between two.
 | They throw when called | That serves bcryptjs's `hashSync`, but not the many packages that yield with `setTimeout(f, 0)`, or that set a guard and clear it. |
 | A clock of the run's own, which jumps to the next timer | A reminder in an hour would be sent at once, and nothing would say so. |
 | Timers that are left are dropped | The reminder would be lost, and nothing would say so. |
-| Those without a delay fire. Any other fails the run, unless it is cleared | Built. The types allow no delay either. |
+| Those without a delay fire. Any other fails the run, unless it is cleared | Built first. A program that sets a cache's expiry only if it finds timers had worked on 0.3.0 and now failed, even to load. So did lru-cache with a `ttlResolution`. |
+| Drop them if the module has a `typeof setTimeout` | Not built. One package's test would hide the loss of the program's own reminder. |
+| Try out a handler's timers once its result is taken, and fail only if one calls the host to write, send or log | Built. All else that a callback can change is memory, which is reset anyway. The types still allow no delay. |
+
+A debounce never reaches its write while the clock stands still, so a chain of timeouts that goes on for ten rounds fails too. An interval that would first
+write at its eleventh turn is lost unnoticed. A program that awaits a delay only if it finds timers still fails: nothing tells it from a real wait.
 
 Intervals at first never fired. rxjs's `asyncScheduler` uses one without a delay, and clears it in its first turn.
 
@@ -58,6 +63,12 @@ Its dates with a month's name lose that name, and there we keep the Gregorian wo
 
 The differential test found one fault in the streams: a write must reach an idle sink at once, or an `abort` that follows it drops it.
 The streams do not take the standard's number of microtasks, and a writer's `closed` is rejected before a write that is under way has ended.
+
+## Packages that worked before
+
+A new global can break a package that had done without it. 42 uses of 40 packages were run on 0.3.0 and on the new build, each in a handler and in a query.
+One had broken: cbor-x, once it finds `Buffer`, calls `new Buffer.allocUnsafeSlow()`, and ours was an arrow function. Made-up programs broke on
+`performance.mark`, `self.addEventListener` and `navigator.onLine`, which now exist.
 
 ## Not built
 

@@ -26,6 +26,7 @@ define(globalThis, {
     language: "en-US",
     languages: ["en-US"],
     hardwareConcurrency: 1,
+    onLine: true,
   },
 });
 defineLazily(crypto, "subtle", Library.Subtle);

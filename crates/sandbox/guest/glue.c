@@ -54,8 +54,9 @@ size_t host_call(int call, const void *arguments, size_t length, void *reply, si
 enum { HookAdopt, HookDescribe, HookFollow, HookFinish, HookFail, HookRaise, HookTrack, HookContext, HookCount };
 static JSValue hooks[HookCount];
 
+enum { SectionOn, SectionDerive, SectionOnChange, SectionIndexes, SectionQuery, SectionCount };
 // What `adopt` gave for each.
-static JSValue sections[5];
+static JSValue sections[SectionCount];
 static bool has_promises;
 
 static struct { uint8_t *bytes; size_t capacity; } reply;
@@ -89,6 +90,7 @@ static size_t ask(int call, const void *arguments, size_t length) {
 static const uint8_t *next_part(void) { return ask(CallMore, NULL, 0), reply.bytes; }
 
 static JSValue call_host(JSContext *realm, JSValueConst this, int count, JSValueConst *arguments, int call) {
+    if (has_returned) refuse_if_lasting(call);
     size_t start = tape.length;
     int status = Written;
     for (int i = 0; i < count && !status; i++)
@@ -147,10 +149,11 @@ static JSValue call_hook(int hook, int count, JSValue *arguments) {
 
 static void run_jobs(void) {
     JSContext *realm;
+    JSValue is_late = js_bool(has_returned);
     do {
         for (int status; (status = JS_ExecutePendingJob(rt, &realm));)
             if (status < 0) checked(JS_EXCEPTION);
-    } while (JS_IsObject(idle_task) && JS_ToBool(ctx, checked(JS_Call(ctx, idle_task, JS_UNDEFINED, 0, NULL))));
+    } while (JS_IsObject(idle_task) && JS_ToBool(ctx, checked(JS_Call(ctx, idle_task, JS_UNDEFINED, 1, vc(&is_late)))));
 }
 
 static void track_rejection(JSContext *realm, JSValueConst promise, JSValueConst reason, bool handled, void *_) {
@@ -293,4 +296,7 @@ EXPORT(run) {
     run_jobs();
     if (has_promises) result = call_hook(HookFinish, 1, &result);
     checked(call_host(ctx, JS_UNDEFINED, 1, vc(&result), CallReturn));
+    if (!JS_IsObject(idle_task) || JS_IsUndefined(entry)) return;
+    int section = JS_VALUE_GET_INT(JS_GetPropertyUint32(ctx, entry, 0));
+    if ((has_returned = section == SectionOn || section == SectionOnChange)) run_jobs();
 }

@@ -33,6 +33,14 @@ static JSValue read_library(JSContext *realm, JSValueConst this, int count, JSVa
 
 // Called whenever no microtask is left, until it returns false.
 static JSValue idle_task;
+// The handler has given its result, and the timers that it has left are being tried out.
+static bool has_returned;
+
+static void refuse_if_lasting(int call) {
+    if (call == CallSet || call == CallDelete || call == CallSend || call == CallCancel || call == CallRequest ||
+        call == CallReject || call == CallLog)
+        checked(JS_ThrowTypeError(ctx, "a timer with a delay never fires, so this would be lost: use ctx.send with delayMs"));
+}
 
 // `whenIdle(task)` in the prelude.
 static JSValue when_idle(JSContext *realm, JSValueConst this, int count, JSValueConst *arguments) {

@@ -5,7 +5,7 @@ const LAZY_GLOBALS = {
   Blobs: "Blob File",
   Buffer: "Buffer",
   Events: `Event CustomEvent ErrorEvent MessageEvent EventTarget AbortController AbortSignal MessageChannel MessagePort
-    reportError`,
+    reportError addEventListener removeEventListener dispatchEvent`,
   Fields: "Headers FormData",
   Messages: "Request Response",
   Readable: `ReadableStream ReadableStreamDefaultReader ReadableStreamDefaultController CountQueuingStrategy

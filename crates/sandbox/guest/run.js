@@ -9,12 +9,16 @@ const SECTIONS = ["on", "derive", "onChange", "indexes", "query"];
 const unhandled = new Map();
 let isPending, fulfilment;
 
+const waitingTimers = () => loadedLibraries[Library.Timers]?.waiting;
+
 /** Gives the object that a section's functions are called on, and then an object of only those. */
 function adopt({ default: definition }, index) {
   if (typeof definition !== "object" || definition === null) {
     throw new TypeError("the module must `export default program({ on, derive, onChange })`");
   }
   if (index === 0) options(definition, "a program", SECTIONS);
+  // Those that the module has set belong to no run.
+  waitingTimers()?.clear();
   const name = SECTIONS[index];
   const owner = definition[name];
   if (owner === undefined || owner === null) return NO_SECTION;
@@ -49,7 +53,11 @@ async function follow(promise) {
 function finish(returned) {
   // Work that was started and not awaited must not fail in silence while the rest commits.
   if (unhandled.size > 0) fail(unhandled.values().next().value);
-  if (isPending) throw new TypeError("the returned promise never settles");
+  if (isPending) {
+    throw (
+      waitingTimers()?.values().next().value?.error ?? new TypeError("the returned promise never settles")
+    );
+  }
   return isPending === undefined ? returned : fulfilment;
 }
 

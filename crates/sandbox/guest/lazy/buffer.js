@@ -257,6 +257,11 @@ function alloc(size, fill, encoding) {
   return fill ? bytes.fill(fill, encoding) : bytes;
 }
 
+/** It is no arrow function, since packages call it with `new`. */
+function allocUnsafe(size) {
+  return alloc(size);
+}
+
 function concat(parts, length) {
   if (!Array.isArray(parts)) throw new TypeError("The argument must be an array");
   const whole = alloc(parts.length && (length ?? parts.reduce((sum, part) => sum + plain(part).length, 0)));
@@ -279,8 +284,8 @@ Object.assign(Buffer, {
   concat,
   compare,
   of: (...bytes) => from(bytes),
-  allocUnsafe: (size) => alloc(size),
-  allocUnsafeSlow: (size) => alloc(size),
+  allocUnsafe,
+  allocUnsafeSlow: allocUnsafe,
   isBuffer: (value) => value instanceof Bytes,
   isEncoding: (name) => typeof name === "string" && name.toLowerCase() in CODECS,
   byteLength: (value, encoding) => bytesOf(typeof value === "string" ? from(value, encoding) : value).length,

@@ -241,8 +241,14 @@ class MessageChannel {
   port2 = new MessagePort(INTERNAL, this.port1);
 }
 
+/** Stands for `self`, which gets only the events that the program dispatches. */
+const scope = new EventTarget();
+
 const exported = {
   reportError,
+  addEventListener: scope.addEventListener.bind(scope),
+  removeEventListener: scope.removeEventListener.bind(scope),
+  dispatchEvent: scope.dispatchEvent.bind(scope),
   ...tagged({ Event, CustomEvent, ErrorEvent, MessageEvent, EventTarget }),
   ...tagged({ AbortSignal, AbortController, MessagePort, MessageChannel }),
 };

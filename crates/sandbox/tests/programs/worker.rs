@@ -2,7 +2,7 @@
 
 use tidewell_model::EventErrorCode;
 
-use crate::support::{SANDBOX, Space, compile, program};
+use crate::support::{Space, compile, program};
 
 #[test]
 fn a_timer_without_a_delay_is_part_of_its_run() {
@@ -18,22 +18,68 @@ fn a_timer_without_a_delay_is_part_of_its_run() {
 }
 
 #[test]
-fn a_timer_with_a_delay_fails_its_run_unless_it_is_cleared() {
+fn a_timer_with_a_delay_fails_its_run_if_anything_would_be_lost() {
     let mut space = Space::new();
     for body in [
         "setTimeout(() => ctx.set('a', 1), 1000)",
         "return new Promise((resolve) => setTimeout(resolve, 50))",
-        "setInterval(() => {}, 50)",
+        "let turns = 0; setInterval(() => ++turns > 3 && ctx.delete('a'), 50)",
+        "setTimeout(() => { try { ctx.send('p/later', 1) } catch {} }, 50)",
+        "new Promise((resolve) => setTimeout(resolve, 50)).then(() => setImmediate(() => ctx.cancel('k')))",
+        "setTimeout(() => ctx.request('https://a.example'), 50)",
+        "setTimeout(() => ctx.reject('slow'), 50)",
+        "setTimeout(() => console.log('later'), 50)",
+        "const end = Date.now() + 50; (function wait() { if (Date.now() < end) setTimeout(wait, 50) })()",
     ] {
         let error = space.error(body);
         assert!(error.message.contains("ctx.send with delayMs"), "{error:?}");
         assert!(error.stack.is_some_and(|stack| stack.contains("program.ts:1")), "{body}");
     }
-    let refusal = SANDBOX.compile("setInterval(() => {}, 1000); export default {}").unwrap_err();
-    assert!(refusal.message.contains("cannot wait for a timer"), "{refusal}");
     let guarded = "const guard = setTimeout(() => ctx.reject('slow'), 9);
         return new Promise(setImmediate).then(() => clearTimeout(guard))";
     assert_eq!(space.result(guarded), "null");
+}
+
+#[test]
+fn timers_that_only_tend_memory_fail_nothing_and_change_no_result() {
+    let code = compile(
+        "const cache = {};
+        if (typeof setInterval === 'function') setInterval(() => console.log('swept'), 60_000);
+        function it() {
+            cache.a = 1;
+            if (typeof setTimeout === 'function') setTimeout(() => delete cache.a, 5000);
+            if (typeof setInterval === 'function') setInterval(() => (cache.at = Date.now()), 5000);
+            return cache;
+        }
+        export default { on: { go: it }, derive: { it } }",
+    );
+    let mut space = Space::new();
+    for _ in 0..2 {
+        assert_eq!(space.handle(&code).outcome.unwrap().to_string(), r#"{"a":1}"#);
+        assert_eq!(space.derive(&code).outcome.unwrap().to_string(), r#"{"a":1}"#);
+    }
+}
+
+#[test]
+fn known_issue_a_program_that_waits_only_if_it_finds_timers_fails() {
+    let body = "globalThis.setTimeout ??= queueMicrotask; return new Promise((done) => setTimeout(done, 10))";
+    assert!(Space::new().error(body).message.contains("cannot wait for a timer"));
+}
+
+#[test]
+fn a_global_that_a_package_finds_has_what_it_then_uses() {
+    for (body, result) in [
+        ("return [new Buffer.allocUnsafeSlow(2).length, new Buffer.allocUnsafe(3).length]", "[2,3]"),
+        ("return navigator.onLine", "true"),
+        ("let n = 0; self.addEventListener('a', () => n++); dispatchEvent(new Event('a')); return n", "1"),
+        (
+            "performance.mark('a'); performance.mark('b'); performance.measure('a', 'a', 'b');
+            performance.clearMarks('a'); return performance.getEntries().map((it) => it.entryType + it.name)",
+            r#"["markb","measurea"]"#,
+        ),
+    ] {
+        assert_eq!(Space::new().result(body), result);
+    }
 }
 
 #[test]
