@@ -95,6 +95,30 @@ test("two tabs of the demo see each other, and a snoozed issue wakes without the
   await eventually("the page's server to end", () => fetch(demoUrl).then(() => false, Boolean));
 });
 
+test("a click hits the row that was pointed at, and the list catches up even if no event tells that the pointer has left", async (t) => {
+  const [{ demoUrl, tracker, client }, open] = [await startDemo(t), await browse(t)];
+  const page = await open(demoUrl);
+  await page.evaluate(`for (const type of ["mouseleave", "mouseout", "pointerleave", "pointerout"])
+    addEventListener(type, (event) => event.stopPropagation(), true)`);
+  await issue(page, "#20 ·").getByLabel("Done").hover();
+  await tracker.call("move", { id: "issues/22", state: "done" });
+  for (const title of ["a yacht", "a chair"])
+    await tracker.call("add", { id: `issues/${title.slice(2)}`, title });
+  await tracker.call("vote", { id: "issues/20" });
+  await issue(page, "#20 ·").getByRole("button", { name: "1 so far" }).waitFor();
+  for (const _ of [1, 2]) {
+    await page.mouse.down();
+    await page.mouse.up();
+    await sees(page, "Issues", "done 2");
+  }
+  await photograph(page, "demo-paused");
+  await eventually("the click", async () => (await client.get("issues/20")).state === "done");
+  await page.mouse.move(0, 0);
+  await issue(page, "a yacht").waitFor();
+  await lists(page, 10);
+  assert.equal((await tracker.get("counts")).done, 2);
+});
+
 test("the demo keeps a title that it cannot send, and is not live while its nodes are silent", async (t) => {
   const [{ demoUrl, client }, open] = [await startDemo(t), await browse(t)];
   const [page, long] = [await open(demoUrl), "A long story. ".repeat(10).trim()];

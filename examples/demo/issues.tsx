@@ -4,6 +4,7 @@ import type { State } from "../tracker.js";
 import { moved, type Row, voted } from "./edits.js";
 import type { Complain } from "./problems.js";
 import { tracker } from "./session.js";
+import { useSteadyRows } from "./steady.js";
 
 export function List({ state, complain }: { state: State; complain: Complain }) {
   const { rows, hasMore, loadMore, ...status } = usePages(tracker, "list", { state }, { pageSize: 10 });
@@ -35,12 +36,13 @@ function Issues({
   none: string;
   complain: Complain;
 }) {
+  const steady = useSteadyRows(rows);
   const note = status.error?.message ?? (rows.length === 0 && (status.isLoading ? "Loading…" : none));
   return (
     <>
-      <ul>
-        {rows.map((row) => (
-          <Issue key={row.id} row={row} complain={complain} />
+      <ul className={steady.isPaused ? "paused" : undefined} onPointerMove={steady.onPointerMove}>
+        {steady.rows.map((row) => (
+          <Issue key={row.id} row={row} hasGone={steady.hasGone(row)} complain={complain} />
         ))}
       </ul>
       {note && <p className="note">{note}</p>}
@@ -48,7 +50,7 @@ function Issues({
   );
 }
 
-const Issue = memo(({ row, complain }: { row: Row; complain: Complain }) => {
+const Issue = memo(({ row, hasGone, complain }: { row: Row; hasGone: boolean; complain: Complain }) => {
   const { id, number, title, author, state, votes } = row;
   const vote = useCall(tracker, "vote", { optimistic: voted });
   const fail = (error: Error) => complain(title, error);
@@ -57,7 +59,7 @@ const Issue = memo(({ row, complain }: { row: Row; complain: Complain }) => {
     tracker.call("move", { id, state: to }, { optimistic: moved(row, to) }).catch(fail);
   };
   return (
-    <li className={state} inert={number === 0}>
+    <li className={hasGone ? "gone" : state} inert={hasGone || number === 0}>
       <input type="checkbox" aria-label="Done" checked={state === "done"} onChange={() => toggle("done")} />
       <div>
         <h2>{title}</h2>

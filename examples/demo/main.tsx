@@ -48,7 +48,7 @@ function App() {
         </p>
       </header>
       <Composer complain={complain} />
-      {problems}
+      <aside>{problems}</aside>
       <section aria-label="Issues">
         <nav>
           {STATES.map((it) => (
