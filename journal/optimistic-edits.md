@@ -51,7 +51,12 @@ and first. Only if the results differ does its call wait until the earlier ones 
 |---|---|
 | One query with a growing limit | Always one moment, but each change sends all rows, and a result has at most 1 MiB. See the last row below. |
 | A watch for each page, shown only when all have one seq | Not built: each change runs all pages, and under steady writes they may never agree. |
-| A watch for each page, and only a row that leaves one makes the others catch up | Chosen. |
+| A watch for each page, and only a row that leaves one makes the others catch up | Built first, with three rounds. A row can always be in a page that has just answered: with ten rows that moved in each of 600 commits, one went missing. |
+| One watch that runs the query for all pages on one state | Not built: each change would run and send all pages. |
+| A watch for each page, and one run with `ids` says whether a row that left is still in the list | Chosen. One run is one moment, so a row goes only if it was truly out. It walks the loaded entries, but reads no other document. |
+
+That alone kept every row through kills and pauses of the leader, but a row's value went back 4 to 8 times in about 600 states: a page that was
+behind still had it from an earlier stay. So a row has arrived only in a page that is at least as new as its leaving.
 
 A split page hands its rows and edits to its successors, so there is no time in which two sets of watches compete.
 One guess was wrong: that an edit can end once its page has reached the commit. The page may have been cut off by its

@@ -209,12 +209,17 @@ export class Client {
       make: (page, ...rest) => new Watch(this.space, { ...subject, args: { ...args, page } }, ...rest),
       start: (watch) => this.#start(watch),
       stop: (watch) => this.#live.remove(watch),
+      ask: (page, signal) =>
+        this.program(subject.program).query(subject.query, { ...args, page }, { signal }),
     };
   }
 
   /** Stops all watches. Only they keep a process alive for more than a moment. */
   close(): void {
-    this.#live.clear();
+    this.#live.each((watch) => {
+      this.#live.remove(watch);
+      watch.close();
+    });
     this.#optimism.close();
     this.#carrier.closeIdleLinks();
   }

@@ -41,6 +41,8 @@ export interface IndexListOptions extends Omit<ListOptions, "after"> {
   through?: { id: string; key: Key } | Key;
   /** Only the keys whose part after the prefix is a string that starts so. */
   startsWith?: string;
+  /** Only the entries of these documents. The others are still walked, but their documents are not read. */
+  ids?: readonly string[];
 }
 
 export interface ListOptions {

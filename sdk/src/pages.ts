@@ -5,9 +5,13 @@
 // old one's rows and edits, so nothing changes on the page.
 //
 // Stretches are current through different seqs. A row that is in two is shown from the newer. A row that has left
-// one stays until all the others have caught up, since it may be on its way to one of them.
+// one may be on its way to another. So it stays until it arrives, or until one run of the query over the whole
+// list has not found it. The stretches cannot tell that, since it may always be in one that has just answered.
 import type { Key, Untyped } from "./context.js";
+import { DerivedError } from "./errors.js";
+import { newAborter } from "./platform.js";
 import { type Snapshot, valueIn } from "./snapshot.js";
+import { backoffMs, Stop, sleep } from "./timing.js";
 import { reusing } from "./values.js";
 import { report, shielded, type Watch, type WatchOptions } from "./watch.js";
 
@@ -21,6 +25,7 @@ export interface Row {
 export interface Page {
   after?: Row;
   through?: Row;
+  ids?: string[];
   limit: number;
 }
 
@@ -50,6 +55,7 @@ export interface Source {
   make(page: Page, listener: (snapshot: Snapshot) => void, options: WatchOptions): Watch;
   start(watch: Watch): void;
   stop(watch: Watch): void;
+  ask(page: Page, signal: AbortSignal | undefined): Promise<Row[]>;
 }
 
 interface Stretch {
@@ -62,29 +68,27 @@ interface Stretch {
   /** Its committed rows at that time, and their ids. */
   noted?: Row[];
   ids: Set<string>;
+  notedSeq?: number;
   /** Its rows may be only the first, until its watch has had a state. */
   isPartial?: boolean;
   /** The end of the list has been shown. New rows must not push it out of sight. */
   keepsEnd?: boolean;
 }
 
-/** A row that has left its stretch. */
-interface Leaver {
-  /** What the stretches must reach. */
-  seq: number;
-  rounds: number;
-}
-
 const DEFAULT_PAGE_SIZE = 50;
 /** In page sizes: when a stretch is split, and how much of it is asked for. */
 const [SPLIT_ABOVE, MOST_IN_A_STRETCH] = [2, 4];
-/** While the stretches are asked, a row can move on to one that has answered. Each round makes that less likely. */
-const ROUNDS = 3;
+/** So many fit in a query's arguments, however long they are. */
+const IDS_IN_A_SEARCH = 100;
 
 export class PagedList implements PagesWatch {
   readonly #size: number;
   #stretches: Stretch[] = [];
-  #leavers = new Map<string, Leaver>();
+  /** The rows that have left their stretches, each with the seq at which it was gone. */
+  readonly #leavers = new Map<string, number>();
+  readonly #aborter = newAborter();
+  /** Set while leavers are being searched for. It ends the pause before the next search. */
+  #pause: Stop | undefined;
   #shown: Pages<Row> | undefined;
   #isLive = false;
   #isDue = false;
@@ -112,6 +116,8 @@ export class PagedList implements PagesWatch {
 
   readonly stop = (): void => {
     for (const { watch } of this.#stretches.splice(0)) this.source.stop(watch);
+    this.#aborter.abort();
+    this.#pause?.stop(undefined);
   };
 
   #open(page: Page, heritage?: { from: Watch; rows: Row[] }): Stretch {
@@ -129,11 +135,15 @@ export class PagedList implements PagesWatch {
       this.stop();
       report(error, this.options);
     };
+    const onClose = () => {
+      this.stop();
+      this.options.onClose?.();
+    };
     const onStatus = (isLive: boolean, cause: unknown) =>
       isLive ? this.#plan() : this.#setLive(false, cause);
     const stretch: Stretch = {
       page,
-      watch: this.source.make(page, take, { onError, onStatus }),
+      watch: this.source.make(page, take, { onError, onStatus, onClose }),
       ids: new Set(),
     };
     stretch.watch.onAdvance = () => this.#plan();
@@ -160,8 +170,9 @@ export class PagedList implements PagesWatch {
       const isLive = this.#stretches.every(({ watch }) => watch.isLive);
       this.#noteLeavers();
       this.#stretches = this.#stretches.flatMap((stretch) => this.#reshape(stretch));
-      this.#dismissLeavers();
+      this.#dismissArrivals();
       this.#show();
+      if (!this.#pause) void this.#searchForLeavers();
       if (isLive && this.#stretches.length > 0) this.#setLive(true);
     });
   }
@@ -199,38 +210,78 @@ export class PagedList implements PagesWatch {
       const rows = this.#committedRows(stretch);
       if (!rows) continue;
       if (stretch.watch.hasOwnState) stretch.isPartial = false;
+      const seq = seqOf(stretch);
+      // The space has been rolled back, so the seqs that leavers wait for may not come.
+      if (seq < (stretch.notedSeq ?? 0)) this.#leavers.clear();
+      stretch.notedSeq = seq;
       if (rows === stretch.noted) continue;
       stretch.noted = rows;
       const ids = new Set(rows.map(({ id }) => id));
-      const seq = stretch.watch.committed?.seq ?? 0;
-      for (const id of stretch.ids) if (!ids.has(id)) this.#leavers.set(id, { seq, rounds: ROUNDS });
-      stretch.ids = ids;
-      if (rows.length < stretch.page.limit || isLookout(stretch)) continue;
       // An edit's row may have been committed beyond the limit.
-      for (const { id } of stretch.shown ?? [])
-        if (!ids.has(id)) this.#leavers.set(id, { seq, rounds: ROUNDS });
+      const beyond = rows.length < stretch.page.limit ? [] : (stretch.shown ?? []).map(({ id }) => id);
+      for (const id of isLookout(stretch) ? [] : [...stretch.ids, ...beyond]) {
+        if (ids.has(id)) continue;
+        this.#leavers.set(id, Math.max(seq, this.#leavers.get(id) ?? 0));
+        this.#pause?.stop(undefined);
+      }
+      stretch.ids = ids;
     }
   }
 
-  #dismissLeavers(): void {
-    const seqs = this.#stretches.map(({ watch, isPartial }) => (isPartial ? 0 : (watch.committed?.seq ?? 0)));
-    const [least, most] = [Math.min(...seqs), Math.max(...seqs)];
-    let goal = 0;
-    for (const [id, leaver] of this.#leavers) {
-      if (least >= leaver.seq) [leaver.seq, leaver.rounds] = [most, leaver.rounds - 1];
-      const isFound = this.#stretches.some(({ ids }) => ids.has(id));
-      if (isFound || least === most || leaver.rounds === 0) this.#leavers.delete(id);
-      else goal = Math.max(goal, leaver.seq);
+  #holdersOf(id: string): Stretch[] {
+    return this.#stretches.filter((stretch) => stretch.ids.has(id) && !isLookout(stretch));
+  }
+
+  /** A stretch that is behind may have the row from an earlier stay. */
+  #dismissArrivals(): void {
+    for (const [id, seq] of this.#leavers) {
+      const holders = this.#holdersOf(id);
+      if (holders.some((stretch) => seqOf(stretch) >= seq)) this.#leavers.delete(id);
+      else for (const { watch } of holders) watch.reach(seq);
     }
-    for (const { watch } of this.#stretches) watch.reach(goal);
+  }
+
+  /** One that is found is asked for again, since it may leave the list before any stretch has seen it. */
+  async #searchForLeavers(): Promise<void> {
+    for (let round = 1; this.#leavers.size > 0 && this.#stretches.length > 0; round++) {
+      const [leavers, pause] = [[...this.#leavers], new Stop()];
+      this.#pause = pause;
+      const gone: typeof leavers = [];
+      while (leavers.length > 0) gone.push(...(await this.#goneOf(leavers.splice(0, IDS_IN_A_SEARCH))));
+      for (const [id, seq] of gone) {
+        if (this.#leavers.get(id) === seq && this.#holdersOf(id).length === 0) this.#leavers.delete(id);
+      }
+      if (gone.length > 0) this.#plan();
+      if (this.#leavers.size > 0) await sleep(backoffMs(round), pause);
+      if (pause.isStopped) round = 0;
+    }
+    this.#pause = undefined;
+  }
+
+  async #goneOf(leavers: [string, number][]): Promise<[string, number][]> {
+    const last = this.#stretches.at(-1);
+    const through = last?.keepsEnd ? undefined : last?.page.after;
+    const limit = Math.max(MOST_IN_A_STRETCH * this.#size * this.#stretches.length, leavers.length);
+    try {
+      const rows = await this.source.ask(
+        { through, ids: leavers.map(([id]) => id), limit },
+        this.#aborter.signal,
+      );
+      const found = new Set(rows.map(({ id }) => id));
+      return leavers.filter(([id]) => !found.has(id));
+    } catch (error) {
+      // A query that fails for the whole list would keep deleted rows for ever.
+      return error instanceof DerivedError ? leavers : [];
+    }
   }
 
   #show(): void {
     const stretches = this.#stretches.filter((stretch) => !isLookout(stretch));
-    const seqOf = ({ watch }: Stretch) => watch.committed?.seq ?? 0;
     const homes = new Map<string, Stretch>();
     for (const stretch of [...stretches].sort((a, b) => seqOf(a) - seqOf(b))) {
-      for (const { id } of stretch.rows ?? []) homes.set(id, stretch);
+      for (const { id } of stretch.rows ?? []) {
+        if (!(this.#leavers.has(id) && stretch.ids.has(id))) homes.set(id, stretch);
+      }
     }
     // A leaver keeps its place behind the row that was before it.
     const behind = new Map<string | undefined, Row[]>();
@@ -244,6 +295,8 @@ export class PagedList implements PagesWatch {
       stretch.shown = stretch.rows;
       for (const row of stretch.rows ?? []) {
         if (homes.get(row.id) !== stretch) continue;
+        // An index may have several entries for one document.
+        homes.delete(row.id);
         rows.push(row);
         if (behind.size > 0) rows.push(...(behind.get(row.id) ?? []));
       }
@@ -256,6 +309,8 @@ export class PagedList implements PagesWatch {
     shielded(() => this.listener(shown));
   }
 }
+
+const seqOf = ({ watch }: Stretch): number => watch.committed?.seq ?? 0;
 
 /** The last stretch shows nothing while it only looks whether there is more. */
 const isLookout = ({ page }: Stretch): boolean => page.limit === 1;

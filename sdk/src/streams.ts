@@ -21,6 +21,8 @@ const RENEW_MS = { second: 3000, cancelled: 30_000, poll: 1000, hiddenPoll: 5000
 const REFETCH_RATE = 200;
 /** A response that stops for this long before or within a message is being gathered on its way. */
 const GATHERED_MS = 3000;
+/** A request that still owes first states is not replaced sooner, or watches that keep beginning would all starve. */
+const FIRST_STATES_MS = 1000;
 const STREAMING_CLIENTS_IN_A_PAGE = 2;
 
 /** By node. All of a page's clients share its connections. */
@@ -41,6 +43,7 @@ export class Streams implements Channel {
   #token = "";
   #first: Stop | undefined;
   #second: Stop | undefined;
+  #secondSentAt = 0;
   #renewAt = Infinity;
   /** Of the first states in the first request. */
   #characters = 0;
@@ -118,13 +121,16 @@ export class Streams implements Channel {
       if (entry.seq !== undefined && now >= (entry.goal?.dueAt ?? Infinity)) entry.request = undefined;
     }
     const isDue = now >= this.#renewAt && entries.every(({ seq, request }) => seq !== undefined || !request);
+    const isSecondOwing =
+      now < this.#secondSentAt + FIRST_STATES_MS &&
+      entries.some(({ seq, request }) => seq === undefined && request && request === this.#second);
     if (isDue || !this.#first || !entries.some(({ request }) => request === this.#first)) {
       this.#stopRequests();
       [this.#renewAt, this.#characters, this.#isPolling] = [Infinity, 0, !this.#takeConnection()];
       this.#first = this.#request();
-    } else if (entries.some(({ request }) => !request)) {
+    } else if (!isSecondOwing && entries.some(({ request }) => !request)) {
       this.#second?.stop(undefined);
-      this.#second = this.#request();
+      [this.#second, this.#secondSentAt] = [this.#request(), now];
       this.#renewIn(RENEW_MS.second);
     }
     if (this.#renewAt < Infinity || entries.some(({ goal }) => goal)) this.#tidyIn(TICK_MS);

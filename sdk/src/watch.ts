@@ -27,6 +27,8 @@ export interface WatchOptions {
   onStatus?(live: boolean, cause?: unknown): void;
   /** What was shown last is current through `seq`. After each call or write of this client, that soon reaches it. */
   onCurrent?(seq: number): void;
+  /** The client's `close` has stopped the watch. */
+  onClose?(): void;
 }
 
 export interface Update {
@@ -150,6 +152,10 @@ export class Watch {
   interrupt(cause: unknown): void {
     this.#isLive = false;
     shielded(() => this.options.onStatus?.(false, cause));
+  }
+
+  close(): void {
+    shielded(() => this.options.onClose?.());
   }
 
   fail(error: Error): void {

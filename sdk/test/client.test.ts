@@ -281,13 +281,17 @@ test("a watch follows a space that was rolled back, also to a seq that it has sh
 });
 
 test("a watch uses the global WebSocket, or does without", async (t) => {
-  const { client } = await open({ WebSocket: undefined });
-  t.after(() => client.close());
-  let seq: number | undefined;
-  const watch = () =>
-    client.watch({ ids: ["count"] }, (snapshot) => {
-      seq = snapshot.seq;
-    });
-  watch();
-  await eventually("the first state", () => seq !== undefined);
+  const own = globalThis.WebSocket;
+  t.after(() => Object.assign(globalThis, { WebSocket: own }));
+  for (const Socket of [own ?? WebSocket, undefined]) {
+    Object.assign(globalThis, { WebSocket: Socket });
+    const send = t.mock.fn(fetch);
+    const { client } = await open({ WebSocket: undefined, fetch: send });
+    t.after(() => client.close());
+    await new Promise((resolve, onError) => client.watch({ ids: ["count"] }, resolve, { onError }));
+    assert.equal(
+      send.mock.calls.some((it) => `${it.arguments[0]}`.includes("/v1/watch")),
+      !Socket,
+    );
+  }
 });

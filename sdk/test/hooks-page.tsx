@@ -1,7 +1,7 @@
 // A page with every hook, for a server to render and a browser to take over.
 /** @jsxRuntime automatic */
-import { StrictMode, useState } from "react";
-import { hydrateRoot } from "react-dom/client";
+import { StrictMode, useEffect, useState } from "react";
+import { createRoot, hydrateRoot } from "react-dom/client";
 import { Client, type ClientOptions } from "../src/index.js";
 import { useCall, useDerived, useDocument, usePages, useQuery, type Watched } from "../src/react/index.js";
 import type Ranked from "./ranked.js";
@@ -36,6 +36,8 @@ function Panel({ client, id }: { client: Client; id: string }) {
 
 export function App({ client }: { client: Client }) {
   const [id, setId] = useState("items/1");
+  // StrictMode runs this once at the start too.
+  useEffect(() => () => client.close(), [client]);
   return (
     <>
       <input aria-label="id" value={id} onChange={({ target }) => setId(target.value)} />
@@ -47,6 +49,14 @@ export function App({ client }: { client: Client }) {
 export function hydrate(options: ClientOptions): void {
   hydrateRoot(
     document.querySelector("main") as Element,
+    <StrictMode>
+      <App client={new Client(options)} />
+    </StrictMode>,
+  );
+}
+
+export function render(options: ClientOptions): void {
+  createRoot(document.body.appendChild(document.createElement("div"))).render(
     <StrictMode>
       <App client={new Client(options)} />
     </StrictMode>,

@@ -3,6 +3,7 @@ import { after, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Optimistic, RejectedError, UnavailableError } from "tidewell";
 import WebSocket from "ws";
+import { knownIssue } from "./known-issue.js";
 import { pretendNode } from "./pretend.js";
 import type Sample from "./sample.js";
 import { Cluster, eventually } from "./support.js";
@@ -130,6 +131,33 @@ test("an edit shows at once, and once, when the update comes before the answer",
   assert.deepEqual(late, [5]);
   await hasShown(0, 5);
 });
+
+test("over a slow link without a WebSocket, watches begin though others keep beginning", async (t) => {
+  const slowly: typeof fetch = (url, init) => sleep(300).then(() => fetch(url, init));
+  const client = cluster.client(await cluster.space(), { WebSocket: Refused, fetch: slowly });
+  const begin = () => new Promise((resolve) => client.watch({ ids: ["count"] }, resolve));
+  await begin();
+  const others = setInterval(begin, 100);
+  t.after(() => {
+    clearInterval(others);
+    client.close();
+  });
+  assert.ok(await Promise.race([begin(), sleep(20_000, false, { ref: false })]));
+});
+
+knownIssue(
+  "known_issue_watches_stand_still_while_a_call_that_edits_them_has_no_answer",
+  /stood still/,
+  async (t) => {
+    const { sample, other, link, shown } = await open(t);
+    link.post = () => Promise.reject(new Error("lost"));
+    await other.put("count", 10);
+    await eventually("the write", () => shown[0].at(-1) === 10);
+    const call = sample.call("add", { by: 1 }, { optimistic: adding(1), timeoutMs: 1500 });
+    await Promise.all([other.put("count", 20), assert.rejects(call, UnavailableError)]);
+    assert.equal(shown[0].at(-1), 21, "the watch stood still");
+  },
+);
 
 test("a failure takes back its own edit and no other", async (t) => {
   const { sample, hasShown } = await open(t);

@@ -3,6 +3,7 @@ import { join } from "node:path";
 import { after, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { ClientOptions, Pages, Row } from "tidewell";
+import { knownIssue } from "./known-issue.js";
 import type Ranked from "./ranked.js";
 import { Cluster, eventually, ROOT } from "./support.js";
 
@@ -106,7 +107,58 @@ for (const [way, options] of [
     await endsAsStored(60);
     wasWhole();
   });
+
+  test(`rows that never stop moving are never missing or older than before, and go once deleted, over ${way}`, async (t) => {
+    const { other, shown, load, wasWhole, endsAsStored } = await open(t, 60, options);
+    await load(60);
+    for (let move = 0; move < 600; move++) {
+      await other.commit({ set: items("a", 10, () => Math.floor(Math.random() * 6000) + move / 1024) });
+    }
+    wasWhole();
+    const moves = new Map<string, number>();
+    for (const { id, key } of shown.flatMap(({ rows }) => rows)) {
+      assert.ok(Number(key[0]) % 1 >= (moves.get(id) ?? 0), `${id} went back`);
+      moves.set(id, Number(key[0]) % 1);
+    }
+    await other.commit({ delete: Object.keys(items("a", 10, Number)) });
+    await endsAsStored(60);
+  });
 }
+
+test("a row that moves beyond the loaded pages goes, and comes with a later one", async (t) => {
+  const { other, ranked, list, load, has, endsAsStored } = await open(t, 30);
+  await load(10);
+  await other.commit({ set: items("a", 2, (n) => 950 + 200 * n) });
+  await endsAsStored(8);
+  list.loadMore();
+  await has(13);
+  await endsAsStored(13);
+  for (const name of ["b", "c"]) await other.commit({ set: items(name, 6000, () => 1990) });
+  const found = async (ids: string[], limit: number) =>
+    (await ranked.query("list", { page: { ids, limit } })).map(({ value }) => value.rank);
+  assert.deepEqual(await found(["items/a29", "items/none", "items/a1", "items/a20"], 2), [1150, 2000]);
+  await assert.rejects(found("items/a1" as never, 1), /`ids` must be an array/);
+});
+
+knownIssue("known_issue_an_edit_does_not_show_in_a_row_that_has_left_its_page", /not edited/, async (t) => {
+  let isSought = false;
+  const withoutQueries: typeof fetch = (url, init) => {
+    if (!`${url}`.includes("/queries/")) return fetch(url, init);
+    isSought = true;
+    return Promise.reject(new Error("lost"));
+  };
+  const { other, ranked, shown, has } = await open(t, 3, { fetch: withoutQueries });
+  await has(3);
+  await other.delete("items/a0");
+  await eventually("the search", () => isSought);
+  const call = ranked.call(
+    "put",
+    { id: "elsewhere", rank: 0 },
+    { optimistic: { query: { list: () => [] } } },
+  );
+  const [rows] = await Promise.all([sleep(0).then(() => shown.at(-1)?.rows), call]);
+  assert.deepEqual(rows, [], "a row was not edited");
+});
 
 test("a list says when there is no more, and goes on after its query has failed", async (t) => {
   const { other, ranked, list, shown, errors, has } = await open(t, 6);

@@ -86,4 +86,7 @@ test("hooks render on a server, hydrate under StrictMode, share their watches an
   await page.getByLabel("id").fill("");
   await eventually("the socket to close", () => sockets === 0);
   assert.equal(unused.mock.callCount(), 0);
+
+  await page.evaluate(`loaded.render(${JSON.stringify(options)})`);
+  await shows("derived: 4 live.", "pages: 1,2….");
 });

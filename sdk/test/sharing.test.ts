@@ -165,11 +165,12 @@ test("a client refuses requests beyond 100,000 under way", async () => {
   });
   const fetch = async () => Response.json({ id: "full~1", seq: 1, status: "accepted" });
   const { sample } = await open({ token: () => token, fetch }, "full");
-  const waiting = times(100_000, () => sample.post("nothing").catch((error) => error.name));
+  const waiting = times(100_000, () => sample.post("nothing").catch(String));
   await assert.rejects(sample.post("nothing"), { name: "RequestError", code: "overloaded" });
   release("no token");
-  assert.deepEqual(new Set(await waiting), new Set(["TypeError"]));
-  await assert.rejects(sample.post("nothing"), { name: "TypeError" });
+  const complaint = "TypeError: the token function gave something that is no token";
+  assert.deepEqual(new Set(await waiting), new Set([complaint]));
+  assert.equal(await sample.post("nothing").catch(String), complaint);
 });
 
 test("a write that throws a plain abort is never sent, whenever the abort comes", async () => {

@@ -2,7 +2,7 @@
 
 const askIndex = host(Call.Index);
 const INDEX_PARTS = ["prefix", "version", "key", "keys", "sum"];
-const PAGE_OPTIONS = [...LIST_OPTIONS, "through", "startsWith"];
+const PAGE_OPTIONS = [...LIST_OPTIONS, "through", "startsWith", "ids"];
 
 /** A function for each index, which gives a document's entry. Its `scope` is the index's prefix and version. */
 function adoptIndexes(definitions) {
@@ -63,24 +63,30 @@ function checkedKey(key) {
 const keyAt = (cursor) =>
   cursor === undefined || cursor === null ? undefined : checkedKey(cursor.key ?? cursor);
 
+const ENTRIES_IN_A_STEP = 10_000;
+
+function entriesOf(ids, ask) {
+  if (!Array.isArray(ids)) throw new TypeError(`\`ids\` must be an array of ids, not ${show(ids)}`);
+  const [wanted, found] = [new Set(ids), []];
+  for (let entries = ask(ENTRIES_IN_A_STEP); ; entries = ask(ENTRIES_IN_A_STEP, entries.at(-1))) {
+    for (const entry of entries) if (wanted.has(entry[0])) found.push(entry);
+    if (entries.length < ENTRIES_IN_A_STEP) return found;
+  }
+}
+
 ctx.index = (name) => ({
   count: (prefix = []) => askIndex(name, checkedKey(prefix))[0],
   sum: (prefix = []) => Number(askIndex(name, checkedKey(prefix))[1]),
   list(prefix = [], given = {}) {
-    const { startsWith, after, through, limit, reverse } = options(given, "an index's list", PAGE_OPTIONS);
-    const [start, from, to] = [checkedKey(prefix), keyAt(after), keyAt(through)];
-    const entries = askIndex(
-      name,
-      start,
-      true,
-      startsWith,
-      from,
-      after?.id,
-      to,
-      through?.id,
-      limit,
-      !!reverse,
+    const { startsWith, after, through, ids, limit, reverse } = options(
+      given,
+      "an index's list",
+      PAGE_OPTIONS,
     );
+    const [start, from, to] = [checkedKey(prefix), keyAt(after), keyAt(through)];
+    const ask = (most, last = [after?.id, from]) =>
+      askIndex(name, start, true, startsWith, last[1], last[0], to, through?.id, most, !!reverse);
+    const entries = ids === undefined ? ask(limit) : entriesOf(ids, ask).slice(0, limit ?? undefined);
     const values = getMany(entries.map((entry) => entry[0]));
     return entries.map((entry, at) => ({ id: entry[0], key: entry[1], value: values[at] }));
   },

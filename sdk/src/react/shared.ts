@@ -78,7 +78,8 @@ function subscribe<State extends Status>(
   listener: () => void,
 ): () => void {
   const byKey = stores.get(owner) ?? new Map<string, Store>();
-  const store = byKey.get(key) ?? open(blank, start);
+  const store: Store = byKey.get(key) ?? { state: blank, listeners: new Set() };
+  store.running ??= run(store, start);
   stores.set(owner, byKey.set(key, store));
   store.stopLingering?.();
   store.listeners.add(listener);
@@ -92,20 +93,23 @@ function subscribe<State extends Status>(
   };
 }
 
-function open<State extends Status>(blank: State, start: Start<State>): Store {
-  const store: Store = { state: blank, listeners: new Set() };
+function run<State extends Status>(store: Store, start: Start<State>): Running {
   const change = (news: Partial<Status>) => {
     if (Object.entries(news).every(([name, value]) => store.state[name] === value)) return;
     store.state = { ...store.state, ...news };
     for (const listener of [...store.listeners]) listener();
   };
   let isLive = false;
-  store.running = start((news) => change({ isLoading: false, isLive, error: undefined, ...news }), {
+  return start((news) => change({ isLoading: false, isLive, error: undefined, ...news }), {
     onStatus(isNowLive) {
       isLive = isNowLive;
       change({ isLive });
     },
     onError: (error) => change({ error, isLoading: false, isLive: error instanceof DerivedError }),
+    // The next component to mount starts it again, as StrictMode's does after a cleanup that closes the client.
+    onClose() {
+      store.running = undefined;
+      change({ isLive: false });
+    },
   });
-  return store;
 }
