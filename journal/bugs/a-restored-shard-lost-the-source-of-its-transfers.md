@@ -22,6 +22,7 @@ The shard must wait for the [same reason as before](three-recovering-copies-wait
 The simulator played the operator only if it had taken a copy's state directly, and not if it had taken the source of a transfer.
 
 A scripted run showed a worse form that no seed had. If both older copies have dropped their rows, the cluster has no state of the shard at all.
+`cluster recover` was tried on both forms. In the first, the shard went on from the oldest copy. In the worse, it listed the shard with no survivor, and no partial rows were served.
 
 **Options.**
 
