@@ -54,11 +54,9 @@ No fix exists for the rest. Say that all reachable machines have rebooted, and s
 or for a second and are the wrong minority. Disks, clocks and messages are the same. A timer that is due in between must not fire in the second case, and
 a cancel must count only there. So timers are late by the outage, and events that could cancel are refused.
 
-## What got weaker
+## What was weaker at first
 
-Among five machines or more, the poll asked up to five clocks. Now a cancel can be misjudged, in the seconds until the next comparison, if the leader and a follower miss the same suspend, and
-the third copy is silent or wrong too, or the event was stored before its handler ran. A late cancel can then count. One that is in time fails only if the leader is also lost, or its clock is set, before that comparison.
-Nobody knows at acceptance what a handler will do, so by the model only making every post wait would close this. `Date.now()` can be behind in the same seconds. No timer is early.
+Three copies' clocks, asked only when a run commits, let cancels be misjudged that the poll had judged rightly. [Referees](clock-referees.md) took their place, and cover went into the log after all.
 
 ## Figures
 

@@ -192,7 +192,7 @@ fn seeds_with_clocks_that_keep_jumping_keep_every_promise() {
 
 #[test]
 fn clocks_that_missed_a_suspend_fire_no_timer_early_and_misjudge_no_cancel() {
-    run_all(0..36, tidewell_lab::sim::run_missed_suspend);
+    run_all(0..72, tidewell_lab::sim::run_missed_suspend);
 }
 
 #[test]

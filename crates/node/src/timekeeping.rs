@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewell_model::cluster::{MapChange, NodeInfo, TimeMessage};
 use tidewell_model::{Message, Millis, NodeId, Now, Proven};
+use tidewell_replica::Referees;
 
 use crate::clock::{Clock, uptime};
 use crate::cores::time::{Comparison, Reading, SILENCE, TICK, agree};
@@ -22,6 +23,8 @@ pub(crate) struct Timekeeper {
     comparison: Mutex<Comparison>,
     /// A copy, which spares each delivery the lock.
     lacks_answers: AtomicBool,
+    /// A copy, so that the store never waits for a comparison.
+    referees: Mutex<Referees>,
     note_file: Option<PathBuf>,
 }
 
@@ -33,7 +36,17 @@ impl Timekeeper {
         let note =
             note_file.as_ref().and_then(|file| serde_json::from_slice(&std::fs::read(file).ok()?).ok());
         note.into_iter().for_each(|note| comparison.recall(note, clock.read(), uptime()));
-        Self { clock, comparison: comparison.into(), lacks_answers: false.into(), note_file }
+        Self {
+            clock,
+            comparison: comparison.into(),
+            lacks_answers: false.into(),
+            referees: Mutex::default(),
+            note_file,
+        }
+    }
+
+    pub fn referees(&self) -> Referees {
+        self.referees.lock().clone()
     }
 
     fn step(&self, switchboard: &Switchboard, act: impl FnOnce(&mut Comparison, Reading)) {
@@ -43,6 +56,7 @@ impl Timekeeper {
         let messages = comparison.advance(reading);
         self.clock.go_by(comparison.verdict());
         self.lacks_answers.store(comparison.lacks_answers(), Relaxed);
+        *self.referees.lock() = comparison.referees();
         drop(comparison);
         if !messages.is_empty() {
             switchboard.send_now(messages.into_iter().map(|(to, it)| (to, Message::Time(it))).collect());

@@ -17,7 +17,7 @@ use crate::tickets::{TICKETS, Ticket, Tickets};
 use crate::window::Window;
 use crate::wire::Message;
 use crate::writes::{EngineQueue, LogQueue};
-use crate::{Clocks, Config, Event};
+use crate::{Clocks, Config, Event, Referees};
 
 /// The clock's first reading, so that 0 is long ago and spans can be subtracted.
 const CLOCK_START: Millis = 1 << 40;
@@ -58,6 +58,7 @@ pub(crate) struct Context<T> {
     /// Stands still while the process does, so that a pause does not look like others' silence.
     pub now: Millis,
     pub clocks: Clocks,
+    pub referees: Referees,
     pub rng: ChaCha8Rng,
     pub peers: Peers,
     pub log: LogQueue,
@@ -111,6 +112,7 @@ impl<T> Context<T> {
         Self {
             now: CLOCK_START,
             clocks: Clocks::default(),
+            referees: Referees::default(),
             rng: ChaCha8Rng::seed_from_u64(config.seed ^ config.boot.rotate_left(32)),
             peers: Peers::new(Start { number: 0, boot: config.boot }),
             log: LogQueue::new(Stamper::new(config.marker.clone(), config.boot)),

@@ -38,7 +38,7 @@ pub use crate::tickets::note_of_salvage;
 pub use api::{Config, CopyStatus, Event, FULL_ENTRY_BYTES, GroupStatus, Ousted, Output, Refused, Role};
 pub use draft::Draft;
 pub use engine::{Engine, EngineWrite};
-pub use group::{Claim, Clocks};
+pub use group::{Claim, Clocks, Referees};
 pub use jobs::{ChunkRead, SnapshotJob};
 pub use leader::Leader;
 pub use log::{Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};

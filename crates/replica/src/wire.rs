@@ -53,6 +53,11 @@ pub(crate) enum Message {
         term: u64,
         message: RaftMessage,
     },
+    /// A leader asks any store for an echo of this entry.
+    AskClock {
+        term: u64,
+        index: u64,
+    },
     Echo(Echo),
     /// The leader of this term lets a follower store the entries up to this one.
     Agreed {
@@ -172,7 +177,7 @@ pub(crate) struct Check {
     pub wants_echo: bool,
 }
 
-/// What a copy's clock showed after it had seen an entry.
+/// What a store's clock showed after it had heard of an entry.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Echo {
     pub term: u64,

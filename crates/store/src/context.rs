@@ -73,8 +73,8 @@ pub struct Output {
     pub immediate: Vec<Action>,
     /// This copy's disk failed these reads. The requests that met them changed nothing.
     pub read_errors: Vec<ReadError>,
-    /// A cancel rests on the time of what has been written, and the clocks of two copies do not prove that.
-    pub needs_all_clocks: bool,
+    /// A cancel may rest on the time of what has been written, and the clocks of two copies do not prove that.
+    pub needs_referees: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]

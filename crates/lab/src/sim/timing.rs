@@ -29,9 +29,23 @@ const PROGRAM: &str = "export default { on: {
 const SUSPEND: Millis = 3_600_000;
 const DELAY: Millis = 30_000;
 
+/// Stores, those whose clocks miss the suspend, executors apart from them, and whether the space's third copy is dead.
+const SUSPENDS: [(usize, usize, usize, bool); 9] = [
+    (3, 1, 0, false),
+    (5, 2, 0, false),
+    (12, 5, 0, false),
+    (5, 2, 1, false),
+    (7, 2, 0, true),
+    (9, 4, 0, false),
+    (14, 4, 0, false),
+    (3, 1, 0, true),
+    (5, 2, 0, true),
+];
+
 /// The leader of the space comes first, and then its other copies.
-async fn found(seed: u64, stores: usize) -> Result<(Arc<World>, Vec<Machine>, Client)> {
-    let knobs = |rng: &mut _| Knobs { stores, stores_execute: true, executors: 0, ..Knobs::of_a_fleet(rng) };
+async fn found(seed: u64, stores: usize, executors: usize) -> Result<(Arc<World>, Vec<Machine>, Client)> {
+    let knobs =
+        |rng: &mut _| Knobs { stores, stores_execute: executors == 0, executors, ..Knobs::of_a_fleet(rng) };
     let world = World::new(seed, knobs);
     let (mut machines, client) = found_with_data(&world).await?;
     client.deploy(SPACE, "p", &json!({ "source": PROGRAM })).await?;
@@ -61,21 +75,26 @@ async fn rang(client: &Client) -> Result<Vec<String>> {
 }
 
 /// All machines are suspended, and the clocks of the leader and of as many copies as may be wrong miss it. The leader gets
-/// a post as it wakes, and in every other seed loses its power a moment later.
+/// a post as it wakes, and in every other seed crashes a moment later.
 pub fn run_missed_suspend(seed: u64) -> Result<Passed> {
     run_alone(async move {
-        let (stores, wrong) = [(3, 1), (5, 2), (12, 5)][seed as usize / 6 % 3];
-        let (world, mut machines, client) = found(seed, stores).await?;
+        let (stores, wrong, executors, lacks_third) = SUSPENDS[seed as usize / 6 % SUSPENDS.len()];
+        let (world, mut machines, client) = found(seed, stores, executors).await?;
         post(&client, "arm", json!(["old", SUSPEND / 2, "old"])).await?;
         sleep(Duration::from_secs(8)).await;
+        if lacks_third {
+            machines[2].cut_power().await;
+        }
         machines.iter().for_each(|machine| machine.hardware.set_paused(true));
         sleep(Duration::from_millis(SUSPEND)).await;
         machines.iter().for_each(|machine| machine.conditions().slept += SUSPEND);
         machines[..wrong].iter().for_each(|machine| machine.conditions().clock_error_ms = -(SUSPEND as i64));
         machines.iter().for_each(|machine| machine.hardware.set_paused(false));
 
-        // With all three copies wrong, only the firing of timers is promised.
-        let (woke_at, case) = (world.elapsed(), if wrong < 3 { seed / 2 % 3 } else { 0 });
+        // With five wrong clocks only the firing of timers is promised, and in a lasting doubt a late cancel counts.
+        let stays_in_doubt = lacks_third && stores == 2 * wrong + 1;
+        let cases = if wrong > 4 { 1 } else { 3 - u64::from(stays_in_doubt) };
+        let (woke_at, case) = (world.elapsed(), seed / 2 % 3 % cases);
         let first = match case {
             0 => post(&client, "arm", json!(["new", DELAY])),
             1 => post(&client, "arm", json!(["new", DELAY, "new"])),
@@ -85,11 +104,20 @@ pub fn run_missed_suspend(seed: u64) -> Result<Passed> {
             let pause = world.rng().random_range(0..60);
             sleep(Duration::from_millis(pause)).await;
             if seed % 2 == 1 {
-                machines[0].cut_power().await;
+                // After a loss of power it would wait for the third copy.
+                if lacks_third {
+                    machines[0].end_process().await;
+                } else {
+                    machines[0].cut_power().await;
+                }
                 machines[0].start();
             }
         };
         tokio::join!(biased; first, crash).0?;
+        if stays_in_doubt {
+            sleep_until(world.instant(woke_at + DELAY / 2)).await;
+            machines[2].start();
+        }
         sleep_until(world.instant(woke_at + DELAY - 3_000)).await;
         let early = rang(&client).await?;
         ensure!(early == ["old"], "before the new timer is due, these have fired: {early:?}");
@@ -106,7 +134,7 @@ pub fn run_missed_suspend(seed: u64) -> Result<Passed> {
 /// Of five machines only two of the space's copies are left. Both restart.
 pub fn run_restart_among_few(seed: u64) -> Result<Passed> {
     run_alone(async move {
-        let (world, mut machines, client) = found(seed, 5).await?;
+        let (world, mut machines, client) = found(seed, 5, 0).await?;
         let set_at = world.elapsed();
         post(&client, "arm", json!(["kept", DELAY, "kept"])).await?;
         post(&client, "arm", json!(["cancelled", DELAY, "cancelled"])).await?;

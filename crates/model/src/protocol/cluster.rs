@@ -253,6 +253,6 @@ pub struct Sighting {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Floor {
     pub time: crate::UnixMs,
-    /// It is behind by a span that nobody has counted, since machines were off.
+    /// It may be far behind, since machines were off or clocks disagree.
     pub has_gap: bool,
 }

@@ -92,10 +92,10 @@ impl LedShard {
                 out: &mut self.out,
             },
         );
-        let needs_all = std::mem::take(&mut self.out.needs_all_clocks);
+        let needs_referees = std::mem::take(&mut self.out.needs_referees);
         if self.pending.open_bytes() > 0 {
             let latest = now.latest() as i64 - now.moment.ms as i64;
-            self.claim = Some(Claim { latest, needs_all }.and(self.claim));
+            self.claim = Some(Claim { latest, needs_referees }.and(self.claim));
         }
         if self.pending.open_bytes() >= FULL_ENTRY_BYTES {
             self.propose(around, false);

@@ -139,7 +139,9 @@ impl Driver {
             self.inbox.mailbox.take(&mut batch, patience);
             let woke = self.clock.elapsed();
             self.host.set_time(woke, self.switchboard.parts().transport.period());
-            self.host.replicas().set_clocks(self.clock.for_copies());
+            self.host
+                .replicas()
+                .set_clocks(self.clock.for_copies(), self.switchboard.parts().timekeeper.referees());
             batch.drain(..).try_for_each(|input| self.take_in(input))?;
             self.host.replicas().ousted().map_or(Ok(()), Err)?;
             self.carry_out_work()?;

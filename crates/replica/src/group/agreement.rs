@@ -6,15 +6,18 @@
 //!
 //! A slow link looks like a slow clock to the follower, but not to the leader, which reads its clock after the echo was
 //! sent. So the follower keeps the append, and the leader has the last word.
+//!
+//! Where two copies' clocks prove too little, the leader also asks [`Referees`], and its followers wait for its word.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use raft::StateRole;
 use tidewell_model::time::Origin;
-use tidewell_model::{Doubt, Millis, NodeId, UnixMs, mark};
+use tidewell_model::{Doubt, Millis, NodeId, Text, UnixMs, mark};
 
 use super::Group;
-use super::lead::Follower;
+use super::lead::{Follower, Leadership};
 use crate::LogWrite;
 use crate::context::Context;
 use crate::layout::Position;
@@ -33,9 +36,20 @@ pub struct Clocks {
 }
 
 impl Clocks {
-    fn time(self) -> UnixMs {
+    pub(crate) fn time(self) -> UnixMs {
         self.steady.saturating_add_signed(self.origin)
     }
+}
+
+/// The stores that can vouch for this node's time, with or without a copy.
+#[derive(Clone, Debug, Default)]
+pub struct Referees {
+    /// Of every store on another machine.
+    pub machines: Arc<BTreeMap<NodeId, Text>>,
+    /// Those that are linked with this node, and have lately answered it.
+    pub at_hand: Arc<[NodeId]>,
+    /// How many machines must agree, if so many answer.
+    pub needed: usize,
 }
 
 /// What some rows assume about the time.
@@ -43,14 +57,17 @@ impl Clocks {
 pub struct Claim {
     /// It was no later than by this origin when they were written.
     pub latest: Origin,
-    /// Every copy that keeps up must agree, and not just one.
-    pub needs_all: bool,
+    /// One follower's clock is not enough.
+    pub needs_referees: bool,
 }
 
 impl Claim {
     pub fn and(self, other: Option<Self>) -> Self {
         let other = other.unwrap_or(self);
-        Self { latest: self.latest.min(other.latest), needs_all: self.needs_all || other.needs_all }
+        Self {
+            latest: self.latest.min(other.latest),
+            needs_referees: self.needs_referees || other.needs_referees,
+        }
     }
 
     fn time(self, clocks: Clocks) -> UnixMs {
@@ -62,7 +79,7 @@ fn agrees(clock: UnixMs, claimed: UnixMs) -> bool {
     clock <= claimed.saturating_add(Doubt::TOLERANCE)
 }
 
-/// What a leader has heard of a follower's clock, by the indexes of entries.
+/// What a leader has heard of another store's clock, by the indexes of entries.
 #[derive(Default)]
 pub(super) struct Echoes {
     agreed: u64,
@@ -88,10 +105,23 @@ pub(super) struct Agreement {
 
 impl<T> Group<T> {
     /// For the entry that is proposed next.
-    pub(super) fn await_agreement(&mut self, context: &Context<T>, claim: Claim) {
+    pub(super) fn await_agreement(&mut self, context: &mut Context<T>, mut claim: Claim) {
         if self.record.layout.quorum() > 1 {
+            // While a copy moves within the leader's machine, one follower has the leader's own clock.
+            let is_elsewhere = |node| node == context.me() || context.referees.machines.contains_key(&node);
+            claim.needs_referees |= !self.record.layout.nodes().all(is_elsewhere);
             let index = self.log().last().index + 1;
             self.agreement.unagreed.push_back(Unagreed { index, claim, proposed_at: context.now });
+            if claim.needs_referees {
+                self.ask_referees(context);
+            }
+        }
+    }
+
+    pub(super) fn ask_referees(&self, context: &mut Context<T>) {
+        let Some(last) = self.agreement.unagreed.iter().rfind(|it| it.claim.needs_referees) else { return };
+        for &node in context.referees.at_hand.iter() {
+            context.peers.send(node, self.id, &Message::AskClock { term: self.raft.term, index: last.index });
         }
     }
 
@@ -109,7 +139,7 @@ impl<T> Group<T> {
     pub(super) fn check_of(&self, context: &Context<T>, append: &Append, wants_echo: bool) -> Option<Check> {
         let unagreed = self.agreement.unagreed.iter().take_while(|it| it.index <= append.last_index());
         let claim = unagreed.fold(None, |all, it| Some(it.claim.and(all)))?;
-        Some(Check { time: claim.time(context.clocks), awaits_word: claim.needs_all, wants_echo })
+        Some(Check { time: claim.time(context.clocks), awaits_word: claim.needs_referees, wants_echo })
     }
 
     /// Returns whether this copy may store the entries now.
@@ -178,11 +208,11 @@ impl<T> Group<T> {
         }
     }
 
-    /// The follower read its clock when it had seen that entry, so after all up to there were written.
+    /// The sender read its clock when it had heard of that entry, so after all up to there were written.
     pub(super) fn on_echo(&mut self, context: &mut Context<T>, from: NodeId, echo: Echo) {
         let is_own = echo.term == self.raft.term && echo.index <= self.log().last().index;
-        let follower = self.leadership.as_mut().filter(|_| is_own).and_then(|it| it.follower_mut(from));
-        let Some(Follower { echoes, .. }) = follower else { return };
+        let Some(leadership) = self.leadership.as_mut().filter(|_| is_own) else { return };
+        let echoes = leadership.echoes.entry(from).or_default();
         let mut seen = self.agreement.unagreed.iter().take_while(|it| it.index <= echo.index);
         echoes.disputed =
             seen.find(|it| !agrees(echo.clock, it.claim.time(context.clocks))).map(|it| it.index);
@@ -195,20 +225,15 @@ impl<T> Group<T> {
 
     /// A follower has stored the entries up to `acknowledged`. Returns whether any more are agreed now.
     pub(super) fn store_agreed(&mut self, context: &mut Context<T>, acknowledged: u64) -> bool {
-        let (stored, Some(leadership)) = (self.agreed_index(), &self.leadership) else { return false };
-        let is_agreed = |&mut Unagreed { index, claim, .. }: &mut Unagreed| {
-            let agrees = |it: &Follower| it.echoes.agreed >= index;
-            let counts = |it: &&Follower| {
-                self.record.layout.is_voter(it.node)
-                    && !context.peers.is_silent(it.node)
-                    && it.lag <= PATIENCE
-                    || it.echoes.disputed.is_some_and(|disputed| (stored + 1..=index).contains(&disputed))
-            };
-            let mut followers = leadership.followers.iter();
-            index <= acknowledged
-                || (!claim.needs_all || followers.clone().filter(counts).all(agrees)) && followers.any(agrees)
-        };
-        while self.agreement.unagreed.pop_front_if(is_agreed).is_some() {}
+        let stored = self.agreed_index();
+        while self
+            .agreement
+            .unagreed
+            .front()
+            .is_some_and(|it| it.index <= acknowledged || self.is_agreed(context, it))
+        {
+            self.agreement.unagreed.pop_front();
+        }
         let count = (self.agreed_index() - stored) as usize;
         if count > 0 {
             let entries = self.log().cached_after(stored).take(count).cloned().collect();
@@ -219,9 +244,33 @@ impl<T> Group<T> {
         count > 0
     }
 
+    /// For the first entry that waits.
+    fn is_agreed(&self, context: &Context<T>, &Unagreed { index, claim, proposed_at }: &Unagreed) -> bool {
+        let Some(Leadership { echoes, followers, .. }) = &self.leadership else { return false };
+        let agreeing = || echoes.iter().filter(|(_, it)| it.agreed >= index).map(|(node, _)| node);
+        let has_any = agreeing().next().is_some();
+        if !has_any || !claim.needs_referees {
+            return has_any;
+        }
+        let Referees { machines, at_hand, needed } = &context.referees;
+        if BTreeSet::from_iter(agreeing().filter_map(|node| machines.get(node))).len() >= *needed {
+            return true;
+        }
+        let keeps_up = |it: &&Follower| {
+            self.record.layout.is_voter(it.node) && !context.peers.is_silent(it.node) && it.lag <= PATIENCE
+        };
+        let mut expected = followers.iter().filter(keeps_up).map(|it| &it.node).chain(at_hand.iter());
+        let is_overdue = context.now > proposed_at + 3 * context.config.election_ms;
+        !self.is_disputed(index) && (is_overdue || expected.all(|node| agreeing().any(|it| it == node)))
+    }
+
+    fn is_disputed(&self, index: u64) -> bool {
+        self.leadership.iter().flat_map(|it| it.echoes.values()).any(|it| it.disputed == Some(index))
+    }
+
     fn give_word(&mut self, context: &mut Context<T>) {
         let (term, index) = (self.raft.term, self.agreed_index());
-        for Follower { node, echoes, .. } in self.leadership.iter_mut().flat_map(|it| &mut it.followers) {
+        for (node, echoes) in self.leadership.iter_mut().flat_map(|it| &mut it.echoes) {
             if echoes.awaited.is_some() {
                 echoes.awaited = echoes.awaited.filter(|&awaited| awaited > index);
                 context.peers.send(*node, self.id, &Message::Agreed { term, index });
@@ -229,11 +278,10 @@ impl<T> Group<T> {
         }
     }
 
-    /// By then a follower whose own clock is wrong has found that out.
+    /// By then a store whose own clock is wrong has found that out.
     pub(super) fn is_time_refuted(&self, context: &Context<T>) -> bool {
-        self.agreement.unagreed.front().zip(self.leadership.as_ref()).is_some_and(|(first, leadership)| {
-            context.now > first.proposed_at + context.config.election_ms
-                && leadership.followers.iter().any(|it| it.echoes.disputed == Some(first.index))
+        self.agreement.unagreed.front().is_some_and(|first| {
+            context.now > first.proposed_at + context.config.election_ms && self.is_disputed(first.index)
         })
     }
 

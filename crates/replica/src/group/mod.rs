@@ -31,7 +31,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{Millis, NodeId, ShardId, mark};
 
-pub use self::agreement::{Claim, Clocks};
+pub use self::agreement::{Claim, Clocks, Referees};
 use self::follow::Election;
 pub(crate) use self::lead::Leadership;
 use self::recover::Recovery;
@@ -191,6 +191,7 @@ impl<T> Group<T> {
             Message::Hurry => context.pace.hurry(&context.config),
             Message::LaterCopies(copies) => self.on_later_copies(context, from, *copies),
             Message::Pull(_)
+            | Message::AskClock { .. }
             | Message::Chunk(_)
             | Message::Refusal(_)
             | Message::Repair { .. }

@@ -157,6 +157,10 @@ impl<E: Engine, T> Replicas<E, T> {
             context.tickets.note(id, from, probe.ticket);
         }
         match (self.groups.get_mut(&id), message) {
+            (_, Message::AskClock { term, index }) => {
+                let echo = wire::Echo { term, index, clock: context.clocks.time(), waits: false };
+                context.peers.send(from, id, &Message::Echo(echo));
+            }
             (Some(group), Message::Chunk(chunk)) => {
                 group.on_chunk(context, *chunk, is_taken);
                 // A child whose birth it skips must know before its own first chunk, or it would count as lost.

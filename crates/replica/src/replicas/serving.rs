@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidewell_model::{Millis, ShardId, SpaceHash};
 
 use super::Replicas;
-use crate::{Claim, Clocks, Engine, Leader};
+use crate::{Claim, Clocks, Engine, Leader, Referees};
 
 impl<E: Engine, T> Replicas<E, T> {
     /// `Some` from [`Leading`](crate::Event::Leading) until just before
@@ -32,8 +32,8 @@ impl<E: Engine, T> Replicas<E, T> {
     }
 
     /// They must have been read after the messages that follow had come.
-    pub fn set_clocks(&mut self, clocks: Clocks) {
-        self.context.clocks = clocks;
+    pub fn set_clocks(&mut self, clocks: Clocks, referees: Referees) {
+        (self.context.clocks, self.context.referees) = (clocks, referees);
     }
 
     /// See [`Leader::is_congested`]. Those who hand in rows bound their own.

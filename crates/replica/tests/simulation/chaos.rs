@@ -133,7 +133,7 @@ impl Chaos {
     fn disturb_clocks(&mut self) {
         let Cluster { rng, nodes, claim, .. } = &mut self.cluster;
         let latest = if rng.random_ratio(1, 300) { -HOUR } else { 0 };
-        *claim = Some(Claim { latest, needs_all: rng.random_ratio(1, 3) });
+        *claim = Some(Claim { latest, needs_referees: rng.random_ratio(1, 3) });
         for node in nodes {
             if rng.random_ratio(1, 100) {
                 node.clock_error_ms = if rng.random_ratio(1, 20) { HOUR } else { 0 };

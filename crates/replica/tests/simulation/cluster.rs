@@ -11,7 +11,7 @@ use tidewell_model::storage::HashRange;
 use tidewell_model::{BootId, Millis, NodeId, ShardId};
 use tidewell_replica::memory::{MemoryEngine, MemoryLog};
 use tidewell_replica::{
-    Claim, Clocks, Config, Engine, EngineWrite, GroupStatus, Marker, Ousted, Replicas, Role,
+    Claim, Clocks, Config, Engine, EngineWrite, GroupStatus, Marker, Ousted, Referees, Replicas, Role,
 };
 
 use crate::history::{History, Op};
@@ -42,6 +42,7 @@ pub struct Node {
     pub disk_is_stuck: bool,
     /// How far its wall clock is ahead.
     pub clock_error_ms: i64,
+    referees: Referees,
     /// Each sync takes up to this much longer.
     pub max_disk_delay_ms: Millis,
     /// And always this much.
@@ -164,7 +165,11 @@ impl Cluster {
             let mut core =
                 Replicas::open(config, Arc::new(disk.log.clone()), disk.engine.clone(), self.now).unwrap();
             disk.map.iter().for_each(|route| core.note_route(route));
-            self.nodes[node] = Node { disk, core: Some(core), ..Node::default() };
+            let others = (0..self.nodes.len()).filter(|&it| it != node);
+            let machines = Arc::new(others.clone().map(|it| (id(it), it.to_string().into())).collect());
+            let referees =
+                Referees { machines, at_hand: others.map(id).collect(), needed: (self.nodes.len() - 1) / 2 };
+            self.nodes[node] = Node { disk, core: Some(core), referees, ..Node::default() };
         }
     }
 
@@ -352,7 +357,7 @@ impl Cluster {
         let _span = tracing::info_span!("node", at, now).entered();
         let number = core.start_number();
         core.tick(now);
-        core.set_clocks(Clocks { steady: EPOCH + now, origin: node.clock_error_ms });
+        core.set_clocks(Clocks { steady: EPOCH + now, origin: node.clock_error_ms }, node.referees.clone());
         node.inbox.drain(..).for_each(|(from, bytes)| core.receive(id(from), bytes));
         while let Some((_, token)) = node.syncs.pop_front_if(|(due, _)| *due <= now && !node.disk_is_stuck) {
             node.disk.log.sync(token);

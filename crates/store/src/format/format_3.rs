@@ -204,5 +204,7 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
             Notes::None
         },
         stopwatch: old.stopwatch.map(stopwatch),
+        uses_timers: old.last_timer > 0,
+        checks: [None; 2],
     })
 }

@@ -91,6 +91,17 @@ pub struct Header {
     pub notes: Notes,
     /// `None` if no timer is held.
     pub stopwatch: Option<Stopwatch>,
+    /// It has set a timer, or has had a program that looks as if it can. Its events' times then decide cancels.
+    pub uses_timers: bool,
+    /// For its pending events, from its last two leaders. The newer comes first.
+    pub checks: [Option<TimeCheck>; 2],
+}
+
+/// Half of the machines' clocks have shown that it was no later than `latest` at this moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeCheck {
+    pub moment: Moment,
+    pub latest: UnixMs,
 }
 
 /// Times the delays whose start is not known for sure, by the monotonic clocks of the space's leaders.

@@ -19,7 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use aging::{Aging, period_around, tables_of};
-pub use header::{Barrier, Batch, Deletion, Header, Notes, Secrets, Side, Stage, Stopwatch};
+pub use header::{Barrier, Batch, Deletion, Header, Notes, Secrets, Side, Stage, Stopwatch, TimeCheck};
 pub use keys::{Family, KeyPart, SpacePrefix, name_in, number_in, pair_in, space_of_header_key, successor};
 pub use reader::{Reader, Span};
 

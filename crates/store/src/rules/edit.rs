@@ -71,8 +71,8 @@ pub struct Edit<'a> {
     pub applicant: Option<Ticket>,
     /// The space may be over its limit of size, or under it again.
     pub needs_count: bool,
-    /// See [`crate::Output::needs_all_clocks`].
-    pub needs_all_clocks: bool,
+    /// See [`crate::Output::needs_referees`].
+    pub needs_referees: bool,
     /// The first of the HTTP requests that it has queued.
     pub first_request: Option<RequestKey>,
     /// What has shown this edit that the space has lost commits.
@@ -119,7 +119,7 @@ impl<'a> Edit<'a> {
             runs: Finished::default(),
             applicant: None,
             needs_count: false,
-            needs_all_clocks: false,
+            needs_referees: false,
             first_request: None,
             rollback: None,
             before: header,
@@ -142,6 +142,7 @@ impl<'a> Edit<'a> {
         }
         if self.header != self.before || !self.writes.is_empty() {
             self.header.age = self.setting.age;
+            self.record_time_check();
             let key = self.stored.prefix.bytes();
             self.writes.push(Table::Spaces, |text| text.extend_from_slice(key), Some(&self.header));
         }

@@ -57,7 +57,7 @@ impl Shard {
         if edit.needs_count {
             self.counts.ask_for(space);
         }
-        context.out.needs_all_clocks |= edit.needs_all_clocks;
+        context.out.needs_referees |= edit.needs_referees;
         if let Some(key) = edit.first_request {
             self.outbound.on_queued(space, key);
         }

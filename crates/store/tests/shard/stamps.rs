@@ -3,7 +3,8 @@
 use tidewell_model::backlog::PendingKind;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::time::Moment;
-use tidewell_model::{Doubt, Millis, Proven};
+use tidewell_model::wave::{Verdict, Wave};
+use tidewell_model::{Doubt, ErrorCode, Millis, Proven};
 
 use crate::shorthand::*;
 use crate::timers::{HOUR, cancel, run_next, sent};
@@ -91,6 +92,48 @@ fn a_stamp_that_a_comparison_has_corrected_leaves_the_whole_delay_for_a_cancel()
 }
 
 #[test]
+fn a_delay_counts_from_an_acceptance_that_was_checked_also_under_a_later_leader() {
+    in_every_mode(|world| {
+        world.install("a");
+        world.emit("a", vec![send_later("0", HOUR, None)]);
+        compare(world, 0);
+        world.post("a");
+        for _leader in 0..2 {
+            compare(world, 0);
+            world.post("a");
+            world.pass(2_000);
+            restart(world);
+        }
+        run_next(world, vec![send_later("1", 5_000, None)]);
+        world.pass(900);
+        while world.status("a").pending_events > 0 {
+            run_next(world, vec![]);
+        }
+        assert_eq!(sent(world), [""; 0]);
+        world.pass(100);
+        assert_eq!(sent(world), ["1"]);
+    });
+}
+
+#[test]
+fn a_cancel_that_a_new_doubt_leaves_open_waits_for_the_clocks_that_are_being_asked() {
+    for (behind, expected) in [(HOUR, &["1"][..]), (0, &[])] {
+        let world = &mut World::new(Mode::Warm);
+        world.install("a");
+        world.emit("a", vec![send_later("1", HOUR / 2, Some("k"))]);
+        (world.now.doubt, world.now.awaits_clocks) = (Doubt { later: HOUR, ..Doubt::NONE }, true);
+        let wave = Wave { handled: vec![handled(world.post("a").seq, vec![cancel()])], ..world.wave("a") };
+        assert_eq!(code_of(world.call("a", Request::Wave(wave.clone().into()))), ErrorCode::Unavailable);
+        (world.now.wall, world.now.doubt, world.now.awaits_clocks) =
+            (world.now.wall + behind, Doubt::NONE, false);
+        assert_eq!(world.judge("a", wave), Verdict::Committed);
+        world.jump(HOUR);
+        world.pass(100);
+        assert_eq!(sent(world), expected);
+    }
+}
+
+#[test]
 fn only_timers_that_were_set_after_the_last_comparison_lose_the_time_of_an_outage() {
     in_every_mode(|world| {
         world.install("a");
@@ -146,7 +189,7 @@ fn held_timers_are_listed_in_order_and_keep_their_ids_when_their_time_is_confirm
 /// The same steps could be a cancel that is in time, and then a suspend.
 #[test]
 #[should_panic(expected = "known issue: a late cancel counts")]
-fn known_issue_a_late_cancel_counts_if_the_copies_that_checked_its_time_all_missed_a_suspend() {
+fn known_issue_a_late_cancel_counts_if_the_clocks_that_checked_its_time_all_missed_a_suspend() {
     let world = &mut World::new(Mode::Warm);
     world.install("a");
     world.emit("a", vec![send_later("1", HOUR / 2, Some("k"))]);

@@ -206,7 +206,8 @@ impl SimStore {
 
     fn set_time(&mut self) {
         let now = Duration::from_millis(self.port.now().mono);
-        self.host.replicas().set_clocks(self.port.reading().for_copies(self.port.time.lock().verdict()));
+        let clocks = self.port.reading().for_copies(self.port.time.lock().verdict());
+        self.host.replicas().set_clocks(clocks, self.port.time.lock().referees());
         let in_all = self.spent + now.mul_f32(self.port.world.knobs.executor_busy);
         self.host.set_time(now, self.period.at(now, Spent { on_ticks: self.spent, in_all }));
     }

@@ -4,10 +4,12 @@
 //! monotonic clock stood still. Only machines with a store have a say, since the map keeps executors that have stopped.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tidewell_model::cluster::{Floor, MapChange, NodeInfo, Sighting, TimeAnswer, TimeMessage};
 use tidewell_model::time::{Bounds, Moment, Origin};
 use tidewell_model::{Millis, NodeId, Proven};
+use tidewell_replica::Referees;
 
 use super::clocks::{Proof, Sightings};
 use super::holders::Holders;
@@ -30,6 +32,8 @@ const GRACE: Millis = 2_000;
 const PATIENCE: Millis = 500;
 /// Among up to this many machines only one clock may be wrong, so the two that check each log entry include a right one.
 const MACHINES_THAT_A_COMMIT_COVERS: usize = 4;
+/// With the leader they are half of ten machines. Asking half of a large cluster for each entry would swamp it.
+const MOST_REFEREES: usize = 4;
 
 pub struct Comparison {
     me: NodeInfo,
@@ -37,6 +41,7 @@ pub struct Comparison {
     /// The stores on this node's machine.
     local_stores: BTreeSet<NodeId>,
     other_machines: usize,
+    referees: Referees,
     holders: Holders,
     sightings: Sightings,
     /// No clock counts that may have been read before this.
@@ -46,7 +51,7 @@ pub struct Comparison {
     asks_at: Millis,
     asked_at: Millis,
     verdict: Verdict,
-    proved_at: Millis,
+    proved_at: Option<Millis>,
     lacks_answers: bool,
     /// The time on which clocks last agreed. In a doubt it is the best guess, and proves nothing.
     agreed: Option<Origin>,
@@ -61,6 +66,7 @@ impl Comparison {
             me,
             neighbours: Neighbours::default(),
             other_machines: 0,
+            referees: Referees::default(),
             holders: Holders::default(),
             sightings: Sightings::default(),
             since: mono,
@@ -68,7 +74,7 @@ impl Comparison {
             asks_at: 0,
             asked_at: 0,
             verdict: Verdict::unproven(own),
-            proved_at: 0,
+            proved_at: None,
             lacks_answers: false,
             agreed: None,
             jumped_at: None,
@@ -78,6 +84,10 @@ impl Comparison {
 
     pub fn verdict(&self) -> Option<Verdict> {
         (self.other_machines > 0).then_some(self.verdict)
+    }
+
+    pub fn referees(&self) -> Referees {
+        self.referees.clone()
     }
 
     pub fn has_jumped(&self, reading: Reading) -> bool {
@@ -105,9 +115,9 @@ impl Comparison {
     }
 
     fn floor(&self, now: Millis) -> Option<Floor> {
-        let Verdict { proven, passed, bounds, .. } = self.verdict()?;
-        let has_gap = proven == Proven::Neither;
-        let origin = if has_gap { passed? } else { bounds.earliest };
+        let verdict @ Verdict { proven, passed, bounds, is_unanimous, .. } = self.verdict()?;
+        let origin = if proven == Proven::Neither { passed? } else { bounds.earliest };
+        let has_gap = proven == Proven::Neither || !(is_unanimous || verdict.is_sure());
         Some(Floor { time: now.saturating_add_signed(origin), has_gap })
     }
 
@@ -115,7 +125,9 @@ impl Comparison {
     fn adopt(&mut self, Floor { time, has_gap }: Floor, now: Millis) {
         let (verdict, origin) = (&mut self.verdict, time as i64 - now as i64);
         match verdict.proven {
-            Proven::Neither if has_gap => verdict.passed = verdict.passed.max(Some(origin)),
+            Proven::Neither if has_gap || !agree(origin, verdict.own) => {
+                verdict.passed = verdict.passed.max(Some(origin))
+            }
             Proven::Neither => {
                 (verdict.proven, verdict.bounds) =
                     (Proven::Earliest, verdict.bounds.join(Bounds::at(origin)));
@@ -150,6 +162,9 @@ impl Comparison {
         }
         self.sightings.retain(|it| stores.contains_key(&it.store));
         let machines = BTreeSet::from_iter(stores.values().map(|store| &store.machine)).len();
+        self.referees.machines =
+            Arc::new(stores.iter().map(|(&node, it)| (node, it.machine.clone())).collect());
+        self.referees.needed = (machines / 2).min(MOST_REFEREES);
         if std::mem::replace(&mut self.other_machines, machines) > 0 && machines == 0 {
             (self.verdict, self.agreed) = (Verdict::unproven(self.verdict.own), None);
         }
@@ -273,7 +288,10 @@ impl Comparison {
         let hurries = self.lacks_answers && self.neighbours.relays() > 0 && asked.ms < self.since + INTERVAL;
         (self.asked_at, self.asks_at) =
             (asked.ms, asked.ms + if hurries { LEAST_INTERVAL } else { INTERVAL });
-        for node in self.choose(asked.ms) {
+        let chosen = self.choose(asked.ms);
+        let answers = |node: &NodeId| !self.neighbours.stores[node].is_silent(asked.ms);
+        self.referees.at_hand = chosen.iter().copied().filter(answers).collect();
+        for node in chosen {
             self.neighbours.stores.entry(node).and_modify(|store| store.note_question(asked.ms));
             self.outgoing.push((node, TimeMessage::Question { asked, is_return: false }));
         }
@@ -295,7 +313,8 @@ impl Comparison {
             .or_else(|| is_late.then(|| self.proof_without_the_gone(&clocks)).flatten());
         self.lacks_answers = !proof.is_some_and(|it| it.bounds.is_tight());
         let is_unopposed = |origin| clocks.iter().all(|it| it.clock.may_agree_with(Bounds::at(origin)));
-        if self.lacks_answers && self.verdict.is_sure() && mono <= self.proved_at + GRACE {
+        if self.lacks_answers && self.verdict.is_sure() && self.proved_at.is_some_and(|at| mono <= at + GRACE)
+        {
             return;
         }
         let (verdict, guess) = (&mut self.verdict, self.agreed.unwrap_or(own));
@@ -303,7 +322,7 @@ impl Comparison {
             let is_right = bounds.is_tight() && agree(bounds.nearest_to(own), own);
             let likeliest = bounds.nearest_to(if is_right { own } else { guess });
             self.agreed = if bounds.is_tight() { Some(likeliest) } else { self.agreed };
-            self.proved_at = mono;
+            self.proved_at = Some(mono);
             *verdict = Verdict { likeliest, bounds, proven: Proven::Both, passed: None, ..*verdict };
         } else {
             // A slow answer is no sign of another time.
@@ -318,9 +337,15 @@ impl Comparison {
                 verdict.bounds.latest = heard.latest;
             }
         }
-        verdict.is_unanimous = (verdict.is_unanimous || is_late || proof.is_some())
-            && agree(verdict.likeliest, own)
-            && is_unopposed(own);
+        // Silence does not clear a clock that has been contradicted.
+        verdict.is_unanimous =
+            (verdict.is_unanimous || proof.is_some()) && agree(verdict.likeliest, own) && is_unopposed(own);
+        // A floor that it has not proved itself is enough to judge cancels by only while all clocks show that time.
+        if self.proved_at.is_none() && verdict.proven == Proven::Earliest && !verdict.is_unanimous {
+            (verdict.proven, verdict.passed) =
+                (Proven::Neither, verdict.passed.max(Some(verdict.bounds.earliest)));
+        }
+        verdict.awaits_clocks = !is_late;
         verdict.unchecked_from =
             (machines > MACHINES_THAT_A_COMMIT_COVERS).then(|| proof.map_or(0, |proof| proof.after));
     }

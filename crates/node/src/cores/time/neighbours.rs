@@ -37,7 +37,7 @@ impl Store {
         Self { machine, clock, asked_at, unanswered_since, has_called, exchanges }
     }
 
-    fn is_silent(&self, now: Millis) -> bool {
+    pub fn is_silent(&self, now: Millis) -> bool {
         self.unanswered_since.is_some_and(|since| now >= since + SILENT_AFTER)
     }
 

@@ -2,7 +2,7 @@
 
 mod beats;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
@@ -52,7 +52,6 @@ pub(super) struct Follower {
     pub kept_up_at: Millis,
     /// A map of this generation or a later one names it, unless it has retired.
     pub mapped_from: u64,
-    pub echoes: Echoes,
 }
 
 pub(super) struct Handover {
@@ -77,6 +76,7 @@ pub(crate) struct Leadership<T> {
     pub holds: Holds<T>,
     pub brake: Brake,
     pub(super) followers: Vec<Follower>,
+    pub(super) echoes: BTreeMap<NodeId, Echoes>,
     pub(super) handover: Option<Handover>,
     /// The index of the last change of layout that was proposed.
     pub(super) reshape_index: u64,
@@ -119,7 +119,6 @@ impl<T> Leadership<T> {
                     matched: 0,
                     lag: 0,
                     kept_up_at: 0,
-                    echoes: Echoes::default(),
                     mapped_from: if layout.contenders().any(|it| it == node) { 0 } else { layout.generation },
                 });
             }
@@ -201,6 +200,7 @@ impl<T> Group<T> {
                 holds: Holds::new(),
                 brake: Brake::default(),
                 followers: Vec::new(),
+                echoes: BTreeMap::new(),
                 handover: None,
                 reshape_index: 0,
                 round: 0,

@@ -15,7 +15,6 @@ use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Parcel;
 use tidewell_model::{Json, Millis, Name, Seq, Text, UnixMs, mark};
 
-use super::held_timers::unless_moved;
 use crate::format::rows::{
     DUE_TIMERS, DueTimer, HELD, NamedTimer, ORPHANS, Orphans, Stamp, TIMER_KEYS, TIMERS, Timer, TimerKey,
     timer_name,
@@ -40,15 +39,10 @@ impl Edit<'_> {
         let (now, mut start) = (self.setting.now, Stamp::of(cause));
         self.header.last_timer += 1;
         self.header.timers += 1;
-        self.needs_all_clocks |= timer.key.is_some() && now.unchecked_from.is_some();
-        let age = start.age(now).unwrap_or(0);
-        let began = if start.moment.is_none() && !start.doubt.is_wide() {
-            Some(start.doubt.latest(start.at))
-        } else {
-            let is_checked = Some(now.moment.ms - age) <= now.checked_until();
-            is_checked.then(|| unless_moved(start.at, now.latest().saturating_sub(age)))
-        };
-        let due = match began {
+        if !std::mem::replace(&mut self.header.uses_timers, true) {
+            self.call_referees();
+        }
+        let due = match self.latest_time_of(start) {
             Some(began) => {
                 start = Stamp::exactly(start.bounds(now).1);
                 self.date(began.saturating_add(delay))
@@ -72,8 +66,11 @@ impl Edit<'_> {
             return Ok(());
         };
         self.delete(&TIMER_KEYS, &name);
-        self.needs_all_clocks |= now.unchecked_from.is_some();
-        if Stamp::of(cause).is_within(deadline.unwrap_or((Stamp::exactly(timer_key.0), 0)), now) {
+        let (stamp, deadline) = (Stamp::of(cause), deadline.unwrap_or((Stamp::exactly(timer_key.0), 0)));
+        if stamp.is_within(deadline, now) {
+            if stamp.may_soon_prove_late(deadline, now) {
+                return Err(Problem::time_in_doubt());
+            }
             return self.delete_timer(timer_key);
         }
         self.put(

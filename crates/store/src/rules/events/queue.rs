@@ -84,6 +84,7 @@ impl Edit<'_> {
         }
         if event.source != Source::Timers {
             self.check_events_can_be_timed()?;
+            self.call_referees();
         }
         if self.header.pending_events == 0 {
             self.header.first_event = event.seq;

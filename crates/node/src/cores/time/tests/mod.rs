@@ -144,6 +144,37 @@ fn after_a_loss_of_power_there_timers_are_late_by_the_outage_whatever_the_clocks
     }
 }
 
+/// Else the time of a cancel would stand, and be an hour off.
+#[test]
+fn two_wrong_clocks_are_not_believed_because_the_right_ones_have_fallen_silent() {
+    for (hours, wrong) in [(1, 0..2), (-1, 0..2), (-1, 1..2)] {
+        let mut fleet = restarted(5, 5, &[0..3, 0..3, 2..5], 0..0);
+        fleet.pass(5_000);
+        fleet.set_hours_ahead(wrong, hours);
+        fleet.pass(15_000);
+        fleet.kill(2..5);
+        fleet.pass(15_000);
+        assert!(fleet.nows().all(|now| now.doubt.is_wide() && !now.doubt.is_unanimous), "{hours}");
+        fleet.start(0..2);
+        fleet.pass(15_000);
+        assert!(fleet.nows().take(2).all(|now| now.doubt.proven == Proven::Neither), "{hours}");
+    }
+}
+
+/// Else a late cancel would count.
+#[test]
+fn a_stall_contradicts_no_clock() {
+    let mut fleet = Fleet::running(3, 0);
+    (0..3).for_each(|node| fleet.machines[node].paused_until = fleet.time + 11_000 + 2_000 * node as u64);
+    let doubts = std::cell::Cell::new(0);
+    fleet.pass_checking(20_000, |fleet, node| {
+        let doubt = fleet.now(node).unwrap().doubt;
+        doubts.set(doubts.get() + u32::from(doubt.is_wide()));
+        assert!(!doubt.is_wide() || doubt.is_unanimous);
+    });
+    assert!(doubts.get() > 0);
+}
+
 #[test]
 fn others_are_asked_in_the_place_of_the_dead() {
     let mut fleet = Fleet::running(40, 0);
@@ -400,7 +431,7 @@ fn a_node_with_no_other_machine_never_doubts() {
 /// Among fewer machines each commit makes the check, which the simulator's `missed_suspend` shows.
 #[test]
 fn no_timer_is_dated_by_a_clock_that_missed_a_suspend() {
-    for (size, missed, dead) in [(5, 2, 0), (5, 2, 1), (9, 4, 0), (40, 4, 3)] {
+    for (size, missed, dead) in [(5, 2, 0), (5, 2, 1), (5, 2, 2), (9, 4, 0), (40, 4, 3)] {
         for moment in (0..2_000).step_by(250) {
             let mut fleet = Fleet::running(size, 0);
             fleet.kill(size - dead..size);
