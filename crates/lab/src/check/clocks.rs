@@ -39,11 +39,15 @@ impl Clocks {
 
     /// The earliest true time of the first reading, and the latest of the second.
     fn span(&self, (first, second): (UnixMs, UnixMs)) -> Option<(UnixMs, UnixMs)> {
-        let moments = |reading| {
-            let fits = move |it: &&WallClock| (it.from..=it.until).contains(&it.true_time(reading));
+        let moments = |reading, memory| {
+            let fits = move |it: &&WallClock| {
+                (it.from..=it.until.saturating_add(memory)).contains(&it.true_time(reading))
+            };
             self.all().iter().filter(fits).map(move |clock| clock.true_time(reading))
         };
-        moments(first).min().zip(moments(second).max())
+        // A reading that no clock has shown is from one that has jumped just before.
+        let earliest = moments(first, 0).min().or_else(|| moments(first, MEMORY_MS).min());
+        earliest.zip(moments(second, 0).max().or_else(|| moments(second, MEMORY_MS).max()))
     }
 
     /// Whether `delay` can have passed between two readings, in truth or by any clock.
