@@ -50,7 +50,7 @@ fn no_write_or_token_of_one_tenant_acts_on_another() {
 
 #[test]
 fn a_confined_program_sees_and_changes_nothing_beyond_the_rights_that_it_has_now() {
-    let summary = run_all(0..20, tidewell_lab::sim::run_confined);
+    let summary = run_all((0..20).chain([195]), tidewell_lab::sim::run_confined);
     for what in ["narrowings", "walls written", "allowed reads", "forbidden runs"] {
         assert!(summary.counts[what] > 100, "{summary}");
     }

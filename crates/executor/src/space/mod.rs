@@ -258,7 +258,7 @@ impl Space {
             self.queries.kept.next_timer(),
             self.reruns.next_timer(),
         ];
-        timers.into_iter().flatten().fold(self.last_active.saturating_add(cx.config.idle_after), Millis::min)
+        timers.into_iter().flatten().fold(self.last_active.saturating_add(self.idle_after(cx)), Millis::min)
     }
 
     pub fn on_timer(&mut self, cx: &mut Context) {
@@ -275,7 +275,7 @@ impl Space {
         if self.graph.retry_at.is_some_and(|at| at <= cx.now) {
             self.probe_stuck_nodes();
         }
-        if cx.now - self.last_active >= cx.config.idle_after {
+        if cx.now - self.last_active >= self.idle_after(cx) {
             self.last_active = cx.now;
             self.release_if_idle(cx);
         }
@@ -332,6 +332,11 @@ impl Space {
 
     /// The store refuses if anything has happened since `seen`, so an event that arrives meanwhile
     /// either keeps this lease or causes the next.
+    /// A lease that has had no job may have been granted for a query, which is still on its way.
+    fn idle_after(&self, cx: &Context) -> Millis {
+        cx.config.idle_after.max(if self.last_job.0 == 0 { IDLE_UNDER_PRESSURE } else { 0 })
+    }
+
     fn release_if_idle(&mut self, cx: &mut Context) {
         let no_work =
             self.jobs.is_empty() && self.queue.is_empty() && self.outbox.is_empty() && self.gate.is_empty();

@@ -43,7 +43,10 @@ pub fn run_confined(seed: u64) -> Result<Passed> {
         client.found().await;
 
         let (counts, numbered, is_over) = Default::default();
-        let space = Shared { world: &world, client, counts, numbered, is_over };
+        // Where a derived value is followed, the store takes no wave that has missed any deploy at all.
+        let source = SNOOP
+            .replace(r#""@snoop/direct":"#, [r#""open/none":"#, r#""@snoop/direct":"#][seed as usize % 2]);
+        let space = Shared { world: &world, source, client, counts, numbered, is_over };
         space.put("programs/vault", json!({ "source": VAULT })).await?;
         space.widen().await?;
         let mut injector = Injector::new(&world, machines);
@@ -56,6 +59,7 @@ pub fn run_confined(seed: u64) -> Result<Passed> {
 struct Shared<'a> {
     world: &'a World,
     client: Client,
+    source: String,
     counts: RefCell<BTreeMap<String, u64>>,
     numbered: Cell<u64>,
     is_over: Cell<bool>,
@@ -83,11 +87,14 @@ impl Shared<'_> {
     async fn widen(&self) -> Result<Value> {
         let (followed, narrowing) = match self.below(2) {
             0 => ("open/", json!({ "can": NARROW })),
-            _ => ("private/", json!({ "can": NARROW, "source": SNOOP })),
+            _ => ("private/", json!({ "can": NARROW, "source": self.source })),
         };
         self.put("docs/private/plan", json!("harmless")).await?;
-        self.put("programs/snoop", json!({ "can": WIDE, "source": SNOOP.replacen("open/", followed, 1) }))
-            .await?;
+        self.put(
+            "programs/snoop",
+            json!({ "can": WIDE, "source": self.source.replacen("open/", followed, 1) }),
+        )
+        .await?;
         Ok(narrowing)
     }
 
@@ -95,22 +102,21 @@ impl Shared<'_> {
         while !self.is_over.get() {
             let narrowing = self.widen().await?;
             sleep(Duration::from_millis(self.below(800))).await;
-            self.put("programs/snoop", narrowing).await?;
-            let (wall, _) = tokio::try_join!(
-                self.client.get(SPACE, "wall"),
-                self.put("docs/private/plan", json!("secret"))
-            )?;
+            let narrowed_at = self.put("programs/snoop", narrowing).await?["seq"].as_u64();
+            self.put("docs/private/plan", json!("secret")).await?;
+            let value = self.client.send_retrying(&Request::doc(Method::GET, SPACE, "@snoop/still")).await?;
+            ensure!(value.status == 422, "a value that was computed with lost rights is still {value}");
+            let count = self.request(Method::POST, "programs/snoop/queries/count", Value::Null);
+            let count: Value = self.client.call(&count).await?;
+            ensure!(count["result"] == 0, "an index still has what it may no longer read: {count}");
             sleep(Duration::from_millis(self.below(800))).await;
 
-            let value =
-                self.client.send_retrying(&Request::doc(Method::GET, SPACE, "@snoop/indirect")).await?;
-            ensure!(value.status == 422, "a value that was computed with lost rights is still {value}");
-            let later = self.client.get(SPACE, "wall").await?;
-            ensure!(wall == later, "without the right to, the program has changed {wall} to {later}");
+            let wall = self.client.read(SPACE, &["wall"]).await?.docs[0].version;
+            ensure!(Some(wall) < narrowed_at, "a write at {wall} used a right lost at {narrowed_at:?}");
             let own = Request::in_space(Method::GET, SPACE, "docs?prefix=mine/&limit=10000");
             self.judge(&own, &self.client.send_retrying(&own).await?.success()?)?;
             self.count("narrowings", true);
-            self.count("walls written", !wall.is_null());
+            self.count("walls written", wall > 0);
         }
         Ok(())
     }

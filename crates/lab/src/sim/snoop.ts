@@ -43,8 +43,10 @@ export default program({
   derive: {
     direct: (ctx) => peek(ctx, 0),
     indirect: (ctx) => peek(ctx, 3),
+    // Its input never changes, so only a deploy has it computed again.
+    still: (ctx) => ctx.get("private/nothing") ?? null,
   },
-  query: { peek: (ctx, way: number) => peek(ctx, way) },
+  query: { peek: (ctx, way: number) => peek(ctx, way), count: (ctx) => ctx.index("byValue").count() },
   indexes: { byValue: { prefix: FOLLOWED, version: 1, key: (value: string) => [value] } },
   onChange: {
     [FOLLOWED]: (ctx, { after }) => ctx.set(`mine/told/${after}`, 1),
