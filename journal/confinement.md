@@ -35,3 +35,17 @@ One function, `Can::check`, is the judge everywhere. The store calls it for what
 
 `lab/src/sim/confined.rs` widens and narrows a program under faults. A document says "secret" only between an acknowledged narrowing and the next widening, and the
 program tries nine ways to read it, in handlers and queries, and follows it by triggers.
+300 seeds pass, with 6,392 narrowings and 78,455 answers that name a missing right.
+
+Its first version caught only three of six planted faults: an unchecked listing, an unchecked write, and a run that outlives a deploy. Now it catches the others too:
+
+| Missed at first | Why |
+|---|---|
+| A change of `can` computes nothing again | Writing the secret made the value stale anyway. One value now has an input that never changes. |
+| An index keeps the rows of its former prefix | Those rows held no secret. Its count is now checked. |
+| The store takes a wave that has missed the narrowing | Another check hid it, as the program followed a derived value. In half of the seeds it now follows none. |
+
+## Cost
+
+A program without `can` pays a test of an `Option` for each call. The main job was not timed again. A query of 100,000 `ctx.get`, through the npm package, best of 15
+in a test build on a busy machine, took 83 ms without `can`, 86 ms with one right, and 172 ms with the last of 256, since rights are searched in order.
