@@ -735,7 +735,7 @@ paths:
     delete: { operationId: clearFaults, summary: End all injected faults, responses: *plain }
 
   /healthz:
-    get: { operationId: health, summary: Whether the process runs, security: [], responses: *plain }
+    get: { operationId: health, summary: "Whether the process runs, and its version", security: [], responses: *plain }
   /readyz:
     get: { operationId: readiness, summary: Whether the node should get requests, security: [], responses: *plain }
   /console:

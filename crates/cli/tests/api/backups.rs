@@ -346,7 +346,7 @@ fn a_backup_starts_again_however_many_stores_fail() {
     let (pin, range) = (Pin { node: NodeId(1), id: 1 }, HashRange { first: 0, last: 0 });
     let node = Server::answering(move |requests| {
         let (status, body) = match requests.len() - 1 {
-            0 => ("400 Bad", Ok(br#"{"error":{"code":"bad_request","message":"no cursor"}}"#.into())),
+            0 => ("200 OK", Ok(json!({ "version": env!("CARGO_PKG_VERSION") }).to_string().into())),
             odd if odd % 2 == 1 => ("200 OK", postcard::to_stdvec(&vec![Cursor { pin, range, after: None }])),
             2 => ("500 Bad", Ok(br#"{"error":{"code":"load_failed","message":"a bad block"}}"#.into())),
             3..20 => ("404 Not Found", Ok(br#"{"error":{"code":"not_found","message":"gone"}}"#.into())),
@@ -360,8 +360,8 @@ fn a_backup_starts_again_however_many_stores_fail() {
 #[test]
 fn a_backup_of_an_earlier_version_is_refused_and_leaves_its_place_empty() {
     let node = Server::answering(|requests| {
-        Some(match requests.last()?.contains("/renew") {
-            true => response("404 Not Found", r#"{"error":{"code":"not_found","message":"no such path"}}"#),
+        Some(match requests.last()?.contains("/healthz") {
+            true => response("200 OK", r#"{"status":"ok"}"#),
             false => response("200 OK", postcard::to_stdvec(&Vec::<Cursor>::new()).unwrap()),
         })
     });

@@ -194,7 +194,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Ok::<_, ApiError>(claims)
     };
     match route {
-        Route::Health => Ok(ok(&json!({ "status": "ok" }))),
+        Route::Health => Ok(ok(&json!({ "status": "ok", "version": env!("CARGO_PKG_VERSION") }))),
         Route::Readiness => status::readiness(gateway),
         Route::Console(name) => console::file(name),
         Route::Metrics => status::metrics(gateway, &*admit()?),

@@ -15,8 +15,8 @@ use tidewell_model::Json;
 use tidewell_model::backup::Piece;
 use tokio::runtime::Runtime;
 
-/// It rises with the format of the rows. Format 1 has those of stored formats 1 and 2.
-const FORMAT: u32 = 2;
+/// It rises with the format of the rows. Format 1 has those of stored formats 1 and 2, and format 2 those of 3.
+const FORMAT: u32 = 3;
 const MANIFEST: &str = "manifest.json";
 
 #[derive(Serialize, Deserialize)]

@@ -4,15 +4,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
 use tidewell_model::backup::{Cursor, RowPage};
 use tidewell_store::Kind;
+use ureq::http::Method;
 
 use super::archive::{Archive, Manifest};
 use super::{fetch, post};
-use crate::client::{Client, NoAnswer, is_refusal};
+use crate::client::{Client, NoAnswer, Request, is_refusal};
 use crate::commands::connection::Connection;
 use crate::output;
 
@@ -54,16 +55,16 @@ impl Backup {
     }
 }
 
-/// Renews nothing, which a node that has renewals refuses as malformed.
+/// The manifest names this command's format, which must be that of the cluster's rows.
 fn check_version(client: &Client) -> Result<()> {
-    match client.call(&post(RENEW, &())?) {
-        Err(error) if is_refusal(&error, "not_found") => bail!(
-            "the cluster runs a version before 0.3.0, which could not restore this command's backup; \
-             use the `tidewell` command of the cluster's own version"
-        ),
-        Err(error) if !is_refusal(&error, "bad_request") => Err(error),
-        _ => Ok(()),
-    }
+    const OWN: &str = env!("CARGO_PKG_VERSION");
+    let health: serde_json::Value = client.call(&Request::new(Method::GET, "/healthz"))?.parse()?;
+    let version = health["version"].as_str().unwrap_or("a version before 0.4.0");
+    ensure!(
+        version == OWN,
+        "the cluster runs {version}, and this command is {OWN}; use the `tidewell` command of the cluster's own version"
+    );
+    Ok(())
 }
 
 fn take(client: &Client, archive: &Archive, renew_every: Duration) -> Result<Manifest> {
