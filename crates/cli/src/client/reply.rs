@@ -67,8 +67,10 @@ impl Display for Refusal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} ({})", self.message, self.code)?;
         match (self.code.as_str(), &self.stack) {
-            ("unauthorized" | "forbidden", _) => f.write_str("; `tidewell token` signs tokens"),
             (_, Some(stack)) => write!(f, "\n{}", stack.trim_end()),
+            // No token gives a program a right.
+            ("forbidden", _) if self.message.starts_with("the program ") => Ok(()),
+            ("unauthorized" | "forbidden", _) => f.write_str("; `tidewell token` signs tokens"),
             _ => Ok(()),
         }
     }

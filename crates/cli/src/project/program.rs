@@ -43,10 +43,10 @@ pub struct Deployed {
 impl Program {
     /// All that is asked for, whatever the space has.
     pub fn body(&self, source: &str) -> Json {
-        self.body_without(Own::default(), source)
+        self.body_without(&Own::default(), source)
     }
 
-    fn body_without(&self, own: Own, source: &str) -> Json {
+    fn body_without(&self, own: &Own, source: &str) -> Json {
         #[derive(Serialize)]
         #[serde(rename_all = "camelCase")]
         struct Body<'a> {
@@ -64,7 +64,7 @@ impl Program {
             source,
             config: self.config.as_ref().filter(|_| !own.config),
             accept_from: self.accept_from.as_deref().filter(|_| !own.accept_from),
-            annotation: self.project_settings().map(Settings::annotation),
+            annotation: self.project_settings().map(|settings| settings.annotation(&own.annotation)),
             bounds: Bounds {
                 can: self.bounds.can.clone().filter(|_| !own.can),
                 limits: self.bounds.limits.filter(|_| !own.limits),
@@ -82,10 +82,11 @@ impl Program {
         let defaults = self.project_settings().filter(|_| self.origin == Origin::Project);
         loop {
             let own = defaults.map(|settings| Own::find(client, &path, settings)).transpose()?;
-            let request =
-                Request::new(Method::PUT, &path).key(fresh_key()).if_match(own.map(|own| own.version));
+            let request = Request::new(Method::PUT, &path)
+                .key(fresh_key())
+                .if_match(own.as_ref().map(|own| own.version));
             let own = own.unwrap_or_default();
-            match client.call(&request.body(self.body_without(own, source).into_bytes())) {
+            match client.call(&request.body(self.body_without(&own, source).into_bytes())) {
                 // Someone has changed it since it was read.
                 Err(error) if is_refusal(&error, "version_mismatch") => {}
                 reply => return Ok(Deployed { own, ..reply?.parse()? }),

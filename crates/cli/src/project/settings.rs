@@ -40,8 +40,18 @@ impl Bounds {
 pub struct Settings<'a>(pub &'a Json, pub &'a [String], pub &'a Bounds);
 
 impl Settings<'_> {
-    pub fn annotation(self) -> String {
-        self.hashes()[..if self.2.is_empty() { 2 } else { 4 }].join(" ")
+    /// A bound that the project leaves out stays, and so does its hash in the `last` annotation.
+    pub fn annotation(self, last: &str) -> String {
+        let [config, senders, can, limits] = self.hashes();
+        match last.split(' ').collect::<Vec<_>>()[..] {
+            [_, _, last_can, last_limits] => {
+                let can = if self.2.can.is_some() { &can } else { last_can };
+                let limits = if self.2.limits.is_some() { &limits } else { last_limits };
+                format!("{config} {senders} {can:.16} {limits:.16}")
+            }
+            _ if self.2.is_empty() => format!("{config} {senders}"),
+            _ => format!("{config} {senders} {can} {limits}"),
+        }
     }
 
     fn hashes(self) -> [String; 4] {
@@ -51,9 +61,10 @@ impl Settings<'_> {
 }
 
 /// What a space has changed in a program, as of one version.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct Own {
     pub version: Seq,
+    pub annotation: String,
     pub config: bool,
     pub accept_from: bool,
     pub can: bool,
@@ -79,12 +90,12 @@ impl Own {
         let bounds = Bounds { can: can.map(Some), limits };
         let now = Settings(&Json::from_compact(config.get().to_owned()), &accept_from, &bounds).hashes();
         let last = annotation
-            .unwrap_or_else(|| Settings(&Json::from_compact("{}"), &[], &Bounds::default()).annotation());
+            .unwrap_or_else(|| Settings(&Json::from_compact("{}"), &[], &Bounds::default()).annotation(""));
         let wanted = project.hashes();
         let is_own = |at: usize| now[at] != wanted[at] && last.split(' ').nth(at) != Some(&now[at]);
         let version = reply.version.context("the program came without its ETag")?;
         // The lack of a bound is never kept against a project that sets one.
         let (can, limits) = (bounds.can.is_some() && is_own(2), limits.is_some() && is_own(3));
-        Ok(Self { version, config: is_own(0), accept_from: is_own(1), can, limits })
+        Ok(Self { version, config: is_own(0), accept_from: is_own(1), can, limits, annotation: last })
     }
 }

@@ -9,6 +9,7 @@ mod cluster_up;
 mod command_links;
 mod commands;
 mod confinement;
+mod confinement_edges;
 mod connections;
 mod copies;
 mod deletion;

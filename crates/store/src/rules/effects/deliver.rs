@@ -18,7 +18,8 @@ use crate::format::rows::{Installed, MARKS, OLD_MARKS};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
-const UNTOLD: &str = "the event failed; a confined program is not told why, but the list of failures is";
+const UNTOLD: &str =
+    "the event failed; a confined or removed program is not told why, but the list of failures is";
 
 impl Edit<'_> {
     pub fn deliver(&mut self, source: &Name, mut after: Place, rows: Vec<OutboxRow>) -> Result<Mark> {
@@ -119,14 +120,15 @@ impl Edit<'_> {
     }
 
     /// A result and a rejection are what a handler chose to answer. Any other error may quote whatever it read.
+    /// A program that is gone may have been confined, and a retry gives its reply to the next of that name.
     fn as_shown_to(&mut self, program: &Name, outcome: Outcome) -> Result<Outcome> {
         let code = match &outcome {
             Err(error) if error.code != EventErrorCode::Rejected => error.code,
             _ => return Ok(outcome),
         };
-        let is_confined =
-            absent_if_malformed(self.program(program))?.is_some_and(|row| row.program.bounds.can.is_some());
-        Ok(if is_confined { Err(Box::new(EventError::new(code, UNTOLD))) } else { outcome })
+        let is_free =
+            absent_if_malformed(self.program(program))?.is_some_and(|row| row.program.bounds.can.is_none());
+        Ok(if is_free { outcome } else { Err(Box::new(EventError::new(code, UNTOLD))) })
     }
 
     fn reason_to_refuse(&mut self, source: &Name, sender: &Name, letter: &Letter) -> Result<Option<String>> {

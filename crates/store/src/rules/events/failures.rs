@@ -3,6 +3,7 @@
 //! A sender gets one reply, and acts on it. So whatever failed with a `reply_to` can only be dismissed.
 
 use serde::Serialize;
+use tidewell_model::bounds::Access;
 use tidewell_model::event::{Event, EventId, EventStatus, Failure, Outcome, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, Parcel, Place};
@@ -12,7 +13,7 @@ use super::outcomes::{is_foreign, user_of};
 use crate::format::rows::{
     Again, FAILURE_NUMBERS, FAILURES, FailureRow, OUTBOX_ENDS, PendingRequest, RECEIPTS, Receipt,
 };
-use crate::problem::{Problem, Result};
+use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
 /// Stands for the program of effects that a rollback has lost.
@@ -199,6 +200,7 @@ impl Edit<'_> {
             }
             Again::Letter { sender, target, stream } => {
                 let letter = Letter { program, stream, payload, reply_to: None };
+                self.check_may_send_again(&sender, Access::Send(&target, &letter))?;
                 let EventId::Effect { place: first, .. } = id else { return Err(FAILURES.malformed()) };
                 let sent =
                     self.send(&target, Hops::NONE, Parcel::Retry { first, sender, attempt, letter })?;
@@ -216,6 +218,12 @@ impl Edit<'_> {
             }
         };
         Ok(EventStatus { id, seq, finished: None })
+    }
+
+    fn check_may_send_again(&mut self, sender: &Name, send: Access<'_>) -> Result<()> {
+        let can = absent_if_malformed(self.program(sender))?.and_then(|row| row.program.bounds.can.clone());
+        can.map_or(Ok(()), |can| can.check(self.space(), sender, send))
+            .map_err(|lack| Problem::refused(ErrorCode::Forbidden, EventError::from(lack).message))
     }
 
     /// Gives a request an outcome that is no failure, if it is a retry. No other's id has been given out as an event's.
