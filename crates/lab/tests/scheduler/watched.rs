@@ -130,3 +130,35 @@ fn slow_watched_queries_get_through_writes_that_never_pause_and_hold_up_few_of_t
         world.finish();
     }
 }
+
+/// The query is so slow that it is favoured. The write comes just before its answer would, while that rides with a wave.
+#[test]
+fn a_favoured_watchers_answer_holds_the_write_that_overtook_its_wave() {
+    let time_to_an_update = |writes_at| {
+        let mut world = World::new(Setup { steps_per_ms: 1, max_delay: 10, ..Setup::default() });
+        world.deploy_indexed("p", INDEX, Vec::new());
+        world.settle();
+        world.evict();
+        let query = [vec![get("input"), Op::Spin(300)], ask("[]", Ask::Totals)].concat();
+        let mut watchers = watch(&mut world, vec![query]);
+        world.fault("@#p/#by/d", LoadFault::Flaky(3_000));
+        world.put("input", 1);
+        let mut time = 0;
+        while watchers.updates().eq([1]) {
+            assert!(time < 8_000, "no update");
+            if time % 8 == 0 {
+                world.post("p", increment("other"));
+            }
+            if writes_at == Some(time) {
+                world.put("docs/new", 100);
+            }
+            watchers.run_for(&mut world, 1);
+            time += 1;
+        }
+        watchers.run_until_current(&mut world);
+        world.finish();
+        time
+    };
+    let undisturbed = time_to_an_update(None);
+    (undisturbed - 50..undisturbed).for_each(|time| _ = time_to_an_update(Some(time)));
+}

@@ -93,9 +93,10 @@ impl Space {
         kept.entries.insert(id, Box::new(Entry { call, attempt, until }));
     }
 
-    /// For a new job.
+    /// For a new job. A result may be in doubt, which a favoured call that starts again would not notice.
     pub(super) fn take_over_result(&mut self, id: JobId) {
-        let Some(call) = Call::of(&self.jobs[&id]) else { return };
+        let job = &self.jobs[&id];
+        let Some(call) = job.rerun_due().and_then(|_| Call::of(job)) else { return };
         let Some(&former) = self.queries.kept.by_call.get(&call).and_then(BTreeSet::first) else { return };
         let attempt = self.queries.kept.remove(former).expect("it is listed by its call");
         mark!("a watcher's call takes over the result of its last");
