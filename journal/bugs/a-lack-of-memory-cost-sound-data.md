@@ -18,6 +18,6 @@
 | Stop the store | A shortage that is common to all would stop them all. |
 | Wait | Chosen. The cluster already bears with a disk that stalls. |
 
-**Limit.** A disk's own error in the newest file, at a start, still cuts the log there, even if it would have passed. With other copies that costs nothing.
+**Limit.** This left [a disk's own errors](a-failed-read-cut-the-log.md), which still cut the log.
 
 **Tests.** The four with `memory` in their names in `disk_faults/reads.rs` fail without the fix.

@@ -55,6 +55,15 @@ struct Files {
 
 impl DiskLog {
     pub(super) fn open(folder: &Arc<DataFolder>) -> Result<DiskLog, OpenError> {
+        let system = PatientFiles::default();
+        let log = Self::replay(folder, &system).map_err(|error| {
+            system.failed_read().map_or(error, |cause| OpenError::Corrupt(format!("log: {cause}")))
+        })?;
+        system.note_started();
+        Ok(log)
+    }
+
+    fn replay(folder: &Arc<DataFolder>, system: &PatientFiles) -> Result<DiskLog, OpenError> {
         let path = folder.log_path();
         let config = Config {
             dir: path.to_str().ok_or_else(|| io::Error::other("its path is not UTF-8"))?.to_owned(),
@@ -67,7 +76,7 @@ impl DiskLog {
             ..Config::default()
         };
         let engine = panics::catch_from_any_thread(|| {
-            raft_engine::Engine::open_with_file_system(config, Arc::new(PatientFiles))
+            raft_engine::Engine::open_with_file_system(config, Arc::new(system.clone()))
         });
         let engine = engine.map_err(open_panic)?.map_err(open_error)?;
         let files = Files {
@@ -215,12 +224,17 @@ impl Files {
         let mut record = raft_engine::LogBatch::default();
         for group in self.engine.raft_groups() {
             let Some(last) = self.engine.last_index(group) else { continue };
-            let is_there = |at: &Position| {
-                let entry = self.engine.get_entry::<Entries>(group, at.index);
-                entry.is_ok_and(|entry| entry.is_some_and(|entry| entry.term == at.term))
+            let is_there = |at: &Position| match self.engine.get_entry::<Entries>(group, at.index) {
+                // A read that has failed says nothing of what is there.
+                Err(error @ Error::Io(_)) => Err(error),
+                entry => Ok(entry.is_ok_and(|entry| entry.is_some_and(|entry| entry.term == at.term))),
             };
             let outline = self.outline(group);
-            if outline.last != last || !outline.replacements.iter().all(is_there) {
+            let mut fits = outline.last == last;
+            for at in &outline.replacements {
+                fits = fits && is_there(at)?;
+            }
+            if !fits {
                 record.add_command(group, Command::Compact { index: last + 1 });
             }
         }

@@ -14,7 +14,8 @@ const BAD_SECTOR_AT: i64 = 1 << 20;
 #[derive(Default)]
 struct Faults {
     read_errno: Option<c_int>,
-    reads_without_memory: usize,
+    /// One for each of the next reads at `BAD_SECTOR_AT`.
+    passing_errnos: Vec<c_int>,
     fails_next_sync: bool,
     /// What the disk has, while the real file plays the page cache.
     on_disk: Option<Vec<u8>>,
@@ -33,7 +34,12 @@ pub fn set_bad_sector(file: &Path, errno: Option<c_int>) {
 
 /// The next reads of that sector find no memory. Returns how many of the earlier ones were left.
 pub fn starve_reads(file: &Path, count: usize) -> usize {
-    with(file, |faults| std::mem::replace(&mut faults.reads_without_memory, count))
+    fail_reads(file, libc::ENOMEM, count)
+}
+
+/// The same with any error.
+pub fn fail_reads(file: &Path, errno: c_int, count: usize) -> usize {
+    with(file, |faults| std::mem::replace(&mut faults.passing_errnos, vec![errno; count]).len())
 }
 
 /// As on Linux, what is written until then stays readable from the cache, and later syncs succeed without writing it.
@@ -88,11 +94,7 @@ extern "C" fn posix_fadvise(fd: c_int, offset: i64, length: i64, advice: c_int) 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pread(fd: c_int, buffer: *mut c_void, bytes: usize, at: i64) -> isize {
     let meets_it = (at..at + bytes as i64).contains(&BAD_SECTOR_AT);
-    let errno = |faults: &mut Faults| {
-        let Some(left) = faults.reads_without_memory.checked_sub(1) else { return faults.read_errno };
-        faults.reads_without_memory = left;
-        Some(libc::ENOMEM)
-    };
+    let errno = |faults: &mut Faults| faults.passing_errnos.pop().or(faults.read_errno);
     match meets_it.then(|| with(&path_of(fd), errno)).flatten() {
         Some(errno) => fail(errno) as isize,
         // SAFETY: The caller vouches for its buffer.

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use tidewell_model::NodeId;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, Scan, Table, View};
-use tidewell_replica::disk::{Copies, Disk, ScrubCounts, Scrubber};
+use tidewell_replica::disk::{Copies, DataFolder, Disk, OpenError, ScrubCounts, Scrubber};
 use tidewell_replica::{Engine, Entry, GroupStatus, Log, LogBatch, LogWrite, Others, Role};
 
 use crate::{file_in, kernel, open, write_rows};
@@ -128,6 +128,57 @@ fn a_start_that_lacks_memory_cuts_nothing_off_the_log() {
     kernel::starve_reads(&file, 1);
     assert_eq!(open(folder.path()).log.groups().unwrap()[0].last_index, Some(200));
     assert_eq!(kernel::starve_reads(&file, 0), 0);
+}
+
+#[test]
+fn a_passing_error_of_the_disk_costs_the_log_nothing() {
+    let (folder, disk, file) = logged();
+    drop(disk);
+    for errno in OF_THE_DISK {
+        kernel::fail_reads(&file, errno, 2);
+        let log = open(folder.path()).log;
+        assert_eq!(log.groups().unwrap()[0].last_index, Some(200), "error {errno}");
+        assert_eq!(kernel::fail_reads(&file, errno, 1), 0);
+        assert_eq!(log.entries(1, 1, 201, usize::MAX).unwrap().len(), 200);
+        assert_eq!(kernel::fail_reads(&file, errno, 0), 0);
+    }
+}
+
+#[test]
+fn a_log_that_a_start_cannot_read_is_corrupt_and_keeps_its_bytes() {
+    let (folder, disk, file) = logged();
+    drop(disk);
+    let bytes = fs::read(&file).unwrap();
+    kernel::set_bad_sector(&file, Some(libc::EIO));
+    let locked = Arc::new(DataFolder::lock(folder.path(), "store").unwrap());
+
+    // As a store with an only copy starts.
+    let error = Disk::open(&locked, 64 << 20).err().expect("it must not open");
+    let name = file.file_name().unwrap().to_str().unwrap();
+    assert!(matches!(&error, OpenError::Corrupt(cause) if cause.contains(name)), "{error}");
+    assert!(fs::read(&file).unwrap() == bytes);
+
+    // As any other does.
+    assert!(Disk::open_or_reset(&locked, 64 << 20).unwrap().log.groups().unwrap().is_empty());
+    assert!(fs::read(folder.path().join("corrupt-1/log").join(name)).unwrap() == bytes);
+}
+
+/// After the replay, a start reads the entries that have replaced others.
+#[test]
+fn a_bad_sector_that_the_replay_skips_costs_no_entries() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = open(folder.path()).log;
+    for (index, term, bytes) in [(1, 1, 1), (2, 1, 1), (2, 2, 2 << 20), (3, 2, 1)] {
+        let entries = vec![Entry { index, term, data: vec![7; bytes].into() }];
+        let writes = vec![(1, LogWrite::State("vote".into())), (1, LogWrite::Append(entries))];
+        log.write(&[LogBatch { token: index, writes }]).unwrap();
+    }
+    let (locked, file) = (log.folder(), file_in(folder.path().join("log"), ".raftlog"));
+    drop(log);
+    kernel::set_bad_sector(&file, Some(libc::EIO));
+    assert!(matches!(Disk::open(&locked, 64 << 20), Err(OpenError::Corrupt(_))));
+    kernel::set_bad_sector(&file, None);
+    assert_eq!(Disk::open(&locked, 64 << 20).unwrap().log.groups().unwrap()[0].last_index, Some(3));
 }
 
 #[test]

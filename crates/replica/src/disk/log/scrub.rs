@@ -140,7 +140,7 @@ fn read_records(path: &Path, fence: Option<ShardId>, may_end_in_zeros: bool) -> 
         result => result.map_err(Unread::Hindered)?,
     }
     let read = || {
-        for item in Engine::dump_with_file_system(path, PatientFiles.into())? {
+        for item in Engine::dump_with_file_system(path, PatientFiles::default().into())? {
             if Some(item?.raft_group_id) == fence {
                 break;
             }
