@@ -161,6 +161,24 @@ mod tests {
         }
     }
 
+    /// The other copies have that many rows if an earlier release took them, or if their disks are larger.
+    #[test]
+    fn known_issue_an_emptied_store_is_not_refilled_with_rows_that_take_over_half_its_disk() {
+        let mut store = Store::open(tempfile::tempdir().unwrap());
+        let mut fetched = 0;
+        while fetched < DISK_BYTES * 3 / 4 {
+            if store.room_to_fetch() == 0 {
+                store.flush();
+                if store.room_to_fetch() == 0 {
+                    break;
+                }
+            }
+            store.put(rand::random());
+            fetched += ROW_BYTES as u64;
+        }
+        assert!((DISK_BYTES / 3..DISK_BYTES * 3 / 5).contains(&fetched), "{fetched}");
+    }
+
     #[test]
     fn rows_that_were_written_over_claim_room_only_until_a_flush() {
         let mut store = Store::open(tempfile::tempdir().unwrap());
