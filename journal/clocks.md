@@ -78,3 +78,25 @@ Each part was switched off in turn, under the 36 seeds of the simulator's missed
 - The simulator's checker compared stamps, and two of 300 seeds with jumping clocks failed where a stamp came from a wrong clock. In one the timers had fired on time, and the stamp was 485 ms ahead.
   It now allows for true time, and for a cancel as late as clocks were apart. With right clocks it allows none. `sim/timing.rs` judges by the true time.
 - Relaying was too slow when all nodes start over together, so a node that lacks answers asks more often for its first second.
+
+## What the poll cost
+
+0.2.0 (`cd28f54`) and 0.3.0 (`71b0ef6`, with all its other fixes) ran in turn, three times each, with three stores and two executors on 32 shared AMD EPYC vCPUs.
+
+| Offered | Figure | 0.2.0 | 0.3.0 |
+|---|---|---|---|
+| 10,000/s | Post to commit, p50 in ms | 3.9, 3.9, 4.0 | 6.9, 6.2, 6.6 |
+| | Its p99 | 10.9, 7.5, 7.8 | 16.3, 14.1, 14.6 |
+| | Post to effect, p99 | 22.2, 16.8, 17.7 | 35.3, 30.4, 31.5 |
+| | Server µs an event | 976, 969, 972 | 917, 894, 907 |
+| 60,000/s, which is outside the limits | Completed a second | 56,542, 55,554, 56,625 | 50,160, 54,382, 55,599 |
+| | Post to commit, p50 | 51, 34, 46 | 1,310, 523, 46 |
+| | Share of posts missed | 12, 10, 8% | 15, 12, 12% |
+
+```sh
+tidewell-lab bench tidewell --scale 0.1 --doc-scale 0.05 --rate 500,10000,60000 --duration 10s --warm-up 3s --seed 1
+```
+
+Removing the poll was expected to save about 12% of an event's CPU, from an ablation. It did not: beside 0.3.0, `5413043` has about half the p99 at 25,000/s,
+but the same CPU there and the same rate at saturation ([the runs](../docs/performance.md#beside-030)). That commit has many other changes, and the echo is a
+new message for each tick. Which of them takes the saving back has not been measured.
