@@ -291,7 +291,12 @@ async fn pings_and_pongs_do_not_use_up_the_memory_for_bodies() {
         send_frame(&mut client, LAST | PONG, &[0; 125]).await;
     }
     send_frame(&mut client, LAST | TEXT, br#"{"id":1,"method":"GET","path":"/healthz"}"#).await;
-    assert_eq!(short_frame(&mut client).await, br#"{"id":1,"status":200,"body":{"status":"ok"}}"#);
+    let healthy = concat!(
+        r#"{"id":1,"status":200,"body":{"status":"ok","version":""#,
+        env!("CARGO_PKG_VERSION"),
+        r#""}}"#
+    );
+    assert_eq!(short_frame(&mut client).await, healthy.as_bytes());
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]

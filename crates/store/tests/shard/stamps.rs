@@ -200,3 +200,19 @@ fn known_issue_a_late_cancel_counts_if_the_clocks_that_checked_its_time_all_miss
     crate::timers::finish_marker(world);
     assert!(sent(world) == ["1"], "known issue: a late cancel counts");
 }
+
+/// As with one slow clock and one dead store of three. The wave could wait for as long as the doubt lasts, but the
+/// space would then stand still.
+#[test]
+#[should_panic(expected = "known issue: a late cancel counts")]
+fn known_issue_a_late_cancel_counts_in_a_doubt_that_lasts() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.emit("a", vec![send_later("1", HOUR / 2, Some("k"))]);
+    world.now.doubt = Doubt { later: HOUR, ..Doubt::NONE };
+    world.emit("a", vec![cancel()]);
+    (world.now.wall, world.now.doubt) = (world.now.wall + HOUR, Doubt::NONE);
+    world.jump(HOUR);
+    world.pass(100);
+    assert!(sent(world) == ["1"], "known issue: a late cancel counts");
+}
