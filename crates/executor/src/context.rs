@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewell_model::caller::{Call, Caller};
 use tidewell_model::message::CallId;
-use tidewell_model::outbox::Place;
+use tidewell_model::outbox::RowPlace;
 use tidewell_model::program::Code;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::run::Runner;
@@ -45,7 +45,7 @@ pub enum Purpose {
     },
     Resume {
         target: Name,
-        head: Place,
+        head: RowPlace,
     },
     Trim,
     Report,

@@ -1,4 +1,4 @@
-//! One thread's spaces: hands them their messages, timers and turns, and holds them to one budget.
+//! One thread's spaces: hands them their messages, timers and stints, and holds them to one budget.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +11,7 @@ use tidewell_model::{BootId, Epoch, HashMap, Message, Millis, Name, NodeId, Now,
 
 use crate::context::{Context, SpaceId};
 use crate::engine::Engine;
-use crate::line::{Appetite, Line};
+use crate::rota::{Appetite, Rota};
 use crate::space::{Ending, Levels, Query, Space, Start, Watch};
 use crate::{Config, Stats};
 
@@ -27,7 +27,7 @@ struct Slot {
     /// Its part of the stats, as last counted.
     levels: Levels,
     timer: Option<Millis>,
-    in_line: bool,
+    in_rota: bool,
     appetite: Appetite,
     to_flush: bool,
     /// A lease from another leadership, which it takes up if its own has ended.
@@ -43,8 +43,8 @@ pub struct Executor<R: Runner> {
     /// The keys of `slots`, in the order in which eviction goes round.
     round: BTreeSet<SpaceId>,
     next_id: SpaceId,
-    /// Spaces that may have work, in the order of their turns.
-    line: Line,
+    /// Spaces that may have work, in the order of their stints.
+    rota: Rota,
     to_flush: Vec<SpaceId>,
     timers: BTreeSet<(Millis, SpaceId)>,
     /// The space that eviction has got to.
@@ -68,7 +68,7 @@ impl<R: Runner> Executor<R> {
             slots: HashMap::default(),
             round: BTreeSet::new(),
             next_id: 0,
-            line: Line::default(),
+            rota: Rota::default(),
             to_flush: Vec::new(),
             timers: BTreeSet::new(),
             hand: 0,
@@ -152,19 +152,19 @@ impl<R: Runner> Executor<R> {
         self.short_evictions = 0;
     }
 
-    /// Does a bounded amount of work for the space whose turn it is. False if there was nothing to do.
+    /// Does a bounded amount of work for the space that is next in the rota. False if there was nothing to do.
     pub fn work(&mut self, now: Now) -> bool {
         (self.cx.now, self.cx.wall) = (now.mono, now.wall);
-        let Some(turn) = self.line.next() else { return self.cx.litter.pop().is_some() };
-        let id = turn.space;
+        let Some(stint) = self.rota.next() else { return self.cx.litter.pop().is_some() };
+        let id = stint.space;
         if let Some(slot) = self.slots.get_mut(&id) {
             let before = self.engine.runner.time_spent();
-            slot.in_line = slot.space.work(&mut self.cx, &mut self.engine);
+            slot.in_rota = slot.space.work(&mut self.cx, &mut self.engine);
             let runs_took = self.engine.runner.time_spent() - before;
             slot.appetite.record(runs_took);
-            self.line.charge(&turn, runs_took);
-            if slot.in_line {
-                self.line.again(turn, slot.space.standing(slot.appetite));
+            self.rota.charge(&stint, runs_took);
+            if slot.in_rota {
+                self.rota.again(stint, slot.space.standing(slot.appetite));
             }
             self.account(id);
         }
@@ -240,7 +240,7 @@ impl<R: Runner> Executor<R> {
             space,
             levels: Levels::default(),
             timer: None,
-            in_line: false,
+            in_rota: false,
             appetite: Appetite::default(),
             to_flush: false,
             successor: None,
@@ -271,13 +271,13 @@ impl<R: Runner> Executor<R> {
         }
     }
 
-    /// Tells a space something, and gives it a turn.
+    /// Tells a space something, and gives it a stint.
     fn wake(&mut self, id: SpaceId, tell: impl FnOnce(&mut Space, &mut Context)) {
         let Some(slot) = self.slots.get_mut(&id) else { return };
         prefetch(&**slot);
         tell(&mut slot.space, &mut self.cx);
-        if !std::mem::replace(&mut slot.in_line, true) {
-            self.line.join(id, slot.space.standing(slot.appetite));
+        if !std::mem::replace(&mut slot.in_rota, true) {
+            self.rota.join(id, slot.space.standing(slot.appetite));
         }
         self.account(id);
     }
@@ -348,8 +348,8 @@ impl<R: Runner> Executor<R> {
             let slot = self.slots.get_mut(&id).expect("the round holds open spaces");
             let finished = slot.space.evict(&mut self.cx, wanted, &mut visits);
             self.hand = id + u64::from(finished);
-            if slot.space.can_work(&self.cx) && !std::mem::replace(&mut slot.in_line, true) {
-                self.line.join(id, slot.space.standing(slot.appetite));
+            if slot.space.can_work(&self.cx) && !std::mem::replace(&mut slot.in_rota, true) {
+                self.rota.join(id, slot.space.standing(slot.appetite));
                 // The thread may be about to sleep, until its next tick.
                 self.short_evictions = self.short_evictions.max(1);
             }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewell_model::load::Page;
-use tidewell_model::outbox::{Mark, OutboxRow, OutboxSpan, Place};
+use tidewell_model::outbox::{Mark, OutboxRow, OutboxSpan, RowPlace};
 use tidewell_model::{HashMap, Millis, Name, Seq, mark};
 
 use crate::backoff::backoff;
@@ -36,7 +36,7 @@ struct Target {
     /// The first of those rows. The rest are in the store.
     rows: VecDeque<OutboxRow>,
     /// The store has said that the first of them is to follow this mark.
-    resumes_after: Option<Place>,
+    resumes_after: Option<RowPlace>,
     bytes: usize,
     failures: u32,
 }
@@ -53,12 +53,12 @@ impl Target {
     }
 
     /// Where the target's mark should be, if there is a row to send.
-    fn expected_head(&self) -> Option<Place> {
+    fn expected_head(&self) -> Option<RowPlace> {
         self.rows.front().map(|row| self.resumes_after.unwrap_or(row.follows()))
     }
 
     /// Drops the rows that a mark covers, and gives the last of them.
-    fn pass(&mut self, mark: &Mark) -> Option<Place> {
+    fn pass(&mut self, mark: &Mark) -> Option<RowPlace> {
         let last = self.rows.iter().rposition(|row| mark.covers(row.place))?;
         let place = self.rows[last].place;
         self.bytes -= self.rows.drain(..=last).map(|row| row.size()).sum::<usize>();
@@ -74,7 +74,7 @@ impl Target {
 }
 
 pub enum Errand {
-    Deliver { target: Name, after: Place, rows: Vec<OutboxRow> },
+    Deliver { target: Name, after: RowPlace, rows: Vec<OutboxRow> },
     Load(Want),
 }
 
@@ -89,7 +89,7 @@ pub struct Outbox {
     row_bytes: usize,
     /// The feed may have skipped rows up to this seq.
     gap_through: Seq,
-    marks: BTreeMap<Name, Place>,
+    marks: BTreeMap<Name, RowPlace>,
     rows_to_trim: u64,
     trim_at: Option<Millis>,
     trimming: bool,
@@ -212,7 +212,7 @@ impl Outbox {
     }
 
     /// The first row above `delivered` is to follow `head`.
-    pub fn on_resumed(&mut self, name: Name, head: Place, delivered: u64) {
+    pub fn on_resumed(&mut self, name: Name, head: RowPlace, delivered: u64) {
         self.edit(&name, |target| {
             target.drop_rows();
             (target.delivered, target.resumes_after) = (delivered, Some(head));
@@ -246,7 +246,7 @@ impl Outbox {
     }
 
     /// The marks to trim to, if it is time.
-    pub fn start_trim(&mut self, now: Millis) -> Option<Vec<(Name, Place)>> {
+    pub fn start_trim(&mut self, now: Millis) -> Option<Vec<(Name, RowPlace)>> {
         if self.trimming || self.trim_at.is_none_or(|at| now < at) {
             return None;
         }
@@ -299,7 +299,7 @@ mod tests {
     fn row(number: u64) -> OutboxRow {
         let reply_to = ReplyTo { stream: name(), context: None };
         let parcel = Parcel::Reply { answers: 1, program: name(), reply_to, outcome: Ok(Json::NULL) };
-        let place = Place { number, ..Place::default() };
+        let place = RowPlace { number, ..RowPlace::default() };
         OutboxRow { place, previous: place.leadership, hops: Default::default(), parcel }
     }
 

@@ -40,7 +40,7 @@ struct Moment {
 }
 
 #[derive(Default)]
-struct Line {
+struct ProgramLine {
     waiting: VecDeque<Queued>,
     bytes: usize,
     /// The job of the event that has left the line and not yet finished.
@@ -76,7 +76,7 @@ pub enum Next {
 
 #[derive(Default)]
 pub struct Queue {
-    lines: HashMap<Name, Line>,
+    lines: HashMap<Name, ProgramLine>,
     turns: VecDeque<Name>,
     /// Programs whose next events must wait.
     held: BTreeSet<Name>,
@@ -101,7 +101,7 @@ impl Queue {
     }
 
     pub fn table_bytes(&self) -> usize {
-        self.turns.capacity().max(self.lines.len()) * size_of::<(Name, Name, Line)>()
+        self.turns.capacity().max(self.lines.len()) * size_of::<(Name, Name, ProgramLine)>()
     }
 
     pub fn shrink(&mut self) {
@@ -230,7 +230,7 @@ impl Queue {
 
     /// The seqs of the program's newest events, in rising order.
     pub fn last_seqs(&self, program: &Name, limit: usize) -> Vec<Seq> {
-        let Some(Line { waiting, .. }) = self.lines.get(program) else { return Vec::new() };
+        let Some(ProgramLine { waiting, .. }) = self.lines.get(program) else { return Vec::new() };
         waiting.range(waiting.len().saturating_sub(limit)..).map(|queued| queued.seq).collect()
     }
 
@@ -263,7 +263,7 @@ impl Queue {
 
     /// Whether most of the wait of a line's present event was for loads, its own or those of the events before it.
     pub fn was_parked(&self, program: &Name, now: Millis) -> bool {
-        let Line { parked_for, arrived, .. } = &self.lines[program];
+        let ProgramLine { parked_for, arrived, .. } = &self.lines[program];
         2 * (parked_for - arrived.parked_for) > now - arrived.at
     }
 
@@ -296,7 +296,7 @@ impl Queue {
     }
 }
 
-impl Line {
+impl ProgramLine {
     fn moment(&self, at: Millis) -> Moment {
         Moment { at, parked_for: self.parked_for }
     }

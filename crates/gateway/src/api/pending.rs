@@ -13,9 +13,9 @@ use crate::calls::wrong_response;
 use crate::http::{bad_request, decode, page_limit, parse_param, query_params};
 
 /// `DUE-NUMBER`: a timer's id, and the cursor of both lists.
-struct Place(UnixMs, u64);
+struct DueCursor(UnixMs, u64);
 
-impl FromStr for Place {
+impl FromStr for DueCursor {
     type Err = std::num::ParseIntError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
@@ -64,8 +64,8 @@ fn show(pending: &Pending) -> Shown<'_> {
 async fn list(scope: &Scope<'_>, kind: PendingKind, field: &str) -> Answer {
     scope.claims.require_any(Right::Operate)?;
     let [after, limit] = query_params(scope.query, ["after", "limit"])?;
-    let after =
-        parse_param("after", after, "the `next` of an earlier page")?.map(|Place(due, number)| (due, number));
+    let after = parse_param("after", after, "the `next` of an earlier page")?
+        .map(|DueCursor(due, number)| (due, number));
     let Response::Pending(page) =
         scope.ask(Request::Pending { kind, after, limit: page_limit(limit)? }).await?
     else {
@@ -84,7 +84,7 @@ pub async fn requests(scope: &Scope<'_>) -> Answer {
 
 pub async fn cancel_timer(scope: &Scope<'_>, id: &str) -> Answer {
     scope.claims.require_any(Right::Operate)?;
-    let Place(due, number) = decode(id)?
+    let DueCursor(due, number) = decode(id)?
         .parse()
         .map_err(|_| bad_request("a timer's id is two numbers with a hyphen, as listed"))?;
     scope.change(Request::CancelTimer(due, number), None).await

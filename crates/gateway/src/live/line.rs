@@ -8,18 +8,18 @@ use tokio::time::{Instant, timeout_at};
 
 const CALLS_AT_ONCE: usize = 16;
 
-pub struct Line {
+pub struct CallLine {
     turns: Semaphore,
     answered_at: Mutex<Option<Instant>>,
 }
 
-impl Default for Line {
+impl Default for CallLine {
     fn default() -> Self {
         Self { turns: Semaphore::new(CALLS_AT_ONCE), answered_at: Mutex::default() }
     }
 }
 
-impl Line {
+impl CallLine {
     /// `None` once `limit` has passed. That is put off for as long as the calls ahead get answers, since the
     /// space is then within reach, however long the line.
     pub async fn take_turn(&self, limit: &mut Instant) -> Option<SemaphorePermit<'_>> {
@@ -42,7 +42,7 @@ impl Line {
 
 #[derive(Default)]
 pub struct Lines {
-    pub for_store: Line,
+    pub for_store: CallLine,
     /// Reads of derived values, which may have to wait for an executor and its loads.
-    pub for_derived: Line,
+    pub for_derived: CallLine,
 }

@@ -53,7 +53,7 @@ impl Update {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Place {
+enum Bookmark {
     /// It must see no state until a read that began after it came has been applied.
     Joining,
     Start,
@@ -62,7 +62,7 @@ enum Place {
 }
 
 struct Reader {
-    place: Place,
+    place: Bookmark,
     /// The seq of its last update.
     told: Seq,
     waker: Option<Waker>,
@@ -211,7 +211,7 @@ impl Topic {
         self.apply_held();
         for id in self.joining.drain(..self.joining.partition_point(|&id| id <= last_reader)) {
             if let Some(reader) = self.readers.get_mut(&id) {
-                reader.place = Place::Start;
+                reader.place = Bookmark::Start;
                 reader.waker.take().into_iter().for_each(Waker::wake);
             }
         }
@@ -255,7 +255,7 @@ impl Topic {
         self.changes.push_back(update);
         let mut unread = 0;
         for reader in self.readers.values_mut() {
-            if let Place::After(count) = reader.place {
+            if let Bookmark::After(count) = reader.place {
                 unread = unread.max(self.change_count - count);
                 reader.waker.take().into_iter().for_each(Waker::wake);
             }
@@ -275,7 +275,7 @@ impl Topic {
 
     /// Ids must rise.
     pub fn join(&mut self, id: ReaderId) {
-        self.readers.insert(id, Reader { place: Place::Joining, told: 0, waker: None });
+        self.readers.insert(id, Reader { place: Bookmark::Joining, told: 0, waker: None });
         self.joining.push(id);
     }
 
@@ -300,19 +300,19 @@ impl Topic {
         let dropped = self.change_count - self.changes.len() as u64;
         let goal = self.goals.get(&id).copied().unwrap_or(Seq::MAX);
         let update = match reader.place {
-            Place::After(count) if count == self.change_count && goal <= self.seq => {
+            Bookmark::After(count) if count == self.change_count && goal <= self.seq => {
                 Some(Update::unchanged(self.seq))
             }
-            place if place == Place::Joining || place == Place::After(self.change_count) => {
+            place if place == Bookmark::Joining || place == Bookmark::After(self.change_count) => {
                 reader.waker = Some(waker.clone());
                 None
             }
-            Place::After(count) if count >= dropped => {
-                reader.place = Place::After(count + 1);
+            Bookmark::After(count) if count >= dropped => {
+                reader.place = Bookmark::After(count + 1);
                 Some(self.changes[(count - dropped) as usize].clone())
             }
             _ => {
-                reader.place = Place::After(self.change_count);
+                reader.place = Bookmark::After(self.change_count);
                 let docs = self.state.map.values().map(|(entry, ())| entry.text.clone()).collect();
                 Some(Update { seq: self.seq, reset: true, docs })
             }
@@ -326,7 +326,7 @@ impl Topic {
 
     /// The update that the reader took last could not be sent.
     pub fn rewind(&mut self, id: ReaderId) {
-        self.readers.entry(id).and_modify(|reader| reader.place = Place::Start);
+        self.readers.entry(id).and_modify(|reader| reader.place = Bookmark::Start);
     }
 }
 

@@ -10,7 +10,7 @@ use crate::bounds::BoundsChange;
 use crate::event::{EventId, EventStatus, ListedFailure, LogLine, Outcome};
 use crate::feed::Holder;
 use crate::load::{LoadBatch, LoadReply, Page, Versioned};
-use crate::outbox::{Mark, OutboxRow, Place};
+use crate::outbox::{Mark, OutboxRow, RowPlace};
 use crate::program::{Code, Program};
 use crate::roster::{Figures, Surveyed};
 use crate::routing::Route;
@@ -110,11 +110,11 @@ pub enum Request {
     /// `Delivered`. Consecutive committed rows of `source`'s outbox. Needs no lease.
     /// The first of them is next if the target's mark stands at `after`, which is the row before it unless a
     /// `Resume` has said otherwise.
-    Deliver { source: Name, after: Place, rows: Vec<OutboxRow> },
+    Deliver { source: Name, after: RowPlace, rows: Vec<OutboxRow> },
     /// `Resume` or `Superseded`. Asks where to go on for a target whose mark the holder did not expect.
     Resume { epoch: Epoch, target: Name, mark: Mark },
     /// `Done`. Deletes outbox rows up to the one that each target has taken. Needs no lease.
-    Trim { marks: Vec<(Name, Place)> },
+    Trim { marks: Vec<(Name, RowPlace)> },
     /// `Done`, once all that has been fed has committed, or `Superseded`.
     CheckLease { epoch: Epoch, committed: Seq },
     /// `Done` or `Superseded`. The holder has just tried in vain to load some of the space's own records.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{ApiError, ErrorCode};
 use crate::hops::Hops;
 use crate::ids::excerpt;
-use crate::outbox::Place;
+use crate::outbox::RowPlace;
 use crate::{DocId, Doubt, EventError, Json, Leadership, Name, Seq, Text, UnixMs};
 
 /// Names an event for good, through retries and rollbacks. It also seeds the event's random numbers.
@@ -17,7 +17,7 @@ pub enum EventId {
     /// A post, a trigger or an HTTP reply, by the seq and the leadership of its first acceptance.
     Local { space: Name, seq: Seq, leadership: Leadership },
     /// An effect or its reply, by its place in the outbox of `source` for `target`.
-    Effect { source: Name, target: Name, place: Place },
+    Effect { source: Name, target: Name, place: RowPlace },
 }
 
 // No name holds a '~', and it needs no escaping in a URL.
@@ -46,7 +46,7 @@ impl FromStr for EventId {
                 Some((source, target)) => Self::Effect {
                     source: source.parse().ok()?,
                     target: target.parse().ok()?,
-                    place: Place { number, leadership },
+                    place: RowPlace { number, leadership },
                 },
             })
         };

@@ -64,7 +64,7 @@ impl MaybeSecret {
 
 /// Names a row of the outbox of one space for one target. The default is the place before the first row.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Place {
+pub struct RowPlace {
     /// From 1, in the order of commit. A rollback of the source gives numbers out again.
     pub number: u64,
     pub leadership: Leadership,
@@ -75,34 +75,34 @@ pub struct Place {
 /// Its head alone decides what is taken next. The rest tells a source that was rolled back which of its old rows
 /// have arrived.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark(Vec<Place>);
+pub struct Mark(Vec<RowPlace>);
 
 impl Mark {
     const LEADERSHIPS: usize = 4;
 
     /// The last row that was taken.
-    pub fn head(&self) -> Place {
+    pub fn head(&self) -> RowPlace {
         self.0.first().copied().unwrap_or_default()
     }
 
-    pub fn places(&self) -> &[Place] {
+    pub fn places(&self) -> &[RowPlace] {
         &self.0
     }
 
     /// Whether it shows that the row was taken, and with it all earlier ones.
-    pub fn covers(&self, row: Place) -> bool {
+    pub fn covers(&self, row: RowPlace) -> bool {
         self.0.iter().any(|last| last.leadership == row.leadership && last.number >= row.number)
     }
 
     /// Gives the place that it has no more room for.
-    pub fn advance_to(&mut self, row: Place) -> Option<Place> {
+    pub fn advance_to(&mut self, row: RowPlace) -> Option<RowPlace> {
         self.0.retain(|last| last.leadership != row.leadership);
         self.0.insert(0, row);
         if self.0.len() > Self::LEADERSHIPS { self.0.pop() } else { None }
     }
 
     /// For an answer that must show such places too.
-    pub fn with(mut self, earlier: Vec<Place>) -> Self {
+    pub fn with(mut self, earlier: Vec<RowPlace>) -> Self {
         self.0.extend(earlier);
         self
     }
@@ -112,7 +112,7 @@ impl Mark {
 /// log does, and the target takes only the row that follows its mark.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutboxRow {
-    pub place: Place,
+    pub place: RowPlace,
     /// The leadership that made the row before.
     pub previous: Leadership,
     /// Those of the event that this row becomes.
@@ -121,8 +121,8 @@ pub struct OutboxRow {
 }
 
 impl OutboxRow {
-    pub fn follows(&self) -> Place {
-        Place { number: self.place.number.saturating_sub(1), leadership: self.previous }
+    pub fn follows(&self) -> RowPlace {
+        RowPlace { number: self.place.number.saturating_sub(1), leadership: self.previous }
     }
 }
 
@@ -143,7 +143,7 @@ pub enum Parcel {
     },
     /// A refused letter, going back to the space that sent it from `place`. Never refused.
     Bounce {
-        place: Place,
+        place: RowPlace,
         sender: Name,
         attempt: u32,
         letter: Letter,
@@ -151,7 +151,7 @@ pub enum Parcel {
     },
     /// A letter that has bounced and goes again. It keeps the id that it had at `first`.
     Retry {
-        first: Place,
+        first: RowPlace,
         sender: Name,
         attempt: u32,
         letter: Letter,

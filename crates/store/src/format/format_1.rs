@@ -8,7 +8,7 @@ use tidewell_model::event::{Event, EventId, Failure, Outcome, ReplyTo, Source};
 use tidewell_model::feed::Change;
 use tidewell_model::hops::Hops;
 use tidewell_model::load::Versioned;
-use tidewell_model::outbox::{Letter, Mark, OutboxRow, Parcel, Place};
+use tidewell_model::outbox::{Letter, Mark, OutboxRow, Parcel, RowPlace};
 use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::{LogEntry, Secret};
 use tidewell_model::wave::{GraphNode, WaveFate};
@@ -27,8 +27,8 @@ fn hops_of(byte: u8) -> Hops {
     Hops { changes: 0, sends: (byte & 0x7f).into(), after_a_delay: byte & 0x80 != 0 }
 }
 
-fn place_of(number: u64) -> Place {
-    Place { number, leadership: Leadership::NONE }
+fn place_of(number: u64) -> RowPlace {
+    RowPlace { number, leadership: Leadership::NONE }
 }
 
 #[derive(Deserialize)]

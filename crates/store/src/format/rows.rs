@@ -7,7 +7,7 @@ use tidewell_model::event::{Event, EventId, Failure, ListedFailure, Outcome, Sou
 use tidewell_model::feed::Change;
 use tidewell_model::hops::Hops;
 use tidewell_model::load::Versioned;
-use tidewell_model::outbox::{HttpRequest, Letter, Mark, OutboxRow, Place};
+use tidewell_model::outbox::{HttpRequest, Letter, Mark, OutboxRow, RowPlace};
 use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::{LoadFault, LogEntry, Secret};
 use tidewell_model::storage::Period;
@@ -152,7 +152,7 @@ pub struct CodeUse {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct OutboxEnds {
     pub delivered: u64,
-    pub last: Place,
+    pub last: RowPlace,
     /// The rows up to this number were sent before the space was last deleted.
     pub disowned: u64,
 }

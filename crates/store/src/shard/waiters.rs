@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 use tidewell_model::event::{EventId, EventStatus};
-use tidewell_model::outbox::Place;
+use tidewell_model::outbox::RowPlace;
 use tidewell_model::request::{HeldUp, Response};
 use tidewell_model::{ApiError, ErrorCode, HashMap, Millis, Name, SpaceHash};
 
@@ -21,7 +21,7 @@ type Ticket = (Millis, u64);
 type Bucket = (SpaceHash, u64);
 
 fn bucket_of(space: &Name, id: &EventId) -> Bucket {
-    let (EventId::Local { seq: number, .. } | EventId::Effect { place: Place { number, .. }, .. }) = id;
+    let (EventId::Local { seq: number, .. } | EventId::Effect { place: RowPlace { number, .. }, .. }) = id;
     (space.space_hash(), *number)
 }
 
@@ -126,7 +126,7 @@ mod tests {
             EventId::Effect {
                 source: other,
                 target: space.clone(),
-                place: Place { number: 7, ..Place::default() },
+                place: RowPlace { number: 7, ..RowPlace::default() },
             },
         ];
         let status = |id: &EventId| EventStatus { id: id.clone(), seq: 7, finished: None };

@@ -1,5 +1,5 @@
 use tidewell_model::event::{EventId, Failure, Source};
-use tidewell_model::outbox::{Effect, Letter, Place};
+use tidewell_model::outbox::{Effect, Letter, RowPlace};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
 use tidewell_model::{ErrorCode, EventErrorCode, limits};
@@ -87,7 +87,7 @@ fn a_stuck_target_does_not_hold_up_the_others() {
     with_two_spaces(|world| {
         world.emit("a", ["stuck", "b", "stuck"].map(|target| send(target, letter("p", "1"))).into());
         world.drain("a", "b");
-        for mark in [0, 99].map(|number| Place { number, leadership: leadership(1) }) {
+        for mark in [0, 99].map(|number| RowPlace { number, leadership: leadership(1) }) {
             world.ok("a", Request::Trim { marks: vec![(name("b"), mark), (name("unknown"), mark)] });
         }
         world.emit("a", vec![send("b", letter("p", "2"))]);

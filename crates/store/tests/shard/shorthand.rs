@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewell_model::event::{Event, EventId, EventStatus, Failure, Outcome, ReplyTo};
 use tidewell_model::hops::Hops;
 use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded};
-use tidewell_model::outbox::{Effect, Letter, OutboxRow, Place};
+use tidewell_model::outbox::{Effect, Letter, OutboxRow, RowPlace};
 use tidewell_model::program::{Code, Manifest};
 use tidewell_model::request::{CodeRef, Commit, Refusal, Request, Response, Selection, SpaceStatus};
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Handled, ReadSet, Verdict, Wave, Write};
@@ -230,7 +230,7 @@ impl World {
         self.commit_wave(space, |wave| wave.handled.push(handled(seq, effects)));
     }
 
-    pub fn deliver(&mut self, source: &str, target: &str, rows: &[OutboxRow]) -> Place {
+    pub fn deliver(&mut self, source: &str, target: &str, rows: &[OutboxRow]) -> RowPlace {
         let after = rows.first().map(OutboxRow::follows).unwrap_or_default();
         expect!(
             Response::Delivered,

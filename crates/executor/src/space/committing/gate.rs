@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use tidewell_model::message::CallId;
-use tidewell_model::outbox::{OutboxRow, Place};
+use tidewell_model::outbox::{OutboxRow, RowPlace};
 use tidewell_model::request::{Docs, Refusal, Request, Response};
 use tidewell_model::{ApiError, Millis, Name, NodeId, Seq, mark};
 
@@ -18,7 +18,7 @@ const DELIVERY_DEADLINE: Millis = 2_000;
 
 pub enum Output {
     Answer { asker: NodeId, call: CallId, docs: Result<Docs, ApiError> },
-    Delivery { target: Name, after: Place, rows: Vec<OutboxRow> },
+    Delivery { target: Name, after: RowPlace, rows: Vec<OutboxRow> },
 }
 
 #[derive(Default)]

@@ -51,7 +51,7 @@ const PROLONG_EVERY: Millis = 500;
 pub const LOSSES_OF_A_WHOLE_CALL: u32 = LOSSES_ALLOWED + 7;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Turn {
+enum TurnState {
     #[default]
     Unwanted,
     Wanted,
@@ -62,7 +62,7 @@ enum Turn {
 
 #[derive(Default)]
 pub struct Contention {
-    turn: Turn,
+    turn: TurnState,
     last_wave_had_turn: bool,
     refusals: u32,
     contended_until: Millis,
@@ -85,11 +85,11 @@ pub struct Contention {
 
 impl Contention {
     pub fn holds_turn(&self) -> bool {
-        matches!(self.turn, Turn::Held(_))
+        matches!(self.turn, TurnState::Held(_))
     }
 
     pub fn wants_or_holds_turn(&self) -> bool {
-        self.turn != Turn::Unwanted
+        self.turn != TurnState::Unwanted
     }
 
     pub fn next_timer(&self) -> Option<Millis> {
@@ -119,13 +119,13 @@ impl Contention {
     }
 
     fn note_asked(&mut self, cx: &mut Context) {
-        (self.turn, self.asked_at) = (Turn::Asked, cx.now);
+        (self.turn, self.asked_at) = (TurnState::Asked, cx.now);
         cx.stats.turns_taken += 1;
     }
 
     fn want_turn(&mut self) {
-        if self.turn == Turn::Unwanted {
-            self.turn = Turn::Wanted;
+        if self.turn == TurnState::Unwanted {
+            self.turn = TurnState::Wanted;
         }
     }
 }
@@ -345,7 +345,7 @@ impl Space {
 
     /// Not while a wave is in flight, which might end the turn as it begins.
     pub(in crate::space) fn ask_for_turn_if_wanted(&mut self, cx: &mut Context) {
-        if self.contention.turn == Turn::Wanted && !self.waves.in_flight() {
+        if self.contention.turn == TurnState::Wanted && !self.waves.in_flight() {
             mark!("a turn is asked for");
             self.contention.note_asked(cx);
             self.call(cx, Request::TakeTurn { epoch: self.epoch }, Purpose::Turn);
@@ -367,9 +367,9 @@ impl Space {
     }
 
     pub(in crate::space) fn on_turn(&mut self, cx: &mut Context, answer: Option<Response>) {
-        self.contention.turn = Turn::Unwanted;
+        self.contention.turn = TurnState::Unwanted;
         if let Some(Response::Turn(seq)) = answer {
-            self.contention.turn = Turn::Held(seq);
+            self.contention.turn = TurnState::Held(seq);
             self.contention.round_trip = cx.now - self.contention.asked_at;
             let times = self.contention.shields.iter().map(|(_, id)| self.time_for_loads(*id));
             self.contention.awaits_loads_until =
@@ -381,7 +381,7 @@ impl Space {
 
     pub(in crate::space) fn prolong_turn_if_due(&mut self, cx: &mut Context) {
         if self.contention.prolong_at.take_if(|at| *at <= cx.now).is_some()
-            && let Turn::Held(seq) = self.contention.turn
+            && let TurnState::Held(seq) = self.contention.turn
             && self.contention.awaits_loads_until.is_some()
         {
             self.contention.prolong_at = Some(cx.now + PROLONG_EVERY);
@@ -429,18 +429,18 @@ impl Space {
 
     /// A turn ends with its leader, or after some seconds. What the change spoils asks for the next.
     pub(in crate::space) fn notice_lapsed_turn(&mut self, change: Seq) {
-        if matches!(self.contention.turn, Turn::Held(seq) if seq < change) {
+        if matches!(self.contention.turn, TurnState::Held(seq) if seq < change) {
             mark!("a change comes during a turn");
-            self.contention.turn = Turn::Unwanted;
+            self.contention.turn = TurnState::Unwanted;
         }
     }
 
     pub(in crate::space) fn turn_allows_wave(&self, is_closing: bool) -> bool {
         match self.contention.turn {
-            Turn::Unwanted => true,
-            Turn::Wanted | Turn::Asked => false,
-            Turn::Held(_) if is_closing => true,
-            Turn::Held(seq) => {
+            TurnState::Unwanted => true,
+            TurnState::Wanted | TurnState::Asked => false,
+            TurnState::Held(_) if is_closing => true,
+            TurnState::Held(seq) => {
                 let all_in = self.ready_writers.is_empty() && self.awaited_jobs().next().is_none();
                 seq <= self.seq && (all_in || self.handlers_must_wait() || self.wave_keeps_turn())
             }
@@ -451,7 +451,7 @@ impl Space {
     pub(super) fn end_turn(&mut self) -> bool {
         (self.contention.favourite, self.contention.awaits_loads_until) = (None, None);
         self.contention.prolong_at = None;
-        self.contention.last_wave_had_turn = std::mem::take(&mut self.contention.turn) != Turn::Unwanted;
+        self.contention.last_wave_had_turn = std::mem::take(&mut self.contention.turn) != TurnState::Unwanted;
         self.contention.last_wave_had_turn
     }
 

@@ -1,6 +1,6 @@
 //! Runs the outbox's errands, and keeps handlers from filling it beyond its limit.
 
-use tidewell_model::outbox::{Effect, Place};
+use tidewell_model::outbox::{Effect, RowPlace};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::run::RunOutput;
 use tidewell_model::{EventError, EventErrorCode, Name, Seq, limits};
@@ -67,7 +67,7 @@ impl Space {
         &mut self,
         cx: &mut Context,
         target: Name,
-        head: Place,
+        head: RowPlace,
         answer: Option<Response>,
     ) {
         match answer {

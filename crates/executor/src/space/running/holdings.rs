@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use tidewell_model::{Millis, mark};
 
 use super::job::{Job, Task, Wait};
-use super::readers::Place;
+use super::readers::ReaderPlace;
 use crate::cache::JobId;
 use crate::context::Context;
 use crate::loader::{Waiter, Want};
@@ -37,7 +37,7 @@ pub struct Holding {
     /// How long its loads have taken, in all of its attempts.
     waited: Millis,
     /// Among the thread's readers.
-    place: Option<Place>,
+    place: Option<ReaderPlace>,
 }
 
 impl Holding {

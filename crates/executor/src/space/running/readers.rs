@@ -41,7 +41,7 @@ impl Class {
 }
 
 /// A job leaves its line by dropping this.
-pub struct Place {
+pub struct ReaderPlace {
     number: Arc<u64>,
     /// The most that it has read, which it will again if it starts anew.
     need: usize,
@@ -49,7 +49,7 @@ pub struct Place {
     is_value: bool,
 }
 
-impl Place {
+impl ReaderPlace {
     /// Whether its turn has room for what the other reads.
     pub fn covers(&self, other: &Self) -> bool {
         other.class <= self.class.max(Class::Small)
@@ -59,11 +59,11 @@ impl Place {
 #[derive(Default)]
 pub struct Readers {
     /// By class, of other jobs and of derived values.
-    lines: [[Line; 4]; 2],
+    lines: [[ReaderLine; 4]; 2],
 }
 
 #[derive(Default)]
-struct Line {
+struct ReaderLine {
     places: VecDeque<(u64, Weak<u64>)>,
     joined: u64,
     /// Those that have left are swept out once half as many have been asked about as there are.
@@ -72,21 +72,27 @@ struct Line {
 
 impl Readers {
     /// The place of a job that has now read so much, and waited so long for loads.
-    pub fn place(&mut self, old: Option<Place>, read: usize, waited: Millis, is_value: bool) -> Place {
+    pub fn place(
+        &mut self,
+        old: Option<ReaderPlace>,
+        read: usize,
+        waited: Millis,
+        is_value: bool,
+    ) -> ReaderPlace {
         let need = old.as_ref().map_or(read, |old| old.need.max(read));
         let class = Class::of(need, waited);
         if let Some(old) = old.filter(|old| old.class >= class) {
-            return Place { need, ..old };
+            return ReaderPlace { need, ..old };
         }
         let line = &mut self.lines[usize::from(is_value)][class as usize];
         line.joined += 1;
         let number = Arc::new(line.joined);
         line.places.push_back((*number, Arc::downgrade(&number)));
-        Place { number, need, class, is_value }
+        ReaderPlace { number, need, class, is_value }
     }
 
     /// At most how many must finish before it is this one's turn.
-    pub fn ahead_of(&mut self, place: &Place) -> u64 {
+    pub fn ahead_of(&mut self, place: &ReaderPlace) -> u64 {
         let line = &mut self.lines[usize::from(place.is_value)][place.class as usize];
         line.asked += 1;
         if 2 * line.asked >= line.places.len() {

@@ -18,9 +18,9 @@ use super::reruns::OTHERS_PER_RERUN;
 use crate::cache::JobId;
 use crate::context::Context;
 use crate::engine::Engine;
-use crate::line::{Appetite, Standing};
 use crate::loader::Priority;
 use crate::queue::Next;
+use crate::rota::{Appetite, Standing};
 use crate::space::{Space, arrival};
 
 /// How long a finished run waits for more to share its wave, when more are ready to run.
@@ -39,8 +39,8 @@ pub const SLICE: Duration = Duration::from_millis(2);
 const LONG_RUNS: usize = 4;
 /// The end of any closing.
 const MAX_CLOSING: Millis = 250;
-/// One turn on the thread, where a run costs eight times what bookkeeping does.
-const TURN_COST: u32 = 20;
+/// One stint on the thread, where a run costs eight times what bookkeeping does.
+const STINT_COST: u32 = 20;
 const RUN_COST: u32 = 8;
 /// Any run may lose a slice or two, to the kernel or to compiling its code.
 pub const LONG_RUN_SLICES: u64 = 3;
@@ -85,11 +85,11 @@ impl Pace {
 }
 
 impl Space {
-    /// Takes one turn on the thread. True if there may be more to do.
+    /// Takes one stint on the thread. True if there may be more to do.
     pub fn work<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> bool {
         let mut cost = 0;
         let mut progress = Progress::Little;
-        while cost < TURN_COST && progress != Progress::None && self.opening.is_none() {
+        while cost < STINT_COST && progress != Progress::None && self.opening.is_none() {
             // Room that has been given up must be free before another run asks for it.
             self.dropped_runs.drain(..).for_each(|run| drop(engine.take(run)));
             let before = engine.runner.time_spent();
@@ -97,7 +97,7 @@ impl Space {
             let (step_cost, least) = match progress {
                 Progress::None | Progress::Little => (1, Duration::ZERO),
                 Progress::Ran => (RUN_COST, SHORT_RUN),
-                Progress::Preempted => (TURN_COST, SLICE),
+                Progress::Preempted => (STINT_COST, SLICE),
             };
             cost += step_cost;
             self.charge_for_step(least.max(engine.runner.time_spent() - before), cx.now);

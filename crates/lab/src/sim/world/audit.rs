@@ -10,7 +10,7 @@ use memchr::memmem::Finder;
 use tidewell_model::event::EventId;
 use tidewell_model::feed::{Feed, FeedItem};
 use tidewell_model::message::CallId;
-use tidewell_model::outbox::{OutboxRow, Place};
+use tidewell_model::outbox::{OutboxRow, RowPlace};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::{BootId, Epoch, Leadership, Message, Name, NodeId, Seq};
 
@@ -30,13 +30,13 @@ pub struct Audit {
     /// What each leadership has fed, and nothing has vouched for yet.
     fed: BTreeMap<(Name, Leadership), BTreeMap<Seq, FeedItem>>,
     /// A seq that must have committed before a row may be delivered.
-    causes: BTreeMap<(Name, Name, Place), Seq>,
+    causes: BTreeMap<(Name, Name, RowPlace), Seq>,
     /// The event, change or wave that took each committed seq.
     seqs: BTreeMap<(Name, Seq), FeedItem>,
     /// By epoch and number.
     waves: BTreeSet<(Name, Epoch, u64)>,
     /// By source, target and place.
-    rows: BTreeMap<(Name, Name, Place), OutboxRow>,
+    rows: BTreeMap<(Name, Name, RowPlace), OutboxRow>,
     /// The reads that holders have been asked to answer.
     queries: BTreeMap<CallId, (Name, Leadership)>,
     pub hotspot: Option<Hotspot>,

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use tidewell_model::event::{EventId, Outcome, ReplyTo, Source};
 use tidewell_model::hops::Hops;
-use tidewell_model::outbox::{Letter, Mark, OutboxRow, Parcel, Place};
+use tidewell_model::outbox::{Letter, Mark, OutboxRow, Parcel, RowPlace};
 use tidewell_model::{EventError, EventErrorCode, Json, Name, limits, mark};
 
 use super::outbox::GAP;
@@ -22,7 +22,7 @@ const UNTOLD: &str =
     "the event failed; a confined or removed program is not told why, but the list of failures is";
 
 impl Edit<'_> {
-    pub fn deliver(&mut self, source: &Name, mut after: Place, rows: Vec<OutboxRow>) -> Result<Mark> {
+    pub fn deliver(&mut self, source: &Name, mut after: RowPlace, rows: Vec<OutboxRow>) -> Result<Mark> {
         let mut mark = match self.cache.marks.get(source) {
             Some(mark) => mark,
             None => self.stored.get(&MARKS, source)?.unwrap_or_default(),
@@ -49,7 +49,7 @@ impl Edit<'_> {
                 self.report_gap(source, after.number + 1, row.follows().number)?;
             }
             after = row.place;
-            if let Some(Place { number, leadership }) = mark.advance_to(row.place) {
+            if let Some(RowPlace { number, leadership }) = mark.advance_to(row.place) {
                 self.put(&OLD_MARKS, &(source.clone(), leadership.bits()), &number);
             }
             self.counters.effects_accepted += 1;
@@ -63,11 +63,11 @@ impl Edit<'_> {
     }
 
     /// A restore may bring a row back whose leadership has left the mark. `earlier` gathers the places that show it.
-    fn took_long_ago(&mut self, source: &Name, row: Place, earlier: &mut Vec<Place>) -> Result<bool> {
+    fn took_long_ago(&mut self, source: &Name, row: RowPlace, earlier: &mut Vec<RowPlace>) -> Result<bool> {
         let last = self.get(&OLD_MARKS, &(source.clone(), row.leadership.bits()))?;
         let Some(number) = last.filter(|&last| last >= row.number) else { return Ok(false) };
         mark!("an effect of a leadership long past is delivered again");
-        earlier.push(Place { number, ..row });
+        earlier.push(RowPlace { number, ..row });
         earlier.dedup();
         Ok(true)
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use tidewell_model::Name;
 use tidewell_model::feed::FeedItem;
 use tidewell_model::hops::Hops;
-use tidewell_model::outbox::{Mark, OutboxRow, Parcel, Place};
+use tidewell_model::outbox::{Mark, OutboxRow, Parcel, RowPlace};
 
 use crate::format::rows::{OUTBOX, OUTBOX_ENDS, OutboxEnds};
 use crate::format::{Reader, Span, encoded_size};
@@ -59,7 +59,7 @@ impl Edit<'_> {
         target: &Name,
         hops: Hops,
         parcel: Parcel,
-    ) -> Result<Option<Place>> {
+    ) -> Result<Option<RowPlace>> {
         if !self.outgoing.contains_key(target) {
             let ends = match self.outbox_ends(target) {
                 Err(Problem::Malformed(kind)) => return self.report_loss(kind).map(|()| None),
@@ -70,7 +70,7 @@ impl Edit<'_> {
         }
         let Outgoing { ends, rows } = self.outgoing.get_mut(target).expect("it was just added");
         let previous = ends.last.leadership;
-        ends.last = Place { number: ends.last.number + 1, leadership: self.setting.leadership };
+        ends.last = RowPlace { number: ends.last.number + 1, leadership: self.setting.leadership };
         self.outgoing_bytes += encoded_size(&parcel);
         rows.push(OutboxRow { place: ends.last, previous, hops, parcel });
         Ok(Some(ends.last))
@@ -93,7 +93,7 @@ impl Edit<'_> {
     }
 
     /// Deletes the rows up to the one that each target has taken.
-    pub fn trim(&mut self, marks: &[(Name, Place)]) -> Result<()> {
+    pub fn trim(&mut self, marks: &[(Name, RowPlace)]) -> Result<()> {
         for (target, place) in marks {
             if let Some(ends) = absent_if_malformed(self.outbox_ends(target))?
                 && self.holds(target, ends, *place)?
@@ -122,7 +122,7 @@ impl Edit<'_> {
     }
 
     /// Whether the outbox has this very row, and not only one of its number. A malformed one is believed.
-    fn holds(&self, target: &Name, ends: OutboxEnds, place: Place) -> Result<bool> {
+    fn holds(&self, target: &Name, ends: OutboxEnds, place: RowPlace) -> Result<bool> {
         if place.number <= ends.delivered || place.number > ends.last.number {
             return Ok(false);
         }

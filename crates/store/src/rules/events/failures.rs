@@ -6,7 +6,7 @@ use serde::Serialize;
 use tidewell_model::bounds::Access;
 use tidewell_model::event::{Event, EventId, EventStatus, Failure, Outcome, Source};
 use tidewell_model::hops::Hops;
-use tidewell_model::outbox::{Letter, Parcel, Place};
+use tidewell_model::outbox::{Letter, Parcel, RowPlace};
 use tidewell_model::{ErrorCode, EventError, EventErrorCode, Json, Millis, Name, Seq, Text};
 
 use super::outcomes::{is_foreign, user_of};
@@ -34,7 +34,7 @@ impl Edit<'_> {
     pub(in crate::rules) fn list_undeliverable(
         &mut self,
         target: &Name,
-        place: Place,
+        place: RowPlace,
         sender: &Name,
         attempt: u32,
         Letter { program, stream, payload, reply_to }: Letter,
