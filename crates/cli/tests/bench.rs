@@ -33,6 +33,9 @@ fn tidewell_answers_rightly_on_new_data_and_again_on_the_same() {
         let [idle, loaded] = &report.stages[..] else { panic!("a stage for each rate") };
         assert_eq!((idle.commit.count(), idle.nodes.len()), (0, 5));
         assert!(loaded.commit.count() > 200 && loaded.effect.count() > 0 && loaded.write.count() > 0);
+        let costs = loaded.per_event.as_ref().unwrap();
+        assert!(idle.per_event.is_none() && costs.bytes_between_nodes > 0.0 && costs.socket_writes > 0.0);
+        assert!(costs.cpu_micros_by_thread["lane"] > 0.0);
     }
 }
 

@@ -14,9 +14,11 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use super::cores::Meter;
+use super::costs::Spent;
 use super::progress::Progress;
 use super::workload::{Draw, Kind, Op};
 use super::{Latency, Run, Second, Stage};
+use crate::client::Client;
 use crate::local::Node;
 
 const UNDER_WAY: u32 = 200_000;
@@ -94,7 +96,7 @@ impl Run {
             let (run, flight) = (self.clone(), flight.clone());
             move || run.pace(&flight, start)
         });
-        flight.observe(pacer, &progress).await?;
+        flight.observe(pacer, &progress, self.client.apart()).await?;
 
         let refused = std::mem::take(&mut flight.tally.lock().refused);
         let any_refused = !refused.is_empty();
@@ -167,13 +169,20 @@ impl Flight {
     }
 
     /// Keeps the timeline and the meter until the pacer has ended and nothing is under way.
-    async fn observe(&self, pacer: tokio::task::JoinHandle<()>, progress: &Progress) -> Result<()> {
+    async fn observe(
+        &self,
+        pacer: tokio::task::JoinHandle<()>,
+        progress: &Progress,
+        scraper: Client,
+    ) -> Result<()> {
         tokio::time::sleep_until(self.window_start.into()).await;
         progress.advance(self.plan.warm_up.as_secs());
         if !self.plan.warm_up.is_zero() {
             self.tally.lock().second = Latency::default();
         }
         let meter = Mutex::new(Meter::start(&self.plan.nodes));
+        let spent = || Spent::read(scraper.clone(), self.plan.nodes.clone());
+        let spent_before = tokio::spawn(spent());
         let ticks = async {
             let mut ticks = tokio::time::interval_at((self.window_start + SECOND).into(), SECOND);
             loop {
@@ -193,6 +202,10 @@ impl Flight {
                 stage.completed = earlier + second.count() - second.misses;
                 (stage.seconds, stage.generator_cores, stage.nodes) =
                     (seconds, generator_seconds / seconds, nodes);
+            }
+            if let Some((now, before)) = spent().await.zip(spent_before.await?) {
+                let stage = &mut self.tally.lock().stage;
+                stage.per_event = now.for_each_of(stage.completed, &before);
             }
             drop(self.slots.acquire_many(self.plan.slots()).await?);
             self.tick();

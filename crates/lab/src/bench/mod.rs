@@ -7,6 +7,7 @@
 mod audience;
 mod command;
 mod cores;
+mod costs;
 mod driver;
 mod exchange;
 mod latency;
@@ -27,6 +28,7 @@ use parking_lot::Mutex;
 
 pub(crate) use command::make_room_for_connections;
 pub use command::{Args, run};
+pub use costs::Costs;
 pub use driver::Plan;
 pub use latency::Latency;
 pub use report::Report;

@@ -72,6 +72,7 @@ impl Report {
         if let Some(cores) = stage.server_cores() {
             row(f, "per used core", format_args!("{:.0} events/s on {cores:.2}", throughput / cores))?;
         }
+        stage.per_event.iter().try_for_each(|costs| write!(f, "{costs}"))?;
         row(f, "backlog", format_args!("{:+.0} events/s", stage.backlog_growth()))
     }
 

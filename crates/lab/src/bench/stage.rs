@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Finding, Latency};
+use super::{Costs, Finding, Latency};
 
 pub(super) const COMMIT_P99_MS: f64 = 50.0;
 const EFFECT_P99_MS: f64 = 100.0;
@@ -46,6 +46,8 @@ pub struct Stage {
     /// The most events that were due but unanswered. Each needs a connection.
     pub most_unanswered: u64,
     pub nodes: Vec<NodeUsage>,
+    /// `None` unless the benchmark started the nodes, and all lasted.
+    pub per_event: Option<Costs>,
     /// From the window's start until the last answer.
     pub timeline: Vec<Second>,
 

@@ -11,6 +11,7 @@ use super::Args;
 use super::choice::Choice;
 use super::rig::Rig;
 use crate::bench::cores::Cores;
+use crate::bench::costs::wait_for_quiet;
 use crate::bench::trouble::beside_runaways;
 use crate::bench::workload::{Cold, Counter, Hot, Shape, Tidewell};
 use crate::bench::{Plan, Report, Run, Stage, Workload, shapes};
@@ -20,7 +21,8 @@ const EVENTS_PER_COLD_PROGRAM: u64 = 2;
 
 impl Args {
     pub(super) async fn drive(&self, choice: Choice, rig: Rig<'_>, seed: u64) -> Result<Report> {
-        let plans = self.plans(choice, rig.nodes());
+        let nodes = rig.nodes().to_vec();
+        let plans = self.plans(choice, &nodes);
         let Rig { client, cluster, threads: generator_cores, burst_threads, connections } = rig;
         let client = client.over(self.client);
         let mut service = None;
@@ -47,6 +49,7 @@ impl Args {
         if let Choice::Cold { single, .. } = choice {
             let cold = Run::new(Arc::new(Cold::new(&self.shape)), client.apart(), seed);
             cold.prepare().await?;
+            wait_for_quiet(&nodes).await;
             size = cold.workload.size();
             let events = if single { 1 } else { EVENTS_PER_COLD_PROGRAM * size.programs };
             for plan in plans {
@@ -55,6 +58,7 @@ impl Args {
             }
             cold.check().await?;
         } else {
+            wait_for_quiet(&nodes).await;
             stages = self.stages(&run, plans, cluster).await?;
         }
         run.check().await?;
