@@ -20,7 +20,9 @@ survey already takes such copies for stranded. Before it decides, the heir also 
 
 **Cost.** One more round trip for a takeover. If the heir restarts between the halt and its takeover, the group waits for another run of the command, even if the lost store returns.
 
-**Limit.** A halt is not stored. A copy that restarts gets it back from the voters that it must ask. It could only be forgotten if the heir has no vote, and all voters restart while it works.
+**A halt is stored.** At first it was not, since a copy that restarts gets it back from the voters that it must ask. But nobody asks an heir that has no vote.
+`a_takeover_loses_nothing_whoever_restarts_and_whenever` restarts each part of the survivors at each step, and broke the history. A halt now goes into the log with the tickets, which every answer already waited for.
+Choosing only voters as heirs would not do: a learner may have the newest members.
 
 **Tests.** Without the fix, `a_takeover_loses_nothing_to_a_refilled_store_…` loses a write, and so do 2 of 300 seeds of `run_troubled_recovery`. A first test only slowed
 the heir's disk, and passed without the fix.

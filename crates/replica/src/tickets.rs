@@ -13,7 +13,7 @@ use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::{BootId, NodeId, ShardId};
 
 use crate::LogWrite;
-use crate::layout::encode_stored;
+use crate::layout::{Rumour, encode_stored};
 use crate::marker::{STAMP, Verdict};
 
 /// The log keeps the tickets as the state of this group.
@@ -59,13 +59,18 @@ pub(crate) struct Tickets {
     /// The copies that a salvage has kept, and their children. Each may have the last rows of a shard that split off later.
     #[serde(deserialize_with = "empty_if_missing")]
     salvaged: BTreeSet<ShardId>,
+    /// The takeovers that copies have halted for. Nobody else need remember one, if the heir has no vote.
+    #[serde(deserialize_with = "empty_if_missing")]
+    halts: BTreeMap<ShardId, Rumour>,
     #[serde(skip)]
     has_changed: bool,
 }
 
-/// What 0.2.0 stored ends before this field.
-fn empty_if_missing<'de, D: Deserializer<'de>>(stored: D) -> Result<BTreeSet<ShardId>, D::Error> {
-    Ok(BTreeSet::deserialize(stored).unwrap_or_default())
+/// What an earlier release stored ends before this field.
+fn empty_if_missing<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    stored: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(stored).unwrap_or_default())
 }
 
 /// Replaces a stopped store's tickets with the note that its copies of `shards` are salvaged.
@@ -122,7 +127,27 @@ impl Tickets {
         self.has_changed |= self.salvaged.remove(&group);
     }
 
+    pub fn halts(&self) -> &BTreeMap<ShardId, Rumour> {
+        &self.halts
+    }
+
+    pub fn note_halt(&mut self, group: ShardId, halt: Rumour) {
+        if self.halts.get(&group).is_none_or(|known| known.generation < halt.generation) {
+            self.halts.insert(group, halt);
+            self.has_changed = true;
+        }
+    }
+
+    /// The copy has recovered into `generation`.
+    pub fn end_halt(&mut self, group: ShardId, generation: u64) {
+        if self.halts.get(&group).is_some_and(|halt| halt.generation <= generation) {
+            self.halts.remove(&group);
+            self.has_changed = true;
+        }
+    }
+
     pub fn forget(&mut self, group: ShardId) {
+        self.halts.remove(&group);
         self.end_salvage(group);
         self.own.remove(&group);
         // Its parent must no longer vouch for it, should an older engine have the split applied again.
@@ -158,5 +183,8 @@ mod tests {
         let tickets: Tickets = decode_stored(TICKETS, &encode_stored(&stored)).unwrap();
         assert_eq!((tickets.own(1), tickets.of(1, NodeId(2))), (Some(Recall::Whole(5)), Some(6)));
         assert!(!tickets.is_salvaged(1));
+        let of_format_3 = encode_stored(&(stored, BTreeSet::from([1_u64])));
+        let tickets: Tickets = decode_stored(TICKETS, &of_format_3).unwrap();
+        assert!(tickets.is_salvaged(1) && tickets.halts().is_empty());
     }
 }

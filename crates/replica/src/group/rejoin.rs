@@ -30,6 +30,7 @@ impl<T> Group<T> {
             Since { recovered, contender: self.contender_index, generation: self.record.layout.generation };
         context.tickets.set_own(self.id, Some(Recall::WholeSince(self.ticket.boot, since)));
         context.tickets.end_salvage(self.id);
+        context.tickets.end_halt(self.id, since.generation);
     }
 
     /// So that its next start knows for how long it has been a contender.

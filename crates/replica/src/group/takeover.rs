@@ -1,8 +1,8 @@
 //! The end of the operator's remedy: one copy becomes the only voter, with all of the survivors' best log.
 //!
 //! 1. The heir asks the others, and calls the takeover off if they can go on. That leaves no trace.
-//! 2. It asks again, and each halts before it answers. A store that joins them later then finds no majority, so the
-//!    best of these logs has all that they will ever acknowledge, however slow the heir is.
+//! 2. It asks again, and each syncs its halt before it answers. A store that joins them later then finds no majority,
+//!    so the best of these logs has all that they will ever acknowledge, however slow the heir is.
 //! 3. It copies that log, waits until its store has saved the fences, and writes the new members.
 //!
 //! A repeated command may choose a second heir. The one with the later halt goes on, and the other is a survivor.
@@ -19,7 +19,7 @@ use super::recover::{Recovery, Step, Survey};
 use super::{Group, Phase};
 use crate::command::Territory;
 use crate::context::{Context, Offspring};
-use crate::layout::{Contents, Layout, MAX_MEMBERS, Position, Record, Standing};
+use crate::layout::{Contents, Layout, MAX_MEMBERS, Position, Record, Rumour, Standing};
 use crate::wire::Answer;
 
 /// The operator's order, and how far it has got.
@@ -282,5 +282,7 @@ fn note_halt<T>(context: &mut Context<T>, group: ShardId, generation: u64, heir:
     let rumour = context.rumour(group);
     let members = if rumour.generation > known.generation { rumour.members } else { known.nodes().collect() };
     let members = [heir].into_iter().chain(members.into_iter().filter(|&node| node != heir));
-    context.note_rumour(group, generation, &Vec::from_iter(members.take(MAX_MEMBERS)));
+    let members = Vec::from_iter(members.take(MAX_MEMBERS));
+    context.note_rumour(group, generation, &members);
+    context.tickets.note_halt(group, Rumour { generation, members });
 }

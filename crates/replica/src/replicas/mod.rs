@@ -59,6 +59,7 @@ impl<E: Engine, T> Replicas<E, T> {
                 TICKETS => {
                     stamper.note_state(id, &stored.state, 0);
                     context.tickets = decode_stored(id, &stored.state)?;
+                    context.rumours = context.tickets.halts().clone();
                 }
                 STARTS => {
                     stamper.note_state(id, &stored.state, 0);

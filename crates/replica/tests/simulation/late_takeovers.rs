@@ -179,3 +179,40 @@ fn a_second_heir_loses_nothing_whenever_its_order_comes_and_whichever_is_faster(
         }
     }
 }
+
+/// Nobody who recovers asks a learner, so only the voters' own disks can tell them of its halt.
+#[test]
+fn a_takeover_loses_nothing_whoever_restarts_and_whenever() {
+    let survivors = [0, 1, 3].map(id);
+    for (steps, heir) in (0..60).step_by(4).flat_map(|steps| [(steps, 0), (steps, 3)]) {
+        for restarted in [&[heir][..], &[1], &[0, 1], &[0, 1, 3]] {
+            let mut cluster = Cluster::new(steps, 4, 1, usual);
+            cluster.set_members(1, &[0, 1, 2]);
+            cluster.write(0);
+            cluster.await_that("a learner", |cluster| {
+                cluster.steer(1, &[0, 1, 2, 3]);
+                cluster.role(3, 1) == Some(Role::Learner)
+            });
+            cluster.has_power = false;
+            (0..4).for_each(|node| cluster.crash(node));
+            [0, 1, 3].into_iter().for_each(|node| cluster.start(node));
+            cluster.run(2_000);
+            cluster.core(heir).force_parts(1, &survivors, &[], &survivors, &[id(2)]).unwrap();
+            write_for(&mut cluster, steps);
+            restarted.iter().for_each(|&node| cluster.crash(node));
+            cluster.isolate(heir);
+            restarted.iter().for_each(|&node| cluster.start(node));
+            cluster.restart_with(2, Disk::default());
+            write_for(&mut cluster, 600);
+            let wanted = cluster.core(heir).wanted_fences();
+            cluster.core(heir).note_fences(&wanted);
+            write_for(&mut cluster, 200);
+            cluster.cuts.clear();
+            cluster.run(5_000);
+            if cluster.leader(1).is_none() {
+                cluster.core(heir).force_parts(1, &survivors, &[], &[0, 1, 2, 3].map(id), &[]).unwrap();
+            }
+            cluster.check();
+        }
+    }
+}
