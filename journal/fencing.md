@@ -60,7 +60,8 @@ Options marked *reasoned* were dropped for the counterexample, and not built.
 | | The controller commits the fence in the map, with the census | Chosen. All get the same, or there is none. At first it did so also after a takeover of the control group. That second fence came 3 s late, and stopped a salvaged store in 3 of 5 tests. |
 | What is a copy of the control group? | Any map (*reasoned*) | An emptied store gets one from any survivor, before a slow heir has made its fence. |
 | | Also the group's rows and log | Built. In 5 of 300 seeds an emptied store was refilled between a census and its commit, and then stopped. |
-| | Whatever it had at its start, or a map with which a controller has admitted it | Chosen. |
+| | Whatever it had at its start, or a map with which a controller has admitted it | Built. An emptied store that restarted before a slow heir had told it was stopped, and had to be emptied again. |
+| | The same, but `map` remembers that its store started empty and has not been admitted | Chosen. That mark is cleared and saved before the store is ready, and a founder's first map never has it. |
 | An executor's fence | Executors keep none (*reasoned*) | They would send writes to woken stores that cannot reach the heir. |
 | | It pauses the store (*reasoned*) | After a restore the others wait for that store, so nobody could ever refute the fence. |
 | | It only refuses the link, and is dropped once an admitted store lacks it | Built. With no restore at all, a store that had stalled with the named ones lacked it too. The executor then read an old value after the new one, and acknowledged writes. |
@@ -70,14 +71,16 @@ Options marked *reasoned* were dropped for the counterexample, and not built.
 | | Stop both, as 0.3.0 did | Safe, but it takes down the cluster that the operator meant to keep. |
 | | Believe it only if it has later fences around the heirs that fenced it | Chosen. "Later" is by the heirs' clocks. A wrong one picks the other side, and one side still stops with its folders whole. |
 | Each heir fences each named store | Show every pair in the handshake | Built. 48 stores that lost 32 made 512 fences of about 200 bytes. So 150 that lose 100 would pass a greeting's 1 MiB, and never link again. |
-| | Show each set of named stores once | Chosen. 200 heirs and 200 stores take under 64 KiB. Memory, `map` and `LABEL` still hold every pair. |
+| | Show each set of named stores once | Chosen. 200 heirs and 200 stores take under 64 KiB. |
+| | Store them so too | Chosen. For 16 heirs and 32 stores, `LABEL` fell from 105 KB to under 8 KiB and `map` from 20 KB to under 4 KiB. Memory still holds every pair. |
+| | Drop a fence once its store has taken it in (*reasoned*) | The store's old disk may turn up at any later time. |
+| The last store of a shard with no copy is named alone | No fence, as there is no heir | Built. The timekeepers know lost stores only by their fences, so its clock went on counting. |
+| | The control group's stores make a fence on no ground | Chosen. It stops nobody, so it may come late. |
 
-A shard with no copy left has no heir, and now no fence: nothing has forked, and [a copy keeps its rows](bugs/a-salvaged-store-deleted-a-split-off-shards-last-rows.md)
+A shard with no copy left has no heir, and no fence on its ground: nothing has forked, and [a copy keeps its rows](bugs/a-salvaged-store-deleted-a-split-off-shards-last-rows.md)
 until it has seen later ones. So such a store needs a salvage only if it also holds something that was taken over. Earlier releases' fences cover everything, as they did.
 
 **Costs.** A lost store that meets only executors is refused, and not stopped. Each batch of takeovers renews the links, where a recovery did so once.
-An emptied store that is restarted before the control group's heir
-has told it is stopped, and must be emptied again. No controller has run by then, so it is in no group that was taken over.
 
 ## What cannot be had
 

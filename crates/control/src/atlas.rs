@@ -10,7 +10,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::{NodeId, ShardId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::fence::{Fence, whole_store};
+use crate::fence::{Fence, Packed, whole_store};
 
 /// The control group has yet to publish anything.
 pub(crate) const GENESIS_VERSION: u64 = 1;
@@ -131,12 +131,14 @@ pub struct Atlas {
     pub(crate) fences: BTreeSet<Fence>,
     /// Its holder has met the fence around itself.
     pub(crate) is_fenced: bool,
+    /// Its holder started empty, and no controller has admitted it since.
+    pub(crate) is_newcomer: bool,
 }
 
 impl Atlas {
     /// With a checksum: a wrong version or generation would outrank every true one, and spread to other nodes.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let saved = (FILE_FORMAT, self.since(0), &self.fences, self.is_fenced);
+        let saved = (FILE_FORMAT, self.since(0), Packed::of(&self.fences), self.is_fenced, self.is_newcomer);
         let mut bytes = postcard::to_stdvec(&saved).expect("the map encodes into memory");
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes
@@ -145,11 +147,11 @@ impl Atlas {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, AtlasError> {
         let checked = bytes.split_last_chunk().filter(|(map, sum)| xxh3_64(map).to_le_bytes() == **sum);
         let (bytes, _) = checked.ok_or(AtlasError::WrongChecksum)?;
-        let (delta, fences, is_fenced) = match bytes {
+        let (delta, fences, is_fenced, is_newcomer): (_, Packed, _, _) = match bytes {
             [FILE_FORMAT, rest @ ..] => postcard::from_bytes(rest)?,
             _ => decode_earlier_file(bytes)?,
         };
-        let mut atlas = Self { fences, is_fenced, ..Self::default() };
+        let mut atlas = Self { fences: fences.unpack(), is_fenced, is_newcomer, ..Self::default() };
         atlas.apply(delta);
         Ok(atlas)
     }
@@ -362,14 +364,14 @@ pub(crate) fn decode<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Result<T, Atla
     decode_first(bytes).map(|(value, _)| value)
 }
 
-fn decode_earlier_file(bytes: &[u8]) -> Result<(Delta, BTreeSet<Fence>, bool), AtlasError> {
+fn decode_earlier_file(bytes: &[u8]) -> Result<(Delta, Packed, bool, bool), AtlasError> {
     let (delta, rest) = decode_first(bytes)?;
     // A map that was saved before there were fences ends here.
     let (fences, is_fenced): (Vec<_>, _) =
         if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest)? };
     let upgrade =
         |(cluster, store, stamp)| Fence { cluster, store, stamp, ground: whole_store(), origin: None };
-    Ok((delta, fences.into_iter().map(upgrade).collect(), is_fenced))
+    Ok((delta, Packed::of(&fences.into_iter().map(upgrade).collect()), is_fenced, false))
 }
 
 fn decode_first<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Result<(T, &[u8]), AtlasError> {

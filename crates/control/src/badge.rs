@@ -34,6 +34,7 @@ pub struct Badge {
 pub struct Allegiance {
     /// `None` until the control group has published a map.
     pub(crate) cluster: Option<ClusterId>,
+    #[serde(with = "crate::fence::in_label")]
     pub(crate) fences: BTreeSet<Fence>,
     pub(crate) is_fenced: bool,
 }

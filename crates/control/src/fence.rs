@@ -15,6 +15,8 @@ pub(crate) enum Ground {
     Control,
     /// The first and the last.
     Hashes(SpaceHash, SpaceHash),
+    /// No copy is here. Such a fence stops nobody, and only records that its store was named as lost.
+    Nowhere,
 }
 
 impl Ground {
@@ -99,5 +101,30 @@ impl Packed {
         let pairs = self.0.iter().flat_map(|(fences, stores)| fences.iter().map(move |it| (it, stores)));
         let around = |fence: &Fence, store: &NodeInfo| Fence { store: store.clone(), ..fence.clone() };
         pairs.flat_map(|(fence, stores)| stores.iter().map(move |store| around(fence, store))).collect()
+    }
+}
+
+/// The fences in a label's JSON. Releases up to 0.3.0 listed each pair.
+pub(crate) mod in_label {
+    use serde::{Deserializer, Serializer};
+
+    use super::{BTreeSet, Deserialize, Fence, Packed, Serialize};
+
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Stored {
+        Packed(Packed),
+        Pairs(BTreeSet<Fence>),
+    }
+
+    pub fn serialize<S: Serializer>(fences: &BTreeSet<Fence>, label: S) -> Result<S::Ok, S::Error> {
+        Packed::of(fences).serialize(label)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(label: D) -> Result<BTreeSet<Fence>, D::Error> {
+        Ok(match Stored::deserialize(label)? {
+            Stored::Packed(fences) => fences.unpack(),
+            Stored::Pairs(fences) => fences,
+        })
     }
 }

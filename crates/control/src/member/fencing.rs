@@ -53,7 +53,7 @@ impl Member {
         let is_first = self.atlas.version() == GENESIS_VERSION && settled.is_none();
         let is_shown = |fence: &&Fence| !self.atlas.is_fenced || fence.store.id() != self.info.id();
         // Until a controller admits a store that has started empty, it has only what any newcomer is given.
-        let own_map = (self.fencing.has_past || self.has_current_map()).then_some(Ground::Control);
+        let own_map = (!self.atlas.is_newcomer || self.has_current_map()).then_some(Ground::Control);
         Badge {
             cluster: settled.or(self.atlas.cluster()),
             founders: self.atlas.nodes().take_while(|_| is_first).map(|(info, _)| info.id()).collect(),

@@ -88,7 +88,8 @@ impl Member {
         if !self.has_current_map() || self.vouched_version == version {
             return;
         }
-        if self.vouched_version == 0 && self.saved_version < version {
+        let was_newcomer = std::mem::take(&mut self.atlas.is_newcomer);
+        if was_newcomer || self.vouched_version == 0 && self.saved_version < version {
             self.save();
         }
         if self.saved_version == version {

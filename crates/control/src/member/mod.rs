@@ -142,6 +142,9 @@ impl Member {
             actions: Vec::new(),
         };
         member.fencing.has_past = holds_copies || member.has_map();
+        // A founder has copies that no controller gave it.
+        member.atlas.is_newcomer &= member.atlas.version() > crate::atlas::GENESIS_VERSION;
+        member.atlas.is_newcomer |= !member.fencing.has_past && member.info.role.stores();
         member.shown_badge = member.badge();
         if member.has_map() {
             member.announce(0);

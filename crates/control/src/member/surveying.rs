@@ -1,12 +1,14 @@
 //! Running the operator's remedies: the node that is asked surveys the stores, and acts once on what they said.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use rand::Rng;
 use tidewell_model::cluster::Answer;
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, NodeId};
 
 use super::{Member, MemberAction};
 use crate::atlas::Delta;
+use crate::fence::Ground;
 use crate::protocol::{Holding, ToForeman, ToMember};
 use crate::salvage::{Remedy, Salvage};
 
@@ -69,6 +71,9 @@ impl Member {
             for store in salvage.control_copies() {
                 self.send(store, ToMember::Excuse(salvage.lost.clone()));
             }
+        } else if let Ok(groups) = &groups {
+            let last = salvage.last_holders(map, groups);
+            self.record_as_lost(last, salvage.control_copies());
         }
         for (store, boot) in resuming {
             self.send(store, ToForeman::Resume { boot, without: salvage.lost.iter().copied().collect() });
@@ -80,6 +85,22 @@ impl Member {
             self.send(store, ToForeman::TakeOver(bequest));
         }
         self.answer_all(&salvage, &groups.map(|groups| Answer::Stranded { groups, fenced }));
+    }
+
+    /// No heir fences these stores, and their clocks would be waited for. This node may be an executor, which is not
+    /// believed, so the `witnesses` do it.
+    fn record_as_lost(&mut self, stores: BTreeSet<NodeId>, witnesses: Vec<NodeId>) {
+        let unfenced = &stores - &self.atlas.fenced_stores().collect();
+        if !unfenced.is_empty() {
+            let (stamp, lost) =
+                (self.rng.random(), Vec::from_iter(unfenced.into_iter().map(|it| (it, Ground::Nowhere))));
+            for store in witnesses {
+                self.send(
+                    store,
+                    ToMember::Fence { stamp, lost: lost.clone(), once_saved: ToForeman::Fenced(stamp) },
+                );
+            }
+        }
     }
 
     fn answer_all(&mut self, salvage: &Salvage, answer: &Result<Answer, ApiError>) {

@@ -115,6 +115,12 @@ impl Salvage {
         self.acts && self.holds_up_roll_call()
     }
 
+    /// The named stores that the map still has as members of a shard with no copy. None in a dry run.
+    pub fn last_holders(&self, atlas: &Atlas, stranded: &[Stranded]) -> BTreeSet<NodeId> {
+        let gone = stranded.iter().filter(|it| self.acts && it.survivors.is_empty());
+        gone.flat_map(|it| atlas.members(it.group)).copied().filter(|it| self.lost.contains(it)).collect()
+    }
+
     /// `heirs` gets the stores that are to take something over.
     pub fn plan_take_over(
         &self,

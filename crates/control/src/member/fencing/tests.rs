@@ -1,10 +1,11 @@
 use tidewell_model::Message;
-use tidewell_model::cluster::{ClusterMessage, NodeInfo, Role};
+use tidewell_model::cluster::{CONTROL_GROUP, ClusterMessage, NodeInfo, Question, Role};
+use tidewell_model::routing::Route;
 
 use super::*;
 use crate::atlas::{Atlas, Delta, Entry};
-use crate::protocol::{Activity, ToForeman};
-use crate::salvage::tests::store;
+use crate::protocol::{Activity, Holding, ToForeman};
+use crate::salvage::tests::{copy_of, store};
 
 const LOW: Ground = Ground::Hashes(0, 99);
 const HIGH: Ground = Ground::Hashes(100, u64::MAX);
@@ -170,6 +171,72 @@ fn a_fence_in_the_map_stops_a_store_that_another_controller_has_admitted() {
         named.learn(Some(Delta { since: 1, entries: vec![(2, Entry::Fence(fence))] }));
         assert_eq!((named.is_fenced(), named.badge().has_fences()), (is_admitted, !is_admitted));
     }
+}
+
+/// From what it has last saved.
+fn restarted(mut member: Member) -> Member {
+    assert!(member.take_actions().iter().any(|it| matches!(it, MemberAction::Save)));
+    let saved = Atlas::from_bytes(&member.atlas.to_bytes()).unwrap();
+    let mut member = Member::new(member.info, 0, saved, false, 3);
+    member.note_held(Vec::new());
+    member
+}
+
+#[test]
+fn an_emptied_store_may_restart_before_a_slow_heir_tells_it_unless_a_controller_has_admitted_it() {
+    for is_admitted in [false, true] {
+        let mut named = emptied("b");
+        named.learn(Some(Delta { since: 1, entries: vec![(2, Entry::Control(map().control().to_vec()))] }));
+        named = restarted(named);
+        if is_admitted {
+            admit(&mut named);
+            named.tick(0, Activity::default);
+            named = restarted(named);
+        }
+        let links = meet(&mut heir("a", 1, &["b"], Ground::Control), &mut named);
+        assert_eq!((links, named.is_fenced()), (!is_admitted, is_admitted));
+    }
+}
+
+#[test]
+fn a_founder_that_restarts_holds_the_control_groups_ground_although_nobody_has_admitted_it() {
+    let mut founder = restarted(emptied("b"));
+    assert!(!meet(&mut heir("a", 1, &["b"], Ground::Control), &mut founder) && founder.is_fenced());
+}
+
+#[test]
+fn the_map_and_the_label_stay_small_when_many_heirs_have_each_fenced_many_stores() {
+    let mut member = heir("a", 1, &["b"], LOW);
+    let one = member.atlas.fences.pop_first().unwrap();
+    for (stamp, named) in (0..16).flat_map(|stamp| (0..32).map(move |named| (stamp, named))) {
+        member.atlas.fences.insert(Fence { store: store(&format!("store-{named}")), stamp, ..one.clone() });
+    }
+    let (map, label) = (member.atlas.to_bytes(), serde_json::to_string(&member.allegiance()).unwrap());
+    assert!(map.len() < 4 << 10 && label.len() < 8 << 10, "{} {}", map.len(), label.len());
+    assert!(Atlas::from_bytes(&map).unwrap() == member.atlas);
+    assert!(serde_json::from_str::<Allegiance>(&label).unwrap() == member.allegiance());
+}
+
+/// Only a fence tells the timekeepers to do without its clock.
+#[test]
+fn the_last_store_of_a_shard_with_no_copy_gets_one_fence_which_does_not_stop_it() {
+    let mut survivor = holding("a", &[]);
+    for (run, accepts_loss) in [false, true, true].into_iter().enumerate() {
+        let (now, route) = (run as Millis * 2_000, map().route(1).unwrap().clone());
+        survivor.ask(now, 1, Question::Recover { lost: vec![store("c").name], accepts_loss });
+        let control = Holding { leads: true, ..copy_of(&Route { shard: CONTROL_GROUP, ..route }) };
+        survivor.surveyed(store("a").id(), vec![control]);
+        survivor.conclude_salvage(now + 2_000);
+        for action in survivor.take_actions() {
+            if let MemberAction::Send(to, Message::Cluster(ClusterMessage::ToMember(bytes))) = action {
+                assert_eq!(to, store("a").id());
+                survivor.receive(now, to, &bytes);
+            }
+        }
+        let expected = Vec::from_iter(accepts_loss.then(|| store("c").id()));
+        assert_eq!(Vec::from_iter(survivor.atlas.fenced_stores()), expected);
+    }
+    assert!(meet(&mut survivor, &mut holding("c", &[LOW, HIGH])));
 }
 
 fn pass_on(from: &mut Member, to: &mut Member) {
