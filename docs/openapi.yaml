@@ -466,6 +466,7 @@ paths:
                         key: { type: [string, "null"] }
                         to: *text
                         payload: {}
+                        cancelInDoubt: { type: boolean }
         default: *error
 
   /v1/spaces/{space}/timers/{id}:

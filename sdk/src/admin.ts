@@ -32,6 +32,8 @@ export interface PendingTimer {
   /** `space/program/stream`. */
   to: string;
   payload: unknown;
+  /** It waits until the cluster knows whether its cancel came in time. */
+  cancelInDoubt?: true;
 }
 
 export interface PendingRequest {

@@ -45,6 +45,7 @@ impl Queue {
         pages::print(&client, (&path, field), self.place.connection.json, headings, |item| {
             let [first, second, third] = fields.map(|field| cell(&item[field]));
             let due = output::time(item["dueAt"].as_u64().unwrap_or_default());
+            let due = if item["cancelInDoubt"] == true { format!("{due} (cancel in doubt)") } else { due };
             [cell(&item["id"]), due, cell(&item["program"]), first, second, third]
         })
     }

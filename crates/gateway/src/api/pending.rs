@@ -38,6 +38,8 @@ enum Shown<'a> {
         key: &'a Option<Text>,
         to: &'a str,
         payload: &'a Json,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        cancel_in_doubt: bool,
     },
     Request {
         id: String,
@@ -52,9 +54,15 @@ enum Shown<'a> {
 fn show(pending: &Pending) -> Shown<'_> {
     let (due_at, program) = (pending.due, &pending.program);
     match &pending.what {
-        PendingEffect::Timer { key, to, payload } => {
-            Shown::Timer { id: place_of(pending), due_at, program, key, to, payload }
-        }
+        PendingEffect::Timer { key, to, payload, cancel_in_doubt } => Shown::Timer {
+            id: place_of(pending),
+            due_at,
+            program,
+            key,
+            to,
+            payload,
+            cancel_in_doubt: *cancel_in_doubt,
+        },
         PendingEffect::Request { id, method, url, tries } => {
             Shown::Request { id: id.to_string(), due_at, program, method, url, tries: *tries }
         }

@@ -58,6 +58,11 @@ impl Clocks {
             || self.all().iter().any(|it| shown_at(it) <= it.until.min(latest + SKEW_MS))
     }
 
+    /// Whether the second reading can in truth have come no later than `delay` after the first.
+    pub fn may_be_within(&self, delay: u64, (first, second): (UnixMs, UnixMs)) -> bool {
+        self.span((second, first)).is_some_and(|(second, first)| second <= first + delay)
+    }
+
     /// How far clocks were apart between two readings, or shortly before. It is 0 if all were right.
     pub fn spread(&self, readings: (UnixMs, UnixMs)) -> u64 {
         let Some((earliest, latest)) = self.span(readings) else { return 0 };

@@ -34,8 +34,15 @@ impl Sent<'_> {
 
     /// A store corrects the times that wrong clocks have given to events. No other fault excuses a late cancellation.
     fn only_seems_cancelled_late(&self, clocks: &Clocks) -> bool {
-        self.cancelled_late_at
-            .is_some_and(|at| at - self.due() <= clocks.spread((self.by.receipt.accepted_at, at)))
+        let set_at = self.by.receipt.accepted_at;
+        self.cancelled_late_at.is_some_and(|at| clocks.may_be_within(self.send.delay_ms, (set_at, at)))
+    }
+
+    /// Whether clocks were far enough apart to put its cancellation on either side of its due time.
+    fn may_be_undecided(&self, clocks: &Clocks) -> bool {
+        let cancelled_at = self.cancelled_by.map(|run| run.receipt.accepted_at).or(self.cancelled_late_at);
+        cancelled_at
+            .is_some_and(|at| at.abs_diff(self.due()) < clocks.spread((self.by.receipt.accepted_at, at)))
     }
 
     /// Otherwise a clock that was ahead may have let it fall due first.
@@ -82,6 +89,16 @@ pub fn check(index: &Index, Sends { all: sent, .. }: &Sends, failures: &Failures
         let has_left =
             !index.runs(tag).is_empty() || !index.replies(tag).is_empty() || failures.standing.contains(&tag);
         match by_tag.get(&tag) {
+            Some(sent) if !has_left && failures.undecided.contains(&tag) => {
+                verdict.count("cancellations that no clock could judge");
+                if !sent.may_be_undecided(&index.clocks) {
+                    verdict.flag(
+                        Violation::NeedlessFailure,
+                        sent.by.space,
+                        format_args!("{sent:?} is undecided"),
+                    );
+                }
+            }
             Some(sent) if sent.cancelled_by.is_some() && !has_left => verdict.count("cancelled effects"),
             Some(sent) if !has_left && sent.only_seems_cancelled_late(&index.clocks) => {
                 verdict.count("effects that were cancelled under wrong clocks");

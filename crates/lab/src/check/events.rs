@@ -21,6 +21,8 @@ pub struct Failures {
     rejected: BTreeSet<Tag>,
     at_the_end: BTreeSet<Tag>,
     floods: BTreeSet<Tag>,
+    /// The check of effects judges these.
+    pub undecided: BTreeSet<Tag>,
 }
 
 impl Failures {
@@ -82,6 +84,10 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
     for record in history {
         let (Entry::Failure(failure) | Entry::FailureLeft(failure)) = &record.entry else { continue };
         if super::requests::refusal_in(failure).is_some() {
+            continue;
+        }
+        if failure.is_undecided() {
+            failures.undecided.extend(failure.tag.filter(|_| !is_undone(&backups, record)));
             continue;
         }
         let code = failure.code.as_str();

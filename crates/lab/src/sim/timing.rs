@@ -18,7 +18,7 @@ use super::trial::{Passed, connect, run_alone};
 use super::world::World;
 use super::world::knobs::Knobs;
 use crate::chaos::until;
-use crate::client::{Client, Request};
+use crate::client::{Client, Method, Request};
 
 const SPACE: &str = "alarm";
 const PROGRAM: &str = "export default { on: {
@@ -91,9 +91,9 @@ pub fn run_missed_suspend(seed: u64) -> Result<Passed> {
         machines[..wrong].iter().for_each(|machine| machine.conditions().clock_error_ms = -(SUSPEND as i64));
         machines.iter().for_each(|machine| machine.hardware.set_paused(false));
 
-        // With five wrong clocks only the firing of timers is promised, and in a lasting doubt a late cancel counts.
+        // With five wrong clocks only the firing of timers is promised.
         let stays_in_doubt = lacks_third && stores == 2 * wrong + 1;
-        let cases = if wrong > 4 { 1 } else { 3 - u64::from(stays_in_doubt) };
+        let cases = if wrong > 4 { 1 } else { 3 };
         let (woke_at, case) = (world.elapsed(), seed / 2 % 3 % cases);
         let first = match case {
             0 => post(&client, "arm", json!(["new", DELAY])),
@@ -117,6 +117,14 @@ pub fn run_missed_suspend(seed: u64) -> Result<Passed> {
         if stays_in_doubt {
             sleep_until(world.instant(woke_at + DELAY / 2)).await;
             machines[2].start();
+        }
+        if stays_in_doubt && case == 2 && seed % 2 == 1 {
+            // The crash may have taken the only clock that could judge the cancel.
+            sleep(Duration::from_secs(8)).await;
+            for failure in client.failures(SPACE).await? {
+                let path = format!("failures/{}/retry", failure["id"].as_str().unwrap_or_default());
+                client.call::<Value>(&Request::in_space(Method::POST, SPACE, path)).await?;
+            }
         }
         sleep_until(world.instant(woke_at + DELAY - 3_000)).await;
         let early = rang(&client).await?;

@@ -26,8 +26,6 @@ pub struct Now {
     pub unchecked_from: Option<Millis>,
     /// A time that has surely come, even if the doubt has no proven end.
     pub passed: UnixMs,
-    /// The doubt is new, and clocks that could end it may still be heard.
-    pub awaits_clocks: bool,
 }
 
 impl Now {

@@ -61,6 +61,8 @@ pub enum PendingEffect {
         key: Option<Text>,
         to: String,
         payload: Json,
+        /// It waits until it is known whether its cancel came in time.
+        cancel_in_doubt: bool,
     },
     Request {
         id: EventId,

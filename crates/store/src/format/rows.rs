@@ -196,6 +196,8 @@ pub enum Again {
     },
     /// The failure was its sender's one reply.
     Never,
+    /// Nobody can tell whether it was cancelled in time.
+    Timer(Box<Timer>),
     /// From format 1, which did not record whether the sender had a reply. It is only ever read.
     #[serde(skip)]
     IfForced(Box<Again>),
@@ -236,12 +238,24 @@ pub struct PendingRequest {
 pub type TimerKey = (UnixMs, u64);
 /// A timer that is due this late is held: the rest is a reading of its space's stopwatch.
 pub const HELD: u64 = 1 << 62;
+/// One that is due this late waits for the verdict on its cancel: the rest is the date that it is listed with.
+pub const OPEN: u64 = 3 * HELD;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct NamedTimer {
     pub timer_key: TimerKey,
-    /// Until when it can be cancelled: its event's acceptance, and its delay. `None` if that is when it is due.
-    pub deadline: Option<(Stamp, Millis)>,
+    /// `None` if it cannot be cancelled, or until its date.
+    pub deadline: Option<Deadline>,
+}
+
+/// A cancel is in time if it was accepted no later than `delay` after the event that set the timer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Deadline {
+    pub event: Seq,
+    pub start: Stamp,
+    pub delay: Millis,
+    /// That of a cancel which has yet to be judged.
+    pub cancel: Option<Stamp>,
 }
 
 /// What was known of the time when an event was accepted.

@@ -1,13 +1,13 @@
 //! Events whose time was not checked when they were accepted.
 
-use tidewell_model::backlog::PendingKind;
+use tidewell_model::backlog::{PendingEffect, PendingKind};
 use tidewell_model::request::{Request, Response};
+use tidewell_model::storage::Table;
 use tidewell_model::time::Moment;
-use tidewell_model::wave::{Verdict, Wave};
-use tidewell_model::{Doubt, ErrorCode, Millis, Proven};
+use tidewell_model::{Doubt, Millis, Proven};
 
 use crate::shorthand::*;
-use crate::timers::{HOUR, cancel, run_next, sent};
+use crate::timers::{HOUR, cancel, finish_marker, run_next, sent};
 use crate::world::*;
 
 const SILENCE: Doubt = Doubt { proven: Proven::Earliest, is_unanimous: true, ..Doubt::NONE };
@@ -116,24 +116,6 @@ fn a_delay_counts_from_an_acceptance_that_was_checked_also_under_a_later_leader(
 }
 
 #[test]
-fn a_cancel_that_a_new_doubt_leaves_open_waits_for_the_clocks_that_are_being_asked() {
-    for (behind, expected) in [(HOUR, &["1"][..]), (0, &[])] {
-        let world = &mut World::new(Mode::Warm);
-        world.install("a");
-        world.emit("a", vec![send_later("1", HOUR / 2, Some("k"))]);
-        (world.now.doubt, world.now.awaits_clocks) = (Doubt { later: HOUR, ..Doubt::NONE }, true);
-        let wave = Wave { handled: vec![handled(world.post("a").seq, vec![cancel()])], ..world.wave("a") };
-        assert_eq!(code_of(world.call("a", Request::Wave(wave.clone().into()))), ErrorCode::Unavailable);
-        (world.now.wall, world.now.doubt, world.now.awaits_clocks) =
-            (world.now.wall + behind, Doubt::NONE, false);
-        assert_eq!(world.judge("a", wave), Verdict::Committed);
-        world.jump(HOUR);
-        world.pass(100);
-        assert_eq!(sent(world), expected);
-    }
-}
-
-#[test]
 fn only_timers_that_were_set_after_the_last_comparison_lose_the_time_of_an_outage() {
     in_every_mode(|world| {
         world.install("a");
@@ -186,33 +168,148 @@ fn held_timers_are_listed_in_order_and_keep_their_ids_when_their_time_is_confirm
     assert_eq!(listed(world, 9), all[1..]);
 }
 
-/// The same steps could be a cancel that is in time, and then a suspend.
-#[test]
-#[should_panic(expected = "known issue: a late cancel counts")]
-fn known_issue_a_late_cancel_counts_if_the_clocks_that_checked_its_time_all_missed_a_suspend() {
-    let world = &mut World::new(Mode::Warm);
-    world.install("a");
-    world.emit("a", vec![send_later("1", HOUR / 2, Some("k"))]);
-    compare(world, 0);
-    world.post("a");
-    compare(world, HOUR);
-    run_next(world, vec![cancel()]);
-    crate::timers::finish_marker(world);
-    assert!(sent(world) == ["1"], "known issue: a late cancel counts");
+fn cancels_in_doubt(world: &mut World) -> Vec<bool> {
+    let request = Request::Pending { kind: PendingKind::Timers, after: None, limit: 9 };
+    let Response::Pending(page) = world.ok("a", request) else { panic!("no page") };
+    page.items
+        .iter()
+        .map(|it| matches!(it.what, PendingEffect::Timer { cancel_in_doubt: true, .. }))
+        .collect()
 }
 
-/// As with one slow clock and one dead store of three. The wave could wait for as long as the doubt lasts, but the
-/// space would then stand still.
+/// Nothing is sent before the retry.
+fn retry_the_undecided_send(world: &mut World) {
+    world.jump(2 * HOUR);
+    compare(world, 0);
+    let [failure] = &world.failures("a")[..] else { panic!("{:?}", world.failures("a")) };
+    assert!(
+        failure.error.message.contains("cancelled in time") && world.keys(Table::Queues, "a", 'o').is_empty()
+    );
+    world.ok("a", Request::RetryFailure(failure.id.clone()));
+    assert_eq!(sent(world), ["1"]);
+    assert_eq!(world.failures("a"), []);
+}
+
+/// As with one wrong clock and one dead store of three.
 #[test]
-#[should_panic(expected = "known issue: a late cancel counts")]
-fn known_issue_a_late_cancel_counts_in_a_doubt_that_lasts() {
-    let world = &mut World::new(Mode::Warm);
-    world.install("a");
-    world.emit("a", vec![send_later("1", HOUR / 2, Some("k"))]);
-    world.now.doubt = Doubt { later: HOUR, ..Doubt::NONE };
-    world.emit("a", vec![cancel()]);
-    (world.now.wall, world.now.doubt) = (world.now.wall + HOUR, Doubt::NONE);
-    world.jump(HOUR);
-    world.pass(100);
-    assert!(sent(world) == ["1"], "known issue: a late cancel counts");
+fn a_cancel_in_a_doubt_that_lasts_holds_up_only_its_timer_and_is_judged_when_the_doubt_ends() {
+    for (behind, expected) in [(HOUR, &["2", "1"][..]), (0, &["2"])] {
+        in_every_mode(|world| {
+            world.install("a");
+            world.emit("a", vec![send_later("1", HOUR / 2, Some("k"))]);
+            world.now.doubt = Doubt { later: HOUR, ..Doubt::NONE };
+            world.emit("a", vec![send_later("2", 1_000, Some("k"))]);
+            world.jump(2 * HOUR);
+            world.pass(100);
+            assert_eq!(sent(world), ["2"]);
+            assert_eq!(cancels_in_doubt(world), [true]);
+            (world.now.wall, world.now.doubt) = (world.now.wall + behind, Doubt::NONE);
+            world.pass(100);
+            assert_eq!(sent(world), expected);
+            assert_eq!(world.failures("a"), []);
+            assert_eq!(
+                world.load("a", vec![]).outbox_rows,
+                expected.len() as u64,
+                "a timer is still counted"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_cancel_that_is_open_when_its_timer_is_behind_a_marker_waits_too() {
+    for (behind, expected) in [(HOUR, &["1"][..]), (0, &[])] {
+        in_every_mode(|world| {
+            world.install("a");
+            world.emit("a", vec![send_later("1", 2_000, Some("k"))]);
+            world.now.doubt = Doubt { later: HOUR, ..Doubt::NONE };
+            world.post("a");
+            world.pass(2_100);
+            run_next(world, vec![cancel()]);
+            finish_marker(world);
+            assert_eq!((sent(world).len(), cancels_in_doubt(world)), (0, vec![true]));
+            (world.now.wall, world.now.doubt) = (world.now.wall + behind, Doubt::NONE);
+            world.pass(100);
+            assert_eq!(sent(world), expected);
+        });
+    }
+}
+
+#[test]
+fn what_is_certain_in_a_doubt_is_judged_at_once() {
+    in_every_mode(|world| {
+        world.install("a");
+        world.emit("a", vec![send_later("1", 2 * HOUR, Some("k"))]);
+        world.now.doubt = Doubt { later: HOUR, ..Doubt::NONE };
+        world.emit("a", vec![send_later("2", 2_000, Some("k"))]);
+        world.pass(1_900);
+        world.emit("a", vec![cancel()]);
+        assert!(cancels_in_doubt(world).is_empty() && sent(world).is_empty());
+    });
+}
+
+/// The same steps could be a right clock, a cancel in time, and an outage of an hour.
+#[test]
+fn a_cancel_that_is_open_when_its_leader_restarts_is_left_to_an_operator() {
+    in_every_mode(|world| {
+        world.install("a");
+        world.emit("a", vec![send_later("1", HOUR / 2, Some("k"))]);
+        world.now.doubt = Doubt { later: HOUR, ..Doubt::NONE };
+        world.emit("a", vec![cancel()]);
+        restart(world);
+        (world.now.wall, world.now.doubt) = (world.now.wall + HOUR, Doubt::NONE);
+        retry_the_undecided_send(world);
+    });
+}
+
+/// The same steps could be a cancel that is in time, and then a suspend.
+#[test]
+fn a_cancel_is_left_to_an_operator_if_the_clocks_that_checked_its_time_all_missed_a_suspend() {
+    for runs_at_once in [false, true] {
+        in_every_mode(|world| {
+            world.install("a");
+            world.emit("a", vec![send_later("1", HOUR / 2, Some("k"))]);
+            compare(world, 0);
+            world.post("a");
+            if runs_at_once {
+                run_next(world, vec![cancel()]);
+            }
+            compare(world, HOUR);
+            if !runs_at_once {
+                run_next(world, vec![cancel()]);
+                finish_marker(world);
+            }
+            retry_the_undecided_send(world);
+        });
+    }
+}
+
+#[test]
+fn a_cancel_that_the_next_comparison_confirms_leaves_nothing() {
+    in_every_mode(|world| {
+        world.install("a");
+        compare(world, 0);
+        world.emit("a", vec![send_later("1", 500, Some("k"))]);
+        world.emit("a", vec![cancel()]);
+        assert!(cancels_in_doubt(world).is_empty());
+        world.pass(1_000);
+        (0..2).for_each(|_| compare(world, 0));
+        assert_eq!((world.load("a", vec![]).outbox_rows, world.failures("a")), (0, vec![]));
+    });
+}
+
+/// A limit of the fault model: the same steps could be a suspend that all those clocks missed, and a late cancel.
+#[test]
+fn a_cancel_that_referees_agreed_with_counts_if_its_leader_dies_before_the_next_comparison() {
+    in_every_mode(|world| {
+        world.install("a");
+        world.emit("a", vec![send_later("1", HOUR / 2, Some("k"))]);
+        compare(world, 0);
+        world.emit("a", vec![cancel()]);
+        restart(world);
+        compare(world, HOUR);
+        compare(world, 0);
+        assert!(['t', 'o'].iter().all(|&tag| world.keys(Table::Queues, "a", tag).is_empty()));
+        assert_eq!(world.failures("a"), []);
+    });
 }

@@ -345,7 +345,6 @@ impl Comparison {
             (verdict.proven, verdict.passed) =
                 (Proven::Neither, verdict.passed.max(Some(verdict.bounds.earliest)));
         }
-        verdict.awaits_clocks = !is_late;
         verdict.unchecked_from =
             (machines > MACHINES_THAT_A_COMMIT_COVERS).then(|| proof.map_or(0, |proof| proof.after));
     }

@@ -30,8 +30,6 @@ pub struct Verdict {
     pub(super) unchecked_from: Option<Millis>,
     /// See [`Now::passed`].
     pub(super) passed: Option<Origin>,
-    /// See [`Now::awaits_clocks`].
-    pub(super) awaits_clocks: bool,
     /// How often the machine's clock has jumped away from a time that was known.
     pub(super) breaks: u32,
     /// When it is outdated, if nothing has replaced it.
@@ -48,7 +46,6 @@ impl Verdict {
             is_unanimous: true,
             unchecked_from: Some(0),
             passed: None,
-            awaits_clocks: true,
             breaks: 0,
             lapses_at: 0,
         }
@@ -98,7 +95,6 @@ impl Reading {
             doubt: Doubt { is_unanimous: is_unanimous && doubt != Doubt::NONE, ..doubt },
             moment: Moment { line: line.wrapping_add(verdict.breaks), ms: mono },
             unchecked_from: verdict.unchecked_from,
-            awaits_clocks: verdict.awaits_clocks && doubt.is_wide(),
             passed: verdict.passed.map_or(0, |passed| time(passed.min(bounds.earliest))),
         }
     }

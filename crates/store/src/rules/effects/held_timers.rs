@@ -4,7 +4,7 @@
 
 use tidewell_model::{Millis, Now, UnixMs, mark};
 
-use crate::format::rows::{HELD, NamedTimer, Stamp, TIMER_KEYS, TIMERS, TimerKey};
+use crate::format::rows::{Deadline, HELD, NamedTimer, OPEN, Stamp, TIMER_KEYS, TIMERS, TimerKey};
 use crate::format::{Batch, Stopwatch};
 use crate::problem::Result;
 use crate::rules::Edit;
@@ -45,12 +45,16 @@ impl Edit<'_> {
     pub(super) fn hold(&mut self, start: Stamp, delay: Millis) -> u64 {
         let stopwatch = self.read_stopwatch();
         let began = stopwatch.reading.saturating_sub(start.age(self.setting.now).unwrap_or(0));
-        let due = unless_moved(stopwatch.reading_at(start.at), began).saturating_add(delay).min(HELD);
+        self.hold_until(unless_moved(stopwatch.reading_at(start.at), began).saturating_add(delay).min(HELD))
+    }
+
+    pub(super) fn hold_until(&mut self, due: Millis) -> u64 {
+        let stopwatch = self.read_stopwatch();
         self.header.stopwatch = Some(Stopwatch { next: stopwatch.next.min(due), ..stopwatch });
         HELD + due
     }
 
-    /// Fires those that are due, and dates those that are checked, as far as `budget` goes.
+    /// Fires those that are due, and dates or settles those that are checked, as far as `budget` goes.
     pub fn tend_held_timers(&mut self, budget: &mut usize) -> Result<()> {
         if self.header.stopwatch.is_none() {
             return Ok(());
@@ -64,12 +68,18 @@ impl Edit<'_> {
         self.header.stopwatch = next.map(|next| Stopwatch { next: next - HELD, batch, ..stopwatch });
         for (held @ (at, number), timer) in due.split_off(due.partition_point(|&((at, _), _)| at <= reading))
         {
+            let name = self.take_name(held, &timer)?;
+            if at >= OPEN {
+                self.settle_cancel(timer, name.and_then(|(_, deadline)| deadline))?;
+                continue;
+            }
             mark!("a held timer gets its date");
             let date = unless_moved(stopwatch.date_of(at - HELD), now.latest() + (at - reading));
             let timer_key = (self.date(date), number);
             self.put(&TIMERS, &timer_key, &timer);
-            if let Some((name, deadline)) = self.take_name(held, &timer)? {
-                let deadline = deadline.map(|(start, delay)| (Stamp::exactly(start.bounds(now).1), delay));
+            if let Some((name, deadline)) = name {
+                let deadline = deadline
+                    .map(|it| Deadline { start: it.start.settled(date.saturating_sub(it.delay), now), ..it });
                 self.put(&TIMER_KEYS, &name, &NamedTimer { timer_key, deadline });
             }
         }

@@ -1,6 +1,7 @@
-//! A handler's effects: `timers`, `held_timers`, `stamps`, `unknown_time`, `outbox` and `deliver` for sends,
-//! and `http`, `responses` and `secrets` for requests.
+//! A handler's effects: `timers`, `held_timers`, `cancels`, `stamps`, `unknown_time`, `outbox` and `deliver` for
+//! sends, and `http`, `responses` and `secrets` for requests.
 
+mod cancels;
 mod deliver;
 mod held_timers;
 pub mod http;

@@ -1,7 +1,4 @@
 //! When an event was accepted, in the light of what has become known since.
-//!
-//! A timer can wait for proof, but a cancel has to be judged. So a stamp stands unless some clock has contradicted it,
-//! and then whatever doubt is left counts for the cancel.
 
 use tidewell_model::event::Event;
 use tidewell_model::time::Moment;
@@ -12,10 +9,11 @@ use crate::format::TimeCheck;
 use crate::format::rows::Stamp;
 use crate::rules::Edit;
 
-/// A clock that keeps jumping holds up no cancel for longer.
-const PATIENCE: Millis = 10_000;
-
 impl Edit<'_> {
+    pub(super) fn stamp_of(&self, event: &Event) -> Stamp {
+        Stamp { at: event.accepted_at, doubt: event.doubt, moment: event.moment }
+    }
+
     /// For an edit that stores a stamp. No later check could tell a next leader a missed suspend from an outage.
     pub(in crate::rules) fn call_referees(&mut self) {
         self.needs_referees |=
@@ -55,10 +53,6 @@ impl Edit<'_> {
 }
 
 impl Stamp {
-    pub(super) fn of(event: &Event) -> Self {
-        Self { at: event.accepted_at, doubt: event.doubt, moment: event.moment }
-    }
-
     pub(super) fn exactly(at: UnixMs) -> Self {
         Self { at, doubt: Doubt::NONE, moment: None }
     }
@@ -68,39 +62,52 @@ impl Stamp {
         now.moment.since(self.moment?)
     }
 
-    /// The earliest and the latest time that there is reason to take it for.
+    /// Its time by that clock, if the time is known now. It is too late by any suspend that was missed since.
+    pub(super) fn reread(self, now: Now) -> Option<UnixMs> {
+        self.age(now).filter(|_| !now.doubt.is_wide()).map(|age| now.wall.saturating_sub(age))
+    }
+
+    /// All clocks that agreed with it may be wrong, and this process will learn whether they were.
+    pub(super) fn awaits_check(self, now: Now) -> bool {
+        now.unchecked_from.is_some()
+            && self.age(now).is_some()
+            && self.moment.map(|it| it.ms) > now.checked_until()
+    }
+
+    /// Format 3 kept no moment, and accepted an event at an unknown time only if it was in time for all timers.
+    pub(super) fn precedes_all_dates(self) -> bool {
+        self.doubt.proven == Proven::Neither && self.moment.is_none()
+    }
+
+    /// The earliest and the latest time that it can have had, if any clock that has checked it is right.
     pub(super) fn bounds(self, now: Now) -> (UnixMs, UnixMs) {
-        let Self { at, doubt, moment } = self;
-        let (earliest, latest) =
-            if doubt.is_unanimous { (at, at) } else { (doubt.earliest(at), doubt.latest(at)) };
-        match self.age(now).filter(|_| !now.doubt.is_wide()).map(|age| now.wall.saturating_sub(age)) {
+        let Self { at, doubt, .. } = self;
+        let is_disputed = doubt.is_wide() && !doubt.is_unanimous;
+        let (earliest, latest) = if is_disputed { (doubt.earliest(at), doubt.latest(at)) } else { (at, at) };
+        match self.reread(now) {
             Some(time) if time.abs_diff(at) <= Doubt::TOLERANCE => (at, at),
             Some(time) if time <= latest + Doubt::TOLERANCE => (time, time),
             // The leader has missed a suspend, either before the event or after it.
             Some(time) => (earliest, time),
-            // It was accepted only because it is in time for all timers. Without a moment, it is of format 3.
-            None if doubt.proven == Proven::Neither
-                && (moment.is_none() || earliest > now.latest() + Doubt::TOLERANCE) =>
-            {
+            None if doubt.proven == Proven::Neither && earliest > now.latest() + Doubt::TOLERANCE => {
                 (0, latest)
             }
             None => (earliest, latest),
         }
     }
 
-    /// Whether it is worth waiting for the clocks that are being asked.
-    pub(super) fn may_soon_prove_late(self, deadline: (Self, Millis), now: Now) -> bool {
-        let at_the_latest = Self { at: self.bounds(now).1, doubt: Doubt::NONE, ..self };
-        now.awaits_clocks
-            && self.age(now).is_some_and(|age| age < PATIENCE)
-            && !at_the_latest.is_within(deadline, now)
+    fn between((earliest, latest): (UnixMs, UnixMs), moment: Option<Moment>) -> Self {
+        Self { at: latest, doubt: Doubt { earlier: latest.saturating_sub(earliest), ..Doubt::NONE }, moment }
     }
 
-    /// Whether it came no later than `delay` after `start`.
-    pub(super) fn is_within(self, (start, delay): (Self, Millis), now: Now) -> bool {
-        let by_stamps = self.bounds(now).0.saturating_sub(start.bounds(now).1);
-        // One monotonic clock may have seen both, and is not misled by wall clocks.
-        let counted = self.moment.zip(start.moment).and_then(|(end, start)| end.since(start));
-        counted.filter(|it| it.abs_diff(by_stamps) > Doubt::TOLERANCE).unwrap_or(by_stamps) <= delay
+    pub(super) fn no_later_than(self, time: UnixMs, now: Now) -> Self {
+        let (earliest, latest) = self.bounds(now);
+        if latest <= time + Doubt::TOLERANCE { self } else { Self::between((earliest, time), self.moment) }
+    }
+
+    /// As a check has left it, which no later suspend changes.
+    pub(super) fn settled(self, latest: UnixMs, now: Now) -> Self {
+        let moment = self.moment.filter(|_| self.age(now).is_none());
+        Self::between(self.no_later_than(latest, now).bounds(now), moment)
     }
 }

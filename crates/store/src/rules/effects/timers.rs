@@ -16,7 +16,7 @@ use tidewell_model::outbox::Parcel;
 use tidewell_model::{Json, Millis, Name, Seq, Text, UnixMs, mark};
 
 use crate::format::rows::{
-    DUE_TIMERS, DueTimer, HELD, NamedTimer, ORPHANS, Orphans, Stamp, TIMER_KEYS, TIMERS, Timer, TimerKey,
+    DUE_TIMERS, Deadline, DueTimer, HELD, NamedTimer, ORPHANS, Orphans, TIMER_KEYS, TIMERS, Timer, TimerKey,
     timer_name,
 };
 use crate::format::{Span, decode, name_in, number_in, pair_in};
@@ -31,12 +31,12 @@ const BYTES_PER_STEP: usize = 4_096;
 const MARKER_STREAM: &str = "(timers)";
 
 type Taken = Vec<(TimerKey, Timer)>;
-type TakenName = ((Name, (u8, Text)), Option<(Stamp, Millis)>);
+type TakenName = ((Name, (u8, Text)), Option<Deadline>);
 
 impl Edit<'_> {
     /// It falls due once `delay` has surely passed since `cause` was accepted.
     pub(in crate::rules) fn set_timer(&mut self, cause: &Event, delay: Millis, timer: &Timer) {
-        let (now, mut start) = (self.setting.now, Stamp::of(cause));
+        let (now, mut start) = (self.setting.now, self.stamp_of(cause));
         self.header.last_timer += 1;
         self.header.timers += 1;
         if !std::mem::replace(&mut self.header.uses_timers, true) {
@@ -44,41 +44,16 @@ impl Edit<'_> {
         }
         let due = match self.latest_time_of(start) {
             Some(began) => {
-                start = Stamp::exactly(start.bounds(now).1);
+                start = start.settled(began, now);
                 self.date(began.saturating_add(delay))
             }
             None => self.hold(start, delay),
         };
         let timer_key @ (_, number) = (due, self.header.last_timer);
-        let named = NamedTimer { timer_key, deadline: timer.key.is_some().then_some((start, delay)) };
+        let deadline = Deadline { event: cause.seq, start, delay, cancel: None };
+        let named = NamedTimer { timer_key, deadline: timer.key.is_some().then_some(deadline) };
         self.put(&TIMERS, &timer_key, timer);
         self.put(&TIMER_KEYS, &(timer.sender.clone(), timer_name(timer.key.as_ref(), number)), &named);
-    }
-
-    /// Frees the key. A timer that was due before `cause` was accepted goes on under its number.
-    pub(in crate::rules) fn cancel_timer(&mut self, cause: &Event, key: &Text) -> Result<()> {
-        if self.header.timers == 0 {
-            return Ok(());
-        }
-        let (name, now) = ((cause.program.clone(), timer_name(Some(key), 0)), self.setting.now);
-        let Some(NamedTimer { timer_key, deadline }) = absent_if_malformed(self.get(&TIMER_KEYS, &name))?
-        else {
-            return Ok(());
-        };
-        self.delete(&TIMER_KEYS, &name);
-        let (stamp, deadline) = (Stamp::of(cause), deadline.unwrap_or((Stamp::exactly(timer_key.0), 0)));
-        if stamp.is_within(deadline, now) {
-            if stamp.may_soon_prove_late(deadline, now) {
-                return Err(Problem::time_in_doubt());
-            }
-            return self.delete_timer(timer_key);
-        }
-        self.put(
-            &TIMER_KEYS,
-            &(name.0, timer_name(None, timer_key.1)),
-            &NamedTimer { timer_key, deadline: None },
-        );
-        Ok(())
     }
 
     /// Deletes the name that stands for this timer, and returns it with its deadline. `None` if none does, since it has
@@ -154,7 +129,7 @@ impl Edit<'_> {
         Ok(self.next_seq())
     }
 
-    fn delete_timer(&mut self, timer_key: TimerKey) -> Result<()> {
+    pub(super) fn delete_timer(&mut self, timer_key: TimerKey) -> Result<()> {
         // A malformed timer leaves its key behind when it goes, and one that is due goes with its marker.
         let exists = absent_if_malformed(self.get(&TIMERS, &timer_key).map(|row| Some(row.is_some())))?;
         if exists != Some(false) {
@@ -164,7 +139,7 @@ impl Edit<'_> {
         Ok(())
     }
 
-    fn count_deleted_timer(&mut self) {
+    pub(super) fn count_deleted_timer(&mut self) {
         self.header.timers = self.header.timers.saturating_sub(1);
         if self.header.timers == 0 {
             (self.header.next_timer, self.header.stopwatch) = (None, None);
@@ -250,21 +225,28 @@ impl Edit<'_> {
         })?;
         for (key, row) in due {
             self.delete_scanned(&DUE_TIMERS, &key);
-            self.count_deleted_timer();
             let Ok(DueTimer { timer_key, timer }) = row else {
+                self.count_deleted_timer();
                 self.report_loss(DUE_TIMERS.kind)?;
                 continue;
             };
-            if self.take_name(timer_key, &timer)?.is_some() {
-                self.fire_timer(timer)?;
-            } else {
-                mark!("a timer that is due is cancelled by an earlier event");
+            match self.take_name(timer_key, &timer)? {
+                Some((_, Some(deadline @ Deadline { cancel: Some(_), .. }))) => {
+                    self.set_aside(&timer, deadline);
+                    continue;
+                }
+                Some(_) => self.fire_timer(timer)?,
+                None => mark!("a timer that is due is cancelled by an earlier event"),
             }
+            self.count_deleted_timer();
         }
         Ok(())
     }
 
-    fn fire_timer(&mut self, Timer { set_at, sender, target, letter, .. }: Timer) -> Result<()> {
+    pub(in crate::rules) fn fire_timer(
+        &mut self,
+        Timer { set_at, sender, target, letter, .. }: Timer,
+    ) -> Result<()> {
         let can = match self.program(&sender) {
             Err(Problem::Malformed(_)) => None,
             row => match row?.filter(|row| row.since < set_at) {

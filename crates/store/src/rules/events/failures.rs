@@ -11,7 +11,7 @@ use tidewell_model::{ErrorCode, EventError, EventErrorCode, Json, Millis, Name, 
 
 use super::outcomes::{is_foreign, user_of};
 use crate::format::rows::{
-    Again, FAILURE_NUMBERS, FAILURES, FailureRow, OUTBOX_ENDS, PendingRequest, RECEIPTS, Receipt,
+    Again, FAILURE_NUMBERS, FAILURES, FailureRow, OUTBOX_ENDS, PendingRequest, RECEIPTS, Receipt, Timer,
 };
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
@@ -55,18 +55,30 @@ impl Edit<'_> {
         &mut self,
         sender: Name,
         target: Name,
-        Letter { program, stream, payload, reply_to }: Letter,
+        letter: Letter,
         error: EventError,
     ) -> Result<()> {
+        let (reply_to, outcome) = (letter.reply_to.clone(), Err(Box::new(error.clone())));
+        self.list_timer(target, letter, error, Again::Never);
+        reply_to.map_or(Ok(()), |to| self.accept_reply(None, Hops::AFTER_A_DELAY, sender, to, &outcome))
+    }
+
+    /// Leaves it to an operator whether a delayed send was cancelled. Its sender gets no reply before it is sent.
+    pub(in crate::rules) fn list_undecided(&mut self, timer: Timer) {
+        let message = "no clock can tell whether this delayed send was cancelled in time: retry it to send it, or dismiss it";
+        let error = EventError::new(EventErrorCode::Undeliverable, message);
+        self.list_timer(timer.target.clone(), timer.letter.clone(), error, Again::Timer(Box::new(timer)));
+    }
+
+    fn list_timer(&mut self, target: Name, letter: Letter, error: EventError, again: Again) {
+        let Letter { program, stream, payload, .. } = letter;
         let (seq, leadership) = (self.next_seq(), self.setting.leadership);
-        let (id, outcome) =
-            (EventId::Local { space: self.space().clone(), seq, leadership }, Err(Box::new(error.clone())));
+        let id = EventId::Local { space: self.space().clone(), seq, leadership };
         let (target, stream, failed_at) = (Some(target), stream.as_str().into(), self.setting.now.wall);
         self.list_effect(
             Failure { id, target, program, stream, payload, attempt: 1, failed_at, error },
-            Again::Never,
+            again,
         );
-        reply_to.map_or(Ok(()), |to| self.accept_reply(None, Hops::AFTER_A_DELAY, sender, to, &outcome))
     }
 
     /// Lists the effects that `target` has lost. Only their numbers are left, so they cannot be retried.
@@ -207,6 +219,13 @@ impl Edit<'_> {
                 sent.ok_or_else(|| OUTBOX_ENDS.malformed())?;
                 self.forget_outcome(&id)?;
                 self.next_seq()
+            }
+            Again::Timer(timer) => {
+                self.forget_outcome(&id)?;
+                self.fire_timer(*timer)?;
+                let seq = self.next_seq();
+                self.write_receipt(id.clone(), seq, None, (Ok(Json::NULL), seq));
+                seq
             }
             Again::Request { seq, request } => {
                 self.forget_outcome(&id)?;
