@@ -48,6 +48,17 @@ fn watchers_see_every_post() {
 }
 
 #[test]
+fn a_small_tenant_gets_right_updates_in_every_phase() {
+    let words = "bench tenant --scale 0.003 --rate 100 --duration 2s --warm-up 0s --executors 0 --binary";
+    let report = Command::parse_from(words.split(' ').chain([BINARY])).args.serve_tenant().unwrap();
+    assert_eq!(report.sections.len(), 6);
+    let latencies = report.sections.iter().flat_map(|section| &section.latencies);
+    let updates: Vec<_> = latencies.filter(|(name, _)| *name == "post to update").collect();
+    assert_eq!(updates.len(), 3);
+    assert!(updates.iter().all(|(_, waits)| waits.count() > 100 && waits.misses == 0), "{report}");
+}
+
+#[test]
 fn counter_answers_rightly() {
     let report = bench("counter --zipf --scale 0.001 --rate 200 --partners 2 --space-rate 40", &[]);
     assert!(report.stages[0].commit.count() > 200 && report.stages[0].effect.count() > 0);

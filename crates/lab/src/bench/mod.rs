@@ -16,6 +16,7 @@ mod report;
 mod setup;
 pub mod shapes;
 mod stage;
+pub mod tenant;
 mod trouble;
 mod verify;
 pub mod workload;

@@ -123,6 +123,11 @@ impl Client {
         self.limited(self.limits)
     }
 
+    /// A client of the same nodes for another user, with connections of its own.
+    pub fn with_token(&self, token: &str) -> anyhow::Result<Self> {
+        Self::of_pools(self.pools.clone(), token).map(|client| client.limited(self.limits))
+    }
+
     /// Sends each space's requests to its own few nodes, instead of to all in turn.
     pub fn with_homes(self, homes: Arc<Homes>) -> Self {
         Self { homes: Some(homes), ..self }

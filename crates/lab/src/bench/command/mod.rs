@@ -16,7 +16,7 @@ pub(crate) use self::rig::make_room_for_connections;
 use super::cores::Cores;
 use super::trouble::{Fault, Runaway};
 use super::workload::Shape;
-use super::{Report, shapes};
+use super::{Report, shapes, tenant};
 use crate::client::Carrier;
 
 #[derive(Debug, clap::Args)]
@@ -98,6 +98,8 @@ enum Subject {
     Workload(Choice),
     /// Large programs and requests, one at a time, at a usual size and at ten times that
     Shapes(shapes::Options),
+    /// One space with a million documents and 30,000 watches, among small ones
+    Tenant(tenant::Options),
 }
 
 /// Runs the benchmark and prints its report, unless an answer was wrong.
@@ -105,6 +107,11 @@ pub fn run(args: &Args) -> Result<()> {
     if let Subject::Shapes(_) = args.subject {
         let table = args.time_shapes()?;
         print!("{}", if args.json { format!("{}\n", json!(table)) } else { table.to_string() });
+        return Ok(());
+    }
+    if let Subject::Tenant(_) = args.subject {
+        let report = args.serve_tenant()?;
+        print!("{}", if args.json { format!("{}\n", json!(report)) } else { report.to_string() });
         return Ok(());
     }
     let report = args.measure()?;
@@ -128,6 +135,22 @@ impl Args {
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         eprintln!("{}, seed {seed}", choice.name());
         let report = self.with_rig(async |rig| self.drive(choice, rig, seed).await);
+        report.with_context(|| format!("the run with seed {seed} has no figures"))
+    }
+
+    /// As [`Self::measure`], for `tenant`.
+    pub fn serve_tenant(&self) -> Result<tenant::Report> {
+        let Subject::Tenant(options) = &self.subject else { bail!("the command does not name `tenant`") };
+        ensure!(self.rate.len() <= 1 && !self.rate.contains(&0), "`tenant` takes one --rate, above 0");
+        ensure!(
+            self.fault.is_none() && self.runaways.is_empty() && self.watchers == 0,
+            "`tenant` takes no --fault, --runaways or --watchers"
+        );
+        let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        let (scale, rate) = (self.shape.scale, self.rate.first().copied());
+        let plan = tenant::Plan { scale, rate, warm_up: self.warm_up, duration: self.duration, seed };
+        let report =
+            self.with_rig(async |rig| options.run(&rig.client.over(self.client), rig.cluster, plan).await);
         report.with_context(|| format!("the run with seed {seed} has no figures"))
     }
 
