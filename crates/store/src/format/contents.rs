@@ -29,7 +29,7 @@ pub enum Kind {
 impl Kind {
     pub fn of(StoredRow { table, key, value }: &StoredRow) -> Self {
         match *table {
-            Table::Spaces if decode::<Header>(value).is_some_and(|it| it.is_in_use) => Self::Space,
+            Table::Spaces if decode::<Header>(value).is_some_and(|it| it.cold.life.is_in_use) => Self::Space,
             Table::Spaces => Self::Tombstone,
             table if DOCS.own_key(table, key).is_some() => Self::Document,
             table if SECRETS.own_key(table, key).or(CARRIED.own_key(table, key)).is_some() => Self::Secret,
@@ -78,7 +78,8 @@ impl Contents {
         let (mut deleted_at, mut upgrades) = (0, HashMap::default());
         for row in rows {
             if row.table == Table::Spaces {
-                deleted_at = decode::<Header>(&row.value).and_then(|it| it.deletion).map_or(0, |it| it.seq);
+                deleted_at =
+                    decode::<Header>(&row.value).and_then(|it| it.cold.life.deletion).map_or(0, |it| it.seq);
                 contents.of_former_tenants.push(row);
             } else if DELETION_KEYS.own_key(row.table, &row.key).is_some()
                 || read(&EARLY_TOKENS, &row)?.is_some_and(|(_, seen_at)| seen_at < deleted_at)

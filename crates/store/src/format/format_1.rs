@@ -11,16 +11,16 @@ use tidewell_model::load::Versioned;
 use tidewell_model::outbox::{Letter, Mark, OutboxRow, Parcel, RowPlace};
 use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::{LogEntry, Secret};
-use tidewell_model::wave::{GraphNode, WaveFate};
+use tidewell_model::wave::GraphNode;
 use tidewell_model::{
     CodeHash, DocId, Doubt, Epoch, EventError, Json, Leadership, Millis, Name, Seq, Text, UnixMs,
 };
 
+use super::old_header::HeaderStart;
 use super::old_programs::{self, OldChange};
 use super::old_requests::{self, OldAgain, OldRequest};
 use super::rows::*;
-use super::{Barrier, Header, Row, Secrets, format_2, whole};
-use crate::executors::Lessee;
+use super::{Barrier, ColdParts, Header, Row, Secrets, format_2, whole};
 
 /// One count for both kinds of hop, under a top bit that was set after a delay.
 fn hops_of(byte: u8) -> Hops {
@@ -97,45 +97,15 @@ impl Row for Header {
     }
 
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
-        type Lease = (Seq, u64, Option<Lessee>, Option<WaveFate>);
-        type Old = (Lease, [u64; 10], Option<UnixMs>, [u64; 6], Option<Millis>, bool);
-        let ((seq, number, lease, last_wave), counts, next_timer, more, oldest_stamp, has_faults) =
-            whole::<Old>(bytes)?;
-        let [pending_events, first_event, change_weight, change_floor, derived_change, counts @ ..] = counts;
-        let [stale_count, deriving_programs, triggering_programs, outbox_rows, timers] = counts;
-        let [requests, request_floor, last_timer, last_failure, last_log, age] = more;
-        let epoch = Epoch { number, leadership: Leadership::NONE };
-        Some(Self {
-            seq,
-            epoch,
-            lease,
-            last_wave,
-            pending_events,
-            first_event,
-            change_weight,
-            change_floor,
-            derived_change,
-            stale_count: format_2::stale_count(deriving_programs, stale_count),
-            deriving_programs,
-            triggering_programs,
-            outbox_rows,
-            timers,
-            next_timer,
-            requests,
-            request_floor,
-            last_timer,
-            last_failure,
-            last_log,
-            age,
-            oldest_stamp,
-            has_faults,
-            barrier: Barrier { is_closed: true, ..Barrier::default() },
-            secrets: Secrets::Unknown,
-            inquired: Some(Default::default()),
-            is_in_use: seq > 0,
-            failures_uncounted: last_failure > 0 || deriving_programs > 0,
-            ..Self::default()
-        })
+        let ((seq, number, lessee, last_wave), counts, oldest_stamp, has_faults) = whole(bytes)?;
+        let lease = (seq, Epoch { number, leadership: Leadership::NONE }, lessee, last_wave);
+        let mut header = Self::from(HeaderStart { lease, counts, periods: None, oldest_stamp, has_faults });
+        header.barrier = Barrier { is_closed: true, ..Barrier::default() };
+        let ColdParts { life, setup, trouble, .. } = &mut *header.cold;
+        (life.inquired, life.is_in_use) = (Some(Default::default()), seq > 0);
+        setup.secrets = Secrets::Unknown;
+        trouble.failures_uncounted = trouble.last_failure > 0 || setup.deriving_programs > 0;
+        Some(header)
     }
 }
 

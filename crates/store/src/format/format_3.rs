@@ -4,14 +4,13 @@ use serde::Deserialize;
 use tidewell_model::backup::Restoring;
 use tidewell_model::era::Era;
 use tidewell_model::event::Event;
-use tidewell_model::storage::Period;
 use tidewell_model::time::{Doubt, Moment, Proven};
-use tidewell_model::wave::WaveFate;
-use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
+use tidewell_model::{Leadership, Millis, Seq, UnixMs};
 
+use super::header::LifePart;
+use super::old_header::HeaderStart;
 use super::rows::GraphRow;
-use super::{Barrier, Batch, Deletion, Header, Notes, Secrets, Side, Stage, Stopwatch, format_2, whole};
-use crate::executors::Lessee;
+use super::{Barrier, Batch, ColdParts, Deletion, Header, Notes, Secrets, Side, Stage, Stopwatch, whole};
 
 type OldStopwatch = (Leadership, Millis, UnixMs, Millis, Millis);
 
@@ -45,30 +44,7 @@ pub fn event(bytes: &[u8]) -> Option<Event> {
 
 #[derive(Deserialize)]
 struct OldHeader {
-    seq: Seq,
-    epoch: Epoch,
-    lease: Option<Lessee>,
-    last_wave: Option<WaveFate>,
-    pending_events: u64,
-    first_event: Seq,
-    change_weight: u64,
-    change_floor: Seq,
-    derived_change: Seq,
-    stale_count: u64,
-    deriving_programs: u64,
-    triggering_programs: u64,
-    outbox_rows: u64,
-    timers: u64,
-    next_timer: Option<UnixMs>,
-    requests: u64,
-    request_floor: UnixMs,
-    last_timer: u64,
-    last_failure: u64,
-    last_log: u64,
-    age: Millis,
-    periods: Option<(Period, Period)>,
-    oldest_stamp: Option<Millis>,
-    has_faults: bool,
+    start: HeaderStart,
     followed: Followed,
     rollback: Option<(UnixMs, Leadership)>,
     era: Era,
@@ -105,9 +81,9 @@ enum Followed {
 
 impl OldHeader {
     /// It is closed, so that the next holder evaluates each followed value before a change crosses it.
-    fn barrier(&self) -> Barrier {
+    fn barrier(&self, seq: Seq) -> Barrier {
         // What the upgrade itself changes must fire, though the last commit may have skipped triggers.
-        if self.stale_count == 0 && self.derived_change == 0 && self.restoring.is_none() {
+        if self.start.derived_values_were_current() && self.restoring.is_none() {
             return Barrier { is_closed: true, ..Barrier::default() };
         }
         let side = match self.followed {
@@ -125,7 +101,7 @@ impl OldHeader {
             Side::Skipping | Side::Unknown => self.muted_since == 0,
             Side::Firing | Side::Joining { .. } => self.muted_since == 1 || self.muted_marks > 0,
         };
-        let crossed_at = if any_mark_may_have_crossed { self.seq + 1 } else { self.muted_since };
+        let crossed_at = if any_mark_may_have_crossed { seq + 1 } else { self.muted_since };
         Barrier { side, is_closed: true, crossed_at, skips_seen_at: None }
     }
 }
@@ -153,58 +129,19 @@ impl From<OldDeletion> for Deletion {
 
 pub fn header(bytes: &[u8]) -> Option<Header> {
     let old: OldHeader = whole(bytes)?;
-    Some(Header {
-        seq: old.seq,
-        epoch: old.epoch,
-        lease: old.lease,
-        last_wave: old.last_wave,
-        pending_events: old.pending_events,
-        first_event: old.first_event,
-        change_weight: old.change_weight,
-        change_floor: old.change_floor,
-        derived_change: old.derived_change,
-        stale_count: format_2::stale_count(old.deriving_programs, old.stale_count),
-        deriving_programs: old.deriving_programs,
-        triggering_programs: old.triggering_programs,
-        outbox_rows: old.outbox_rows,
-        timers: old.timers,
-        next_timer: old.next_timer,
-        requests: old.requests,
-        request_floor: old.request_floor,
-        last_timer: old.last_timer,
-        last_failure: old.last_failure,
-        last_log: old.last_log,
-        age: old.age,
-        periods: old.periods,
-        oldest_stamp: old.oldest_stamp,
-        has_faults: old.has_faults,
-        barrier: old.barrier(),
-        rollback: old.rollback,
-        era: old.era,
-        inquired: old.inquired,
-        secrets: old.secrets,
-        restoring: old.restoring,
-        is_in_use: old.is_in_use,
-        vacant_until: old.vacant_until,
-        listed_failures: old.listed_failures,
-        has_had_gaps: false,
-        derived_errors: old.derived_errors,
-        failures_uncounted: old.failures_uncounted,
-        deletion: old.deletion.map(Deletion::from),
-        leapt: old.leapt,
-        unsaved_growth: old.unsaved_growth,
-        keys_forgotten: old.keys_forgotten,
-        notes: if old.has_noted_writes
-            || old.has_inherited
-            || old.vouched_at != 0
-            || old.followed == Followed::Joining
-        {
-            Notes::Spent
-        } else {
-            Notes::None
-        },
-        stopwatch: old.stopwatch.map(stopwatch),
-        uses_timers: old.last_timer > 0,
-        checks: [None; 2],
-    })
+    let mut header = Header::from(old.start);
+    (header.barrier, header.unsaved_growth) = (old.barrier(header.seq), old.unsaved_growth);
+    let ColdParts { life, setup, expiry, schedule, trouble, .. } = &mut *header.cold;
+    let OldHeader { is_in_use, vacant_until, restoring, era, leapt, rollback, inquired, .. } = old;
+    let deletion = old.deletion.map(Deletion::from);
+    *life = LifePart { is_in_use, vacant_until, deletion, restoring, era, leapt, rollback, inquired };
+    setup.secrets = old.secrets;
+    expiry.keys_forgotten = old.keys_forgotten;
+    if old.has_noted_writes || old.has_inherited || old.vouched_at != 0 || old.followed == Followed::Joining {
+        expiry.notes = Notes::Spent;
+    }
+    (schedule.stopwatch, schedule.uses_timers) = (old.stopwatch.map(stopwatch), schedule.last_timer > 0);
+    (trouble.listed_failures, trouble.derived_errors) = (old.listed_failures, old.derived_errors);
+    trouble.failures_uncounted = old.failures_uncounted;
+    Some(header)
 }

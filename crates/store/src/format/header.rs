@@ -1,4 +1,4 @@
-//! The one row that every write to a space rewrites.
+//! All that a new leader needs to know about a space, and the floors from which its queues are read.
 
 use serde::{Deserialize, Serialize};
 use tidewell_model::backup::{Restoring, being_restored};
@@ -9,24 +9,30 @@ use tidewell_model::time::Moment;
 use tidewell_model::wave::WaveFate;
 use tidewell_model::{Epoch, Leadership, Millis, Name, Seq, Tenant, UnixMs};
 
+use super::header_rows::{ColdParts, CopyOnWrite, StoredParts};
 use crate::executors::Lessee;
 use crate::keyring::KeyId;
 use crate::problem::{Problem, Result};
 
-/// All that a new leader needs to know about a space, and the floors from which its queues are read.
-/// The default is a space that has never been written.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The default is a space that has never been written. The hot fields are reached as its own.
+/// A backup has it in one row, as formats 1 to 3 stored it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
+    pub hot: HotPart,
+    pub cold: CopyOnWrite<ColdParts>,
+}
+
+/// What an ordinary event changes. One that wakes its space brings a lease.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HotPart {
     pub seq: Seq,
     pub epoch: Epoch,
     pub lease: Option<Lessee>,
     /// The last wave of this epoch.
     pub last_wave: Option<WaveFate>,
-
     pub pending_events: u64,
     /// The seq of the oldest pending event, if there is one.
     pub first_event: Seq,
-
     /// The weight of the change rows that no wave has consumed.
     pub change_weight: u64,
     /// No change row is left at or below this seq.
@@ -34,67 +40,95 @@ pub struct Header {
     /// The last unconsumed change that may bear on derived values, or 0.
     pub derived_change: Seq,
     pub stale_count: u64,
-    pub deriving_programs: u64,
-    pub triggering_programs: u64,
-
     pub outbox_rows: u64,
-    /// Those that are due and wait for their marker included.
-    pub timers: u64,
-    /// No timer is due before this.
-    pub next_timer: Option<UnixMs>,
-
-    /// HTTP requests that have no answer yet.
-    pub requests: u64,
-    /// None of them is due before this.
-    pub request_floor: UnixMs,
-
-    // The last number given to a row of each kind.
-    pub last_timer: u64,
-    pub last_failure: u64,
+    /// The last number given to a log line.
     pub last_log: u64,
-
     /// The shard's age clock at the last write.
     pub age: Millis,
-    /// The oldest and the newest of the periods in which it has keys or outcomes.
-    pub periods: Option<(Period, Period)>,
-    /// `None` once no key or outcome of format 1 is left. None of them has an earlier stamp.
-    pub oldest_stamp: Option<Millis>,
-    pub has_faults: bool,
-    /// It counts only while derived values are not all current: see [`Self::barrier`].
+    /// It counts only while derived values are not all current: see [`Header::barrier`].
     pub barrier: Barrier,
-    /// When, and by whom, it was last found to have lost commits.
-    pub rollback: Option<(UnixMs, Leadership)>,
-    /// The era of its seq.
-    pub era: Era,
-    /// The last era in which it has asked the targets of its effects whether they lack any. `None` if it has no targets.
-    pub inquired: Option<Era>,
-    pub secrets: Secrets,
-    pub restoring: Option<Restoring>,
+    /// Bytes written that the row of its size does not include yet.
+    pub unsaved_growth: u64,
+    /// For its pending events, from its last two leaders. The newer comes first.
+    pub checks: [Option<TimeCheck>; 2],
+    pub stored: StoredParts,
+}
 
+/// Its tenants, restores and eras.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LifePart {
     /// It has been given something to store since it was last deleted.
     pub is_in_use: bool,
     /// While it is in use: its last seq before that.
     pub vacant_until: Seq,
-    pub listed_failures: u64,
-    /// It has had a gap at some time, so a followed value's change may outdate one.
-    pub has_had_gaps: bool,
-    pub derived_errors: u64,
-    /// Format 1 kept neither count.
-    pub failures_uncounted: bool,
     pub deletion: Option<Deletion>,
+    pub restoring: Option<Restoring>,
+    /// The era of its seq.
+    pub era: Era,
     /// The seqs between these two were leapt over at its last change of era, so whoever has seen one shows a rollback.
     pub leapt: Option<(Seq, Seq)>,
-    /// Bytes written that the row of its size does not include yet.
-    pub unsaved_growth: u64,
+    /// When, and by whom, it was last found to have lost commits.
+    pub rollback: Option<(UnixMs, Leadership)>,
+    /// The last era in which it has asked the targets of its effects whether they lack any. `None` if it has no targets.
+    pub inquired: Option<Era>,
+}
+
+/// What it has been given besides documents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetupPart {
+    pub deriving_programs: u64,
+    pub triggering_programs: u64,
+    /// It has had a gap at some time, so a followed value's change may outdate one.
+    pub has_had_gaps: bool,
+    pub secrets: Secrets,
+    pub has_faults: bool,
+}
+
+/// What a sweep will have to delete.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExpiryPart {
+    /// The oldest and the newest of the periods in which it has keys or outcomes.
+    pub periods: Option<(Period, Period)>,
+    /// `None` once no key or outcome of format 1 is left. None of them has an earlier stamp.
+    pub oldest_stamp: Option<Millis>,
     /// The age at which it last forgot keys, and how far back those reached that it kept.
     pub keys_forgotten: Option<(Millis, Millis)>,
     pub notes: Notes,
+}
+
+/// Its delayed sends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SchedulePart {
+    /// Those that are due and wait for their marker included.
+    pub timers: u64,
+    /// No timer is due before this.
+    pub next_timer: Option<UnixMs>,
+    /// The last number given to a timer.
+    pub last_timer: u64,
     /// `None` if no timer is held.
     pub stopwatch: Option<Stopwatch>,
     /// It has set a timer, or has had a program that looks as if it can. Its events' times then decide cancels.
     pub uses_timers: bool,
-    /// For its pending events, from its last two leaders. The newer comes first.
-    pub checks: [Option<TimeCheck>; 2],
+}
+
+/// Its requests to other servers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HttpPart {
+    /// HTTP requests that have no answer yet.
+    pub requests: u64,
+    /// None of them is due before this.
+    pub request_floor: UnixMs,
+}
+
+/// What has failed in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TroublePart {
+    /// The last number given to a failure.
+    pub last_failure: u64,
+    pub listed_failures: u64,
+    pub derived_errors: u64,
+    /// Format 1 kept neither count.
+    pub failures_uncounted: bool,
 }
 
 /// Half of the machines' clocks have shown that it was no later than `latest` at this moment.
@@ -234,49 +268,54 @@ impl Secrets {
 }
 
 impl Header {
+    pub fn is_blank(&self) -> bool {
+        self.seq == 0 && *self == Self::default()
+    }
+
     pub fn check_is_open(&self, space: &Name) -> Result<()> {
-        self.restoring.map_or(Ok(()), |_| Err(Problem::Refused(being_restored(space))))
+        self.cold.life.restoring.map_or(Ok(()), |_| Err(Problem::Refused(being_restored(space))))
     }
 
     /// It is in a whole restore, which brings its real header last.
     pub fn is_stand_in(&self) -> bool {
-        matches!(self.restoring, Some(Restoring::Begun(_) | Restoring::Sealed(_)))
+        matches!(self.cold.life.restoring, Some(Restoring::Begun(_) | Restoring::Sealed(_)))
     }
 
     /// Its rows are in no state that an executor may see.
     pub fn is_off_limits(&self) -> bool {
-        self.is_erasing() || self.restoring.is_some()
+        self.is_erasing() || self.cold.life.restoring.is_some()
     }
 
     /// Whether the space must have a lease holder.
     pub fn has_work(&self) -> bool {
         // No reader may come to ask for a stale value that a trigger follows.
-        let must_derive = self.derived_change > 0 || (self.stale_count > 0 && self.triggering_programs > 0);
+        let must_derive =
+            self.derived_change > 0 || (self.stale_count > 0 && self.cold.setup.triggering_programs > 0);
         (self.pending_events > 0 || self.outbox_rows > 0 || must_derive) && !self.is_off_limits()
     }
 
     pub fn has_leapt_over(&self, seq: Seq) -> bool {
-        self.leapt.is_some_and(|(from, to)| from < seq && seq < to)
+        self.cold.life.leapt.is_some_and(|(from, to)| from < seq && seq < to)
     }
 
     pub fn tenant(&self) -> Tenant {
-        self.deletion.map_or(0, |it| it.tenant)
+        self.cold.life.deletion.map_or(0, |it| it.tenant)
     }
 
     pub fn is_erasing(&self) -> bool {
-        self.deletion.is_some_and(|it| it.stage == Stage::Erasing)
+        self.cold.life.deletion.is_some_and(|it| it.stage == Stage::Erasing)
     }
 
     pub fn is_being_deleted(&self) -> bool {
-        self.deletion.is_some_and(|it| it.stage != Stage::Complete)
+        self.cold.life.deletion.is_some_and(|it| it.stage != Stage::Complete)
     }
 
     pub fn may_have_fingerprints(&self) -> bool {
-        self.periods.is_some() || self.deletion.is_some_and(|it| it.key.is_some())
+        self.cold.expiry.periods.is_some() || self.cold.life.deletion.is_some_and(|it| it.key.is_some())
     }
 
     pub fn failures(&self) -> u64 {
-        self.listed_failures + self.derived_errors
+        self.cold.trouble.listed_failures + self.cold.trouble.derived_errors
     }
 
     /// Whether the holder has something left to do. In a space without triggers, it may give up stale
@@ -286,7 +325,7 @@ impl Header {
     }
 
     pub fn pending_effects(&self) -> u64 {
-        self.outbox_rows + self.requests
+        self.outbox_rows + self.cold.http.requests
     }
 
     pub fn derived_values_are_current(&self) -> bool {

@@ -6,7 +6,9 @@ mod format_1;
 mod format_2;
 mod format_3;
 mod header;
+mod header_rows;
 mod keys;
+mod old_header;
 mod old_programs;
 mod old_requests;
 mod reader;
@@ -19,7 +21,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use aging::{Aging, period_around, tables_of};
-pub use header::{Barrier, Batch, Deletion, Header, Notes, Secrets, Side, Stage, Stopwatch, TimeCheck};
+pub use header::{
+    Barrier, Batch, Deletion, Header, HotPart, LifePart, Notes, Secrets, Side, Stage, Stopwatch, TimeCheck,
+};
+pub use header_rows::{ColdParts, MALFORMED_HEADER};
 pub use keys::{Family, KeyPart, SpacePrefix, name_in, number_in, pair_in, space_of_header_key, successor};
 pub use reader::{Reader, Span};
 

@@ -62,10 +62,10 @@ pub struct Reader<'a> {
 
 impl Reader<'_> {
     pub fn header(&self) -> Result<Header> {
-        match self.view.get(Table::Spaces, self.prefix.bytes())? {
-            Some(bytes) => decode(&bytes).ok_or(Problem::Malformed("header of a space")),
-            None => Ok(Header::default()),
-        }
+        let Some(row) = self.view.get(Table::Spaces, self.prefix.bytes())? else {
+            return Ok(Header::default());
+        };
+        Header::load(&row, |tag| Ok(self.view.get(Table::Spaces, &self.prefix.key(tag, &()))?))
     }
 
     pub fn get<K: KeyPart, R: Row>(&self, family: &Family<K, R>, key: &K) -> Result<Option<R>> {

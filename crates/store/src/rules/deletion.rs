@@ -17,7 +17,10 @@ use crate::format::rows::{
     DELETION_KEYS, EARLY_TOKENS, EVENTS, FINGERPRINT_KEYS, FORMER_KEYS, KEYS, MARKS, NextTenant, OLD_MARKS,
     OUTBOX, OUTBOX_ENDS, OutboxEnds, PERIODS,
 };
-use crate::format::{Deletion, Header, Secrets, Span, Stage, decode, name_in, successor, tables_of};
+use crate::format::{
+    ColdParts, Deletion, Header, HotPart, LifePart, Secrets, Span, Stage, decode, name_in, successor,
+    tables_of,
+};
 use crate::problem::{Problem, Result};
 
 const ROWS_PER_STEP: usize = 2_000;
@@ -44,13 +47,13 @@ impl Edit<'_> {
             if let Some(NextTenant(next)) = self.stored.get(&DELETION_KEYS, &claim.digest)? {
                 return Ok(next);
             }
-            match self.header.deletion.and_then(|last| last.key) {
+            match self.header.cold.life.deletion.and_then(|last| last.key) {
                 Some(hash) if self.is_keyed_hash(hash, key.as_bytes())? => return Ok(0),
                 _ => self.check_is_young(claim)?,
             }
         }
-        let (Header { is_in_use, vacant_until, seq, deletion, .. }, present) =
-            (self.header, self.header.tenant());
+        let LifePart { is_in_use, vacant_until, deletion, .. } = self.header.cold.life;
+        let (seq, present) = (self.header.seq, self.header.tenant());
         // Whoever names a former tenant may just have left the number out, and must not hear that data is gone which is not.
         let is_done = !is_in_use && named.is_some_and(|named| named < present);
         if !is_done && deletion.is_none_or(|last| last.seq <= seen && last.stage == Stage::Complete) {
@@ -70,23 +73,17 @@ impl Edit<'_> {
 
     fn begin_deletion(&mut self) {
         mark!("a deletion begins");
-        let (seq, old) = (self.next_seq(), self.header);
-        let key = old.deletion.and_then(|last| last.key);
-        self.header = Header {
-            seq,
-            era: old.era,
-            epoch: old.epoch,
-            change_floor: seq,
-            outbox_rows: old.outbox_rows,
-            last_timer: old.last_timer,
-            last_failure: old.last_failure,
-            last_log: old.last_log,
-            age: old.age,
-            periods: old.periods,
-            secrets: if key.is_some() { old.secrets } else { Secrets::None },
-            deletion: Some(Deletion { stage: Stage::Erasing, seq, key, tenant: seq, tokens_from: 0 }),
-            ..Header::default()
-        };
+        let (seq, old, mut cold) = (self.next_seq(), &self.header.cold, ColdParts::default());
+        let key = old.life.deletion.and_then(|last| last.key);
+        cold.life.deletion = Some(Deletion { stage: Stage::Erasing, seq, key, tenant: seq, tokens_from: 0 });
+        cold.life.era = old.life.era;
+        cold.setup.secrets = if key.is_some() { old.setup.secrets } else { Secrets::None };
+        cold.expiry.periods = old.expiry.periods;
+        cold.schedule.last_timer = old.schedule.last_timer;
+        cold.trouble.last_failure = old.trouble.last_failure;
+        let HotPart { epoch, outbox_rows, last_log, age, .. } = self.header.hot;
+        let hot = HotPart { seq, epoch, change_floor: seq, outbox_rows, last_log, age, ..HotPart::default() };
+        self.header = Header::new(hot, cold);
         *self.cache = Cache::default();
     }
 
@@ -136,7 +133,7 @@ impl Edit<'_> {
         if is_mark || is(OUTBOX.table, OUTBOX.tag) || is(PERIODS.table, PERIODS.tag) {
             return Ok(());
         }
-        let has_hashed_key = self.header.deletion.is_some_and(|it| it.key.is_some());
+        let has_hashed_key = self.header.cold.life.deletion.is_some_and(|it| it.key.is_some());
         if is(DELETION_KEYS.table, DELETION_KEYS.tag)
             || (is(EARLY_TOKENS.table, EARLY_TOKENS.tag) && self.header.tenant() == 0)
             || (is(FINGERPRINT_KEYS.table, FINGERPRINT_KEYS.tag) && has_hashed_key)
@@ -193,12 +190,13 @@ impl Edit<'_> {
     }
 
     fn enter_stage(&mut self, stage: Stage) {
-        self.header.deletion = self.header.deletion.map(|deletion| Deletion { stage, ..deletion });
+        self.header.cold.life.deletion =
+            self.header.cold.life.deletion.map(|deletion| Deletion { stage, ..deletion });
     }
 
     /// Whether a parcel from `source` is meant for a tenant that has been deleted, and nobody is left to tell.
     pub(super) fn is_for_former_tenant(&mut self, source: &Name, parcel: &Parcel) -> Result<bool> {
-        if self.header.deletion.is_none() {
+        if self.header.cold.life.deletion.is_none() {
             return Ok(false);
         }
         let number = match parcel {

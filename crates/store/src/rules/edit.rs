@@ -77,7 +77,7 @@ pub struct Edit<'a> {
     pub first_request: Option<RequestKey>,
     /// What has shown this edit that the space has lost commits.
     pub(super) rollback: Option<String>,
-    pub(super) before: Header,
+    pub(super) before: &'a Header,
     pub(super) writes: Writes,
 }
 
@@ -99,14 +99,14 @@ impl<'a> Edit<'a> {
     pub fn new(
         setting: Setting<'a>,
         stored: Reader<'a>,
-        header: Header,
+        before: &'a Header,
         cache: &'a mut Cache,
         counters: Counters,
     ) -> Self {
         Self {
             setting,
             stored,
-            header,
+            header: before.clone(),
             cache,
             counters,
             outgoing: BTreeMap::new(),
@@ -122,7 +122,7 @@ impl<'a> Edit<'a> {
             needs_referees: false,
             first_request: None,
             rollback: None,
-            before: header,
+            before,
             writes: Writes::new(),
         }
     }
@@ -140,11 +140,14 @@ impl<'a> Edit<'a> {
         if self.needs_holder() {
             self.ensure_holder();
         }
-        if self.header != self.before || !self.writes.is_empty() {
+        if self.header != *self.before || !self.writes.is_empty() {
             self.header.age = self.setting.age;
             self.record_time_check();
             let key = self.stored.prefix.bytes();
-            self.writes.push(Table::Spaces, |text| text.extend_from_slice(key), Some(&self.header));
+            let hot = self.header.store(self.before, |tag, row| {
+                self.writes.push_encoded(Table::Spaces, [key, &[tag]], &row.unwrap_or_default());
+            });
+            self.writes.push(Table::Spaces, |text| text.extend_from_slice(key), Some(hot));
         }
         let has_news = self.has_raised_seq() || self.header.epoch != self.before.epoch;
         Edited {
@@ -177,8 +180,8 @@ impl<'a> Edit<'a> {
     }
 
     pub(super) fn take_into_use(&mut self) {
-        if !self.header.is_in_use {
-            (self.header.is_in_use, self.header.vacant_until) = (true, self.before.seq);
+        if !self.header.cold.life.is_in_use {
+            (self.header.cold.life.is_in_use, self.header.cold.life.vacant_until) = (true, self.before.seq);
         }
     }
 

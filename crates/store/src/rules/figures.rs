@@ -11,15 +11,16 @@ use crate::problem::{Result, absent_if_malformed};
 impl Edit<'_> {
     /// Comes before a derived value is written or removed. It reads nothing in a space without errors.
     pub(super) fn count_derived_error(&mut self, id: &DocId, is_error: bool) -> Result<()> {
-        let was_error = self.header.derived_errors > 0
+        let was_error = self.header.cold.trouble.derived_errors > 0
             && absent_if_malformed(self.get(&DERIVED, id))?.is_some_and(|old| old.value.is_err());
-        self.header.derived_errors = self.header.derived_errors + u64::from(is_error) - u64::from(was_error);
+        self.header.cold.trouble.derived_errors =
+            self.header.cold.trouble.derived_errors + u64::from(is_error) - u64::from(was_error);
         Ok(())
     }
 
     pub fn refresh_figures(&mut self) -> Result<()> {
         self.recount_if_outdated()?;
-        if !std::mem::take(&mut self.header.failures_uncounted) {
+        if !std::mem::take(&mut self.header.cold.trouble.failures_uncounted) {
             return Ok(());
         }
         let (mut listed, mut errors) = (0, 0);
@@ -31,7 +32,8 @@ impl Edit<'_> {
             errors += u64::from(decode::<Versioned>(row).is_some_and(|it| it.value.is_err()));
             Ok(true)
         })?;
-        (self.header.listed_failures, self.header.derived_errors) = (listed, errors);
+        (self.header.cold.trouble.listed_failures, self.header.cold.trouble.derived_errors) =
+            (listed, errors);
         Ok(())
     }
 }

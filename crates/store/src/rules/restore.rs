@@ -10,7 +10,7 @@ use tidewell_model::{ErrorCode, Millis, Name, Seq, Text};
 use super::{Cache, Edit};
 use crate::format::contents::secrets_in;
 use crate::format::rows::{DOCS, PERIODS, PROGRAMS, RECEIPTS, SIZE, STAMPED_KEYS};
-use crate::format::{Family, Header, Span, decode, decode_start, tables_of};
+use crate::format::{ColdParts, Family, Header, Span, decode, decode_start, tables_of};
 use crate::problem::{Problem, Result};
 
 pub(super) fn refusal(space: &Name, reason: &str) -> Problem {
@@ -20,9 +20,9 @@ pub(super) fn refusal(space: &Name, reason: &str) -> Problem {
 impl Edit<'_> {
     /// See [`Self::put_back`] for the answer.
     pub fn restore(&mut self, backup: u64, step: RestoreStep) -> Result<Option<Text>> {
-        let is_sealed = self.header.restoring == Some(Restoring::Sealed(backup));
-        let is_begun = is_sealed || self.header.restoring == Some(Restoring::Begun(backup));
-        let is_vacant = is_begun || self.header == Header::default();
+        let is_sealed = self.header.cold.life.restoring == Some(Restoring::Sealed(backup));
+        let is_begun = is_sealed || self.header.cold.life.restoring == Some(Restoring::Begun(backup));
+        let is_vacant = is_begun || self.header.is_blank();
         let is_open = !is_vacant && !self.header.is_stand_in();
         let not_empty = |space| refusal(space, "is not empty, and a backup goes only into an empty cluster");
         match step {
@@ -38,12 +38,14 @@ impl Edit<'_> {
                 _ => self.check_secrets(row),
             })?,
             RestoreStep::Begin if !is_vacant => return Err(not_empty(self.space())),
-            RestoreStep::Begin => _ = self.header.restoring.get_or_insert(Restoring::Begun(backup)),
+            RestoreStep::Begin => _ = self.header.cold.life.restoring.get_or_insert(Restoring::Begun(backup)),
             RestoreStep::Write(rows) if is_begun => {
                 self.check_disk()?;
                 rows.iter().for_each(|row| self.restore_row(row));
             }
-            RestoreStep::Seal if is_begun => self.header.restoring = Some(Restoring::Sealed(backup)),
+            RestoreStep::Seal if is_begun => {
+                self.header.cold.life.restoring = Some(Restoring::Sealed(backup))
+            }
             RestoreStep::Open(header) if is_sealed => self.open(self.saved_header(&header)?)?,
             // A repeat.
             RestoreStep::Seal | RestoreStep::Open(_) if is_open => {}
@@ -120,13 +122,16 @@ impl Edit<'_> {
         self.setting.era.leap(saved, self.setting.era, self.setting.leadership)
     }
 
-    fn open(&mut self, saved: Header) -> Result<()> {
+    fn open(&mut self, mut saved: Header) -> Result<()> {
         // One that has had no write leaps with its first, like a space that the backup lacks.
         let (seq, era) =
             if saved.seq == 0 { Default::default() } else { (self.leap_from(saved.seq), self.setting.era) };
-        self.header = Header { seq, era, periods: self.header.periods, ..saved };
-        self.header.inquired = saved.inquired.map(|_| self.setting.era);
-        self.header.oldest_stamp = saved.oldest_stamp.map(|_| self.setting.age);
+        saved.seq = seq;
+        let ColdParts { life, expiry, .. } = &mut *saved.cold;
+        (life.era, life.inquired) = (era, life.inquired.map(|_| self.setting.era));
+        expiry.periods = self.header.cold.expiry.periods;
+        expiry.oldest_stamp = expiry.oldest_stamp.map(|_| self.setting.age);
+        self.header = saved;
         *self.cache = Cache::default();
         self.revoke()
     }

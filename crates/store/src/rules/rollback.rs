@@ -17,12 +17,13 @@ const TARGETS_PER_STEP: usize = 64;
 
 impl Edit<'_> {
     pub(super) fn enter_era(&mut self) {
-        let last = std::mem::replace(&mut self.header.era, self.setting.era);
+        let last = self.header.cold.life.era;
         if last != self.setting.era {
             mark!("a seq leaps into a new era");
+            self.header.cold.life.era = self.setting.era;
             let from = self.header.seq;
             self.header.seq = self.setting.era.leap(from, last, self.setting.leadership);
-            self.header.leapt = Some((from, self.header.seq));
+            self.header.cold.life.leapt = Some((from, self.header.seq));
         }
     }
 
@@ -42,7 +43,7 @@ impl Edit<'_> {
         if targets.len() == TARGETS_PER_STEP {
             return Ok(targets.pop().map(|(target, _)| target));
         }
-        self.header.inquired = (after.is_some() || !targets.is_empty()).then_some(self.setting.era);
+        self.header.cold.life.inquired = (after.is_some() || !targets.is_empty()).then_some(self.setting.era);
         Ok(None)
     }
 
@@ -50,13 +51,13 @@ impl Edit<'_> {
     /// successor for such evidence, but its edit then never commits.
     pub fn notice_rollback(&mut self, seen: Seq, evidence: String) {
         let leadership = self.setting.leadership;
-        if seen <= self.header.seq && self.header.rollback.is_some_and(|(_, by)| by == leadership) {
+        if seen <= self.header.seq && self.header.cold.life.rollback.is_some_and(|(_, by)| by == leadership) {
             return;
         }
         mark!("a rollback is noticed");
-        self.header.rollback = Some((self.setting.now.wall, leadership));
+        self.header.cold.life.rollback = Some((self.setting.now.wall, leadership));
         self.header.seq = self.next_seq().max(seen).saturating_add(SEQ_LEAP);
-        self.header.leapt = None;
+        self.header.cold.life.leapt = None;
         self.rollback = Some(evidence);
     }
 }

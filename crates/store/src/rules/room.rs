@@ -82,7 +82,7 @@ impl Edit<'_> {
         }
         self.take_into_use();
         // A restore may shrink the space, and must not stop half-way.
-        if self.header.restoring.is_some() || !self.is_full()? {
+        if self.header.cold.life.restoring.is_some() || !self.is_full()? {
             return Ok(());
         }
         let limit = self.setting.space_bytes >> 20;

@@ -43,7 +43,7 @@ pub fn check_issued(
     now: Now,
 ) -> Result<Option<TooEarly>> {
     check_tenant(issued, header.tenant())?;
-    let (Issued::Token(0, at), Some(last)) = (issued, header.deletion) else { return Ok(None) };
+    let (Issued::Token(0, at), Some(last)) = (issued, header.cold.life.deletion) else { return Ok(None) };
     let shown_at = stored.get(&EARLY_TOKENS, &(at / 1_000))?;
     if at < last.tokens_from || shown_at.is_some_and(|seq| seq < last.seq) {
         return Err(may_be_former());

@@ -58,7 +58,7 @@ impl Writes {
         self.rows.push(Write { table, start, key_end, end: self.text.len(), is_new: false });
     }
 
-    /// Puts a row that is encoded already.
+    /// Puts a row that is encoded already. An empty one deletes.
     pub fn push_encoded(&mut self, table: Table, key: [&[u8]; 2], row: &[u8]) {
         self.push(table, |text| key.iter().for_each(|part| text.extend_from_slice(part)), None::<&()>);
         self.text.extend_from_slice(row);

@@ -21,7 +21,8 @@ impl Snapshot<'_> {
         targets.sort_by_key(|span| Reverse(span.rows));
         targets.truncate(ENTRIES);
         let programs = if self.header.pending_events == 0 { Vec::new() } else { self.oldest_programs()? };
-        let (delayed_sends, http_requests) = (self.header.timers, self.header.requests);
+        let (delayed_sends, http_requests) =
+            (self.header.cold.schedule.timers, self.header.cold.http.requests);
         Ok(Backlog { holder: self.header.holder(), programs, targets, delayed_sends, http_requests })
     }
 

@@ -31,7 +31,7 @@ fn overlaps(range: &IdRange, prefix: &str) -> bool {
 
 impl Faults {
     pub fn of(snapshot: &Snapshot<'_>) -> Result<Self> {
-        if !snapshot.header.has_faults {
+        if !snapshot.header.cold.setup.has_faults {
             return Ok(Self(Vec::new()));
         }
         let mut faults = absent_if_malformed(snapshot.rows.get(&FAULTS, &()))?.unwrap_or_default();

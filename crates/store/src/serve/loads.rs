@@ -64,7 +64,7 @@ impl Snapshot<'_> {
             }
         }
         notes.delay = delay;
-        let outbox_rows = header.pending_effects() + header.timers;
+        let outbox_rows = header.pending_effects() + header.cold.schedule.timers;
         Ok(Some(Response::Loaded(LoadReply {
             seq: header.seq,
             last_wave: header.last_wave,
@@ -98,7 +98,7 @@ impl Snapshot<'_> {
         let (mut docs, mut bytes) = (Vec::new(), 0);
         let program = self.events(0, 1)?.items.pop().map(|event| event.program);
         // A guess must not get round an injected fault.
-        let Some(program) = program.filter(|_| !self.header.has_faults) else { return Ok(docs) };
+        let Some(program) = program.filter(|_| !self.header.cold.setup.has_faults) else { return Ok(docs) };
         let span = Span::under(&IdRange::under(format!("@{program}/")).prefix);
         let nodes = self.page(&GRAPH, &span, LIKELY_READS as u32, |_, row| Ok(decode::<GraphRow>(row)))?;
         for input in nodes.items.into_iter().flat_map(|row| row.node.inputs).take(LIKELY_READS) {

@@ -40,7 +40,7 @@ pub struct Served {
 #[derive(Clone, Copy)]
 struct Snapshot<'a> {
     rows: Reader<'a>,
-    header: Header,
+    header: &'a Header,
     now: Now,
     is_last_copy: bool,
     /// A page ends with the item that takes it past this size.
@@ -91,7 +91,7 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
     let rows = Reader { view, space: &job.space, prefix: &SpacePrefix::of(&job.space) };
     let snapshot = Snapshot {
         rows,
-        header: rows.header()?,
+        header: &rows.header()?,
         now,
         is_last_copy: job.other_copies.is_empty(),
         page_bytes: pages::PAGE_BYTES,
@@ -103,9 +103,11 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
     match &job.request {
         Request::Figures => snapshot.figures().map(Some),
         Request::Load(batch) => snapshot.load_batch(batch, notes),
-        _ if is_overtaken(job, &snapshot.header) => Err(being_deleted(&job.space)),
+        _ if is_overtaken(job, snapshot.header) => Err(being_deleted(&job.space)),
         Request::Backlog => snapshot.backlog().map(|backlog| Some(Response::Backlog(backlog))),
-        _ if snapshot.header.restoring.is_some() => Err(Problem::Refused(being_restored(&job.space))),
+        _ if snapshot.header.cold.life.restoring.is_some() => {
+            Err(Problem::Refused(being_restored(&job.space)))
+        }
         Request::Read(selection) => snapshot.read(selection),
         Request::Event { id, only_for, .. } => snapshot.event(id, only_for.as_ref()).map(Some),
         Request::Program(name) => snapshot.program(name).map(Some),
@@ -124,5 +126,5 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
 
 /// Whether a deletion has begun since the leader let this read pass. The rows may be the next tenant's by now.
 fn is_overtaken(job: &ReadJob, header: &Header) -> bool {
-    header.deletion.is_some_and(|it| it.seq > job.min_seq)
+    header.cold.life.deletion.is_some_and(|it| it.seq > job.min_seq)
 }

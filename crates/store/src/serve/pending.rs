@@ -17,7 +17,7 @@ impl Snapshot<'_> {
     fn timers(&self, after: Option<TimerKey>, limit: u32) -> Result<Page<Pending>> {
         let dated =
             self.timers_in(&Span::all().after(after.as_ref()).before(Some(&HELD)), limit, |due| due)?;
-        let Some(stopwatch) = self.header.stopwatch else { return Ok(dated) };
+        let Some(stopwatch) = self.header.cold.schedule.stopwatch else { return Ok(dated) };
         let held = after
             .map(|(date, number)| (HELD.saturating_add(stopwatch.reading_at(date)).min(OPEN - 1), number));
         let span = Span::all().after(Some(&held.unwrap_or((HELD, 0)))).before(Some(&OPEN));

@@ -223,7 +223,7 @@ fn documents(
     if !job.is_of_kept_snapshot() && super::is_overtaken(job, &header) {
         return Err(being_deleted(space));
     }
-    match (Snapshot { rows, header, now, is_last_copy: true, page_bytes: super::pages::PAGE_BYTES })
+    match (Snapshot { rows, header: &header, now, is_last_copy: true, page_bytes: super::pages::PAGE_BYTES })
         .read(selection)?
     {
         Some(Response::Docs(docs)) => {

@@ -5,7 +5,7 @@ use tidewell_model::Name;
 use tidewell_model::backup::{Cursor, Piece, RowPage, StoredRow};
 use tidewell_model::storage::{HashRange, Scan, Table, View};
 
-use crate::format::{Reader, SpacePrefix, space_of_header_key, successor};
+use crate::format::{MALFORMED_HEADER, Reader, SpacePrefix, encode, space_of_header_key, successor};
 use crate::problem::{Problem, Result};
 
 /// Small, since a page shares its link with commits.
@@ -43,7 +43,7 @@ fn space_after(view: &dyn View, range: HashRange, last: Option<&Name>) -> Result
     let scan =
         Scan { table: Table::Spaces, start: &start, end: end.as_ref().map(|end| &end[..]), reverse: false };
     view.scan(scan, &mut |key, _| {
-        found = Some(space_of_header_key(key).ok_or(Problem::Malformed("header of a space")));
+        found = Some(space_of_header_key(key).ok_or(MALFORMED_HEADER));
         false
     })?;
     found.transpose()
@@ -51,7 +51,8 @@ fn space_after(view: &dyn View, range: HashRange, last: Option<&Name>) -> Result
 
 /// Stops once `room` is used up.
 fn rows_of(space: Reader<'_>, after: Option<(Table, &Bytes)>, room: &mut usize) -> Result<Vec<StoredRow>> {
-    if space.header()?.restoring.is_some() {
+    let header = space.header()?;
+    if header.cold.life.restoring.is_some() {
         // Not a retryable error, since the snapshot will never have it otherwise.
         return Err(Problem::not_found(format!(
             "the snapshot has the space {:?} half restored",
@@ -60,8 +61,15 @@ fn rows_of(space: Reader<'_>, after: Option<(Table, &Bytes)>, room: &mut usize) 
     }
     let (prefix, mut rows) = (space.prefix.bytes(), Vec::new());
     let end = successor(prefix.to_vec());
+    if after.is_none() {
+        // In one row, since a restore opens the space with it in one step.
+        let value = encode(&header);
+        *room = room.saturating_sub(prefix.len() + value.len());
+        rows.push(StoredRow { table: Table::Spaces, key: Bytes::new(), value });
+    }
     for table in space.tables()? {
         let start = match after {
+            _ if table == Table::Spaces || *room == 0 => continue,
             Some((last, _)) if table < last => continue,
             Some((last, key)) if table == last => [prefix, &key[..], &[0]].concat(),
             _ => prefix.to_vec(),
@@ -76,9 +84,6 @@ fn rows_of(space: Reader<'_>, after: Option<(Table, &Bytes)>, room: &mut usize) 
                 *room > 0
             },
         )?;
-        if *room == 0 {
-            break;
-        }
     }
     Ok(rows)
 }

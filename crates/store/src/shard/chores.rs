@@ -136,8 +136,9 @@ impl Shard {
         while budget > 0
             && let Some(space) = self.timers.first_due(now)
         {
-            let fire =
-                |edit: &mut Edit<'_>| edit.fire_timers(now, &mut budget).map(|()| edit.header.next_timer);
+            let fire = |edit: &mut Edit<'_>| {
+                edit.fire_timers(now, &mut budget).map(|()| edit.header.cold.schedule.next_timer)
+            };
             let next = self.chore(context, &space, fire).unwrap_or(Some(now + RETRY_AFTER));
             // One that has more to fire goes behind the others that are due.
             self.timers.set(&space, next.map(|next| next.max(now)));
@@ -152,7 +153,7 @@ impl Shard {
             let next = self.sweeping.take().or_else(|| Some((self.sweeps.first_due(age)?, Sweep::default())));
             let Some((space, sweep)) = next else { break };
             let forget = |edit: &mut Edit<'_>| {
-                Ok((edit.leave_periods()?, edit.sweep(sweep, &mut budget)?, edit.header))
+                Ok((edit.leave_periods()?, edit.sweep(sweep, &mut budget)?, edit.header.clone()))
             };
             match self.chore(context, &space, forget) {
                 Some((periods, unfinished, header)) => {

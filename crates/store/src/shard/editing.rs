@@ -50,9 +50,10 @@ impl Shard {
                 || self.alternation.skipping_is_next(space),
         };
         let resident = self.residents.load(context.txn, space)?;
-        let (before, cached_before) = (resident.header, resident.cache.bytes());
+        let cached_before = resident.cache.bytes();
         let stored = Reader { view: context.txn, space, prefix: &resident.prefix };
-        let mut edit = Edit::new(setting, stored, before, &mut resident.cache, self.totals.counters);
+        let mut edit =
+            Edit::new(setting, stored, &resident.header, &mut resident.cache, self.totals.counters);
         let result = edit.apply(rule);
         if edit.needs_count {
             self.counts.ask_for(space);
@@ -80,13 +81,13 @@ impl Shard {
         if runs.events > 0 {
             context.admission.on_wave(space, runs, edited.header.pending_events);
         }
-        if (before.lease, before.epoch) != (edited.header.lease, edited.header.epoch) {
+        if (resident.header.lease, resident.header.epoch) != (edited.header.lease, edited.header.epoch) {
             context.admission.on_lease_change(space);
         }
         context.txn.allow_cut();
         edited.writes.apply(context.txn);
         self.written_bytes += edited.writes.bytes() as u64;
-        resident.header = edited.header;
+        let before = std::mem::replace(&mut resident.header, edited.header.clone());
         let committed = resident.horizon.advance(context.layers, edited.header.seq);
         if let (Some(items), Some(holder)) = (edited.feed, edited.header.holder()) {
             // The holder's waves follow this edit in the same log, so they commit only if it does.
@@ -113,41 +114,50 @@ impl Shard {
     /// Keeps all that is known across spaces in step with one space's header.
     pub(super) fn track(&mut self, space: &Name, old: &Header, new: &Header, handled: u64, now: Millis) {
         let adjust = |total: &mut u64, part: fn(&Header) -> u64| *total = *total + part(new) - part(old);
-        adjust(&mut self.totals.spaces, |header| {
-            u64::from(*header != Header::default() && !header.is_stand_in())
-        });
+        adjust(&mut self.totals.spaces, |header| u64::from(!header.is_blank() && !header.is_stand_in()));
         adjust(&mut self.totals.leases, |header| u64::from(header.lease.is_some()));
         adjust(&mut self.totals.pending_events, |header| header.pending_events);
         adjust(&mut self.spaces_with_events, |header| u64::from(header.pending_events > 0));
         adjust(&mut self.totals.pending_effects, Header::pending_effects);
         self.age_recorded = self.age_recorded.max(new.age);
         self.leases.track(space, old, new, handled, now);
+        if !new.shares_cold_with(old) {
+            self.track_cold(space, old, new);
+        }
+        if new.cold.expiry.notes == Notes::Spent {
+            self.sweeps.set(space, next_expiry(new, self.config.retention));
+        }
+    }
+
+    fn track_cold(&mut self, space: &Name, old: &Header, new: &Header) {
         self.roster.track(space, old, new);
+        let oldest = |header: &Header| (header.cold.expiry.periods, header.cold.expiry.oldest_stamp);
+        if oldest(old) != oldest(new) {
+            self.sweeps.set(space, next_expiry(new, self.config.retention));
+        }
         if old.is_being_deleted() != new.is_being_deleted() {
             self.deletions.track(space, new.is_being_deleted());
         }
-        if old.deletion.is_none() && new.deletion.is_some() {
+        let (old, new) = (&old.cold, &new.cold);
+        if old.life.deletion.is_none() && new.life.deletion.is_some() {
             self.deletions.note_tombstone(space);
         }
-        if old.restoring != new.restoring {
-            self.restores.track(space, new.restoring);
+        if old.life.restoring != new.life.restoring {
+            self.restores.track(space, new.life.restoring);
         }
-        if old.next_timer != new.next_timer {
-            self.timers.set(space, new.next_timer);
+        if old.schedule.next_timer != new.schedule.next_timer {
+            self.timers.set(space, new.schedule.next_timer);
         }
-        if old.stopwatch != new.stopwatch {
-            self.held_timers.track(space, new.stopwatch);
+        if old.schedule.stopwatch != new.schedule.stopwatch {
+            self.held_timers.track(space, new.schedule.stopwatch);
         }
-        if new.requests > old.requests || (new.requests == 0 && old.requests > 0) {
-            self.outbound.agenda.set(space, (new.requests > 0).then_some(0));
+        if new.http.requests > old.http.requests || (new.http.requests == 0 && old.http.requests > 0) {
+            self.outbound.agenda.set(space, (new.http.requests > 0).then_some(0));
         }
-        if old.secrets != new.secrets {
-            self.track_secrets(space, old.secrets, new.secrets);
+        if old.setup.secrets != new.setup.secrets {
+            self.track_secrets(space, old.setup.secrets, new.setup.secrets);
         }
-        if (old.periods, old.oldest_stamp) != (new.periods, new.oldest_stamp) || new.notes == Notes::Spent {
-            self.sweeps.set(space, next_expiry(new, self.config.retention));
-        }
-        match (old.has_faults, new.has_faults) {
+        match (old.setup.has_faults, new.setup.has_faults) {
             (false, true) => drop(self.with_faults.insert(space.clone())),
             (true, false) => drop(self.with_faults.remove(space)),
             _ => {}

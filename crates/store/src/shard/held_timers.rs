@@ -42,7 +42,7 @@ impl Shard {
             && let Some(space) = self.held_timers.first_due(now, 0)
         {
             let tended = self.chore(context, &space, |edit| {
-                edit.tend_held_timers(&mut budget).map(|()| edit.header.stopwatch)
+                edit.tend_held_timers(&mut budget).map(|()| edit.header.cold.schedule.stopwatch)
             });
             let held = &mut self.held_timers;
             match tended {

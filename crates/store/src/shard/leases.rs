@@ -158,7 +158,8 @@ impl Leases {
         let new_wave = new.last_wave.filter(|_| new.last_wave != old.last_wave);
         let has_committed = new_wave.is_some_and(|fate| fate.verdict == Verdict::Committed);
         // Neither a space's whole past, which a new leader sees as one step, nor a leap is load.
-        let has_leapt = was_granted || (old.rollback, old.era) != (new.rollback, new.era);
+        let has_leapt = was_granted
+            || (old.cold.life.rollback, old.cold.life.era) != (new.cold.life.rollback, new.cold.life.era);
         watch.recent_seqs.add(if has_leapt { 0 } else { new.seq.saturating_sub(old.seq) }, now);
         watch.recent_events.add(handled * 1_000, now);
         watch.pending_events = new.pending_events;

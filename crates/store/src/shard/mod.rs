@@ -30,6 +30,7 @@ mod waiters;
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use tidewell_model::request::Refusal;
 use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
 use tidewell_model::{HashMap, Leadership, Message, Millis, Name, NodeId, Now, Seq, mark};
@@ -52,7 +53,7 @@ use self::turns::Turns;
 use self::unreadable::Unreadable;
 use self::waiters::Waiters;
 use crate::context::Asker;
-use crate::format::{Header, decode, space_of_header_key};
+use crate::format::{Header, space_of_header_key};
 use crate::problem::{Problem, Result};
 use crate::rules::Sweep;
 use crate::{Burden, Config, Context, Output, Stats};
@@ -111,14 +112,25 @@ pub struct Shard {
 fn headers_in(view: &dyn View, range: HashRange) -> std::result::Result<Vec<(Name, Header)>, ReadError> {
     let end = range.last.checked_add(1).map(u64::to_be_bytes);
     let (start, end) = (&range.first.to_be_bytes(), end.as_ref().map(|end| &end[..]));
-    let mut headers = Vec::new();
+    let (mut headers, mut rows) = (Vec::new(), Vec::new());
     view.scan(Scan { table: Table::Spaces, start, end, reverse: false }, &mut |key, row| {
-        match (space_of_header_key(key), decode(row)) {
-            (Some(space), Some(header)) => headers.push((space, header)),
-            (space, _) => tracing::error!(?space, "the header of a space is malformed"),
-        }
+        rows.push((key.to_vec(), Bytes::copy_from_slice(row)));
         true
     })?;
+    // A hot row's key ends with the zero after the name. Its cold rows follow, with a tag after that.
+    for own in rows.chunk_by(|(last, _), (next, _)| {
+        next.split_last().is_some_and(|(&tag, prefix)| tag != 0 && last.starts_with(prefix))
+    }) {
+        let (key, hot_row) = &own[0];
+        let cold_row = |tag| own.iter().find(|it| it.0.strip_prefix(&key[..]) == Some(&[tag]));
+        match (
+            space_of_header_key(key),
+            Header::load(hot_row, |tag| Ok(cold_row(tag).map(|it| it.1.clone()))),
+        ) {
+            (Some(space), Ok(header)) => headers.push((space, header)),
+            (space, _) => tracing::error!(?space, "the header of a space is malformed"),
+        }
+    }
     Ok(headers)
 }
 
@@ -171,7 +183,11 @@ impl Shard {
             outbound: Outbound::default(),
             reencryptions: Agenda::default(),
             inquiries: Vec::from_iter(headers.iter().filter_map(|(space, header)| {
-                Some(inquiries::Inquiry { space: space.clone(), era: header.inquired?, after: None })
+                Some(inquiries::Inquiry {
+                    space: space.clone(),
+                    era: header.cold.life.inquired?,
+                    after: None,
+                })
             })),
             with_faults: BTreeSet::new(),
             meter: Meter::new(now.mono),
@@ -179,8 +195,9 @@ impl Shard {
             spaces_with_events: 0,
             written_bytes: 0,
         };
+        let blank = Header::default();
         for (space, header) in &headers {
-            shard.track(space, &Header::default(), header, 0, now.mono);
+            shard.track(space, &blank, header, 0, now.mono);
         }
         Ok(shard)
     }
@@ -267,7 +284,7 @@ impl Shard {
     }
 
     fn header(&mut self, context: &Context<'_>, space: &Name) -> Result<Header> {
-        let header = self.residents.load(context.txn, space)?.header;
+        let header = self.residents.load(context.txn, space)?.header.clone();
         self.residents.evict();
         Ok(header)
     }

@@ -21,12 +21,12 @@ impl Shard {
         let mut next = outlook.next.take().into_iter().chain(self.timers.iter().next().cloned()).min();
         for (_, space) in Vec::from_iter(self.outbound.agenda.iter().cloned()) {
             let Ok(header) = self.header(context, &space) else { continue };
-            if header.requests > 0 && !self.outbound.has_any_of(&space) {
+            if header.cold.http.requests > 0 && !self.outbound.has_any_of(&space) {
                 // That agenda goes by the monotonic clock, which has not moved along.
-                if header.request_floor <= context.now.wall {
+                if header.cold.http.request_floor <= context.now.wall {
                     self.outbound.agenda.set(&space, Some(0));
                 }
-                next = next.into_iter().chain([(header.request_floor, space)]).min();
+                next = next.into_iter().chain([(header.cold.http.request_floor, space)]).min();
             }
         }
         outlook.next = next;

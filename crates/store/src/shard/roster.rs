@@ -24,8 +24,8 @@ impl Roster {
                 (true, false) => drop(list.remove(space)),
                 _ => {}
             };
-        follow(&mut self.all, |header| header.is_in_use || header.is_being_deleted());
-        follow(&mut self.failing, |header| header.failures() > 0 || header.failures_uncounted);
+        follow(&mut self.all, |header| header.cold.life.is_in_use || header.is_being_deleted());
+        follow(&mut self.failing, |header| header.failures() > 0 || header.cold.trouble.failures_uncounted);
     }
 }
 

@@ -11,6 +11,7 @@ mod events;
 mod format;
 mod fuzz;
 mod gaps;
+mod header;
 mod http;
 mod keys;
 mod leases;

@@ -48,7 +48,7 @@ impl Edit<'_> {
 
     /// Comes before a commit, a deploy or a removal. Those of a restore skip triggers, and have no holder to wait for.
     pub(super) fn begin_change(&mut self, skips_triggers: bool) -> Result<()> {
-        let is_restore = self.header.restoring.is_some();
+        let is_restore = self.header.cold.life.restoring.is_some();
         if !is_restore {
             self.check_followed_values(skips_triggers)?;
         }
@@ -70,7 +70,7 @@ impl Edit<'_> {
         old: Option<&Manifest>,
         new: &Manifest,
     ) -> Result<Option<(Joining, Side)>> {
-        if self.header.restoring.is_some() || self.header.barrier().crossed_at == 0 {
+        if self.header.cold.life.restoring.is_some() || self.header.barrier().crossed_at == 0 {
             return Ok(None);
         }
         let mut prefixes = Vec::new();

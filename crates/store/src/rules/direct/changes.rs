@@ -85,7 +85,7 @@ pub(super) fn holds_any(range: &IdRange, ids: &BTreeSet<&str>) -> bool {
 impl Edit<'_> {
     pub(super) fn check_change_backlog(&self) -> Result<()> {
         // A space that is being restored has no executor to wait for.
-        if self.header.change_weight < MAX_WEIGHT || self.header.restoring.is_some() {
+        if self.header.change_weight < MAX_WEIGHT || self.header.cold.life.restoring.is_some() {
             return Ok(());
         }
         let message =
@@ -96,8 +96,9 @@ impl Edit<'_> {
     /// Tells the holder of a change, and stores it if a wave or a derived value may depend on it.
     pub(super) fn record_change(&mut self, change: Change, had_derived_values: bool) {
         // Until a holder has seen that the last deriving program went, its rows stand, and it may come back.
-        let derives =
-            had_derived_values || self.header.deriving_programs > 0 || self.header.derived_change > 0;
+        let derives = had_derived_values
+            || self.header.cold.setup.deriving_programs > 0
+            || self.header.derived_change > 0;
         if derives {
             self.header.derived_change = change.seq;
         }

@@ -189,8 +189,8 @@ impl Edit<'_> {
         self.check_change_backlog()?;
         self.begin_change(false)?;
         let seq = self.next_seq();
-        let had_derived_values = self.header.deriving_programs > 0;
-        let (programs, skips_triggers) = (write(self, seq)?, self.header.restoring.is_some());
+        let had_derived_values = self.header.cold.setup.deriving_programs > 0;
+        let (programs, skips_triggers) = (write(self, seq)?, self.header.cold.life.restoring.is_some());
         self.record_change(
             Change { seq, docs: Vec::new(), programs, skips_triggers, is_upgrade },
             had_derived_values,
@@ -214,8 +214,8 @@ impl Edit<'_> {
         let count = |programs: &mut u64, has_none: bool| {
             *programs = programs.saturating_add_signed(if has_none { 0 } else { step });
         };
-        count(&mut self.header.deriving_programs, !manifest.derives());
-        count(&mut self.header.triggering_programs, manifest.triggers.is_empty());
+        count(&mut self.header.cold.setup.deriving_programs, !manifest.derives());
+        count(&mut self.header.cold.setup.triggering_programs, manifest.triggers.is_empty());
         match &mut self.cache.triggers {
             Some(triggers) if step > 0 => triggers.add(name, &manifest.triggers),
             Some(triggers) => triggers.remove(name, &manifest.triggers),
@@ -230,7 +230,7 @@ impl Edit<'_> {
     /// Also replaces a malformed copy, and what an earlier release compiled.
     fn store_code(&mut self, code: &Arc<Code>) -> Result<()> {
         // The event that sets the first timer needs referees too, and is stored before its handler runs.
-        self.header.uses_timers |= code.javascript.contains("delayMs");
+        self.header.cold.schedule.uses_timers |= code.javascript.contains("delayMs");
         if absent_if_malformed(self.stored.get(&CODE, &code.hash))?.as_ref() != Some(code) {
             self.put(&CODE, &code.hash, code);
         }

@@ -20,12 +20,12 @@ impl Edit<'_> {
         }
         faults.push(Fault { prefix, mode, injected_at: self.setting.now.wall });
         self.put(&FAULTS, &(), &faults);
-        self.header.has_faults = true;
+        self.header.cold.setup.has_faults = true;
         Ok(())
     }
 
     pub fn clear_faults(&mut self) {
         self.delete(&FAULTS, &());
-        self.header.has_faults = false;
+        self.header.cold.setup.has_faults = false;
     }
 }

@@ -60,13 +60,13 @@ impl Edit<'_> {
         let mut gaps = self.gaps(&key)?;
         gaps.push(event.id.clone());
         self.put_gaps(&key, &gaps);
-        self.header.has_had_gaps = true;
+        self.header.cold.setup.has_had_gaps = true;
         self.fail_unqueued(Event { source: Source::Gap(id.clone()), ..event }, error)
     }
 
     /// The trigger is told of a change, so it can no longer be told of earlier ones.
     pub(super) fn outdate_gaps(&mut self, program: &Name, prefix: &str, id: &DocId) -> Result<()> {
-        if self.header.has_had_gaps && id.is_derived() {
+        if self.header.cold.setup.has_had_gaps && id.is_derived() {
             let key = key_of(program, prefix, id);
             if !self.gaps(&key)?.is_empty() {
                 self.delete(&GAPS, &key);

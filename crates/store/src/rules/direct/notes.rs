@@ -16,16 +16,16 @@ use crate::rules::Edit;
 
 impl Edit<'_> {
     pub(super) fn note_write(&mut self, id: &DocId, seq: Seq) {
-        if self.header.notes == Notes::Taken && !id.is_derived() {
+        if self.header.cold.expiry.notes == Notes::Taken && !id.is_derived() {
             self.put(&NOTES, id, &seq);
         }
     }
 
     pub(in crate::rules) fn start_or_stop_notes(&mut self, wave: &Wave) {
         if wave.needs_notes {
-            self.header.notes = Notes::Taken;
-        } else if self.header.notes == Notes::Taken {
-            self.header.notes = Notes::Spent;
+            self.header.cold.expiry.notes = Notes::Taken;
+        } else if self.header.cold.expiry.notes == Notes::Taken {
+            self.header.cold.expiry.notes = Notes::Spent;
         }
     }
 

@@ -43,7 +43,7 @@ fn document_id(key: &[u8]) -> Result<DocId> {
 impl Edit<'_> {
     /// Returns the last document or name that it has dealt with, if the step has more.
     pub(in crate::rules) fn put_back(&mut self, run: u64, step: PutBack) -> Result<Option<Text>> {
-        let is_ours = self.header.restoring == Some(Restoring::PutBack(run));
+        let is_ours = self.header.cold.life.restoring == Some(Restoring::PutBack(run));
         let taken_over = |space: &Name| {
             Problem::not_found(format!(
                 "the space {space:?} has been deleted meanwhile, or another restore has taken it over"
@@ -59,7 +59,7 @@ impl Edit<'_> {
                 if !is_ours {
                     return Err(taken_over(edit.space()));
                 }
-                edit.header.restoring = None;
+                edit.header.cold.life.restoring = None;
                 edit.next_seq();
                 edit.forget_count()
             })?,
@@ -108,12 +108,12 @@ impl Edit<'_> {
         if self.header.is_being_deleted() {
             return Err(being_deleted(self.space()));
         }
-        if self.header.restoring.is_none() {
+        if self.header.cold.life.restoring.is_none() {
             // The triggers that earlier writes still owe must not be skipped with the restore's.
             self.check_followed_values(true)?;
         }
         self.take_into_use();
-        self.header.restoring = Some(Restoring::PutBack(run));
+        self.header.cold.life.restoring = Some(Restoring::PutBack(run));
         self.next_seq();
         self.end_lease("its space is being restored")?;
         *self.cache = Cache::default();
@@ -155,15 +155,15 @@ impl Edit<'_> {
 
     /// In another cluster, the space may never have got as far, nor its name have been deleted. Its tenant there may be
     /// one that the backup knows as former, so the later of the two stays.
-    fn go_on_from(&mut self, Header { seq, deletion, .. }: Header) {
-        if seq >= self.header.seq {
-            self.header.seq = self.leap_from(seq);
+    fn go_on_from(&mut self, Header { hot, cold }: Header) {
+        if hot.seq >= self.header.seq {
+            self.header.seq = self.leap_from(hot.seq);
         }
-        if let Some(saved) = deletion {
-            let own = self.header.deletion.unwrap_or(Deletion { seq: self.header.seq, ..saved });
+        if let Some(saved) = cold.life.deletion {
+            let own = self.header.cold.life.deletion.unwrap_or(Deletion { seq: self.header.seq, ..saved });
             let seq = if saved.tenant > own.tenant { self.header.seq } else { own.seq };
             let (tenant, tokens_from) = (own.tenant, own.tokens_from).max((saved.tenant, saved.tokens_from));
-            self.header.deletion = Some(Deletion { seq, tenant, tokens_from, ..own });
+            self.header.cold.life.deletion = Some(Deletion { seq, tenant, tokens_from, ..own });
         }
     }
 

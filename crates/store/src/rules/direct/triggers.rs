@@ -200,7 +200,7 @@ impl Edit<'_> {
         hops: Hops,
         is_initial: bool,
     ) -> Result<Option<Firing>> {
-        if self.header.triggering_programs == 0 {
+        if self.header.cold.setup.triggering_programs == 0 {
             return Ok(None);
         }
         let stored = self.stored;
@@ -260,7 +260,7 @@ impl Edit<'_> {
     }
 
     pub fn follows_derived_values(&mut self) -> Result<bool> {
-        Ok(self.header.triggering_programs > 0 && self.triggers()?.on_derived_values > 0)
+        Ok(self.header.cold.setup.triggering_programs > 0 && self.triggers()?.on_derived_values > 0)
     }
 
     fn triggers(&mut self) -> Result<&Triggers> {

@@ -54,7 +54,7 @@ impl Stamp {
 impl Edit<'_> {
     /// Frees the key. Unless `cause` was surely in time, the timer goes on under its number.
     pub(in crate::rules) fn cancel_timer(&mut self, cause: &Event, key: &Text) -> Result<()> {
-        if self.header.timers == 0 {
+        if self.header.cold.schedule.timers == 0 {
             return Ok(());
         }
         let (name, cancel) = ((cause.program.clone(), timer_name(Some(key), 0)), self.stamp_of(cause));
@@ -90,9 +90,10 @@ impl Edit<'_> {
     /// Its new number puts it among the timers that no clock has yet been read after.
     pub(super) fn set_aside(&mut self, timer: &Timer, deadline: Deadline) {
         mark!("a cancel waits for the time to be known");
-        self.header.last_timer += 1;
+        self.header.cold.schedule.last_timer += 1;
         let date = deadline.start.at.saturating_add(deadline.delay).min(HELD - 1);
-        let timer_key @ (_, number) = (self.hold_until(OPEN - HELD + date), self.header.last_timer);
+        let timer_key @ (_, number) =
+            (self.hold_until(OPEN - HELD + date), self.header.cold.schedule.last_timer);
         let named = NamedTimer { timer_key, deadline: Some(deadline) };
         self.put(&TIMERS, &timer_key, timer);
         self.put(&TIMER_KEYS, &(timer.sender.clone(), timer_name(None, number)), &named);

@@ -19,14 +19,14 @@ pub(super) fn unless_moved(expected: UnixMs, measured: UnixMs) -> UnixMs {
 
 impl Edit<'_> {
     fn all_held_timers(&self) -> Batch {
-        Batch { last_timer: self.header.last_timer, held_by: self.setting.now.moment.ms }
+        Batch { last_timer: self.header.cold.schedule.last_timer, held_by: self.setting.now.moment.ms }
     }
 
     /// It starts at the time of day. Another process goes on from the last reading that was written.
     fn read_stopwatch(&self) -> Stopwatch {
         let (now @ Now { moment, wall, .. }, batch) = (self.setting.now, self.all_held_timers());
         let new = Stopwatch { read_at: moment, wall, reading: wall, next: Millis::MAX, batch };
-        let last = self.header.stopwatch.unwrap_or(new);
+        let last = self.header.cold.schedule.stopwatch.unwrap_or(new);
         let passed = moment.since(last.read_at);
         // A batch that kept growing while the clocks are being read would never be checked.
         let is_closed = passed.is_some() && now.checked_until().is_some_and(|until| until < moment.ms);
@@ -50,13 +50,13 @@ impl Edit<'_> {
 
     pub(super) fn hold_until(&mut self, due: Millis) -> u64 {
         let stopwatch = self.read_stopwatch();
-        self.header.stopwatch = Some(Stopwatch { next: stopwatch.next.min(due), ..stopwatch });
+        self.header.cold.schedule.stopwatch = Some(Stopwatch { next: stopwatch.next.min(due), ..stopwatch });
         HELD + due
     }
 
     /// Fires those that are due, and dates or settles those that are checked, as far as `budget` goes.
     pub fn tend_held_timers(&mut self, budget: &mut usize) -> Result<()> {
-        if self.header.stopwatch.is_none() {
+        if self.header.cold.schedule.stopwatch.is_none() {
             return Ok(());
         }
         let (stopwatch @ Stopwatch { batch, .. }, now) = (self.read_stopwatch(), self.setting.now);
@@ -65,7 +65,8 @@ impl Edit<'_> {
         let is_wanted = |(at, number): TimerKey| at <= reading || number <= batch.last_timer;
         let (mut due, next) = self.take_timers(span, is_wanted, budget)?;
         let batch = if is_checked && *budget > 0 { self.all_held_timers() } else { batch };
-        self.header.stopwatch = next.map(|next| Stopwatch { next: next - HELD, batch, ..stopwatch });
+        self.header.cold.schedule.stopwatch =
+            next.map(|next| Stopwatch { next: next - HELD, batch, ..stopwatch });
         for (held @ (at, number), timer) in due.split_off(due.partition_point(|&((at, _), _)| at <= reading))
         {
             let name = self.take_name(held, &timer)?;

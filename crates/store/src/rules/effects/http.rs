@@ -51,7 +51,7 @@ impl Edit<'_> {
         attempt: u32,
     ) {
         let (now, queued_at) = (self.setting.now.wall, self.header.seq);
-        self.header.requests += 1;
+        self.header.cold.http.requests += 1;
         self.schedule_request(
             (now, seq),
             &PendingRequest {
@@ -69,27 +69,31 @@ impl Edit<'_> {
     }
 
     fn schedule_request(&mut self, key: RequestKey, pending: &PendingRequest) {
-        self.header.request_floor = self.header.request_floor.min(key.0);
+        self.header.cold.http.request_floor = self.header.cold.http.request_floor.min(key.0);
         self.first_request = Some(self.first_request.map_or(key, |first| first.min(key)));
         self.put(&REQUESTS, &key, pending);
     }
 
     pub(super) fn remove_request(&mut self, key: RequestKey, request: Option<&HttpRequest>) {
         self.forget_carried(key.1, request);
-        self.header.requests = self.header.requests.saturating_sub(1);
+        self.header.cold.http.requests = self.header.cold.http.requests.saturating_sub(1);
         self.delete(&REQUESTS, &key);
     }
 
     /// For an operator. A program that awaits the reply gets an error. An attempt under way may still arrive.
     pub(in crate::rules) fn cancel_request(&mut self, id: &EventId) -> Result<Seq> {
         let (space, mut found) = (self.space(), None);
-        self.stored.scan(&REQUESTS, &Span::all().from(&self.header.request_floor), |key, row| {
-            let is_it = |key: &RequestKey| matches!(id, EventId::Local { seq, .. } if *seq == key.1);
-            if let Some(key) = pair_in(key).filter(is_it) {
-                found = Some((key, REQUESTS.decode(row)?));
-            }
-            Ok(found.is_none())
-        })?;
+        self.stored.scan(
+            &REQUESTS,
+            &Span::all().from(&self.header.cold.http.request_floor),
+            |key, row| {
+                let is_it = |key: &RequestKey| matches!(id, EventId::Local { seq, .. } if *seq == key.1);
+                if let Some(key) = pair_in(key).filter(is_it) {
+                    found = Some((key, REQUESTS.decode(row)?));
+                }
+                Ok(found.is_none())
+            },
+        )?;
         let (key, pending) = found
             .filter(|(key, it)| {
                 *id == EventId::Local { space: space.clone(), seq: key.1, leadership: it.leadership }
@@ -114,8 +118,8 @@ impl Edit<'_> {
         cursor: RequestKey,
         mut budget: usize,
     ) -> Result<Due> {
-        let mut due = Due { cursor: cursor.max((self.header.request_floor, 0)), ..Due::default() };
-        if self.header.requests == 0 {
+        let mut due = Due { cursor: cursor.max((self.header.cold.http.request_floor, 0)), ..Due::default() };
+        if self.header.cold.http.requests == 0 {
             return Ok(due);
         }
         let (mut found, mut first) = (Vec::new(), None);
@@ -139,7 +143,7 @@ impl Edit<'_> {
             Ok(true)
         })?;
         let floor = first.iter().chain(known.first()).min();
-        self.header.request_floor = floor.map_or(self.header.request_floor, |key| key.0);
+        self.header.cold.http.request_floor = floor.map_or(self.header.cold.http.request_floor, |key| key.0);
         for (key, url) in found {
             // Whatever is wrong with one is dealt with when it is started.
             due.requests.push((key, url.and_then(|url| self.host_of(&url)).unwrap_or_default()));

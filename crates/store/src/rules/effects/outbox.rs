@@ -65,7 +65,9 @@ impl Edit<'_> {
                 Err(Problem::Malformed(kind)) => return self.report_loss(kind).map(|()| None),
                 ends => ends?.unwrap_or_default(),
             };
-            self.header.inquired.get_or_insert(self.setting.era);
+            if self.header.cold.life.inquired.is_none() {
+                self.header.cold.life.inquired = Some(self.setting.era);
+            }
             self.outgoing.insert(target.clone(), Outgoing { ends, rows: Vec::new() });
         }
         let Outgoing { ends, rows } = self.outgoing.get_mut(target).expect("it was just added");

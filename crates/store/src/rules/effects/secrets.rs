@@ -52,8 +52,8 @@ impl Edit<'_> {
     /// For a row that is about to be written.
     pub(in crate::rules) fn encrypt(&mut self, secret: &Secret) -> StoredSecret {
         let current = self.setting.keyring.current();
-        let is_mixed = self.header.secrets.need_reencryption(current);
-        self.header.secrets = if is_mixed { Secrets::Unknown } else { Secrets::AllUnder(current) };
+        let is_mixed = self.header.cold.setup.secrets.need_reencryption(current);
+        self.header.cold.setup.secrets = if is_mixed { Secrets::Unknown } else { Secrets::AllUnder(current) };
         self.setting.keyring.encrypt(self.space(), secret)
     }
 
@@ -135,7 +135,7 @@ impl Edit<'_> {
             None if secrets + records + keys == 0 => (Secrets::None, Reencryption::Done),
             None => (Secrets::AllUnder(self.setting.keyring.current()), Reencryption::Done),
         };
-        self.header.secrets = secrets;
+        self.header.cold.setup.secrets = secrets;
         Ok(progress)
     }
 

@@ -16,8 +16,9 @@ impl Edit<'_> {
 
     /// For an edit that stores a stamp. No later check could tell a next leader a missed suspend from an outage.
     pub(in crate::rules) fn call_referees(&mut self) {
-        self.needs_referees |=
-            (self.header.uses_timers || self.header.timers > 0) && self.setting.now.unchecked_from.is_some();
+        self.needs_referees |= (self.header.cold.schedule.uses_timers
+            || self.header.cold.schedule.timers > 0)
+            && self.setting.now.unchecked_from.is_some();
     }
 
     fn last_time_check(&self) -> Option<TimeCheck> {
@@ -29,7 +30,7 @@ impl Edit<'_> {
     /// Without it, a next leader could count the delays of the pending events only from their runs.
     pub(in crate::rules) fn record_time_check(&mut self) {
         let [newer, older] = self.header.checks;
-        if self.header.pending_events == 0 || !self.header.uses_timers {
+        if self.header.pending_events == 0 || !self.header.cold.schedule.uses_timers {
             self.header.checks = [None; 2];
         } else if let Some(check) = self.setting.now.unchecked_from.and(self.last_time_check()) {
             self.header.checks =

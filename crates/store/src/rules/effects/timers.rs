@@ -37,9 +37,9 @@ impl Edit<'_> {
     /// It falls due once `delay` has surely passed since `cause` was accepted.
     pub(in crate::rules) fn set_timer(&mut self, cause: &Event, delay: Millis, timer: &Timer) {
         let (now, mut start) = (self.setting.now, self.stamp_of(cause));
-        self.header.last_timer += 1;
-        self.header.timers += 1;
-        if !std::mem::replace(&mut self.header.uses_timers, true) {
+        self.header.cold.schedule.last_timer += 1;
+        self.header.cold.schedule.timers += 1;
+        if !std::mem::replace(&mut self.header.cold.schedule.uses_timers, true) {
             self.call_referees();
         }
         let due = match self.latest_time_of(start) {
@@ -49,7 +49,7 @@ impl Edit<'_> {
             }
             None => self.hold(start, delay),
         };
-        let timer_key @ (_, number) = (due, self.header.last_timer);
+        let timer_key @ (_, number) = (due, self.header.cold.schedule.last_timer);
         let deadline = Deadline { event: cause.seq, start, delay, cancel: None };
         let named = NamedTimer { timer_key, deadline: timer.key.is_some().then_some(deadline) };
         self.put(&TIMERS, &timer_key, timer);
@@ -74,7 +74,7 @@ impl Edit<'_> {
     }
 
     pub(in crate::rules) fn cancel_timers_of(&mut self, program: &Name) -> Result<()> {
-        let orphans = Orphans { last_timer: self.header.last_timer, cursor: None };
+        let orphans = Orphans { last_timer: self.header.cold.schedule.last_timer, cursor: None };
         self.delete_orphans(program, orphans, &mut { CANCELLED_AT_ONCE })
     }
 
@@ -113,12 +113,14 @@ impl Edit<'_> {
     }
 
     fn look_at_timers_by(&mut self, time: UnixMs) {
-        self.header.next_timer = Some(self.header.next_timer.map_or(time, |next| next.min(time)));
+        self.header.cold.schedule.next_timer =
+            Some(self.header.cold.schedule.next_timer.map_or(time, |next| next.min(time)));
     }
 
     /// For an operator, who knows a held timer by the date that it is listed with.
     pub(in crate::rules) fn cancel_timer_at(&mut self, listed @ (date, number): TimerKey) -> Result<Seq> {
-        let held = self.header.stopwatch.map(|it| (HELD.saturating_add(it.reading_at(date)), number));
+        let held =
+            self.header.cold.schedule.stopwatch.map(|it| (HELD.saturating_add(it.reading_at(date)), number));
         let timer_key =
             if self.stored.get(&TIMERS, &listed)?.is_some() { listed } else { held.unwrap_or(listed) };
         let gone =
@@ -140,17 +142,17 @@ impl Edit<'_> {
     }
 
     pub(super) fn count_deleted_timer(&mut self) {
-        self.header.timers = self.header.timers.saturating_sub(1);
-        if self.header.timers == 0 {
-            (self.header.next_timer, self.header.stopwatch) = (None, None);
+        self.header.cold.schedule.timers = self.header.cold.schedule.timers.saturating_sub(1);
+        if self.header.cold.schedule.timers == 0 {
+            (self.header.cold.schedule.next_timer, self.header.cold.schedule.stopwatch) = (None, None);
         }
     }
 
     /// Fires the timers that are due, and deletes those of removed programs, as far as `budget` goes.
     pub fn fire_timers(&mut self, now: UnixMs, budget: &mut usize) -> Result<()> {
-        if let Some(floor) = self.header.next_timer {
+        if let Some(floor) = self.header.cold.schedule.next_timer {
             let (due, next) = self.take_timers(floor..=now, |_| true, budget)?;
-            self.header.next_timer = next.filter(|&at| at < HELD);
+            self.header.cold.schedule.next_timer = next.filter(|&at| at < HELD);
             self.take_up(due)?;
         }
         let mut removed = Vec::new();

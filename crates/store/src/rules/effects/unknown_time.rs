@@ -23,9 +23,9 @@ impl Edit<'_> {
 
     /// Whether a timer that can be cancelled has a date. Any date may have passed, since the clocks that were heard may be behind.
     fn has_dated_key(&self) -> Result<bool> {
-        let Some(first) = self.header.next_timer else { return Ok(false) };
+        let Some(first) = self.header.cold.schedule.next_timer else { return Ok(false) };
         // A scan does not see this edit's own timers.
-        if self.header.last_timer != self.before.last_timer {
+        if self.header.cold.schedule.last_timer != self.before.cold.schedule.last_timer {
             return Ok(true);
         }
         let (mut found, mut rows) = (false, 0);

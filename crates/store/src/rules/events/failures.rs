@@ -138,9 +138,9 @@ impl Edit<'_> {
     }
 
     fn list(&mut self, row: &FailureRow) {
-        self.header.last_failure += 1;
-        self.header.listed_failures += 1;
-        let number = self.header.last_failure;
+        self.header.cold.trouble.last_failure += 1;
+        self.header.cold.trouble.listed_failures += 1;
+        let number = self.header.cold.trouble.last_failure;
         self.put(&FAILURES, &number, row);
         self.put(&FAILURE_NUMBERS, &row.failure.id, &number);
         self.counters.events_failed += 1;
@@ -153,7 +153,7 @@ impl Edit<'_> {
             number.ok_or_else(|| Problem::not_found(format!("the space has no failure \"{id}\"")))?;
         self.delete(&FAILURE_NUMBERS, id);
         self.delete(&FAILURES, &number);
-        self.header.listed_failures = self.header.listed_failures.saturating_sub(1);
+        self.header.cold.trouble.listed_failures = self.header.cold.trouble.listed_failures.saturating_sub(1);
         Ok(number)
     }
 

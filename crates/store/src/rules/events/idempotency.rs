@@ -85,7 +85,7 @@ impl Edit<'_> {
     /// The next tenant may choose a key such as "order-17" again, but a random one can only be a late repeat.
     fn check_is_no_former_key(&mut self, Claim { key, digest, .. }: &Claim) -> Result<()> {
         let is_random = || Uuid::try_parse(key).is_ok_and(|uuid| matches!(uuid.get_version_num(), 4 | 7));
-        if self.header.deletion.is_some() && is_random() {
+        if self.header.cold.life.deletion.is_some() && is_random() {
             let periods = self.periods()?;
             if self.stored.find(&FORMER_KEYS, &periods, digest)?.is_some() {
                 return Err(Problem::not_found(
@@ -118,7 +118,7 @@ impl Edit<'_> {
     ) -> Result<Option<KeyUse>> {
         let periods = self.periods()?;
         let found = self.stored.find(&KEYS, &periods, digest)?;
-        if found.is_some() || self.header.oldest_stamp.is_none() {
+        if found.is_some() || self.header.cold.expiry.oldest_stamp.is_none() {
             return Ok(found);
         }
         let stamped = self.stored.get(&STAMPED_KEYS, &(user.len() as u16, (user.clone(), key.clone())))?;

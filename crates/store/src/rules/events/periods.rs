@@ -47,11 +47,14 @@ fn due(period: Period, retention: Millis) -> Millis {
 
 /// The age at which a space next has something to forget.
 pub fn next_expiry(header: &Header, retention: Millis) -> Option<Millis> {
-    if header.notes == Notes::Spent {
+    if header.cold.expiry.notes == Notes::Spent {
         return Some(0);
     }
-    let of_period = header.periods.map(|(oldest, _)| due(oldest, retention));
-    of_period.into_iter().chain(header.oldest_stamp.map(|stamp| Sweep::due(stamp, retention))).min()
+    let of_period = header.cold.expiry.periods.map(|(oldest, _)| due(oldest, retention));
+    of_period
+        .into_iter()
+        .chain(header.cold.expiry.oldest_stamp.map(|stamp| Sweep::due(stamp, retention)))
+        .min()
 }
 
 impl Reader<'_> {
@@ -84,7 +87,7 @@ impl Edit<'_> {
     pub(in crate::rules) fn periods(&mut self) -> Result<Periods> {
         let cached = &mut self.cache.periods;
         if !cached.is_whole {
-            match self.header.periods {
+            match self.header.cold.expiry.periods {
                 None => {}
                 Some((oldest, newest)) if oldest == newest => cached.add(newest),
                 Some(_) => self.stored.periods()?.into_iter().for_each(|period| cached.add(period)),
@@ -99,9 +102,11 @@ impl Edit<'_> {
         let length = self.setting.retention / PERIODS_PER_RETENTION;
         let period = period_around(self.setting.age.saturating_add(delay), length);
         let is_an_end = |(oldest, newest)| period == oldest || period == newest;
-        if !self.header.periods.is_some_and(is_an_end) && !self.cache.periods.known.contains(&period) {
-            let (oldest, newest) = self.header.periods.unwrap_or((period, period));
-            self.header.periods = Some((oldest.min(period), newest.max(period)));
+        if !self.header.cold.expiry.periods.is_some_and(is_an_end)
+            && !self.cache.periods.known.contains(&period)
+        {
+            let (oldest, newest) = self.header.cold.expiry.periods.unwrap_or((period, period));
+            self.header.cold.expiry.periods = Some((oldest.min(period), newest.max(period)));
             self.cache.periods.add(period);
             self.put(&PERIODS, &period, &());
         }
@@ -118,7 +123,7 @@ impl Edit<'_> {
             self.delete(&PERIODS, period);
             self.note_forgetting();
         }
-        self.header.periods = kept.last().copied().zip(kept.first().copied());
+        self.header.cold.expiry.periods = kept.last().copied().zip(kept.first().copied());
         self.cache.periods.known = kept;
         Ok(over)
     }
@@ -126,13 +131,17 @@ impl Edit<'_> {
     /// How far back the space's keys reach. Just after the retention was raised, that is less.
     pub(super) fn reach_of_keys(&self) -> Millis {
         let Setting { age, retention, .. } = self.setting;
-        let reach =
-            self.header.keys_forgotten.map(|(at, reach)| reach.saturating_add(age.saturating_sub(at)));
+        let reach = self
+            .header
+            .cold
+            .expiry
+            .keys_forgotten
+            .map(|(at, reach)| reach.saturating_add(age.saturating_sub(at)));
         reach.map_or(retention, |reach| reach.min(retention))
     }
 
     pub(super) fn note_forgetting(&mut self) {
-        self.header.keys_forgotten = Some((self.setting.age, self.reach_of_keys()));
+        self.header.cold.expiry.keys_forgotten = Some((self.setting.age, self.reach_of_keys()));
     }
 
     /// Writes the age clock down, so that the next leader need not start from an old reading.

@@ -43,7 +43,7 @@ impl Edit<'_> {
     /// Visits up to `budget` rows, and takes them off it. Returns the sweep if it is not finished.
     pub fn sweep(&mut self, mut sweep: Sweep, budget: &mut usize) -> Result<Option<Sweep>> {
         let last_note = sweep.last_note.take();
-        if self.header.notes == Notes::Spent {
+        if self.header.cold.expiry.notes == Notes::Spent {
             sweep.last_note = self.delete_some(&NOTES, last_note, budget)?;
             if sweep.last_note.is_some() {
                 return Ok(Some(sweep));
@@ -53,9 +53,9 @@ impl Edit<'_> {
             if !self.header.barrier().side.is_joining() {
                 self.delete(&JOINING, &());
             }
-            self.header.notes = Notes::None;
+            self.header.cold.expiry.notes = Notes::None;
         }
-        let due = self.header.oldest_stamp.map(|stamp| Sweep::due(stamp, self.setting.retention));
+        let due = self.header.cold.expiry.oldest_stamp.map(|stamp| Sweep::due(stamp, self.setting.retention));
         if due.is_none_or(|due| due > self.setting.age) {
             return Ok(None);
         }
@@ -64,7 +64,7 @@ impl Edit<'_> {
             sweep.keys_done = self.sweep_family(&STAMPED_KEYS, &mut sweep, budget)?;
         }
         if sweep.keys_done && self.sweep_family(&RECEIPTS, &mut sweep, budget)? {
-            self.header.oldest_stamp = sweep.oldest;
+            self.header.cold.expiry.oldest_stamp = sweep.oldest;
             return Ok(None);
         }
         Ok(Some(sweep))

@@ -119,7 +119,7 @@ impl Shard {
                 self.delete(call.context, call.space, tenant, seen, key).map(Some)
             }
             Request::CheckIssued => {
-                let deletion = self.header(call.context, call.space)?.deletion;
+                let deletion = self.header(call.context, call.space)?.cold.life.deletion;
                 let (tenant, since) = deletion.map_or((0, 0), |it| (it.tenant, it.seq));
                 Ok(Some(Response::Tenancy { tenant, since }))
             }
@@ -284,10 +284,10 @@ impl Shard {
                 stuck: stuck || unreadable.is_some(),
                 unreadable,
                 overloaded,
-                rollback_noticed_at: edit.header.rollback.map(|(at, _)| at),
+                rollback_noticed_at: edit.header.cold.life.rollback.map(|(at, _)| at),
                 is_being_deleted: edit.header.is_being_deleted(),
-                is_being_restored: edit.header.restoring.is_some(),
-                derived_errors: edit.header.derived_errors,
+                is_being_restored: edit.header.cold.life.restoring.is_some(),
+                derived_errors: edit.header.cold.trouble.derived_errors,
             })))
         })
     }
