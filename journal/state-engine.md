@@ -109,6 +109,6 @@ delete a range nor size one.
 - The folder is not synced when the first file is created, and a restart trusts records that a killed process
   left in the page cache. Opening a data folder syncs both.
 - Damage in the last file's record headers is cut off as a torn write, with all that follows. That makes an
-  old disk, which the replica's recovery covers. Damage inside entries shows only when they are read.
+  old disk, which only other copies can make up for, so [that cut is now refused](torn-or-damaged.md). Damage inside entries shows only when they are read.
 - Its cache of the last record read is keyed by position and not by log, so a thread may read only one log.
 - A failed sync panics instead of returning an error.

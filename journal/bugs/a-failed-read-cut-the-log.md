@@ -16,6 +16,6 @@ Our own code had the same flaw, found by reading. After the replay it reads each
 | raft-engine's `AbsoluteConsistency` | It also refuses the torn end that an ordinary crash leaves. |
 | Refuse the truncation | Chosen. It holds however long the error lasts. |
 
-**Limit.** Wrong bytes that the disk returns without an error, in the newest file, still look like a torn write. And a bad sector just behind the last record counts as damage, though it holds nothing.
+**Limit.** Wrong bytes that the disk returns without an error, in the newest file, still looked like a torn write, until [the log noted its syncs](../torn-or-damaged.md). And a bad sector just behind the last record counts as damage, though it holds nothing.
 
 **Tests.** In `disk_faults/reads.rs`, these fail without the fix: `a_passing_error_of_the_disk_costs_the_log_nothing`, `a_log_that_a_start_cannot_read_is_corrupt_and_keeps_its_bytes` and `a_bad_sector_that_the_replay_skips_costs_no_entries`.

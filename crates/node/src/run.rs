@@ -13,7 +13,7 @@ use tidewell_model::cluster::{NodeInfo, Role};
 use tidewell_model::{BootId, limits, wire};
 use tidewell_net::{Handler, Transport};
 use tidewell_replica::WriteError;
-use tidewell_replica::disk::{DataFolder, Disk, OpenError};
+use tidewell_replica::disk::{DataFolder, Disk, DiskLog, OpenError};
 use tidewell_sandbox::Sandbox;
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
@@ -69,6 +69,7 @@ pub(crate) fn run_with(options: Options, secret: Vec<u8>, fakes: Option<Fakes>) 
     let data = options.data.clone().filter(|_| fakes.is_none());
     let result = runtime.block_on(Node::new(options, secret, fakes)?.serve());
     runtime.shutdown_background();
+    data.as_deref().into_iter().for_each(DiskLog::prepare_exit);
     match result {
         Err(error)
             if error.is::<WriteError>() && data.as_deref().is_some_and(DataFolder::is_noted_as_damaged) =>

@@ -230,25 +230,23 @@ fn a_damaged_block_is_an_error_and_never_an_absence() {
 }
 
 #[test]
-fn a_damaged_log_is_a_shorter_one_or_an_error_and_never_a_wrong_entry() {
-    let (mut shorter, mut unreadable) = (0, 0);
+fn a_damaged_log_is_an_error_and_never_a_shorter_one_or_a_wrong_entry() {
+    let (mut corrupt, mut unreadable) = (0, 0);
     for offset in (0..1_100).step_by(37) {
         let folder = filled_folder();
         edit(largest_file(folder.path().join("log"), "raftlog"), |bytes| bytes[5_000 + offset] ^= 0x10);
         let read_back = move || {
-            let log = open(folder.path()).unwrap().log;
-            let last = log.groups().unwrap()[0].last_index.unwrap();
-            (last, log.entries(1, 1, last + 1, usize::MAX))
+            let log = open(folder.path())?.log;
+            assert_eq!(log.groups().unwrap()[0].last_index, Some(ENTRIES));
+            Ok(log.entries(1, 1, ENTRIES + 1, usize::MAX))
         };
         match std::thread::spawn(read_back).join().unwrap() {
-            (last, Ok(entries)) => {
-                assert!(last < ENTRIES && entries == (1..=last).map(entry).collect::<Vec<_>>());
-                shorter += 1;
-            }
-            (_, Err(_)) => unreadable += 1,
+            Err(OpenError::Corrupt(_)) => corrupt += 1,
+            Ok(Err(_)) => unreadable += 1,
+            other => panic!("at {offset}: {other:?}"),
         }
     }
-    assert!(shorter > 0 && unreadable > 0);
+    assert!(corrupt > 0 && unreadable > 0);
 }
 
 /// Damage may cost the folder's contents or make rows unreadable. It must not stop the node from starting.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use proptest::prelude::*;
-use tidewell_replica::disk::{DataFolder, Disk, DiskLog};
+use tidewell_replica::disk::{DataFolder, Disk, DiskLog, OpenError};
 use tidewell_replica::{Entry, Log, LogBatch, LogWrite, StoredGroup};
 
 fn open(path: &Path) -> Arc<DiskLog> {
@@ -203,7 +203,8 @@ fn replaced_entries_do_not_return_when_the_record_that_replaced_them_is_lost() {
     write(&log, vec![state(), (1, LogWrite::Append(entries(7..8, 2, 9)))]);
     drop(log);
     first_file.set_len(length).unwrap();
-    assert_eq!(open(folder.path()).groups().unwrap()[0].last_index, None);
+    let result = Disk::open(&Arc::new(DataFolder::lock(folder.path(), "store").unwrap()), 0);
+    assert!(matches!(result, Err(OpenError::Corrupt(_))));
 }
 
 #[test]

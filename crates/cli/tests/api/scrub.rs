@@ -148,6 +148,37 @@ fn a_log_that_would_fail_the_next_start_is_written_anew_even_by_an_only_store() 
 }
 
 #[test]
+fn a_store_whose_newest_log_file_is_damaged_while_it_is_down_sets_it_aside_and_catches_up() {
+    let space = scrubbed(options(""));
+    space.put("doc", value(1));
+    let mut cluster = space.into_cluster();
+    cluster.kill_all().unwrap();
+    damage(&cluster.nodes[1].data.join("log"), "raftlog", "RAFT-LOG-FILE-HEADER", 75);
+    cluster.restart_killed().unwrap();
+    let space = Space::once_ready(cluster, "cold");
+    wait_until_whole(&space, 1);
+    assert!(metric(&space, 1, FOLDERS) == 1 && space.get("docs/doc").text == value(1));
+}
+
+#[test]
+fn an_only_store_whose_newest_log_file_is_damaged_refuses_to_start_until_it_is_mended() {
+    let space = scrubbed(Options { stores: 1, ..options("") });
+    space.put("doc", value(1));
+    let mut cluster = space.into_cluster();
+    cluster.kill_all().unwrap();
+    let folder = cluster.nodes[0].data.join("log");
+    let flip = || damage(&folder, "raftlog", "RAFT-LOG-FILE-HEADER", 75);
+    flip();
+    cluster.restart_killed().unwrap();
+    let refusal = "raftlog has lost or changed bytes that were synced; no other store has its data";
+    eventually("the refusal", || cluster.logs().contains(refusal).then_some(()));
+    cluster.kill_all().unwrap();
+    flip();
+    cluster.restart_killed().unwrap();
+    assert!(Space::once_ready(cluster, "cold").get("docs/doc").text == value(1));
+}
+
+#[test]
 fn files_that_come_and_go_under_load_are_not_taken_for_damage() {
     let space = scrubbed(Options { stores: 1, ..options("--memory 128MiB") });
     // Enough for compactions, and for the log's files to be used again.

@@ -20,7 +20,7 @@ const LABEL: &str = "LABEL";
 const DAMAGE_NOTE: &str = "DAMAGED";
 /// There from the raising of the format until the files have been [wiped](super::Wiper).
 const UNWIPED: &str = "UNWIPED";
-const LOG: &str = "log";
+pub(super) const LOG: &str = "log";
 const STATE: &str = "state";
 /// Beside a state that was set aside while the log was kept, until its rows have been fetched anew.
 const REFETCHING: &str = "REFETCHING";

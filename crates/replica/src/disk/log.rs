@@ -5,10 +5,12 @@
 
 mod patient;
 mod scrub;
+mod synced;
 
 use std::collections::BTreeMap;
-use std::io;
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
+use std::{fs, io};
 
 use parking_lot::Mutex;
 use raft::eraftpb;
@@ -17,14 +19,14 @@ use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
 
 use self::patient::PatientFiles;
+use self::synced::Note;
 use super::entries::Entries;
-use super::folder::Damage;
+use super::folder::{Damage, LOG};
 use super::outline::Outline;
 use super::purge::Purges;
 use super::reclaim::Reclaimer;
 use super::worker::Worker;
 use super::{DataFolder, OpenError, panics};
-use crate::layout::Position;
 use crate::{Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
 
 /// A record of this size takes no further batch. raft-engine refuses one of 2 GiB.
@@ -55,12 +57,16 @@ struct Files {
 
 impl DiskLog {
     pub(super) fn open(folder: &Arc<DataFolder>) -> Result<DiskLog, OpenError> {
-        let system = PatientFiles::default();
-        let log = Self::replay(folder, &system).map_err(|error| {
-            system.failed_read().map_or(error, |cause| OpenError::Corrupt(format!("log: {cause}")))
-        })?;
-        system.note_started();
-        Ok(log)
+        fs::create_dir_all(folder.log_path())?;
+        let system = PatientFiles::for_replay_of(&folder.log_path())?;
+        Self::replay(folder, &system).map_err(|error| {
+            system.damage().map_or(error, |cause| OpenError::Corrupt(format!("log: {cause}")))
+        })
+    }
+
+    /// For a process that ends without dropping the log in the folder `data`. Its last writes then cannot pass for torn ones.
+    pub fn prepare_exit(data: &Path) {
+        Note::sync_in(&data.join(LOG));
     }
 
     fn replay(folder: &Arc<DataFolder>, system: &PatientFiles) -> Result<DiskLog, OpenError> {
@@ -79,6 +85,8 @@ impl DiskLog {
             raft_engine::Engine::open_with_file_system(config, Arc::new(system.clone()))
         });
         let engine = engine.map_err(open_panic)?.map_err(open_error)?;
+        check_replacements(&engine)?;
+        system.end_replay(&path)?;
         let files = Files {
             engine,
             failure: OnceLock::new(),
@@ -175,7 +183,7 @@ impl Files {
                 && let Some(batch) = batches.split_off_first()
             {
                 for &(group, ref write) in &batch.writes {
-                    outlines.entry(group).or_insert_with(|| self.outline(group)).note(write);
+                    outlines.entry(group).or_insert_with(|| outline(&self.engine, group)).note(write);
                     encode(record, group, write)?;
                 }
             }
@@ -185,10 +193,6 @@ impl Files {
             self.engine.write(record, true)?;
         }
         Ok(())
-    }
-
-    fn outline(&self, group: ShardId) -> Outline {
-        Outline::decode(&self.engine.get(group, OUTLINE_KEY).unwrap_or_default())
     }
 
     fn purge(self: &Arc<Self>) {
@@ -219,27 +223,38 @@ impl Files {
         Err(self.failure.get_or_init(|| WriteError(format!("log: {cause}"))).clone())
     }
 
-    /// A group whose entries do not fit its outline loses them all, and recovers as from an older disk.
+    /// Entries that end elsewhere than their group's outline says have come back after their cut.
     fn drop_revived_entries(&self) -> raft_engine::Result<()> {
         let mut record = raft_engine::LogBatch::default();
         for group in self.engine.raft_groups() {
             let Some(last) = self.engine.last_index(group) else { continue };
-            let is_there = |at: &Position| match self.engine.get_entry::<Entries>(group, at.index) {
-                // A read that has failed says nothing of what is there.
-                Err(error @ Error::Io(_)) => Err(error),
-                entry => Ok(entry.is_ok_and(|entry| entry.is_some_and(|entry| entry.term == at.term))),
-            };
-            let outline = self.outline(group);
-            let mut fits = outline.last == last;
-            for at in &outline.replacements {
-                fits = fits && is_there(at)?;
-            }
-            if !fits {
+            if outline(&self.engine, group).last != last {
                 record.add_command(group, Command::Compact { index: last + 1 });
             }
         }
         self.engine.write(&mut record, true).map(drop)
     }
+}
+
+fn outline(engine: &raft_engine::Engine<PatientFiles>, group: ShardId) -> Outline {
+    Outline::decode(&engine.get(group, OUTLINE_KEY).unwrap_or_default())
+}
+
+/// Each entry that has replaced another must be there.
+fn check_replacements(engine: &raft_engine::Engine<PatientFiles>) -> Result<(), OpenError> {
+    for group in engine.raft_groups() {
+        let Some(first) = engine.first_index(group) else { continue };
+        for at in outline(engine, group).replacements.into_iter().filter(|at| at.index >= first) {
+            let entry = engine.get_entry::<Entries>(group, at.index);
+            if !entry.is_ok_and(|entry| entry.is_some_and(|entry| entry.term == at.term)) {
+                return Err(OpenError::Corrupt(format!(
+                    "log: entry {} of group {group} is damaged",
+                    at.index
+                )));
+            }
+        }
+    }
+    Ok(())
 }
 
 fn encode(record: &mut raft_engine::LogBatch, group: ShardId, write: &LogWrite) -> raft_engine::Result<()> {

@@ -1,8 +1,9 @@
 //! The log and the engine on a real disk: raft-engine and RocksDB, in one data folder.
 //!
 //! Damage is found in one of three ways. What cannot be opened is [`OpenError::Corrupt`]. What fails its
-//! checksum later is a read error, never an absence, and the [`Scrubber`] looks for that in cold data. But a damaged end of the
-//! log or of RocksDB's manifest looks just like a write torn by a crash, and is cut off. The folder is then an older copy of itself,
+//! checksum later is a read error, never an absence, and the [`Scrubber`] looks for that in cold data. But a damaged end of
+//! RocksDB's manifest looks just like a write torn by a crash, and is cut off. So may the log's very last
+//! writes before a loss of power. The folder is then an older copy of itself,
 //! whose state may be ahead of its log or behind its start, and the replica's recovery must cover that.
 
 mod blame;

@@ -12,9 +12,10 @@ use std::path::Path;
 pub(super) fn settle(folder: &Path) -> io::Result<()> {
     let Some(handle) = open(folder)? else { return Ok(()) };
     for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
+        let entry = entry?;
+        let path = entry.path();
         // A file of rows is used only once its sync has succeeded, and is never written again.
-        if path.is_file()
+        if (entry.file_type()?.is_file() || path.is_file())
             && path.extension().is_none_or(|it| it != "sst")
             && let Some(file) = open(&path)?
         {

@@ -1,7 +1,7 @@
 //! Stands in for some calls of the C library, in this program alone, to give single files a failing disk.
 
 use std::collections::BTreeMap;
-use std::ffi::{c_int, c_long, c_void};
+use std::ffi::{CStr, c_char, c_int, c_long, c_uint, c_void};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -10,6 +10,8 @@ use std::time::SystemTime;
 use parking_lot::Mutex;
 
 const BAD_SECTOR_AT: i64 = 1 << 20;
+
+static WITHOUT_STAT: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 
 #[derive(Default)]
 struct Faults {
@@ -50,6 +52,16 @@ pub fn fail_next_sync(file: &Path) {
 
 pub fn syncs_of(file: &Path) -> usize {
     with(file, |faults| faults.syncs)
+}
+
+/// Each `stat` of that name fails meanwhile.
+pub fn without_stat<T>(file: &Path, act: impl FnOnce() -> T) -> T {
+    let file = file.canonicalize().unwrap();
+    WITHOUT_STAT.lock().push(file.clone());
+    assert!(!file.is_file());
+    let result = act();
+    WITHOUT_STAT.lock().retain(|other| *other != file);
+    result
 }
 
 fn path_of(fd: c_int) -> PathBuf {
@@ -100,4 +112,21 @@ unsafe extern "C" fn pread(fd: c_int, buffer: *mut c_void, bytes: usize, at: i64
         // SAFETY: The caller vouches for its buffer.
         None => unsafe { libc::syscall(libc::SYS_pread64, fd, buffer, bytes, at) as isize },
     }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn statx(
+    fd: c_int,
+    path: *const c_char,
+    flags: c_int,
+    mask: c_uint,
+    to: *mut c_void,
+) -> c_int {
+    // SAFETY: The caller vouches for its path.
+    let name = (!path.is_null()).then(|| unsafe { CStr::from_ptr(path) }.to_bytes());
+    if WITHOUT_STAT.lock().iter().any(|file| Some(file.as_os_str().as_encoded_bytes()) == name) {
+        return fail(libc::EIO);
+    }
+    // SAFETY: And for its buffer.
+    unsafe { libc::syscall(libc::SYS_statx, fd, path, flags, mask, to) as c_int }
 }

@@ -3,6 +3,7 @@
 mod kernel;
 mod reads;
 mod syncs;
+mod tails;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -1,63 +1,129 @@
-//! The log's files, with reads that outlast a passing error.
+//! The log's files, with reads that outlast a passing error, and guards against what raft-engine would lose at a start.
 //!
-//! At a start raft-engine takes any failed read in the newest file for a torn write, and cuts the log off there. So once
-//! a read has failed for good, these files refuse that cut.
+//! It takes any failed read or wrong byte in the newest file for a torn write, and cuts the log off there. These files
+//! refuse that cut once a read has failed for good, or if it takes [what was synced](super::synced). It also overlooks a
+//! file whose `stat` fails. So nothing is read or created until it has opened all that the folder lists.
 
-use std::io::{self, Read, Seek, SeekFrom};
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission};
+use parking_lot::Mutex;
+use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
+use raft_engine::internals::{FileId, FileNameExt, LogQueue};
 
+use super::synced::{Ends, Note};
 use crate::disk::blame::{is_hindrance, patiently};
 
 /// Before each repetition of a read that the disk has failed. At a start, the whole folder is at stake.
 const PAUSES_AT_START_MS: &[u64] = &[10, 100, 1000, 2000];
 /// Later it is one copy, and other work waits.
 const LATER_PAUSES_MS: &[u64] = &[10, 40];
+/// Of a file without records.
+const HEADER_BYTES: usize = 69;
 
 type PlainFile = <DefaultFileSystem as FileSystem>::Handle;
 
 #[derive(Clone, Default)]
-pub struct PatientFiles(Arc<Reads>);
+pub struct PatientFiles(Arc<Shared>);
 
 #[derive(Default)]
-struct Reads {
-    has_started: AtomicBool,
-    failure: OnceLock<String>,
+struct Shared {
+    synced_before: Ends,
+    unopened: Mutex<BTreeSet<PathBuf>>,
+    /// There once the replay is over.
+    note: OnceLock<Note>,
+    damage: OnceLock<String>,
+}
+
+impl Shared {
+    /// Whether a replay may let the log end there.
+    fn check_cut(&self, file: &Path, offset: u64) -> io::Result<()> {
+        let was_synced = id_of(file).is_some_and(|id| self.synced_before.are_beyond(id, offset));
+        if was_synced || self.damage.get().is_some() { Err(self.damaged(file)) } else { Ok(()) }
+    }
+
+    fn damaged(&self, file: &Path) -> io::Error {
+        let describe = || format!("{} has lost or changed bytes that were synced", file.display());
+        io::Error::other(self.damage.get_or_init(describe).clone())
+    }
 }
 
 impl PatientFiles {
-    pub fn note_started(&self) {
-        self.0.has_started.store(true, Relaxed);
+    pub fn for_replay_of(folder: &Path) -> io::Result<Self> {
+        let unopened = Mutex::new(list(folder)?.iter().map(|file| file.build_file_path(folder)).collect());
+        Ok(Self(Shared { synced_before: Ends::read(folder)?, unopened, ..Shared::default() }.into()))
     }
 
-    /// Describes the first read that has failed for good.
-    pub fn failed_read(&self) -> Option<&str> {
-        self.0.failure.get().map(String::as_str)
+    /// What the replay has kept is durable, since locking the folder has synced it.
+    pub fn end_replay(&self, folder: &Path) -> io::Result<()> {
+        let mut found = Ends::default();
+        for file in list(folder)? {
+            let bytes = fs::metadata(file.build_file_path(folder))?.len();
+            found.raise(file, if bytes > HEADER_BYTES as u64 { bytes } else { 0 });
+        }
+        if let Some(file) = self.0.synced_before.lacking_in(&found) {
+            return Err(self.0.damaged(&file.build_file_path(folder)));
+        }
+        let note = Note::start(folder, found)?;
+        self.0.note.get_or_init(|| note);
+        Ok(())
+    }
+
+    /// Describes the first read that has failed for good, or the synced bytes that a replay has missed.
+    pub fn damage(&self) -> Option<&str> {
+        self.0.damage.get().map(String::as_str)
+    }
+
+    fn check_all_opened(&self) -> io::Result<()> {
+        match self.0.unopened.lock().first() {
+            Some(file) => {
+                Err(io::Error::other(format!("{} cannot be reached, or is no file", file.display())))
+            }
+            None => Ok(()),
+        }
     }
 
     fn wrap(&self, plain: PlainFile, path: &Path) -> File {
-        File { plain: plain.into(), path: path.into(), reads: self.0.clone() }
+        File {
+            plain: plain.into(),
+            path: path.into(),
+            id: id_of(path),
+            unsynced_end: 0.into(),
+            shared: self.0.clone(),
+        }
     }
+}
+
+/// By their names alone.
+pub fn list(folder: &Path) -> io::Result<Vec<FileId>> {
+    fs::read_dir(folder)?.filter_map(|entry| entry.map(|entry| id_of(&entry.path())).transpose()).collect()
+}
+
+fn id_of(path: &Path) -> Option<FileId> {
+    FileId::parse_file_name(path.file_name()?.to_str()?)
 }
 
 pub struct File {
     plain: Arc<PlainFile>,
     path: PathBuf,
-    reads: Arc<Reads>,
+    /// One that waits to be used again has none.
+    id: Option<FileId>,
+    /// Of the last write, or 0 once its sync has begun.
+    unsynced_end: AtomicU64,
+    shared: Arc<Shared>,
 }
 
 impl Handle for File {
     /// Only a replay calls this. A writer trims its file by itself.
     fn truncate(&self, offset: usize) -> io::Result<()> {
-        match self.reads.failure.get() {
-            Some(failure) => Err(io::Error::other(failure.clone())),
-            None => self.plain.truncate(offset),
-        }
+        self.shared.check_cut(&self.path, offset as u64)?;
+        self.plain.truncate(offset)
     }
 
     fn file_size(&self) -> io::Result<usize> {
@@ -65,7 +131,13 @@ impl Handle for File {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.plain.sync()
+        let end = self.unsynced_end.swap(0, Relaxed);
+        self.plain.sync()?;
+        match (self.shared.note.get(), self.id) {
+            // A new file's header is synced before its name is.
+            (Some(note), Some(id)) if end > HEADER_BYTES as u64 => note.raise(id, end),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -76,22 +148,36 @@ pub struct Reader {
 
 impl Read for Reader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let (file, reads) = (self.file.path.display(), &self.file.reads);
-        let mut pauses = if reads.has_started.load(Relaxed) { LATER_PAUSES_MS } else { PAUSES_AT_START_MS };
+        let (file, shared) = (self.file.path.display(), &self.file.shared);
+        let mut pauses = if shared.note.get().is_some() { LATER_PAUSES_MS } else { PAUSES_AT_START_MS };
         loop {
             // Its text names only the call.
             let read = || self.plain.read(buffer).map_err(|error| error.kind());
             let error = match patiently(read, |&kind| is_hindrance(kind)) {
-                Ok(bytes) => return Ok(bytes),
+                Ok(bytes) => {
+                    if self.plain.stream_position()? == bytes as u64 {
+                        clear_alignment(&mut buffer[..bytes]);
+                    }
+                    return Ok(bytes);
+                }
                 Err(error) => error,
             };
             let Some(&pause) = pauses.split_off_first() else {
-                reads.failure.get_or_init(|| format!("the disk cannot read {file}"));
+                shared.damage.get_or_init(|| format!("the disk cannot read {file}"));
                 return Err(error.into());
             };
             tracing::warn!(%file, %error, "the disk has failed a read, which is repeated");
             std::thread::sleep(Duration::from_millis(pause));
         }
+    }
+}
+
+/// A header of version 2 ends in an alignment, which is always 0. It has no checksum, and raft-engine allocates that much.
+fn clear_alignment(start_of_file: &mut [u8]) {
+    if let Some(([.., 2], alignment)) =
+        start_of_file.get_mut(..HEADER_BYTES).and_then(|it| it.split_last_chunk_mut())
+    {
+        *alignment = [0; 8];
     }
 }
 
@@ -101,16 +187,58 @@ impl Seek for Reader {
     }
 }
 
+pub struct Writer {
+    plain: <DefaultFileSystem as FileSystem>::Writer,
+    file: Arc<File>,
+}
+
+impl Write for Writer {
+    fn write(&mut self, record: &[u8]) -> io::Result<usize> {
+        self.plain.write_all(record)?;
+        self.file.unsynced_end.store(self.plain.stream_position()?, Relaxed);
+        // A purge would sync several records at once, but a replay looks for torn entries only in the last.
+        if self.file.id.is_some_and(|id| id.queue == LogQueue::Rewrite) {
+            self.file.sync()?;
+        }
+        Ok(record.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.plain.flush()
+    }
+}
+
+impl Seek for Writer {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.plain.seek(to)
+    }
+}
+
+impl WriteExt for Writer {
+    fn truncate(&mut self, offset: usize) -> io::Result<()> {
+        self.plain.truncate(offset)
+    }
+
+    fn allocate(&mut self, offset: usize, bytes: usize) -> io::Result<()> {
+        self.plain.allocate(offset, bytes)
+    }
+}
+
 impl FileSystem for PatientFiles {
     type Handle = File;
     type Reader = Reader;
-    type Writer = <DefaultFileSystem as FileSystem>::Writer;
+    type Writer = Writer;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<File> {
+        if self.0.note.get().is_none() {
+            self.check_all_opened()?;
+            self.0.check_cut(path.as_ref(), 0)?;
+        }
         Ok(self.wrap(DefaultFileSystem.create(&path)?, path.as_ref()))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<File> {
+        self.0.unopened.lock().remove(path.as_ref());
         Ok(self.wrap(DefaultFileSystem.open(&path, permission)?, path.as_ref()))
     }
 
@@ -123,10 +251,43 @@ impl FileSystem for PatientFiles {
     }
 
     fn new_reader(&self, file: Arc<File>) -> io::Result<Reader> {
+        self.check_all_opened()?;
         Ok(Reader { plain: DefaultFileSystem.new_reader(file.plain.clone())?, file })
     }
 
-    fn new_writer(&self, file: Arc<File>) -> io::Result<Self::Writer> {
-        DefaultFileSystem.new_writer(file.plain.clone())
+    fn new_writer(&self, file: Arc<File>) -> io::Result<Writer> {
+        Ok(Writer { plain: DefaultFileSystem.new_writer(file.plain.clone())?, file })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loss_of_power_may_take_a_new_file_whose_header_was_synced() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = FileId { queue: LogQueue::Append, seq: 2 }.build_file_path(folder.path());
+        let files = PatientFiles::for_replay_of(folder.path()).unwrap();
+        files.end_replay(folder.path()).unwrap();
+        let file = Arc::new(files.create(&path).unwrap());
+        files.new_writer(file.clone()).unwrap().write_all(&[7; HEADER_BYTES]).unwrap();
+        file.sync().unwrap();
+
+        fs::remove_file(path).unwrap();
+        assert!(PatientFiles::for_replay_of(folder.path()).unwrap().end_replay(folder.path()).is_ok());
+    }
+
+    #[test]
+    fn each_record_of_a_purge_is_synced_and_guarded_before_the_next_is_written() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = FileId { queue: LogQueue::Rewrite, seq: 1 }.build_file_path(folder.path());
+        let files = PatientFiles::for_replay_of(folder.path()).unwrap();
+        files.end_replay(folder.path()).unwrap();
+        files.new_writer(files.create(&path).unwrap().into()).unwrap().write_all(&[7; 100]).unwrap();
+
+        let files = PatientFiles::for_replay_of(folder.path()).unwrap();
+        let file = files.open(&path, Permission::ReadWrite).unwrap();
+        assert!(file.truncate(100).is_ok() && file.truncate(99).is_err());
     }
 }

@@ -4,7 +4,6 @@
 //! gives the whole folder up for a mismatch. But all that those parts say is in memory, so they can be written again.
 
 use std::fs::{self, File};
-use std::io;
 use std::path::{Path, PathBuf};
 
 use raft_engine::internals::{FileId, FileNameExt, LogQueue};
@@ -12,7 +11,7 @@ use raft_engine::{Command, Engine, Error};
 use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
 
-use super::{DiskLog, PatientFiles};
+use super::{DiskLog, PatientFiles, patient};
 use crate::disk::blame::{Unread, blames_the_disk};
 use crate::disk::{page_cache, panics};
 use crate::{Entry, Log, WriteError};
@@ -36,10 +35,8 @@ impl DiskLog {
     ) -> Result<Vec<(PathBuf, Unread)>, WriteError> {
         let (engine, folder) = (&self.files.engine, self.files.folder.log_path());
         let newest = |queue| FileId { queue, seq: engine.file_span(queue).1 };
-        let names: io::Result<Vec<_>> =
-            fs::read_dir(&folder).and_then(|entries| entries.map(|it| Ok(it?.file_name())).collect());
-        let mut closed = match names {
-            Ok(names) => Vec::from_iter(names.iter().filter_map(|it| FileId::parse_file_name(it.to_str()?))),
+        let mut closed = match patient::list(&folder) {
+            Ok(files) => files,
             Err(error) => return Ok(vec![(folder, Unread::Hindered(error.to_string()))]),
         };
         closed.retain(|file| file.seq < newest(file.queue).seq);
