@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::Parser;
 use serde_json::json;
-use tidewell_lab::bench::workload::{Counter, Shape};
+use tidewell_lab::bench::workload::{Counter, Projects, Shape};
 use tidewell_lab::bench::{Args, Plan, Report, Run, Workload};
 use tidewell_lab::client::{Carrier, Client, Request};
 use tidewell_lab::local::{LocalCluster, Options};
@@ -73,6 +73,22 @@ fn hot_answers_rightly_for_small_and_large_documents() {
 }
 
 #[test]
+fn projects_answers_rightly_on_new_data_and_again_on_the_same() {
+    let dir = tempfile::tempdir().unwrap();
+    for client in ["http", "shared"] {
+        let more = ["--client", client, "--dir", dir.path().to_str().unwrap()];
+        let report = bench("projects --scale 0.005 --rate 200 --executors 0", &more);
+        assert!(report.stages[0].commit.count() > 200 && report.stages[0].effect.count() > 0);
+    }
+}
+
+#[test]
+fn edits_answers_rightly() {
+    let report = bench("edits --scale 0.02 --rate 50", &[]);
+    assert!(report.stages[0].commit.count() > 30 && report.stages[0].effect.count() == 0);
+}
+
+#[test]
 fn cold_answers_rightly() {
     let report = bench("cold --scale 0.003 --rate 50", &[]);
     assert_eq!(report.stages[1].commit.count(), 24, "two events for each of 12 programs");
@@ -123,6 +139,33 @@ async fn an_event_or_effect_that_was_never_accepted_fails_the_check() {
         let error = format!("{:#}", run.check().await.unwrap_err());
         assert!(error.contains(&format!("{program} is ")), "{error}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn programs_that_act_as_a_faulty_cluster_would_fail_the_check_of_projects() {
+    let (_cluster, client, _) = start();
+    let faults = [
+        ("issues", "ctx.cancel(id);", "", "a timer fired 1"),
+        ("issues", "delayMs, key: id", "delayMs", "a timer fired 1"),
+        ("issues", r#", { replyTo: "_told", context: event.token }"#, "", "replies is"),
+        ("issues", "issue.labels[0]", "issue.labels[2] ?? issue.labels[0]", "expected the result"),
+        ("boards", "if (event.notify)", "if (event.notify) for (const _ of [1, 2])", "inbox is"),
+        ("feed", r#""issues/": follow"#, r#""issues/0": follow"#, "activity is"),
+    ];
+    let try_fault = async |(share, (name, right, wrong, complaint)): (u32, (&str, &str, &str, &str))| {
+        let workload = Arc::new(Projects::new(&Shape { share, ..Shape::scaled(0.001) }));
+        let run = Run::new(workload.clone(), client.clone(), 1);
+        run.prepare().await.unwrap();
+        let program = workload.programs(0).into_iter().find(|program| program.name == name).unwrap();
+        let body = json!({ "source": program.source.replace(right, wrong), "acceptFrom": ["*"] });
+        for space in 0..2 {
+            client.deploy(&workload.spaces().name(space), name, &body).await.unwrap();
+        }
+        run.stage(plan(3)).await.unwrap();
+        let error = format!("{:#}", run.check().await.expect_err(right));
+        assert!(error.contains(complaint), "{right}: {error}");
+    };
+    futures_util::future::join_all((0..).zip(faults).map(&try_fault)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use super::cores::Meter;
 use super::costs::Spent;
 use super::progress::Progress;
 use super::workload::{Draw, Kind, Op};
-use super::{Latency, Run, Second, Stage};
+use super::{Latency, Run, Second, Stage, unix_ms};
 use crate::client::Client;
 use crate::local::Node;
 
@@ -129,6 +129,7 @@ impl Run {
         while let Some((offset, kind)) = arrivals.next(draw, length) {
             draw.clock = origin + offset;
             let mut op = self.workload.next(kind, draw);
+            op.due_ms = (start + offset - self.start).as_millis() as u32;
             unprobed += u64::from(op.targets[0].is_some());
             op.probed = op.targets[0].is_some() && offset >= next_probe;
             let mut stands_for = 0;
@@ -223,7 +224,7 @@ impl Flight {
         let mut answered = std::mem::take(&mut tally.second);
         let missed = std::mem::take(&mut answered.misses);
         let second = Second {
-            unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            unix_ms: unix_ms(),
             completed: answered.count(),
             missed,
             p50_ms: answered.quantile(0.5),

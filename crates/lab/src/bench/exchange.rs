@@ -8,7 +8,7 @@ use tidewell_model::Seq;
 
 use super::driver::Flight;
 use super::stage::Passage;
-use super::workload::{Chain, Kind, Op, Record};
+use super::workload::{Chain, Kind, Op, Record, Timing};
 use super::{Latency, Plan, Run, Stage};
 use crate::client::{Method, Request, Response};
 
@@ -64,7 +64,8 @@ impl Run {
     }
 
     fn request(&self, op: &Op) -> Request {
-        let request = self.workload.request(op).key(format!("{:08x}-{}", self.tag, op.number));
+        let key = self.workload.key(op, self.tag, self.start_unix_ms + u64::from(op.due_ms));
+        let request = self.workload.request(op).key(key);
         if op.kind == Kind::Event { request.wait(WAIT) } else { request }
     }
 
@@ -95,7 +96,14 @@ impl Run {
         struct Answer {
             seq: Seq,
             commit_seq: Option<Seq>,
-            result: Option<Chain>,
+            result: Option<Returned>,
+        }
+        #[derive(Deserialize)]
+        struct Returned {
+            count: u32,
+            digest: u32,
+            #[serde(default)]
+            timing: Timing,
         }
         let began = Instant::now();
         while response.status == 202 {
@@ -110,10 +118,11 @@ impl Run {
         );
         let record = match (op.kind, response.json().with_context(|| request.to_string())?) {
             (Kind::Write, Answer { seq, .. }) => {
-                Record { op: *op, seq, commit_seq: seq, result: Chain::default() }
+                Record { op: *op, seq, commit_seq: seq, result: Chain::default(), timing: Timing::default() }
             }
             (Kind::Event, Answer { seq, commit_seq: Some(commit_seq), result: Some(result) }) => {
-                Record { op: *op, seq, commit_seq, result }
+                let Returned { count, digest, timing } = result;
+                Record { op: *op, seq, commit_seq, result: Chain { count, digest }, timing }
             }
             _ => bail!("{request}: no result or commitSeq in {response}"),
         };

@@ -22,6 +22,7 @@ mod verify;
 pub mod workload;
 
 use std::sync::{Arc, OnceLock};
+use std::time::{Instant, SystemTime};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -47,12 +48,18 @@ pub struct Run {
     client: Client,
     /// For the operations that are measured.
     sender: Client,
-    /// Starts every idempotency key. It is not drawn from the seed, which may be used again.
+    /// Goes into every idempotency key. It is not drawn from the seed, which may be used again.
     tag: u32,
+    start: Instant,
+    start_unix_ms: u64,
     draw: Mutex<Draw>,
     /// For each space.
     records: Vec<Mutex<Vec<Record>>>,
     audience: OnceLock<audience::Audience>,
+}
+
+fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 impl Run {
@@ -62,6 +69,8 @@ impl Run {
             records: (0..workload.spaces().count).map(|_| Mutex::default()).collect(),
             audience: OnceLock::new(),
             tag: rand::random(),
+            start: Instant::now(),
+            start_unix_ms: unix_ms(),
             workload,
             client: client.over(Carrier::Http),
             sender: client,

@@ -23,8 +23,11 @@ const BATCH_DOCS: usize = 2_000;
 
 impl Run {
     pub async fn prepare(self: &Arc<Self>) -> Result<()> {
-        // An interrupted run may have left events and effects behind.
+        // An interrupted run may have left events, effects and timers behind.
         self.settle().await?;
+        if let Some(timers) = self.workload.timers() {
+            self.settle_timers(timers).await?;
+        }
         let size = self.workload.size();
         let progress =
             Arc::new(Progress::new("loading documents and programs", size.programs + size.documents));

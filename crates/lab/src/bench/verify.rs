@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
 use serde_json::json;
+use serde_json::value::RawValue;
 
 use super::Run;
 use super::progress::Progress;
 use super::setup::LOADED;
-use super::workload::{Document, Found, History};
+use super::workload::{Document, Found, History, Timers};
+use crate::client::{Doc, Method, Request};
 
 const STATUSES_AT_ONCE: usize = 128;
 const SPACES_AT_ONCE: usize = 32;
@@ -44,9 +47,28 @@ impl Run {
         }
     }
 
+    /// Waits until the timers that are still wanted have fired, and for all that is then under way.
+    pub(super) async fn settle_timers(self: &Arc<Self>, timers: Timers) -> Result<()> {
+        let wait = |run: Arc<Self>, space| async move {
+            let (name, since) = (run.space_name(space), Instant::now());
+            while let Some(count @ 1..) = run.client.get(&name, timers.waiting).await?.as_u64() {
+                ensure!(since.elapsed() < PATIENCE, "{count} timers of {name} have not fired");
+                tokio::time::sleep(POLL).await;
+            }
+            Ok(())
+        };
+        self.for_each(0..self.workload.spaces().count, STATUSES_AT_ONCE, wait).await?;
+        self.settle().await
+    }
+
     /// Checks every result, document and derived value against all that was accepted. Ends the run.
     pub async fn check(self: Arc<Self>) -> Result<()> {
         self.settle().await?;
+        if let Some(timers) = self.workload.timers() {
+            // Those that were cancelled get the time to fire wrongly.
+            tokio::time::sleep(timers.longest).await;
+            self.settle_timers(timers).await?;
+        }
         let records = self.records.iter().map(|records| std::mem::take(&mut *records.lock())).collect();
         let progress = Arc::new(Progress::new("checking spaces", self.workload.spaces().count.into()));
         let check = |run: Arc<Self>, history: History| {
@@ -75,6 +97,15 @@ impl Run {
             .collect();
         if !derived.is_empty() {
             found.extend(self.client.read_as(&name, &derived).await?.docs);
+        }
+        if let Some(path) = self.workload.audit() {
+            #[derive(Deserialize)]
+            struct Answer {
+                result: Box<RawValue>,
+            }
+            let query = Request::in_space(Method::POST, &name, path).body("null");
+            let Answer { result } = self.client.call(&query).await?;
+            found.extend(vec![Doc { id: path.into(), version: 0, value: result, error: None }]);
         }
 
         history.check_seqs()?;

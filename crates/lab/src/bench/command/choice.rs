@@ -19,6 +19,14 @@ pub enum Choice {
         #[arg(long)]
         read_all: bool,
     },
+    /// An application in 2,000 spaces: large documents, indexes, triggers, timers and replies
+    Projects,
+    /// Small edits of large documents, and nothing else
+    Edits {
+        /// Each document's size
+        #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u32).range(1..=900_000))]
+        doc_bytes: u32,
+    },
     /// A burst into a space with nothing cached, while others run `tidewell` at --rate
     Cold {
         /// One event instead of the burst
@@ -38,6 +46,8 @@ impl Choice {
             Self::Hot { doc_bytes, read_all } => {
                 format!("hot ({doc_bytes} B, {})", if read_all { "read whole" } else { "a few fields" })
             }
+            Self::Projects => "projects".into(),
+            Self::Edits { doc_bytes } => format!("edits ({doc_bytes} B)"),
             Self::Cold { single, .. } => format!("cold ({})", if single { "one event" } else { "burst" }),
         }
     }
@@ -49,6 +59,8 @@ impl Choice {
             Self::Hot { doc_bytes: ..5_000, .. } => 10_000.0,
             Self::Hot { read_all: false, .. } => 2_000.0,
             Self::Hot { read_all: true, .. } => 800.0,
+            Self::Projects => 3_000.0,
+            Self::Edits { .. } => 1_000.0,
             Self::Cold { .. } => 5_000.0,
         }
     }

@@ -13,7 +13,7 @@ use super::rig::Rig;
 use crate::bench::cores::Cores;
 use crate::bench::costs::wait_for_quiet;
 use crate::bench::trouble::beside_runaways;
-use crate::bench::workload::{Cold, Counter, Hot, Shape, Tidewell};
+use crate::bench::workload::{Cold, Counter, Hot, Projects, Shape, Tidewell};
 use crate::bench::{Plan, Report, Run, Stage, Workload, shapes};
 use crate::local::{LocalCluster, Node};
 
@@ -33,6 +33,8 @@ impl Args {
                     Shape { scale: self.shape.scale * f64::from(others) / 100.0, ..self.shape.clone() };
                 service.insert(Arc::new(Tidewell::new(&shape))).clone()
             }
+            Choice::Projects => Arc::new(Projects::new(&self.shape)),
+            Choice::Edits { doc_bytes } => Arc::new(Projects::edits(&self.shape, doc_bytes as usize)),
             Choice::Counter { zipf } => Arc::new(Counter::new(&self.shape, zipf)),
             Choice::Hot { doc_bytes, read_all } => {
                 Arc::new(Hot::new(&self.shape, doc_bytes as usize, read_all))

@@ -70,6 +70,7 @@ impl Draw {
         Op {
             kind,
             number: self.drawn,
+            due_ms: 0,
             space: (rank + shift) % count,
             program: rank / count,
             token: self.rng.random(),

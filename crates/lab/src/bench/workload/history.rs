@@ -46,6 +46,17 @@ pub struct Record {
     pub seq: Seq,
     pub commit_seq: Seq,
     pub result: Chain,
+    pub timing: Timing,
+}
+
+/// What a handler that replaces a timer returns beside its chain, since no model can foresee it.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Timing {
+    /// The low bits of the event's time.
+    pub accepted_ms: u32,
+    /// How often the timer had fired.
+    pub fired: u32,
 }
 
 /// All that happened to one space.
@@ -101,6 +112,10 @@ pub struct Found(BTreeMap<String, Doc<Box<RawValue>>>);
 impl Found {
     pub fn extend(&mut self, docs: Vec<Doc<Box<RawValue>>>) {
         self.0.extend(docs.into_iter().map(|doc| (doc.id.clone(), doc)));
+    }
+
+    pub fn has(&self, id: &str) -> bool {
+        self.0.contains_key(id)
     }
 
     /// A document's chain and version.

@@ -9,7 +9,10 @@ mod counter;
 mod draw;
 mod history;
 mod hot;
+mod projects;
 mod tidewell;
+
+use std::time::Duration;
 
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -20,8 +23,9 @@ use crate::client::{Method, Request};
 pub use cold::Cold;
 pub use counter::Counter;
 pub use draw::{Draw, Skew};
-pub use history::{Chain, Found, History, Record};
+pub use history::{Chain, Found, History, Record, Timing};
 pub use hot::Hot;
+pub use projects::Projects;
 
 /// Handlers create documents only under this prefix, so that a later run can remove them.
 pub const LOG_PREFIX: &str = "log/";
@@ -45,6 +49,10 @@ pub trait Workload: Send + Sync {
     fn next(&self, kind: Kind, draw: &mut Draw) -> Op;
     /// Without its idempotency key. A direct write is a commit, which answers with its seq.
     fn request(&self, op: &Op) -> Request;
+    /// The idempotency key. The tag tells this run from others.
+    fn key(&self, op: &Op, tag: u32, _due_unix_ms: u64) -> String {
+        format!("{tag:08x}-{}", op.number)
+    }
     /// The space and id of a document that appears when one of the event's effects has been handled.
     fn receipt(&self, _op: &Op) -> Option<(u32, String)> {
         None
@@ -55,6 +63,13 @@ pub trait Workload: Send + Sync {
         None
     }
 
+    fn timers(&self) -> Option<Timers> {
+        None
+    }
+    /// The path, within a space, of a query whose result the check finds under that id.
+    fn audit(&self) -> Option<&'static str> {
+        None
+    }
     /// Replays a space's history, checking each result, and takes out of `found` every document and
     /// derived value that should be there, except for the library.
     fn check(&self, history: &History, found: &mut Found) -> anyhow::Result<()>;
@@ -151,6 +166,14 @@ pub struct Program {
     pub derived: Option<&'static str>,
 }
 
+/// How to wait for a workload's timers, which a space's status does not count.
+#[derive(Clone, Copy)]
+pub struct Timers {
+    pub longest: Duration,
+    /// The derived value that counts those of a space that have yet to fire.
+    pub waiting: &'static str,
+}
+
 pub struct View {
     pub programs: Vec<WatchedProgram>,
     /// A document that clients write directly.
@@ -190,6 +213,8 @@ pub struct Op {
     pub kind: Kind,
     /// Its place in the run.
     pub number: u32,
+    /// When it is due, counted from the run's start.
+    pub due_ms: u32,
     pub space: u32,
     pub program: u32,
     /// A random number that goes into the result.

@@ -150,6 +150,7 @@ mod tests {
 
     fn record(kind: Kind, token: u32, seq: Seq, commit_seq: Seq) -> Record {
         let op = Op {
+            due_ms: 0,
             kind,
             number: token,
             space: 0,
@@ -159,7 +160,7 @@ mod tests {
             targets: [None; 2],
             probed: false,
         };
-        Record { op, seq, commit_seq, result: Chain::default() }
+        Record { op, seq, commit_seq, result: Chain::default(), timing: Timing::default() }
     }
 
     /// Replays the events, in acceptance order, as if they had run in the given one.
