@@ -32,7 +32,7 @@ impl Config {
             derived_bytes: 4 << 20,
             trigger_bytes: limits::TRIGGER_BYTES,
             idle_after: 30_000,
-            trim_delay: crate::outbox::TRIM_DELAY,
+            trim_delay: crate::space::TRIM_DELAY,
         }
     }
 }

@@ -22,6 +22,8 @@ const SHORTAGE_BORNE: usize = 16 * MIB;
 /// The nth batch of loads under way may bring an nth of this, or of a sixteenth of the budget if that is more.
 const SHARED_BY_REPLIES: usize = 8 * MIB;
 const LEAST_REPLY: usize = 64 * KIB;
+/// Handlers and the derived values that nobody waits for each have this many, so neither can be crowded out.
+const JOBS_WHEN_SHORT_OF_MEMORY: usize = 16;
 
 /// One opening of one space. Never reused, so a late answer cannot reach a later lease.
 pub type SpaceId = u64;
@@ -129,5 +131,9 @@ impl Context {
     fn shortage(&self) -> usize {
         let budget = self.config.memory_budget;
         self.bytes_used().saturating_sub(budget + budget / 4 + self.spared_bytes)
+    }
+
+    pub fn may_add_a_job(&self, jobs: usize) -> bool {
+        jobs < JOBS_WHEN_SHORT_OF_MEMORY || !self.is_short_of_memory()
     }
 }

@@ -11,8 +11,6 @@ mod context;
 mod engine;
 mod executor;
 mod loader;
-mod outbox;
-mod queue;
 mod rota;
 mod size;
 mod space;

@@ -7,7 +7,7 @@ use tidewell_model::hops::Hops;
 use tidewell_model::wave::{DerivedValue, IdRange};
 use tidewell_model::{DocId, Millis, Seq};
 
-use super::readers::Readers;
+use crate::cache::readers::Readers;
 use crate::size::Size;
 
 /// A cell's place in its cache. Whoever keeps one pins the cell, or reads it as a [`Reader`].
@@ -15,7 +15,7 @@ use crate::size::Size;
 pub struct CellIx(pub(super) u32);
 
 /// Rises with each job of a space, so a lower one is older.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct JobId(pub u64);
 
 /// A document, a derived value, or `None` for absence.
@@ -34,6 +34,12 @@ pub enum Reader {
 pub enum Edge {
     Cell(CellIx),
     Range(Arc<IdRange>),
+}
+
+impl Edge {
+    pub fn cell(&self) -> Option<CellIx> {
+        if let Self::Cell(ix) = self { Some(*ix) } else { None }
+    }
 }
 
 pub struct Cell {

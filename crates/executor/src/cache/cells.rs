@@ -13,7 +13,7 @@ use hashbrown::HashTable;
 use tidewell_model::DocId;
 use tidewell_model::prefetch::prefetch;
 
-use super::{Cell, CellIx};
+use crate::cache::{Cell, CellIx};
 
 const CHUNK: usize = 1024;
 const FREE_PLACE_BYTES: usize = size_of::<Option<Box<Cell>>>() + size_of::<CellIx>();

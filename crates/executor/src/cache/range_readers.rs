@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{HashMap, Text};
 
-use super::Reader;
+use crate::cache::Reader;
 
 /// Each range is filed under the longest text that all its ids start with.
 #[derive(Default)]

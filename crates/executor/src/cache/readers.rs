@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::Reader;
+use crate::cache::Reader;
 
 /// Nearly every cell has at most a node and a job, which then take no memory of their own.
 pub enum Readers {

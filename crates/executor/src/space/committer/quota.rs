@@ -1,0 +1,69 @@
+//! Keeps handlers from filling the space, or its outbox, beyond the limit.
+
+use tidewell_model::outbox::Effect;
+use tidewell_model::run::RunOutput;
+use tidewell_model::{EventError, EventErrorCode, Seq, limits};
+
+use crate::cache::JobId;
+use crate::loader::Want;
+use crate::space::scheduler::job::Task;
+use crate::space::{Committer, Space};
+
+/// An upper estimate of the outbox's rows: the store's last count, and all sent since it was asked for.
+#[derive(Default)]
+pub struct Quota {
+    pub effects_committed: u64,
+    counted_rows: u64,
+    counted_at: u64,
+    /// The store found the space full at this seq, so events up to it fail until it says otherwise.
+    pub full_at: Seq,
+}
+
+impl Quota {
+    fn rows(&self) -> u64 {
+        self.counted_rows + self.effects_committed - self.counted_at
+    }
+}
+
+impl Committer {
+    pub fn on_outbox_count(&mut self, rows: u64, effects_committed: u64) {
+        if effects_committed >= self.quota.counted_at {
+            (self.quota.counted_rows, self.quota.counted_at) = (rows, effects_committed);
+        }
+    }
+
+    pub fn effects_committed(&self) -> u64 {
+        self.quota.effects_committed
+    }
+}
+
+impl Space {
+    /// Fails a run that does not fit the space or its outbox. The estimate knows nothing of deliveries, so
+    /// before the latter it puts the run off until the store has counted, and is then false.
+    pub(super) fn check_quota(&mut self, id: JobId, output: &mut RunOutput) -> bool {
+        let full_at = self.committer.quota.full_at;
+        if matches!(&self.scheduler[id].task, Task::Handle(event) if event.seq <= full_at) {
+            fail(output, limits::SPACE_IS_FULL.into());
+            return true;
+        }
+        let rows =
+            output.effects.iter().filter(|effect| !matches!(effect, Effect::Cancel { .. })).count() as u64;
+        if rows == 0
+            || self.committer.quota.rows() + self.committer.journal.effects + rows <= limits::OUTBOX_ROWS
+        {
+            return true;
+        }
+        if !std::mem::replace(&mut self.scheduler[id].counted_outbox, true) {
+            self.spoil(id);
+            self.wait_for_loads(id, vec![Want::OutboxCount]);
+            return false;
+        }
+        fail(output, format!("the space's outbox would exceed the limit of {} rows", limits::OUTBOX_ROWS));
+        true
+    }
+}
+
+fn fail(output: &mut RunOutput, message: String) {
+    output.outcome = Err(Box::new(EventError::new(EventErrorCode::LimitExceeded, message)));
+    output.effects.clear();
+}

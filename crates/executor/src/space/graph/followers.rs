@@ -1,0 +1,128 @@
+//! The derived values that triggers follow, which must get into a wave though no one reads them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewell_model::program::Program;
+use tidewell_model::triggers::Audience;
+use tidewell_model::wave::{IdRange, Write};
+use tidewell_model::{Name, Text};
+
+use super::downstream;
+use crate::cache::span::Span;
+use crate::cache::{CellIx, Status, StoredNode};
+use crate::space::{Graph, Space, SpaceView};
+
+#[derive(Default)]
+pub struct Followers {
+    /// The triggers on each prefix of derived values.
+    prefixes: BTreeMap<Text, Audience>,
+    /// A value that writes have kept out of earlier waves is current, so handlers wait for the cut.
+    pub has_a_value_to_catch: bool,
+}
+
+fn prefixes_of(program: Option<&Program>) -> impl Iterator<Item = &Text> {
+    program
+        .into_iter()
+        .flat_map(|program| &program.manifest.triggers)
+        .filter(|prefix| prefix.starts_with('@'))
+}
+
+impl Followers {
+    pub fn is_empty(&self) -> bool {
+        self.prefixes.is_empty()
+    }
+
+    /// The triggers that follow the value.
+    pub fn audience(&self, id: &str) -> Audience {
+        let longest = if self.is_empty() { 0 } else { id.len() };
+        (1..=longest).filter_map(|length| self.prefixes.get(&id[..length])).copied().sum()
+    }
+
+    pub fn follow(&self, id: &str) -> bool {
+        self.audience(id).triggers > 0
+    }
+}
+
+impl Graph {
+    pub fn replace_triggers(&mut self, name: &Name, old: Option<&Program>, new: Option<&Program>) {
+        for prefix in prefixes_of(new) {
+            let all = self.followers.prefixes.entry(prefix.clone()).or_default();
+            *all = [*all, Audience::one(prefix, name)].into_iter().sum();
+        }
+        for prefix in prefixes_of(old) {
+            let all = self.followers.prefixes.get_mut(prefix).expect("it was counted with its program");
+            all.triggers -= 1;
+            all.name_bytes -= Audience::one(prefix, name).name_bytes;
+            if all.triggers == 0 {
+                self.followers.prefixes.remove(prefix);
+            }
+        }
+    }
+
+    /// Whether the wave that is being cut leaves nothing to tell triggers, but of values that cannot be computed.
+    pub fn followed_are_current(&self, view: &SpaceView) -> bool {
+        let is_told = |ix: CellIx| {
+            let cell = &view.cache[ix];
+            let is_sent = !cell.ledger.value_changed;
+            cell.is_index()
+                || cell.node.as_ref().map_or(is_sent, |node| match node.stuck {
+                    true => cell.ledger.stored == StoredNode::Stuck,
+                    false => {
+                        node.status == Status::Clean && is_sent && cell.ledger.stored < StoredNode::Stale
+                    }
+                })
+        };
+        self.followers.prefixes.keys().all(|prefix| {
+            let span = Span::of(&IdRange::under(prefix.clone()));
+            let members = self.members.range::<str, _>(span.bounds()).map(|(_, ix)| *ix);
+            let removed = self.removed.range::<str, _>(span.bounds()).filter_map(|id| view.cache.find(id));
+            members.chain(removed).all(is_told)
+        })
+    }
+
+    pub fn is_followed(&self, view: &SpaceView, ix: CellIx) -> bool {
+        self.followers.follow(&view.cache[ix].id) && !view.cache[ix].is_index()
+    }
+
+    pub fn bear_on_followed(&self, view: &SpaceView, writes: &[Write]) -> bool {
+        let readers = downstream(&view.cache, writes.iter().map(|write| &write.id), |_| {});
+        readers.iter().any(|ix| self.followers.follow(&view.cache[*ix].id))
+    }
+
+    /// Its inputs changed between its evaluation and the cut. Only a dirty node counts as stale.
+    pub(super) fn on_value_withheld(&mut self, view: &mut SpaceView, ix: CellIx) {
+        // A mark would start a stuck node again, and no wave would ever find it at rest.
+        if view.node(ix).stuck && view.status_of(ix) == Status::Dirty {
+            return;
+        }
+        self.mark(view, ix, Status::Dirty, None);
+        let is_followed = self.followers.follow(&view.cache[ix].id);
+        let node = view.node(ix);
+        node.missed_waves = node.missed_waves.saturating_add(is_followed.into());
+    }
+}
+
+impl Space {
+    /// The prefixes of derived values to which the deploy of these programs would add a trigger.
+    pub(in crate::space) fn newly_followed(&self, programs: &[(Name, Option<Program>)]) -> BTreeSet<Text> {
+        let added = programs.iter().flat_map(|(name, new)| {
+            let old = BTreeSet::from_iter(prefixes_of(self.view.programs().get(name)));
+            prefixes_of(new.as_ref()).filter(move |prefix| !old.contains(prefix))
+        });
+        added.cloned().collect()
+    }
+
+    /// The prefixes of derived values that these programs follow.
+    pub(in crate::space) fn followed_by(&self, names: &BTreeSet<Name>) -> BTreeSet<Text> {
+        names.iter().flat_map(|name| prefixes_of(self.view.programs().get(name))).cloned().collect()
+    }
+
+    /// The node is clean or stuck. If it was the last followed one, a wave must say so.
+    pub(super) fn on_node_at_rest(&mut self, ix: CellIx) {
+        if !self.committer.waves().said_followed_are_current
+            && self.graph.followers.follow(&self.view.cache[ix].id)
+        {
+            self.graph.list_unsent(&mut self.view, ix);
+        }
+    }
+}

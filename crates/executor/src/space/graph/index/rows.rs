@@ -1,0 +1,153 @@
+//! The rows of an index, and how one document's new entry changes them.
+//!
+//! | After `@#program/#name/` | Holds |
+//! |---|---|
+//! | `s` | The code or version that made the entries, and while they are being made anew, the last id that has been done |
+//! | `t`, id | That the document has been written since its entry was made |
+//! | `d`, id | The document's entry |
+//! | `k`, key, `0`, id | `[id, key]`, for each of the document's keys |
+//! | `n`, the start of a key | The count and the sum of the entries whose keys start so |
+//! | `e`, id | Why the document has no key |
+//!
+//! The last three always follow from the `d` rows, whatever has happened to the documents since.
+
+use std::collections::BTreeMap;
+
+use tidewell_model::ids::INDEX_ROWS;
+use tidewell_model::index::{Cursor, IndexEntry, Key, Page, start_of_string};
+use tidewell_model::run::Blocked;
+use tidewell_model::wave::IdRange;
+use tidewell_model::{DocId, Json, Text};
+
+use super::sum::ExactSum;
+use crate::cache::span::{just_above, just_below};
+use crate::space::scheduler::host::RunHost;
+
+/// Sorts below every part of a key, so that a shorter key comes first.
+const END_OF_KEY: &str = "0";
+/// Sorts above every part of a key.
+const PAST_KEYS: &str = "9";
+
+#[derive(Clone, Copy)]
+pub enum Section {
+    State,
+    Todo,
+    Entries,
+    Keys,
+    Totals,
+    Errors,
+}
+
+pub struct Rows(String);
+
+#[derive(Default)]
+pub struct Totals {
+    pub count: u64,
+    pub sum: ExactSum,
+}
+
+impl Totals {
+    /// `None` if the row is damaged.
+    pub fn parse(row: Option<&Json>) -> Option<Self> {
+        let Some(row) = row else { return Some(Self::default()) };
+        let (count, parts): (u64, Vec<u64>) = serde_json::from_slice(row.as_bytes()).ok()?;
+        Some(Self { count, sum: ExactSum(parts.into_iter().map(f64::from_bits).collect()) })
+    }
+
+    fn to_row(&self) -> Option<Json> {
+        let parts: Vec<_> = self.sum.0.iter().map(|part| part.to_bits()).collect();
+        (self.count > 0).then(|| Json::of(&(self.count, parts)))
+    }
+}
+
+impl Rows {
+    pub fn of(index: &DocId) -> Self {
+        let (program, name) = index.derived_parts().expect("an index has a program and a name");
+        Self([INDEX_ROWS, program, "/", name, "/"].concat())
+    }
+
+    /// Whether it is an `s` or a `t` row. A new scan makes up for the loss of any of those.
+    pub fn is_note(row: &DocId) -> bool {
+        row.splitn(3, '/').nth(2).is_some_and(|rest| rest.starts_with(['s', 't']))
+    }
+
+    pub fn row(&self, section: Section, rest: &str) -> DocId {
+        DocId::index_row(&[&self.0, ["s", "t", "d", "k", "n", "e"][section as usize], rest].concat())
+    }
+
+    pub fn range(&self, section: Section, start: &str) -> IdRange {
+        IdRange::under(self.row(section, start).as_str())
+    }
+
+    /// The document that a `t`, `d` or `e` row is about.
+    pub fn document_of(&self, row: &DocId) -> DocId {
+        DocId::new(&row[self.0.len() + 1..]).expect("the row was named after a document")
+    }
+
+    fn key_row(&self, key: &Key, id: &str) -> DocId {
+        self.row(Section::Keys, &[&key.0.concat(), END_OF_KEY, id].concat())
+    }
+
+    /// The `k` rows that a page is taken from.
+    pub fn page(&self, prefix: &Key, page: &Page) -> IdRange {
+        let start = prefix.0.concat() + &page.starts_with.as_deref().map(start_of_string).unwrap_or_default();
+        let after = page.after.as_ref().map(|after| self.bound(after, !page.reverse, |row| row.into()));
+        let beyond = if page.reverse { just_below } else { just_above };
+        let through = page.through.as_ref().map(|through| self.bound(through, !page.reverse, beyond));
+        let (above, below) = if page.reverse { (through, after) } else { (after, through) };
+        IdRange { above, below, ..self.range(Section::Keys, &start) }
+    }
+
+    /// An exclusive bound: above or below all the keys that start so, or what `at` makes of one entry's row.
+    fn bound(&self, (key, id): &Cursor, is_above: bool, at: fn(&str) -> Text) -> Text {
+        let end = if is_above { PAST_KEYS } else { "" };
+        match id {
+            Some(id) => at(&self.key_row(key, id)),
+            None => self.row(Section::Keys, &(key.0.concat() + end)).as_str().into(),
+        }
+    }
+
+    /// Gives documents new entries, in the view's own rows. It changes all of them or, if it blocks, none.
+    pub fn replace(&self, host: &mut RunHost<'_>, entries: &[(DocId, Option<Json>)]) -> Result<(), Blocked> {
+        let ids: Vec<_> = entries.iter().map(|(id, _)| self.row(Section::Entries, id)).collect();
+        let (mut writes, mut terms) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        for ((old, (id, new)), row) in host.get_rows(&ids)?.iter().zip(entries).zip(ids) {
+            if old == new {
+                continue;
+            }
+            writes.insert(row, new.clone());
+            for (entry, step) in [(old, -1i8), (new, 1)] {
+                match entry.as_ref().map(IndexEntry::parse) {
+                    Some(IndexEntry::Keyed { keys, amount }) => {
+                        for (key, json) in keys {
+                            writes.insert(self.key_row(&key, id), (step > 0).then(|| Json::of(&(id, json))));
+                            for parts in 0..=key.0.len() {
+                                let totals = self.row(Section::Totals, &key.0[..parts].concat());
+                                terms.entry(totals).or_default().push((step, amount));
+                            }
+                        }
+                    }
+                    Some(IndexEntry::Failed(why)) => {
+                        writes.insert(self.row(Section::Errors, id), (step > 0).then(|| Json::of(&why)));
+                    }
+                    None => {}
+                }
+            }
+        }
+        let ids: Vec<_> = terms.keys().cloned().collect();
+        for (old, (id, terms)) in host.get_rows(&ids)?.into_iter().zip(terms) {
+            // A damaged row stays so, and goes on failing its readers.
+            let Some(mut totals) = Totals::parse(old.as_ref()) else { continue };
+            let before = (totals.count, totals.sum.0.clone());
+            for (step, amount) in terms {
+                totals.count = totals.count.saturating_add_signed(step.into());
+                totals.sum.add(f64::from(step) * amount);
+            }
+            if (totals.count, &totals.sum.0) != (before.0, &before.1) {
+                writes.insert(id, totals.to_row());
+            }
+        }
+        host.attempt.indexing().rows.extend(writes);
+        Ok(())
+    }
+}

@@ -1,0 +1,379 @@
+//! Brings an index's rows up to date, a batch of documents at a time.
+//!
+//! A change to the view of a document leaves a `t` row. So after each wave, a document's stored entry is right
+//! unless a `t` row or a change row names it, or a scan has yet to reach it. A withdrawn run is just one more change.
+//!
+//! A new version, or without one any new code, starts a scan over the documents and the old entries together, which
+//! mends the rows in place. A scan for an index that is gone empties it, and only then does its node go too.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidewell_model::index::IndexEntry;
+use tidewell_model::program::Program;
+use tidewell_model::run::{Blocked, Host};
+use tidewell_model::wave::{DerivedValue, IdRange};
+use tidewell_model::{DocId, Json, Name, Text, mark};
+
+use super::rows::{Rows, Section};
+use crate::cache::{CellIx, Edge, JobId, Reader};
+use crate::context::Context;
+use crate::loader::{Priority, Waiter, Want};
+use crate::size::{MIB, Size};
+use crate::space::scheduler::host::RunHost;
+use crate::space::scheduler::job::{Task, Wait};
+use crate::space::{Cause, Graph, Space, SpaceView};
+
+pub const FIRST_BATCH: u16 = 64;
+const MOST_BATCH: u16 = 512;
+const BATCH_BYTES: usize = MIB;
+/// With this much waiting for a wave, no batch ends.
+const UNSENT_BYTES: usize = 4 * MIB;
+/// About as many small documents as fill a wave with their rows.
+const LAGGING_AT: u16 = 15_000;
+/// Beyond this, a scan stands in for more `t` rows.
+const TODO_BYTES: usize = 16 * MIB;
+const MESSAGE_BYTES: usize = 1024;
+
+/// What the next wave must carry, since an index's rows commit together.
+#[derive(Default)]
+pub struct UnsentRows {
+    pub bytes: usize,
+    todo_bytes: usize,
+    /// Jobs that wait for them to go.
+    stalled: Vec<Waiter>,
+}
+
+#[derive(Clone)]
+pub struct IndexBatch {
+    docs: Vec<(DocId, Option<Json>)>,
+    /// What the `s` row becomes, if the batch is of a scan.
+    state: Option<Json>,
+    is_last: bool,
+    /// Any write under the prefix spoils it, so that in the end the writers give way.
+    is_racing: bool,
+}
+
+/// What an index is to become.
+struct Goal {
+    /// `None` for one that is gone.
+    range: Option<Arc<IdRange>>,
+    code: String,
+    batch: usize,
+    is_demanded: bool,
+}
+
+impl Graph {
+    /// Gives the bytes that this adds to the next wave, or 0 if the row is so already.
+    fn set_row(&mut self, view: &mut SpaceView, id: &DocId, value: Option<Json>) -> usize {
+        let (ix, value) = (view.cache.intern(id), value.map(Ok));
+        if view.cache.document(ix) == Some(&value) {
+            return 0;
+        }
+        let bytes = id.size() + value.size();
+        view.cache.set_pending(ix, Some(value));
+        view.cache[ix].ledger.value_changed = true;
+        self.list_unsent(view, ix);
+        bytes
+    }
+}
+
+impl Space {
+    /// Gives an index's node its prefix. Writes have gone unnoted if it had another, or none.
+    pub(in crate::space) fn set_indexed_range(&mut self, index: CellIx, prefix: Option<Text>) {
+        let inputs = Vec::from_iter(prefix.map(|prefix| Edge::Range(Arc::new(IdRange::under(prefix)))));
+        if self.view.node(index).inputs != inputs {
+            self.graph.set_inputs(&mut self.view, index, inputs);
+            self.scan_again(index);
+        }
+    }
+
+    pub(in crate::space) fn scan_again(&mut self, index: CellIx) {
+        let state = Rows::of(&self.view.cache[index].id).row(Section::State, "");
+        self.graph.set_row(&mut self.view, &state, None);
+        self.disturb(&state, Cause::Client);
+        self.make_dirty(index);
+    }
+
+    pub(in crate::space) fn note_for_index(&mut self, index: CellIx, id: &DocId) {
+        let node = self.view.node(index);
+        node.backlog = (node.backlog + 1) % LAGGING_AT;
+        if node.backlog == 0 {
+            self.graph.lagging.indexes.insert(index);
+        }
+        if self.graph.rows.todo_bytes >= TODO_BYTES {
+            mark!("an index falls so far behind that it is scanned");
+            return self.scan_again(index);
+        }
+        let row = Rows::of(&self.view.cache[index].id).row(Section::Todo, id);
+        self.graph.rows.todo_bytes += self.graph.set_row(&mut self.view, &row, Some(Json::NULL));
+    }
+
+    /// A handler that reads a document may well write it. With its old entries at hand, its indexes commit in the same wave.
+    pub(in crate::space) fn load_entries_with(&mut self, want: &Want, priority: Priority) {
+        let Want::Doc(doc) = want else { return };
+        let id = &self.view.cache[*doc].id;
+        let row_of = |reader| match reader {
+            Reader::Node(ix) if self.view.cache[ix].is_index() => {
+                Some(Rows::of(&self.view.cache[ix].id).row(Section::Entries, id))
+            }
+            _ => None,
+        };
+        for row in Vec::from_iter(self.view.cache.range_readers_of(id).filter_map(row_of)) {
+            let ix = self.view.cache.intern(&row);
+            if self.view.cache.document(ix).is_none() {
+                self.view.load(Want::Doc(ix), priority, None);
+            }
+        }
+    }
+
+    /// Whether a reader waits for an index that can go on only after a wave, and is not scanning.
+    pub(in crate::space) fn awaits_stalled_index(&self) -> bool {
+        let mut stalled = self.graph.rows.stalled.iter().filter_map(|waiter| self.scheduler.get(waiter.job));
+        stalled.any(|job| job.demanded && !job.is_scanning)
+    }
+
+    pub(in crate::space) fn on_rows_sent(&mut self) {
+        let stalled = std::mem::take(&mut self.graph.rows).stalled;
+        self.wake_all(stalled);
+    }
+
+    /// Gives the documents for the job to run the index's functions on, if that is its next step.
+    pub(in crate::space) fn step_index(
+        &mut self,
+        cx: &mut Context,
+        id: JobId,
+        index: CellIx,
+    ) -> Option<Vec<DocId>> {
+        let owner = self.scheduler[id].owner(id);
+        let docs = if owner == id {
+            self.batch_for(cx, id, index)?.docs
+        } else {
+            self.host(owner).unseen_writes(index)
+        };
+        let most = usize::from(self.view.node(index).batch);
+        let indexing = self.scheduler[owner].attempt.indexing();
+        let lacking = docs.into_iter().filter(|doc| indexing.entry(index, doc).is_none());
+        let lacking: Vec<_> = lacking.filter_map(|(id, value)| Some((id, value?))).take(most).collect();
+        if !lacking.is_empty() {
+            let ids = lacking.iter().map(|(id, _)| id.clone()).collect();
+            self.scheduler[id].to_index = lacking;
+            return Some(ids);
+        }
+        if owner == id {
+            self.end_batch(cx, id, index);
+        } else {
+            self.end_job(id);
+        }
+        None
+    }
+
+    /// `None` if the job must wait.
+    fn batch_for(&mut self, cx: &mut Context, id: JobId, index: CellIx) -> Option<IndexBatch> {
+        if let Some(batch) = &self.scheduler[id].attempt.indexing().batch {
+            return Some(batch.clone());
+        }
+        let range = self.view.cache[index].indexed_range().cloned();
+        let (program, name) = self.view.names_of(index);
+        let program = self.view.programs().get(&program).filter(|_| range.is_some());
+        let code = program.map(|program| maker_of(program, &name)).unwrap_or_default();
+        let (batch, is_demanded) = (self.view.node(index).batch.into(), self.scheduler[id].demanded);
+        let rows = Rows::of(&self.view.cache[index].id);
+        let mut host = self.host(id);
+        let scanned = scanned_through(&mut host, &rows, &code);
+        let is_scanning = matches!(scanned, Ok(Some(_)));
+        let batch = pick_batch(&mut host, &rows, &Goal { range, code, batch, is_demanded }, scanned);
+        let lacks = host.lacks;
+        self.scheduler[id].is_scanning = is_scanning;
+        let Ok(batch) = batch else {
+            self.on_blocked(cx, id, lacks);
+            return None;
+        };
+        if !batch.docs.is_empty() && self.graph.rows.bytes >= cx.config.derived_bytes {
+            self.spoil(id);
+            self.stall(id, index);
+            return None;
+        }
+        self.scheduler[id].attempt.indexing().batch = Some(batch.clone());
+        Some(batch)
+    }
+
+    fn stall(&mut self, id: JobId, index: CellIx) {
+        self.graph.lagging.indexes.insert(index);
+        mark!("an index waits for a wave to take its rows");
+        let job = &mut self.scheduler[id];
+        job.wait = Wait::Wave;
+        let waiter = Waiter { job: id, ticket: job.ticket };
+        self.graph.rows.stalled.push(waiter);
+        self.lift_shield(id);
+    }
+
+    /// Takes the result of a run of an index's functions. One that has failed is split, down to its culprit.
+    pub(in crate::space) fn on_entries(&mut self, id: JobId, index: CellIx, outcome: DerivedValue) {
+        let docs = std::mem::take(&mut self.scheduler[id].to_index);
+        let entries = outcome.map_err(|error| error.message).and_then(|result| {
+            IndexEntry::split(&result, docs.len())
+                .ok_or_else(|| "the module has changed built-ins".to_owned())
+        });
+        let entries = match entries {
+            Err(why) if docs.len() == 1 => {
+                Some(vec![Some(Json::of(&&why[..why.floor_char_boundary(MESSAGE_BYTES)]))])
+            }
+            entries => entries.ok(),
+        };
+        let (owner, batch) = (self.scheduler[id].owner(id), self.view.node(index).batch);
+        if let Some(entries) = entries {
+            let fitting = BATCH_BYTES * docs.len() / docs.size().max(1);
+            self.view.node(index).batch = fitting.clamp(1, MOST_BATCH.min(2 * batch).into()) as u16;
+            let keys = docs.into_iter().map(|(id, value)| (index, id, value));
+            self.scheduler[owner].attempt.indexing().entries.extend(keys.zip(entries));
+        } else {
+            mark!("a batch of an index is split");
+            self.view.node(index).batch =
+                (if docs.is_empty() { batch } else { docs.len() as u16 } / 2).max(1);
+            if owner == id {
+                self.spoil(id);
+            }
+        }
+        self.scheduler.line_up_first(id);
+    }
+
+    fn end_batch(&mut self, cx: &mut Context, id: JobId, index: CellIx) {
+        if self.graph.rows.bytes >= UNSENT_BYTES {
+            return self.stall(id, index);
+        }
+        let rows = Rows::of(&self.view.cache[index].id);
+        let mut host = self.host(id);
+        let indexing = host.attempt.indexing();
+        let batch = indexing.batch.clone().expect("the job has a batch");
+        let entries: Vec<_> = batch.docs.iter().filter_map(|doc| indexing.entry(index, doc)).collect();
+        let (replaced, lacks) = (rows.replace(&mut host, &entries), host.lacks);
+        if replaced.is_err() {
+            return self.on_blocked(cx, id, lacks);
+        }
+        let mut changed = std::mem::take(&mut self.scheduler[id].attempt.indexing().rows);
+        // Documents with many keys have far more bytes of rows than of their own.
+        let row_bytes: usize = changed.iter().map(|(row, value)| row.size() + value.size()).sum();
+        if row_bytes > BATCH_BYTES {
+            self.view.node(index).batch = (BATCH_BYTES * batch.docs.len() / row_bytes).max(1) as u16;
+            if row_bytes > UNSENT_BYTES && batch.docs.len() > 1 {
+                self.spoil(id);
+                return self.scheduler.line_up_first(id);
+            }
+        }
+        let is_gone = batch.is_last && self.view.cache[index].indexed_range().is_none();
+        if batch.state.is_some() || is_gone {
+            changed.insert(rows.row(Section::State, ""), batch.state.clone());
+        } else if !batch.is_last {
+            mark!("an index is more than a batch behind");
+        }
+        self.start_afresh(id, batch.is_racing);
+        let cause = Cause::Run { hops: self.view.node(index).hops.unwrap_or_default() };
+        let mut bytes = 0;
+        for (row, value) in changed {
+            let added = self.graph.set_row(&mut self.view, &row, value);
+            if added > 0 {
+                self.disturb(&row, cause);
+            }
+            bytes += added;
+        }
+        for (doc, _) in batch.docs.iter().filter(|_| batch.state.is_none()) {
+            bytes += self.graph.set_row(&mut self.view, &rows.row(Section::Todo, doc), None);
+        }
+        self.graph.rows.bytes += bytes;
+        self.graph.unsent_bytes += bytes;
+        let node = self.view.node(index);
+        node.backlog = if batch.is_last { 0 } else { node.backlog.saturating_sub(batch.docs.len() as u16) };
+        self.graph.lagging.indexed += batch.docs.len();
+        if batch.is_last && self.graph.lagging.indexes.remove(&index) && self.scheduler[id].demanded {
+            self.get_into_next_wave(self.scheduler[id].patron.job, cx.now);
+        }
+        if is_gone {
+            let id = self.view.cache[index].id.clone();
+            self.remove_node(&id);
+        } else if batch.is_last {
+            self.graph.list_unsent(&mut self.view, index);
+            self.end_deriving(id, index);
+        } else {
+            self.scheduler.line_up_as_long(id);
+        }
+    }
+
+    /// The index that a job is for.
+    pub(in crate::space) fn index_of(&self, id: JobId) -> Option<CellIx> {
+        let (Task::Derive(cell) | Task::Private { cell, .. }) = self.scheduler[id].task else { return None };
+        self.view.cache[cell].is_index().then_some(cell)
+    }
+}
+
+/// What the `s` row calls the code that makes an index's entries. No hash starts with `v`.
+fn maker_of(program: &Program, index: &Name) -> String {
+    let spec = program.manifest.indexes.iter().find(|spec| spec.name == *index);
+    match (spec.and_then(|spec| spec.version.as_ref()), program.bounds.cpu_ms) {
+        (Some(version), _) => format!("v{version}"),
+        // A document that has failed under one limit may pass under another.
+        (None, Some(cpu_ms)) => format!("{} {}", program.code, cpu_ms.get()),
+        (None, None) => program.code.to_string(),
+    }
+}
+
+/// The id that the scan for this code has reached. `None` if it has ended.
+fn scanned_through(host: &mut RunHost<'_>, rows: &Rows, code: &str) -> Result<Option<Text>, Blocked> {
+    let state = host.get_rows(&[rows.row(Section::State, "")])?.remove(0);
+    Ok(match state.and_then(|row| serde_json::from_slice(row.as_bytes()).ok()) {
+        Some::<(String, _)>((scanned_for, scanned)) if scanned_for == code => scanned,
+        _ => Some(Text::default()),
+    })
+}
+
+fn pick_batch(
+    host: &mut RunHost<'_>,
+    rows: &Rows,
+    goal: &Goal,
+    scanned: Result<Option<Text>, Blocked>,
+) -> Result<IndexBatch, Blocked> {
+    // A new `t` row disturbs no one, so this is true only at this instant, or for as long as the batch is racing.
+    let todo = host.list_rows(rows.range(Section::Todo, ""), goal.batch + 1, false);
+    let mut batch = IndexBatch { docs: Vec::new(), state: None, is_last: false, is_racing: false };
+    let ids: Vec<_> = if let Some(scanned) = scanned? {
+        let ids = next_to_scan(host, rows, goal, scanned)?;
+        batch.state = Some(Json::of(&(&goal.code, ids.get(goal.batch - 1))));
+        ids
+    } else {
+        let todo = todo?;
+        batch.is_last = todo.len() <= goal.batch;
+        batch.is_racing = batch.is_last || goal.is_demanded;
+        if let Some(range) = goal.range.clone().filter(|_| batch.is_racing) {
+            host.try_record(&Edge::Range(range));
+        }
+        todo.iter().take(goal.batch).map(|(row, _)| rows.document_of(row)).collect()
+    };
+    host.lacks.loads.clear();
+    let is_covered = |id: &DocId| goal.range.as_ref().is_some_and(|range| range.contains(id));
+    let values = host.get_many(&Vec::from_iter(ids.iter().filter(|id| is_covered(id)).cloned()));
+    host.get_rows(&Vec::from_iter(ids.iter().map(|id| rows.row(Section::Entries, id))))?;
+    let mut values = values?.into_iter();
+    for id in ids {
+        let value = if is_covered(&id) { values.next().flatten().and_then(Result::ok) } else { None };
+        batch.docs.push((id, value));
+    }
+    Ok(batch)
+}
+
+/// The next ids that have a document or an entry.
+fn next_to_scan(
+    host: &mut RunHost<'_>,
+    rows: &Rows,
+    goal: &Goal,
+    after: Text,
+) -> Result<Vec<DocId>, Blocked> {
+    let above = Some(rows.row(Section::Entries, &after).as_str().into());
+    let entries = host.list_rows(IdRange { above, ..rows.range(Section::Entries, "") }, goal.batch, false);
+    let mut ids = BTreeSet::new();
+    if let Some(range) = &goal.range {
+        let docs = host.list_range(IdRange { above: Some(after), ..(**range).clone() }, goal.batch, false)?;
+        ids.extend(docs.into_iter().map(|(id, _)| id));
+    }
+    ids.extend(entries?.iter().map(|(row, _)| rows.document_of(row)));
+    Ok(ids.into_iter().take(goal.batch).collect())
+}

@@ -1,0 +1,185 @@
+//! Which of clients' reads a space takes on, and for how long.
+//!
+//! A read is dropped when its asker gives up, so no time goes to answers that nobody awaits. Long queries that shared the
+//! thread evenly would all end together and too late, so one of them at a time gets every other slice.
+//! A query that writes have sent from load to load until it was dropped gets its turn at once when it is called again.
+//! If it is dropped even then, it gets no turn at all for a while.
+
+use std::collections::BTreeSet;
+
+use tidewell_model::request::{QueryCall, Selection};
+use tidewell_model::{ApiError, ErrorCode, Millis, limits, mark};
+
+use super::Query;
+use crate::cache::JobId;
+use crate::context::Context;
+use crate::space::committer::turn::LOSSES_OF_A_WHOLE_CALL;
+use crate::space::scheduler::job::{Job, Losses, Task, Wait};
+use crate::space::{Queries, Space};
+
+pub const QUERIES_AT_ONCE: usize = 4096;
+/// New queries are refused while more jobs than this have been in line for this long without a break. A longer line would
+/// soon hold only queries that cannot end in time.
+const SHORT_LINE: usize = 16;
+const STANDING_LINE: Millis = 200;
+/// How many of the oldest reads a full space looks through for one to turn away.
+const OLDEST: usize = 256;
+/// How long a query that has starved is waited for.
+const REPEAT_WITHIN: Millis = 10_000;
+/// A query that cannot end even in a turn must not hold writes most of the time.
+const AFTER_A_TURN_IN_VAIN: Millis = 30_000;
+
+/// The last query that starved.
+struct Starved {
+    call: QueryCall,
+    to_clients: bool,
+    /// It has had its turn in vain.
+    is_hopeless: bool,
+    until: Millis,
+}
+
+impl Starved {
+    fn is_repeated_by(&self, query: &Query) -> bool {
+        matches!(&query.selection, Selection::Query(call) if **call == self.call)
+    }
+}
+
+#[derive(Default)]
+pub struct QueryLine {
+    /// Since when every new query has found a long line.
+    crowded_since: Option<Millis>,
+    /// All the reads that have a job.
+    deadlines: BTreeSet<(Millis, JobId)>,
+    leader: Option<JobId>,
+    starved: Option<Box<Starved>>,
+    /// Its repeat. There is one at a time, or their turns would follow one another.
+    favoured: Option<JobId>,
+}
+
+impl QueryLine {
+    pub(super) fn forget(&mut self, id: JobId, query: &Query) {
+        self.deadlines.remove(&(query.deadline, id));
+    }
+}
+
+impl Queries {
+    pub fn next_deadline(&self) -> Option<Millis> {
+        let deadline = self.line.deadlines.first().map(|(deadline, _)| *deadline);
+        deadline.into_iter().chain(self.line.starved.as_ref().map(|it| it.until)).min()
+    }
+}
+
+impl Space {
+    pub fn on_query(&mut self, cx: &mut Context, query: Query) {
+        let is_crowded = self.queries.count > SHORT_LINE && self.scheduler.ready_readers() > SHORT_LINE;
+        let since = is_crowded.then(|| self.queries.line.crowded_since.unwrap_or(cx.now));
+        self.queries.line.crowded_since = since;
+        let is_standing = query.watch.is_none() && since.is_some_and(|since| cx.now >= since + STANDING_LINE);
+        if is_standing || !self.make_room_for_a_query(cx) {
+            mark!("a read is refused, as too many wait");
+            return cx.reply(query.asker, query.call, Err(too_many().into()));
+        }
+        self.last_active = cx.now;
+        self.queries.count += 1;
+        self.expect(query.min_seq, cx.now);
+        self.queries.early.push(query);
+        self.catch_up(cx);
+    }
+
+    /// Reads that wait for one slow load or index must not keep out those that need neither.
+    fn make_room_for_a_query(&mut self, cx: &mut Context) -> bool {
+        if self.queries.count < QUERIES_AT_ONCE {
+            return true;
+        }
+        let mut oldest = self.queries.line.deadlines.iter().take(OLDEST).map(|(_, id)| *id);
+        let blocked = oldest.find(|id| matches!(self.scheduler[*id].wait, Wait::Job(_) | Wait::Loads { .. }));
+        blocked.map(|id| self.drop_query(cx, id, too_many())).is_some()
+    }
+
+    pub(in crate::space) fn admit_queries(&mut self) {
+        let due: Vec<_> =
+            self.queries.early.extract_if(.., |query| query.min_seq <= self.view.seq()).collect();
+        for query in due {
+            let favoured = self.queries.line.favoured.and_then(|id| self.scheduler.get(id));
+            let is_free = favoured.is_none_or(|job| job.losses.count < LOSSES_OF_A_WHOLE_CALL);
+            let starved = self
+                .queries
+                .line
+                .starved
+                .take_if(|it| is_free && !it.is_hopeless && it.is_repeated_by(&query));
+            let losses = starved
+                .as_ref()
+                .map(|it| Losses { count: LOSSES_OF_A_WHOLE_CALL, to_clients: it.to_clients });
+            self.start_query(Box::new(query), losses.unwrap_or_default());
+            if starved.is_some() {
+                mark!("a query that has starved is called again");
+                self.queries.line.favoured = Some(self.scheduler.last_job());
+            }
+        }
+    }
+
+    /// With a single loss it has only waited for one load, which no turn would make quicker.
+    fn remember_if_starved(&mut self, id: JobId, now: Millis) {
+        let (job, line) = (&self.scheduler[id], &mut self.queries.line);
+        let is_hopeless = line.favoured == Some(id);
+        if let Task::Answer(query) = &job.task
+            && let Selection::Query(call) = &query.selection
+            && (is_hopeless || job.has_waited && job.losses.count > 1 && line.starved.is_none())
+        {
+            let until = now + if is_hopeless { AFTER_A_TURN_IN_VAIN } else { REPEAT_WITHIN };
+            let (call, to_clients) = ((**call).clone(), job.losses.to_clients);
+            line.starved = Some(Box::new(Starved { call, to_clients, is_hopeless, until }));
+        }
+    }
+
+    /// Whether the job repeats a call that has just had a whole turn in vain, so that shorter ones are of no use.
+    pub(in crate::space) fn is_hopeless(&self, id: JobId) -> bool {
+        let (Task::Answer(query), Some(starved)) = (&self.scheduler[id].task, &self.queries.line.starved)
+        else {
+            return false;
+        };
+        starved.is_hopeless && starved.is_repeated_by(query)
+    }
+
+    pub(super) fn start_query(&mut self, query: Box<Query>, losses: Losses) {
+        let deadline = query.deadline;
+        let id = self.scheduler.spawn(Task::Answer(query), losses, false);
+        self.queries.line.deadlines.insert((deadline, id));
+        self.take_over_result(id);
+    }
+
+    pub(in crate::space) fn drop_abandoned_queries(&mut self, cx: &mut Context) {
+        self.queries.line.starved.take_if(|it| it.until <= cx.now);
+        while let Some(&(_, id)) = self.queries.line.deadlines.first().filter(|(at, _)| *at <= cx.now) {
+            self.remember_if_starved(id, cx.now);
+            self.drop_query(cx, id, ApiError::new(ErrorCode::Unavailable, "the read did not end in time"));
+        }
+    }
+
+    /// The refusal tells nothing of the state, so it need not pass the gate.
+    fn drop_query(&mut self, cx: &mut Context, id: JobId, error: ApiError) {
+        self.queries.parked.retain(|parked| *parked != id);
+        let (query, _) = self.take_query(id);
+        self.queries.count -= 1;
+        cx.reply(query.asker, query.call, Err(error.into()));
+    }
+
+    /// For a job that has been preempted, and is last in line. The lead goes to the oldest that has time enough to end.
+    pub(in crate::space) fn let_a_query_lead(&mut self, id: JobId, now: Millis) {
+        let line = &mut self.queries.line;
+        if line.leader.is_none_or(|leader| !self.scheduler.is_preempted(leader)) {
+            let earliest = (now + 2 * Millis::from(limits::RUN_CPU_MS), JobId(0));
+            let mut in_time = line.deadlines.range(earliest..).map(|(_, id)| *id);
+            let may_lead = |job: &Job| job.slices > 0 && job.rerun_due().is_none();
+            line.leader =
+                in_time.find(|id| may_lead(&self.scheduler[*id]) && self.scheduler.is_preempted(*id));
+        }
+        if line.leader == Some(id) {
+            self.scheduler.move_up(id, 1);
+        }
+    }
+}
+
+fn too_many() -> ApiError {
+    ApiError::new(ErrorCode::Overloaded, "too many reads are waiting for derived values")
+}

@@ -1,0 +1,56 @@
+//! What parked programs and backed-off targets wait for, in words for an operator.
+
+use tidewell_model::backlog::Waits;
+
+use super::job::{Job, Task, Wait};
+use crate::loader::Want;
+use crate::space::{Scheduler, Space, SpaceView};
+
+const ENTRIES: usize = 100;
+
+impl Scheduler {
+    fn describe_wait(&self, view: &SpaceView, job: &Job) -> Option<String> {
+        match &job.wait {
+            Wait::Nothing | Wait::Wave | Wait::Rest(_) => None,
+            Wait::Loads { wants, left } => {
+                let want = wants.iter().find(|want| view.loader().is_pending(want))?;
+                let more = if *left > 1 { format!(" and {} more", left - 1) } else { String::new() };
+                Some(format!("the load of {}{more}", view.describe_load(want)))
+            }
+            Wait::Job(other) => Some(match self.get(*other)?.task {
+                Task::Derive(cell) | Task::Private { cell, .. } => {
+                    let kind = if view.cache[cell].is_index() { "index" } else { "derived value" };
+                    format!("the {kind} {:?}", view.cache[cell].id)
+                }
+                Task::Handle(_) | Task::Answer(_) => "a run that its writes kept from finishing".to_owned(),
+            }),
+        }
+    }
+}
+
+impl Space {
+    pub fn waits(&self) -> Waits {
+        let programs = self.scheduler.jobs.values().filter_map(|job| match &job.task {
+            Task::Handle(event) => {
+                Some((event.program.clone(), self.scheduler.describe_wait(&self.view, job)?))
+            }
+            _ => None,
+        });
+        let targets = self.outbox.backed_off().map(|(target, failures)| {
+            (target.clone(), format!("another try, after {failures} in which it took nothing"))
+        });
+        let load = |want| format!("the load of {}", self.view.describe_load(want));
+        let unfetched = self.view.loader().failing().filter_map(|want| match want {
+            Want::Events { program, .. } => Some((program.clone(), load(want))),
+            _ => None,
+        });
+        let holds_up_all =
+            |want: &&Want| matches!(want, Want::Programs { .. } | Want::Graph { .. } | Want::Backlog { .. });
+        let held = self.scheduler.queue.held().map(|program| (program.clone(), "spare capacity".into()));
+        Waits {
+            others: self.view.loader().failing().find(holds_up_all).map(load),
+            programs: programs.chain(unfetched).chain(held).take(ENTRIES).collect(),
+            targets: targets.take(ENTRIES).collect(),
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Derived values that cost too much to commit with their inputs.
+//!
+//! One that has had a long run rests for several times as long before it runs again, unless something reads it.
+//! So the writers of its inputs, who give way to it in the end, keep most of their time.
+//!
+//! Writers give way only to a value that is *wanted*: one that something reads, that a trigger follows, or that such a value
+//! waits for. Any other rests when it keeps losing, and tries again.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use tidewell_model::{Millis, mark};
+
+use super::job::{Job, Task, Wait};
+use super::schedule::{LONG_RUN_SLICES, SLICE};
+use crate::cache::{CellIx, JobId};
+use crate::space::{Scheduler, Space, SpaceView};
+
+const RESTS_PER_RUN: u64 = 4;
+/// Bounds the rest of a value that is not wanted.
+const REST_AFTER_LOSSES: RangeInclusive<Millis> = 20..=5_000;
+
+/// The jobs that are in [`Wait::Rest`], by when it ends.
+#[derive(Default)]
+pub struct Resting(BTreeSet<(Millis, JobId)>);
+
+impl Resting {
+    pub fn forget(&mut self, id: JobId, wait: &Wait) {
+        if let Wait::Rest(until) = wait {
+            self.0.remove(&(*until, id));
+        }
+    }
+}
+
+impl Scheduler {
+    pub fn next_rest_ends_at(&self) -> Option<Millis> {
+        self.resting.0.first().map(|(until, _)| *until)
+    }
+
+    /// True if the job is not to begin yet.
+    pub(super) fn rests_if_costly(&mut self, view: &mut SpaceView, id: JobId, now: Millis) -> bool {
+        let job = &mut self[id];
+        let Task::Derive(cell) = job.task else { return false };
+        let until = if job.demanded {
+            0
+        } else if !job.is_wanted
+            && job.losses.are_too_many()
+            && let Some(since) = job.trying_since.take()
+        {
+            now + (RESTS_PER_RUN * (now - since)).clamp(*REST_AFTER_LOSSES.start(), *REST_AFTER_LOSSES.end())
+        } else {
+            view.node(cell).rests_until
+        };
+        if until > now {
+            mark!("a costly derived value rests");
+            self.rest(id, until);
+        } else {
+            self[id].trying_since.get_or_insert(now);
+        }
+        until > now
+    }
+
+    pub(super) fn rest(&mut self, id: JobId, until: Millis) {
+        let before = std::mem::replace(&mut self[id].wait, Wait::Rest(until));
+        self.resting.forget(id, &before);
+        self.resting.0.insert((until, id));
+    }
+
+    pub fn rest_until_due(&mut self, id: JobId, due: Millis) {
+        if let Some(watch) = self[id].watch_mut() {
+            (watch.due, watch.steps, watch.is_favoured) = (due, 0, false);
+        }
+        self.rest(id, due);
+    }
+}
+
+impl Space {
+    /// For a job that has ended with a value.
+    pub(super) fn note_cost(&mut self, cell: CellIx, job: &Job, now: Millis) {
+        let slices = if job.slices >= LONG_RUN_SLICES { job.slices } else { 0 };
+        self.view.node(cell).rests_until = now + RESTS_PER_RUN * slices * SLICE.as_millis() as Millis;
+    }
+
+    /// Makes a job wanted, with all that it waits for.
+    pub(super) fn want(&mut self, id: JobId) {
+        let mut next = Some(id);
+        while let Some(id) = next.filter(|id| self.scheduler.get(*id).is_some_and(|job| !job.is_wanted)) {
+            self.scheduler[id].is_wanted = true;
+            next = self.scheduler.awaited_by(id);
+            if matches!(self.scheduler[id].wait, Wait::Rest(_)) {
+                self.wake(id, false);
+            }
+        }
+    }
+
+    /// For a deploy that has added triggers.
+    pub(in crate::space) fn want_followed_values(&mut self) {
+        let is_followed = |job: &Job| {
+            !job.is_wanted && matches!(job.task, Task::Derive(ix) if self.graph.is_followed(&self.view, ix))
+        };
+        self.scheduler.jobs_where(is_followed).into_iter().for_each(|id| self.want(id));
+    }
+
+    pub(in crate::space) fn end_rests(&mut self, now: Millis) {
+        while let Some(&(_, id)) = self.scheduler.resting.0.first().filter(|(until, _)| *until <= now) {
+            self.wake(id, false);
+        }
+    }
+}

@@ -1,0 +1,387 @@
+//! One step of a job: from its start or its last pause to its next pause or its end.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_model::event::{Event, Source};
+use tidewell_model::prefetch::prefetch;
+use tidewell_model::program::{Code, Program};
+use tidewell_model::request::{QueryCall, Selection};
+use tidewell_model::run::{Entry, RunOutput, RunSpec, Runner, Step};
+use tidewell_model::{CodeHash, DocId, EventError, EventErrorCode, Name, mark};
+
+use super::host::Lacks;
+use super::job::{Job, Task};
+use super::schedule::Progress;
+use crate::cache::{CellIx, Edge, JobId, Status};
+use crate::context::Context;
+use crate::engine::Engine;
+use crate::loader::Want;
+use crate::space::Space;
+
+/// A time slice counts as this many reads when paused runs compete for room.
+const SLICE_WORTH: u64 = 100;
+/// The least that an evaluation over a handler's own writes counts for, since its job is work too.
+const LEAST_PRIVATE_CPU: Duration = Duration::from_micros(10);
+
+enum Callee {
+    Handler(Arc<Event>),
+    Derived(Name),
+    Index(Name, Vec<DocId>),
+    Query(Box<QueryCall>),
+}
+
+pub fn failed(error: EventError) -> RunOutput {
+    RunOutput { outcome: Err(Box::new(error)), effects: Vec::new(), logs: Vec::new() }
+}
+
+impl Space {
+    pub(super) fn step_job<R: Runner>(
+        &mut self,
+        cx: &mut Context,
+        engine: &mut Engine<R>,
+        id: JobId,
+    ) -> Progress {
+        let Some(job) = self.scheduler.jobs.get_mut(&id) else { return Progress::Little };
+        self.scheduler.preempted.retain(|other| *other != id);
+        job.holding.note_move(cx.now);
+        self.scheduler.set_aside.handlers.remove(&id);
+        if job.spoiled {
+            if self.scheduler.rests_if_costly(&mut self.view, id, cx.now) || self.rests_for_memory(cx, id) {
+                return Progress::Little;
+            }
+            self.scheduler[id].spoiled = false;
+            self.begin_attempt(cx, id);
+        }
+        if self.doubts_stale_values(id) || self.ends_as_needless(id) || !self.meet_needs(cx, id) {
+            return Progress::Little;
+        }
+        let owner = self.scheduler[id].owner(id);
+        if let Some(error) = self.host(owner).exceeded() {
+            self.on_exceeded(cx, id, error);
+            return Progress::Little;
+        }
+        if let Some(paused) = self.scheduler[id].paused.take().and_then(|key| engine.take(key)) {
+            let mut host = self.host(owner);
+            let step = engine.runner.resume(paused, &mut host);
+            let lacks = host.lacks;
+            return self.after_run(cx, engine, id, step, lacks);
+        }
+        let (program, target) = match &self.scheduler[id].task {
+            Task::Handle(event) => (event.program.clone(), Callee::Handler(event.clone())),
+            &(Task::Derive(cell) | Task::Private { cell, .. }) if self.view.cache[cell].is_index() => {
+                let Some(ids) = self.step_index(cx, id, cell) else { return Progress::Ran };
+                let (program, name) = self.view.names_of(cell);
+                (program, Callee::Index(name, ids))
+            }
+            Task::Derive(cell) | Task::Private { cell, .. } => {
+                let (program, name) = self.view.names_of(*cell);
+                (program, Callee::Derived(name))
+            }
+            Task::Answer(query) => match &query.selection {
+                Selection::Query(call) if self.scheduler[id].attempt.outcome.is_none() => {
+                    (call.program.clone(), Callee::Query(call.clone()))
+                }
+                _ => {
+                    self.step_query(cx, id);
+                    return Progress::Ran;
+                }
+            },
+        };
+        self.start_run(cx, engine, id, program, target)
+    }
+
+    fn begin_attempt(&mut self, cx: &mut Context, id: JobId) {
+        self.shield_if_starved(id, cx.now);
+        let job = self.scheduler.jobs.get_mut(&id).expect("the job has not ended");
+        let Task::Derive(cell) = job.task else { return };
+        let node = self.view.cache[cell].node.as_ref().expect("a node's job ends with it");
+        job.verifying = node.status == Status::Suspect;
+        if job.verifying {
+            job.needs = node.inputs.iter().cloned().collect();
+        }
+        let (program, _) = self.view.names_of(cell);
+        self.scheduler[id].attempt.programs.push(program);
+    }
+
+    /// Ends a private evaluation whose value has since been found for everyone. To go on would be wrong
+    /// in a cycle, where it would read the other members' errors as if it were not one of them.
+    fn ends_as_needless(&mut self, id: JobId) -> bool {
+        let Task::Private { owner, cell } = self.scheduler[id].task else { return false };
+        let is_shared = self.host(owner).try_record(&Edge::Cell(cell));
+        if is_shared {
+            mark!("a private evaluation becomes needless");
+            self.end_job(id);
+        }
+        is_shared
+    }
+
+    /// Goes through what the job needs up to date. True if it is to run now.
+    fn meet_needs(&mut self, cx: &mut Context, id: JobId) -> bool {
+        let job = &self.scheduler[id];
+        let owner = job.owner(id);
+        let verified = if let Task::Derive(cell) = job.task { job.verifying.then_some(cell) } else { None };
+        if verified.is_some_and(|cell| self.view.status_of(cell) == Status::Dirty) {
+            self.spoil(id);
+            self.scheduler.line_up_first(id);
+            return false;
+        }
+        if !job.needs.is_empty() {
+            let mut needs = std::mem::take(&mut self.scheduler[id].needs);
+            let mut host = self.host(owner);
+            while needs.pop_front_if(|edge| host.try_record(edge)).is_some() {}
+            if !needs.is_empty() {
+                self.scheduler[id].needs = needs;
+                self.wait_for_first_need(cx, id);
+                return false;
+            }
+        }
+        if let Some(cell) = verified {
+            self.end_deriving(id, cell);
+        }
+        verified.is_none()
+    }
+
+    pub(in crate::space) fn end_deriving(&mut self, id: JobId, cell: CellIx) {
+        let job = self.remove_job(id);
+        self.mark_clean(cell);
+        self.hand_over(*job);
+    }
+
+    /// Those who have waited for a costly value get to read it before a handler can change it again.
+    fn hand_over(&mut self, job: Job) {
+        for waiter in job.waiters.iter().filter(|_| job.is_long) {
+            if let Some(reader) = self.scheduler.claim(*waiter).filter(|waiter| !waiter.is_writer()) {
+                reader.is_long = true;
+                self.scheduler.pace.let_readers_go_first();
+            }
+        }
+        self.wake_all(job.waiters);
+    }
+
+    fn start_run<R: Runner>(
+        &mut self,
+        cx: &mut Context,
+        engine: &mut Engine<R>,
+        id: JobId,
+        name: Name,
+        target: Callee,
+    ) -> Progress {
+        let owner = self.scheduler[id].owner(id);
+        let attempt = &mut self.scheduler[owner].attempt;
+        if attempt.programs.last() != Some(&name) {
+            attempt.programs.push(name.clone());
+        }
+        if owner == id {
+            (attempt.writes, attempt.write_count) = Default::default();
+            attempt.indexing.iter_mut().for_each(|indexing| indexing.forget_writes());
+        }
+        let (hash, config, bounds) = match self.program_for(&name, &target) {
+            Ok(program) => (program.code, program.config.clone(), program.bounds.clone()),
+            Err(error) => {
+                self.finish(cx, id, failed(error));
+                return Progress::Little;
+            }
+        };
+        if let Some(cpu_ms) = bounds.cpu_ms.filter(|_| owner == id) {
+            self.scheduler[id].attempt.cpu_ms = cpu_ms;
+        }
+        let Some(code) = self.prepare(cx, &engine.runner, id, hash) else { return Progress::Little };
+        // Most runs end within one slice and need no room, so long ones must not keep them from trying.
+        let has_room = engine.make_room();
+        if !has_room && self.scheduler[id].slices > 0 {
+            mark!("there is no room to start a run");
+            self.scheduler.line_up_first(id);
+            // Only the end of a preempted run makes room now, and it may be one of this space's.
+            return self.resume_preempted(cx, engine);
+        }
+        let entry = match &target {
+            Callee::Handler(event) => Entry::Handler(event),
+            Callee::Derived(name) => Entry::Derived(name),
+            Callee::Index(name, ids) => Entry::Index(name, ids),
+            Callee::Query(call) => Entry::Query(call),
+        };
+        let space = self.name.clone();
+        let spec =
+            RunSpec { space: &space, program: &name, config: &config, bounds: &bounds, code: &code, entry };
+        let mut host = self.host(owner);
+        let step = engine.runner.start(spec, &mut host);
+        let lacks = host.lacks;
+        if has_room {
+            self.after_run(cx, engine, id, step, lacks)
+        } else {
+            self.after_trial(cx, engine, id, step, lacks)
+        }
+    }
+
+    /// For a run that was started without room. Unless it has ended, it is dropped and will start again.
+    fn after_trial<R: Runner>(
+        &mut self,
+        cx: &mut Context,
+        engine: &mut Engine<R>,
+        id: JobId,
+        step: Step<R::Paused>,
+        lacks: Lacks,
+    ) -> Progress {
+        match step {
+            Step::Finished(_) => return self.after_run(cx, engine, id, step, lacks),
+            Step::Blocked(_) => self.on_blocked(cx, id, lacks),
+            Step::Preempted(_) => {
+                self.scheduler[id].slices += 1;
+                self.scheduler.line_up_first(id);
+            }
+        }
+        Progress::Preempted
+    }
+
+    fn program_for(&self, name: &Name, target: &Callee) -> Result<&Program, EventError> {
+        let missing = |message| EventError::new(EventErrorCode::NoHandler, message);
+        let program =
+            self.view.programs().get(name).ok_or_else(|| missing(format!("there is no program {name:?}")))?;
+        prefetch(program);
+        prefetch(program.config.as_bytes());
+        let Callee::Handler(event) = target else { return Ok(program) };
+        prefetch(event.payload.as_bytes());
+        let exists = match event.source {
+            Source::Change | Source::Gap(_) => program.manifest.triggers.contains(&event.stream),
+            // It need only be finished in its turn: the store ignores its outcome.
+            Source::Timers => false,
+            _ => program.manifest.streams.iter().any(|stream| stream.as_str() == event.stream),
+        };
+        if exists && program.bounds.is_paused {
+            return Err(EventError::new(EventErrorCode::Paused, format!("the program {name:?} is paused")));
+        }
+        let no_stream = || missing(format!("the program {name:?} has no handler for {:?}", event.stream));
+        exists.then_some(program).ok_or_else(no_stream)
+    }
+
+    /// The job's code, unless it must first wait for that or for the value that it is to replace.
+    fn prepare(
+        &mut self,
+        cx: &mut Context,
+        runner: &impl Runner,
+        id: JobId,
+        hash: CodeHash,
+    ) -> Option<Arc<Code>> {
+        let job = self.scheduler.jobs.get_mut(&id).expect("the job has not ended");
+        let mut loads = Vec::new();
+        job.code = job.code.take().filter(|code| code.hash == hash).or_else(|| cx.code(runner, &hash));
+        if job.code.is_none() {
+            loads.push(Want::Code(hash));
+        }
+        // Only a known old value can show that its readers need not run.
+        if let Task::Derive(ix) = job.task
+            && self.view.cache[ix].visible().is_none()
+            && self.view.cache[ix].is_read_by_a_node()
+            && !std::mem::replace(&mut job.tried_old_value, true)
+        {
+            self.scheduler.hold(&mut self.view, id, ix);
+            loads.push(Want::Doc(ix));
+        }
+        if loads.is_empty() {
+            return self.scheduler[id].code.clone();
+        }
+        self.wait_for_loads(id, loads);
+        None
+    }
+
+    /// Gives a slice to the preempted run that has waited longest, wherever it is in line.
+    pub(super) fn resume_preempted<R: Runner>(
+        &mut self,
+        cx: &mut Context,
+        engine: &mut Engine<R>,
+    ) -> Progress {
+        let Some(&id) = self.scheduler.preempted.front() else { return Progress::Preempted };
+        if !self.scheduler.leave_reruns(id) {
+            let ready = if self.scheduler[id].is_writer() {
+                &mut self.scheduler.ready_writers
+            } else {
+                &mut self.scheduler.ready_readers
+            };
+            ready.remove(ready.iter().position(|job| *job == id).expect("a preempted job is ready"));
+        }
+        self.step_job(cx, engine, id)
+    }
+
+    fn after_run<R: Runner>(
+        &mut self,
+        cx: &mut Context,
+        engine: &mut Engine<R>,
+        id: JobId,
+        step: Step<R::Paused>,
+        lacks: Lacks,
+    ) -> Progress {
+        match step {
+            Step::Finished(output) => {
+                let is_handler = matches!(self.scheduler[id].task, Task::Handle(_));
+                *(if is_handler { &mut cx.stats.runs } else { &mut cx.stats.recomputes }) += 1;
+                if let Task::Private { owner, .. } = self.scheduler[id].task {
+                    let overlay = self.scheduler[owner].attempt.overlay.get_or_insert_default();
+                    overlay.runs += 1;
+                    overlay.cpu += engine.runner.last_run_cpu().max(LEAST_PRIVATE_CPU);
+                }
+                self.finish(cx, id, output);
+            }
+            Step::Preempted(paused) => {
+                let job = &mut self.scheduler[id];
+                job.paused = Some(engine.keep_preempted(paused));
+                job.slices += 1;
+                self.scheduler.line_up_as_long(id);
+                self.scheduler.preempted.push_back(id);
+                self.let_a_query_lead(id, cx.now);
+                return Progress::Preempted;
+            }
+            Step::Blocked(paused) => {
+                let attempt = &self.scheduler[self.scheduler[id].owner(id)].attempt;
+                let reads = attempt.reads.len() as u64 + attempt.overlay.as_ref().map_or(0, |it| it.runs);
+                let job = &mut self.scheduler[id];
+                let work_done = reads + job.slices * SLICE_WORTH;
+                job.paused = engine.keep_blocked(paused, work_done);
+                self.on_blocked(cx, id, lacks);
+            }
+        }
+        Progress::Ran
+    }
+
+    pub(in crate::space) fn on_blocked(&mut self, cx: &mut Context, id: JobId, lacks: Lacks) {
+        if let Some(error) = lacks.exceeded {
+            return self.on_exceeded(cx, id, error);
+        }
+        self.scheduler[id].needs = lacks.needs.into();
+        self.scheduler.hold_needs(&mut self.view, id);
+        if lacks.loads.is_empty() {
+            self.wait_for_first_need(cx, id);
+        } else {
+            let lone = if let [Want::Doc(ix)] = lacks.loads[..] { Some(ix) } else { None };
+            self.wait_for_loads(id, lacks.loads);
+            lone.into_iter().for_each(|ix| self.load_neighbours(cx, id, ix));
+        }
+    }
+
+    pub(super) fn finish(&mut self, cx: &mut Context, id: JobId, output: RunOutput) {
+        if let Some(index) = self.index_of(id) {
+            return self.on_entries(id, index, output.outcome);
+        }
+        match self.scheduler[id].task {
+            Task::Handle(_) => self.finish_handler(cx, id, output),
+            Task::Derive(cell) => {
+                let mut job = self.remove_job(id);
+                let mut inputs = std::mem::take(&mut job.attempt.reads);
+                let value = self.judge(cx, cell, output.outcome, &mut inputs);
+                self.set_derived(cell, value, inputs, output.logs);
+                self.note_cost(cell, &job, cx.now);
+                self.mark_clean(cell);
+                self.hand_over(*job);
+            }
+            Task::Private { owner, cell } => {
+                let job = self.remove_job(id);
+                let mut inputs = Vec::new();
+                let value = self.judge(cx, cell, output.outcome, &mut inputs);
+                inputs.iter().for_each(|edge| _ = self.host(owner).try_record(edge));
+                self.scheduler[owner].attempt.remember(cell, value);
+                self.wake_all(job.waiters);
+            }
+            Task::Answer(_) => self.finish_query(cx, id, output.outcome),
+        }
+    }
+}

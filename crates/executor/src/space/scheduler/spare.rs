@@ -1,0 +1,103 @@
+//! Runs the backlogs that spaces make for themselves on spare capacity, as LEDBAT does with bulk transfers.
+//!
+//! A client that posts too much is refused, but events far from any client have no such valve, and nothing tells a
+//! runaway from a large job. So neither is held to a rate. Such a backlog takes its turns behind other spaces' events, and
+//! after each portion of it waits for that to commit. The time that this takes shows every queue that it has caused,
+//! at any stage. The portions grow while it is about as short as it has lately been, and halve when it is not.
+
+use tidewell_model::event::Event;
+use tidewell_model::{Millis, Seq};
+
+use crate::context::Context;
+use crate::space::{Scheduler, Space, SpaceView};
+
+/// The queued events that make a backlog.
+const BACKLOG: usize = 64;
+/// How much longer than at best a commit may take.
+const SLACK: Millis = 10;
+/// The best time is taken to grow by a millisecond in this long, in case the disk or the network has slowed.
+const AGEING: Millis = 500;
+/// In runs, and their writes and effects.
+const LEAST_WINDOW: usize = 256;
+const MOST_WINDOW: usize = 8_192;
+
+/// The portions of all a thread's spaces together, so that more runaways do not get more.
+pub struct Window {
+    size: usize,
+    resized_at: Millis,
+    /// The shortest wait for a commit, and when it was seen.
+    best: Option<(Millis, Millis)>,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { size: MOST_WINDOW / 4, resized_at: 0, best: None }
+    }
+}
+
+impl Window {
+    fn on_commit(&mut self, asked_at: Millis, now: Millis) {
+        let wait = now - asked_at;
+        let best = self.best.map_or(wait, |(best, at)| best + (now - at) / AGEING);
+        if wait <= best {
+            self.best = Some((wait, now));
+        }
+        // An earlier portion says nothing about the present size.
+        if asked_at >= self.resized_at {
+            let size = if wait > best + SLACK { self.size / 2 } else { self.size + self.size / 4 };
+            (self.size, self.resized_at) = (size.clamp(LEAST_WINDOW, MOST_WINDOW), now);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Portion {
+    /// The space has a backlog of its own making.
+    pub is_in_use: bool,
+    spent: usize,
+    /// The seq at which it was used up. Its programs are held until it has committed.
+    spent_at: Option<Seq>,
+    /// The seq that it ends at, and since when its commit is awaited.
+    awaited: Option<(Seq, Millis)>,
+}
+
+impl Scheduler {
+    pub fn is_yielding(&self) -> bool {
+        self.portion.is_in_use
+    }
+
+    pub fn charge_to_portion(&mut self, view: &mut SpaceView, cx: &Context, event: &Event, outputs: usize) {
+        let portion = &mut self.portion;
+        portion.is_in_use = self.queue.len() >= BACKLOG && (portion.is_in_use || event.hops.is_far());
+        if portion.is_in_use && event.hops.is_far() {
+            portion.spent += 1 + outputs;
+            if portion.spent >= cx.window.size / cx.stats.yielding_spaces.max(1) as usize {
+                portion.spent_at.get_or_insert(view.seq());
+                self.queue.hold(&event.program);
+            }
+        }
+    }
+
+    pub fn renew_portion(&mut self, cx: &mut Context, committed: Seq) {
+        if let Some((_, asked_at)) = self.portion.awaited.take_if(|(seq, _)| *seq <= committed) {
+            cx.window.on_commit(asked_at, cx.now);
+            (self.portion.spent, self.portion.spent_at) = (0, None);
+            self.queue.release_held();
+        }
+    }
+}
+
+impl Space {
+    pub(super) fn await_portion_if_spent(&mut self, cx: &mut Context) {
+        // Other programs may keep the journal from ever being empty.
+        let is_handed_in = self
+            .scheduler
+            .portion
+            .spent_at
+            .is_some_and(|seq| self.committer.journal().is_empty() || self.view.seq() > seq);
+        if is_handed_in && self.scheduler.portion.awaited.is_none() {
+            self.scheduler.portion.awaited = Some((self.view.seq(), cx.now));
+            self.check_lease(cx);
+        }
+    }
+}

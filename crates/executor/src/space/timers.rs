@@ -1,0 +1,81 @@
+//! All that a space does at a set time.
+
+use tidewell_model::Millis;
+
+use super::{IDLE_UNDER_PRESSURE, Space};
+use crate::context::Context;
+
+#[derive(Clone, Copy)]
+enum Wakeup {
+    Repair,
+    Outbox,
+    Wave,
+    Contention,
+    Rest,
+    Query,
+    Kept,
+    Stuck,
+    Load,
+    Rerun,
+    Idle,
+}
+
+/// When any is due, all act in this order, each on what is due of its own.
+const WAKEUPS: [Wakeup; 11] = {
+    use Wakeup::*;
+    [Repair, Outbox, Wave, Contention, Rest, Query, Kept, Stuck, Load, Rerun, Idle]
+};
+
+impl Space {
+    pub fn next_timer(&self, cx: &Context) -> Millis {
+        WAKEUPS.into_iter().filter_map(|wakeup| self.due_at(cx, wakeup)).fold(Millis::MAX, Millis::min)
+    }
+
+    #[inline]
+    fn due_at(&self, cx: &Context, wakeup: Wakeup) -> Option<Millis> {
+        match wakeup {
+            Wakeup::Repair => self.view.repair_at(),
+            Wakeup::Outbox => self.outbox.next_timer(),
+            Wakeup::Wave => self.committer.waves().next_timer(),
+            Wakeup::Contention => self.committer.contention().next_timer(),
+            Wakeup::Rest => self.scheduler.next_rest_ends_at(),
+            Wakeup::Query => self.queries.next_deadline(),
+            Wakeup::Kept => self.queries.next_result_ends_at(),
+            Wakeup::Stuck => self.graph.retry_at(),
+            Wakeup::Load => self.view.loader().next_retry_at(),
+            Wakeup::Rerun => self.scheduler.next_rerun_at(),
+            Wakeup::Idle => Some(self.last_active.saturating_add(self.idle_after(cx))),
+        }
+    }
+
+    pub fn on_timer(&mut self, cx: &mut Context) {
+        self.shrink();
+        for wakeup in WAKEUPS {
+            let is_due = self.due_at(cx, wakeup).is_some_and(|at| at <= cx.now);
+            match wakeup {
+                Wakeup::Repair => self.repair_if_due(cx.now),
+                Wakeup::Outbox => self.on_outbox_timer(cx),
+                Wakeup::Wave => self.resend_wave_if_due(cx),
+                Wakeup::Contention => {
+                    self.lift_shields(cx.now);
+                    self.prolong_turn_if_due(cx);
+                }
+                Wakeup::Rest => self.end_rests(cx.now),
+                Wakeup::Query => self.drop_abandoned_queries(cx),
+                Wakeup::Kept => self.queries.drop_unclaimed_results(&mut self.view, cx.now),
+                Wakeup::Stuck if is_due => self.graph.probe_stuck_nodes(&mut self.view),
+                Wakeup::Idle if is_due => {
+                    self.last_active = cx.now;
+                    self.release_if_idle(cx);
+                }
+                // The flush that follows retries loads, and the work reruns queries.
+                Wakeup::Load | Wakeup::Rerun | Wakeup::Stuck | Wakeup::Idle => {}
+            }
+        }
+    }
+
+    /// A lease that has had no job may have been granted for a query, which is still on its way.
+    fn idle_after(&self, cx: &Context) -> Millis {
+        cx.config.idle_after.max(if self.scheduler.last_job().0 == 0 { IDLE_UNDER_PRESSURE } else { 0 })
+    }
+}

@@ -1,0 +1,307 @@
+//! Sends a space's loads within the caps, and takes their answers to the cache and the waiters.
+//!
+//! A reply from ahead of the feed waits for it. A waiter is released only by an answer: absence is
+//! one, and so is a permanent failure, which leaves nothing behind for a later reader. An outage is not.
+
+use std::sync::Arc;
+
+use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded, Page, Versioned};
+use tidewell_model::request::{Request, Response};
+use tidewell_model::wave::WaveFate;
+use tidewell_model::{EventError, EventErrorCode, Seq, mark};
+
+use crate::cache::{CellIx, JobId};
+use crate::context::{Context, Purpose};
+use crate::loader::{Asked, Batch, Priority, Waiter, Waiters, Want};
+use crate::size::Size;
+use crate::space::{Ending, Space, SpaceView, Start, arrival};
+
+/// A store's reader answers no other space while it reads a batch.
+const BATCH_LOADS: usize = 64;
+/// What a space may have in flight however full the caps are.
+const LOADS_OF_ANY_SPACE: usize = 8;
+const BACKLOG_PAGE: u32 = 2048;
+
+impl SpaceView {
+    pub fn promote(&mut self, wants: &[Want], priority: Priority) {
+        wants.iter().for_each(|want| self.loader.promote(want.clone(), priority));
+    }
+
+    /// Asks early, so that a cold chain does not wait for its old values one by one.
+    pub fn fetch_old_value(&mut self, ix: CellIx) {
+        if self.cache[ix].visible().is_none() && self.cache[ix].is_read_by_a_node() {
+            self.load(Want::Doc(ix), Priority::LAST, None);
+        }
+    }
+
+    pub fn load(&mut self, want: Want, priority: Priority, waiter: Option<Waiter>) {
+        let cell = if let Want::Doc(ix) = want { Some(ix) } else { None };
+        if let (true, Some(ix)) = (self.loader.request(want, priority, waiter), cell) {
+            self.cache.pin(ix);
+        }
+    }
+
+    /// Whether all who asked for a document have gone. The load itself holds one pin.
+    fn is_moot(&self, want: &Want) -> bool {
+        matches!(want, Want::Doc(ix) if self.cache[*ix].pins() == 1 && self.loader.had_waiters(want))
+    }
+
+    fn load_of(&self, want: &Want) -> Load {
+        match want.clone() {
+            Want::Doc(ix) => Load::Doc(self.cache[ix].id.clone()),
+            Want::Range { range, reverse, limit } => {
+                Load::Range { range: Arc::unwrap_or_clone(range), reverse, limit }
+            }
+            Want::Code(hash) => Load::Code(hash),
+            Want::Programs { after } => Load::Programs { after },
+            Want::Graph { after } => Load::Graph { after },
+            Want::Changes { after } => Load::Changes { after },
+            Want::Backlog { after } => Load::Events { after, limit: BACKLOG_PAGE },
+            Want::Events { first, limit, .. } => Load::Events { after: first - 1, limit },
+            Want::OutboxSpans { after } => Load::OutboxSpans { after },
+            Want::OutboxRows { target, after, limit } => Load::OutboxRows { target, after, limit },
+            Want::LikelyReads => Load::LikelyReads,
+            // Every reply carries the count, so any small load will do.
+            Want::OutboxCount => Load::Events { after: self.seq, limit: 1 },
+        }
+    }
+
+    fn on_landed(&mut self, want: &Want, asked_at: Seq) {
+        self.loader.on_landed(want);
+        if matches!(want, Want::Range { .. }) {
+            self.cache.end_range_load(asked_at);
+        }
+    }
+
+    fn end_load(&mut self, want: &Want) -> Waiters {
+        if let Want::Doc(ix) = want {
+            self.cache.unpin(*ix);
+        }
+        self.loader.finish(want)
+    }
+}
+
+impl Space {
+    pub(in crate::space) fn send_loads(&mut self, cx: &mut Context) {
+        let cap = cx.config.loads_in_flight / if cx.is_short_of_memory() { 16 } else { 1 };
+        let free = cap.saturating_sub(cx.stats.loads_in_flight as usize);
+        let limit = (self.view.loader.in_flight + free).min(cap / 4).max(LOADS_OF_ANY_SPACE);
+        // Further replies would only pile up behind those that wait for the feed.
+        let limit = if self.view.lag.reply_bytes > 0 && cx.is_out_of_memory() { 0 } else { limit };
+        // Retries go apart, since the store holds a batch that has only slow loads, and they may take
+        // only half the room, so that they leave some for loads that will be quick. They go first, or
+        // new loads could take all room as it comes free.
+        while self.send_batch(cx, limit, true) {}
+        while self.send_batch(cx, limit, false) {}
+    }
+
+    fn send_batch(&mut self, cx: &mut Context, limit: usize, retries: bool) -> bool {
+        let mut wants = Vec::new();
+        while wants.len() < BATCH_LOADS {
+            let has_room = self.view.loader.in_flight < limit;
+            let next = match retries {
+                true => self
+                    .view
+                    .loader
+                    .next_retry(cx.now, has_room && self.view.loader.retries_in_flight < limit / 2),
+                false => self.view.loader.next(has_room),
+            };
+            let Some(want) = next else { break };
+            if self.view.is_moot(&want) {
+                mark!("a load has lost all its waiters");
+                self.settle(cx, &want, 0);
+                continue;
+            }
+            if matches!(want, Want::Range { .. }) {
+                self.view.cache.begin_range_load(self.view.seq);
+            }
+            self.view.loader.on_sent(&want);
+            wants.push(want);
+        }
+        if wants.is_empty() {
+            return false;
+        }
+        cx.stats.loads += wants.len() as u64;
+        let loads = wants.iter().map(|want| self.view.load_of(want)).collect();
+        let max_bytes = cx.room_for_a_reply();
+        let request =
+            Request::Load(LoadBatch { epoch: self.epoch, min_seq: self.view.seq, loads, max_bytes });
+        let batch = Batch {
+            wants,
+            asked: Asked { seq: self.view.seq, last_job: self.scheduler.last_job() },
+            effects_committed: self.committer.effects_committed(),
+            _under_way: cx.batches.clone(),
+        };
+        self.call(cx, request, Purpose::Load(batch));
+        true
+    }
+
+    pub(in crate::space) fn on_loaded(
+        &mut self,
+        cx: &mut Context,
+        mut batch: Batch,
+        answer: Option<Response>,
+    ) {
+        let Some(Response::Loaded(mut reply)) = answer else {
+            return batch.wants.into_iter().for_each(|want| {
+                self.take_answer(cx, want, Loaded::Unavailable, (batch.asked.seq, None), batch.asked);
+            });
+        };
+        for want in batch.wants.split_off(reply.loaded.len().min(batch.wants.len())) {
+            self.view.on_landed(&want, batch.asked.seq);
+            mark!("a reply leaves some of its loads out");
+            self.view.loader.requeue(want);
+        }
+        self.committer.on_outbox_count(reply.outbox_rows, batch.effects_committed);
+        if let Some(opening) = &mut self.view.opening {
+            opening.all_stale |= reply.all_stale;
+        }
+        // What moves the space's seq cannot wait for it.
+        let answers = std::mem::take(&mut batch.wants).into_iter().zip(std::mem::take(&mut reply.loaded));
+        for (want, loaded) in answers {
+            if matches!(want, Want::Programs { .. } | Want::Graph { .. } | Want::Changes { .. }) {
+                self.take_answer(cx, want, loaded, (reply.seq, reply.last_wave), batch.asked);
+            } else {
+                batch.wants.push(want);
+                reply.loaded.push(loaded);
+            }
+        }
+        self.expect(reply.seq, cx.now);
+        self.view.lag.keep(batch, reply);
+        self.catch_up(cx);
+    }
+
+    pub(super) fn apply_loaded(&mut self, cx: &mut Context, batch: Batch, reply: LoadReply) {
+        for want in &batch.wants {
+            if let Want::Doc(ix) = want {
+                self.view.cache.prefetch(*ix);
+            }
+        }
+        for (want, loaded) in batch.wants.into_iter().zip(reply.loaded) {
+            self.take_answer(cx, want, loaded, (reply.seq, reply.last_wave), batch.asked);
+        }
+    }
+
+    fn take_answer(
+        &mut self,
+        cx: &mut Context,
+        want: Want,
+        loaded: Loaded,
+        snapshot: (Seq, Option<WaveFate>),
+        asked: Asked,
+    ) {
+        self.view.on_landed(&want, asked.seq);
+        let is_own_record = !matches!(want, Want::Doc(_) | Want::Range { .. } | Want::Code(_));
+        let is_dispensable = matches!(want, Want::Changes { .. } | Want::LikelyReads);
+        if loaded == Loaded::Unreadable && is_own_record && !is_dispensable {
+            self.report_unreadable(cx, &want);
+        }
+        match (&want, loaded) {
+            (&Want::Doc(ix), Loaded::Doc(found)) => self.on_document(cx, ix, found),
+            (&Want::Doc(ix), _) if self.view.cache[ix].visible().is_some() => self.settle(cx, &want, 0),
+            (Want::Range { range, reverse, .. }, Loaded::Range(page)) => {
+                let bytes = page.items.iter().map(|(.., value)| value.size()).sum();
+                if !self.view.loader.had_waiters(&want) {
+                    self.view.on_neighbours(bytes, cx.now);
+                }
+                self.view.cache.fill_range(range, *reverse, page);
+                self.settle(cx, &want, bytes);
+            }
+            (Want::Code(_), Loaded::Code(code)) => {
+                code.iter().for_each(|code| cx.codes.insert(code.clone()));
+                for waiter in self.view.loader.finish(&want) {
+                    self.scheduler.get_mut(waiter.job).into_iter().for_each(|job| job.code = code.clone());
+                    self.on_load_settled(cx.now, waiter, 0);
+                }
+            }
+            (Want::LikelyReads, loaded) => {
+                self.view.loader.finish(&want);
+                if let Loaded::LikelyReads(docs) = loaded {
+                    self.view.take_likely_reads(docs, snapshot.0);
+                }
+            }
+            (Want::OutboxCount, Loaded::Events(_)) => self.settle(cx, &want, 0),
+            (Want::Doc(_) | Want::Range { .. } | Want::Code(_), Loaded::Unreadable) => {
+                self.fail_load(cx, &want, asked.last_job)
+            }
+            (Want::OutboxRows { target, .. }, Loaded::Unreadable | Loaded::Unavailable) => {
+                self.view.loader.finish(&want);
+                self.outbox.on_rows_failed(target.clone(), cx.now);
+            }
+            // The snapshot can hold no such row, so the damage is beside the point.
+            (&Want::Changes { after }, Loaded::Unreadable) if after >= snapshot.0 => {
+                self.view.loader.finish(&want);
+                self.take_page(cx, want, Loaded::Changes(Page { items: Vec::new(), more: false }), snapshot);
+            }
+            (Want::Changes { .. }, Loaded::Unreadable) if self.committer.waves().ended_with(snapshot.1) => {
+                tracing::error!(space = %self.name, "no copy can read a change row; recomputing all derived values");
+                let min_seq = self.view.seq.max(snapshot.0);
+                self.ending = Some(Ending::Reopen(Start { min_seq, changes_lost: true }));
+            }
+            // Without its other records the space can only wait for a copy that can read them.
+            (_, Loaded::Unreadable | Loaded::Unavailable) => {
+                self.set_aside_waiters(cx, &want);
+                self.view.loader.retry(want, cx.now);
+            }
+            (_, page) => {
+                self.view.loader.finish(&want);
+                self.take_page(cx, want, page, snapshot);
+            }
+        }
+    }
+
+    fn take_page(
+        &mut self,
+        cx: &mut Context,
+        want: Want,
+        page: Loaded,
+        (seq, last_wave): (Seq, Option<WaveFate>),
+    ) {
+        let mut next = None;
+        match (want, page) {
+            (_, Loaded::Programs(page)) => self.open_programs(cx, page, seq),
+            (_, Loaded::Graph(page)) => self.open_graph(cx, page),
+            (_, Loaded::Changes(page)) if self.view.opening.is_some() => {
+                self.open_changes(cx, page, seq, last_wave)
+            }
+            (_, Loaded::Changes(page)) => self.apply_repair(cx, page, seq, last_wave),
+            (Want::Backlog { after }, Loaded::Events(page)) => {
+                next = self.scheduler.queue.on_backlog(after, page, seq, arrival(cx));
+            }
+            (Want::Events { program, first, .. }, Loaded::Events(page)) => {
+                self.scheduler.queue.on_fetched(&program, first, page.items, arrival(cx));
+            }
+            (_, Loaded::OutboxSpans(page)) => next = self.outbox.on_spans(page, seq),
+            (Want::OutboxRows { target, .. }, Loaded::OutboxRows(page)) => {
+                self.outbox.on_rows(target, page.items)
+            }
+            (want, _) => unreachable!("the store answers {want:?} in kind"),
+        }
+        next.into_iter().for_each(|want| self.view.load_for_space(want));
+    }
+
+    fn on_document(&mut self, cx: &mut Context, ix: CellIx, found: Option<Versioned>) {
+        let size = found.as_ref().map_or(0, |found| found.value.size());
+        self.view.cache.fill_with(ix, found);
+        self.recompute_if_missing(ix);
+        self.settle(cx, &Want::Doc(ix), size);
+    }
+
+    fn settle(&mut self, cx: &mut Context, want: &Want, bytes: usize) {
+        // A range's page may hold more than the run goes on to read.
+        let read = if matches!(want, Want::Doc(_)) { bytes } else { 0 };
+        for waiter in self.view.end_load(want) {
+            self.charge_for_load(cx, waiter, bytes);
+            self.on_load_settled(cx.now, waiter, read);
+        }
+    }
+
+    fn fail_load(&mut self, cx: &mut Context, want: &Want, last_job: JobId) {
+        mark!("a load fails for good");
+        let what = self.view.describe_load(want);
+        let error = EventError::new(EventErrorCode::LoadFailed, format!("no copy can read {what}"));
+        for waiter in self.view.end_load(want) {
+            self.on_load_failed(cx, waiter, want, &error, last_job);
+        }
+    }
+}
