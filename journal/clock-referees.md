@@ -29,6 +29,7 @@ The event was stored on two wrong clocks' word. The third copy then refused the 
 
 Nobody knows at acceptance what a handler will do, so the wait goes by the space: it has set a timer, or its code has the word `delayMs`. Without the word, the first timer of each space would be exposed, and many spaces only ever set one.
 A wrong guess either way costs a round trip, or exposes one event. Other spaces, and all clusters of up to four machines, keep one round trip.
+That guess is [gone](open-cancels.md), as is the wave's wait below.
 
 The leader counts machines, so one clock that is ahead no longer unseats it while enough others agree.
 
@@ -44,7 +45,7 @@ No test of the replica's own had made a claim about the time. With claims, stale
 
 ## What is left
 
-- If five clocks miss one suspend, or all that answer do, a cancel can be misjudged.
+- If five clocks miss one suspend, or all that answer do, a cancel can be misjudged. [Now](open-cancels.md) it also takes the loss of the leader.
 - Among five machines or more, a timer from the last second or two before a crash is late by the outage: 20 s in a trial, where 0.3.0 was on time. Its stamp has had referees, but they may have been too few.
 - A missed suspend costs an election. The first post after one took 2 s, and 2 to 7 s with 400 ms of round trip. With 0.3.0 those were up to 1 s and 3.5 s.
 - With the third copy dead and 1.2 s of round trip, a follower's clock that jumped ahead unseated a leader that was right. A post took 13 s, and 2 s with 0.3.0.

@@ -3,11 +3,12 @@
 
 /** Yields each step that can follow a state, as its name and the fields that it changes. */
 function* steps(state, rule, sleepers) {
-  const { slept, stale, leads, got, echoed, cleared, disk, covered, committed } = state;
+  const { slept, stale, leads, got, echoed, cleared, disk, covered, committed, mended } = state;
   const agrees = (copy) => !slept || sleepers.includes(copy);
   if (!slept) yield ["suspend", { slept: true }];
   if (!leads) {
     if (disk) yield ["a copy that has it is elected", { committed: true }];
+    if (slept && !mended) yield ["the wrong machines restart with right clocks", { mended: true }];
     return;
   }
   if (stale === null) return yield ["stamp", { stale: slept }];
@@ -28,16 +29,21 @@ function* steps(state, rule, sleepers) {
   yield ["leader is lost", { leads: false }];
 }
 
+const isOrphaned = (state) => state.committed && state.stale && !state.covered && !state.leads;
+
 const faults = {
   // Without a cover, the delay counts from the stamp. With one that is missing, it counts from the next leader's start.
   "early timer": (state, rule) => state.committed && state.stale && !rule.cover,
-  // A cancel has to go by the stamp, or a plain failover would let late ones count.
-  "misjudged cancel": (state) => state.committed && state.stale && !state.covered && !state.leads,
+  // Unless a clock is seen to differ, a cancel has to go by the stamp, or each plain failover would leave cancels open.
+  "misjudged cancel": (state, rule) => isOrphaned(state) && (!rule.suspects || state.mended),
+  // A comparison that finds a suspend cannot tell on which side of the stamp it was.
+  "cancel for an operator": (state, rule) =>
+    rule.suspects && ((isOrphaned(state) && !state.mended) || (state.covered && state.stale)),
 };
 
 function explore(rule, sleepers) {
   const first = { slept: false, stale: null, leads: true, got: 0, echoed: 0, cleared: 0, disk: 0 };
-  const ways = new Map([[JSON.stringify({ ...first, covered: false, committed: false }), []]]);
+  const ways = new Map([[JSON.stringify({ ...first, covered: false, committed: false, mended: false }), []]]);
   const found = new Map();
   for (const [key, way] of ways) {
     const state = JSON.parse(key);
@@ -58,6 +64,7 @@ const rules = {
   "followers check, the leader syncs at once": { clocks: 2 },
   "two clocks": { clocks: 2, leaderWaits: true },
   "two clocks and cover": { clocks: 2, leaderWaits: true, cover: true },
+  "two clocks, cover and suspicion": { clocks: 2, leaderWaits: true, cover: true, suspects: true },
   "three clocks and cover": { clocks: 3, leaderWaits: true, cover: true },
 };
 for (const [name, rule] of Object.entries(rules)) {

@@ -17,6 +17,7 @@ of it, and the checker had been taught to excuse [a real bug](bugs/a-late-cancel
 | Followers check, and the leader syncs at once | early, cancel | early, cancel | early, cancel |
 | No sync until two clocks agree | safe | early, cancel | early, cancel |
 | That, and cover | safe | cancel | cancel |
+| That, and a stamp is open once a clock has differed | safe | cancel, if the wrong ones restart right | the same |
 | No sync until three clocks agree, and cover | safe | safe | cancel |
 
 So a check afterwards always saves the firing, and never the cancels. A next leader that finds an unchecked stamp an hour old cannot tell a
@@ -42,8 +43,8 @@ In the tests' fleet a timer got its date within 1 s among 5 machines, 3 s among 
 
 ## Two dates for a timer
 
-Firing can wait for proof, and a cancel cannot. So a timer fires by the latest time that its event can have had, and is cancelled by the event's stamp.
-A stamp stands if no clock contradicted it, however few were heard. Otherwise the process that made it reads it again by its monotonic clock, once the time is known.
+A timer fires by the latest time that its event can have had, and is cancelled by the event's stamp. A stamp stands if no clock contradicted it, however few were heard.
+Otherwise the process that made it reads it again by its monotonic clock, once the time is known. We took it that a cancel cannot wait for that, but [it can](open-cancels.md).
 
 ## After a restart
 
@@ -76,7 +77,7 @@ Each part was switched off in turn, under the 36 seeds of the simulator's missed
 
 - Held timers were listed last, which nobody minded while they were rare. A checker on five machines found the lists out of order at once. They are now merged in by date.
 - The simulator's checker compared stamps, and two of 300 seeds with jumping clocks failed where a stamp came from a wrong clock. In one the timers had fired on time, and the stamp was 485 ms ahead.
-  It now allows for true time, and for a cancel as late as clocks were apart. With right clocks it allows none. `sim/timing.rs` judges by the true time.
+  It now allows for true time. It also allowed a cancel to be as late as clocks were apart, which [hid a wrong answer](open-cancels.md). `sim/timing.rs` judges by the true time.
 - Relaying was too slow when all nodes start over together, so a node that lacks answers asks more often for its first second.
 
 ## What the poll cost

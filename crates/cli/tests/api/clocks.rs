@@ -77,7 +77,7 @@ fn two_machines_that_start_with_different_times_take_fresh_keys_and_honour_cance
     }
     let mut cluster = first.into_cluster();
     cluster.kill_all().unwrap();
-    cluster.nodes.pop();
+    let third = cluster.nodes.pop().unwrap();
     cluster.restart_killed().unwrap();
     let first = Space::once_ready(cluster, "first");
 
@@ -86,7 +86,7 @@ fn two_machines_that_start_with_different_times_take_fresh_keys_and_honour_cance
     let space = eventually("a space that it leads", || spaces.iter().find(is_led_by_it));
     let path = "POST programs/p/streams/cancel?wait=90";
     space.send_with(path, &[("idempotency-key", &fresh_key())], "null").is(200);
-    assert_eq!(space.send("GET timers", "").is(200)["timers"], json!([]));
+    assert_eq!(space.send("GET timers", "").is(200)["timers"][0]["cancelInDoubt"], true);
     space.get("docs/fired").is(404);
     eventually("the warning", || first.cluster.logs().contains("clocks disagree").then_some(()));
 
@@ -97,6 +97,18 @@ fn two_machines_that_start_with_different_times_take_fresh_keys_and_honour_cance
     space.send(&format!("DELETE timers/{}", listed["id"].as_str().unwrap()), "").is(200);
     space.run("later", 100);
     eventually("its event", || (space.send("GET docs/fired", "").status == 200).then_some(()));
+
+    // The third clock shows that the cancel was in time.
+    space.send("DELETE docs/fired", "").is(200);
+    let name = space.name.clone();
+    drop(spaces);
+    let mut cluster = first.into_cluster();
+    cluster.nodes.push(third);
+    cluster.restart_killed().unwrap();
+    let space = Space::once_ready(cluster, &name);
+    eventually("the verdict", || (space.get("timers").is(200)["timers"] == json!([])).then_some(()));
+    assert_eq!(space.get("failures").is(200)["failures"], json!([]));
+    space.get("docs/fired").is(404);
 }
 
 /// Of one attempt at a route that needs nothing but a good token. `None` if nothing listens.

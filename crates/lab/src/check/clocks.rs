@@ -71,3 +71,33 @@ impl Clocks {
         errors().max().zip(errors().min()).map_or(0, |(most, least)| most.abs_diff(least))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The only clock is so far ahead until 10,000, and then so far.
+    fn jumping(before: i64, after: i64) -> Clocks {
+        Clocks(vec![
+            WallClock { error_ms: before, from: 0, until: 10_000 },
+            WallClock { error_ms: after, from: 10_000, until: 90_000 },
+        ])
+    }
+
+    /// A held timer goes by a monotonic clock, and its events' stamps by the wall clock.
+    #[test]
+    fn a_delay_has_passed_in_truth_although_the_clock_was_set_back() {
+        let clocks = jumping(485, 0);
+        assert!(clocks.may_have_passed(2_000, (9_485, 11_000)));
+        assert!(!clocks.may_have_passed(2_000, (9_485, 10_700)));
+        assert!(!jumping(0, 0).may_have_passed(2_000, (9_485, 11_000)));
+    }
+
+    /// In a doubt a node goes by the time on which clocks last agreed, even if all have jumped since.
+    #[test]
+    fn a_reading_that_no_clock_has_shown_is_placed_by_one_that_jumped_just_before() {
+        let clocks = jumping(0, 60_000);
+        assert_eq!(clocks.span((9_000, 15_000)), Some((9_000, 15_000)));
+        assert_eq!(clocks.span((9_000, 15_001)), None);
+    }
+}

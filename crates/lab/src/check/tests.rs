@@ -334,9 +334,40 @@ fn a_late_cancellation_is_excused_only_by_a_clock_that_was_as_wrong() {
         story.violations().contains(&Violation::EffectLost)
     };
     let cancel = [Step::Cancel("k".into())];
-    assert!(!is_flagged(&cancel, 2_900, (2_000, 0)));
+    assert!(!is_flagged(&cancel, 2_900, (2_000, 895)));
+    assert!(is_flagged(&cancel, 2_900, (2_000, 0)) && is_flagged(&cancel, 2_901, (2_000, 895)));
     assert!(is_flagged(&cancel, 901, (0, 0)) && is_flagged(&cancel, 2_901, (2_000, 0)));
     assert!(is_flagged(&cancel, 1_000, (2_000, 1_100)) && is_flagged(&[], 1_000, (2_000, 0)));
+}
+
+/// The send is from 0 and due at 900.
+#[test]
+fn a_cancellation_may_be_left_to_an_operator_only_if_clocks_were_far_enough_apart() {
+    let violations = |steps: &[Step], cancelled_at, error_ms| {
+        let mut story = Story::sound();
+        story.set("second post", post(script(20, steps.to_vec(), End::Return), 8, Outcome::Pending));
+        story.receipt("second run").accepted_at = cancelled_at;
+        for error_ms in [0, error_ms] {
+            story.add(
+                "clock",
+                "",
+                Entry::WallClock(super::clocks::WallClock { error_ms, from: 0, until: 9_000 }),
+            );
+        }
+        story.remove("delayed effect");
+        let message = "no clock can tell whether this delayed send was cancelled in time".into();
+        story.add(
+            "listing",
+            "one",
+            Entry::Failure(Failure { message, ..failure("one-9", 13, "undeliverable") }),
+        );
+        story.violations()
+    };
+    let cancel = [Step::Cancel("k".into())];
+    assert_eq!([violations(&cancel, 100, 2_000), violations(&cancel, 2_000, -2_000)], [[], []]);
+    for (steps, at, error_ms) in [(&cancel[..], 900, 0), (&cancel, 3_000, 2_000), (&[], 100, 2_000)] {
+        assert_eq!(violations(steps, at, error_ms), [Violation::NeedlessFailure]);
+    }
 }
 
 /// The send is due at 900, and a clock that was right accepted its cancellation at 100.

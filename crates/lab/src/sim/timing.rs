@@ -78,9 +78,13 @@ async fn rang(client: &Client) -> Result<Vec<String>> {
 /// a post as it wakes, and in every other seed crashes a moment later.
 pub fn run_missed_suspend(seed: u64) -> Result<Passed> {
     run_alone(async move {
-        let (stores, wrong, executors, lacks_third) = SUSPENDS[seed as usize / 6 % SUSPENDS.len()];
+        let (stores, wrong, executors, lacks_third) = SUSPENDS[seed as usize / 8 % SUSPENDS.len()];
         let (world, mut machines, client) = found(seed, stores, executors).await?;
-        post(&client, "arm", json!(["old", SUSPEND / 2, "old"])).await?;
+        // With five wrong clocks only the firing of timers is promised.
+        let case = if wrong > 4 { 0 } else { seed / 2 % 4 };
+        // Until a space has set a timer with a key, its events have no referees.
+        let old = if case == 3 { json!(["old", SUSPEND / 2]) } else { json!(["old", SUSPEND / 2, "old"]) };
+        post(&client, "arm", old).await?;
         sleep(Duration::from_secs(8)).await;
         if lacks_third {
             machines[2].cut_power().await;
@@ -91,13 +95,11 @@ pub fn run_missed_suspend(seed: u64) -> Result<Passed> {
         machines[..wrong].iter().for_each(|machine| machine.conditions().clock_error_ms = -(SUSPEND as i64));
         machines.iter().for_each(|machine| machine.hardware.set_paused(false));
 
-        // With five wrong clocks only the firing of timers is promised.
         let stays_in_doubt = lacks_third && stores == 2 * wrong + 1;
-        let cases = if wrong > 4 { 1 } else { 3 };
-        let (woke_at, case) = (world.elapsed(), seed / 2 % 3 % cases);
+        let woke_at = world.elapsed();
         let first = match case {
             0 => post(&client, "arm", json!(["new", DELAY])),
-            1 => post(&client, "arm", json!(["new", DELAY, "new"])),
+            1 | 3 => post(&client, "arm", json!(["new", DELAY, "new"])),
             _ => post(&client, "cancel", json!("old")),
         };
         let crash = async {
@@ -118,8 +120,8 @@ pub fn run_missed_suspend(seed: u64) -> Result<Passed> {
             sleep_until(world.instant(woke_at + DELAY / 2)).await;
             machines[2].start();
         }
-        if stays_in_doubt && case == 2 && seed % 2 == 1 {
-            // The crash may have taken the only clock that could judge the cancel.
+        // Where readings are relayed, a doubt also outlasts an election. It may lose the only clock that could judge the cancel.
+        if (stays_in_doubt || stores > 9) && case == 2 && seed % 2 == 1 {
             sleep(Duration::from_secs(8)).await;
             for failure in client.failures(SPACE).await? {
                 let path = format!("failures/{}/retry", failure["id"].as_str().unwrap_or_default());
@@ -128,8 +130,10 @@ pub fn run_missed_suspend(seed: u64) -> Result<Passed> {
         }
         sleep_until(world.instant(woke_at + DELAY - 3_000)).await;
         let early = rang(&client).await?;
+        let failures = client.failures(SPACE).await?;
+        ensure!(failures.is_empty(), "these have failed: {failures:?}");
         ensure!(early == ["old"], "before the new timer is due, these have fired: {early:?}");
-        if case == 1 {
+        if case % 2 == 1 {
             post(&client, "cancel", json!("new")).await?;
         }
         sleep(Duration::from_secs(20)).await;

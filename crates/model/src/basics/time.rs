@@ -26,6 +26,8 @@ pub struct Now {
     pub unchecked_from: Option<Millis>,
     /// A time that has surely come, even if the doubt has no proven end.
     pub passed: UnixMs,
+    /// When this node last saw a clock jump, or differ from its own. 0 if it never has.
+    pub disputed_at: UnixMs,
 }
 
 impl Now {

@@ -140,7 +140,8 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
     if old.has_noted_writes || old.has_inherited || old.vouched_at != 0 || old.followed == Followed::Joining {
         expiry.notes = Notes::Spent;
     }
-    (schedule.stopwatch, schedule.uses_timers) = (old.stopwatch.map(stopwatch), schedule.last_timer > 0);
+    schedule.stopwatch = old.stopwatch.map(stopwatch);
+    schedule.refereed_from = (schedule.last_timer > 0).then_some(0);
     (trouble.listed_failures, trouble.derived_errors) = (old.listed_failures, old.derived_errors);
     trouble.failures_uncounted = old.failures_uncounted;
     Some(header)

@@ -107,8 +107,8 @@ pub struct SchedulePart {
     pub last_timer: u64,
     /// `None` if no timer is held.
     pub stopwatch: Option<Stopwatch>,
-    /// It has set a timer, or has had a program that looks as if it can. Its events' times then decide cancels.
-    pub uses_timers: bool,
+    /// The seq at which it first set a timer with a key. Referees check the times of all later events.
+    pub refereed_from: Option<Seq>,
 }
 
 /// Its requests to other servers.

@@ -95,7 +95,6 @@ fn a_stamp_that_a_comparison_has_corrected_leaves_the_whole_delay_for_a_cancel()
 fn a_delay_counts_from_an_acceptance_that_was_checked_also_under_a_later_leader() {
     in_every_mode(|world| {
         world.install("a");
-        world.emit("a", vec![send_later("0", HOUR, None)]);
         compare(world, 0);
         world.post("a");
         for _leader in 0..2 {
@@ -296,6 +295,30 @@ fn a_cancel_that_the_next_comparison_confirms_leaves_nothing() {
         (0..2).for_each(|_| compare(world, 0));
         assert_eq!((world.load("a", vec![]).outbox_rows, world.failures("a")), (0, vec![]));
     });
+}
+
+/// Only two clocks have agreed with the event that sets a space's first timer with a key.
+#[test]
+fn the_time_of_an_event_without_referees_stands_under_a_later_leader_unless_a_clock_has_differed() {
+    for has_differed in [false, true] {
+        in_every_mode(|world| {
+            world.install("a");
+            compare(world, 0);
+            world.post("a");
+            restart(world);
+            compare(world, HOUR);
+            world.now.disputed_at = if has_differed { world.now.wall } else { 0 };
+            world.post("a");
+            run_next(world, vec![send_later("1", 2_000, Some("k"))]);
+            run_next(world, vec![cancel()]);
+            compare(world, 0);
+            if has_differed {
+                return retry_the_undecided_send(world);
+            }
+            world.pass(2_100);
+            assert_eq!(sent(world), ["1"]);
+        });
+    }
 }
 
 /// A limit of the fault model: the same steps could be a suspend that all those clocks missed, and a late cancel.

@@ -206,7 +206,10 @@ impl Comparison {
                 self.hear(reading, from, &answer)
             }
             TimeMessage::Answer(_) => {}
-            TimeMessage::Jump => self.start_over(mono, own),
+            TimeMessage::Jump => {
+                self.verdict.disputed_at = Some(mono);
+                self.start_over(mono, own);
+            }
         }
     }
 
@@ -267,6 +270,9 @@ impl Comparison {
         self.sightings.retain(|it| now <= it.after + life);
         if self.other_machines > 0 {
             self.judge(reading);
+            if !self.verdict.is_unanimous {
+                self.verdict.disputed_at = Some(now);
+            }
             if now >= self.asks_at {
                 self.ask(Moment { line: reading.line, ms: now });
             }

@@ -30,6 +30,8 @@ pub struct Verdict {
     pub(super) unchecked_from: Option<Millis>,
     /// See [`Now::passed`].
     pub(super) passed: Option<Origin>,
+    /// See [`Now::disputed_at`].
+    pub(super) disputed_at: Option<Millis>,
     /// How often the machine's clock has jumped away from a time that was known.
     pub(super) breaks: u32,
     /// When it is outdated, if nothing has replaced it.
@@ -46,6 +48,7 @@ impl Verdict {
             is_unanimous: true,
             unchecked_from: Some(0),
             passed: None,
+            disputed_at: None,
             breaks: 0,
             lapses_at: 0,
         }
@@ -89,12 +92,14 @@ impl Reading {
         let excess = |apart: i64| (apart.max(0) as Millis).saturating_sub(Doubt::SLACK);
         let (earlier, later) = (excess(origin - bounds.earliest), excess(bounds.latest - origin));
         let doubt = Doubt { earlier, later, proven, is_unanimous: false };
+        let disputed_at = if is_unanimous { verdict.disputed_at } else { Some(mono) };
         Now {
             mono,
             wall: time(origin),
             doubt: Doubt { is_unanimous: is_unanimous && doubt != Doubt::NONE, ..doubt },
             moment: Moment { line: line.wrapping_add(verdict.breaks), ms: mono },
             unchecked_from: verdict.unchecked_from,
+            disputed_at: disputed_at.map_or(0, |at| at.saturating_add_signed(bounds.latest)),
             passed: verdict.passed.map_or(0, |passed| time(passed.min(bounds.earliest))),
         }
     }

@@ -229,8 +229,6 @@ impl Edit<'_> {
 
     /// Also replaces a malformed copy, and what an earlier release compiled.
     fn store_code(&mut self, code: &Arc<Code>) -> Result<()> {
-        // The event that sets the first timer needs referees too, and is stored before its handler runs.
-        self.header.cold.schedule.uses_timers |= code.javascript.contains("delayMs");
         if absent_if_malformed(self.stored.get(&CODE, &code.hash))?.as_ref() != Some(code) {
             self.put(&CODE, &code.hash, code);
         }

@@ -63,6 +63,7 @@ impl Edit<'_> {
             return Ok(());
         };
         self.delete(&TIMER_KEYS, &name);
+        self.call_referees_for(cause);
         let at_its_date = Deadline { event: 0, start: Stamp::exactly(timer_key.0), delay: 0, cancel: None };
         let deadline = deadline.unwrap_or(at_its_date);
         let timeliness = deadline.judge(cancel, self.setting.now);

@@ -10,15 +10,36 @@ use crate::format::rows::Stamp;
 use crate::rules::Edit;
 
 impl Edit<'_> {
+    /// Without referees only two clocks have agreed with it. If any clock has been seen to differ since, it may be as late as
+    /// the first check after it, or else as this edit.
     pub(super) fn stamp_of(&self, event: &Event) -> Stamp {
-        Stamp { at: event.accepted_at, doubt: event.doubt, moment: event.moment }
+        let stamp = Stamp { at: event.accepted_at, doubt: event.doubt, moment: event.moment };
+        let now = self.setting.now;
+        if now.unchecked_from.is_none() || self.had_referees(event) || now.disputed_at <= stamp.at {
+            return stamp;
+        }
+        let by_this_edit = now.latest().saturating_sub(stamp.age(now).unwrap_or(0));
+        let (latest, bounds) = (self.latest_time_of(stamp).unwrap_or(by_this_edit), stamp.bounds(now));
+        if latest > bounds.1 + Doubt::TOLERANCE { Stamp::between((bounds.0, latest), None) } else { stamp }
+    }
+
+    fn had_referees(&self, event: &Event) -> bool {
+        self.header.cold.schedule.refereed_from.is_some_and(|seq| seq < event.seq)
+    }
+
+    /// For a run that sets or cancels a timer with a key.
+    pub(super) fn call_referees_for(&mut self, cause: &Event) {
+        if !self.had_referees(cause) {
+            self.header.cold.schedule.refereed_from =
+                self.header.cold.schedule.refereed_from.or(Some(self.header.seq));
+            self.call_referees();
+        }
     }
 
     /// For an edit that stores a stamp. No later check could tell a next leader a missed suspend from an outage.
     pub(in crate::rules) fn call_referees(&mut self) {
-        self.needs_referees |= (self.header.cold.schedule.uses_timers
-            || self.header.cold.schedule.timers > 0)
-            && self.setting.now.unchecked_from.is_some();
+        self.needs_referees |=
+            self.header.cold.schedule.refereed_from.is_some() && self.setting.now.unchecked_from.is_some();
     }
 
     fn last_time_check(&self) -> Option<TimeCheck> {
@@ -30,7 +51,7 @@ impl Edit<'_> {
     /// Without it, a next leader could count the delays of the pending events only from their runs.
     pub(in crate::rules) fn record_time_check(&mut self) {
         let [newer, older] = self.header.checks;
-        if self.header.pending_events == 0 || !self.header.cold.schedule.uses_timers {
+        if self.header.pending_events == 0 {
             self.header.checks = [None; 2];
         } else if let Some(check) = self.setting.now.unchecked_from.and(self.last_time_check()) {
             self.header.checks =

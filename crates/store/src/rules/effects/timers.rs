@@ -39,8 +39,8 @@ impl Edit<'_> {
         let (now, mut start) = (self.setting.now, self.stamp_of(cause));
         self.header.cold.schedule.last_timer += 1;
         self.header.cold.schedule.timers += 1;
-        if !std::mem::replace(&mut self.header.cold.schedule.uses_timers, true) {
-            self.call_referees();
+        if timer.key.is_some() {
+            self.call_referees_for(cause);
         }
         let due = match self.latest_time_of(start) {
             Some(began) => {

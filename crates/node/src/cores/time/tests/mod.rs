@@ -161,7 +161,19 @@ fn two_wrong_clocks_are_not_believed_because_the_right_ones_have_fallen_silent()
     }
 }
 
-/// Else a late cancel would count.
+#[test]
+fn every_node_remembers_when_a_clock_last_differed() {
+    let mut fleet = Fleet::running(5, 0);
+    let ages = |fleet: &Fleet| Vec::from_iter(fleet.nows().map(|now| now.wall - now.disputed_at));
+    assert!(fleet.nows().all(|now| now.disputed_at == 0));
+    for (hours, span) in [(-1, 2_000), (0, 20_000)] {
+        fleet.set_hours_ahead(0..2, hours);
+        fleet.pass(span);
+    }
+    assert!(ages(&fleet).iter().all(|age| (15_000..=20_000).contains(age)), "{:?}", ages(&fleet));
+}
+
+/// Else a plain stall would leave cancels open.
 #[test]
 fn a_stall_contradicts_no_clock() {
     let mut fleet = Fleet::running(3, 0);

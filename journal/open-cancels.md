@@ -1,0 +1,65 @@
+# A cancel is never guessed
+
+## The problem
+
+Two tests of known issues showed a late cancel that counted.
+
+- With one wrong clock and one dead store of three, the doubt lasts. The wave waited for 3 to 10 s, and then the doubt counted for the cancel.
+- If all clocks that checked an event had missed one suspend, its stamp stood although the next comparison showed the suspend.
+
+And a space got [referees](clock-referees.md) if its source had the word `delayMs`.
+
+## The rule
+
+A cancel is in time, late or open, by the bounds of both stamps and by a monotonic clock that saw both (`store/src/rules/effects/cancels.rs`).
+
+| For an open one | Verdict |
+|---|---|
+| The wave waits without a limit | The whole space stands still, and a restart of the leader still loses the answer. |
+| Refuse events while a doubt spans a timer's date | Nothing is ever open. But one wrong clock and one dead store then stop each space with such a timer. |
+| **Only the timer waits** | A handler cannot see whether its cancel counted, so its run can commit. |
+
+The timer becomes a held one that never falls due. So the chore that dates timers also settles it, and counts, backups, an operator's cancel and a program's removal
+needed no change. Among five machines or more, a cancel that seems in time is open until the next comparison. That costs two more rows written and deleted, and no client waits for it.
+
+## What no rule can settle
+
+**A stamp from a doubt can lose its clock.** Machine A shows 12:00, B shows 13:00, and C is dead. A accepts a cancel for a timer that is due at 12:30. Both reboot, and then all show 13:01.
+Either A was behind and they were off for a minute, or B was ahead and they were off for an hour. Disks, clocks and messages are the same, and the cancel is late only in the first run.
+
+**A comparison cannot place a suspend.** A leader accepts a cancel, and its next comparison shows that it and its referees are an hour behind.
+They missed the suspend either just before the event or just after it, and nothing that they have seen differs.
+
+In both cases the leader knows that it cannot know. So it lists the send as a failure, which a retry sends. To wait for ever would be a cancel that counts, unseen.
+A mere change of leader in a doubt is treated like the reboot, although the old process could still be asked. That was not built.
+
+**The limit of the fault model.** In one run, all clocks that check a cancel have missed an hour's suspend. It is acknowledged, those machines die before the next comparison,
+and they come back with right clocks. In the other, the cancel is acknowledged just before the suspend, and the same machines die and come back. No other machine has heard of it in either.
+The second run is a plain outage, in which the cancel must count. So it counts in the first, unless each outage is to leave its last second's cancels to an operator.
+Only half of all clocks, read for each event, would rule that out, and then no post could go on while most machines are down.
+The test is `a_cancel_that_referees_agreed_with_counts_if_…`.
+
+## Why referees stay
+
+We hoped that the rule would replace them, and their second round trip. `node journal/clocks-model.mjs` says no. With "two clocks, cover and suspicion", a stamp is open once any clock has been seen to differ.
+Two wrong clocks then still give: suspend, stamp, the follower agrees and syncs, the leader is lost, and both restart with right clocks. In one round trip a follower syncs before it can hear
+a third clock, so that is the limit above with two clocks, which five machines must survive. And short of that, each cancel that referees judge rightly would go to an operator.
+
+| Which events have referees | Verdict |
+|---|---|
+| All | No flag at all, but two round trips for each post among five machines or more. |
+| Those of a space whose source has `delayMs` | A guess. Its programs may never use a key. |
+| Those after a space's first timer with a key. An earlier one is open if its leader is lost | A plain crash could leave a timer to an operator. |
+| **The same, but open only if a clock has also differed** | Chosen. The run that sets the first such timer has referees, so only an event that outlives its leader is concerned. |
+
+A next leader needs the vote of one of the two copies that agreed, so it hears a wrong clock unless those have been set right. For such an event the limit is thus two clocks, where the word made it five.
+
+## The checker
+
+| Allowance for wrong clocks | Now |
+|---|---|
+| A cancel may be as late as clocks were apart | Gone. It must have been in time by its stamp or in truth, or be listed as a failure. A listing is a violation unless clocks were that far apart. |
+| A delay may have passed in true time | Stays. A held timer goes by a monotonic clock, and stamps by a wall clock that may be set back. |
+| A reading that no clock has shown is placed by one that jumped just before | Stays. In a doubt a node stamps by the time on which clocks last agreed. |
+
+In 288 seeds of the simulator's missed suspend, no cancel was misjudged. Three of the four with 14 machines, a late cancel and a crash left it to an operator.
