@@ -134,7 +134,8 @@ impl Users {
             if let Some(ended) = self.connections.try_join_next() {
                 return Err(ended?);
             }
-            if began.elapsed() > patience || self.watches().all(|(_, watch)| is_current(&watch.lock())) {
+            let is_over = began.elapsed() > patience || !self.are_connected();
+            if is_over || self.watches().all(|(_, watch)| is_current(&watch.lock())) {
                 break;
             }
             sleep(PAUSE).await;
