@@ -30,13 +30,14 @@ impl Marker {
         Self(Arc::new(memory))
     }
 
-    fn get(&self) -> Option<Place> {
+    fn get(&self) -> Option<BatchId> {
         let words = (*self.0).as_ref();
-        Some(Place { boot: words[0].load(Acquire), token: words[1].load(Acquire) }).filter(|it| it.boot != 0)
+        Some(BatchId { boot: words[0].load(Acquire), token: words[1].load(Acquire) })
+            .filter(|it| it.boot != 0)
     }
 
     /// The boot id goes first. Beside the last start's, this start's low token would prove an old disk current.
-    fn set(&self, place: Place) {
+    fn set(&self, place: BatchId) {
         let words = (*self.0).as_ref();
         words[0].store(place.boot, Release);
         words[1].store(place.token, Release);
@@ -58,16 +59,16 @@ impl fmt::Debug for Marker {
 
 /// One batch of one start. A counter across starts would not do, since two starts may go on from the same disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Place {
+pub(crate) struct BatchId {
     pub boot: BootId,
     pub token: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Stamp {
-    place: Place,
+    place: BatchId,
     /// The marker that proved the log at this start. It stays until the first batch is synced.
-    origin: Option<Place>,
+    origin: Option<BatchId>,
     /// Of every group's state and last index, since a log has many files and any one may be old.
     digest: u64,
 }
@@ -84,7 +85,7 @@ pub(crate) enum Verdict {
 pub(crate) struct Stamper {
     marker: Marker,
     boot: BootId,
-    origin: Option<Place>,
+    origin: Option<BatchId>,
     fingerprints: BTreeMap<ShardId, u64>,
     digest: u64,
     is_revoked: bool,
@@ -107,7 +108,7 @@ impl Stamper {
     /// At the start, once all stored states have been noted.
     pub fn judge(&mut self, stored: Option<Stamp>) -> Verdict {
         let marked = self.marker.get();
-        let has_reached = |stamp: Stamp, marked: Place| {
+        let has_reached = |stamp: Stamp, marked: BatchId| {
             stamp.origin == Some(marked)
                 || stamp.place.boot == marked.boot && stamp.place.token >= marked.token
         };
@@ -123,11 +124,11 @@ impl Stamper {
     }
 
     pub fn stamp(&self, token: u64) -> Stamp {
-        Stamp { place: Place { boot: self.boot, token }, origin: self.origin, digest: self.digest }
+        Stamp { place: BatchId { boot: self.boot, token }, origin: self.origin, digest: self.digest }
     }
 
     pub fn mark_synced(&self, token: u64) {
-        self.marker.set(Place { boot: self.boot, token: if self.is_revoked { u64::MAX } else { token } });
+        self.marker.set(BatchId { boot: self.boot, token: if self.is_revoked { u64::MAX } else { token } });
     }
 
     /// Makes the next start on this machine find its log outdated.

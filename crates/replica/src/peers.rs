@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use tidewell_model::{BootId, Millis, NodeId, ShardId};
 
-use crate::marker::Place;
+use crate::marker::BatchId;
 use crate::starts::Start;
 use crate::turns::{Condition, MAX_RETRACTIONS, Others};
 use crate::wire::{self, Header, Message, Vouch};
@@ -26,7 +26,7 @@ pub(crate) enum PeerChange {
 
 struct Peer {
     /// Its start, and the last batch that it has said to be synced.
-    reached: Option<Place>,
+    reached: Option<BatchId>,
     heard: Millis,
     silent: bool,
     condition: Condition,
@@ -99,7 +99,7 @@ impl Peers {
         let was_silent = std::mem::take(&mut peer.silent);
         let boot = header.start.boot;
         let before = peer.reached.filter(|known| known.boot == boot).map_or(0, |known| known.token);
-        match peer.reached.replace(Place { boot, token: before.max(header.synced) }) {
+        match peer.reached.replace(BatchId { boot, token: before.max(header.synced) }) {
             Some(known) if known.boot != boot => Some(PeerChange::Ended),
             known => (known.is_none() || was_silent).then_some(PeerChange::Returned),
         }

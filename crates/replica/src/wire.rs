@@ -13,7 +13,7 @@ use tidewell_model::{BootId, NodeId, ShardId, UnixMs};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::layout::{Layout, MAX_COUNT, MAX_MEMBERS, Position, Record, Rumour};
-use crate::marker::Place;
+use crate::marker::BatchId;
 use crate::starts::{Latest, Start};
 use crate::tickets::Ticket;
 use crate::turns::{Condition, MAX_RETRACTIONS};
@@ -29,7 +29,7 @@ pub(crate) struct Header {
     /// The last batch that this start has synced.
     pub synced: u64,
     /// The most that the sender has heard the receiver say of itself in that way.
-    pub heard: Place,
+    pub heard: BatchId,
     pub condition: Condition,
 }
 
@@ -393,7 +393,7 @@ pub(crate) fn decode(envelope: &[u8]) -> Option<(Header, impl Iterator<Item = (S
     let header = Header {
         start: Start { number: rest.get_u64(), boot: rest.get_u64() },
         synced: rest.get_u64(),
-        heard: Place { boot: rest.get_u64(), token: rest.get_u64() },
+        heard: BatchId { boot: rest.get_u64(), token: rest.get_u64() },
         condition: Condition::from_byte(rest.get_u8())?,
     };
     let messages = std::iter::from_fn(move || {

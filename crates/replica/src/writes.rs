@@ -7,7 +7,7 @@ use tidewell_model::{Millis, ShardId};
 
 use crate::command::{Row, Rows, Territory};
 use crate::layout::{Position, Record, encode_stored};
-use crate::marker::{Place, STAMP, Stamper};
+use crate::marker::{BatchId, STAMP, Stamper};
 use crate::{Config, Engine, EngineWrite, LogBatch, LogWrite, WriteError};
 
 pub(crate) struct LogQueue {
@@ -36,7 +36,7 @@ impl LogQueue {
     }
 
     /// Then this process has been there, and was taken back with its machine's memory.
-    pub fn is_beyond_this_start(&self, place: Place) -> bool {
+    pub fn is_beyond_this_start(&self, place: BatchId) -> bool {
         place.boot == self.stamper.boot() && !self.is_synced(place.token)
     }
 

@@ -4,7 +4,7 @@
 //! - `admission`: what a lane takes in, and what it refuses as overload.
 //! - `format`: the keys and rows that are stored.
 //! - `rules`: what each request does to one space, as an edit that takes effect whole or not at all.
-//! - `shard`: what the leader keeps in memory: leases to watch, turns, waiters, and work that falls due.
+//! - `shard`: what the leader keeps in memory: leases to watch, held writes, waiters, and work that falls due.
 //! - `serve`: everything that only reads, answered from a snapshot on any thread.
 
 mod admission;
@@ -27,7 +27,7 @@ pub use executors::Executors;
 pub use format::contents::{Contents, Kind, holds_plain_secret};
 pub use http::{Host, HttpBody, HttpJob, HttpResult, HttpTicket};
 pub use keyring::Keyring;
-pub use places::{Place, Places};
+pub use places::{HttpSlot, HttpSlots};
 pub use serve::{Pins, Served, serve};
 pub use shard::{Outlook, Shard};
 pub use stats::{Counters, Stats};

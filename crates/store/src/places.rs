@@ -19,7 +19,7 @@ const OVERDUE_SHARE: usize = 32;
 const MOST_QUICK_HOSTS: usize = 8_192;
 
 #[derive(Debug)]
-pub struct Places {
+pub struct HttpSlots {
     /// By [`Kind`].
     pools: [Pool; 3],
     quick_hosts: BTreeSet<Host>,
@@ -36,7 +36,7 @@ enum Kind {
 
 /// What an attempt holds until it is given back.
 #[derive(Debug)]
-pub struct Place {
+pub struct HttpSlot {
     kind: Kind,
     since: Millis,
 }
@@ -87,7 +87,7 @@ impl Pool {
     }
 }
 
-impl Places {
+impl HttpSlots {
     /// With the reserves, there are four times as many in all.
     pub fn new(common: usize) -> Self {
         let pools = [common, common / 2, 2 * common].map(|size| Pool { size, ..Pool::default() });
@@ -125,7 +125,7 @@ impl Places {
     }
 
     /// `now` is by a monotonic clock.
-    pub fn take(&mut self, space: &Name, host: Host, now: Millis) -> Option<Place> {
+    pub fn take(&mut self, space: &Name, host: Host, now: Millis) -> Option<HttpSlot> {
         let (kind, _) = self.rooms(Some(space), host, now).into_iter().find(|&(_, room)| room > 0)?;
         let pool = &mut self.pools[kind as usize];
         pool.count += 1;
@@ -134,10 +134,10 @@ impl Places {
         if let Kind::Quick = kind {
             self.quick_starts.add(&(host, now));
         }
-        Some(Place { kind, since: now })
+        Some(HttpSlot { kind, since: now })
     }
 
-    pub fn give_back(&mut self, space: &Name, host: Host, place: Place, result: &HttpResult, now: Millis) {
+    pub fn give_back(&mut self, space: &Name, host: Host, place: HttpSlot, result: &HttpResult, now: Millis) {
         let pool = &mut self.pools[place.kind as usize];
         pool.count -= 1;
         pool.by_space.subtract(space);
@@ -166,7 +166,7 @@ mod tests {
         (Name::new(&format!("s{space}")).unwrap(), Host::of(&format!("http://hooks.test:{port}")))
     }
 
-    fn take_all(places: &mut Places, (space, host): (Name, Host)) -> Vec<Place> {
+    fn take_all(places: &mut HttpSlots, (space, host): (Name, Host)) -> Vec<HttpSlot> {
         let room = places.room(&space, host, 0);
         let taken = Vec::from_iter(std::iter::from_fn(|| places.take(&space, host, 0)));
         assert_eq!(taken.len(), room);
@@ -174,7 +174,7 @@ mod tests {
     }
 
     /// How many attempts the lane makes at once, which are all answered after this time.
-    fn round(places: &mut Places, (space, host): (Name, Host), time: Millis) -> usize {
+    fn round(places: &mut HttpSlots, (space, host): (Name, Host), time: Millis) -> usize {
         let answer =
             HttpResult::Response { status: 200, headers: vec![], body: HttpBody::Text(String::new()) };
         let taken = take_all(places, (space.clone(), host));
@@ -183,7 +183,7 @@ mod tests {
 
     #[test]
     fn greedy_hosts_leave_a_place_for_the_next_up_to_a_bound() {
-        let places = &mut Places::new(16);
+        let places = &mut HttpSlots::new(16);
         let mut taken: Vec<_> = (1..=42).map(|number| take_all(places, lane(number, number))).collect();
         let counts = Vec::from_iter(taken.iter().map(Vec::len));
         assert_eq!(counts, [&[9, 5, 3, 2, 2][..], &[1; 35], &[0; 2]].concat());
@@ -194,7 +194,7 @@ mod tests {
 
     #[test]
     fn hosts_that_were_quick_and_now_take_minutes_leave_the_reserve_to_quick_ones() {
-        let places = &mut Places::new(512);
+        let places = &mut HttpSlots::new(512);
         (100..120).for_each(|number| _ = take_all(places, lane(number, number)));
         (1..=11).for_each(|number| _ = round(places, lane(number, number), 0));
         for second in 0..600 {
@@ -208,7 +208,7 @@ mod tests {
 
     #[test]
     fn a_greedy_space_leaves_half_of_the_places_of_each_kind_for_others() {
-        let places = &mut Places::new(32);
+        let places = &mut HttpSlots::new(32);
         (1..=100).for_each(|port| _ = round(places, lane(1, port), 0));
         let taken: usize = (1..=100).map(|port| take_all(places, lane(1, port)).len()).sum();
         assert_eq!((taken, take_all(places, lane(2, 100)).len()), (16 + 8 + 32, 8 + 4 + 1));
@@ -216,7 +216,7 @@ mod tests {
 
     #[test]
     fn all_spaces_together_hold_at_most_four_times_the_common_places() {
-        let places = &mut Places::new(32);
+        let places = &mut HttpSlots::new(32);
         let lanes = || (0..2_000).map(|number| lane(number / 20, number + 1));
         lanes().for_each(|lane| _ = round(places, lane, 0));
         assert_eq!(lanes().map(|lane| take_all(places, lane).len()).sum::<usize>(), 4 * 32);
@@ -224,7 +224,7 @@ mod tests {
 
     #[test]
     fn a_space_that_has_its_share_gets_a_place_for_a_host_that_others_use() {
-        let places = &mut Places::new(32);
+        let places = &mut HttpSlots::new(32);
         let (other, shared) = lane(2, 2);
         take_all(places, lane(1, 1));
         places.take(&other, shared, 0).unwrap();
@@ -234,7 +234,7 @@ mod tests {
 
     #[test]
     fn a_space_with_very_many_slow_hosts_gets_a_place_for_the_next_and_more_while_that_is_quick() {
-        let places = &mut Places::new(32);
+        let places = &mut HttpSlots::new(32);
         (1..32).for_each(|port| _ = take_all(places, lane(1, port)));
         let rounds = [QUICK + 1, QUICK, QUICK + 1, 0].map(|time| round(places, lane(1, 32), time));
         assert_eq!(rounds, [1, 1, 9, 1]);

@@ -26,14 +26,14 @@ pub struct Waiting {
 }
 
 #[derive(Debug, Default)]
-struct Line {
+struct SpaceQueue {
     calls: VecDeque<Waiting>,
     weight: usize,
 }
 
 #[derive(Debug, Default)]
 pub struct Queue {
-    lines: HashMap<Name, Line>,
+    lines: HashMap<Name, SpaceQueue>,
     /// Each space that has a line is in one of these two. Those that are parked wait for their shard.
     turns: VecDeque<Name>,
     parked: Vec<Name>,
@@ -61,7 +61,7 @@ impl Queue {
         }
         let line = self.lines.entry(space.clone()).or_insert_with(|| {
             self.turns.push_back(space.clone());
-            Line::default()
+            SpaceQueue::default()
         });
         line.weight += waiting.weight;
         self.weight += waiting.weight;

@@ -11,9 +11,8 @@ use tidewell_model::wave::{Verdict, Wave};
 use tidewell_model::{Millis, Name, Seq};
 
 use super::Shard;
-use super::turns::{REQUEST_BYTES, SHARD_QUEUE_BYTES, SPACE_QUEUE_BYTES, too_many_writes};
+use super::write_barrier::{HeldWrite, Reason};
 use crate::Context;
-use crate::context::Asker;
 use crate::format::Header;
 use crate::problem::Result;
 use crate::rules::values_are_behind;
@@ -48,32 +47,24 @@ impl Party {
 #[derive(Debug)]
 struct Waiting {
     party: Party,
-    writes: Vec<(Asker, Request)>,
-    bytes: usize,
+    /// Its writes have been refused, and none has come back yet.
+    is_away: bool,
     /// For handlers, the space's seq when they were refused. Their turn is for all events up to it.
     refused_at: Seq,
 }
 
-impl Waiting {
-    /// Its writes have been refused, and none has come back yet.
-    fn is_away(&self) -> bool {
-        self.party != Party::Handlers && self.writes.is_empty()
-    }
-}
-
 /// Has each party at most once, and is never empty.
 #[derive(Debug)]
-struct Line {
+struct PartyLine {
     parties: VecDeque<Waiting>,
     lapses_at: Millis,
 }
 
 #[derive(Debug, Default)]
 pub struct Alternation {
-    lines: BTreeMap<Name, Line>,
+    lines: BTreeMap<Name, PartyLine>,
     /// When each party last waited in vain.
     lapses: BTreeMap<(Name, Party), Millis>,
-    bytes: usize,
 }
 
 impl Alternation {
@@ -85,26 +76,8 @@ impl Alternation {
         self.first(space) == Some(Party::Skipping)
     }
 
-    pub fn enqueue(&mut self, space: &Name, asker: Asker, request: Request, now: Millis) -> Result<()> {
-        if self.parties(space).map(|it| it.bytes).sum::<usize>() >= SPACE_QUEUE_BYTES
-            || self.bytes >= SHARD_QUEUE_BYTES
-        {
-            return Err(too_many_writes());
-        }
-        let bytes = REQUEST_BYTES + crate::format::encoded_size(&request);
-        self.bytes += bytes;
-        let waiting = self.join(space, Party::of(&request), now);
-        waiting.bytes += bytes;
-        waiting.writes.push((asker, request));
-        Ok(())
-    }
-
-    pub fn into_askers(self) -> impl Iterator<Item = Asker> {
-        self.lines
-            .into_values()
-            .flat_map(|line| line.parties)
-            .flat_map(|it| it.writes)
-            .map(|(asker, _)| asker)
+    pub fn deadline(&self, space: &Name) -> Option<Millis> {
+        self.lines.get(space).map(|line| line.lapses_at)
     }
 
     fn parties(&self, space: &Name) -> impl Iterator<Item = &Waiting> {
@@ -116,10 +89,10 @@ impl Alternation {
     }
 
     fn join(&mut self, space: &Name, party: Party, now: Millis) -> &mut Waiting {
-        let new = Line { parties: VecDeque::new(), lapses_at: now + PATIENCE };
+        let new = PartyLine { parties: VecDeque::new(), lapses_at: now + PATIENCE };
         let parties = &mut self.lines.entry(space.clone()).or_insert(new).parties;
         let at = parties.iter().position(|it| it.party == party).unwrap_or_else(|| {
-            parties.push_back(Waiting { party, writes: Vec::new(), bytes: 0, refused_at: 0 });
+            parties.push_back(Waiting { party, is_away: false, refused_at: 0 });
             parties.len() - 1
         });
         &mut parties[at]
@@ -139,36 +112,29 @@ impl Alternation {
     /// Notes that the first has waited in vain. Handlers wait only for a commit that was taken, so they need not
     /// have done so before.
     fn keeps_its_place(&mut self, space: &Name, now: Millis) -> bool {
-        let Some(party) = self.parties(space).next().filter(|it| !it.is_away()).map(|it| it.party) else {
+        let Some(party) = self.parties(space).next().filter(|it| !it.is_away).map(|it| it.party) else {
             return false;
         };
         self.lapses.insert((space.clone(), party), now).is_some() || party == Party::Handlers
     }
 
-    /// Begins the first party's wait anew, and returns all writes that were held.
-    fn renew(&mut self, space: &Name, now: Millis) -> Vec<(Asker, Request)> {
-        let Some(line) = self.lines.get_mut(space) else { return Vec::new() };
-        let (first, mut writes) = (line.parties[0].party, Vec::new());
-        line.lapses_at = now + PATIENCE;
-        line.parties.retain_mut(|it| {
-            self.bytes -= std::mem::take(&mut it.bytes);
-            writes.append(&mut it.writes);
-            it.party == first || it.party == Party::Handlers
-        });
-        writes
+    /// Begins the first party's wait anew, once all writes have been refused.
+    fn renew(&mut self, space: &Name, now: Millis) {
+        let Some(line) = self.lines.get_mut(space) else { return };
+        let first = line.parties[0].party;
+        (line.lapses_at, line.parties[0].is_away) = (now + PATIENCE, first != Party::Handlers);
+        line.parties.retain(|it| it.party == first || it.party == Party::Handlers);
     }
 
-    fn leave(&mut self, space: &Name, party: Party, now: Millis) -> Option<Waiting> {
-        let line = self.lines.get_mut(space)?;
-        let at = line.parties.iter().position(|it| it.party == party)?;
-        let waiting = line.parties.remove(at)?;
-        self.bytes -= waiting.bytes;
+    fn leave(&mut self, space: &Name, party: Party, now: Millis) {
+        let Some(line) = self.lines.get_mut(space) else { return };
+        let was_first = line.parties[0].party == party;
+        line.parties.retain(|it| it.party != party);
         if line.parties.is_empty() {
             self.lines.remove(space);
-        } else if at == 0 {
+        } else if was_first {
             line.lapses_at = now + PATIENCE;
         }
-        Some(waiting)
     }
 }
 
@@ -186,6 +152,14 @@ impl Shard {
             && (self.alternation.parties(space).any(|it| it.party.skips() != skips || it.party == party)
                 || self.is_behind_other_kind(context, space, skips)?)
             && self.header(context, space)?.lease.is_some())
+    }
+
+    pub(super) fn join_line(&mut self, context: &mut Context<'_>, held: HeldWrite) -> Result<()> {
+        let (space, party) = (held.1.clone(), Party::of(&held.2));
+        self.barrier.hold(Reason::Alternation, held)?;
+        self.alternation.join(&space, party, context.now.mono).is_away = false;
+        self.move_line(context, &space);
+        Ok(())
     }
 
     fn is_behind_other_kind(&mut self, context: &mut Context<'_>, space: &Name, skips: bool) -> Result<bool> {
@@ -219,7 +193,7 @@ impl Shard {
     pub(super) fn move_line(&mut self, context: &mut Context<'_>, space: &Name) {
         // A write that goes on after a failed check meets the failure itself, and reports it.
         while let Some(party @ (Party::Skipping | Party::Firing)) = self.alternation.first(space)
-            && !self.alternation.parties(space).next().is_some_and(Waiting::is_away)
+            && !self.alternation.parties(space).next().is_some_and(|it| it.is_away)
             && !self.turns.is_taken(space)
             && !self.is_behind_other_kind(context, space, party.skips()).unwrap_or(false)
         {
@@ -229,11 +203,11 @@ impl Shard {
 
     /// The rules refuse its writes if the values are still behind.
     fn serve_first(&mut self, context: &mut Context<'_>, space: &Name) {
-        let first = self.alternation.first(space);
-        let waiting = first.and_then(|party| self.alternation.leave(space, party, context.now.mono));
-        let writes = waiting.into_iter().flat_map(|it| it.writes);
+        let Some(party) = self.alternation.first(space) else { return };
+        self.alternation.leave(space, party, context.now.mono);
+        let writes = self.barrier.take(Reason::Alternation, space, |write| Party::of(write) == party);
         self.is_serving_a_line = true;
-        self.let_through(context, writes.map(|(asker, request)| (asker, space.clone(), request)).collect());
+        self.let_through(context, writes);
         self.is_serving_a_line = false;
     }
 
@@ -254,7 +228,8 @@ impl Shard {
                 && self.header(context, &space).is_ok_and(|header| header.lease.is_some())
                 && self.alternation.keeps_its_place(&space, now)
             {
-                for (asker, _) in self.alternation.renew(&space, now) {
+                self.alternation.renew(&space, now);
+                for (asker, ..) in self.barrier.take(Reason::Alternation, &space, |_| true) {
                     context.out.held.push(asker.reply(Err(values_are_behind(skips).into_error().into())));
                 }
             } else {

@@ -7,25 +7,19 @@ use tidewell_model::backup::{CutStep, LONGEST_HOLD, Part, Pin, PinnedRead};
 use tidewell_model::era::Era;
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::{Refusal, Request, Response};
-use tidewell_model::{HashSet, Millis, Name, wire::LaneId};
+use tidewell_model::{HashSet, Millis, wire::LaneId};
 
 use super::Shard;
-use super::turns::{REQUEST_BYTES, too_many_writes};
+use super::write_barrier::Reason;
 use crate::context::Asker;
-use crate::format::encoded_size;
-use crate::problem::Result;
 use crate::{Action, Context, HttpResult, HttpTicket};
-
-const HELD_BYTES: usize = 16 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Holds {
     count: u64,
-    lapses_at: Option<Millis>,
+    pub lapses_at: Option<Millis>,
     /// Their rows are not kept, and are sent again: all at once they could outgrow a log entry.
-    deliveries: Vec<Asker>,
-    writes: Vec<(Asker, Name, Request)>,
-    write_bytes: usize,
+    pub deliveries: Vec<Asker>,
     /// To programs' requests.
     pub answers: Vec<(HttpTicket, HttpResult)>,
 }
@@ -43,22 +37,6 @@ impl Holds {
                 request,
                 Deliver { .. } | Post { .. } | Commit(_) | Guarded(..) | Delete { .. } | Restore(..)
             )
-    }
-
-    pub fn enqueue(&mut self, asker: Asker, space: &Name, request: Request) -> Result<()> {
-        if let Request::Deliver { .. } = request {
-            self.deliveries.push(asker);
-        } else if self.write_bytes < HELD_BYTES {
-            self.write_bytes += REQUEST_BYTES + encoded_size(&request);
-            self.writes.push((asker, space.clone(), request));
-        } else {
-            return Err(too_many_writes());
-        }
-        Ok(())
-    }
-
-    pub fn into_askers(self) -> impl Iterator<Item = Asker> {
-        self.deliveries.into_iter().chain(self.writes.into_iter().map(|(asker, ..)| asker))
     }
 }
 
@@ -109,8 +87,7 @@ impl Shard {
         self.holds.lapses_at = None;
         let askers = self.holds.deliveries.drain(..);
         context.out.immediate.extend(askers.map(|asker| asker.reply(Err(Refusal::Unsure))));
-        self.holds.write_bytes = 0;
-        let writes = std::mem::take(&mut self.holds.writes);
+        let writes = self.barrier.take_all(Reason::Cut);
         self.let_through(context, writes);
         for (ticket, result) in std::mem::take(&mut self.holds.answers) {
             self.on_http(context, ticket, result);

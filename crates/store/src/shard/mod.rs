@@ -27,6 +27,7 @@ mod roster;
 mod turns;
 mod unreadable;
 mod waiters;
+mod write_barrier;
 
 use std::collections::BTreeSet;
 
@@ -52,6 +53,7 @@ use self::roster::Roster;
 use self::turns::Turns;
 use self::unreadable::Unreadable;
 use self::waiters::Waiters;
+use self::write_barrier::WriteBarrier;
 use crate::context::Asker;
 use crate::format::{Header, space_of_header_key};
 use crate::problem::{Problem, Result};
@@ -74,6 +76,7 @@ pub struct Shard {
     age_recorded: Millis,
     residents: Residents,
     leases: Leases,
+    barrier: WriteBarrier,
     turns: Turns,
     alternation: Alternation,
     /// The writes that come now have waited in a line, and must not join it again.
@@ -156,6 +159,7 @@ impl Shard {
             age_recorded: age,
             residents: Residents::new(config.cache_bytes),
             leases: Leases::default(),
+            barrier: WriteBarrier::default(),
             turns: Turns::default(),
             alternation: Alternation::default(),
             is_serving_a_line: false,
@@ -238,12 +242,7 @@ impl Shard {
 
     /// Ends the leadership. Returns what to send, at once, to those who were still waiting.
     pub fn close(self) -> Vec<(NodeId, Message)> {
-        let queued = self
-            .turns
-            .into_askers()
-            .chain(self.alternation.into_askers())
-            .chain(self.holds.into_askers())
-            .map(|asker| (asker, Refusal::Elsewhere(None)));
+        let queued = self.barrier.into_askers().map(|asker| (asker, Refusal::Elsewhere(None)));
         let waiting = self.waiters.into_askers().map(|asker| (asker, Refusal::Unsure));
         let reply = |(Asker { node, id }, refusal)| (node, Message::Reply { id, result: Err(refusal) });
         queued.chain(waiting).map(reply).collect()
@@ -252,6 +251,7 @@ impl Shard {
     /// Panics unless what it keeps in memory agrees with `view`, which has its pending writes.
     pub fn check_invariants(&self, view: &dyn View) {
         self.residents.check_invariants(view);
+        self.check_deadlines();
     }
 
     pub fn stats(&self) -> Stats {

@@ -12,7 +12,7 @@ use super::agenda::Agenda;
 use super::chores::RETRY_AFTER;
 use crate::format::rows::RequestKey;
 use crate::rules::Due;
-use crate::{Action, Context, Host, HttpResult, HttpTicket, Place, Places};
+use crate::{Action, Context, Host, HttpResult, HttpSlot, HttpSlots, HttpTicket};
 
 const IN_FLIGHT_FOR_A_LANE: usize = 16;
 /// Beside their reserves. One host, or one space, gets half of them at most.
@@ -30,7 +30,7 @@ pub struct Outbound {
     /// For each host, the spaces whose lanes have a request to start. `hosts` has its keys, in the order of their turns.
     ready: BTreeMap<Host, VecDeque<Name>>,
     hosts: VecDeque<Host>,
-    places: Places,
+    places: HttpSlots,
 }
 
 #[derive(Debug, Default)]
@@ -45,14 +45,14 @@ struct Lanes {
 #[derive(Debug, Default)]
 struct Lane {
     waiting: VecDeque<RequestKey>,
-    in_flight: BTreeMap<RequestKey, Place>,
+    in_flight: BTreeMap<RequestKey, HttpSlot>,
     is_ready: bool,
 }
 
 impl Default for Outbound {
     fn default() -> Self {
         let (agenda, spaces, ready, hosts) = Default::default();
-        Self { agenda, spaces, ready, hosts, places: Places::new(PLACES) }
+        Self { agenda, spaces, ready, hosts, places: HttpSlots::new(PLACES) }
     }
 }
 
@@ -78,7 +78,7 @@ impl Outbound {
         &mut self,
         space: &Name,
         host: Host,
-        change: impl FnOnce(&mut Lane, &mut BTreeSet<RequestKey>, &mut Places) -> T,
+        change: impl FnOnce(&mut Lane, &mut BTreeSet<RequestKey>, &mut HttpSlots) -> T,
     ) -> T {
         let lanes = self.spaces.entry(space.clone()).or_default();
         let lane = lanes.by_host.entry(host).or_default();

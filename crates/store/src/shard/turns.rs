@@ -5,41 +5,31 @@
 //! It prolongs a turn for as long as it has decided to wait for a run's loads.
 //! Waves are checked all the same, so a turn that is lost with its leader costs only a retry.
 //!
-//! Writes that are over their [`Allowance`] wait in the same queue.
+//! Writes that are over their [`Allowance`] wait for the same reason.
 
 use std::collections::BTreeMap;
 
 use tidewell_model::message::CallId;
 use tidewell_model::request::{Commit, Request};
 use tidewell_model::wave::IndexLag;
-use tidewell_model::{ErrorCode, Millis, Name, Seq, mark};
+use tidewell_model::{Millis, Name, Seq, mark};
 
+use super::Shard;
 use super::allowance::Allowance;
-use crate::context::Asker;
-use crate::problem::{Problem, Result};
+use super::write_barrier::Reason;
+use crate::Context;
 
 const FIRST_TURN: Millis = 2_000;
 /// Only keeps the length from overflowing. On a crowded thread a run may take any time.
 const MAX_DOUBLINGS: u32 = 32;
 /// How long the end of a turn bears on the next.
 const MEMORY: Millis = 30_000;
-/// For one space, and for all of a shard's.
-pub const SPACE_QUEUE_BYTES: usize = 16 << 20;
-pub const SHARD_QUEUE_BYTES: usize = 64 << 20;
-pub const REQUEST_BYTES: usize = 1_024;
 
 #[derive(Debug)]
-struct Turn {
+struct TakenTurn {
     seq: Seq,
     lapses_at: Millis,
     doublings: u32,
-}
-
-#[derive(Debug, Default)]
-struct HeldWrites {
-    /// Each with its size.
-    writes: Vec<(Asker, Request, usize)>,
-    bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,19 +43,10 @@ enum Ending {
 
 #[derive(Debug, Default)]
 pub struct Turns {
-    taken: BTreeMap<Name, Turn>,
+    taken: BTreeMap<Name, TakenTurn>,
     /// When and how each space's last turn ended.
     past: BTreeMap<Name, (Millis, Ending)>,
     allowances: BTreeMap<Name, Allowance>,
-    held: BTreeMap<Name, HeldWrites>,
-    bytes: usize,
-}
-
-pub fn too_many_writes() -> Problem {
-    Problem::refused(
-        ErrorCode::Overloaded,
-        "too many writes are waiting for the space's handlers or indexes, or for a backup to begin",
-    )
 }
 
 impl Turns {
@@ -115,7 +96,7 @@ impl Turns {
             Some((_, Ending::Lapsed { doublings })) => MAX_DOUBLINGS.min(doublings + 1),
             _ => 0,
         };
-        let turn = Turn { seq, lapses_at: now + (FIRST_TURN << doublings), doublings };
+        let turn = TakenTurn { seq, lapses_at: now + (FIRST_TURN << doublings), doublings };
         self.taken.entry(space.clone()).or_insert(turn).seq
     }
 
@@ -125,43 +106,8 @@ impl Turns {
         }
     }
 
-    pub fn enqueue(&mut self, space: &Name, asker: Asker, request: Request) -> Result<()> {
-        if self.held.get(space).is_some_and(|held| held.bytes >= SPACE_QUEUE_BYTES)
-            || self.bytes >= SHARD_QUEUE_BYTES
-        {
-            return Err(too_many_writes());
-        }
-        let bytes = REQUEST_BYTES + crate::format::encoded_size(&request);
-        let held = self.held.entry(space.clone()).or_default();
-        held.bytes += bytes;
-        self.bytes += bytes;
-        held.writes.push((asker, request, bytes));
-        Ok(())
-    }
-
-    /// Ends the space's turn, and the limit on its writes.
-    pub fn end(&mut self, space: &Name) {
-        self.taken.remove(space);
-        self.allowances.remove(space);
-    }
-
-    /// Takes out the writes that need wait no longer.
-    pub fn release(&mut self, space: &Name) -> Vec<(Asker, Name, Request)> {
-        let Some(held) = self.held.get_mut(space).filter(|_| !self.taken.contains_key(space)) else {
-            return Vec::new();
-        };
-        let allowance = self.allowances.get(space);
-        let free =
-            held.writes.extract_if(.., |(_, write, _)| allowance.is_none_or(|it| !it.is_exceeded_by(write)));
-        let free = Vec::from_iter(free.map(|(asker, write, bytes)| {
-            held.bytes -= bytes;
-            self.bytes -= bytes;
-            (asker, space.clone(), write)
-        }));
-        if held.writes.is_empty() {
-            self.held.remove(space);
-        }
-        free
+    pub fn deadline(&self, space: &Name) -> Option<Millis> {
+        self.taken.get(space).map(|it| it.lapses_at).or(self.allowances.get(space).map(|it| it.lapses_at))
     }
 
     /// The spaces whose turns or allowances must end now.
@@ -177,8 +123,20 @@ impl Turns {
             .filter(|(space, it)| now >= it.lapses_at && !self.taken.contains_key(*space));
         lapsing.chain(silent.map(|(space, _)| space.clone())).collect()
     }
+}
 
-    pub fn into_askers(self) -> impl Iterator<Item = Asker> {
-        self.held.into_values().flat_map(|held| held.writes).map(|(asker, ..)| asker)
+impl Shard {
+    /// Ends the space's turn, and the limit on its writes.
+    pub(super) fn end_turn(&mut self, context: &mut Context<'_>, space: &Name) {
+        self.turns.taken.remove(space);
+        self.turns.allowances.remove(space);
+        self.let_allowed_through(context, space);
+    }
+
+    pub(super) fn let_allowed_through(&mut self, context: &mut Context<'_>, space: &Name) {
+        if !self.turns.is_taken(space) {
+            let writes = self.barrier.take(Reason::Turn, space, |write| !self.turns.holds_back(space, write));
+            self.let_through(context, writes);
+        }
     }
 }

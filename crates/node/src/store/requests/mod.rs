@@ -20,7 +20,7 @@ use http_body_util::Full;
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use tidewell_model::Millis;
-use tidewell_store::{HttpJob, HttpResult, Places};
+use tidewell_store::{HttpJob, HttpResult, HttpSlots};
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
 use url::{Position, Url};
@@ -43,7 +43,7 @@ pub(super) struct Requester {
     secure: [OnceCell<Client>; 2],
     /// These need no certificates, which a machine may lack.
     plain: [OnceCell<Client>; 2],
-    places: Mutex<Places>,
+    places: Mutex<HttpSlots>,
     runtime: Handle,
     born: Instant,
     fakes: Option<Fakes>,
@@ -51,7 +51,7 @@ pub(super) struct Requester {
 
 impl Requester {
     pub fn new(allowed: Vec<AllowedHost>, fakes: Option<Fakes>) -> Arc<Self> {
-        let places = Mutex::new(Places::new(PLACES));
+        let places = Mutex::new(HttpSlots::new(PLACES));
         Arc::new(Self {
             allowed,
             secure: Default::default(),

@@ -80,8 +80,7 @@ impl Shard {
         if verdict == Some(Verdict::Committed) && !wave.keeps_turn {
             self.turns.use_up(call.space, wave.seen, call.asker.id, call.context.now.mono);
         }
-        let writes = self.turns.release(call.space);
-        self.let_through(call.context, writes);
+        self.let_allowed_through(call.context, call.space);
         self.move_line_after(call.context, call.space, wave, verdict);
         match verdict {
             Some(Verdict::Committed | Verdict::Conflict) if wave.takes_turn => {

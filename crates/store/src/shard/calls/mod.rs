@@ -7,11 +7,10 @@ use tidewell_model::message::{Issued, ReadJob};
 use tidewell_model::request::{Guard, InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
 use tidewell_model::{ErrorCode, Millis, Name, Seq, SpaceHash, Text, mark};
 
-use super::turns::too_many_writes;
 use super::{Shard, report};
 use crate::context::Asker;
 use crate::problem::{Problem, Result};
-use crate::rules::{Edit, MAX_WRITTEN_BYTES, Post, find_event};
+use crate::rules::{Edit, Post, find_event};
 use crate::serve::involves_derived_values;
 use crate::{Action, Context, Output};
 
@@ -24,11 +23,6 @@ struct Call<'a, 'b> {
 
 /// `None` if the answer will come later, or from a reader.
 type Answer = Result<Option<Response>>;
-
-fn can_outdate_a_wave(request: &Request) -> bool {
-    use Request::{Commit, Deploy, RemoveProgram, Upgrade};
-    matches!(request.unguarded(), Commit(_) | Deploy { .. } | Upgrade { .. } | RemoveProgram(_))
-}
 
 impl Shard {
     pub(super) fn call(
@@ -58,23 +52,13 @@ impl Shard {
         if let Some((_, seen)) = request.lease().filter(|(epoch, _)| epoch.leadership != self.leadership) {
             return self.turn_away_former_holder(call, seen);
         }
+        if self.restores.has_closed(call.space) && request.lease().is_some() {
+            return Ok(Some(Response::Superseded));
+        }
+        if let Some(reason) = self.reason_to_wait(call.context, call.space, &request)? {
+            return self.hold(call.context, reason, (call.asker, call.space.clone(), request)).map(|()| None);
+        }
         match request {
-            _ if self.restores.has_closed(call.space) && request.lease().is_some() => {
-                Ok(Some(Response::Superseded))
-            }
-            _ if self.holds.holds_back(&request) => {
-                self.holds.enqueue(call.asker, call.space, request).map(|()| None)
-            }
-            _ if can_outdate_a_wave(&request) && self.must_wait(call, &request)? => {
-                if self.turns.holds_back(call.space, &request) {
-                    mark!("a direct write waits for a turn");
-                    self.turns.enqueue(call.space, call.asker, request)?;
-                } else {
-                    self.alternation.enqueue(call.space, call.asker, request, call.context.now.mono)?;
-                    self.move_line(call.context, call.space);
-                }
-                Ok(None)
-            }
             Request::Commit(commit) => {
                 self.turns.charge(call.space, &commit);
                 let verdict = self.edit(call.context, call.space, |edit| edit.commit(commit))?;
@@ -183,13 +167,6 @@ impl Shard {
         }
     }
 
-    /// A write whose key has been used changes nothing, so it is in nobody's way.
-    fn must_wait(&mut self, call: &mut Call<'_, '_>, write: &Request) -> Result<bool> {
-        Ok((self.turns.holds_back(call.space, write)
-            || self.must_wait_in_line(call.context, call.space, write)?)
-            && !self.edit(call.context, call.space, |edit| edit.has_used_key_of(write))?)
-    }
-
     fn run(
         &mut self,
         call: &mut Call<'_, '_>,
@@ -296,26 +273,6 @@ impl Shard {
         self.edit(context, space, |edit| edit.revoke())?;
         self.end_turn(context, space);
         Ok(())
-    }
-
-    pub(super) fn end_turn(&mut self, context: &mut Context<'_>, space: &Name) {
-        self.turns.end(space);
-        let writes = self.turns.release(space);
-        self.let_through(context, writes);
-    }
-
-    /// Takes writes that have waited. Their triggers can make them far larger than they were in the queue, and no
-    /// back-pressure reaches them here.
-    pub(super) fn let_through(&mut self, context: &mut Context<'_>, writes: Vec<(Asker, Name, Request)>) {
-        let full_at = self.written_bytes + MAX_WRITTEN_BYTES as u64;
-        for (asker, space, request) in writes {
-            if self.written_bytes < full_at {
-                self.call(context, asker, &space, request, None);
-            } else {
-                self.totals.counters.overload_refusals += 1;
-                context.out.held.push(asker.reply(Err(too_many_writes().into_error().into())));
-            }
-        }
     }
 
     pub(super) fn clear_faults(&mut self, context: &mut Context<'_>, asker: Asker, asked: SpaceHash) {
