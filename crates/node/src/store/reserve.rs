@@ -58,6 +58,7 @@ impl Reserve {
         let (buffered, for_compactions) = (engine.buffered_bytes(), engine.room_to_compact());
         let Some(volume) = measure(&self.folder) else { return self.is_touched.then_some(0) };
         let (free, reserve) = (volume.free, self.bytes_on(volume));
+        engine.note_free_disk(free);
         // A new row takes its bytes twice: in its file, and while that is compacted.
         let claimed = for_compactions + 2 * buffered;
         let unclaimed = free.saturating_sub(claimed);
@@ -93,6 +94,9 @@ impl Reserve {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc::RecvTimeoutError;
+    use std::time::{Duration, Instant};
+
     use tidewell_model::storage::Table;
     use tidewell_replica::disk::{DataFolder, Disk};
     use tidewell_replica::{Engine, EngineWrite};
@@ -144,39 +148,49 @@ mod tests {
     }
 
     #[test]
-    fn a_store_takes_and_fetches_only_as_much_as_it_can_compact_also_after_a_restart() {
-        for room in [Store::room, Store::room_to_fetch] {
-            let mut store = Store::open(tempfile::tempdir().unwrap());
-            while room(&mut store) > 0 {
-                store.put(rand::random());
-            }
-            store.flush();
-            // That ends a compaction which the flush has set off, whose files are not rows that were taken.
-            drop(store.0);
-            let used = Store::used(store.2.path());
-            // All its files overlap, so one compaction writes them all again.
-            assert!((DISK_BYTES / 3..DISK_BYTES / 2).contains(&used), "{used}");
-            let store = Store::open(store.2);
-            assert!(store.0.room_to_compact() > DISK_BYTES / 3);
-        }
+    fn a_store_takes_rows_for_three_quarters_of_its_disk_and_no_compaction_fills_it() {
+        fill_three_quarters(Store::room);
     }
 
-    /// The other copies have that many rows if an earlier release took them, or if their disks are larger.
     #[test]
-    fn known_issue_an_emptied_store_is_not_refilled_with_rows_that_take_over_half_its_disk() {
+    fn an_emptied_store_is_refilled_to_three_quarters_of_its_disk_and_no_compaction_fills_it() {
+        fill_three_quarters(Store::room_to_fetch);
+    }
+
+    /// And on from there, until it first has no room.
+    fn fill_three_quarters(room: fn(&mut Store) -> u64) {
         let mut store = Store::open(tempfile::tempdir().unwrap());
-        let mut fetched = 0;
-        while fetched < DISK_BYTES * 3 / 4 {
-            if store.room_to_fetch() == 0 {
-                store.flush();
-                if store.room_to_fetch() == 0 {
-                    break;
+        let (folder, (running, ended)) = (store.2.path().to_owned(), std::sync::mpsc::channel::<()>());
+        let peak = std::thread::spawn(move || {
+            let goes_on = || ended.recv_timeout(Duration::from_millis(10)) == Err(RecvTimeoutError::Timeout);
+            std::iter::from_fn(|| goes_on().then(|| Store::used(&folder))).max().unwrap()
+        });
+        'filling: for taken in (0..DISK_BYTES).step_by(ROW_BYTES) {
+            let deadline = Instant::now() + Duration::from_secs(30);
+            while room(&mut store) == 0 {
+                if taken >= DISK_BYTES * 3 / 4 {
+                    break 'filling;
                 }
+                assert!(Instant::now() < deadline, "{taken} taken, {} claimed", store.0.room_to_compact());
+                store.flush();
+                std::thread::sleep(Duration::from_millis(20));
             }
-            store.put(rand::random());
-            fetched += ROW_BYTES as u64;
+            for _ in 0..100 {
+                let (key, value): ([u8; 16], [u8; ROW_BYTES / 100]) = rand::random();
+                store.0.write(&[EngineWrite::Put { table: Table::Data, key: &key, value: &value }]).unwrap();
+            }
+            store.0.write(&[EngineWrite::Record { group: 1, record: b"record" }]).unwrap();
         }
-        assert!((DISK_BYTES / 3..DISK_BYTES * 3 / 5).contains(&fetched), "{fetched}");
+        store.flush();
+        let settled_by = Instant::now() + Duration::from_secs(3);
+        while store.room() == 0 && Instant::now() < settled_by {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        drop(running);
+        let peak = peak.join().unwrap();
+        assert!(peak < DISK_BYTES, "{peak}");
+        drop(store.0);
+        assert!(Store::open(store.2).0.room_to_compact() > 0);
     }
 
     #[test]

@@ -76,7 +76,10 @@ impl DiskEngine {
             compactor,
             failure: None,
             rocks,
-            _reclaimer: Reclaimer::start(folder.state_path(), move || measured.measure_headroom())?,
+            _reclaimer: Reclaimer::start(folder.state_path(), move || {
+                measured.measure_headroom();
+                measured.free_disk()
+            })?,
         })
     }
 
@@ -100,6 +103,11 @@ impl DiskEngine {
     /// The most that compactions of what is on the disk may yet add to it.
     pub fn room_to_compact(&self) -> u64 {
         self.rocks.room_to_compact()
+    }
+
+    /// Compactions are kept small enough for this much free disk.
+    pub fn note_free_disk(&self, bytes: u64) {
+        self.rocks.note_free_disk(bytes);
     }
 
     fn start_buffer(&mut self) {

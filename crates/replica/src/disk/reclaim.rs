@@ -28,7 +28,8 @@ pub struct Reclaimer {
 
 impl Reclaimer {
     /// `on_look` runs on its thread every few seconds, once the files that were deleted have been given back.
-    pub fn start(folder: PathBuf, on_look: impl Fn() + Send + 'static) -> io::Result<Self> {
+    /// It returns the free disk. Little of that cannot wait, so then no file is held.
+    pub fn start(folder: PathBuf, on_look: impl Fn() -> u64 + Send + 'static) -> io::Result<Self> {
         let (stop, stopped) = crossbeam_channel::bounded(0);
         let thread = std::thread::Builder::new()
             .name("reclaim".into())
@@ -44,7 +45,7 @@ impl Drop for Reclaimer {
     }
 }
 
-fn run(folder: PathBuf, stopped: &Receiver<()>, on_look: impl Fn()) {
+fn run(folder: PathBuf, stopped: &Receiver<()>, on_look: impl Fn() -> u64) {
     let mut files = Files { folder, ..Files::default() };
     let rests = |span| stopped.recv_timeout(span) == Err(RecvTimeoutError::Timeout);
     while rests(LOOK_EVERY) {
@@ -55,7 +56,9 @@ fn run(folder: PathBuf, stopped: &Receiver<()>, on_look: impl Fn()) {
                 return;
             }
         }
-        on_look();
+        if on_look() < MOST_WAITING_BYTES {
+            files.held.clear();
+        }
     }
 }
 

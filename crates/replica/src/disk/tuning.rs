@@ -1,7 +1,8 @@
 //! RocksDB's options.
 
+use librocksdb_sys as ffi;
 use rocksdb::DBCompressionType::{Lz4, None as Uncompressed};
-use rocksdb::{BlockBasedIndexType, BlockBasedOptions, Cache, LogLevel, Options};
+use rocksdb::{AsRawPtr, BlockBasedIndexType, BlockBasedOptions, Cache, DB, LogLevel, Options};
 
 const MIB: usize = 1 << 20;
 pub const LARGEST_BUFFER_BYTES: usize = 256 * MIB;
@@ -42,6 +43,71 @@ pub const CROWDED_FIRST_LEVEL_FILES: u64 = 30;
 /// Other nodes' leaders go on meanwhile. Only at this many does the engine, and with it the whole store, wait.
 pub const MAX_FIRST_LEVEL_FILES: u64 = 48;
 
+/// How large compactions are. A compaction needs its size in free disk, so they shrink as the disk fills.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Scale {
+    file_bytes: u64,
+}
+
+impl Scale {
+    const FULL: Scale = Scale { file_bytes: 64 << 20 };
+    const LEAST_FILE_BYTES: u64 = 32 << 10;
+
+    /// All compactions together then need about 90 files' worth, which is under a third of `free_bytes`.
+    /// But each file is kept open, so `state_bytes` must not fall into too many.
+    pub fn fitting(free_bytes: u64, state_bytes: u64) -> Scale {
+        let file_bytes = (free_bytes / 320)
+            .max(state_bytes / 2_000)
+            .clamp(Scale::LEAST_FILE_BYTES, Scale::FULL.file_bytes);
+        Scale { file_bytes: 1 << file_bytes.ilog2() }
+    }
+
+    /// Of each of the first two levels. The first is compacted at this size, so a small one wastes large buffers.
+    fn level_bytes(self) -> u64 {
+        20 * self.file_bytes
+    }
+
+    /// Of a compaction below the first level.
+    pub fn compaction_bytes(self) -> u64 {
+        25 * self.file_bytes
+    }
+
+    /// In place of [`USUAL_FILE_BYTES`], so that the rests end sooner.
+    pub fn usual_file_bytes(self) -> u64 {
+        USUAL_FILE_BYTES / (Scale::FULL.file_bytes / self.file_bytes)
+    }
+
+    /// One is for flushes. A running compaction keeps all files that others replace meanwhile, so on a tight disk
+    /// it runs alone.
+    fn jobs(self) -> i32 {
+        if self == Scale::FULL { 4 } else { 2 }
+    }
+
+    pub fn set_in(self, options: &mut Options) {
+        options.set_max_background_jobs(self.jobs());
+        options.set_target_file_size_base(self.file_bytes);
+        options.set_max_bytes_for_level_base(self.level_bytes());
+        options.set_max_compaction_bytes(self.compaction_bytes());
+    }
+
+    /// Says whether it did.
+    pub fn set_in_open(self, db: &DB) -> bool {
+        let (name, jobs) = (c"max_background_jobs".as_ptr(), format!("{}\0", self.jobs()));
+        let mut error = std::ptr::null_mut();
+        // SAFETY: Both strings end in a zero and outlive the call, and `error` is ours to free. The binding lacks it.
+        unsafe {
+            ffi::rocksdb_set_db_options(db.as_raw_ptr(), 1, &name, &jobs.as_ptr().cast(), &mut error);
+            ffi::rocksdb_free(error.cast());
+        }
+        let sized = db.set_options(&[
+            ("target_file_size_base", &self.file_bytes.to_string()),
+            ("max_bytes_for_level_base", &self.level_bytes().to_string()),
+            ("max_compaction_bytes", &self.compaction_bytes().to_string()),
+        ]);
+        error.is_null() && sized.is_ok()
+    }
+}
+
 pub fn database(budget: &Budget, create: bool) -> Options {
     let mut blocks = blocks();
     // Indexes and filters grow with the data, so they are cached in small parts, within the budget.
@@ -54,11 +120,8 @@ pub fn database(budget: &Budget, create: bool) -> Options {
     let mut options = Options::default();
     options.create_if_missing(create);
     options.set_block_based_table_factory(&blocks);
-    options.set_max_background_jobs(4);
     // Each compaction of the first level rewrites all of the next, since every file spans all keys.
     options.set_level_zero_file_num_compaction_trigger(FULL_FIRST_LEVEL_FILES as i32);
-    // It also starts when the first level is as large as this, so a smaller next level would waste large buffers.
-    options.set_max_bytes_for_level_base(1280 * MIB as u64);
     // The first two levels are soon rewritten, so compressing them saves little.
     options.set_compression_per_level(&[Uncompressed, Uncompressed, Lz4]);
     // Spreads a large file's write-out, which would otherwise hold up the log's syncs.

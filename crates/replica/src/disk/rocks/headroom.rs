@@ -1,50 +1,84 @@
 //! The free disk that compactions need. One deletes its old files only when it has written all the new ones.
 
 use std::fs;
+use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use rocksdb::properties;
+use rocksdb::{Options, properties};
 
 use super::Rocks;
+use crate::disk::tuning::Scale;
 
-#[derive(Default)]
 pub(super) struct Headroom {
     bytes: AtomicU64,
-    files: Mutex<Weighed>,
+    free_bytes: AtomicU64,
+    scale: Mutex<Scale>,
+    /// The number of the set of files that `bytes` is for. Weighing goes through them all.
+    weighed: Mutex<u64>,
 }
 
-/// Weighing goes through every file, so it is done once for each set of them.
-#[derive(Default)]
-struct Weighed {
-    set: u64,
-    bytes: u64,
-    room: u64,
+impl Headroom {
+    /// RocksDB may compact as soon as it opens, before anyone has told of the free disk.
+    pub fn at_start(state: &Path, options: &mut Options) -> Self {
+        let free = rustix::fs::statvfs(state).map_or(u64::MAX, |about| about.f_bavail * about.f_frsize);
+        let scale = Scale::fitting(free, bytes_on_disk(state));
+        scale.set_in(options);
+        Self { bytes: 0.into(), free_bytes: free.into(), scale: scale.into(), weighed: Mutex::default() }
+    }
 }
 
 impl Rocks {
-    /// The most that compactions of the present files may yet add to the disk, as last measured.
+    /// The most that compactions of the present files may add to the disk, as last measured.
     pub fn room_to_compact(&self) -> u64 {
         self.headroom.bytes.load(Relaxed)
     }
 
-    pub fn measure_headroom(&self) {
-        let mut files = self.headroom.files.lock();
-        let set = self.count(properties::CURRENT_SUPER_VERSION_NUMBER);
-        if files.set != set {
-            let bytes = self.count(properties::LIVE_SST_FILES_SIZE);
-            *files = Weighed { set, bytes, room: self.room_to_rewrite().unwrap_or(files.room) };
-        }
-        let is_compacting = self.count(properties::NUM_RUNNING_COMPACTIONS) > 0;
-        let taken = if is_compacting { self.bytes_on_disk().saturating_sub(files.bytes) } else { 0 };
-        self.headroom.bytes.store(files.room.saturating_sub(taken), Relaxed);
+    /// Compactions are fitted to it at the next measurement.
+    pub fn note_free_disk(&self, bytes: u64) {
+        self.headroom.free_bytes.store(bytes, Relaxed);
     }
 
-    /// Of all files of rows, also those that are being written.
-    fn bytes_on_disk(&self) -> u64 {
-        let files = fs::read_dir(self.folder.state_path()).into_iter().flatten().flatten();
-        let of_rows = files.filter(|file| file.path().extension().is_some_and(|it| it == "sst"));
-        of_rows.flat_map(|file| file.metadata()).map(|about| about.len()).sum()
+    pub fn free_disk(&self) -> u64 {
+        self.headroom.free_bytes.load(Relaxed)
     }
+
+    pub(super) fn scale(&self) -> Scale {
+        *self.headroom.scale.lock()
+    }
+
+    /// RocksDB puts a new file as deep as it can. One that spans all keys is there compacted with the whole next level.
+    pub(super) fn would_sink_too_deep(&self, file_bytes: u64) -> bool {
+        self.fit_compactions();
+        file_bytes + self.count(properties::LIVE_SST_FILES_SIZE) > self.scale().compaction_bytes()
+            && self.count(&properties::num_files_at_level(0)) == 0
+    }
+
+    fn fit_compactions(&self) {
+        let (mut scale, free) = (self.headroom.scale.lock(), self.headroom.free_bytes.load(Relaxed));
+        let fitting = Scale::fitting(free, self.count(properties::LIVE_SST_FILES_SIZE));
+        if fitting != *scale && fitting.set_in_open(&self.db) {
+            *scale = fitting;
+        }
+    }
+
+    pub fn measure_headroom(&self) {
+        self.fit_compactions();
+        let mut weighed = self.headroom.weighed.lock();
+        let set = self.count(properties::CURRENT_SUPER_VERSION_NUMBER);
+        if *weighed != set
+            && let Some(room) = self.room_to_rewrite()
+        {
+            *weighed = set;
+            self.headroom.bytes.store(room, Relaxed);
+        }
+    }
+}
+
+/// Of all files of rows.
+fn bytes_on_disk(state: &Path) -> u64 {
+    let files = fs::read_dir(state).into_iter().flatten().flatten();
+    let of_rows = files.filter(|file| file.path().extension().is_some_and(|it| it == "sst"));
+    of_rows.flat_map(|file| file.metadata()).map(|about| about.len()).sum()
 }

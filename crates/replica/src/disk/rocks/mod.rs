@@ -78,6 +78,7 @@ impl Rocks {
         options.set_compaction_filter_factory(compaction.clone());
         let bad_files = Arc::new(BadFileList::read(folder)?);
         listener::list_what_compactions_cannot_read(&mut options, bad_files.clone());
+        let headroom = headroom::Headroom::at_start(&folder.state_path(), &mut options);
         let db = DB::open(&options, folder.state_path()).map_err(open_error)?;
         let rocks = Rocks {
             periods: periods::read_list(&db).map_err(open_error)?.into(),
@@ -90,7 +91,7 @@ impl Rocks {
             errors_survived: AtomicU64::default(),
             sizes: Mutex::default(),
             bad_files,
-            headroom: Default::default(),
+            headroom,
             is_obstructed: false.into(),
         };
         // Other copies can stand in for a damaged row, but no group starts without its record.
@@ -130,7 +131,7 @@ impl Rocks {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         let errors = self.count(properties::BACKGROUND_ERRORS);
-        if is_obstructed {
+        if is_obstructed || self.would_sink_too_deep(fs::metadata(&path).map_err(io_error)?.len()) {
             self.shield_from_search().map_err(write_error)?;
         }
         self.db.ingest_external_file_opts(&options, vec![path]).map_err(|error| {
@@ -171,6 +172,8 @@ impl Rocks {
             |now: u64, usual: u64, urgent: u64| now.saturating_sub(usual) as f64 / (urgent - usual) as f64;
         let (files, debt) =
             (self.first_level_files(), self.count(properties::ESTIMATE_PENDING_COMPACTION_BYTES));
+        let bytes = self.count(&properties::num_files_at_level(0)) * self.file_bytes.load(Relaxed);
+        let files = files.max(bytes / self.scale().usual_file_bytes());
         let by_files = share(files, tuning::FULL_FIRST_LEVEL_FILES, tuning::URGENT_FIRST_LEVEL_FILES);
         self.compaction.set(by_files.max(share(debt, tuning::USUAL_DEBT_BYTES, tuning::URGENT_DEBT_BYTES)));
     }

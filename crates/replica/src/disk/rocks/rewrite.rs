@@ -1,11 +1,21 @@
 //! Rewrites every file, which leaves out the rows that have been replaced or deleted.
 
-use rocksdb::{BottommostLevelCompaction, CompactOptions};
+use rocksdb::{BottommostLevelCompaction, CompactOptions, LiveFile};
 
 use super::Rocks;
 
-/// RocksDB's default limit for a compaction below the first level.
-const COMPACTION_BYTES: u64 = 1600 << 20;
+/// The most that one file below the first level takes together with those under it. Files that were cut for larger
+/// compactions exceed the present limit. Each level is listed in the order of its keys.
+fn largest_overlap(files: &[LiveFile]) -> u64 {
+    let levels = Vec::from_iter(files.chunk_by(|a, b| a.level == b.level).filter(|it| it[0].level > 0));
+    let with_those_under = |file: &LiveFile, next: &[LiveFile]| {
+        let from = next.partition_point(|it| it.end_key < file.start_key);
+        let under = next[from..].iter().take_while(|it| it.start_key <= file.end_key);
+        under.chain([file]).map(|it| it.size as u64).sum()
+    };
+    let each = levels.windows(2).flat_map(|pair| pair[0].iter().map(|file| with_those_under(file, pair[1])));
+    each.max().unwrap_or(0)
+}
 
 impl Rocks {
     /// Names the present state.
@@ -26,8 +36,9 @@ impl Rocks {
         let (all, deeper): (u64, u64) = (bytes_from(0), bytes_from(base + 1));
         // The first two levels go in one compaction, which does not compress what may have been compressed.
         let first = (all - deeper).max(self.raw_bytes(0)? + self.raw_bytes(base)?);
+        let limit = self.scale().compaction_bytes();
         // While a later one writes, the files of the one before are still being given back.
-        Some(first + if deeper == 0 { 0 } else { all.min(2 * COMPACTION_BYTES) })
+        Some(first + if deeper == 0 { 0 } else { all.min(2 * limit.max(largest_overlap(&files))) })
     }
 
     fn raw_bytes(&self, level: i32) -> Option<u64> {
