@@ -375,3 +375,48 @@ The hour restarts nodes every few seconds, so it could hide a slow leak. Its ben
 | A split stops both parts for a moment | The behaviour changed. Both must serve again within the same 200 ms. |
 | Tests of memory and of answers run without the limit on CPU time | As strict about what they name. The tests of that limit keep it. |
 | Seqs are forgotten at a restore; delays are judged by the clocks' errors | Right; and stricter, since two exemptions went. |
+
+## Queries and their watches
+
+Only the scheduler's own test judged queries, and their mechanism was about to give way to a pool on snapshots, subscriptions
+and shared runs. So the check came first, and sees only what clients send and get.
+
+One query interprets a list of reads, as the handler does a script. Its answer has a seq, so the replay can work out the one right
+result. The digest of its reads decides whether it reads `ctx.user`, and whether it rejects or throws. An error carries the same
+report as a result. Each space has two favourite questions, which three users call and watch.
+
+| Option, reasoned about and not built | Why not |
+|---|---|
+| A tag in the arguments, as scripts have | No two calls would be equal, so nothing would ever be shared. |
+| Judge only the updates that come, and the last state | The next change hides a missed one. So half of the watches send `reach`, and "unchanged" is judged like any answer. |
+| All watches send `reach` | That would wake a watch that has fallen silent. |
+| Fixed queries, one for each kind of read | Their read sets would not change with the state. |
+
+The index's key gained a second part, for `startsWith`. Seeds 120 to 199 took 134 s of CPU before and 146 s after, 10% more, in
+development builds that ran side by side. Seeds 0 to 59 took 78 s and 110 s, but minutes apart on a machine whose load varied. Those 60 check
+4,896 calls, 6,206 updates and 402 last states. No bug was found in the product.
+
+Each fault was switched on alone, for queries only, and run from seed 0.
+
+| Planted | Seeds it took | Shown as |
+|---|---|---|
+| A kept result goes to any user | 1 | `OtherUsersAnswer` |
+| Only a kept error does | 11 | `OtherUsersAnswer` |
+| A call does not wait for the feed to reach the store's seq | 8 | `RealTimeOrder` |
+| An answer shows runs that have not committed | 1 | `WrongQueryAnswer` |
+| An answer leaves before its seq has committed | 6 | The audit of messages, which ends the run before the checker |
+| An answer that rides with a wave outlives a change to what it read | 9 | `WrongQueryAnswer` |
+| A watch does not record an absent id | 6 | `WrongQueryAnswer` |
+| Or an empty listing | 4 | `WrongQueryAnswer` |
+| Or an empty range of an index | 1 | `WrongQueryAnswer` |
+| A result stands though a derived value is out of date | 31 | `WrongQueryAnswer` |
+| Or an index | 44 | `WrongQueryAnswer` |
+| A deploy leaves kept results | 140 | `WrongQueryAnswer` |
+| The gateway passes on a poll that a `reach` has overtaken | 40 | `WatchWentBack` |
+| A watch falls silent after a poll without news | 3 | `WatchLeftBehind` |
+
+Several also showed as `WatchWentBack`, with two updates at one seq. The deploy is probably the slowest because it must fall
+between two polls of one watch.
+
+Not checked: how soon an update comes, short of two minutes; that a `reach` is answered; the updates of a watch that outlives a
+restore, but for its last; watches over server-sent events; and an index's `keys`, `version`, `after`, `through` and `ids`.

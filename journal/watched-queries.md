@@ -76,4 +76,4 @@ seeds. It found one bug: a write that reached a kept result by two edges panicke
 - A call that gets no answer in time is repeated by its gateway as an ordinary one, outside the cap. That takes a line of over 5 s.
 - Writers still give way to a derived value or an index that a watcher waits for, as for any reader.
 - While a handler waits long for a load, watches have only their share, though the thread is idle.
-- The simulator and the history checker have no watched queries.
+- The simulator and the history checker had no watched queries. They have [since got them](checker.md#queries-and-their-watches).

@@ -31,6 +31,15 @@ fn run_all(seeds: impl Iterator<Item = u64>, run: fn(u64) -> anyhow::Result<Pass
 fn the_first_seeds_keep_every_promise_and_reach_most_rare_branches() {
     let summary = run_all(0..120, run_seed);
     assert!(summary.unreached().count() < summary.marks.len() / 2, "{summary}");
+    for what in [
+        "calls of queries",
+        "updates of watched queries",
+        "last states of watched queries",
+        "queries that read their user",
+        "queries that threw or rejected",
+    ] {
+        assert!(summary.counts[what] > 300, "{summary}");
+    }
 }
 
 #[test]

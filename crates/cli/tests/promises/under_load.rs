@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tidewell_lab::chaos::{Clients, Fault, Injector, Load, Mock, Recorder, Round, until};
+use tidewell_lab::chaos::{Clients, Fault, Injector, Load, Mock, Recorder, Round, Users, until};
 use tidewell_lab::check::check;
 use tidewell_lab::client::{Client, SpaceStatus};
 
@@ -56,14 +56,23 @@ pub fn keeps_every_promise(layout: Layout, faults: impl AsyncFnOnce(&mut Scene) 
     crate::with_cluster(layout, async |cluster| {
         let client = Client::new(&cluster.urls(), &cluster.token)?;
         let mut mock = Mock::bind().await?;
-        let trial = mock.start_trial(client, LOAD, Recorder::in_memory()).await?;
+        let trial = mock.start_trial(client, Users::of(cluster)?, LOAD, Recorder::in_memory()).await?;
         let clients = trial.clients.clone();
         let mut scene = Scene { injector: Injector::new(cluster, &clients), clients: &clients };
         scene.make_headway().await?;
         faults(&mut scene).await?;
         let verdict = check(&trial.finish().await?).into_result()?;
-        for what in ["runs", "reads by runs", "effects", "replies", "requests", "commits", "reads by clients"]
-        {
+        for what in [
+            "runs",
+            "reads by runs",
+            "effects",
+            "replies",
+            "requests",
+            "commits",
+            "reads by clients",
+            "calls of queries",
+            "updates of watched queries",
+        ] {
             ensure!(verdict.checked.contains_key(what), "the run had no {what}: {verdict}");
         }
         scene.injector.check_health()

@@ -11,6 +11,7 @@ use tidewell_model::{Seq, Text};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::recorder::Recorder;
+use super::users::Users;
 use crate::check::history::{
     Accepted, Commit, CommitAnswer, Entry, Failure, Gap, Micros, Outcome, SeenDoc, Selection,
 };
@@ -39,6 +40,7 @@ pub struct Clients {
     /// Where programs may send HTTP requests.
     pub outside: Option<Text>,
     pub(super) following: Following,
+    pub(super) users: Users,
     pub(super) last_tag: AtomicU32,
     answers: AtomicU64,
     /// For each restore, the time up to which it has lost nothing.
@@ -54,6 +56,7 @@ impl Clients {
             spaces,
             outside,
             following: Following::OneValue,
+            users: Users::default(),
             last_tag: 0.into(),
             answers: 0.into(),
             restores: Mutex::default(),
@@ -71,7 +74,7 @@ impl Clients {
         self.recorder.record("", since, Entry::Restored);
     }
 
-    /// How many requests have had a final answer.
+    /// How many requests have had a final answer, queries aside.
     pub fn answers(&self) -> u64 {
         self.answers.load(Ordering::Relaxed)
     }
@@ -82,26 +85,12 @@ impl Clients {
     }
 
     async fn exchange(&self, request: &Request, effort: Effort) -> Option<Response> {
-        let (started, node_for) = (Instant::now(), self.client.itinerary(request));
-        for attempt in 0.. {
-            let patience = FIRST_TIMEOUT + request.wait + started.elapsed() / 4;
-            let answer = timeout(patience, self.client.send(node_for(attempt), request));
-            if let Ok(Ok(response)) = answer.await
-                && !response.is_retryable()
-            {
-                self.answers.fetch_add(1, Ordering::Relaxed);
-                return Some(response);
-            }
-            if effort == Effort::Once || started.elapsed() > RETRY_FOR {
-                break;
-            }
-            sleep(BACKOFF).await;
-        }
-        None
+        let response = exchange(&self.client, request, effort).await;
+        response.inspect(|_| _ = self.answers.fetch_add(1, Ordering::Relaxed))
     }
 
     /// Parses an answer. One that does not parse is recorded for the checker to judge.
-    fn understand<T>(
+    pub(super) fn understand<T>(
         &self,
         (space, sent, request): (&str, Micros, &Request),
         response: Option<Response>,
@@ -281,6 +270,24 @@ impl Clients {
             after = format!("?after={}", text(&page.next));
         }
     }
+}
+
+pub(super) async fn exchange(client: &Client, request: &Request, effort: Effort) -> Option<Response> {
+    let (started, node_for) = (Instant::now(), client.itinerary(request));
+    for attempt in 0.. {
+        let patience = FIRST_TIMEOUT + request.wait + started.elapsed() / 4;
+        let answer = timeout(patience, client.send(node_for(attempt), request));
+        if let Ok(Ok(response)) = answer.await
+            && !response.is_retryable()
+        {
+            return Some(response);
+        }
+        if effort == Effort::Once || started.elapsed() > RETRY_FOR {
+            break;
+        }
+        sleep(BACKOFF).await;
+    }
+    None
 }
 
 fn gap_in(failure: &Value) -> Option<Gap> {

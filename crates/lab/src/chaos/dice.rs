@@ -26,7 +26,7 @@ const MOST_MISHAPS: u32 = 2;
 
 pub struct Dice<'a> {
     pub rng: ChaCha8Rng,
-    clients: &'a Clients,
+    pub clients: &'a Clients,
     /// Half of the spaces rest at any time, so that leases end and spaces are woken cold.
     first_awake: usize,
 }
@@ -62,7 +62,7 @@ impl<'a> Dice<'a> {
         }
     }
 
-    fn readable(&mut self, room: &str) -> Text {
+    pub fn readable(&mut self, room: &str) -> Text {
         if self.percent(60) {
             return self.cell(room);
         }
@@ -70,11 +70,11 @@ impl<'a> Dice<'a> {
         format!("@{program}/{}", DERIVED.choose(&mut self.rng).expect("there are derived values")).into()
     }
 
-    fn readables(&mut self, room: &str) -> Vec<Text> {
+    pub fn readables(&mut self, room: &str) -> Vec<Text> {
         (0..self.rng.random_range(1..6)).map(|_| self.readable(room)).collect()
     }
 
-    fn range(&mut self, room: &str) -> Range {
+    pub fn range(&mut self, room: &str) -> Range {
         let limit = self.rng.random_range(1..8);
         if self.percent(50) {
             return Range::first(limit, format!("{room}/cell/hot/"));

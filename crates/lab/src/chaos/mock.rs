@@ -15,7 +15,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use super::outside::Outside;
-use super::{Load, Recorder, Trial};
+use super::{Load, Recorder, Trial, Users};
 use crate::check::script::Following;
 use crate::client::Client;
 
@@ -34,9 +34,16 @@ impl Mock {
     }
 
     /// Starts a trial whose programs make requests to this server.
-    pub async fn start_trial(&mut self, client: Client, load: Load, recorder: Recorder) -> Result<Trial> {
+    pub async fn start_trial(
+        &mut self,
+        client: Client,
+        users: Users,
+        load: Load,
+        recorder: Recorder,
+    ) -> Result<Trial> {
         let url = format!("http://{}/", self.address).into();
-        let trial = Trial::start_with_outside(client, load, recorder, Some(url), Following::OneValue).await?;
+        let trial =
+            Trial::start_with_outside(client, load, recorder, Some(url), Following::OneValue, users).await?;
         self.serving.spawn(serve(self.listener.clone(), Outside::new(trial.clients.clone()).into()));
         Ok(trial)
     }

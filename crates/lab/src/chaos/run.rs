@@ -12,7 +12,7 @@ use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep};
 
 use super::growth::Growth;
-use super::{Injector, Kind, Load, Mock, Recorder, Round, Trial, end_load_faults};
+use super::{Injector, Kind, Load, Mock, Recorder, Round, Trial, Users, end_load_faults};
 use crate::check::check;
 use crate::check::history::Record;
 use crate::client::Client;
@@ -105,7 +105,8 @@ async fn run_locally(args: &Args, dir: PathBuf, recorder: Recorder) -> Result<Ve
         cores: None,
     })?;
     let kinds = if args.faults.is_empty() { Kind::value_variants() } else { &args.faults };
-    let trial = mock.start_trial(Client::new(&cluster.urls(), &cluster.token)?, args.load, recorder).await?;
+    let client = Client::new(&cluster.urls(), &cluster.token)?;
+    let trial = mock.start_trial(client, Users::of(&cluster)?, args.load, recorder).await?;
     let clients = trial.clients.clone();
     let mut injector = Injector::new(&mut cluster, &clients);
     if kinds.contains(&Kind::Partition) {

@@ -9,6 +9,7 @@ use super::Deadline;
 use super::clients::Clients;
 use super::readout::read_out;
 use super::recorder::Recorder;
+use super::users::Users;
 use super::watchers::Watchers;
 use super::workload::Workload;
 use crate::check::history::{Entry, Record};
@@ -41,9 +42,9 @@ pub struct Trial {
 }
 
 impl Trial {
-    /// Its programs make no HTTP requests.
+    /// Its programs make no HTTP requests, and only the admin asks queries.
     pub async fn start(client: Client, load: Load, recorder: Recorder) -> Result<Self> {
-        Self::start_with_outside(client, load, recorder, None, Following::OneValue).await
+        Self::start_with_outside(client, load, recorder, None, Following::OneValue, Users::default()).await
     }
 
     /// `outside` is the URL at which the caller serves an [`Outside`](super::Outside).
@@ -53,12 +54,13 @@ impl Trial {
         recorder: Recorder,
         outside: Option<Text>,
         following: Following,
+        users: Users,
     ) -> Result<Self> {
         if following == Following::Nothing {
             recorder.record("", 0, Entry::NothingFollowed);
         }
         let mut clients = Clients::new(client, load.space_names(), recorder, outside);
-        clients.following = following;
+        (clients.following, clients.users) = (following, users);
         let clients = Arc::new(clients);
         let workload = Workload::start(&clients, load.seed, load.rate).await?;
         Ok(Self { watchers: Watchers::start(&clients, load.seed), clients, workload })

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -18,15 +19,16 @@ use tokio::time::{sleep, timeout};
 
 use super::clients::{Clients, seen_doc};
 use super::dice::Dice;
+use super::query_watchers::{self, QueryWatcher};
 use super::until;
 use crate::check::history::{Entry, Micros, Watched};
 use crate::client::{Mirror, Socket};
 
 const STAYERS_IN_A_SPACE: usize = 2;
 const VISITORS: usize = 2;
-const LONGEST_VISIT_MS: u64 = 3_000;
+pub(super) const LONGEST_VISIT_MS: u64 = 3_000;
 const LONGEST_STALL_MS: u64 = 2_000;
-const BACKOFF: Duration = Duration::from_millis(200);
+pub(super) const BACKOFF: Duration = Duration::from_millis(200);
 
 struct Watcher {
     clients: Arc<Clients>,
@@ -37,6 +39,7 @@ struct Watcher {
 
 pub struct Watchers {
     stayers: Vec<Arc<Watcher>>,
+    query_stayers: Vec<Arc<QueryWatcher>>,
     tasks: JoinSet<()>,
 }
 
@@ -44,7 +47,7 @@ impl Watchers {
     pub fn start(clients: &Arc<Clients>, seed: u64) -> Self {
         let (mut rng, mut tasks, mut stayers) =
             (ChaCha8Rng::seed_from_u64(!seed), JoinSet::new(), Vec::new());
-        for (_, space) in clients.spaces.iter().enumerate().filter(|(index, _)| index % 3 != 2) {
+        for space in spaces_with_stayers(clients) {
             for _ in 0..STAYERS_IN_A_SPACE {
                 let watcher = Arc::new(Watcher::new(clients, space.clone(), rng.random()));
                 stayers.push(watcher.clone());
@@ -56,7 +59,8 @@ impl Watchers {
             let rng = ChaCha8Rng::seed_from_u64(rng.random());
             tasks.spawn(visit(clients.clone(), stayers.clone(), rng));
         }
-        Self { stayers, tasks }
+        let query_stayers = query_watchers::start(clients, rng.random(), &mut tasks);
+        Self { stayers, query_stayers, tasks }
     }
 
     /// Once nothing changes any more, demands that all who stayed come to have what a read gives.
@@ -67,11 +71,23 @@ impl Watchers {
                 format!("{:?} in {} is at {:?}", watcher.watched, watcher.space, watcher.mirror)
             })?;
         }
+        try_join_all(self.query_stayers.iter().map(|watcher| watcher.finish())).await?;
         self.tasks.abort_all();
         while let Some(ended) = self.tasks.join_next().await {
             assert!(ended.is_err_and(|error| error.is_cancelled()), "a watcher panicked");
         }
         Ok(())
+    }
+}
+
+pub(super) fn spaces_with_stayers(clients: &Clients) -> impl Iterator<Item = &Text> {
+    clients.spaces.iter().enumerate().filter(|(index, _)| index % 3 != 2).map(|(_, space)| space)
+}
+
+/// Now and then a watcher is slow to read.
+pub(super) async fn maybe_stall(rng: &mut ChaCha8Rng) {
+    if rng.random_ratio(1, 100) {
+        sleep(Duration::from_millis(rng.random_range(0..LONGEST_STALL_MS))).await;
     }
 }
 
@@ -125,9 +141,7 @@ impl Watcher {
                 self.clients.recorder.record(&self.space, began, Entry::Surprise { request, code, answer });
                 return Ok(());
             }
-            if rng.random_ratio(1, 100) {
-                sleep(Duration::from_millis(rng.random_range(0..LONGEST_STALL_MS))).await;
-            }
+            maybe_stall(rng).await;
         }
     }
 

@@ -1,4 +1,4 @@
-//! Clients that post, commit, read, deploy and upgrade in the same few cells.
+//! Clients that post, commit, read, query, deploy and upgrade in the same few cells.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use super::clients::{Clients, Effort};
 use super::dice::{Dice, ROOMS};
 use super::until;
 use crate::check::history::{Commit, CommitAnswer, SeenDoc, Selection};
+use crate::check::query::Question;
 use crate::check::script::{COLD_CELLS, Cell, Following, PROGRAMS_PER_ROOM, cold_cell, program_name};
 
 /// While the cluster is down, further requests are not made.
@@ -127,6 +128,16 @@ async fn act(clients: &Clients, space: &str, mut dice: Dice<'_>) {
     if dice.percent(2) {
         clients.replace_secret(space).await;
     }
+    if dice.percent(12) {
+        ask(clients, &mut dice, space, room, effort).await;
+    }
+}
+
+/// Calls a query. Half of the time an equal call is made at the same moment, mostly by another user.
+async fn ask(clients: &Clients, dice: &mut Dice<'_>, space: &str, room: &str, effort: Effort) {
+    let question = dice.question(space, room);
+    let twin = dice.percent(50).then(|| Question { user: dice.user(), ..question.clone() });
+    join_all(twin.into_iter().chain([question]).map(|it| clients.ask(space, it, effort))).await;
 }
 
 /// Posts a script. Some clients then repeat it under its key, or read at once what it wrote.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_model::{Seq, Text};
 
 use super::clocks::WallClock;
+use super::query::{Question, Report};
 use super::script::{Cell, Range, Receipt, Script, Tag, Upgrade};
 
 /// On the recorder's own monotonic clock. No node's clock orders anything.
@@ -53,6 +54,13 @@ pub enum Entry {
         watched: Watched,
         seq: Seq,
         docs: Vec<SeenDoc>,
+    },
+    /// What a client had as a query's answer at a seq.
+    Query {
+        question: Question,
+        via: Via,
+        seq: Seq,
+        report: Report,
     },
     /// Without a seq it may take effect at any later time.
     Deploy {
@@ -166,6 +174,19 @@ pub enum Selection {
 pub struct Watched {
     pub ids: Vec<Text>,
     pub prefixes: Vec<Text>,
+}
+
+/// How a client came by a query's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Via {
+    Call,
+    /// It was sent when the watch began. `after` is the seq of that watch's update before it.
+    Update {
+        after: Option<Seq>,
+    },
+    /// What a watch was left with when nothing changed any more. The seq is that of a call made then.
+    LastUpdate,
 }
 
 /// A document's id, version and value.

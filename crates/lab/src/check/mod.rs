@@ -10,6 +10,7 @@ mod events;
 mod followed;
 pub mod history;
 mod index;
+pub mod query;
 mod releases;
 mod replay;
 mod requests;
@@ -69,5 +70,8 @@ pub fn check(history: &[Record]) -> Verdict {
 
 /// A full space must still answer these.
 fn only_reads(request: &str) -> bool {
-    request.starts_with("GET ") || request.starts_with("watch ") || request.ends_with("/read")
+    request.starts_with("GET ")
+        || request.starts_with("watch ")
+        || request.ends_with("/read")
+        || request.contains("/queries/")
 }

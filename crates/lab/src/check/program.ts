@@ -1,6 +1,6 @@
 // Runs the script in each event's payload, and leaves a receipt that says what the run saw.
-// script.rs has the shapes, and state.rs the same logic as a sequential model.
-import { type Change, type Context, type HandlerContext, program } from "tidewell";
+// script.rs has the shapes, and state.rs the same logic as a sequential model. query.rs has both for the query.
+import { type Change, type Context, type HandlerContext, program, type QueryContext } from "tidewell";
 
 const ROOM = "$ROOM";
 const EDITION = Number("$EDITION");
@@ -22,16 +22,22 @@ type Send = {
   script: Script;
 };
 type Call = { tag: number; url: string; mishaps: number; wantsReply: boolean; withSecret: boolean };
+type Read = { get: string } | { getMany: string[] } | { list: Range };
 type Step =
-  | { get: string }
-  | { getMany: string[] }
-  | { list: Range }
-  | { set: string }
-  | { delete: string }
-  | { send: Send }
-  | { cancel: string }
-  | { request: Call };
+  Read | { set: string } | { delete: string } | { send: Send } | { cancel: string } | { request: Call };
 type Script = { tag: number; steps: Step[]; end: "return" | "reject" | "throwOnce"; stamp?: number };
+type Entries = { parity: number; startsWith?: string | null; limit?: number; reverse?: boolean };
+type Ending = "return" | "reject" | "throw";
+type Probe =
+  | "chase"
+  | "release"
+  | "maybeUser"
+  | { read: Read }
+  | { entries: Entries }
+  | { count: number }
+  | { sum: number }
+  | { maybeEnd: Ending };
+type Report = { release: number; saw: Cell[]; user?: string; ending: Ending };
 
 function mix(digest: number, cell: Cell): number {
   const product = Math.imul(digest ^ (cell ?? ABSENT), 0x9e3779b1);
@@ -40,6 +46,7 @@ function mix(digest: number, cell: Cell): number {
 
 const digestOf = (cells: Cell[]): number => cells.reduce(mix, 1);
 const values = (docs: { value: number }[]): Cell[] => docs.map((doc) => doc.value);
+const total = (docs: { value: number }[]): number => docs.reduce((sum, { value }) => sum + value, 0);
 const cold = (pointer: Cell): string =>
   `${ROOM}/cell/cold/${String((pointer ?? 0) % COLD_CELLS).padStart(3, "0")}`;
 const nextNumber = (ctx: Context): number => (ctx.get(`${ROOM}/count`) ?? 0) + 1;
@@ -95,6 +102,13 @@ function request(ctx: HandlerContext, call: Call, stamp: number): void {
   });
 }
 
+function read(ctx: Context, step: Read): Cell {
+  if ("get" in step) return ctx.get(step.get);
+  if ("getMany" in step) return digestOf(ctx.getMany(step.getMany));
+  const { prefix, after, limit, reverse } = step.list;
+  return digestOf(values(ctx.list(prefix, { after: after ?? undefined, limit, reverse })));
+}
+
 function run(ctx: HandlerContext, { tag, steps, end, stamp }: Script): number {
   // Half of the runs have read the count by the time they wait for a load, so that it can go stale.
   const number = tag % 2 === 0 ? nextNumber(ctx) : undefined;
@@ -105,16 +119,12 @@ function run(ctx: HandlerContext, { tag, steps, end, stamp }: Script): number {
     digest = mix(digest, cell);
   };
   for (const step of steps) {
-    if ("get" in step) see(ctx.get(step.get));
-    else if ("getMany" in step) see(digestOf(ctx.getMany(step.getMany)));
-    else if ("list" in step) {
-      const { prefix, after, limit, reverse } = step.list;
-      see(digestOf(values(ctx.list(prefix, { after: after ?? undefined, limit, reverse }))));
-    } else if ("set" in step) ctx.set(step.set, digest);
+    if ("set" in step) ctx.set(step.set, digest);
     else if ("delete" in step) ctx.delete(step.delete);
     else if ("cancel" in step) ctx.cancel(step.cancel);
     else if ("request" in step) request(ctx, step.request, digest);
-    else send(ctx, step.send, digest);
+    else if ("send" in step) send(ctx, step.send, digest);
+    else see(read(ctx, step));
   }
   sign(ctx, String(tag), { script: { tag, stamp } }, saw, number);
   if (end === "reject") ctx.reject("as_planned");
@@ -133,10 +143,51 @@ function link(ctx: Context): number {
 function hotByIndex(ctx: Context): { id: string; value: number }[] {
   const index = ctx.index("hot");
   const cells = [0, 1].flatMap((parity) => index.list<number>([parity]));
-  const sum = cells.reduce((sum, { value }) => sum + value, 0);
-  if (index.count() !== cells.length || index.sum() !== sum) throw new Error("the index's totals are wrong");
+  if (index.count() !== cells.length || index.sum() !== total(cells))
+    throw new Error("the index's totals are wrong");
   if (cells.some(({ key, value }) => key[0] !== value % 2)) throw new Error("an entry has the wrong key");
   return cells.sort((a, b) => (a.id < b.id ? -1 : 1));
+}
+
+const half = (id: string): string => (id < `${HOT}2` ? "first" : "second");
+
+function entries(ctx: Context, { parity, startsWith, limit, reverse }: Entries): { value: number }[] {
+  if (IS_INDEXED)
+    return ctx.index("hot").list([parity], { startsWith: startsWith ?? undefined, limit, reverse });
+  const cells = ctx.list<number>(HOT, { reverse });
+  return cells
+    .filter(({ id, value }) => value % 2 === parity && half(id).startsWith(startsWith ?? ""))
+    .slice(0, limit);
+}
+
+const count = (ctx: Context, parity: number): number =>
+  IS_INDEXED ? ctx.index("hot").count([parity]) : entries(ctx, { parity }).length;
+const sum = (ctx: Context, parity: number): number =>
+  IS_INDEXED ? ctx.index("hot").sum([parity]) : total(entries(ctx, { parity }));
+
+function probe(ctx: QueryContext, probes: Probe[]): Report {
+  const report: Report = { release: release(ctx), saw: [], ending: "return" };
+  const { saw } = report;
+  for (const step of probes) {
+    const digest = digestOf(saw);
+    if (step === "chase") saw.push(ctx.get(cold(digest)));
+    else if (step === "release") saw.push(ctx.get(`@${ctx.program}/release`));
+    else if (step === "maybeUser") {
+      if (digest % 2 === 0) continue;
+      report.user = ctx.user;
+      saw.push(report.user.charCodeAt(0));
+    } else if ("read" in step) saw.push(read(ctx, step.read));
+    else if ("entries" in step) saw.push(digestOf(values(entries(ctx, step.entries))));
+    else if ("count" in step) saw.push(count(ctx, step.count));
+    else if ("sum" in step) saw.push(sum(ctx, step.sum) >>> 0);
+    else if (digest % 3 === 0) {
+      report.ending = step.maybeEnd;
+      break;
+    }
+  }
+  if (report.ending === "reject") ctx.reject("as_planned", report);
+  if (report.ending === "throw") throw new Error(JSON.stringify(report));
+  return report;
 }
 
 function signChange(ctx: HandlerContext, { id, before, after }: Change<number>): void {
@@ -144,7 +195,9 @@ function signChange(ctx: HandlerContext, { id, before, after }: Change<number>):
 }
 
 export default program({
-  indexes: IS_INDEXED ? { hot: { prefix: HOT, key: (cell) => [cell % 2], sum: (cell) => cell } } : {},
+  indexes: IS_INDEXED
+    ? { hot: { prefix: HOT, key: (cell, id) => [cell % 2, half(id)], sum: (cell) => cell } }
+    : {},
   on: {
     run,
     _run: run,
@@ -156,6 +209,7 @@ export default program({
       sign(ctx, `reply-${context}`, { reply: { tag: context, result } });
     },
   },
+  query: { probe },
   derive: {
     release,
     all: (ctx) => digestOf(values(IS_INDEXED ? hotByIndex(ctx) : ctx.list(HOT))),

@@ -8,8 +8,9 @@ use tidewell_model::{Seq, Text};
 
 use super::effects::Sends;
 use super::followed::Followed;
-use super::history::{Commit, CommitAnswer, Entry, Record, SeenDoc, Selection, Watched};
+use super::history::{Commit, CommitAnswer, Entry, Record, SeenDoc, Selection, Via, Watched};
 use super::index::{Index, Run};
+use super::query::{Ending, Question, Report};
 use super::releases::Releases;
 use super::requests::Made;
 use super::script::{Cause, Cell, Range, Script, Step, Tag, room_of, run_digest};
@@ -23,6 +24,7 @@ enum Action<'a> {
     Run(Run<'a>),
     Read(&'a Selection, &'a [SeenDoc]),
     Update(&'a Watched, &'a [SeenDoc]),
+    Query(&'a Question, Via, &'a Report),
 }
 
 struct Replay<'a, 'b> {
@@ -94,13 +96,16 @@ fn actions<'a>(records: &[&'a Record], verdict: &mut Verdict) -> Vec<(Seq, Actio
             }
             Entry::Read { selection, seq, docs } => Some((*seq, Action::Read(selection, docs))),
             Entry::Update { watched, seq, docs } => Some((*seq, Action::Update(watched, docs))),
+            Entry::Query { question, via, seq, report } => {
+                Some((*seq, Action::Query(question, *via, report)))
+            }
             _ => None,
         });
     }
     actions.sort_by_key(|(seq, action)| match action {
         Action::Commit(_) => (*seq, 0),
         Action::Run(run) => (*seq, run.receipt.number),
-        Action::Read(..) | Action::Update(..) => (*seq, u32::MAX),
+        Action::Read(..) | Action::Update(..) | Action::Query(..) => (*seq, u32::MAX),
     });
     actions
 }
@@ -143,6 +148,7 @@ impl<'a> Replay<'a, '_> {
             Action::Run(run) => self.run(run),
             Action::Read(selection, docs) => self.read(selection, docs),
             Action::Update(watched, docs) => self.update(watched, docs),
+            Action::Query(question, via, report) => self.query(question, via, report),
         }
     }
 
@@ -275,6 +281,34 @@ impl<'a> Replay<'a, '_> {
             return self.flag(Violation::WrongUpdate, format_args!("{detail}"));
         }
         self.compare(docs, Violation::WrongUpdate);
+    }
+
+    fn query(&mut self, question: &'a Question, via: Via, report: &Report) {
+        let (what, violation) = match via {
+            Via::Call => ("calls of queries", Violation::WrongQueryAnswer),
+            Via::Update { .. } => ("updates of watched queries", Violation::WrongQueryAnswer),
+            Via::LastUpdate => ("last states of watched queries", Violation::WatchLeftBehind),
+        };
+        self.verdict.count(what);
+        if report.ending != Ending::Return {
+            self.verdict.count("queries that threw or rejected");
+        }
+        if matches!(via, Via::Update { after: Some(after) } if after >= self.seq) {
+            self.flag(Violation::WatchWentBack, format_args!("{question:?} had an {via:?}"));
+        }
+        if !self.releases.allows(&question.program, report.release, self.seq) {
+            self.flag(violation, format_args!("{question:?} gave {report:?}, from another release"));
+        }
+        if let Some(user) = &report.user {
+            self.verdict.count("queries that read their user");
+            if *user != question.user {
+                return self.flag(Violation::OtherUsersAnswer, format_args!("{question:?} gave {report:?}"));
+            }
+        }
+        let expected = question.report_on(&self.state, report.release);
+        if *report != expected {
+            self.flag(violation, format_args!("{via:?} of {question:?} gave {report:?}, not {expected:?}"));
+        }
     }
 
     fn compare(&mut self, docs: &'a [SeenDoc], violation: Violation) {

@@ -72,7 +72,7 @@ fn unanswered(mut record: Record) -> Option<Record> {
         Entry::Deploy { seq, .. } | Entry::Secret { seq, .. } => *seq = None,
         Entry::Failure(Failure { gap: Some(gap), .. }) => gap.is_in_doubt = true,
         // A watch that outlives a restore is judged by its last state, and its seqs may fall.
-        Entry::Read { .. } | Entry::Update { .. } => return None,
+        Entry::Read { .. } | Entry::Update { .. } | Entry::Query { .. } => return None,
         Entry::Surprise { request, .. } if request.starts_with("watch ") => return None,
         _ => {}
     }

@@ -48,7 +48,9 @@ impl Timeline {
     pub fn check(&self, index: &Index, records: &[&Record], verdict: &mut Verdict) {
         for record in records {
             let (seq, least) = match (&record.entry, written(index, record)) {
-                (Entry::Read { seq, .. } | Entry::Update { seq, .. }, _) => (*seq, self.floor(record.sent)),
+                (Entry::Read { seq, .. } | Entry::Update { seq, .. } | Entry::Query { seq, .. }, _) => {
+                    (*seq, self.floor(record.sent))
+                }
                 (_, Some((sent, seq))) => (seq, self.floor(sent) + 1),
                 _ => continue,
             };
@@ -69,6 +71,7 @@ fn shown(record: &Record) -> Option<Seq> {
         Entry::Post { answer, .. } => answer.as_ref().map(|answer| answer.seq),
         Entry::Commit { answer: CommitAnswer::Committed(seq), .. } | Entry::Read { seq, .. } => Some(*seq),
         Entry::Upgrade { answer: CommitAnswer::Committed(seq), .. } | Entry::Update { seq, .. } => Some(*seq),
+        Entry::Query { seq, .. } => Some(*seq),
         Entry::Deploy { seq, .. } | Entry::Secret { seq, .. } => *seq,
         _ => None,
     }

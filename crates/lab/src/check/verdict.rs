@@ -55,6 +55,14 @@ pub enum Violation {
     WrongRead,
     /// An update left a watcher with something other than the state at its seq.
     WrongUpdate,
+    /// A query's answer, to a call or in a watch, is not its result on the committed state at its seq.
+    WrongQueryAnswer,
+    /// A query's answer was worked out for another user.
+    OtherUsersAnswer,
+    /// The seq of a watched query's update was not above that of the one before.
+    WatchWentBack,
+    /// A watched query never came to its result on the last state.
+    WatchLeftBehind,
     /// A request was ordered before one that had been answered when it began.
     RealTimeOrder,
     UnexpectedAnswer,

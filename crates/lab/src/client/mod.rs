@@ -143,6 +143,13 @@ impl Client {
         Self { carrier, ..self.clone() }
     }
 
+    /// For another user, on the same connections and in the same round of nodes. It keeps to HTTP, since a shared
+    /// connection has one token.
+    pub fn lent_to(&self, token: &str) -> anyhow::Result<Self> {
+        let Self { token, authorization, .. } = Self::of_pools(self.pools.clone(), token)?;
+        Ok(Self { token, authorization, ..self.over(Carrier::Http) })
+    }
+
     /// A client of simulated nodes.
     pub fn through(connectors: Vec<Connector>, token: &str) -> anyhow::Result<Self> {
         let pool = |(index, connector)| Ok(Pool::new(&format!("http://node-{index}"))?.through(connector));

@@ -19,7 +19,7 @@ use super::machine::{EPOCH_MS, Machine, token_key};
 use super::world::fault_kinds::Kind;
 use super::world::knobs::Knobs;
 use super::world::{World, clock};
-use crate::chaos::{Load, Outside, Recorder, Trial};
+use crate::chaos::{Load, Outside, Recorder, Trial, Users};
 use crate::check::check;
 use crate::check::history::{Entry, Record};
 use crate::check::script::Following;
@@ -152,8 +152,10 @@ async fn simulate(seed: u64, world: Arc<World>) -> Result<Passed> {
     if world.knobs.limits_triggers() {
         recorder.record("", 0, Entry::TriggersLimited);
     }
+    let users = Users(Some(token_key()));
     let trial =
-        Trial::start_with_outside(client, load, recorder, Some(OUTSIDE.into()), following(seed)).await?;
+        Trial::start_with_outside(client, load, recorder, Some(OUTSIDE.into()), following(seed), users)
+            .await?;
     world.outside.get_or_init(|| Outside::new(trial.clients.clone()));
     let clients = trial.clients.clone();
     injector.clients = Some(clients.clone());

@@ -1,5 +1,7 @@
 //! One small history that keeps every promise, and each way of breaking it.
 
+mod queries;
+
 use std::collections::BTreeMap;
 
 use tidewell_model::Seq;
