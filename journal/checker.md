@@ -393,7 +393,8 @@ report as a result. Each space has two favourite questions, which three users ca
 | Fixed queries, one for each kind of read | Their read sets would not change with the state. |
 
 The index's key gained a second part, for `startsWith`. Seeds 120 to 199 took 134 s of CPU before and 146 s after, 10% more, in
-development builds that ran side by side. Seeds 0 to 59 took 78 s and 110 s, but minutes apart on a machine whose load varied. Those 60 check
+development builds that ran side by side. Seeds 0 to 59 took 83 s and 118 s, 42% more, so all 140 cost 22% more. A seed does
+other things once its clients change, and these had 46,945 runs before and 47,723 after. Those 60 check
 4,896 calls, 6,206 updates and 402 last states. No bug was found in the product.
 
 Each fault was switched on alone, for queries only, and run from seed 0.
