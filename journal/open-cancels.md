@@ -63,3 +63,10 @@ A next leader needs the vote of one of the two copies that agreed, so it hears a
 | A reading that no clock has shown is placed by one that jumped just before | Stays. In a doubt a node stamps by the time on which clocks last agreed. |
 
 In 288 seeds of the simulator's missed suspend, no cancel was misjudged. Three of the four with 14 machines, a late cancel and a crash left it to an operator.
+
+## Wrong guesses
+
+Seed 279 of 400 with wrong clocks failed twice over. A space's first events waited 15 s through several leaders, and then all clocks jumped.
+
+- A stamp that had become open lost its monotonic reading, so a cancel that was surely late went to an operator. The reading is now kept, and proves "late" but never "in time".
+- The checker looked for wrong clocks only up to the cancel. A store cannot place a suspend, so it now looks up to the listing.

@@ -263,6 +263,7 @@ impl Clients {
                 code: text(&failure["error"]["code"]).into(),
                 message: text(&failure["error"]["message"]),
                 gap: gap_in(failure),
+                failed_at: failure["failedAt"].as_u64().unwrap_or_default(),
             }));
             if page.next.is_null() {
                 return Ok(failures);

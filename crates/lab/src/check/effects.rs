@@ -38,11 +38,11 @@ impl Sent<'_> {
         self.cancelled_late_at.is_some_and(|at| clocks.may_be_within(self.send.delay_ms, (set_at, at)))
     }
 
-    /// Whether clocks were far enough apart to put its cancellation on either side of its due time.
-    fn may_be_undecided(&self, clocks: &Clocks) -> bool {
+    /// Whether clocks were far enough apart before the listing to put its cancellation on either side of its due time.
+    fn may_be_undecided(&self, listed_at: UnixMs, clocks: &Clocks) -> bool {
         let cancelled_at = self.cancelled_by.map(|run| run.receipt.accepted_at).or(self.cancelled_late_at);
-        cancelled_at
-            .is_some_and(|at| at.abs_diff(self.due()) < clocks.spread((self.by.receipt.accepted_at, at)))
+        let spread = clocks.spread((self.by.receipt.accepted_at, listed_at));
+        cancelled_at.is_some_and(|at| at.abs_diff(self.due()) < spread)
     }
 
     /// Otherwise a clock that was ahead may have let it fall due first.
@@ -89,9 +89,9 @@ pub fn check(index: &Index, Sends { all: sent, .. }: &Sends, failures: &Failures
         let has_left =
             !index.runs(tag).is_empty() || !index.replies(tag).is_empty() || failures.standing.contains(&tag);
         match by_tag.get(&tag) {
-            Some(sent) if !has_left && failures.undecided.contains(&tag) => {
+            Some(sent) if !has_left && failures.undecided.contains_key(&tag) => {
                 verdict.count("cancellations that no clock could judge");
-                if !sent.may_be_undecided(&index.clocks) {
+                if !sent.may_be_undecided(failures.undecided[&tag], &index.clocks) {
                     verdict.flag(
                         Violation::NeedlessFailure,
                         sent.by.space,

@@ -21,8 +21,8 @@ pub struct Failures {
     rejected: BTreeSet<Tag>,
     at_the_end: BTreeSet<Tag>,
     floods: BTreeSet<Tag>,
-    /// The check of effects judges these.
-    pub undecided: BTreeSet<Tag>,
+    /// With the times of their listings. The check of effects judges these.
+    pub undecided: BTreeMap<Tag, u64>,
 }
 
 impl Failures {
@@ -87,7 +87,9 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
             continue;
         }
         if failure.is_undecided() {
-            failures.undecided.extend(failure.tag.filter(|_| !is_undone(&backups, record)));
+            failures
+                .undecided
+                .extend(failure.tag.filter(|_| !is_undone(&backups, record)).zip(Some(failure.failed_at)));
             continue;
         }
         let code = failure.code.as_str();

@@ -213,6 +213,7 @@ pub struct Failure {
     pub code: Text,
     pub message: String,
     pub gap: Option<Gap>,
+    pub failed_at: u64,
 }
 
 /// A followed value's change that was listed as a failure of this program's trigger.

@@ -264,6 +264,8 @@ pub struct Stamp {
     pub at: UnixMs,
     pub doubt: Doubt,
     pub moment: Option<Moment>,
+    /// Its doubt was added later, and so does not show whether that clock stood still.
+    pub is_suspect: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -321,6 +321,31 @@ fn the_time_of_an_event_without_referees_stands_under_a_later_leader_unless_a_cl
     }
 }
 
+/// A suspend may have come between the two, but cannot have brought them closer.
+#[test]
+fn a_lost_leaders_clock_proves_a_cancel_without_referees_late_but_not_in_time() {
+    for gap in [5, 600] {
+        in_every_mode(|world| {
+            world.install("a");
+            compare(world, 0);
+            world.post("a");
+            world.jump(gap);
+            world.post("a");
+            restart(world);
+            compare(world, HOUR);
+            world.now.disputed_at = world.now.wall;
+            run_next(world, vec![send_later("1", 500, Some("k"))]);
+            run_next(world, vec![cancel()]);
+            compare(world, 0);
+            if gap < 500 {
+                return retry_the_undecided_send(world);
+            }
+            world.pass(600);
+            assert_eq!(sent(world), ["1"]);
+        });
+    }
+}
+
 /// A limit of the fault model: the same steps could be a suspend that all those clocks missed, and a late cancel.
 #[test]
 fn a_cancel_that_referees_agreed_with_counts_if_its_leader_dies_before_the_next_comparison() {

@@ -46,7 +46,14 @@ fn read(seq: Seq, id: &str, version: Seq, value: u32) -> Entry {
 }
 
 fn failure(id: &str, tag: Tag, code: &str) -> Failure {
-    Failure { id: id.into(), tag: Some(tag), code: code.into(), message: String::new(), gap: None }
+    Failure {
+        id: id.into(),
+        tag: Some(tag),
+        code: code.into(),
+        message: String::new(),
+        gap: None,
+        failed_at: 0,
+    }
 }
 
 fn attempt(tag: Tag, key: &str, answer: Option<u32>) -> Entry {
@@ -361,7 +368,7 @@ fn a_cancellation_may_be_left_to_an_operator_only_if_clocks_were_far_enough_apar
         story.add(
             "listing",
             "one",
-            Entry::Failure(Failure { message, ..failure("one-9", 13, "undeliverable") }),
+            Entry::Failure(Failure { message, failed_at: 4_000, ..failure("one-9", 13, "undeliverable") }),
         );
         story.violations()
     };

@@ -42,7 +42,7 @@ impl Stamp {
         let fits = |from: Millis, to: Millis| from.saturating_add(counted).abs_diff(to) <= Doubt::TOLERANCE;
         if least == most && fits(0, most) {
             (least, most)
-        } else if self.reread(now).is_none() && fits(from.0, to.0) && fits(from.1, to.1) {
+        } else if !self.is_suspect && self.reread(now).is_none() && fits(from.0, to.0) && fits(from.1, to.1) {
             // Whichever end of the doubt is right, it has moved by as much.
             (counted, counted)
         } else {

@@ -13,14 +13,19 @@ impl Edit<'_> {
     /// Without referees only two clocks have agreed with it. If any clock has been seen to differ since, it may be as late as
     /// the first check after it, or else as this edit.
     pub(super) fn stamp_of(&self, event: &Event) -> Stamp {
-        let stamp = Stamp { at: event.accepted_at, doubt: event.doubt, moment: event.moment };
+        let stamp =
+            Stamp { at: event.accepted_at, doubt: event.doubt, moment: event.moment, is_suspect: false };
         let now = self.setting.now;
         if now.unchecked_from.is_none() || self.had_referees(event) || now.disputed_at <= stamp.at {
             return stamp;
         }
         let by_this_edit = now.latest().saturating_sub(stamp.age(now).unwrap_or(0));
         let (latest, bounds) = (self.latest_time_of(stamp).unwrap_or(by_this_edit), stamp.bounds(now));
-        if latest > bounds.1 + Doubt::TOLERANCE { Stamp::between((bounds.0, latest), None) } else { stamp }
+        if latest > bounds.1 + Doubt::TOLERANCE {
+            Stamp { is_suspect: true, ..stamp.between((bounds.0, latest)).for_good(now) }
+        } else {
+            stamp
+        }
     }
 
     fn had_referees(&self, event: &Event) -> bool {
@@ -60,7 +65,7 @@ impl Edit<'_> {
     }
 
     /// `None` until enough clocks have been read after it.
-    pub(super) fn latest_time_of(&self, stamp @ Stamp { at, doubt, moment }: Stamp) -> Option<UnixMs> {
+    pub(super) fn latest_time_of(&self, stamp @ Stamp { at, doubt, moment, .. }: Stamp) -> Option<UnixMs> {
         if moment.is_none() && !doubt.is_wide() {
             return Some(doubt.latest(at));
         }
@@ -76,7 +81,7 @@ impl Edit<'_> {
 
 impl Stamp {
     pub(super) fn exactly(at: UnixMs) -> Self {
-        Self { at, doubt: Doubt::NONE, moment: None }
+        Self { at, doubt: Doubt::NONE, moment: None, is_suspect: false }
     }
 
     /// The least time that has passed since, if the same monotonic clock is still at hand.
@@ -118,18 +123,22 @@ impl Stamp {
         }
     }
 
-    fn between((earliest, latest): (UnixMs, UnixMs), moment: Option<Moment>) -> Self {
-        Self { at: latest, doubt: Doubt { earlier: latest.saturating_sub(earliest), ..Doubt::NONE }, moment }
+    fn between(self, (earliest, latest): (UnixMs, UnixMs)) -> Self {
+        Self { at: latest, doubt: Doubt { earlier: latest.saturating_sub(earliest), ..Doubt::NONE }, ..self }
+    }
+
+    /// It will not be read again.
+    fn for_good(self, now: Now) -> Self {
+        Self { moment: self.moment.filter(|_| self.age(now).is_none()), ..self }
     }
 
     pub(super) fn no_later_than(self, time: UnixMs, now: Now) -> Self {
         let (earliest, latest) = self.bounds(now);
-        if latest <= time + Doubt::TOLERANCE { self } else { Self::between((earliest, time), self.moment) }
+        if latest <= time + Doubt::TOLERANCE { self } else { self.between((earliest, time)) }
     }
 
     /// As a check has left it, which no later suspend changes.
     pub(super) fn settled(self, latest: UnixMs, now: Now) -> Self {
-        let moment = self.moment.filter(|_| self.age(now).is_none());
-        Self::between(self.no_later_than(latest, now).bounds(now), moment)
+        self.between(self.no_later_than(latest, now).bounds(now)).for_good(now)
     }
 }
