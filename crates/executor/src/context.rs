@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidewell_model::caller::{Call, Caller};
 use tidewell_model::message::CallId;
+use tidewell_model::near::Near;
 use tidewell_model::outbox::RowPlace;
 use tidewell_model::program::Code;
 use tidewell_model::request::{Refusal, Request, Response};
@@ -59,6 +60,7 @@ pub struct Context {
     /// The wall clock at the start of the present step.
     pub wall: Millis,
     pub caller: Caller<(SpaceId, Purpose)>,
+    pub near: Near,
     pub codes: Codes,
     /// The cells of large spaces that have closed, to be dropped between other work.
     pub litter: Vec<Chunk>,
@@ -78,6 +80,7 @@ impl Context {
             now: 0,
             wall: 0,
             caller: Caller::new(config.boot, config.lane),
+            near: None,
             codes: Codes::new(config.memory_budget / 4),
             litter: Vec::new(),
             stats: Stats::default(),

@@ -1,8 +1,10 @@
 //! One thread's spaces: hands them their messages, timers and stints, and holds them to one budget.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use tidewell_model::cluster::MapChange;
+use tidewell_model::near::NearLeader;
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
@@ -77,6 +79,11 @@ impl<R: Runner> Executor<R> {
             floor: None,
             has_orphans: false,
         }
+    }
+
+    /// Before its first message.
+    pub fn share_lane_with(&mut self, leader: Rc<dyn NearLeader>) {
+        self.cx.near = Some(leader);
     }
 
     /// Takes a `Feed`, a `Reply`, a `Query` or an `Inspect`.
@@ -235,7 +242,7 @@ impl<R: Runner> Executor<R> {
     fn open(&mut self, name: Name, epoch: Epoch, start: Start) -> SpaceId {
         self.next_id += 1;
         let id = self.next_id;
-        let space = Space::new(id, name.clone(), epoch, start, self.cx.now);
+        let space = Space::new(id, name.clone(), epoch, start, &self.cx);
         let slot = Slot {
             space,
             levels: Levels::default(),

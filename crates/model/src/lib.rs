@@ -10,7 +10,7 @@ pub use basics::{error, ids, json, limits, time};
 pub use protocol::{
     backup, caller, cluster, feed, load, message, request, roster, routing, watch, wave, wire,
 };
-pub use seams::{mark, prefetch, run, storage};
+pub use seams::{mark, near, prefetch, run, storage};
 pub use space::{backlog, bounds, era, event, hops, index, outbox, program, triggers};
 
 pub use basics::event_error::{EventError, EventErrorCode};

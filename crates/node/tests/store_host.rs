@@ -61,7 +61,7 @@ impl Store {
                 )
             };
             let config = leaders::Config { machine: "machine".into(), shard, pending_bytes: 1 << 20 };
-            Lane::new(STORE, lane, Some(Leaders::new(config)), None)
+            Lane::new(STORE, lane, Some((Leaders::new(config), Box::new(|read| read()))), None)
         };
         let (lanes, (unsynced, sent)) = ((0..LANES).map(lane).collect(), Default::default());
         let mut store =

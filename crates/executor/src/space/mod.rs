@@ -28,6 +28,7 @@ mod timers;
 mod view;
 
 use tidewell_model::caller::FOREVER;
+use tidewell_model::near::Near;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::{ApiError, Epoch, Millis, Name, Seq};
 
@@ -86,6 +87,7 @@ pub struct Space {
     id: SpaceId,
     name: Name,
     epoch: Epoch,
+    near: Near,
     ending: Option<Ending>,
     last_active: Millis,
     releasing: bool,
@@ -100,13 +102,14 @@ pub struct Space {
 }
 
 impl Space {
-    pub fn new(id: SpaceId, name: Name, epoch: Epoch, start: Start, now: Millis) -> Self {
+    pub fn new(id: SpaceId, name: Name, epoch: Epoch, start: Start, cx: &Context) -> Self {
         let mut space = Self {
             id,
             name,
             epoch,
+            near: cx.near.clone(),
             ending: None,
-            last_active: now,
+            last_active: cx.now,
             releasing: false,
             has_logged_unreadable: false,
             view: SpaceView::default(),

@@ -3,6 +3,8 @@
 //! Where a space's leader and its executor are on one lane, messages between them are plain calls. An event is then
 //! accepted, run and judged within a round, and all of it goes into one log entry.
 
+use std::cell::RefMut;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +20,7 @@ use tidewell_model::{Message, Millis, Name, NodeId, Now};
 
 use super::delegation::{News, Report};
 use super::leaders::{Leaders, Load};
+use super::near::{IfQuick, NearLeaders};
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum LaneInput<S> {
@@ -46,7 +49,7 @@ pub struct LaneWork<S> {
 pub struct Lane<R: Runner, S> {
     me: NodeId,
     id: LaneId,
-    leaders: Option<Leaders<S>>,
+    near: Option<Rc<NearLeaders<S>>>,
     pub executor: Option<Executor<R>>,
     /// Shows the simulator each message that stays within the lane.
     pub tap: Option<Tap>,
@@ -58,12 +61,26 @@ pub struct Lane<R: Runner, S> {
     has_work: bool,
 }
 
-impl<R: Runner, S: View> Lane<R, S> {
-    pub fn new(me: NodeId, id: LaneId, leaders: Option<Leaders<S>>, executor: Option<Executor<R>>) -> Self {
+fn leaders<S>(near: &Option<Rc<NearLeaders<S>>>) -> Option<RefMut<'_, Leaders<S>>> {
+    near.as_ref().map(|near| near.leaders.borrow_mut())
+}
+
+impl<R: Runner, S: View + 'static> Lane<R, S> {
+    pub fn new(
+        me: NodeId,
+        id: LaneId,
+        leading: Option<(Leaders<S>, IfQuick)>,
+        mut executor: Option<Executor<R>>,
+    ) -> Self {
+        let near =
+            leading.map(|(leaders, if_quick)| Rc::new(NearLeaders { leaders: leaders.into(), if_quick }));
+        if let (Some(near), Some(executor)) = (&near, &mut executor) {
+            executor.share_lane_with(near.clone());
+        }
         Self {
             me,
             id,
-            leaders,
+            near,
             executor,
             tap: None,
             outgoing: Vec::new(),
@@ -75,11 +92,12 @@ impl<R: Runner, S: View> Lane<R, S> {
     }
 
     pub fn take_in(&mut self, now: Now, inputs: impl Iterator<Item = LaneInput<S>>) {
-        self.leaders.iter_mut().for_each(|leaders| leaders.set_time(now));
+        let mut leaders = leaders(&self.near);
+        leaders.iter_mut().for_each(|leaders| leaders.set_time(now));
         for input in inputs {
-            let (leaders, executor) = (self.leaders.as_mut(), self.executor.as_mut());
+            let (leaders, executor) = (leaders.as_deref_mut(), self.executor.as_mut());
             match input {
-                LaneInput::Message(from, message) => self.receive(now, from, message),
+                LaneInput::Message(from, message) => receive(leaders, executor, now, from, message),
                 LaneInput::News(news) => leaders.expect("only a store has news").on_news(news),
                 LaneInput::Map(change) => {
                     leaders.into_iter().for_each(|leaders| leaders.on_map(&change));
@@ -94,24 +112,20 @@ impl<R: Runner, S: View> Lane<R, S> {
         // Timeouts are judged after the inputs, which may hold what they were waiting for.
         if now.mono >= self.tick_at {
             self.tick_at = now.mono + TICK.as_millis() as Millis;
-            self.leaders.iter_mut().for_each(Leaders::tick);
+            leaders.iter_mut().for_each(|leaders| leaders.tick());
             self.executor.iter_mut().for_each(|executor| executor.tick(now));
         }
     }
 
-    fn receive(&mut self, now: Now, from: NodeId, message: Message) {
-        match (Label::of(&message), &mut self.leaders, &mut self.executor) {
-            (Label::Leader(_) | Label::Beat, Some(leaders), _) => leaders.receive(from, message),
-            (Label::Holder(_) | Label::Reply(_), _, Some(executor)) => executor.receive(now, from, message),
-            _ => {}
-        }
+    fn seals_at(&self) -> Option<Duration> {
+        leaders(&self.near)?.seals_at()
     }
 
     /// Takes one step, and more for as long as `may_go_on`, which is told when the lane's next proposal is due.
     pub fn work(&mut self, now: Now, mut may_go_on: impl FnMut(Option<Duration>) -> bool) {
         self.exchange(now);
         loop {
-            let seals_at = self.leaders.as_ref().and_then(Leaders::seals_at);
+            let seals_at = self.seals_at();
             let Some(executor) = &mut self.executor else { return };
             self.has_work = executor.work(now);
             while self.has_work && may_go_on(seals_at) {
@@ -119,10 +133,7 @@ impl<R: Runner, S: View> Lane<R, S> {
             }
             let was_cut_short = self.has_work;
             self.has_work |= self.exchange(now);
-            if was_cut_short
-                || !self.has_work
-                || !may_go_on(self.leaders.as_ref().and_then(Leaders::seals_at))
-            {
+            if was_cut_short || !self.has_work || !may_go_on(self.seals_at()) {
                 return;
             }
         }
@@ -138,7 +149,7 @@ impl<R: Runner, S: View> Lane<R, S> {
                 .extend(targets.filter_map(|space| executor.leader_of(space)).filter(|&it| it != self.me));
         }
         self.pass(now, &mut passing);
-        if let Some(leaders) = &mut self.leaders {
+        if let Some(mut leaders) = leaders(&self.near) {
             leaders.flush();
             passing.append(&mut leaders.outgoing);
         }
@@ -154,7 +165,7 @@ impl<R: Runner, S: View> Lane<R, S> {
             if to == self.me && Label::of(&message).lane(self.id.count) == Some(self.id.index) {
                 any = true;
                 self.tap.iter_mut().for_each(|tap| tap(&message));
-                self.receive(now, to, message);
+                receive(leaders(&self.near).as_deref_mut(), self.executor.as_mut(), now, to, message);
             } else {
                 self.outgoing.push((to, message));
             }
@@ -166,7 +177,7 @@ impl<R: Runner, S: View> Lane<R, S> {
     pub fn end_round(&mut self, at: Duration) -> LaneWork<S> {
         let (messages, addressees) =
             (std::mem::take(&mut self.outgoing), std::mem::take(&mut self.addressees));
-        let Some(leaders) = &mut self.leaders else {
+        let Some(mut leaders) = leaders(&self.near) else {
             return LaneWork { messages, addressees, loads: Vec::new(), reports: Vec::new() };
         };
         leaders.end_round(at);
@@ -181,12 +192,12 @@ impl<R: Runner, S: View> Lane<R, S> {
     /// Between rounds, for a test's engine. The next round then starts what is due, however soon it comes.
     pub fn look_ahead(&mut self) -> tidewell_store::Outlook {
         self.tick_at = 0;
-        self.leaders.as_mut().map(Leaders::look_ahead).unwrap_or_default()
+        leaders(&self.near).map(|mut leaders| leaders.look_ahead()).unwrap_or_default()
     }
 
     /// Between rounds. It looks at every space, so it is for the simulator.
     pub fn check_invariants(&mut self) {
-        self.leaders.iter_mut().for_each(Leaders::check_invariants);
+        leaders(&self.near).iter_mut().for_each(|leaders| leaders.check_invariants());
         self.executor.iter().for_each(Executor::check_invariants);
     }
 
@@ -198,7 +209,21 @@ impl<R: Runner, S: View> Lane<R, S> {
         let until = |tick: Millis| Duration::from_millis(tick).saturating_sub(at);
         let next_tick = self.executor.as_ref().and_then(Executor::next_tick);
         let patience = next_tick.map_or(longest, until).clamp(TICK, longest);
-        self.leaders.as_ref().map_or(patience, |leaders| leaders.patience(at, patience))
+        leaders(&self.near).map_or(patience, |leaders| leaders.patience(at, patience))
+    }
+}
+
+fn receive<R: Runner, S: View>(
+    leaders: Option<&mut Leaders<S>>,
+    executor: Option<&mut Executor<R>>,
+    now: Now,
+    from: NodeId,
+    message: Message,
+) {
+    match (Label::of(&message), leaders, executor) {
+        (Label::Leader(_) | Label::Beat, Some(leaders), _) => leaders.receive(from, message),
+        (Label::Holder(_) | Label::Reply(_), _, Some(executor)) => executor.receive(now, from, message),
+        _ => {}
     }
 }
 

@@ -8,11 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_model::cluster::MapChange;
+use tidewell_model::load::Versioned;
 use tidewell_model::message::ReadJob;
+use tidewell_model::near::Standpoint;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
-use tidewell_model::{Message, Millis, NodeId, Now, SpaceHash, Text};
+use tidewell_model::{DocId, Message, Millis, NodeId, Now, SpaceHash, Text};
 use tidewell_replica::Frozen;
 use tidewell_store::{
     Action, Arrival, Burden, Counters, Executors, HttpResult, HttpTicket, Outlook, Shard, Stats,
@@ -217,6 +219,10 @@ impl<S: View> Leaders<S> {
             }
             (None, _) => {}
         }
+    }
+
+    pub(super) fn load_at_once(&mut self, at: Standpoint<'_>, id: &DocId) -> Option<Option<Versioned>> {
+        serving(&mut self.led, at.space.space_hash())?.load_at_once(self.around.applied.as_deref()?, at, id)
     }
 
     pub(super) fn tick(&mut self) {

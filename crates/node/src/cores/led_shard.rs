@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use tidewell_model::load::Versioned;
+use tidewell_model::near::Standpoint;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
-use tidewell_model::{Millis, Now};
+use tidewell_model::{DocId, Millis, Now};
 use tidewell_replica::{Claim, Draft, FULL_ENTRY_BYTES, Pending};
 use tidewell_store::{Admission, Burden, Context, Executors, Layers, Output, Shard};
 
@@ -102,6 +104,16 @@ impl LedShard {
         } else if self.pending.open_bytes() > 0 {
             self.written_at.get_or_insert(now.mono);
         }
+    }
+
+    pub fn load_at_once<S: View>(
+        &mut self,
+        applied: &S,
+        at: Standpoint<'_>,
+        id: &DocId,
+    ) -> Option<Option<Versioned>> {
+        let (group, range) = (self.session.group, self.route.range);
+        self.rules.load_at_once(&Draft { group, range, applied, pending: &mut self.pending }, at, id)
     }
 
     /// Whether the next tick is to take a proposal. Writes that nobody waits for go with the next that somebody does,

@@ -10,6 +10,7 @@ pub mod handover;
 pub mod lane;
 pub mod leaders;
 mod led_shard;
+pub mod near;
 pub mod routing;
 mod steering;
 pub mod store_host;

@@ -15,6 +15,7 @@ use tidewell_sandbox::Sandbox;
 use self::inbox::{Input, Lanes};
 use crate::cores::lane::{Lane, LaneInput};
 use crate::cores::leaders::{self, Leaders};
+use crate::cores::near::IfQuick;
 use crate::cores::vitals;
 use crate::stop::Stop;
 use crate::switchboard::Switchboard;
@@ -52,7 +53,10 @@ pub(crate) fn start(
         let (lanes, switchboard, fake_time) = (lanes.clone(), switchboard.clone(), jobs.fake_time.clone());
         stop.spawn(&format!("lane-{index}"), move || -> anyhow::Result<()> {
             let executor = executing.map(|(config, sandbox)| Executor::new(config, sandbox.runner()));
-            let lane = Lane::new(me, id, leading.map(Leaders::new), executor);
+            let (board, clock) = (switchboard.clone(), lanes.clock);
+            let if_quick: IfQuick =
+                Box::new(move |read| board.parts().duty.store.iter().for_each(|it| it.if_quick(clock, read)));
+            let lane = Lane::new(me, id, leading.map(|config| (Leaders::new(config), if_quick)), executor);
             drive(lane, index, &lanes, &switchboard, fake_time.as_deref())
         })
     })

@@ -101,6 +101,15 @@ fn is_small_load(job: &ReadJob) -> bool {
 }
 
 impl StoreInbox {
+    /// See [`crate::cores::near::IfQuick`].
+    pub fn if_quick(&self, clock: Clock, read: &mut dyn FnMut()) {
+        if self.readers.are_loads_quick() {
+            let began = clock.elapsed();
+            read();
+            self.readers.note_small_load(clock.elapsed() - began);
+        }
+    }
+
     /// Adds the answers to those loads that need no other thread to `replies`.
     pub fn load(
         &self,
@@ -111,7 +120,7 @@ impl StoreInbox {
     ) {
         let mut others = Vec::new();
         for (space, job) in loads {
-            if is_small_load(&job) && self.readers.slow_loads.load(Relaxed).count_ones() <= SLOW_LOADS_BORNE {
+            if is_small_load(&job) && self.readers.are_loads_quick() {
                 replies.extend(self.answer(switchboard, job, &space, clock));
             } else {
                 others.push((Arc::new(space) as Snapshot, job));
@@ -133,8 +142,7 @@ impl StoreInbox {
         let (hash, is_small, began) = (job.space.space_hash(), is_small_load(&job), clock.elapsed());
         let Served { to, message, delay, read_error } = serve(job, snapshot, clock.now());
         if is_small {
-            let (history, was_slow) = (&self.readers.slow_loads, clock.elapsed() - began >= SLOW_LOAD);
-            history.store(history.load(Relaxed) << 1 | u64::from(was_slow), Relaxed);
+            self.readers.note_small_load(clock.elapsed() - began);
         }
         self.report(Vec::from_iter(read_error.map(|error| Report::ReadError(hash, error))));
         if delay == 0 {
@@ -152,6 +160,14 @@ impl StoreInbox {
 }
 
 impl Readers {
+    fn are_loads_quick(&self) -> bool {
+        self.slow_loads.load(Relaxed).count_ones() <= SLOW_LOADS_BORNE
+    }
+
+    fn note_small_load(&self, took: Duration) {
+        self.slow_loads.store(self.slow_loads.load(Relaxed) << 1 | u64::from(took >= SLOW_LOAD), Relaxed);
+    }
+
     pub fn read(&self, snapshot: DiskSnapshot, jobs: Vec<ReadJob>) {
         let snapshot: Snapshot = Arc::new(snapshot);
         self.add(jobs.into_iter().map(|job| (snapshot.clone(), job)));

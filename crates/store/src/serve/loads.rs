@@ -15,7 +15,7 @@ use super::{Notes, Snapshot};
 use crate::format::rows::{
     CHANGES, CODE, DOCS, EVENTS, GRAPH, GraphRow, INDEXES, OUTBOX, OUTBOX_ENDS, OutboxEnds, values_of,
 };
-use crate::format::{Span, decode, encoded_size, name_in, number_in};
+use crate::format::{Reader, Span, decode, encoded_size, name_in, number_in};
 use crate::problem::Result;
 use crate::rules::decode_event;
 
@@ -24,6 +24,13 @@ const LIKELY_BYTES: usize = 64 << 10;
 
 fn empty<T>() -> Result<Page<T>> {
     Ok(Page { items: Vec::new(), more: false })
+}
+
+impl Reader<'_> {
+    /// The answer to a [`Load::Doc`].
+    pub fn value_or_row(&self, id: &DocId) -> Result<Option<Versioned>> {
+        self.get(if id.is_index_row() { &INDEXES } else { values_of(id) }, id)
+    }
 }
 
 impl Snapshot<'_> {
@@ -76,8 +83,7 @@ impl Snapshot<'_> {
 
     fn load(&self, load: &Load) -> Result<Loaded> {
         match load {
-            Load::Doc(id) if id.is_index_row() => self.rows.get(&INDEXES, id).map(Loaded::Doc),
-            Load::Doc(id) => self.rows.get(values_of(id), id).map(Loaded::Doc),
+            Load::Doc(id) => self.rows.value_or_row(id).map(Loaded::Doc),
             Load::Range { range, reverse, limit } => self.range(range, *reverse, *limit).map(Loaded::Range),
             Load::Code(hash) => self.rows.get(&CODE, hash).map(Loaded::Code),
             Load::Programs { after } => self.programs(after.as_ref(), u32::MAX).map(Loaded::Programs),

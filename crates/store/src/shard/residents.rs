@@ -47,6 +47,10 @@ impl Residents {
         self.evict();
     }
 
+    pub fn get(&self, space: &Name) -> Option<&Resident> {
+        self.by_name.get(space).map(Box::as_ref)
+    }
+
     pub fn load(&mut self, view: &dyn View, space: &Name) -> Result<&mut Resident> {
         match self.by_name.entry(space.clone()) {
             Entry::Occupied(entry) => {

@@ -1,12 +1,13 @@
 //! The load gate: what a run's reads return, and when they must block instead.
 //!
-//! A read returns a value only from the run's own writes, a known cell or a clean derived value. Any
-//! other blocks the run and notes what it lacks. There is nothing else to return, so no placeholder
-//! can reach a program, directly or through a derived value.
+//! A read returns a value only from the run's own writes, a known cell or a clean derived value. A leader on this lane
+//! may make a cell known on the spot. Any other read blocks the run and notes what it lacks.
+//! There is nothing else to return, so no placeholder can reach a program, directly or through a derived value.
 
 use std::sync::Arc;
 
 use tidewell_model::index::IndexQuery;
+use tidewell_model::near::{NearLeader, Standpoint};
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::run::{Blocked, Host, ListQuery};
 use tidewell_model::wave::{DerivedValue, IdRange};
@@ -42,6 +43,9 @@ pub struct RunHost<'a> {
     pub attempt: &'a mut Attempt,
     held_spans: &'a mut HeldSpans,
     stores_inputs: bool,
+    near: Option<(&'a dyn NearLeader, Standpoint<'a>)>,
+    quick_loads: &'a mut u8,
+    loads: &'a mut u64,
     pub lacks: Lacks,
 }
 
@@ -56,7 +60,11 @@ impl Space {
     /// The view of the job whose attempt it is.
     pub(in crate::space) fn host(&mut self, owner: JobId) -> RunHost<'_> {
         let job = &mut **self.scheduler.jobs.get_mut(&owner).expect("the job has not ended");
+        let at = Standpoint { space: &self.name, epoch: self.epoch, seq: self.view.seq() };
         RunHost {
+            near: self.near.as_deref().map(|leader| (leader, at)),
+            quick_loads: &mut job.quick_loads,
+            loads: &mut self.scheduler.uncounted_loads,
             cache: &mut self.view.cache,
             graph: &self.graph,
             reader: Reader::Job(owner),
@@ -143,6 +151,28 @@ impl RunHost<'_> {
         if is_clean && !overlay.affected.contains(&ix) { Source::Shared } else { Source::NotReady }
     }
 
+    /// What a run sees of a document, if that is known or can be loaded at once.
+    fn document(&mut self, ix: CellIx) -> Option<&Value> {
+        if self.cache.document(ix).is_none() {
+            self.load_at_once(ix);
+        }
+        self.cache[ix].visible()
+    }
+
+    fn load_at_once(&mut self, ix: CellIx) {
+        let Some((leader, at)) = self.near.filter(|_| *self.quick_loads > 0) else { return };
+        // A node that lacks its stored value must be computed again, which the answer to a message sees to.
+        match leader.load(at, &self.cache[ix].id).filter(|it| it.is_some() || self.cache[ix].node.is_none()) {
+            Some(found) => {
+                mark!("a miss is loaded within its run");
+                *self.quick_loads -= 1;
+                *self.loads += 1;
+                self.cache.fill_with(ix, found);
+            }
+            None => *self.quick_loads = 0,
+        }
+    }
+
     fn read(&mut self, id: &DocId) -> Result<Value, Blocked> {
         if let Some(written) = self.attempt.writes.get(id) {
             return Ok(written.clone().map(Ok));
@@ -154,7 +184,10 @@ impl RunHost<'_> {
             // Edges keep the order in which derived values were waited for, which decides cycles.
             match if self.lacks.needs.is_empty() { source } else { Source::NotReady } {
                 Source::Shared if self.cache[ix].node.is_none() => Some(None),
-                Source::Shared => self.cache[ix].visible().cloned(),
+                Source::Shared => self.cache[ix].visible().cloned().or_else(|| {
+                    self.load_at_once(ix);
+                    self.cache[ix].visible().cloned()
+                }),
                 Source::Private(value) => return Ok(Some(value)),
                 Source::NotReady => {
                     self.lacks.needs.push(Edge::Cell(ix));
@@ -162,7 +195,7 @@ impl RunHost<'_> {
                 }
             }
         } else {
-            self.cache.document(ix).cloned()
+            self.document(ix).cloned()
         };
         self.record(Edge::Cell(ix));
         value.ok_or_else(|| {
@@ -180,7 +213,7 @@ impl RunHost<'_> {
                 continue;
             }
             let ix = self.cache.intern(id);
-            match self.cache.document(ix) {
+            match self.document(ix) {
                 Some(row) => rows.push(row.clone().and_then(Result::ok)),
                 None => self.lacks.loads.push(Want::Doc(ix)),
             }

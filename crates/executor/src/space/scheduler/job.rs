@@ -22,6 +22,9 @@ use crate::size::Size;
 use crate::space::graph::index::reading::Indexing;
 use crate::space::{Query, Scheduler, Space, SpaceView};
 
+/// A job that misses more is in a loop, and is better off with batches, which another thread reads.
+const QUICK_LOADS: u8 = 16;
+
 pub enum Task {
     Handle(Arc<Event>),
     /// Brings a derived value up to date for everyone.
@@ -168,6 +171,8 @@ pub struct Job {
     pub held_spans: HeldSpans,
     pub holding: Holding,
     pub has_waited: bool,
+    /// How many more of its misses may be loaded within its runs.
+    pub quick_loads: u8,
     /// How often it has waited for a single document, and for which last.
     pub lone_misses: u32,
     pub last_miss: Option<DocId>,
@@ -225,6 +230,7 @@ impl Scheduler {
             held_spans: HeldSpans::default(),
             holding: Holding::default(),
             has_waited: false,
+            quick_loads: QUICK_LOADS,
             lone_misses: 0,
             last_miss: None,
             tried_old_value: false,

@@ -48,6 +48,7 @@ pub struct Scheduler {
     arrears: Millis,
     dropped_runs: Vec<RunKey>,
     withdrawn_runs: u64,
+    uncounted_loads: u64,
 }
 
 impl Index<JobId> for Scheduler {

@@ -45,6 +45,10 @@ impl Space {
         let Some(job) = self.scheduler.jobs.get_mut(&id) else { return Progress::Little };
         self.scheduler.preempted.retain(|other| *other != id);
         job.holding.note_move(cx.now);
+        if cx.is_short_of_memory() {
+            // Only loads that are waited for are held to their shares of it.
+            job.quick_loads = 0;
+        }
         self.scheduler.set_aside.handlers.remove(&id);
         if job.spoiled {
             if self.scheduler.rests_if_costly(&mut self.view, id, cx.now) || self.rests_for_memory(cx, id) {

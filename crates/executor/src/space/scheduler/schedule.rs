@@ -164,6 +164,7 @@ impl Space {
             self.scheduler.charge_for_step(least.max(engine.runner.time_spent() - before), cx.now);
         }
         cx.stats.withdrawn_runs += std::mem::take(&mut self.scheduler.withdrawn_runs);
+        cx.stats.loads += std::mem::take(&mut self.scheduler.uncounted_loads);
         progress != Progress::None && self.view.is_open()
     }
 

@@ -12,6 +12,7 @@ use tidewell_model::feed::Beat;
 use tidewell_model::wire::LaneId;
 use tidewell_node::cores::lane::{Lane, LaneInput};
 use tidewell_node::cores::leaders::{self, Leaders};
+use tidewell_node::cores::near::IfQuick;
 use tidewell_node::cores::vitals::{Vitals, Watchdog};
 use tidewell_replica::memory::MemorySnapshot;
 
@@ -64,11 +65,13 @@ impl SimLanes {
                     tidewell_store::Keyring::new(b"secret", None),
                 )
             };
-            Leaders::new(leaders::Config {
-                machine: info.machine.clone(),
-                shard,
-                pending_bytes: knobs.pending_bytes,
-            })
+            let (machine, world) = (info.machine.clone(), port.world.clone());
+            let if_quick: IfQuick = Box::new(move |read| {
+                if world.rng().random_ratio(world.knobs.quick_loads_percent, 100) {
+                    read();
+                }
+            });
+            (Leaders::new(leaders::Config { machine, shard, pending_bytes: knobs.pending_bytes }), if_quick)
         };
         let thread = |index| {
             let (id, world) = (LaneId { index, count: knobs.lanes }, port.world.clone());

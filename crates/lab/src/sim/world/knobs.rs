@@ -65,6 +65,8 @@ pub struct Knobs {
     pub steps_per_round: usize,
     /// The chance that a lane misses a round.
     pub late_lanes_percent: u32,
+    /// How often the engine counts as quick enough for a load within a run.
+    pub quick_loads_percent: u32,
     /// What a sync is taken to cost, by which the tick is sized.
     pub sync_cost: Duration,
     /// What a node's lanes report as their busy share.
@@ -123,6 +125,7 @@ impl Knobs {
             },
             refuses_connections: rng.random(),
             late_lanes_percent: one_of(rng, [0, 0, 10, 50]),
+            quick_loads_percent: one_of(rng, [0, 50, 100]),
             sync_cost: Duration::from_micros(one_of(rng, [0, 100, 2_000])),
             executor_busy: one_of(rng, [0.0, 0.1, 0.25]),
             has_weak_machines: rng.random_ratio(1, 4),
@@ -178,6 +181,7 @@ impl Knobs {
             has_weak_machines: false,
             sync_cost: Duration::from_micros(700),
             late_lanes_percent: 0,
+            quick_loads_percent: 100,
             faults: Vec::new(),
             max_link_delay: 2,
             max_sync_delay: 10,

@@ -1,15 +1,31 @@
-//! The calls that only a space's present holder may make: waves, turns, releases and reports.
+//! The calls that only a space's present holder may make: loads, waves, turns, releases and reports.
 
+use tidewell_model::load::Versioned;
+use tidewell_model::near::Standpoint;
 use tidewell_model::request::{HeldUp, Response};
+use tidewell_model::storage::View;
 use tidewell_model::wave::{Verdict, Wave};
-use tidewell_model::{Epoch, ErrorCode, Seq, Text, mark};
+use tidewell_model::{DocId, Epoch, ErrorCode, Seq, Text, mark};
 
 use super::{Answer, Call};
 use crate::Shard;
+use crate::format::Reader;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
+use crate::shard::residents::Resident;
 
 impl Shard {
+    /// For a run on this lane, from `view`, which has the pending writes. Injected faults, damage and former holders
+    /// are all left to [`crate::serve`].
+    pub fn load_at_once(&self, view: &dyn View, at: Standpoint<'_>, id: &DocId) -> Option<Option<Versioned>> {
+        let Resident { header, prefix, .. } = self.residents.get(at.space)?;
+        let is_current = header.is_leased_at(at.epoch) && header.seq == at.seq;
+        if !is_current || header.cold.setup.has_faults || header.is_off_limits() {
+            return None;
+        }
+        Reader { view, space: at.space, prefix }.value_or_row(id).ok()
+    }
+
     /// The answer is held, so a leader that has been replaced cannot end a lease of its successor.
     pub(super) fn turn_away_former_holder(&mut self, call: &mut Call<'_, '_>, seen: Seq) -> Answer {
         mark!("a holder's lease is from another leadership");
