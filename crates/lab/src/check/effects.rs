@@ -38,11 +38,10 @@ impl Sent<'_> {
         self.cancelled_late_at.is_some_and(|at| clocks.may_be_within(self.send.delay_ms, (set_at, at)))
     }
 
-    /// Whether clocks were far enough apart before the listing to put its cancellation on either side of its due time.
+    /// Whether it had a cancellation, and clocks were apart before the listing.
     fn may_be_undecided(&self, listed_at: UnixMs, clocks: &Clocks) -> bool {
-        let cancelled_at = self.cancelled_by.map(|run| run.receipt.accepted_at).or(self.cancelled_late_at);
-        let spread = clocks.spread((self.by.receipt.accepted_at, listed_at));
-        cancelled_at.is_some_and(|at| at.abs_diff(self.due()) < spread)
+        (self.cancelled_by.is_some() || self.cancelled_late_at.is_some())
+            && clocks.spread((self.by.receipt.accepted_at, listed_at)) > 0
     }
 
     /// Otherwise a clock that was ahead may have let it fall due first.

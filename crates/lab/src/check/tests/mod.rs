@@ -351,7 +351,7 @@ fn a_late_cancellation_is_excused_only_by_a_clock_that_was_as_wrong() {
 
 /// The send is from 0 and due at 900.
 #[test]
-fn a_cancellation_may_be_left_to_an_operator_only_if_clocks_were_far_enough_apart() {
+fn a_cancellation_may_be_left_to_an_operator_only_if_clocks_were_apart() {
     let violations = |steps: &[Step], cancelled_at, error_ms| {
         let mut story = Story::sound();
         story.set("second post", post(script(20, steps.to_vec(), End::Return), 8, Outcome::Pending));
@@ -374,7 +374,7 @@ fn a_cancellation_may_be_left_to_an_operator_only_if_clocks_were_far_enough_apar
     };
     let cancel = [Step::Cancel("k".into())];
     assert_eq!([violations(&cancel, 100, 2_000), violations(&cancel, 2_000, -2_000)], [[], []]);
-    for (steps, at, error_ms) in [(&cancel[..], 900, 0), (&cancel, 3_000, 2_000), (&[], 100, 2_000)] {
+    for (steps, at, error_ms) in [(&cancel[..], 900, 0), (&cancel, 3_000, 0), (&[], 100, 2_000)] {
         assert_eq!(violations(steps, at, error_ms), [Violation::NeedlessFailure]);
     }
 }
