@@ -61,9 +61,9 @@ impl Config {
         }
     }
 
-    /// A start reads all entries since the last flush into memory, so a small node flushes sooner.
+    /// A start reads all entries since the last flush into memory, while its caches are empty. So a small node flushes sooner.
     pub fn within(self, memory_bytes: usize) -> Self {
-        Self { flush_bytes: self.flush_bytes.min((memory_bytes / 4).max(32 * MIB)), ..self }
+        Self { flush_bytes: self.flush_bytes.min((memory_bytes / 2).max(32 * MIB)), ..self }
     }
 
     /// How long messages may wait for a follower that the quorum does not need.
@@ -179,8 +179,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_start_replays_at_most_a_quarter_of_the_memory() {
+    fn a_start_replays_at_most_half_of_the_memory() {
         let flush_mib = |mib| Config::new(NodeId(1), 1, 1).within(mib * MIB).flush_bytes / MIB;
-        assert_eq!([16, 256, 1024, 8192].map(flush_mib), [32, 64, 256, 256]);
+        assert_eq!([16, 256, 1024, 8192].map(flush_mib), [32, 128, 256, 256]);
     }
 }

@@ -77,7 +77,7 @@ fn drive(
         let now = switchboard.parts().timekeeper.await_time(switchboard);
         let now = fake_time.map_or(now, |time| time.replace(now));
         let woke = clock.elapsed();
-        lane.take_in(now, batch.drain(..).filter_map(Input::open));
+        lane.take_in(now, batch.drain(..).filter_map(|input| input.open(index)));
         let began = clock.elapsed();
         // A tick that is due already waits for this round's handlers, or their waves would need another.
         let end = |seals_at: Option<Duration>| {
@@ -110,10 +110,13 @@ fn drive(
 }
 
 impl Input {
-    fn open(self) -> Option<LaneInput<DiskSnapshot>> {
+    fn open(self, lane: usize) -> Option<LaneInput<DiskSnapshot>> {
         Some(match self {
             Self::Mail(from, mail) => LaneInput::Message(from, mail.open(from)?),
-            Self::News(news) => LaneInput::News(news),
+            Self::News(news) => {
+                news.applied.index_rows_of(lane);
+                LaneInput::News(news)
+            }
             Self::Other(input) => *input,
         })
     }

@@ -40,7 +40,7 @@ pub(crate) fn start(
     stop: &Stop,
     clock: Clock,
     config: Config,
-    disk: Disk,
+    mut disk: Disk,
     (reserve, inbox_room): (Reserve, Room),
     (options, fakes): (&Options, Option<Fakes>),
 ) -> anyhow::Result<Arc<StoreInbox>> {
@@ -49,6 +49,7 @@ pub(crate) fn start(
     let (scrubber, period) = (Scrubber::new(&disk, Arc::clone(&scrub)), options.scrub_every);
     let (bad_files, voucher) = (BadFiles::of(&disk), Voucher::of(&disk));
     let wiper = Wiper::of(&disk, tidewell_store::holds_plain_secret)?;
+    disk.engine.divide_among(config.lanes);
     let mut host = StoreHost::open(config, disk.log.clone(), disk.engine, clock.elapsed())?;
     let held_copies = host.replicas().holds_copies();
     let start_number = host.replicas().start_number();

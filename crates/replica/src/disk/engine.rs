@@ -11,11 +11,10 @@ use crossbeam_channel::Receiver;
 use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
 
-use super::buffer::BatchNumber;
-use super::layers::{Below, DiskSnapshot, Layer, SharedBuffer};
+use super::buffer::{Buffer, Moment, Pool, Times};
+use super::layers::{Below, DiskSnapshot, Layer};
 use super::reclaim::Reclaimer;
 use super::rocks::{Rocks, RocksSnapshot, Shrinkage};
-use super::spares::Spares;
 use super::tuning::Budget;
 use super::worker::{Worker, giving_way};
 use super::write_back::{self, Job, Written};
@@ -25,18 +24,32 @@ use crate::{Engine, EngineWrite, WriteError};
 // Both work in bursts of seconds, which requests should not wait behind. Neither may starve on a busy machine.
 const COMPACTION_NICENESS: i32 = 10;
 const WRITE_BACK_NICENESS: i32 = 5;
-// How full the newest buffer is when the one before must be hurried, and when it is itself ready to be flushed.
-const FILL_WITHOUT_RESTS: f64 = 0.75;
+// Shares of the buffers' memory. While one buffer is written, the next should take no more than the first.
+const SHARE_DURING_WRITE_BACK: f64 = 0.25;
+const SHARE_WITHOUT_RESTS: f64 = 0.2;
+const LEAST_SHARE: f64 = 0.42;
+const SHARE_WHEN_BEHIND: f64 = 0.9;
+const SHARE_WHEN_FULL: f64 = 0.95;
+/// How near its end the newest buffer is when it is ready to be flushed.
 const FILL_FOR_FLUSH: f64 = 0.96;
+/// A read may ask them all. Only flushes make a third.
+const MOST_BUFFERS: usize = 3;
 
 pub struct DiskEngine {
     top: Arc<Layer>,
-    /// Those of all layers, newest first, and at least one.
-    buffers: Vec<Arc<SharedBuffer>>,
-    spares: Spares,
-    last_batch: BatchNumber,
+    /// Those of all layers with their bytes, newest first, and at least one.
+    buffers: Vec<(Arc<Buffer>, usize)>,
+    pool: Pool,
+    budget: Budget,
+    /// The share of the buffers' memory at which the newest ends.
+    ends_at: f64,
+    now: Arc<Moment>,
+    /// The newest buffer's earlier moments that snapshots may be of, oldest first.
+    shown: VecDeque<Arc<Moment>>,
     write_back: Worker<Job>,
     written: Receiver<Written>,
+    /// Dropping a buffer takes milliseconds.
+    sweeper: Worker<Arc<Buffer>>,
     compactor: Worker<Shrinkage>,
     /// RocksDB as the buffers have found it, oldest first, each with what had been deleted by then. A compaction
     /// would keep those rows while an earlier one lives.
@@ -59,20 +72,23 @@ impl DiskEngine {
         let compacted = rocks.clone();
         let compact = move |shrinkage| compacted.compact_emptied(shrinkage);
         let compactor = giving_way(COMPACTION_NICENESS, || Worker::start("state-compact", compact))?;
-        // The copies of a shard take the same writes, and would otherwise all compact at the same moment.
-        let mut spares = Spares::new(budget.buffer_bytes - rand::random_range(0..=budget.buffer_bytes / 8));
-        let buffers = vec![Arc::new(SharedBuffer::new(spares.take(&[]).0))];
+        let pool = Pool::within(budget.buffers_bytes);
+        let buffer = Arc::new(Buffer::new(1, &pool));
         let (base, measured) = (Arc::new(rocks.snapshot()), rocks.clone());
         Ok(DiskEngine {
             // The first stands for those of earlier processes.
             bases: [(Weak::new(), Shrinkage::default()), (Arc::downgrade(&base), Shrinkage::unknown())]
                 .into(),
-            top: Layer::new(buffers[0].clone(), Below::Rocks(base)),
-            buffers,
-            spares,
-            last_batch: 0,
+            top: Layer::new(buffer.clone(), Below::Rocks(base)),
+            buffers: vec![(buffer, 0)],
+            pool,
+            budget,
+            ends_at: next_end(0.0),
+            now: Arc::default(),
+            shown: VecDeque::new(),
             write_back,
             written,
+            sweeper: Worker::start("state-sweep", drop)?,
             compactor,
             failure: None,
             rocks,
@@ -83,21 +99,28 @@ impl DiskEngine {
         })
     }
 
+    /// Divides the buffers among this many lanes, for [`DiskSnapshot::index_rows_of`]. It must precede all writes.
+    pub fn divide_among(&mut self, lanes: usize) {
+        assert!(*self.now == 0, "the engine has been written to");
+        self.buffers[0].0 = Arc::new(Buffer::new(lanes, &self.pool));
+        self.top = Layer::new(self.newest().clone(), self.top.below());
+    }
+
     /// Does not wait for the disk. Another thread calls `done` when all that was written before is there.
     pub fn flush(&mut self, done: impl FnOnce(Result<(), WriteError>) + Send + 'static) {
         self.start_buffer();
         self.write_back.give(Job::Flush(Box::new(done)));
     }
 
-    /// A function with which any thread can free the write buffers that are not in use.
+    /// A function with which any thread can free the memory that no write buffer is using.
     pub fn spares_dropper(&self) -> impl Fn() + Send + use<> {
-        self.spares.dropper()
+        let pool = self.pool.clone();
+        move || pool.drop_spares()
     }
 
     /// What has been written, and takes no disk yet.
     pub fn buffered_bytes(&self) -> u64 {
-        let unwritten = self.buffers.iter().take(self.buffers.len() - self.written.len());
-        unwritten.map(|buffer| buffer.read().row_bytes() as u64).sum()
+        self.unwritten().iter().map(|(buffer, _)| buffer.row_bytes() as u64).sum()
     }
 
     /// The most that compactions of what is on the disk may yet add to it.
@@ -110,46 +133,63 @@ impl DiskEngine {
         self.rocks.note_free_disk(bytes);
     }
 
+    fn newest(&self) -> &Arc<Buffer> {
+        &self.buffers[0].0
+    }
+
+    fn unwritten(&self) -> &[(Arc<Buffer>, usize)] {
+        &self.buffers[..self.buffers.len() - self.written.len()]
+    }
+
     fn start_buffer(&mut self) {
-        self.write_back.give(Job::Write(self.buffers[0].clone()));
-        let (empty, rest) = self.spares.take(&self.buffers);
-        self.write_back.give(Job::Drop(Box::new(rest)));
-        self.buffers.insert(0, Arc::new(SharedBuffer::new(empty)));
-        self.top = Layer::new(self.buffers[0].clone(), Below::Layer(self.top.clone()));
+        self.write_back.give(Job::Write(self.newest().clone()));
+        self.buffers.insert(0, (Arc::new(Buffer::new(self.newest().lanes(), &self.pool)), 0));
+        self.top = Layer::new(self.newest().clone(), Below::Layer(self.top.clone()));
+        (self.now, self.shown) = Default::default();
+        self.pace_write_back();
     }
 
-    /// Of the newest buffer.
-    fn fill(&self) -> f64 {
-        let newest = self.buffers[0].read();
-        newest.bytes() as f64 / newest.capacity() as f64
+    fn share_of(&self, buffers: &[(Arc<Buffer>, usize)]) -> f64 {
+        buffers.iter().map(|(_, bytes)| bytes).sum::<usize>() as f64 / self.budget.buffers_bytes as f64
     }
 
-    /// Whether no buffer is free, and less room is left than in a small one of which this share is used.
-    fn is_into_last_buffer(&self, share: f64) -> bool {
-        let buffers = self.buffers.len() - self.written.len();
-        let lacks_room = || {
-            let newest = self.buffers[0].read();
-            newest.bytes() + ((1.0 - share) * self.spares.small_bytes() as f64) as usize > newest.capacity()
-        };
-        buffers > Budget::BUFFERS || (buffers == Budget::BUFFERS && lacks_room())
+    fn newest_share(&self) -> f64 {
+        self.share_of(&self.buffers[..1])
     }
 
-    /// A buffer should be in RocksDB before the next is full.
+    /// Whether more than this share of the buffers' memory is in use, of which write-back will free some.
+    fn is_beyond(&self, share: f64) -> bool {
+        let unwritten = self.unwritten();
+        unwritten.len() > MOST_BUFFERS || (unwritten.len() > 1 && self.share_of(unwritten) > share)
+    }
+
+    /// A buffer should be in RocksDB before the next needs its memory.
     fn pace_write_back(&self) {
-        let has_backlog = self.buffers.len() >= Budget::BUFFERS;
-        self.rocks.write_back.set(if has_backlog { 1.0 } else { self.fill() / FILL_WITHOUT_RESTS });
+        let has_backlog = self.buffers.len() >= MOST_BUFFERS || self.is_beyond(SHARE_WHEN_BEHIND);
+        self.rocks.write_back.set(if has_backlog { 1.0 } else { self.newest_share() / SHARE_WITHOUT_RESTS });
+    }
+
+    /// Moves on by a batch of so many writes.
+    fn advance(&mut self, writes: usize) -> Times {
+        let now = Moment::try_from(*self.now as usize + writes).expect("a buffer ends long before");
+        let before = std::mem::replace(&mut self.now, Arc::new(now));
+        while self.shown.pop_front_if(|moment| Arc::get_mut(moment).is_some()).is_some() {}
+        let oldest_read = **self.shown.front().unwrap_or(&before);
+        self.shown.push_back(before);
+        Times { now, oldest_read }
     }
 
     /// Lets go of the buffers that RocksDB has taken. Waits only if it is so far behind that memory would grow.
     pub fn retire_buffers(&mut self) -> Result<(), WriteError> {
-        while self.failure.is_none() && (self.is_into_last_buffer(1.0) || !self.written.is_empty()) {
+        while self.failure.is_none() && (self.is_beyond(1.0) || !self.written.is_empty()) {
             match self.written.recv().expect("the write-back thread has panicked") {
                 Ok((base, shrunk)) => {
-                    let oldest = self.buffers.pop().expect("a written buffer is among the layers");
+                    let (oldest, _) = self.buffers.pop().expect("a written buffer is among the layers");
                     let base = Arc::new(base);
                     self.bases.push_back((Arc::downgrade(&base), shrunk));
                     self.top.keep_buffers(self.buffers.len(), base);
-                    self.spares.keep(oldest, &self.buffers);
+                    self.sweeper.give(oldest);
+                    self.ends_at = next_end(self.newest_share());
                 }
                 Err(failure) => self.failure = Some(failure),
             }
@@ -168,13 +208,20 @@ impl DiskEngine {
     }
 }
 
+/// Leaves the next buffer the share that came in during the last write-back. The copies of a shard take the same
+/// writes, so without chance they would all write and compact at the same moments.
+fn next_end(taken_meanwhile: f64) -> f64 {
+    let excess = (taken_meanwhile - SHARE_DURING_WRITE_BACK).max(0.0);
+    (Budget::LARGEST_SHARE - excess).max(LEAST_SHARE) * rand::random_range(0.9..=1.0)
+}
+
 impl View for DiskEngine {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        self.top.as_of(self.last_batch).get(table, key)
+        self.top.as_of(*self.now).get(table, key)
     }
 
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
-        self.top.as_of(self.last_batch).scan(scan, visit)
+        self.top.as_of(*self.now).scan(scan, visit)
     }
 }
 
@@ -182,26 +229,27 @@ impl Engine for DiskEngine {
     type Snapshot = DiskSnapshot;
 
     fn snapshot(&self) -> DiskSnapshot {
-        DiskSnapshot { top: self.top.clone(), batch: self.last_batch }
+        DiskSnapshot { top: self.top.clone(), moment: self.now.clone() }
     }
 
     fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError> {
         self.retire_buffers()?;
-        if self.fill() > 1.0 {
+        if (self.newest_share() > self.ends_at && self.has_room_to_flush()) || *self.now > Moment::MAX / 4 {
             self.start_buffer();
         }
-        self.last_batch += 1;
-        self.buffers[0].write().write(batch, self.last_batch);
+        let times = self.advance(batch.len());
+        self.newest().write(batch, times);
+        self.buffers[0].1 = self.newest().bytes();
         self.pace_write_back();
         Ok(())
     }
 
     fn is_behind(&self) -> bool {
-        self.is_into_last_buffer(1.0 / 3.0) || self.rocks.is_crowded()
+        self.is_beyond(SHARE_WHEN_BEHIND) || self.rocks.is_crowded()
     }
 
     fn is_ready_for_flush(&self) -> bool {
-        self.buffers.len() < Budget::BUFFERS && self.fill() > FILL_FOR_FLUSH
+        self.buffers.len() < MOST_BUFFERS && self.newest_share() > FILL_FOR_FLUSH * self.ends_at
     }
 
     fn has_bad_file(&self) -> bool {
@@ -213,24 +261,24 @@ impl Engine for DiskEngine {
     }
 
     fn is_full(&self) -> bool {
-        self.is_into_last_buffer(2.0 / 3.0)
+        self.is_beyond(SHARE_WHEN_FULL)
     }
 
     fn has_room_to_flush(&self) -> bool {
-        self.buffers.len() - self.written.len() < Budget::BUFFERS
+        self.unwritten().len() < MOST_BUFFERS
     }
 
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {
         let mut records = BTreeMap::from_iter(self.rocks.records()?);
-        for buffer in self.buffers.iter().rev() {
-            records.extend(buffer.read().records.clone());
+        for (buffer, _) in self.buffers.iter().rev() {
+            records.extend(buffer.records.lock().clone());
         }
         Ok(records.into_iter().collect())
     }
 
     fn periods(&self) -> BTreeSet<Period> {
         let mut periods = self.rocks.periods();
-        self.buffers.iter().for_each(|buffer| periods.extend(buffer.read().periods()));
+        self.buffers.iter().for_each(|(buffer, _)| periods.extend(buffer.periods()));
         periods
     }
 
@@ -312,7 +360,7 @@ mod tests {
         let (narrowed, mut rows) = (snapshot.narrowed(&[scan], 2_000).unwrap(), Vec::new());
         let layer = Arc::downgrade(&snapshot.top);
         drop(snapshot);
-        engine.top = Layer::new(engine.buffers[0].clone(), Below::Rocks(Arc::new(engine.rocks.snapshot())));
+        engine.top = Layer::new(engine.newest().clone(), Below::Rocks(Arc::new(engine.rocks.snapshot())));
         assert_eq!(layer.strong_count(), 0);
         let mut note = |key: &[u8], value: &[u8]| {
             rows.push(format!("{} {}", key.escape_ascii(), value.escape_ascii()));
@@ -329,16 +377,17 @@ mod tests {
         let engine = &mut DiskEngine::open(&folder, true, 64 << 20).unwrap();
         let (done, flushed) = std::sync::mpsc::channel();
         put(engine, b"key", b"then");
-        let older = Arc::downgrade(&engine.buffers[0]);
+        let older = Arc::downgrade(engine.newest());
         engine.flush(move |result| done.send(result).unwrap());
         let snapshot = engine.snapshot();
         flushed.recv().unwrap().unwrap();
         put(engine, b"key", b"now");
-        assert_eq!(older.strong_count(), 1, "it is only a spare");
+        // That waits for its thread.
+        engine.sweeper = Worker::start("state-sweep", drop).unwrap();
+        assert_eq!(older.strong_count(), 0);
 
         engine.flush(drop);
         put(engine, b"key", b"later");
-        assert_eq!(older.strong_count(), 0, "its memory has been used again");
         assert_eq!(snapshot.get(Table::Data, b"key"), Ok(Some("then".into())));
     }
 }

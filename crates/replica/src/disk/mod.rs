@@ -25,7 +25,6 @@ mod reclaim;
 mod rocks;
 mod salvage;
 mod scrub;
-mod spares;
 mod tuning;
 mod vouch;
 mod wipe;

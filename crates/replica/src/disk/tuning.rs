@@ -9,22 +9,19 @@ pub const LARGEST_BUFFER_BYTES: usize = 256 * MIB;
 
 /// How the engine's memory is shared out.
 pub struct Budget {
-    /// For each whole write buffer.
-    pub buffer_bytes: usize,
+    /// For all write buffers together. One is filled while another goes into RocksDB.
+    pub buffers_bytes: usize,
     cache_bytes: usize,
 }
 
 impl Budget {
-    /// One is filled while the other goes into RocksDB.
-    pub const WHOLE_BUFFERS: usize = 2;
-    /// A smaller one serves while RocksDB is late.
-    pub const BUFFERS: usize = Budget::WHOLE_BUFFERS + 1;
-    pub const SMALL_BUFFER_SHARE: f64 = 0.375;
+    /// Of `buffers_bytes`, for one buffer. The next needs the rest while this one is written.
+    pub const LARGEST_SHARE: f64 = 0.6;
 
     pub fn of(memory_bytes: usize) -> Budget {
-        let buffer_bytes = (memory_bytes * 3 / 10).min(LARGEST_BUFFER_BYTES);
-        let in_buffers = buffer_bytes as f64 * (Budget::WHOLE_BUFFERS as f64 + Budget::SMALL_BUFFER_SHARE);
-        Budget { buffer_bytes, cache_bytes: (memory_bytes - in_buffers as usize).max(4 * MIB) }
+        let most = (LARGEST_BUFFER_BYTES as f64 / Budget::LARGEST_SHARE) as usize;
+        let buffers_bytes = (memory_bytes / 7 * 5).min(most);
+        Budget { buffers_bytes, cache_bytes: (memory_bytes - buffers_bytes).max(4 * MIB) }
     }
 }
 

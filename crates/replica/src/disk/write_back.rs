@@ -9,8 +9,8 @@ use std::sync::Arc;
 use crossbeam_channel::{Receiver, Sender};
 use tidewell_model::storage::Table;
 
+use super::buffer::Buffer;
 use super::full::outlasting_a_full_disk;
-use super::layers::SharedBuffer;
 use super::rocks::{Rocks, RocksSnapshot, Shrinkage};
 use super::worker::Worker;
 use crate::{EngineWrite, WriteError};
@@ -20,9 +20,8 @@ pub type Flushed = Box<dyn FnOnce(Result<(), WriteError>) + Send>;
 pub type Written = Result<(RocksSnapshot, Shrinkage), WriteError>;
 
 pub enum Job {
-    Write(Arc<SharedBuffer>),
+    Write(Arc<Buffer>),
     Flush(Flushed),
-    Drop(Box<dyn Send>),
 }
 
 struct WriteBack {
@@ -47,29 +46,25 @@ impl WriteBack {
                     result => result,
                 };
                 let result = failure.map_or_else(|| outlasting_a_full_disk(write), Err);
-                // So that the engine can use it again.
-                drop(buffer);
                 self.failure = result.as_ref().err().cloned();
                 self.written.send(result).ok();
             }
             (Job::Flush(done), failure) => done(failure.map_or(Ok(()), Err)),
-            (Job::Drop(rest), _) => drop(rest),
         }
     }
 
-    fn write(&self, buffer: &SharedBuffer) -> Written {
-        let buffer = buffer.read();
+    fn write(&self, buffer: &Buffer) -> Written {
         let mut queues = self.rocks.probe(Table::Queues);
         // Most queue rows come and go within one buffer, and need no tombstone.
         let is_needed = |write: &EngineWrite<'_>| match *write {
             EngineWrite::Delete { table: Table::Queues, key } => queues(key),
             _ => true,
         };
-        self.rocks.admit(buffer.periods());
+        self.rocks.admit(buffer.periods().into_iter());
         let mut shrinkage = Shrinkage::default();
-        self.rocks.write(
-            buffer.net_writes().filter(is_needed).inspect(|write| shrinkage.count(&self.rocks, write)),
-        )?;
+        buffer.with_net_writes(|writes| {
+            self.rocks.write(writes.filter(is_needed).inspect(|write| shrinkage.count(&self.rocks, write)))
+        })?;
         Ok((self.rocks.snapshot(), shrinkage))
     }
 }

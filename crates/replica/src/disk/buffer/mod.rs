@@ -1,0 +1,324 @@
+//! Recent writes, in memory, in one part for each lane.
+//!
+//! The engine's writer only copies each row into its part's inbox, and the lane indexes it. Whoever reads a part
+//! first indexes what is waiting, so nothing but time depends on the lanes.
+
+mod arena;
+mod directory;
+mod listing;
+mod part;
+mod pool;
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::Unbounded;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use bytes::Bytes;
+use itertools::Itertools;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use smallvec::SmallVec;
+use tidewell_model::ShardId;
+use tidewell_model::prefetch::prefetch;
+use tidewell_model::storage::{Period, Scan, Table};
+use tidewell_model::wire::LaneId;
+
+use self::part::{Change, Part, ROWS_FETCHED_TOGETHER};
+pub use self::pool::Pool;
+use crate::EngineWrite;
+use crate::command::table_number;
+use crate::key::{Key, head_of, is_ahead};
+
+/// Every read checks every cleared range. Charging this much for one keeps them few.
+const RANGE_BYTES: usize = 256 << 10;
+/// The writer does the work of a lane that has left this much waiting.
+const MOST_WAITING_BYTES: usize = 1 << 20;
+const KEYS_PER_LOCK: usize = 64;
+
+/// How many writes a buffer had taken at the end of a batch.
+pub type Moment = u32;
+
+/// A key and its value, or `None` if it was deleted.
+pub type OwnedRow = (Key, Option<Bytes>);
+
+/// Hides the rows in older layers.
+#[derive(Clone)]
+pub struct ClearedRange {
+    written: Moment,
+    is_expiry: bool,
+    table: Table,
+    start: Vec<u8>,
+    end: Option<Vec<u8>>,
+}
+
+impl ClearedRange {
+    pub fn contains(&self, key: &[u8]) -> bool {
+        &self.start[..] <= key && self.end.as_ref().is_none_or(|end| key < &end[..])
+    }
+
+    pub fn as_write(&self) -> EngineWrite<'_> {
+        match (self.table, &self.start, self.end.as_deref()) {
+            (Table::Period(period), start, end) if self.is_expiry => {
+                EngineWrite::Expire { period, start, end }
+            }
+            (table, start, end) => EngineWrite::DeleteRange { table, start, end },
+        }
+    }
+}
+
+/// When a batch is written, and the oldest moment that anyone may still read.
+#[derive(Clone, Copy, Default)]
+pub struct Times {
+    pub now: Moment,
+    pub oldest_read: Moment,
+}
+
+/// One part's rows of a batch.
+struct Parcel {
+    times: Times,
+    /// The lengths of keys and values, which follow each other in `text`.
+    rows: Vec<(Table, u32, Option<u32>)>,
+    text: Vec<u8>,
+}
+
+impl Parcel {
+    fn push(&mut self, (table, key, value): Change<'_>) {
+        self.rows.push((table, key.len() as u32, value.map(|value| value.len() as u32)));
+        self.text.extend_from_slice(key);
+        self.text.extend_from_slice(value.unwrap_or_default());
+    }
+
+    fn bytes(&self) -> usize {
+        size_of_val(&self.rows[..]) + self.text.len()
+    }
+
+    fn write_to(&self, part: &mut Part) {
+        part.forget_before(self.times.oldest_read);
+        let mut text = &self.text[..];
+        let mut next = |len: u32| text.split_off(..len as usize).expect("the lengths add up");
+        for rows in self.rows.chunks(ROWS_FETCHED_TOGETHER) {
+            let changes = rows.iter().map(|&(table, key, value)| (table, next(key), value.map(&mut next)));
+            let changes = changes.inspect(|(_, key, _)| prefetch(*key));
+            part.write(&SmallVec::<[_; ROWS_FETCHED_TOGETHER]>::from_iter(changes), self.times.now);
+        }
+    }
+}
+
+/// Aligned, so that lanes share no line of the processor's cache.
+#[repr(align(128))]
+struct SharedPart {
+    inbox: Mutex<Vec<Parcel>>,
+    /// Held from taking parcels until they are indexed, which keeps them in order.
+    taken: Mutex<Vec<Parcel>>,
+    /// Of both.
+    waiting_bytes: AtomicUsize,
+    indexed_bytes: AtomicUsize,
+    indexed: RwLock<Part>,
+}
+
+impl SharedPart {
+    fn new(pool: &Pool) -> Self {
+        let (inbox, taken, waiting_bytes, indexed_bytes) = Default::default();
+        Self { inbox, taken, waiting_bytes, indexed_bytes, indexed: Part::new(pool).into() }
+    }
+
+    fn post(&self, parcel: Parcel) {
+        if self.waiting_bytes.load(Relaxed) > MOST_WAITING_BYTES {
+            self.catch_up();
+        }
+        self.waiting_bytes.fetch_add(parcel.bytes(), Release);
+        self.inbox.lock().push(parcel);
+    }
+
+    /// It locks the part only for a parcel. Write-back reads it for seconds, once there are none.
+    fn catch_up(&self) {
+        if self.waiting_bytes.load(Acquire) == 0 {
+            return;
+        }
+        let mut taken = self.taken.lock();
+        std::mem::swap(&mut *taken, &mut self.inbox.lock());
+        for parcel in taken.drain(..) {
+            self.change(|part| parcel.write_to(part));
+            self.waiting_bytes.fetch_sub(parcel.bytes(), Release);
+        }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Part)) {
+        let mut part = self.indexed.write();
+        change(&mut part);
+        self.indexed_bytes.store(part.bytes(), Relaxed);
+    }
+
+    fn read(&self) -> RwLockReadGuard<'_, Part> {
+        self.catch_up();
+        self.indexed.read()
+    }
+
+    /// Locks it for a few at a time.
+    fn rows(&self, scan: Scan<'_>, as_of: Moment) -> impl Iterator<Item = OwnedRow> {
+        self.catch_up();
+        let mut next: Option<Option<Key>> = Some(None);
+        let pieces = std::iter::from_fn(move || {
+            let after = next.take()?;
+            let (rows, last) = self.indexed.read().rows(scan, after.as_deref(), as_of, KEYS_PER_LOCK);
+            next = last.map(Some);
+            Some(rows)
+        });
+        pieces.flatten()
+    }
+}
+
+pub struct Buffer {
+    parts: Box<[SharedPart]>,
+    ranges: AtomicUsize,
+    pub records: Mutex<BTreeMap<ShardId, Bytes>>,
+}
+
+impl Buffer {
+    pub fn new(lanes: usize, pool: &Pool) -> Self {
+        let parts = (0..lanes).map(|_| SharedPart::new(pool)).collect();
+        Self { parts, ranges: 0.into(), records: Mutex::default() }
+    }
+
+    pub fn lanes(&self) -> usize {
+        self.parts.len()
+    }
+
+    /// About how much memory it holds, and the most that its file takes.
+    pub fn row_bytes(&self) -> usize {
+        self.parts.iter().map(|it| it.waiting_bytes.load(Acquire) + it.indexed_bytes.load(Relaxed)).sum()
+    }
+
+    /// What counts toward its end.
+    pub fn bytes(&self) -> usize {
+        self.row_bytes() + self.ranges.load(Relaxed) * RANGE_BYTES
+    }
+
+    /// Only one thread may write.
+    pub fn write(&self, batch: &[EngineWrite<'_>], times: Times) {
+        let mut changes = Vec::with_capacity(batch.len());
+        let clear = |changes: &mut Vec<_>, is_expiry, table, start: &[u8], end: Option<&[u8]>| {
+            self.post(&std::mem::take(changes), times);
+            let (start, end) = (start.to_vec(), end.map(<[u8]>::to_vec));
+            self.clear(&ClearedRange { written: times.now, is_expiry, table, start, end });
+        };
+        for write in batch {
+            match *write {
+                EngineWrite::Put { table, key, value } => changes.push((table, key, Some(value))),
+                EngineWrite::Delete { table, key } => changes.push((table, key, None)),
+                EngineWrite::DeleteRange { table, start, end } => {
+                    clear(&mut changes, false, table, start, end)
+                }
+                EngineWrite::Expire { period, start, end } => {
+                    clear(&mut changes, true, Table::Period(period), start, end)
+                }
+                EngineWrite::Record { group, record } => {
+                    self.records.lock().insert(group, Bytes::copy_from_slice(record));
+                }
+            }
+        }
+        self.post(&changes, times);
+    }
+
+    fn post(&self, changes: &[Change<'_>], times: Times) {
+        let mut sizes = vec![(0, 0); self.lanes()];
+        for (_, key, value) in changes {
+            let (rows, bytes) = &mut sizes[self.lane_of(key)];
+            (*rows, *bytes) = (*rows + 1, *bytes + key.len() + value.map_or(0, <[u8]>::len));
+        }
+        let parcel =
+            |(rows, bytes)| Parcel { times, rows: Vec::with_capacity(rows), text: Vec::with_capacity(bytes) };
+        let mut parcels = Vec::from_iter(sizes.into_iter().map(parcel));
+        changes.iter().for_each(|&change| parcels[self.lane_of(change.1)].push(change));
+        let addressed = self.parts.iter().zip(parcels).filter(|(_, parcel)| !parcel.rows.is_empty());
+        addressed.for_each(|(part, parcel)| part.post(parcel));
+    }
+
+    fn clear(&self, range: &ClearedRange) {
+        self.ranges.fetch_add(1, Relaxed);
+        for part in &self.parts {
+            part.catch_up();
+            part.change(|part| part.clear(range.clone()));
+        }
+    }
+
+    /// Indexes what is waiting in one lane's part.
+    pub fn catch_up(&self, lane: usize) {
+        self.parts.get(lane).into_iter().for_each(SharedPart::catch_up);
+    }
+
+    fn lane_of(&self, key: &[u8]) -> usize {
+        LaneId::of(head_of(key), self.lanes()).index
+    }
+
+    /// At least one.
+    fn parts_of(&self, scan: Scan<'_>) -> &[SharedPart] {
+        let is_of_one_space = scan.end.is_some_and(|end| head_of(end) == head_of(scan.start));
+        if is_of_one_space { &self.parts[self.lane_of(scan.start)..][..1] } else { &self.parts }
+    }
+
+    /// Those that it has a row or a deletion in.
+    pub fn periods(&self) -> BTreeSet<Period> {
+        self.parts
+            .iter()
+            .flat_map(|part| part.read().tables().filter_map(Table::period).collect_vec())
+            .collect()
+    }
+
+    /// `None` if older layers must be asked; `Some(None)` if the row was deleted.
+    pub fn get(&self, table: Table, key: &[u8], as_of: Moment) -> Option<Option<Bytes>> {
+        self.parts[self.lane_of(key)].read().get(table, key, as_of)
+    }
+
+    pub fn rows(&self, scan: Scan<'_>, as_of: Moment) -> impl Iterator<Item = OwnedRow> {
+        let of_parts = self.parts_of(scan).iter().map(move |part| Box::new(part.rows(scan, as_of)));
+        of_parts.kmerge_by(move |a, b| is_ahead(&a.0, &b.0, scan.reverse))
+    }
+
+    /// Those of the scan's table.
+    pub fn cleared(&self, scan: Scan<'_>, as_of: Moment) -> Vec<ClearedRange> {
+        self.parts_of(scan)[0].indexed.read().cleared(scan.table, as_of).cloned().collect()
+    }
+
+    /// Shows one batch with the effect of all that were written, in the order of [`super::rocks`]' keys.
+    pub fn with_net_writes<T>(&self, take: impl FnOnce(&mut dyn Iterator<Item = EngineWrite<'_>>) -> T) -> T {
+        let (parts, records) =
+            (self.parts.iter().map(SharedPart::read).collect_vec(), self.records.lock().clone());
+        let tables = parts.iter().flat_map(|part| part.tables());
+        let tables = tables.sorted_by_key(|&it| (table_number(it), Reverse(it.period()))).dedup();
+        let (fixed, periods): (Vec<_>, Vec<_>) = tables.partition(|table| table.period().is_none());
+        let [fixed, periods] =
+            [fixed, periods].map(|it| it.into_iter().flat_map(|table| net_rows(&parts, table)));
+        let ranges = parts[0].cleared.iter().map(ClearedRange::as_write);
+        let records = records.iter().map(|(&group, record)| EngineWrite::Record { group, record });
+        take(&mut ranges.chain(fixed).chain(records).chain(periods))
+    }
+}
+
+/// Fetches a few values at once, where the file's writer would wait for each.
+fn net_rows<'a>(
+    parts: &'a [RwLockReadGuard<'_, Part>],
+    table: Table,
+) -> impl Iterator<Item = EngineWrite<'a>> {
+    let spaces =
+        parts.iter().map(|part| part.listings(table, (Unbounded, Unbounded)).map(move |it| (it, &**part)));
+    let mut rows = spaces.kmerge_by(|a, b| a.0.0 < b.0.0).flat_map(|((_, listing), part)| {
+        let entries = listing.lock().entries.clone();
+        part.keys()
+            .in_order(&entries)
+            .into_iter()
+            .map(|entry| (part.keys().of(entry), part.newest_value(entry)))
+    });
+    let pieces = std::iter::from_fn(move || {
+        let piece = rows.by_ref().take(ROWS_FETCHED_TOGETHER).collect_vec();
+        piece.iter().filter_map(|(_, value)| *value).for_each(prefetch);
+        (!piece.is_empty()).then_some(piece)
+    });
+    pieces.flatten().map(move |(key, value)| match value {
+        Some(value) => EngineWrite::Put { table, key, value },
+        None => EngineWrite::Delete { table, key },
+    })
+}

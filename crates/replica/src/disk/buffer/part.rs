@@ -1,0 +1,309 @@
+//! The rows that one lane's spaces have in a buffer.
+//!
+//! Each key has one entry, which names its newest value. A replaced value is kept while a snapshot from before
+//! lives, and then its memory is used again.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Bound::{Excluded, Included, Unbounded};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewell_model::HashMap;
+use tidewell_model::prefetch::prefetch;
+use tidewell_model::storage::{Scan, Table};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::arena::{Arena, Block};
+use super::directory::Directory;
+use super::listing::{Bounds, Listing};
+use super::pool::Pool;
+use super::{ClearedRange, Moment, OwnedRow};
+use crate::command::table_number;
+use crate::key::{Key, directed, first_of_each_in_order, head_of};
+
+const SPACE_BYTES: usize = size_of::<(u64, Mutex<Listing>)>() * 2;
+pub const ROWS_FETCHED_TOGETHER: usize = 32;
+
+/// An entry is these numbers, and then its key.
+#[derive(Clone, Copy)]
+enum Field {
+    Written,
+    Value,
+    ValueLen,
+    Earlier,
+    KeyLen,
+    /// Its place in [`Part::tables`].
+    Table,
+}
+
+const FIELDS_BYTES: usize = (Field::Table as usize + 1) * size_of::<u32>();
+const USUAL_ENTRY_BYTES: usize = FIELDS_BYTES + 48;
+
+/// A table, a key, and a value unless it is deleted.
+pub type Change<'a> = (Table, &'a [u8], Option<&'a [u8]>);
+
+#[derive(Clone, Copy)]
+struct Version {
+    written: Moment,
+    /// `None` for a deletion.
+    value: Option<Block>,
+    value_len: u32,
+    /// How many versions the part had replaced once this took the place of one, or 0 if it did not.
+    earlier: u32,
+}
+
+/// The keys of one table, by their first eight bytes.
+#[derive(Default)]
+struct Spaces {
+    by_head: HashMap<u64, Mutex<Listing>>,
+    heads: BTreeSet<u64>,
+}
+
+pub struct Part {
+    arena: Arena,
+    entries: Directory,
+    /// Random, because users choose the keys.
+    seed: u64,
+    tables: Vec<(Table, Spaces)>,
+    /// Oldest first, each with the moment of its replacement.
+    replaced: VecDeque<(Moment, Version)>,
+    /// How many have left that queue.
+    forgotten: u32,
+    pub cleared: Vec<ClearedRange>,
+    listing_bytes: usize,
+}
+
+/// Reads entries.
+#[derive(Clone, Copy)]
+pub struct Keys<'a>(&'a Arena);
+
+impl<'a> Keys<'a> {
+    pub fn of(self, entry: Block) -> &'a [u8] {
+        &self.0.at(entry)[FIELDS_BYTES..][..self.field(entry, Field::KeyLen) as usize]
+    }
+
+    pub fn in_order(self, entries: &[Block]) -> Vec<Block> {
+        entries.iter().for_each(|&entry| self.prefetch(entry));
+        let keys = Vec::from_iter(entries.iter().map(|&entry| self.of(entry)));
+        first_of_each_in_order(keys.len(), |at| keys[at]).into_iter().map(|at| entries[at]).collect()
+    }
+
+    fn field(self, entry: Block, field: Field) -> u32 {
+        u32::from_ne_bytes(self.0.at(entry).as_chunks().0[field as usize])
+    }
+
+    fn prefetch(self, entry: Block) {
+        let onward = self.0.at(entry);
+        prefetch(onward.get(..USUAL_ENTRY_BYTES).unwrap_or(onward));
+    }
+}
+
+impl Part {
+    pub fn new(pool: &Pool) -> Self {
+        Self {
+            arena: Arena::new(pool.clone()),
+            entries: Directory::new(pool.clone()),
+            seed: rand::random(),
+            tables: Vec::new(),
+            replaced: VecDeque::new(),
+            forgotten: 0,
+            cleared: Vec::new(),
+            listing_bytes: 0,
+        }
+    }
+
+    /// About how much memory it holds, which is more than its rows take in a file.
+    pub fn bytes(&self) -> usize {
+        let replaced = self.replaced.capacity() * size_of::<(Moment, Version)>();
+        self.arena.bytes() + self.entries.bytes() + self.listing_bytes + replaced
+    }
+
+    /// No snapshot is left from before `oldest`.
+    pub fn forget_before(&mut self, oldest: Moment) {
+        while let Some((_, version)) = self.replaced.pop_front_if(|(at, _)| *at <= oldest) {
+            version.value.inspect(|&value| self.arena.free(value, version.value_len as usize));
+            self.forgotten += 1;
+        }
+    }
+
+    /// Takes up to [`ROWS_FETCHED_TOGETHER`], in short loops whose misses of the processor's cache overlap.
+    pub fn write(&mut self, changes: &[Change<'_>], now: Moment) {
+        let mut hashes = [0; ROWS_FETCHED_TOGETHER];
+        for (at, &(table, key, _)) in changes.iter().enumerate() {
+            hashes[at] = self.hash(table, key);
+            self.entries.prefetch(hashes[at]);
+        }
+        for &hash in &hashes[..changes.len()] {
+            self.entries.find(hash).take(1).for_each(|entry| self.keys().prefetch(entry));
+        }
+        let mut added = [None; ROWS_FETCHED_TOGETHER];
+        for (at, &(table, key, value)) in changes.iter().enumerate() {
+            let (entry, earlier) = match self.find(hashes[at], table, key) {
+                Some(entry) => (entry, self.set_aside(entry, now)),
+                None => (*added[at].insert(self.add(hashes[at], table, key)), 0),
+            };
+            self.set_value(entry, value, now, earlier);
+        }
+        added.into_iter().flatten().for_each(|entry| self.list(entry));
+    }
+
+    pub fn clear(&mut self, range: ClearedRange) {
+        let bounds = (Included(&range.start[..]), range.end.as_deref().map_or(Unbounded, Excluded));
+        let entries = self.listings(range.table, bounds).flat_map(|(_, it)| it.lock().entries.clone());
+        let is_hit =
+            |&entry: &Block| range.contains(self.keys().of(entry)) && self.newest(entry).value.is_some();
+        for entry in Vec::from_iter(entries.filter(is_hit)) {
+            let earlier = self.set_aside(entry, range.written);
+            self.set_value(entry, None, range.written, earlier);
+        }
+        self.cleared.push(range);
+    }
+
+    /// `None` if older layers must be asked; `Some(None)` if the row was deleted.
+    pub fn get(&self, table: Table, key: &[u8], as_of: Moment) -> Option<Option<Bytes>> {
+        let own = self.find(self.hash(table, key), table, key).and_then(|entry| self.read(entry, as_of));
+        own.or_else(|| self.cleared(table, as_of).any(|range| range.contains(key)).then_some(None))
+    }
+
+    pub fn cleared(&self, table: Table, as_of: Moment) -> impl Iterator<Item = &ClearedRange> {
+        self.cleared.iter().filter(move |range| range.table == table && range.written <= as_of)
+    }
+
+    /// Looks at up to `limit` keys of a scan, going on from `after`. Also gives the last of them if more may follow.
+    pub fn rows(
+        &self,
+        scan: Scan<'_>,
+        after: Option<&[u8]>,
+        as_of: Moment,
+        limit: usize,
+    ) -> (Vec<OwnedRow>, Option<Key>) {
+        let (mut bounds, keys) = ((Included(scan.start), scan.end.map_or(Unbounded, Excluded)), self.keys());
+        if let Some(after) = after {
+            *(if scan.reverse { &mut bounds.1 } else { &mut bounds.0 }) = Excluded(after);
+        }
+        let listings = directed(self.listings(scan.table, bounds), scan.reverse);
+        let entries = listings.flat_map(|(_, it)| it.lock().first(limit, bounds, scan.reverse, keys));
+        let entries = Vec::from_iter(entries.take(limit));
+        let row =
+            |&entry: &Block| self.read(entry, as_of).map(|value| (Key::from_slice(keys.of(entry)), value));
+        (
+            entries.iter().filter_map(row).collect(),
+            entries.get(limit - 1).map(|&last| Key::from_slice(keys.of(last))),
+        )
+    }
+
+    /// Those that it has a row or a deletion in.
+    pub fn tables(&self) -> impl Iterator<Item = Table> {
+        self.tables.iter().map(|(table, _)| *table)
+    }
+
+    /// Those of the spaces that the bounds touch, in order, each with its keys' first eight bytes.
+    pub fn listings<'a>(
+        &'a self,
+        table: Table,
+        (start, end): Bounds<'_>,
+    ) -> impl DoubleEndedIterator<Item = (u64, &'a Mutex<Listing>)> + use<'a> {
+        let [first, last] = [(start, 0), (end, u64::MAX)].map(|(bound, utmost)| match bound {
+            Included(key) | Excluded(key) => head_of(key),
+            Unbounded => utmost,
+        });
+        let spaces = self.place_of(table).filter(|_| first <= last).map(|at| &self.tables[at].1);
+        spaces
+            .into_iter()
+            .flat_map(move |it| it.heads.range(first..=last).map(|head| (*head, &it.by_head[head])))
+    }
+
+    pub fn keys(&self) -> Keys<'_> {
+        Keys(&self.arena)
+    }
+
+    pub fn newest_value(&self, entry: Block) -> Option<&[u8]> {
+        self.value(self.newest(entry))
+    }
+
+    fn hash(&self, table: Table, key: &[u8]) -> u32 {
+        xxh3_64_with_seed(key, self.seed ^ u64::from(table_number(table))) as u32
+    }
+
+    fn place_of(&self, table: Table) -> Option<usize> {
+        self.tables().position(|other| other == table)
+    }
+
+    fn find(&self, hash: u32, table: Table, key: &[u8]) -> Option<Block> {
+        let (table, keys) = (self.place_of(table)? as u32, self.keys());
+        self.entries
+            .find(hash)
+            .find(|&entry| keys.field(entry, Field::Table) == table && keys.of(entry) == key)
+    }
+
+    fn add(&mut self, hash: u32, table: Table, key: &[u8]) -> Block {
+        let table = self.place_of(table).unwrap_or_else(|| {
+            self.tables.push((table, Spaces::default()));
+            self.tables.len() - 1
+        });
+        let entry = self.arena.allocate(FIELDS_BYTES + key.len());
+        self.set(entry, [(Field::KeyLen, key.len() as u32), (Field::Table, table as u32)]);
+        self.arena.at_mut(entry)[FIELDS_BYTES..][..key.len()].copy_from_slice(key);
+        self.entries.insert(hash, entry);
+        entry
+    }
+
+    fn list(&mut self, entry: Block) {
+        let keys = Keys(&self.arena);
+        let (head, (_, spaces)) =
+            (head_of(keys.of(entry)), &mut self.tables[keys.field(entry, Field::Table) as usize]);
+        let listing = spaces.by_head.entry(head).or_insert_with(|| {
+            spaces.heads.insert(head);
+            self.listing_bytes += SPACE_BYTES;
+            Mutex::default()
+        });
+        listing.get_mut().add(entry, keys);
+        self.listing_bytes += 2 * size_of::<Block>();
+    }
+
+    /// Keeps the entry's newest version for snapshots, and returns the next one's [`Version::earlier`].
+    fn set_aside(&mut self, entry: Block, now: Moment) -> u32 {
+        self.replaced.push_back((now, self.newest(entry)));
+        self.forgotten + self.replaced.len() as u32
+    }
+
+    fn set_value(&mut self, entry: Block, value: Option<&[u8]>, now: Moment, earlier: u32) {
+        let (block, len) = value.map_or((0, 0), |value| {
+            let block = self.arena.allocate(value.len());
+            self.arena.at_mut(block)[..value.len()].copy_from_slice(value);
+            (block.get(), value.len() as u32)
+        });
+        self.set(
+            entry,
+            [(Field::Written, now), (Field::Value, block), (Field::ValueLen, len), (Field::Earlier, earlier)],
+        );
+    }
+
+    fn set(&mut self, entry: Block, numbers: impl IntoIterator<Item = (Field, u32)>) {
+        let fields = self.arena.at_mut(entry)[..FIELDS_BYTES].as_chunks_mut().0;
+        numbers.into_iter().for_each(|(field, number)| fields[field as usize] = number.to_ne_bytes());
+    }
+
+    fn newest(&self, entry: Block) -> Version {
+        let field = |field| self.keys().field(entry, field);
+        Version {
+            written: field(Field::Written),
+            value: Block::new(field(Field::Value)),
+            value_len: field(Field::ValueLen),
+            earlier: field(Field::Earlier),
+        }
+    }
+
+    /// `None` if the key came later.
+    fn read(&self, entry: Block, as_of: Moment) -> Option<Option<Bytes>> {
+        let mut version = self.newest(entry);
+        while version.written > as_of {
+            version = self.replaced[(version.earlier.checked_sub(1)? - self.forgotten) as usize].1;
+        }
+        Some(self.value(version).map(Bytes::copy_from_slice))
+    }
+
+    fn value(&self, version: Version) -> Option<&[u8]> {
+        version.value.map(|block| &self.arena.at(block)[..version.value_len as usize])
+    }
+}

@@ -1,0 +1,128 @@
+use std::sync::atomic::AtomicU32;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::*;
+use crate::key::directed;
+
+const TABLE: Table = Table::Data;
+const ALL: Scan<'_> = Scan { table: TABLE, start: &[], end: None, reverse: false };
+
+fn key_of((space, row): (u8, u8)) -> Vec<u8> {
+    [&[space; 8][..], &[row]].concat()
+}
+
+fn write_of<'a>(key: &'a [u8], value: Option<&'a [u8]>) -> EngineWrite<'a> {
+    value.map_or(EngineWrite::Delete { table: TABLE, key }, |value| EngineWrite::Put {
+        table: TABLE,
+        key,
+        value,
+    })
+}
+
+/// Mostly small, but some around the size from which a value has memory of its own.
+fn value() -> impl Strategy<Value = Bytes> {
+    (any::<u8>(), prop_oneof![9 => 0..200usize, 1 => 8_100..8_300usize])
+        .prop_map(|(byte, len)| vec![byte; len].into())
+}
+
+proptest! {
+    /// With enough keys in a space, and scans between the writes, that they lie in several runs.
+    #[test]
+    fn a_scan_sees_its_moment_although_older_values_have_been_written_over(
+        writes in vec(((0..3u8, any::<u8>()), prop::option::of(value()), 0..50u8), 0..2_000),
+        (start, end) in ((0..2u8, any::<u8>()), (0..4u8, any::<u8>())),
+        (as_of, lanes, reverse) in (0..2_000u32, 1..4usize, any::<bool>()),
+    ) {
+        let (buffer, mut expected) = (Buffer::new(lanes, &Pool::default()), BTreeMap::new());
+        let (start, end) = (key_of(start), key_of(end));
+        let scan = Scan { start: &start, end: Some(&end), reverse, ..ALL };
+        for (now, (key, value, dice)) in (1..).zip(writes) {
+            let key = key_of(key);
+            buffer.write(&[write_of(&key, value.as_deref())], Times { now, oldest_read: as_of.min(now - 1) });
+            if now <= as_of && start <= key && key < end {
+                expected.insert(key, value);
+            }
+            if dice == 0 {
+                buffer.rows(scan, now).next();
+            }
+        }
+        let found = buffer.rows(scan, as_of).map(|(key, value)| (key.to_vec(), value)).collect_vec();
+        prop_assert_eq!(found, directed(expected.into_iter(), reverse).collect_vec());
+    }
+}
+
+#[test]
+fn a_row_that_is_written_over_takes_memory_only_while_a_snapshot_may_read_it() {
+    for len in [500, 50_000] {
+        let bytes_after = |oldest_read: fn(Moment) -> Moment| {
+            let buffer = Buffer::new(1, &Pool::default());
+            for now in 1..=200 {
+                buffer.write(
+                    &[write_of(b"hot", Some(&vec![7; len]))],
+                    Times { now, oldest_read: oldest_read(now) },
+                );
+                buffer.catch_up(0);
+            }
+            buffer.bytes()
+        };
+        assert!(bytes_after(|now| now - 1) < 4 * len && bytes_after(|_| 0) > 200 * len);
+    }
+}
+
+#[test]
+fn rows_do_not_pile_up_for_a_lane_that_stands_still() {
+    let buffer = Buffer::new(1, &Pool::default());
+    for now in 1..1_000 {
+        buffer.write(&[write_of(b"hot", Some(&[7; 10_000]))], Times { now, oldest_read: now - 1 });
+        assert!(buffer.bytes() < 2 * MOST_WAITING_BYTES);
+    }
+}
+
+#[test]
+fn all_of_many_keys_are_found_in_memory_that_was_used_before() {
+    let pool = Pool::within(usize::MAX);
+    for round in 0..2 {
+        let (buffer, keys) = (Buffer::new(2, &pool), (0..60_000u64).map(u64::to_be_bytes).collect_vec());
+        let is_written = |at: usize| at / 2 % 2 == round;
+        let written = keys.iter().enumerate().filter(|(at, _)| is_written(*at));
+        let batch = written.map(|(_, key)| write_of(key, Some(key))).collect_vec();
+        buffer.write(&batch, Times::default());
+        for (at, key) in keys.iter().enumerate() {
+            assert_eq!(buffer.get(TABLE, key, 0), is_written(at).then(|| Some(key.to_vec().into())));
+        }
+        buffer.with_net_writes(|writes| assert!(writes.collect_vec() == batch));
+    }
+}
+
+#[test]
+fn readers_see_whole_batches_whichever_thread_indexes_them() {
+    const LAST: Moment = 3_000;
+    let (buffer, shown) = (&Buffer::new(3, &Pool::default()), &AtomicU32::new(0));
+    let keys = &(0..6).map(|space| key_of((space, 0))).collect_vec();
+    let read_from: &[AtomicU32; 3] = &Default::default();
+    std::thread::scope(|scope| {
+        for (lane, read_from) in read_from.iter().enumerate() {
+            scope.spawn(move || {
+                while read_from.load(Relaxed) < LAST {
+                    let as_of = shown.load(Acquire);
+                    read_from.store(as_of, Release);
+                    buffer.catch_up(lane);
+                    let expected =
+                        vec![Some(as_of.to_be_bytes().to_vec().into()); keys.len() * usize::from(as_of > 0)];
+                    assert_eq!(buffer.rows(ALL, as_of).map(|(_, value)| value).collect_vec(), expected);
+                }
+            });
+        }
+        for now in 1..=LAST {
+            let (value, oldest_read) =
+                (now.to_be_bytes(), read_from.iter().map(|it| it.load(Acquire)).min().unwrap());
+            buffer.write(
+                &keys.iter().map(|key| write_of(key, Some(&value))).collect_vec(),
+                Times { now, oldest_read },
+            );
+            shown.store(now, Release);
+        }
+    });
+}
