@@ -18,8 +18,6 @@ pub struct Config {
     pub trigger_bytes: usize,
     /// How long a space has nothing to do before its lease is given back.
     pub idle_after: Millis,
-    /// Trims of an outbox are writes to the log, so they wait this long for company.
-    pub trim_delay: Millis,
 }
 
 impl Config {
@@ -32,7 +30,6 @@ impl Config {
             derived_bytes: 4 << 20,
             trigger_bytes: limits::TRIGGER_BYTES,
             idle_after: 30_000,
-            trim_delay: crate::space::TRIM_DELAY,
         }
     }
 }

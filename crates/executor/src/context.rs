@@ -5,7 +5,6 @@ use std::sync::Arc;
 use tidewell_model::caller::{Call, Caller};
 use tidewell_model::message::CallId;
 use tidewell_model::near::Near;
-use tidewell_model::outbox::RowPlace;
 use tidewell_model::program::Code;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::run::Runner;
@@ -43,14 +42,6 @@ pub enum Purpose {
     Commit {
         seq: Seq,
     },
-    Deliver {
-        target: Name,
-    },
-    Resume {
-        target: Name,
-        head: RowPlace,
-    },
-    Trim,
     Report,
 }
 

@@ -130,11 +130,6 @@ impl<R: Runner> Executor<R> {
         self.cx.caller.learn(route);
     }
 
-    /// Where an effect for the space would go.
-    pub fn leader_of(&self, space: &Name) -> Option<NodeId> {
-        self.cx.caller.router().target(space.space_hash())
-    }
-
     pub fn on_unreachable(&mut self, now: Now, node: NodeId) {
         self.cx.now = now.mono;
         self.cx.caller.on_unreachable(now.mono, node);

@@ -3,7 +3,6 @@
 //! It does no I/O. A driver hands one [`Executor`] its messages and ticks, lets it work, and sends
 //! what it flushes. To follow an event, read `space/mod.rs` and the modules in the order it lists them.
 
-mod backoff;
 mod cache;
 mod codes;
 mod config;

@@ -7,9 +7,8 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidewell_model::wave::IdRange;
-use tidewell_model::{CodeHash, DocId, HashMap, Millis, Name, Seq};
+use tidewell_model::{CodeHash, DocId, HashMap, Millis, Name, Seq, backoff};
 
-use crate::backoff::backoff;
 use crate::cache::{CellIx, JobId};
 use crate::size::room_for;
 
@@ -43,14 +42,6 @@ pub enum Want {
     Events {
         program: Name,
         first: Seq,
-        limit: u32,
-    },
-    OutboxSpans {
-        after: Option<Name>,
-    },
-    OutboxRows {
-        target: Name,
-        after: u64,
         limit: u32,
     },
     OutboxCount,

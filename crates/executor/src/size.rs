@@ -4,7 +4,7 @@ use tidewell_model::Json;
 use tidewell_model::event::{Event, LogLine, ReplyTo};
 use tidewell_model::feed::{Change, FeedItem};
 use tidewell_model::load::Loaded;
-use tidewell_model::outbox::{Effect, Letter, MaybeSecret, OutboxRow, Parcel};
+use tidewell_model::outbox::{Effect, Letter, MaybeSecret};
 use tidewell_model::program::{Code, Program};
 use tidewell_model::wave::{Handled, IdRange, Input};
 use tidewell_model::{DocId, EventError, Text};
@@ -141,18 +141,6 @@ impl Size for Effect {
     }
 }
 
-impl Size for OutboxRow {
-    fn size(&self) -> usize {
-        match &self.parcel {
-            Parcel::Letter { letter, .. } | Parcel::Retry { letter, .. } | Parcel::Bounce { letter, .. } => {
-                letter.size()
-            }
-            Parcel::Reply { reply_to, outcome, .. } => RECORD + reply_to.size() + outcome.size(),
-            Parcel::Missed { .. } | Parcel::Inquiry => RECORD,
-        }
-    }
-}
-
 impl Size for Handled {
     fn size(&self) -> usize {
         RECORD + self.outcome.size() + self.effects.size() + self.logs.size()
@@ -195,7 +183,6 @@ impl Size for FeedItem {
             Self::Event(event) => event.size(),
             Self::Change(change) => change.size(),
             Self::Wave(_) => RECORD,
-            Self::Outbox { rows, .. } => rows.size(),
         }
     }
 }

@@ -30,7 +30,6 @@ pub struct Stats {
     pub loads: u64,
     /// Tries to load a space's own records that no copy could read.
     pub unreadable_loads: u64,
-    pub effects_delivered: u64,
 }
 
 /// The mean wait of the events that started in the last window.

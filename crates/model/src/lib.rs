@@ -6,6 +6,7 @@ mod protocol;
 mod seams;
 mod space;
 
+pub use basics::backoff::backoff;
 pub use basics::{error, ids, json, limits, time};
 pub use protocol::{
     backup, caller, cluster, feed, load, message, request, roster, routing, watch, wave, wire,

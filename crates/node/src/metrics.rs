@@ -118,7 +118,6 @@ fn executor(out: &mut DescriptorEncoder, threads: &[tidewell_executor::Stats]) -
             "Loads of a space's own records that no copy could read",
             sum(|it| it.unreadable_loads),
         ),
-        ("effects_delivered", "Outbox rows that their target acknowledged", sum(|it| it.effects_delivered)),
     ];
     let longest_wait = threads.iter().map(|it| it.queue_wait).max().unwrap_or(0);
     let gauges = [

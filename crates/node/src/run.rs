@@ -217,14 +217,10 @@ impl Node {
         let (role, (for_store, for_executor)) = (self.options.role, self.memory());
         let inbox_room = Room::within(for_store + for_executor);
         let lanes = Lanes::new(self.boot, self.clock, self.lane_count(), &inbox_room);
-        let mut executor = tidewell_executor::Config {
+        let executor = tidewell_executor::Config {
             memory_budget: for_executor / 2,
             ..tidewell_executor::Config::new(self.boot, 0)
         };
-        if self.fakes.is_some() {
-            // Only an empty outbox shows that its effects have arrived.
-            executor.trim_delay = 0;
-        }
         let mut jobs = lanes::Jobs {
             leading: None,
             executing: role.executes().then(|| (executor, sandbox.clone())),
@@ -243,7 +239,12 @@ impl Node {
             let (marker, first_start_number) = (marker.unwrap_or_default(), self.clock.now().wall);
             let replica = tidewell_replica::Config { marker, first_start_number, ..replica };
             let (machine, pending_bytes) = (self.info.machine.clone(), replica.pending_bytes);
-            jobs.leading = Some(leaders::Config { machine, shard: self.shard_config(data)?, pending_bytes });
+            jobs.leading = Some(leaders::Config {
+                boot: self.boot,
+                machine,
+                shard: self.shard_config(data)?,
+                pending_bytes,
+            });
             let config = store_host::Config { replica, placement: Default::default(), lanes: lanes.count() };
             let reserve = store::Reserve::new(data, self.options.disk_reserve);
             store = Some(store::start(

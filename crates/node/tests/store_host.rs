@@ -60,7 +60,8 @@ impl Store {
                     tidewell_store::Keyring::new(b"secret", None),
                 )
             };
-            let config = leaders::Config { machine: "machine".into(), shard, pending_bytes: 1 << 20 };
+            let config =
+                leaders::Config { boot: 1, machine: "machine".into(), shard, pending_bytes: 1 << 20 };
             Lane::new(STORE, lane, Some((Leaders::new(config), Box::new(|read| read()))), None)
         };
         let (lanes, (unsynced, sent)) = ((0..LANES).map(lane).collect(), Default::default());

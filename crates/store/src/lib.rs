@@ -2,6 +2,7 @@
 //! followers apply as bytes. Nothing here does I/O or reads a clock.
 //!
 //! - `admission`: what a lane takes in, and what it refuses as overload.
+//! - `courier`: the calls that carry a lane's effects to other shards.
 //! - `format`: the keys and rows that are stored.
 //! - `rules`: what each request does to one space, as an edit that takes effect whole or not at all.
 //! - `shard`: what the leader keeps in memory: leases to watch, held writes, waiters, and work that falls due.
@@ -9,6 +10,7 @@
 
 mod admission;
 mod context;
+mod courier;
 mod executors;
 mod format;
 mod http;
@@ -23,6 +25,7 @@ mod stats;
 
 pub use admission::{Admission, Arrival, Burden};
 pub use context::{Action, Config, Context, Layers, Output};
+pub use courier::Courier;
 pub use executors::Executors;
 pub use format::contents::{Contents, Kind, holds_plain_secret};
 pub use http::{Host, HttpBody, HttpJob, HttpResult, HttpTicket};

@@ -7,7 +7,7 @@ use futures_util::future::try_join_all;
 use serde_json::json;
 use tidewell_lab::chaos::{Links, disturb_loads, end_load_faults, evict, until};
 use tidewell_lab::client::Client;
-use tidewell_lab::local::{LocalCluster, Role};
+use tidewell_lab::local::LocalCluster;
 use tokio::time::sleep;
 
 use crate::Layout::{Apart, Together};
@@ -17,14 +17,18 @@ use crate::with_cluster;
 
 const PAUSE: Duration = Duration::from_secs(2);
 
-/// The target's answers are kept from the first executor, so its rows stay in the outbox although the
+/// The target's answers are kept from the source's leader, so its rows stay in the outbox although the
 /// target has them. It is paused, and its successor empties that same outbox. Then it wakes.
 #[test]
-fn two_executors_drain_one_outbox_and_each_effect_is_applied_once_and_in_order() {
+fn two_leaders_drain_one_outbox_and_each_effect_is_applied_once_and_in_order() {
     with_cluster(Apart, async |cluster| {
         let links = Links::interpose(cluster).await?;
-        let client = client_of_stores(cluster)?;
-        let source = Ledger::install(&client, "source").await?;
+        let source = Ledger::install(&client_of_stores(cluster)?, "source").await?;
+        let target = target_with_another_leader(&source).await?;
+        let (first, leader) = (source.status().await?.leader, target.status().await?.leader);
+        let third = cluster.nodes.iter().find(|it| it.role.stores() && it.name != first && it.name != leader);
+        let client = Client::new(&[&third.unwrap().url], &cluster.token)?;
+        let [source, target] = [source, target].map(|it| Ledger { client: client.clone(), ..it });
         let mut next_item = 0;
         let mut send = async |target: &Ledger| -> Result<usize> {
             let items: Vec<_> = (next_item..next_item + 100).collect();
@@ -35,7 +39,6 @@ fn two_executors_drain_one_outbox_and_each_effect_is_applied_once_and_in_order()
             Ok(next_item)
         };
 
-        let target = target_with_another_leader(&source).await?;
         let taken = async || -> Result<usize> {
             Ok(client.get(&target.space, "log/main").await?.as_array().map_or(0, Vec::len))
         };
@@ -43,13 +46,11 @@ fn two_executors_drain_one_outbox_and_each_effect_is_applied_once_and_in_order()
         source.log("main").await?;
         until("the first effects", async || Ok(taken().await? == sent)).await?;
 
-        let before = source.status().await?;
-        let (first, leader) = (before.executor.unwrap(), target.status().await?.leader);
         links.cut(&[(leader.clone(), first.clone())]);
         send(&target).await?;
-        until("the first executor to deliver", async || Ok(taken().await? > sent)).await?;
+        until("the first leader to deliver", async || Ok(taken().await? > sent)).await?;
         let undrained = source.status().await?;
-        assert_eq!((undrained.epoch, undrained.pending_effects), (before.epoch, 100));
+        assert_eq!((&undrained.leader, undrained.pending_effects), (&first, 100));
 
         // What it sends from now on arrives after its successor's.
         links.cut(&[(first.clone(), leader)]);
@@ -57,15 +58,11 @@ fn two_executors_drain_one_outbox_and_each_effect_is_applied_once_and_in_order()
         cluster.pause(&first);
         send(&target).await?;
         tokio::join!(source.log("main"), sleep(PAUSE)).0?;
-        let after = source.status().await?;
-        assert!(after.epoch > before.epoch && after.executor.as_ref() != Some(&first), "{after:?}");
+        assert_ne!(source.status().await?.leader, first);
 
         links.heal();
         cluster.resume(&first);
-        // Once the first executor is the only one, a delivery of its own follows all its stale ones.
-        let second = cluster.names(Role::Executor).into_iter().find(|name| *name != first).unwrap();
-        send(&target).await?;
-        cluster.kill(&second)?;
+        tokio::join!(send(&target), sleep(PAUSE)).0?;
         let sent = send(&target).await?;
         source.log("main").await?;
         assert_eq!(target.log("main").await?, json!((0..sent).collect::<Vec<_>>()));

@@ -15,13 +15,12 @@
 //! 2. [`Space::work`], until it is false. The `scheduler` runs handlers, and then what the `graph` and the `queries`
 //!    need. The `committer` keeps the finished runs and cuts a wave, whose fate comes back by the feed.
 //! 3. [`Space::evict`], if memory is short.
-//! 4. [`Space::flush`], if it [`Space::has_output`], sends loads and the `outbox`'s rows.
+//! 4. [`Space::flush`], if it [`Space::has_output`], sends loads.
 //!
 //! After each it reads [`Space::take_dropped_runs`], [`Space::levels`], [`Space::next_timer`] and [`Space::ending`].
 
 mod committer;
 mod graph;
-mod outbox;
 mod queries;
 mod scheduler;
 mod timers;
@@ -38,8 +37,6 @@ use crate::context::{Context, Purpose, SpaceId};
 use crate::engine::RunKey;
 use committer::Committer;
 use graph::{Cause, Graph};
-use outbox::Outbox;
-pub use outbox::TRIM_DELAY;
 use queries::Queries;
 pub use queries::{Query, watched::Watch};
 use scheduler::{Scheduler, queue::Arrival};
@@ -98,7 +95,6 @@ pub struct Space {
     graph: Graph,
     queries: Queries,
     committer: Committer,
-    outbox: Outbox,
 }
 
 impl Space {
@@ -117,7 +113,6 @@ impl Space {
             graph: Graph::default(),
             queries: Queries::default(),
             committer: Committer::default(),
-            outbox: Outbox::default(),
         };
         space.start_opening(start);
         space
@@ -138,7 +133,7 @@ impl Space {
     pub fn levels(&self) -> Levels {
         let parts = self.view.bytes() + self.scheduler.bytes() + self.graph.bytes() + self.committer.bytes();
         Levels {
-            bytes: size_of::<Self>() + parts + self.outbox.bytes() + self.outbox.table_bytes(),
+            bytes: size_of::<Self>() + parts,
             loads: self.view.loader().in_flight,
             parked: self.scheduler.queue.busy.saturating_sub(self.scheduler.ready_writers()),
             is_yielding: self.scheduler.is_yielding(),
@@ -150,11 +145,10 @@ impl Space {
     }
 
     pub fn has_output(&self) -> bool {
-        self.view.loader().has_queued() || self.outbox.has_errands()
+        self.view.loader().has_queued()
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
-        self.drain_outbox(cx);
         self.send_loads(cx);
     }
 
@@ -169,12 +163,6 @@ impl Space {
                 }
             }
             (Purpose::Turn, answer) => self.on_turn(cx, answer.ok()),
-            (Purpose::Deliver { target }, answer) => self.on_delivered(cx, target, answer.ok()),
-            (Purpose::Resume { target, head }, Ok(Response::Resume(at))) => {
-                self.outbox.on_resumed(target, head, at)
-            }
-            (Purpose::Resume { target, .. }, _) => self.outbox.back_off(target, cx.now),
-            (Purpose::Trim, answer) => self.on_trimmed(answer.is_ok()),
             (Purpose::Commit { seq }, answer) => self.on_lease_checked(cx, seq, answer.is_ok()),
             (Purpose::Report, _) => {}
             (Purpose::Release, _) => {
@@ -198,9 +186,7 @@ impl Space {
         let nothing_to_free = finished && self.view.cache.bytes() == before;
         *visits = visits
             .saturating_sub(self.scheduler.jobs().len() + if nothing_to_free { VISITS_IN_VAIN } else { 1 });
-        // One without programs was opened only to send back what came for it.
-        let must_go = cx.is_short_of_memory() || self.view.programs().is_empty();
-        if nothing_to_free && must_go && cx.now >= self.last_active + IDLE_UNDER_PRESSURE {
+        if nothing_to_free && cx.is_short_of_memory() && cx.now >= self.last_active + IDLE_UNDER_PRESSURE {
             self.release_if_idle(cx);
         }
         if finished {
@@ -214,7 +200,6 @@ impl Space {
         self.committer.shrink(self.scheduler.is_idle());
         self.scheduler.queue.shrink();
         self.view.shrink();
-        self.outbox.shrink();
     }
 
     /// Ends the space, and gives its paused runs.
@@ -230,7 +215,7 @@ impl Space {
     /// The store refuses if anything has happened since `seen`, so an event that arrives meanwhile
     /// either keeps this lease or causes the next.
     fn release_if_idle(&mut self, cx: &mut Context) {
-        let no_work = self.scheduler.is_idle() && self.committer.is_idle() && self.outbox.is_empty();
+        let no_work = self.scheduler.is_idle() && self.committer.is_idle();
         let no_calls = self.view.loader().is_empty() && !self.releasing;
         if no_work && no_calls && !self.has_wave_work(cx) {
             self.releasing = true;

@@ -8,7 +8,6 @@ use crate::context::Context;
 #[derive(Clone, Copy)]
 enum Wakeup {
     Repair,
-    Outbox,
     Wave,
     Contention,
     Rest,
@@ -21,9 +20,9 @@ enum Wakeup {
 }
 
 /// When any is due, all act in this order, each on what is due of its own.
-const WAKEUPS: [Wakeup; 11] = {
+const WAKEUPS: [Wakeup; 10] = {
     use Wakeup::*;
-    [Repair, Outbox, Wave, Contention, Rest, Query, Kept, Stuck, Load, Rerun, Idle]
+    [Repair, Wave, Contention, Rest, Query, Kept, Stuck, Load, Rerun, Idle]
 };
 
 impl Space {
@@ -35,7 +34,6 @@ impl Space {
     fn due_at(&self, cx: &Context, wakeup: Wakeup) -> Option<Millis> {
         match wakeup {
             Wakeup::Repair => self.view.repair_at(),
-            Wakeup::Outbox => self.outbox.next_timer(),
             Wakeup::Wave => self.committer.waves().next_timer(),
             Wakeup::Contention => self.committer.contention().next_timer(),
             Wakeup::Rest => self.scheduler.next_rest_ends_at(),
@@ -54,7 +52,6 @@ impl Space {
             let is_due = self.due_at(cx, wakeup).is_some_and(|at| at <= cx.now);
             match wakeup {
                 Wakeup::Repair => self.repair_if_due(cx.now),
-                Wakeup::Outbox => self.on_outbox_timer(cx),
                 Wakeup::Wave => self.resend_wave_if_due(cx),
                 Wakeup::Contention => {
                     self.lift_shields(cx.now);

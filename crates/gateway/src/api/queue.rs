@@ -23,7 +23,10 @@ pub async fn queue(scope: &Scope<'_>) -> Answer {
         },
     };
     let otherwise = waits.others.as_deref().unwrap_or(otherwise);
-    let wait_of = |waits: &[(Name, String)], name: &Name| {
+    let Response::Waits(of_outbox) = scope.ask(Request::OutboxWaits).await? else {
+        return Err(wrong_response());
+    };
+    let wait_of = |waits: &[(Name, String)], name: &Name, otherwise: &str| {
         waits.iter().find(|(waiter, _)| waiter == name).map_or(otherwise, |(_, wait)| wait).to_owned()
     };
     let program = |ProgramBacklog { program, pending, oldest, stream, waited_ms }: &ProgramBacklog| {
@@ -31,7 +34,7 @@ pub async fn queue(scope: &Scope<'_>) -> Answer {
             "program": program,
             "pending": pending,
             "oldest": { "id": oldest.to_string(), "stream": stream, "waitedMs": waited_ms },
-            "waitingFor": wait_of(&waits.programs, program),
+            "waitingFor": wait_of(&waits.programs, program, otherwise),
         })
     };
     let target = |OutboxSpan { target, rows, delivered, .. }: &OutboxSpan| {
@@ -39,7 +42,7 @@ pub async fn queue(scope: &Scope<'_>) -> Answer {
             "space": target,
             "pending": rows,
             "delivered": delivered,
-            "waitingFor": wait_of(&waits.targets, target),
+            "waitingFor": wait_of(&of_outbox.targets, target, "its turn"),
         })
     };
     Ok(ok(&json!({

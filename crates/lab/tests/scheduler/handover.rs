@@ -152,7 +152,7 @@ fn a_store_outage_while_a_space_opens_drops_none_of_its_work() {
         world.deploy("p", vec![("twice", vec![get("count"), Op::Times(2)])]);
         world.deploy_plain(&["q", "away:p"]);
         world.filter = Box::new(|message| {
-            (!matches!(message, Message::Call { request: Request::Deliver { .. }, .. })).then_some(0)
+            (!matches!(message, Message::Call { request: Request::Deliver(_), .. })).then_some(0)
         });
         world.run("p", vec![world.send_op("away:p", increment("got"))]);
         world.evict();
@@ -362,13 +362,18 @@ fn known_issue_an_unreadable_effect_does_not_fail() {
     let mut world = World::default();
     world.deploy_plain(&["p", "away:p"]);
     world.filter = Box::new(|message| {
-        (!matches!(message, Message::Call { request: Request::Deliver { .. }, .. })).then_some(0)
+        (!matches!(message, Message::Call { request: Request::Deliver(_), .. })).then_some(0)
     });
     let send = world.send_op("away:p", Vec::new());
     world.run("p", vec![send]);
-    spoil_pages(&mut world, |page| matches!(page, Loaded::OutboxRows(_)));
-    world.evict();
+    let is_the_row =
+        |(_, key): &&(_, bytes::Bytes)| key[8..].starts_with(format!("{SPACE}\0oaway").as_bytes());
+    let key = world.tables.0.keys().find(is_the_row).unwrap().clone();
+    world.tables.0.insert(key, bytes::Bytes::from_static(b"\xff"));
+    world.change_leader();
+    world.filter = Box::new(|_| Some(0));
     world.run_for(60_000);
+    assert_eq!(world.status(SPACE).unreadable.as_deref(), Some(r#"the effects for "away""#));
     assert!(
         world.status(SPACE).pending_effects == 0,
         "known issue: an effect that no copy can read stays in its outbox"

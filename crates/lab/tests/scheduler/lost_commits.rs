@@ -8,7 +8,7 @@ use tidewell_model::{Message, Seq};
 
 use crate::language::{increment, name};
 use crate::user::SPACE;
-use crate::world::World;
+use crate::world::{STORE, World};
 
 type Loss = fn(&mut World, &str, &MemoryTables);
 const LOSSES: [Loss; 2] = [World::lose_commits, World::restore];
@@ -31,7 +31,7 @@ fn send(world: &mut World, effects: usize) {
 
 fn hold_deliveries(world: &mut World) {
     world.filter = Box::new(|message| {
-        (!matches!(message, Message::Call { request: Request::Deliver { .. }, .. })).then_some(0)
+        (!matches!(message, Message::Call { request: Request::Deliver(_), .. })).then_some(0)
     });
 }
 
@@ -71,7 +71,7 @@ fn effects_are_applied_once_however_many_leaderships_were_lost() {
         let mut world = two_spaces();
         let (old, mut sent) = (world.tables.clone(), 1);
         let deliveries =
-            world.record(|message| matches!(message, Message::Call { request: Request::Deliver { .. }, .. }));
+            world.record(|message| matches!(message, Message::Call { request: Request::Deliver(_), .. }));
         for _ in 0..3 {
             for _ in 0..leaders {
                 send(&mut world, 2);
@@ -93,18 +93,18 @@ fn effects_are_applied_once_however_many_leaderships_were_lost() {
 }
 
 #[test]
-fn a_late_trim_of_lost_rows_deletes_no_new_one() {
+fn a_late_acknowledgement_of_lost_rows_deletes_no_new_one() {
     let mut world = two_spaces();
     let old = world.tables.clone();
-    let trims =
-        world.record(|message| matches!(message, Message::Call { request: Request::Trim { .. }, .. }));
+    let answers = world
+        .record(|message| matches!(message, Message::Reply { result: Ok(Response::Delivered { .. }), .. }));
     send(&mut world, 3);
     world.settle();
     world.restore(SPACE, &old);
     hold_deliveries(&mut world);
     send(&mut world, 5);
-    let Some(Message::Call { request, .. }) = trims.take().pop() else { panic!("nothing was trimmed") };
-    world.ask(SPACE, request).unwrap();
+    world.deliver(STORE, STORE, answers.take().pop().expect("nothing was acknowledged"));
+    world.run_for(1_500);
     world.filter = Box::new(|_| Some(0));
     world.settle();
     assert_eq!(world.value("away:got"), 9);

@@ -11,7 +11,7 @@ use crate::user::SPACE;
 use crate::world::{STORE, World};
 
 fn delivers_to(message: &Message, target: &str) -> bool {
-    matches!(message, Message::Call { space, request: Request::Deliver { .. }, .. } if space.as_str() == target)
+    matches!(message, Message::Call { space, request: Request::Deliver(_), .. } if space.as_str() == target)
 }
 
 #[test]
@@ -41,6 +41,7 @@ fn an_unreachable_target_stops_no_other_and_its_rows_stay_in_the_store() {
         world.run_for(30);
         assert_eq!(world.value("up:got"), round);
         assert!(world.total(|stats| stats.cache_bytes) < 2 << 20);
+        assert!(world.carried_bytes() < 5 << 20);
         world.run_for(500);
     }
     world.filter = Box::new(|_| Some(0));
@@ -50,12 +51,12 @@ fn an_unreachable_target_stops_no_other_and_its_rows_stay_in_the_store() {
 }
 
 #[test]
-fn two_executors_that_drain_one_outbox_apply_each_effect_once_and_in_order() {
+fn two_leaders_that_drain_one_outbox_apply_each_effect_once_and_in_order() {
     let mut world = World::default();
     world.deploy_plain(&["p", "away:p"]);
     let sends = (0..50).map(|n| world.send_op("away:p", [vec![Op::Add(n)], increment("got")].concat()));
     let sends = sends.collect();
-    // The first holder's delivery is still on its way when the second one's arrives.
+    // The first leader's delivery is still on its way when the second one's arrives.
     let mut delay = 2_000;
     world.filter = Box::new(move |message| {
         Some(if delivers_to(message, "away") { std::mem::take(&mut delay) } else { 0 })
@@ -63,8 +64,7 @@ fn two_executors_that_drain_one_outbox_apply_each_effect_once_and_in_order() {
     let deliveries = world.record(|message| delivers_to(message, "away"));
     world.post("p", sends);
     world.run_until("the first delivery", |_| !deliveries.borrow().is_empty());
-    let paused = world.holder();
-    world.nodes[paused].paused_until = world.now + 2_000;
+    world.change_leader();
     world.run_for(2_500);
     assert_eq!(deliveries.borrow().len(), 2);
     world.settle();

@@ -16,7 +16,7 @@ use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, MemoryTables};
 use tidewell_model::{Leadership, Message, Millis, Name, NodeId, Now};
-use tidewell_store::{Action, Context, Executors, Output, Shard, serve};
+use tidewell_store::{Action, Context, Courier, Executors, Output, Shard, serve};
 
 use crate::language::{Library, name};
 use crate::metered::Metered;
@@ -99,6 +99,7 @@ pub struct World {
     term: u64,
     pub rollbacks: Vec<Name>,
     shard: Shard,
+    courier: Courier,
     executors: Executors,
     admission: tidewell_store::Admission,
     wire: BTreeMap<(Millis, u64), Arrival>,
@@ -120,12 +121,23 @@ fn clock(now: Millis) -> Now {
     Now { mono: now, wall: 1_800_000_000_000 + now, ..Now::default() }
 }
 
-fn open_shard(setup: &Setup, tables: &MemoryTables, term: u64, now: Millis) -> Shard {
+fn store_config(setup: &Setup) -> tidewell_store::Config {
     let keyring = tidewell_store::Keyring::new(b"secret", None);
     let config = tidewell_store::Config::new(STORE, 86_400_000, 64 << 20, keyring);
-    let config =
-        tidewell_store::Config { space_bytes: setup.space_bytes, wave_bytes: setup.wave_bytes, ..config };
-    Shard::open(config, Leadership::draw(&[term]), HashRange::ALL, tables, clock(now)).unwrap()
+    tidewell_store::Config { space_bytes: setup.space_bytes, wave_bytes: setup.wave_bytes, ..config }
+}
+
+fn open_shard(setup: &Setup, tables: &MemoryTables, term: u64, now: Millis) -> Shard {
+    Shard::open(store_config(setup), Leadership::draw(&[term]), HashRange::ALL, tables, clock(now)).unwrap()
+}
+
+/// It takes the one shard for 256, so that a filter can cut one target off.
+fn courier(setup: &Setup) -> Courier {
+    let part =
+        |top: u64| Route { range: HashRange { first: top << 56, last: (top << 56) | (!0 >> 8) }, ..route() };
+    let mut courier = Courier::new(1, &store_config(setup));
+    courier.on_map(&MapChange { routes: (0..256).map(part).collect(), ..MapChange::default() });
+    courier
 }
 
 fn shorten<T>(page: &mut Page<T>) {
@@ -154,6 +166,7 @@ impl World {
         let mut world = Self {
             rng: ChaCha8Rng::seed_from_u64(setup.seed),
             shard: open_shard(&setup, &tables, 1, 0),
+            courier: courier(&setup),
             setup,
             now: 0,
             library: Rc::default(),
@@ -200,6 +213,8 @@ impl World {
 
     pub fn change_leader(&mut self) {
         self.term += 1;
+        self.attend_to_courier();
+        self.courier.abandon(HashRange::ALL);
         let old =
             std::mem::replace(&mut self.shard, open_shard(&self.setup, &self.tables, self.term, self.now));
         old.close().into_iter().for_each(|(to, message)| self.send(STORE, to, message, 0));
@@ -273,7 +288,12 @@ impl World {
                 .into_iter()
                 .for_each(|node| self.send(STORE, node, Message::Probe, 0));
             self.with_shard(Shard::tick);
+            self.courier.tick(self.now);
         }
+        self.attend_to_courier();
+        self.with_courier(Shard::send_backlog);
+        self.with_courier(Shard::dispatch);
+        self.attend_to_courier();
         for index in 0..self.nodes.len() {
             let (node, now) = (&mut self.nodes[index], clock(self.now));
             if node.paused_until > self.now {
@@ -315,6 +335,7 @@ impl World {
             }
             (Some(node), message) => node.executor.receive(clock(now), from, message),
             (None, Message::Beat(beat)) => self.executors.on_beat(now, from, beat),
+            (None, Message::Reply { id, result }) => self.courier.on_reply(now, id, result),
             (None, message) => {
                 self.history.note_request(&message);
                 self.with_shard(|shard, context| shard.handle(context, from, message));
@@ -322,7 +343,25 @@ impl World {
         }
     }
 
+    fn attend_to_courier(&mut self) {
+        for (delivery, acknowledgement) in self.courier.take_acknowledged(self.now) {
+            self.shard.on_acknowledged(self.now, delivery, acknowledgement);
+        }
+        Vec::from_iter(self.courier.take_calls())
+            .into_iter()
+            .for_each(|(_, to, call)| self.send(STORE, to, call, 0));
+    }
+
+    /// The memory of the effects that are under way.
+    pub fn carried_bytes(&self) -> usize {
+        self.courier.weight()
+    }
+
     fn with_shard(&mut self, act: impl FnOnce(&mut Shard, &mut Context<'_>)) {
+        self.with_courier(|shard, context, _| act(shard, context));
+    }
+
+    fn with_courier(&mut self, act: impl FnOnce(&mut Shard, &mut Context<'_>, &mut Courier)) {
         let (mut out, route) = (Output::default(), Route { generation: self.generation, ..route() });
         let (now, executors) = (clock(self.now), &self.executors);
         self.admission.update(now.mono, self.shard.burden());
@@ -338,6 +377,7 @@ impl World {
                 layers: Default::default(),
                 out: &mut out,
             },
+            &mut self.courier,
         );
         self.most_written = self.most_written.max(txn.bytes);
         self.most_read = self.most_read.max(txn.read.get());
@@ -390,8 +430,6 @@ impl World {
                 Loaded::Graph(page) => shorten(page),
                 Loaded::Changes(page) => shorten(page),
                 Loaded::Events(page) => shorten(page),
-                Loaded::OutboxSpans(page) => shorten(page),
-                Loaded::OutboxRows(page) => shorten(page),
                 Loaded::Doc(_)
                 | Loaded::Code(_)
                 | Loaded::LikelyReads(_)

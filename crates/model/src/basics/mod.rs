@@ -1,5 +1,6 @@
 //! Ids, values, limits, errors and time.
 
+pub mod backoff;
 pub mod error;
 pub mod event_error;
 pub mod ids;

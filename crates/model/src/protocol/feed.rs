@@ -7,7 +7,6 @@
 use serde::{Deserialize, Serialize};
 
 use crate::event::Event;
-use crate::outbox::OutboxRow;
 use crate::program::Program;
 use crate::wave::WaveFate;
 use crate::{BootId, DocId, Epoch, Json, Millis, Name, NodeId, Seq};
@@ -45,11 +44,6 @@ pub enum FeedItem {
     Event(Event),
     Change(Change),
     Wave(WaveFate),
-    /// New outbox rows, from a wave, a due timer, a reply, a bounce or a retry.
-    Outbox {
-        target: Name,
-        rows: Vec<OutboxRow>,
-    },
 }
 
 /// A client's direct write or a deploy. It is stored as a change row, until a wave consumes it,

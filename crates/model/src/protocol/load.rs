@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::event::Event;
 use crate::feed::Change;
-use crate::outbox::{OutboxRow, OutboxSpan};
 use crate::program::{Code, Program};
 use crate::wave::{DerivedValue, GraphNode, IdRange, WaveFate};
 use crate::{CodeHash, DocId, Epoch, Json, Name, Seq};
@@ -49,15 +48,6 @@ pub enum Load {
         after: Seq,
         limit: u32,
     },
-    /// Targets with undelivered rows.
-    OutboxSpans {
-        after: Option<Name>,
-    },
-    OutboxRows {
-        target: Name,
-        after: u64,
-        limit: u32,
-    },
     /// A few documents that the first pending event is likely to need. None will do.
     LikelyReads,
 }
@@ -93,8 +83,6 @@ pub enum Loaded {
     Graph(Page<(DocId, GraphNode)>),
     Changes(Page<Change>),
     Events(Page<Event>),
-    OutboxSpans(Page<OutboxSpan>),
-    OutboxRows(Page<OutboxRow>),
     LikelyReads(Vec<(DocId, Option<Versioned>)>),
     /// No copy can read it.
     Unreadable,

@@ -110,7 +110,7 @@ pub struct CallId {
     /// Keeps a late reply to an earlier start of the process from being taken for this one's.
     #[serde(with = "postcard::fixint::le")]
     pub boot: BootId,
-    /// Which caller of the process: an executor thread, or one of the gateway's.
+    /// Which caller of the process: an executor thread, a courier, or one of the gateway's.
     pub lane: u16,
     pub number: u64,
 }

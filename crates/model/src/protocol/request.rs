@@ -10,7 +10,7 @@ use crate::bounds::BoundsChange;
 use crate::event::{EventId, EventStatus, ListedFailure, LogLine, Outcome};
 use crate::feed::Holder;
 use crate::load::{LoadBatch, LoadReply, Page, Versioned};
-use crate::outbox::{Mark, OutboxRow, RowPlace};
+use crate::outbox::{Acknowledgement, Delivery};
 use crate::program::{Code, Program};
 use crate::roster::{Figures, Surveyed};
 use crate::routing::Route;
@@ -107,14 +107,10 @@ pub enum Request {
     ProlongTurn { epoch: Epoch, seq: Seq },
     /// `Released`, `Superseded`, or `Done` if the space has work and keeps its holder.
     Release { epoch: Epoch, seen: Seq },
-    /// `Delivered`. Consecutive committed rows of `source`'s outbox. Needs no lease.
-    /// The first of them is next if the target's mark stands at `after`, which is the row before it unless a
-    /// `Resume` has said otherwise.
-    Deliver { source: Name, after: RowPlace, rows: Vec<OutboxRow> },
-    /// `Resume` or `Superseded`. Asks where to go on for a target whose mark the holder did not expect.
-    Resume { epoch: Epoch, target: Name, mark: Mark },
-    /// `Done`. Deletes outbox rows up to the one that each target has taken. Needs no lease.
-    Trim { marks: Vec<(Name, RowPlace)> },
+    /// `Delivered`. From a leader to the first target, whose shard and lane are likely to have the others too.
+    Deliver(Arc<Vec<Delivery>>),
+    /// `Waits`, for the targets that take nothing from the space's outbox.
+    OutboxWaits,
     /// `Done`, once all that has been fed has committed, or `Superseded`.
     CheckLease { epoch: Epoch, committed: Seq },
     /// `Done` or `Superseded`. The holder has just tried in vain to load some of the space's own records.
@@ -155,7 +151,6 @@ impl Request {
             | Self::Release { epoch, .. }
             | Self::TakeTurn { epoch }
             | Self::ProlongTurn { epoch, .. }
-            | Self::Resume { epoch, .. }
             | Self::Unreadable { epoch, .. } => Some((*epoch, 0)),
             _ => None,
         }
@@ -331,10 +326,12 @@ pub enum Response {
     Superseded,
     Turn(Seq),
     Released,
-    /// The target's mark. Short of the rows sent, it is full or stands elsewhere.
-    Delivered(Mark),
-    /// The first row above this number comes next after that mark.
-    Resume(u64),
+    Delivered {
+        /// One for each delivery.
+        acknowledgements: Vec<Acknowledgement>,
+        /// Who answers, and how many lanes it has.
+        lanes: (NodeId, usize),
+    },
     /// The hash after which the asker is to go on.
     FaultsCleared(crate::SpaceHash),
     Part(Part),

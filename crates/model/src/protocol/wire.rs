@@ -14,6 +14,9 @@ use crate::{Message, SpaceHash};
 /// Nodes agree on this when they connect.
 pub const VERSION: u16 = 7;
 
+/// Callers on lanes from this one are the couriers of a store's lanes, up to twice as far.
+pub const FIRST_COURIER: u16 = 0x4000;
+
 const LENGTH_BYTES: usize = 4;
 const LABEL_BYTES: usize = 3;
 
@@ -70,6 +73,9 @@ impl Label {
             Message::Feed(Feed { space, .. })
             | Message::Query { space, .. }
             | Message::Inspect { space, .. } => Self::Holder(space.space_hash() as u16),
+            Message::Reply { id, .. } if id.lane / FIRST_COURIER == 1 => {
+                Self::Leader(id.lane - FIRST_COURIER)
+            }
             Message::Reply { id, .. } => Self::Reply(id.lane),
             Message::Probe => Self::Probe,
             Message::Push(_) => Self::Push,

@@ -121,8 +121,25 @@ pub struct OutboxRow {
 }
 
 impl OutboxRow {
+    pub const LEAST_WEIGHT: usize = 512;
+
     pub fn follows(&self) -> RowPlace {
         RowPlace { number: self.place.number.saturating_sub(1), leadership: self.previous }
+    }
+
+    /// About how much memory it takes.
+    pub fn weight(&self) -> usize {
+        let context = |reply_to: &ReplyTo| reply_to.context.as_ref().map_or(0, Json::byte_len);
+        let content = match &self.parcel {
+            Parcel::Letter { letter, .. } | Parcel::Retry { letter, .. } | Parcel::Bounce { letter, .. } => {
+                letter.payload.byte_len() + letter.reply_to.as_ref().map_or(0, context)
+            }
+            Parcel::Reply { reply_to, outcome, .. } => {
+                context(reply_to) + outcome.as_ref().map_or_else(|error| error.message.len(), Json::byte_len)
+            }
+            Parcel::Missed { .. } | Parcel::Inquiry => 0,
+        };
+        Self::LEAST_WEIGHT + content
     }
 }
 
@@ -163,6 +180,39 @@ pub enum Parcel {
     },
     /// Only has its target check that it lacks no earlier row.
     Inquiry,
+}
+
+/// Consecutive committed rows of the outbox of one space for one target.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    pub source: Name,
+    pub target: Name,
+    /// The first row is next if the target's mark stands here. That is the row before it, except after a rollback.
+    pub after: RowPlace,
+    pub rows: Vec<OutboxRow>,
+}
+
+impl Delivery {
+    /// A delivery, or a call of several, ends with the row that takes it to this. Its target's lane serves no other
+    /// space while it takes them in.
+    pub const FULL_WEIGHT: usize = 1024 * OutboxRow::LEAST_WEIGHT;
+
+    pub fn weight(&self) -> usize {
+        self.rows.iter().map(OutboxRow::weight).sum()
+    }
+}
+
+/// What became of a delivery.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Acknowledgement {
+    /// The target has its last row, and so all earlier ones.
+    Taken,
+    /// The target is full, or its mark stands elsewhere.
+    Short(Mark),
+    /// Another shard or lane has the target.
+    Elsewhere,
+    /// The target is closed, or did not answer.
+    Failed,
 }
 
 /// The rows that the source still holds for a target: `delivered + 1 ..= last`.

@@ -10,13 +10,11 @@ use std::time::Duration;
 
 use tidewell_executor::Executor;
 use tidewell_model::cluster::MapChange;
-use tidewell_model::outbox::Effect;
-use tidewell_model::request::Request;
 use tidewell_model::run::Runner;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
 use tidewell_model::wire::{Label, LaneId};
-use tidewell_model::{Message, Millis, Name, NodeId, Now};
+use tidewell_model::{Message, Millis, NodeId, Now};
 
 use super::delegation::{News, Report};
 use super::leaders::{Leaders, Load};
@@ -54,7 +52,6 @@ pub struct Lane<R: Runner, S> {
     /// Shows the simulator each message that stays within the lane.
     pub tap: Option<Tap>,
     outgoing: Vec<(NodeId, Message)>,
-    addressees: Vec<NodeId>,
     /// Empty between exchanges, but it keeps its memory.
     passing: Vec<(NodeId, Message)>,
     tick_at: Millis,
@@ -84,7 +81,6 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
             executor,
             tap: None,
             outgoing: Vec::new(),
-            addressees: Vec::new(),
             passing: Vec::new(),
             tick_at: 0,
             has_work: false,
@@ -104,6 +100,7 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
                     executor.into_iter().for_each(|it| it.on_map(&change));
                 }
                 LaneInput::Unreachable(node) => {
+                    leaders.into_iter().for_each(|leaders| leaders.on_unreachable(node));
                     executor.into_iter().for_each(|it| it.on_unreachable(now, node))
                 }
                 LaneInput::Absent(node) => leaders.into_iter().for_each(|leaders| leaders.on_absent(node)),
@@ -144,9 +141,6 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
         let mut passing = std::mem::take(&mut self.passing);
         if let Some(executor) = &mut self.executor {
             passing.extend(executor.flush(now));
-            let targets = passing.iter().flat_map(|(_, message)| targets_of_effects(message));
-            self.addressees
-                .extend(targets.filter_map(|space| executor.leader_of(space)).filter(|&it| it != self.me));
         }
         self.pass(now, &mut passing);
         if let Some(mut leaders) = leaders(&self.near) {
@@ -175,15 +169,14 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
 
     /// `at` is the time since the start of the process.
     pub fn end_round(&mut self, at: Duration) -> LaneWork<S> {
-        let (messages, addressees) =
-            (std::mem::take(&mut self.outgoing), std::mem::take(&mut self.addressees));
+        let messages = std::mem::take(&mut self.outgoing);
         let Some(mut leaders) = leaders(&self.near) else {
-            return LaneWork { messages, addressees, loads: Vec::new(), reports: Vec::new() };
+            return LaneWork { messages, addressees: Vec::new(), loads: Vec::new(), reports: Vec::new() };
         };
         leaders.end_round(at);
         LaneWork {
             messages,
-            addressees,
+            addressees: std::mem::take(&mut leaders.addressees),
             loads: std::mem::take(&mut leaders.loads),
             reports: std::mem::take(&mut leaders.reports),
         }
@@ -225,16 +218,4 @@ fn receive<R: Runner, S: View>(
         (Label::Holder(_) | Label::Reply(_), _, Some(executor)) => executor.receive(now, from, message),
         _ => {}
     }
-}
-
-fn targets_of_effects(message: &Message) -> impl Iterator<Item = &Name> {
-    let handled = if let Message::Call { request: Request::Wave(wave), .. } = message {
-        &wave.handled[..]
-    } else {
-        &[]
-    };
-    handled.iter().flat_map(|run| &run.effects).filter_map(|effect| match effect {
-        Effect::Send { target, delay_ms: 0, .. } => Some(target),
-        _ => None,
-    })
 }

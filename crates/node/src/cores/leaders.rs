@@ -14,10 +14,10 @@ use tidewell_model::near::Standpoint;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
-use tidewell_model::{DocId, Message, Millis, NodeId, Now, SpaceHash, Text};
+use tidewell_model::{BootId, DocId, Message, Millis, NodeId, Now, SpaceHash, Text};
 use tidewell_replica::Frozen;
 use tidewell_store::{
-    Action, Arrival, Burden, Counters, Executors, HttpResult, HttpTicket, Outlook, Shard, Stats,
+    Action, Arrival, Burden, Counters, Courier, Executors, HttpResult, HttpTicket, Outlook, Shard, Stats,
 };
 
 use super::delegation::{Item, LaneReadings, Layer, News, Proposal, Report, Session};
@@ -27,6 +27,7 @@ const READINGS_INTERVAL: Millis = 200;
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    pub boot: BootId,
     pub machine: Text,
     /// Its `cache_bytes` are for all of this lane's shards together.
     pub shard: tidewell_store::Config,
@@ -41,12 +42,14 @@ pub struct Leaders<S> {
     around: Surroundings<S>,
     /// By their first hashes.
     led: BTreeMap<SpaceHash, LedShard>,
+    courier: Courier,
     seals_at: Duration,
     period: Duration,
     readings_at: Millis,
     past_counters: Counters,
     is_behind: bool,
     pub(super) outgoing: Vec<(NodeId, Message)>,
+    pub(super) addressees: Vec<NodeId>,
     pub(super) loads: Vec<Load<S>>,
     pub(super) reports: Vec<Report>,
 }
@@ -61,19 +64,21 @@ fn is_congested(led: &BTreeMap<SpaceHash, LedShard>, hash: SpaceHash, pending_by
 }
 
 impl<S: View> Leaders<S> {
-    pub fn new(Config { machine, shard, pending_bytes }: Config) -> Self {
+    pub fn new(Config { boot, machine, shard, pending_bytes }: Config) -> Self {
         let (lane, executors) = (shard.lane.index, Executors::new(shard.node, machine));
         let (applied, admission, now, proposals) = Default::default();
         Self {
             config: shard,
             around: Surroundings { lane, applied, executors, admission, now, pending_bytes, proposals },
             led: BTreeMap::new(),
+            courier: Courier::new(boot, &shard),
             seals_at: Duration::ZERO,
             period: Duration::ZERO,
             readings_at: 0,
             past_counters: Counters::default(),
             is_behind: false,
             outgoing: Vec::new(),
+            addressees: Vec::new(),
             loads: Vec::new(),
             reports: Vec::new(),
         }
@@ -94,6 +99,11 @@ impl<S: View> Leaders<S> {
 
     pub(super) fn on_map(&mut self, change: &MapChange) {
         self.around.executors.on_map(change);
+        self.courier.on_map(change);
+    }
+
+    pub(super) fn on_unreachable(&mut self, node: NodeId) {
+        self.courier.on_unreachable(self.around.now.mono, node);
     }
 
     pub(super) fn on_absent(&mut self, node: NodeId) {
@@ -168,9 +178,11 @@ impl<S: View> Leaders<S> {
 
     fn end(&mut self, session: Session) {
         self.pass_on_outputs();
+        self.attend_to_courier();
         let Some((_, mut led)) = self.led.extract_if(.., |_, led| led.session == session).next() else {
             return;
         };
+        self.courier.abandon(led.route.range);
         led.rules.answer_waiters(&mut led.out);
         led.propose(&mut self.around, true);
         self.past_counters = self.past_counters + led.rules.stats().counters;
@@ -189,6 +201,7 @@ impl<S: View> Leaders<S> {
                 self.pass_to_shard(hash, from, message)
             }
             Message::Alive { ref space, .. } => self.pass_to_shard(space.space_hash(), from, message),
+            Message::Reply { id, result } => self.courier.on_reply(self.around.now.mono, id, result),
             Message::Beat(beat) => self.around.executors.on_beat(self.around.now.mono, from, beat),
             _ => {}
         }
@@ -228,6 +241,7 @@ impl<S: View> Leaders<S> {
     pub(super) fn tick(&mut self) {
         let now = self.around.now.mono;
         self.outgoing.extend(self.around.executors.tick(now).into_iter().map(|to| (to, Message::Probe)));
+        self.courier.tick(now);
         let cache_bytes = self.config.cache_bytes / self.led.len().max(1);
         for led in self.led.values_mut() {
             led.rules.set_cache_bytes(cache_bytes);
@@ -282,6 +296,37 @@ impl<S: View> Leaders<S> {
         }
     }
 
+    /// Gives each shard the answers to its deliveries, and puts the calls that carry them at its output gate.
+    fn attend_to_courier(&mut self) {
+        let now = self.around.now.mono;
+        for (delivery, acknowledgement) in self.courier.take_acknowledged(now) {
+            let led =
+                serving(&mut self.led, delivery.source.space_hash()).expect("calls end with their session");
+            led.rules.on_acknowledged(now, delivery, acknowledgement);
+        }
+        for (source, to, call) in self.courier.take_calls() {
+            let led = serving(&mut self.led, source).expect("calls end with their session");
+            led.out.held.push(Action::Send(to, call));
+            if to != self.config.node && !self.addressees.contains(&to) {
+                self.addressees.push(to);
+            }
+        }
+    }
+
+    /// Fresh effects wait for the seal, so that all of a tick's share their calls.
+    fn send_effects(&mut self, is_sealing: bool) {
+        self.attend_to_courier();
+        for led in self.led.values_mut() {
+            led.run(&mut self.around, |rules, context| {
+                rules.send_backlog(context, &mut self.courier);
+                if is_sealing {
+                    rules.dispatch(context, &mut self.courier);
+                }
+            });
+        }
+        self.attend_to_courier();
+    }
+
     /// When it next hands something in, if it has something.
     pub(super) fn seals_at(&self) -> Option<Duration> {
         self.led.values().any(|led| led.wants_tick(self.around.now.mono)).then_some(self.seals_at)
@@ -289,6 +334,7 @@ impl<S: View> Leaders<S> {
 
     /// A round takes only so much new work, however many flushes it has.
     pub(super) fn end_round(&mut self, at: Duration) {
+        self.send_effects(self.seals_at <= at);
         if self.seals_at().is_some_and(|due| due <= at) {
             self.seals_at = at + self.period;
             let now = self.around.now.mono;
@@ -324,7 +370,9 @@ impl<S: View> Leaders<S> {
         let is_free = |led: &LedShard| {
             !led.has_unsealed() && !led.rules.has_deadline_within(now, longest.as_millis() as Millis)
         };
-        let rest = if self.around.admission.is_empty() && self.led.values().all(is_free) {
+        let calls_can_wait =
+            self.courier.next_tick().is_none_or(|at| at > now.mono + longest.as_millis() as Millis);
+        let rest = if self.around.admission.is_empty() && calls_can_wait && self.led.values().all(is_free) {
             longest.max(TICK)
         } else {
             TICK

@@ -120,7 +120,8 @@ impl LedShard {
     /// such as an acceptance with its wave, but not much later.
     pub fn wants_tick(&self, now: Millis) -> bool {
         let has_lingered = self.written_at.is_some_and(|at| now >= at + TICK.as_millis() as Millis);
-        (!self.out.held.is_empty() || has_lingered) && self.pending.sealed_count() < MAX_LAYERS_IN_FLIGHT
+        (!self.out.held.is_empty() || self.rules.has_fresh_effects() || has_lingered)
+            && self.pending.sealed_count() < MAX_LAYERS_IN_FLIGHT
     }
 
     pub fn has_unsealed(&self) -> bool {

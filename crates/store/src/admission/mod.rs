@@ -17,7 +17,6 @@ mod seniority;
 mod settings;
 mod trial;
 
-use tidewell_model::outbox::Parcel;
 use tidewell_model::request::Request;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{ApiError, ErrorCode, HashMap, Json, Message, Millis, Name, NodeId, SpaceHash};
@@ -143,7 +142,7 @@ impl Admission {
             _ if is_new => {
                 !is_congested && self.has_room_for(&call.space) && self.new_work.pass(&call.space, weight)
             }
-            Request::Wave(_) | Request::Deliver { .. } => {
+            Request::Wave(_) | Request::Deliver(_) => {
                 !is_congested && (weight < SETTINGS.bulk_weight || self.bulk.pass(&call.space, weight))
             }
             _ => true,
@@ -325,13 +324,6 @@ impl Arrival {
 /// What a request costs the store, in rows and kilobytes.
 fn weight_of(request: &Request) -> usize {
     let size = |value: &Option<Json>| value.as_ref().map_or(0, Json::byte_len);
-    let parcel_size = |parcel: &Parcel| match parcel {
-        Parcel::Letter { letter, .. } | Parcel::Retry { letter, .. } | Parcel::Bounce { letter, .. } => {
-            letter.payload.byte_len()
-        }
-        Parcel::Reply { outcome, .. } => outcome.as_ref().map_or(0, Json::byte_len),
-        Parcel::Missed { .. } | Parcel::Inquiry => 0,
-    };
     let (rows, bytes) = match request {
         Request::Post { payload, .. } => (0, payload.byte_len()),
         Request::Commit(commit) => (
@@ -345,7 +337,10 @@ fn weight_of(request: &Request) -> usize {
                 wave.writes.iter().map(|write| size(&write.value)).sum(),
             )
         }
-        Request::Deliver { rows, .. } => (rows.len(), rows.iter().map(|row| parcel_size(&row.parcel)).sum()),
+        // A row's weight has the other half.
+        Request::Deliver(all) => {
+            (all.iter().map(|it| it.rows.len()).sum::<usize>() / 2, all.iter().map(|it| it.weight()).sum())
+        }
         _ => (0, 0),
     };
     1 + rows + bytes / 1024

@@ -166,7 +166,11 @@ impl Row for Mark {
 
 impl Row for OutboxEnds {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
-        whole(bytes).map(|(delivered, last)| Self { delivered, last: place_of(last), disowned: 0 })
+        whole(bytes).map(|(_delivered, last): (u64, _)| Self { last: place_of(last), disowned: 0 })
+    }
+
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        whole(bytes).map(|(_delivered, last, disowned): (u64, _, _)| Self { last, disowned })
     }
 }
 

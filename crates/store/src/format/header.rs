@@ -291,7 +291,7 @@ impl Header {
         // No reader may come to ask for a stale value that a trigger follows.
         let must_derive =
             self.derived_change > 0 || (self.stale_count > 0 && self.cold.setup.triggering_programs > 0);
-        (self.pending_events > 0 || self.outbox_rows > 0 || must_derive) && !self.is_off_limits()
+        (self.pending_events > 0 || must_derive) && !self.is_off_limits()
     }
 
     pub fn has_leapt_over(&self, seq: Seq) -> bool {

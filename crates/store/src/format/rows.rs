@@ -148,10 +148,9 @@ pub struct CodeUse {
     pub manifest: Manifest,
 }
 
-/// The outbox for one target holds the rows `delivered + 1 ..= last`. Format 1 left a gap at each takeover.
+/// How far the rows for one target have been numbered. Format 1 left a gap at each takeover.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct OutboxEnds {
-    pub delivered: u64,
     pub last: RowPlace,
     /// The rows up to this number were sent before the space was last deleted.
     pub disowned: u64,

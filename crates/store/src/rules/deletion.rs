@@ -1,7 +1,7 @@
 //! Deleting a space.
 //!
 //! One write shuts clients out, ends the lease and empties the header. The leader then erases the rows in steps,
-//! which any successor can begin again, and a holder delivers what is left in the outbox. What stays is a tombstone:
+//! which any successor can begin again, and delivers what is left in the outbox. What stays is a tombstone:
 //! the header's counters, the marks and the outbox counters, so that no id recurs and no effect is taken twice, and
 //! the number of the name's next tenant.
 
@@ -18,10 +18,9 @@ use crate::format::rows::{
     OUTBOX, OUTBOX_ENDS, OutboxEnds, PERIODS,
 };
 use crate::format::{
-    ColdParts, Deletion, Header, HotPart, LifePart, Secrets, Span, Stage, decode, name_in, successor,
-    tables_of,
+    ColdParts, Deletion, Header, HotPart, LifePart, Secrets, Stage, decode, name_in, successor, tables_of,
 };
-use crate::problem::{Problem, Result};
+use crate::problem::{Problem, Result, absent_if_malformed};
 
 const ROWS_PER_STEP: usize = 2_000;
 const BYTES_PER_STEP: usize = 2 << 20;
@@ -177,15 +176,14 @@ impl Edit<'_> {
 
     /// Bounces that were made later are not waited for, since a sender may never stop.
     pub fn complete_deletion_if_drained(&mut self) -> Result<()> {
-        let mut is_drained = true;
-        self.stored.scan(&OUTBOX_ENDS, &Span::all(), |_, row| {
-            is_drained = decode::<OutboxEnds>(row).is_none_or(|ends| ends.delivered >= ends.disowned);
-            Ok(is_drained)
-        })?;
-        if is_drained {
-            mark!("a deletion completes");
-            self.enter_stage(Stage::Complete);
+        for head in self.stored.outbox_heads(None) {
+            let (target, first) = head?;
+            if absent_if_malformed(self.outbox_ends(&target))?.is_some_and(|ends| first <= ends.disowned) {
+                return Ok(());
+            }
         }
+        mark!("a deletion completes");
+        self.enter_stage(Stage::Complete);
         Ok(())
     }
 

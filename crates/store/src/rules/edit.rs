@@ -10,6 +10,7 @@ use tidewell_model::era::Era;
 use tidewell_model::event::EventStatus;
 use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Versioned;
+use tidewell_model::outbox::OutboxRow;
 use tidewell_model::storage::Table;
 use tidewell_model::{DocId, ErrorCode, Leadership, Millis, Name, Now, Seq, limits};
 
@@ -60,6 +61,8 @@ pub struct Edit<'a> {
     pub(super) outgoing: BTreeMap<Name, Outgoing>,
     /// The size of those rows.
     pub(super) outgoing_bytes: usize,
+    /// Those that have been written, by target.
+    pub(super) sent: Vec<(Name, Vec<OutboxRow>)>,
     pub(super) items: Vec<FeedItem>,
     pub(super) finished: Vec<EventStatus>,
     pub(super) values: Vec<(DocId, Option<Versioned>)>,
@@ -88,6 +91,8 @@ pub struct Edited {
     /// What to tell the holder, if anything.
     pub feed: Option<Vec<FeedItem>>,
     pub nudge: bool,
+    /// New outbox rows, by target.
+    pub sent: Vec<(Name, Vec<OutboxRow>)>,
     pub finished: Vec<EventStatus>,
     /// The documents and derived values that it wrote, if the space is watched.
     pub values: Vec<(DocId, Option<Versioned>)>,
@@ -111,6 +116,7 @@ impl<'a> Edit<'a> {
             counters,
             outgoing: BTreeMap::new(),
             outgoing_bytes: 0,
+            sent: Vec::new(),
             items: Vec::new(),
             finished: Vec::new(),
             values: Vec::new(),
@@ -140,7 +146,7 @@ impl<'a> Edit<'a> {
         if self.needs_holder() {
             self.ensure_holder();
         }
-        if self.header != *self.before || !self.writes.is_empty() {
+        if self.has_changes() {
             self.header.age = self.setting.age;
             self.record_time_check();
             let key = self.stored.prefix.bytes();
@@ -155,11 +161,16 @@ impl<'a> Edit<'a> {
             writes: self.writes,
             feed: (has_news || self.repeat_feed).then_some(self.items),
             nudge: self.nudge,
+            sent: self.sent,
             finished: self.finished,
             values: self.values,
             counters: self.counters,
             rollback: self.rollback,
         }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.writes.is_empty() || self.header != *self.before
     }
 
     /// Gives the edit up, and forgets whatever it may have put into the cache.

@@ -35,8 +35,10 @@ impl Edit<'_> {
             targets.extend(name_in(key).zip(decode::<OutboxEnds>(row)));
             Ok(targets.len() < TARGETS_PER_STEP)
         })?;
-        for (target, OutboxEnds { delivered, last, disowned }) in &targets {
-            if target != self.space() && *delivered == last.number && last.number > *disowned {
+        for (target, OutboxEnds { last, disowned }) in &targets {
+            let has_row =
+                self.header.outbox_rows > 0 && self.stored.first_outbox_row(&Span::under(target))?.is_some();
+            if target != self.space() && !has_row && last.number > *disowned {
                 self.send(target, Hops::NONE, Parcel::Inquiry)?;
             }
         }

@@ -4,26 +4,40 @@ use std::cmp::Reverse;
 
 use tidewell_model::HashMap;
 use tidewell_model::backlog::{Backlog, ProgramBacklog};
+use tidewell_model::outbox::OutboxSpan;
 
 use super::Snapshot;
-use crate::format::rows::EVENTS;
+use crate::format::rows::{EVENTS, OUTBOX_ENDS};
 use crate::format::{Span, number_in};
-use crate::problem::Result;
+use crate::problem::{Result, absent_if_malformed};
 use crate::rules::decode_event;
 
 const EVENTS_READ: usize = 10_000;
+const TARGETS_READ: usize = 10_000;
 const BYTES_READ: usize = 64 << 20;
 const ENTRIES: usize = 100;
 
 impl Snapshot<'_> {
     pub(super) fn backlog(&self) -> Result<Backlog> {
-        let mut targets = self.outbox_spans(None)?.items;
+        let mut targets = self.outbox_spans()?;
         targets.sort_by_key(|span| Reverse(span.rows));
         targets.truncate(ENTRIES);
         let programs = if self.header.pending_events == 0 { Vec::new() } else { self.oldest_programs()? };
         let (delayed_sends, http_requests) =
             (self.header.cold.schedule.timers, self.header.cold.http.requests);
         Ok(Backlog { holder: self.header.holder(), programs, targets, delayed_sends, http_requests })
+    }
+
+    fn outbox_spans(&self) -> Result<Vec<OutboxSpan>> {
+        let most = if self.header.outbox_rows == 0 { 0 } else { TARGETS_READ };
+        let spans = self.rows.outbox_heads(None).take(most).map(|head| {
+            let (target, first) = head?;
+            let ends = absent_if_malformed(self.rows.get(&OUTBOX_ENDS, &target))?;
+            let (delivered, last) = (first - 1, ends.map_or(first, |ends| ends.last.number));
+            let numbers = self.rows.outbox_numbers(&target, first..last + 1)?;
+            Ok(OutboxSpan { rows: numbers.iter().map(|it| it.end - it.start).sum(), target, delivered, last })
+        });
+        spans.collect()
     }
 
     fn oldest_programs(&self) -> Result<Vec<ProgramBacklog>> {

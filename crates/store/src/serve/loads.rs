@@ -4,18 +4,15 @@ use tidewell_model::event::Event;
 use tidewell_model::feed::Change;
 use tidewell_model::ids::INDEX_ROWS;
 use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded, Page, Versioned};
-use tidewell_model::outbox::{OutboxRow, OutboxSpan};
 use tidewell_model::request::Response;
 use tidewell_model::wave::{ALL_STALE, GraphNode, IdRange, Input};
-use tidewell_model::{DocId, Json, Name, Seq, mark};
+use tidewell_model::{DocId, Json, Seq, mark};
 
 use super::faults::{Faults, Injected};
 use super::pages::{PAGE_BYTES, id_in};
 use super::{Notes, Snapshot};
-use crate::format::rows::{
-    CHANGES, CODE, DOCS, EVENTS, GRAPH, GraphRow, INDEXES, OUTBOX, OUTBOX_ENDS, OutboxEnds, values_of,
-};
-use crate::format::{Reader, Span, decode, encoded_size, name_in, number_in};
+use crate::format::rows::{CHANGES, CODE, DOCS, EVENTS, GRAPH, GraphRow, INDEXES, values_of};
+use crate::format::{Reader, Span, decode, encoded_size, number_in};
 use crate::problem::Result;
 use crate::rules::decode_event;
 
@@ -90,10 +87,6 @@ impl Snapshot<'_> {
             Load::Graph { after } => self.graph(after.as_ref(), u32::MAX).map(Loaded::Graph),
             Load::Changes { after } => self.changes(*after).map(Loaded::Changes),
             Load::Events { after, limit } => self.events(*after, *limit).map(Loaded::Events),
-            Load::OutboxSpans { after } => self.outbox_spans(after.as_ref()).map(Loaded::OutboxSpans),
-            Load::OutboxRows { target, after, limit } => {
-                self.outbox_rows(target, *after, *limit).map(Loaded::OutboxRows)
-            }
             Load::LikelyReads => self.likely_reads().map(Loaded::LikelyReads),
         }
     }
@@ -155,28 +148,5 @@ impl Snapshot<'_> {
         self.page(&EVENTS, &span, limit, |key, row| {
             Ok(number_in(key).map(|seq| decode_event(self.rows.space, seq, row)))
         })
-    }
-
-    pub(super) fn outbox_spans(&self, after: Option<&Name>) -> Result<Page<OutboxSpan>> {
-        if self.header.outbox_rows == 0 {
-            return empty();
-        }
-        self.page(&OUTBOX_ENDS, &Span::all().after(after), u32::MAX, |key, row| {
-            let found =
-                name_in(key).zip(decode::<OutboxEnds>(row).filter(|ends| ends.delivered < ends.last.number));
-            let Some((target, ends @ OutboxEnds { delivered, last, .. })) = found else { return Ok(None) };
-            Ok(Some(OutboxSpan {
-                rows: self.rows.outbox_count(&target, ends)?,
-                target,
-                delivered,
-                last: last.number,
-            }))
-        })
-    }
-
-    fn outbox_rows(&self, target: &Name, after: u64, limit: u32) -> Result<Page<OutboxRow>> {
-        let floor = self.rows.get(&OUTBOX_ENDS, target)?.unwrap_or_default().delivered;
-        let span = Span::under(target).after(Some(&(target.clone(), after.max(floor))));
-        self.page(&OUTBOX, &span, limit, |_, row| OUTBOX.decode(row).map(Some))
     }
 }

@@ -39,6 +39,7 @@ impl Shard {
         self.start_http(context);
         self.reencrypt_secrets(context);
         self.inquire(context);
+        self.trim_overdue(context);
         self.sweep(context);
         self.count_rows(context);
         self.go_on_deleting(context);
@@ -48,6 +49,7 @@ impl Shard {
     pub fn has_deadline_within(&self, now: Now, span: Millis) -> bool {
         self.leases.has_work_to_watch()
             || !self.inquiries.is_empty()
+            || self.drain.has_deadline_by(now.mono + span)
             || self.alternation.any_waits()
             || self.turns.any_may_lapse()
             || self.deletions.any_is_under_way()

@@ -35,7 +35,7 @@ impl Holds {
         self.is_on()
             && matches!(
                 request,
-                Deliver { .. } | Post { .. } | Commit(_) | Guarded(..) | Delete { .. } | Restore(..)
+                Deliver(_) | Post { .. } | Commit(_) | Guarded(..) | Delete { .. } | Restore(..)
             )
     }
 }

@@ -50,8 +50,8 @@ fn goes_on_during_a_deletion(request: &Request) -> bool {
     request.lease().is_some()
         || matches!(
             request,
-            Deliver { .. }
-                | Trim { .. }
+            Deliver(_)
+                | OutboxWaits
                 | Delete { .. }
                 // A repeat of the step that brought the deletion from a backup.
                 | Restore(_, RestoreStep::Probe | RestoreStep::Seal | RestoreStep::Open(_))
@@ -124,6 +124,7 @@ impl Shard {
         let now = context.now.mono;
         let Some(space) = self.deletions.agenda.first_due(now) else { return };
         let erasure = self.deletions.under_way.get_mut(&space).map(std::mem::take).unwrap_or_default();
+        self.trim(context, &space);
         // An attempt that has begun may not have left yet.
         let is_sending = self.outbound.has_any_of(&space);
         let step = |edit: &mut Edit<'_>| {

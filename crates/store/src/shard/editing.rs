@@ -64,7 +64,15 @@ impl Shard {
         }
         let (runs, applicant, is_watched) = (edit.runs, edit.applicant, setting.is_watched);
         let (value, edited) = match result {
-            Ok(value) => (value, edit.finish()),
+            Ok(value) => {
+                if edit.header.outbox_rows > 0
+                    && edit.has_changes()
+                    && let Some(trims) = self.drain.trims.take(space)
+                {
+                    edit.trim(trims);
+                }
+                (value, edit.finish())
+            }
             Err(problem) => {
                 edit.abort(&problem);
                 let cached = resident.cache.bytes();
@@ -98,6 +106,9 @@ impl Shard {
         self.residents.resize(cached_before, cached);
         self.totals.counters = edited.counters;
         self.track(space, &before, &edited.header, runs.events, context.now.mono);
+        for (target, rows) in edited.sent {
+            self.drain.on_written((space.clone(), target), rows);
+        }
         if is_watched {
             self.channels.push(space, &edited.header, edited.values, context.now.mono, &mut context.out.held);
         }
@@ -131,6 +142,9 @@ impl Shard {
 
     fn track_cold(&mut self, space: &Name, old: &Header, new: &Header) {
         self.roster.track(space, old, new);
+        if old.is_stand_in() && new.outbox_rows > 0 {
+            self.drain.unlisted.add(space, 0);
+        }
         let oldest = |header: &Header| (header.cold.expiry.periods, header.cold.expiry.oldest_stamp);
         if oldest(old) != oldest(new) {
             self.sweeps.set(space, next_expiry(new, self.config.retention));

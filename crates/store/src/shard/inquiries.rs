@@ -29,6 +29,7 @@ impl Shard {
             let Some(inquiry) = std::iter::from_fn(|| self.inquiries.pop()).find(|it| it.era != era) else {
                 return self.inquiries.shrink_to_fit();
             };
+            self.trim(context, &inquiry.space);
             let after = self.chore(context, &inquiry.space, |edit| edit.inquire(inquiry.after.as_ref()));
             self.inquiries.extend(after.flatten().map(|after| Inquiry { after: Some(after), ..inquiry }));
         }

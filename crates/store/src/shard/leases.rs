@@ -15,7 +15,7 @@ use crate::format::Header;
 
 const CHECK_HOLDERS_EVERY: Millis = 20;
 const NUDGE_EVERY: Millis = 250;
-/// A holder puts off trims, and changes that dirty nothing, for up to a second. So with no event pending it may
+/// A holder puts off changes that dirty nothing for up to a second. So with no event pending it may
 /// be quiet for this long.
 const NUDGE_WITHOUT_EVENTS: Millis = 1_250;
 const UNANSWERED_NUDGES: u32 = 8;
@@ -174,7 +174,7 @@ impl Leases {
         if has_committed {
             watch.moves = 0;
         }
-        if has_begun || has_committed || new.outbox_rows < old.outbox_rows {
+        if has_begun || has_committed {
             watch.advanced_at = now;
             self.stalled.remove(space);
         }

@@ -12,6 +12,7 @@ mod chores;
 mod counts;
 mod cuts;
 mod deletions;
+mod drain;
 mod editing;
 mod feeds;
 mod held_timers;
@@ -42,6 +43,7 @@ use self::channels::Channels;
 use self::counts::Counts;
 use self::cuts::Holds;
 use self::deletions::Deletions;
+use self::drain::Drain;
 use self::held_timers::HeldTimers;
 use self::leases::Leases;
 use self::meter::Meter;
@@ -100,6 +102,7 @@ pub struct Shard {
     restores: Restores,
     roster: Roster,
     outbound: Outbound,
+    drain: Drain,
     /// By the monotonic clock.
     reencryptions: Agenda,
     inquiries: Vec<inquiries::Inquiry>,
@@ -185,6 +188,7 @@ impl Shard {
             restores: Restores::default(),
             roster: Roster::default(),
             outbound: Outbound::default(),
+            drain: Drain::default(),
             reencryptions: Agenda::default(),
             inquiries: Vec::from_iter(headers.iter().filter_map(|(space, header)| {
                 Some(inquiries::Inquiry {
@@ -202,6 +206,9 @@ impl Shard {
         let blank = Header::default();
         for (space, header) in &headers {
             shard.track(space, &blank, header, 0, now.mono);
+            if header.outbox_rows > 0 {
+                shard.drain.unlisted.add(space, 0);
+            }
         }
         Ok(shard)
     }
@@ -255,12 +262,14 @@ impl Shard {
     }
 
     pub fn stats(&self) -> Stats {
-        let only_unreadable = self.unreadable.spaces().filter(|space| !self.leases.is_stuck(space));
+        let others = BTreeSet::from_iter(self.unreadable.spaces().chain(self.drain.stuck.keys()));
+        let others = others.into_iter().filter(|space| !self.leases.is_stuck(space));
         Stats {
-            stuck_spaces: (self.leases.stuck() + only_unreadable.count()) as u64,
+            stuck_spaces: (self.leases.stuck() + others.count()) as u64,
             load: self.meter.rate(),
             split_at: self.meter.median_split(),
             cache_bytes: self.residents.bytes() as u64,
+            pending_effects: self.totals.pending_effects.saturating_sub(self.drain.trims.rows()),
             ..self.totals
         }
     }

@@ -30,7 +30,8 @@ impl Shard {
             }
         }
         outlook.next = next;
-        let busy = || self.leases.any_busy().or(self.outbound.any_space()).cloned();
+        let busy =
+            || self.leases.any_busy().or(self.outbound.any_space()).or(self.drain.any_source()).cloned();
         outlook.busy = outlook.busy.take().or_else(busy);
         outlook.failing.extend(self.roster.failing.iter().cloned());
     }

@@ -44,7 +44,7 @@ impl Restores {
         self.closed.iter().map(|(space, restoring)| (*restoring, space.clone())).max()
     }
 
-    /// A former holder is told that it is one, an operator may look or give up, and a channel serves other spaces too.
+    /// A former holder is told that it is one, an operator may look or give up, and channels and deliveries serve other spaces too.
     pub fn check(&self, space: &Name, request: &Request, now: Millis) -> Result<()> {
         use Request::*;
         match (self.closed.get(space), request) {
@@ -52,7 +52,7 @@ impl Restores {
                 Err(Problem::Refused(being_restored(space)))
             }
             (None, _)
-            | (_, Restore(..) | Status | Figures | Unwatch { .. } | RenewChannel)
+            | (_, Restore(..) | Status | Figures | Unwatch { .. } | RenewChannel | Deliver(_))
             | (Some(Restoring::PutBack(_)), Delete { .. }) => Ok(()),
             _ if request.lease().is_some() => Ok(()),
             _ => Err(Problem::Refused(being_restored(space))),

@@ -118,7 +118,7 @@ impl Shard {
 
     pub(super) fn hold(&mut self, context: &mut Context<'_>, reason: Reason, write: HeldWrite) -> Result<()> {
         match (reason, write) {
-            (Reason::Cut, (asker, _, Request::Deliver { .. })) => self.holds.deliveries.push(asker),
+            (Reason::Cut, (asker, _, Request::Deliver(_))) => self.holds.deliveries.push(asker),
             (Reason::Cut, write) => self.barrier.hold(reason, write)?,
             (Reason::Turn, write) => {
                 mark!("a direct write waits for a turn");

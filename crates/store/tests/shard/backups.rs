@@ -1,6 +1,7 @@
 use tidewell_model::backup::{
     Cursor, CutStep, Pin, PinnedRead, PutBack, RestoreStep, StoredRow, being_restored,
 };
+use tidewell_model::outbox::Acknowledgement;
 use tidewell_model::request::{Commit, Expect, Refusal, Request, Response};
 use tidewell_model::storage::{HashRange, Table};
 use tidewell_model::wave::{Verdict, Wave};
@@ -10,7 +11,7 @@ use tidewell_store::{Contents, Pins};
 use crate::secrets::restart_with;
 use crate::shorthand::*;
 use crate::world::*;
-use crate::{expect, http, keys, pins, tokens};
+use crate::{carrying, expect, http, keys, pins, tokens};
 
 fn take(world: &mut World, step: CutStep) -> Answer {
     let id = world.call_id();
@@ -30,11 +31,7 @@ fn a_hold_delays_deliveries_and_one_that_has_lapsed_is_never_taken_for_unbroken(
     world.install("b");
     world.emit("a", vec![send("b", letter("p", "1")); 2]);
     let rows = world.outbox("a", "b");
-    let delivery = |index: usize| Request::Deliver {
-        source: name("a"),
-        after: rows[index].follows(),
-        rows: vec![rows[index].clone()],
-    };
+    let delivery = |index: usize| carrying::delivery("a", "b", &rows[index..=index]);
 
     let hold = cut(world, CutStep::Hold);
     let call = world.send("b", delivery(0));
@@ -129,9 +126,8 @@ fn a_space_is_closed_until_its_restore_ends_whoever_leads_and_late_steps_change_
         for step in [&begin, &write, &begin, &write, &seal, &begin] {
             new.ok("a", step.clone());
             new.change_leader();
-            let delivery =
-                Request::Deliver { source: name("b"), after: Default::default(), rows: Vec::new() };
-            for request in [read(&["doc"]), post("1", None, 0), delivery] {
+            assert_eq!(new.deliver("b", "a", &[]), Acknowledgement::Failed);
+            for request in [read(&["doc"]), post("1", None, 0)] {
                 assert_eq!(code_of(new.call("a", request)), ErrorCode::Unavailable);
             }
         }
@@ -242,8 +238,8 @@ fn a_space_that_is_being_put_back_runs_nothing_and_keeps_its_work_whoever_leads(
         world.change_leader();
         world.pass(2_000);
         let watch = Request::Watch { targets: Vec::new(), stamp: 1, seen: 0 };
-        let delivery = Request::Deliver { source: name("b"), after: Default::default(), rows: Vec::new() };
-        for request in [read(&["a"]), post("1", None, 0), Request::Commit(commit(&[])), watch, delivery] {
+        assert_eq!(world.deliver("b", "a", &[]), Acknowledgement::Failed);
+        for request in [read(&["a"]), post("1", None, 0), Request::Commit(commit(&[])), watch] {
             assert_eq!(code_of(world.call("a", request)), ErrorCode::Unavailable);
         }
         let status = world.status("a");

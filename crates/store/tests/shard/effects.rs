@@ -1,5 +1,5 @@
 use tidewell_model::event::{EventId, Failure, Source};
-use tidewell_model::outbox::{Effect, Letter, RowPlace};
+use tidewell_model::outbox::{Acknowledgement, Effect, Letter};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
 use tidewell_model::{ErrorCode, EventErrorCode, limits};
@@ -30,9 +30,10 @@ fn two_drainers_deliver_each_effect_once_and_in_order() {
         world.emit("a", ["1", "2"].map(|payload| send("b", letter("p", payload))).into());
         world.emit("a", ["3", "4"].map(|payload| send("b", letter("p", payload))).into());
         let rows = world.outbox("a", "b");
-        let marks = [&rows[2..], &rows[..2], &rows[..1], &rows[1..], &rows[..]]
-            .map(|part| world.deliver("a", "b", part).number);
-        assert_eq!(marks, [0, 2, 2, 4, 4]);
+        let answers = [&rows[2..], &rows[..2], &rows[..1], &rows[1..], &rows[..]]
+            .map(|part| world.deliver("a", "b", part));
+        assert_eq!(answers[0], Acknowledgement::Short(Default::default()));
+        assert_eq!(answers[1..], [const { Acknowledgement::Taken }; 4]);
         assert_eq!(payloads(world, "b"), ["1", "2", "3", "4"]);
         let third = EventId::Effect { source: name("a"), target: name("b"), place: rows[2].place };
         assert_eq!((&world.pending("b")[2].id, world.outcome("b", &third)), (&third, None));
@@ -87,13 +88,10 @@ fn a_stuck_target_does_not_hold_up_the_others() {
     with_two_spaces(|world| {
         world.emit("a", ["stuck", "b", "stuck"].map(|target| send(target, letter("p", "1"))).into());
         world.drain("a", "b");
-        for mark in [0, 99].map(|number| RowPlace { number, leadership: leadership(1) }) {
-            world.ok("a", Request::Trim { marks: vec![(name("b"), mark), (name("unknown"), mark)] });
-        }
         world.emit("a", vec![send("b", letter("p", "2"))]);
         world.drain("a", "b");
         assert_eq!((payloads(world, "b").len(), world.status("a").pending_effects), (2, 2));
-        assert_eq!(world.release("a"), Response::Done);
+        assert_eq!((world.release("a"), world.status("a").executor), (Response::Released, None));
     });
 }
 

@@ -103,14 +103,15 @@ fn a_slow_space_keeps_its_lease_and_a_dead_one_loses_it_although_its_process_bea
 }
 
 #[test]
-fn a_holder_is_nudged_soon_about_events_and_late_about_effects_that_it_has_yet_to_trim() {
+fn a_holder_is_nudged_soon_about_events_and_late_about_changes_that_it_has_yet_to_consume() {
     let is_nudged_within = |world: &mut World, span| {
         world.feeds.clear();
         world.pass(span);
         world.feeds.iter().any(|(_, feed)| feed.nudge)
     };
     let world = &mut working();
-    world.handle_next("a", Ok(json("1")), vec![send("b", letter("p", "1"))]);
+    world.handle_next("a", Ok(json("1")), vec![]);
+    world.ok("a", deploy("q", code("deriving", &["d"], &[])));
     assert!(!is_nudged_within(world, 1_200));
     assert!(is_nudged_within(world, 400));
     world.post("a");

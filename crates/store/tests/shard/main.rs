@@ -3,9 +3,11 @@
 mod allowance;
 mod alternation;
 mod backups;
+mod carrying;
 mod damage;
 mod deletion;
 mod documents;
+mod draining;
 mod effects;
 mod events;
 mod format;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewell_model::event::{Event, EventId, EventStatus, Failure, Outcome, ReplyTo};
 use tidewell_model::hops::Hops;
 use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded};
-use tidewell_model::outbox::{Effect, Letter, OutboxRow, RowPlace};
+use tidewell_model::outbox::{Effect, Letter};
 use tidewell_model::program::{Code, Manifest};
 use tidewell_model::request::{CodeRef, Commit, Refusal, Request, Response, Selection, SpaceStatus};
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Handled, ReadSet, Verdict, Wave, Write};
@@ -175,11 +175,6 @@ impl World {
         expect!(Loaded::Events, self.load_one(space, Load::Events { after: 0, limit: 1_000 })).items
     }
 
-    pub fn outbox(&mut self, space: &str, target: &str) -> Vec<OutboxRow> {
-        let load = Load::OutboxRows { target: name(target), after: 0, limit: u32::MAX };
-        expect!(Loaded::OutboxRows, self.load_one(space, load)).items
-    }
-
     /// The holder's next wave, empty, having seen everything.
     pub fn wave(&mut self, space: &str) -> Wave {
         let LoadReply { seq, last_wave, .. } = self.load(space, Vec::new());
@@ -228,21 +223,6 @@ impl World {
     pub fn emit(&mut self, space: &str, effects: Vec<Effect>) {
         let seq = self.post(space).seq;
         self.commit_wave(space, |wave| wave.handled.push(handled(seq, effects)));
-    }
-
-    pub fn deliver(&mut self, source: &str, target: &str, rows: &[OutboxRow]) -> RowPlace {
-        let after = rows.first().map(OutboxRow::follows).unwrap_or_default();
-        expect!(
-            Response::Delivered,
-            self.ok(target, Request::Deliver { source: name(source), after, rows: rows.to_vec() })
-        )
-        .head()
-    }
-
-    pub fn drain(&mut self, source: &str, target: &str) {
-        let rows = self.outbox(source, target);
-        let mark = self.deliver(source, target, &rows);
-        self.ok(source, Request::Trim { marks: vec![(name(target), mark)] });
     }
 
     pub fn release(&mut self, space: &str) -> Response {

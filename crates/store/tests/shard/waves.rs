@@ -33,10 +33,10 @@ fn a_wave_commits_whole_and_the_feed_shows_it() {
         let wave = busy_wave(world);
         world.take_items();
         assert_eq!(world.judge("a", wave), Verdict::Committed);
-        let [FeedItem::Wave(fate), FeedItem::Outbox { rows, .. }] = &world.take_items()[..] else { panic!() };
+        let [FeedItem::Wave(fate)] = &world.take_items()[..] else { panic!() };
         let docs = expect!(Response::Docs, world.ok("a", read(&["out"])));
         assert_eq!(docs.docs[0].1.as_ref().unwrap().version, fate.seq);
-        assert_eq!((&world.outbox("a", "b"), world.pending("a")), (rows, vec![]));
+        assert_eq!((world.outbox("a", "b").len(), world.pending("a")), (1, vec![]));
     });
 }
 

@@ -8,6 +8,7 @@ use tidewell_model::cluster::{MapChange, NodeInfo, Role};
 use tidewell_model::era::Era;
 use tidewell_model::feed::{Beat, Feed, FeedItem};
 use tidewell_model::message::CallId;
+use tidewell_model::outbox::Delivery;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, MemoryTables, Period, ReadError, Scan, Table, Txn, View};
@@ -115,6 +116,8 @@ pub struct World {
     pub route: Route,
     pub feeds: Vec<(NodeId, Feed)>,
     pub replies: BTreeMap<u64, Answer>,
+    /// The present leader's deliveries that nobody has carried yet.
+    pub under_way: Vec<Delivery>,
     pub http: Vec<HttpJob>,
     pub rollbacks: Vec<Name>,
     pub pushes: Vec<Push>,
@@ -168,6 +171,7 @@ impl World {
             route: Route { shard: 1, range, generation: 1, replicas, term: 1, leader: Some(STORE) },
             feeds: Vec::new(),
             replies: BTreeMap::new(),
+            under_way: Vec::new(),
             http: Vec::new(),
             rollbacks: Vec::new(),
             pushes: Vec::new(),
@@ -199,6 +203,7 @@ impl World {
 
     /// The same leadership, with nothing left in its memory.
     pub fn reopen(&mut self) {
+        self.under_way.clear();
         let shard = Shard::open(
             Config {
                 retention: self.retention,

@@ -6,19 +6,14 @@
 use std::collections::VecDeque;
 
 use tidewell_model::message::CallId;
-use tidewell_model::outbox::{OutboxRow, RowPlace};
 use tidewell_model::request::{Docs, Refusal, Request, Response};
-use tidewell_model::{ApiError, Millis, Name, NodeId, Seq, mark};
+use tidewell_model::{ApiError, NodeId, Seq, mark};
 
 use crate::context::{Context, Purpose};
 use crate::space::{Committer, Space};
 
-/// After this, a target that does not answer gives up its rows' memory and backs off.
-const DELIVERY_DEADLINE: Millis = 2_000;
-
 pub enum Output {
     Answer { asker: NodeId, call: CallId, docs: Result<Docs, ApiError> },
-    Delivery { target: Name, after: RowPlace, rows: Vec<OutboxRow> },
 }
 
 #[derive(Default)]
@@ -41,9 +36,8 @@ impl Committer {
     pub fn close_gate(&mut self, cx: &mut Context) {
         for (_, output) in self.gate.waiting.drain(..) {
             mark!("a lease ends with output at its gate");
-            if let Output::Answer { asker, call, .. } = output {
-                cx.reply(asker, call, Err(Refusal::Elsewhere(None)));
-            }
+            let Output::Answer { asker, call, .. } = output;
+            cx.reply(asker, call, Err(Refusal::Elsewhere(None)));
         }
     }
 }
@@ -101,11 +95,6 @@ impl Space {
             Output::Answer { asker, call, docs } => {
                 self.queries.on_answered();
                 cx.reply(asker, call, docs.map(Response::Docs).map_err(Refusal::from));
-            }
-            Output::Delivery { target, after, rows } => {
-                let request = Request::Deliver { source: self.name.clone(), after, rows };
-                let token = (self.id, Purpose::Deliver { target: target.clone() });
-                cx.call(target, request, cx.now + DELIVERY_DEADLINE, token);
             }
         }
     }

@@ -21,9 +21,8 @@
 use std::collections::BTreeSet;
 
 use tidewell_model::request::{Request, Response};
-use tidewell_model::{Millis, Seq, mark};
+use tidewell_model::{Millis, Seq, backoff, mark};
 
-use crate::backoff::backoff;
 use crate::cache::JobId;
 use crate::context::{Context, Purpose};
 use crate::space::graph::{Cause, downstream};

@@ -19,9 +19,8 @@ use std::sync::{Arc, LazyLock};
 use tidewell_model::event::LogLine;
 use tidewell_model::hops::Hops;
 use tidewell_model::wave::{DerivedValue, GraphNode, Input};
-use tidewell_model::{DocId, EventError, EventErrorCode, HashSet, Millis, limits};
+use tidewell_model::{DocId, EventError, EventErrorCode, HashSet, Millis, backoff, limits};
 
-use crate::backoff::backoff;
 use crate::cache::{Cache, CellIx, Edge, JobId, Node, Reader, Status, StoredNode};
 use crate::context::Context;
 use crate::size::Size;

@@ -1,4 +1,4 @@
-//! What parked programs and backed-off targets wait for, in words for an operator.
+//! What parked programs wait for, in words for an operator.
 
 use tidewell_model::backlog::Waits;
 
@@ -36,9 +36,6 @@ impl Space {
             }
             _ => None,
         });
-        let targets = self.outbox.backed_off().map(|(target, failures)| {
-            (target.clone(), format!("another try, after {failures} in which it took nothing"))
-        });
         let load = |want| format!("the load of {}", self.view.describe_load(want));
         let unfetched = self.view.loader().failing().filter_map(|want| match want {
             Want::Events { program, .. } => Some((program.clone(), load(want))),
@@ -50,7 +47,7 @@ impl Space {
         Waits {
             others: self.view.loader().failing().find(holds_up_all).map(load),
             programs: programs.chain(unfetched).chain(held).take(ENTRIES).collect(),
-            targets: targets.take(ENTRIES).collect(),
+            targets: Vec::new(),
         }
     }
 }

@@ -119,7 +119,6 @@ impl Space {
                 FeedItem::Event(event) => self.scheduler.queue.on_feed(event, arrival(cx)),
                 FeedItem::Change(change) if change.seq > applied => self.apply_change(cx, change),
                 FeedItem::Wave(fate) if fate.seq > applied => self.on_fate(cx, fate),
-                FeedItem::Outbox { target, rows } => self.outbox.on_feed(&target, rows),
                 FeedItem::Change(_) | FeedItem::Wave(_) => {}
             }
         }
@@ -204,9 +203,9 @@ impl Space {
         self.catch_up(cx);
     }
 
-    /// Looks in the store for the events and outbox rows up to the space's seq.
+    /// Looks in the store for the events up to the space's seq.
     pub(super) fn rescan(&mut self) {
-        let wants = [self.scheduler.queue.on_gap(self.view.seq), self.outbox.on_gap(self.view.seq)];
-        wants.into_iter().for_each(|want| self.view.load_for_space(want));
+        let want = self.scheduler.queue.on_gap(self.view.seq);
+        self.view.load_for_space(want);
     }
 }

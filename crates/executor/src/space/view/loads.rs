@@ -58,8 +58,6 @@ impl SpaceView {
             Want::Changes { after } => Load::Changes { after },
             Want::Backlog { after } => Load::Events { after, limit: BACKLOG_PAGE },
             Want::Events { first, limit, .. } => Load::Events { after: first - 1, limit },
-            Want::OutboxSpans { after } => Load::OutboxSpans { after },
-            Want::OutboxRows { target, after, limit } => Load::OutboxRows { target, after, limit },
             Want::LikelyReads => Load::LikelyReads,
             // Every reply carries the count, so any small load will do.
             Want::OutboxCount => Load::Events { after: self.seq, limit: 1 },
@@ -224,10 +222,6 @@ impl Space {
             (Want::Doc(_) | Want::Range { .. } | Want::Code(_), Loaded::Unreadable) => {
                 self.fail_load(cx, &want, asked.last_job)
             }
-            (Want::OutboxRows { target, .. }, Loaded::Unreadable | Loaded::Unavailable) => {
-                self.view.loader.finish(&want);
-                self.outbox.on_rows_failed(target.clone(), cx.now);
-            }
             // The snapshot can hold no such row, so the damage is beside the point.
             (&Want::Changes { after }, Loaded::Unreadable) if after >= snapshot.0 => {
                 self.view.loader.finish(&want);
@@ -270,10 +264,6 @@ impl Space {
             }
             (Want::Events { program, first, .. }, Loaded::Events(page)) => {
                 self.scheduler.queue.on_fetched(&program, first, page.items, arrival(cx));
-            }
-            (_, Loaded::OutboxSpans(page)) => next = self.outbox.on_spans(page, seq),
-            (Want::OutboxRows { target, .. }, Loaded::OutboxRows(page)) => {
-                self.outbox.on_rows(target, page.items)
             }
             (want, _) => unreachable!("the store answers {want:?} in kind"),
         }

@@ -175,7 +175,6 @@ impl Space {
             mark!("a space opens at a later seq than it asked at");
             // The first pages were asked for with the rest, and mostly come from this very snapshot.
             self.scheduler.queue.on_gap(seq);
-            self.outbox.on_gap(seq);
         }
         self.catch_up(cx);
     }

@@ -30,8 +30,6 @@ impl SpaceView {
             Want::Changes { .. } => "the space's latest changes".to_owned(),
             Want::Backlog { .. } | Want::OutboxCount => "the space's queued events".to_owned(),
             Want::Events { program, .. } => format!("the queued events of {program:?}"),
-            Want::OutboxSpans { .. } => "the space's outbox".to_owned(),
-            Want::OutboxRows { target, .. } => format!("the effects for {target:?}"),
         }
     }
 }
@@ -53,7 +51,6 @@ impl Space {
             Want::Events { program, .. } => {
                 HeldUp::These(self.scheduler.queue.last_seqs(program, EVENTS_NAMED))
             }
-            Want::OutboxSpans { .. } | Want::OutboxRows { .. } => HeldUp::These(Vec::new()),
             _ => HeldUp::After(0),
         };
         let request = Request::Unreadable { epoch: self.epoch, records: records.into(), held_up };

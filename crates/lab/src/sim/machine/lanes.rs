@@ -71,7 +71,15 @@ impl SimLanes {
                     read();
                 }
             });
-            (Leaders::new(leaders::Config { machine, shard, pending_bytes: knobs.pending_bytes }), if_quick)
+            (
+                Leaders::new(leaders::Config {
+                    boot: port.boot,
+                    machine,
+                    shard,
+                    pending_bytes: knobs.pending_bytes,
+                }),
+                if_quick,
+            )
         };
         let thread = |index| {
             let (id, world) = (LaneId { index, count: knobs.lanes }, port.world.clone());

@@ -16,8 +16,6 @@ pub fn stint(reply: &mut LoadReply, rng: &mut impl Rng) {
             Loaded::Graph(page) => cut(page, rng),
             Loaded::Changes(page) => cut(page, rng),
             Loaded::Events(page) => cut(page, rng),
-            Loaded::OutboxSpans(page) => cut(page, rng),
-            Loaded::OutboxRows(page) => cut(page, rng),
             Loaded::Doc(_)
             | Loaded::Code(_)
             | Loaded::LikelyReads(_)

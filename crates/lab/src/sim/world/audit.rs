@@ -29,8 +29,6 @@ pub struct Audit {
     holders: BTreeMap<(Name, Epoch), (NodeId, BootId)>,
     /// What each leadership has fed, and nothing has vouched for yet.
     fed: BTreeMap<(Name, Leadership), BTreeMap<Seq, FeedItem>>,
-    /// A seq that must have committed before a row may be delivered.
-    causes: BTreeMap<(Name, Name, RowPlace), Seq>,
     /// The event, change or wave that took each committed seq.
     seqs: BTreeMap<(Name, Seq), FeedItem>,
     /// By epoch and number.
@@ -47,12 +45,8 @@ impl Audit {
     pub fn read(&mut self, from: NodeId, to: NodeId, message: &Message) {
         match message {
             Message::Feed(feed) => self.read_feed(from, to, feed),
-            Message::Call { space, request: Request::Deliver { source, rows, .. }, .. } => {
-                self.read_rows(source, space, rows);
-                for row in rows {
-                    let cause = self.causes.get(&(source.clone(), space.clone(), row.place));
-                    self.vouch(source, row.place.leadership, cause.copied().unwrap_or(0));
-                }
+            Message::Call { request: Request::Deliver(deliveries), .. } => {
+                deliveries.iter().for_each(|it| self.read_rows(&it.source, &it.target, &it.rows));
             }
             Message::Reply { result: Ok(Response::Event(status)), .. } => {
                 if let EventId::Local { space, seq, leadership } = &status.id {
@@ -84,9 +78,8 @@ impl Audit {
         let space = &feed.space;
         self.hotspot = Some(Hotspot { space: space.clone(), leader: from, holder: to });
         agree("an epoch has two holders", &mut self.holders, (space.clone(), feed.epoch), &(to, feed.holder));
-        let mut seq = 0;
         for item in &feed.items {
-            seq = match item {
+            let seq = match item {
                 FeedItem::Event(event) => event.seq,
                 FeedItem::Change(change) => change.seq,
                 FeedItem::Wave(fate) => {
@@ -96,12 +89,6 @@ impl Audit {
                         "a wave was judged that the holder never sent: {wave:?}"
                     );
                     fate.seq
-                }
-                FeedItem::Outbox { target, rows } => {
-                    self.read_rows(space, target, rows);
-                    self.causes
-                        .extend(rows.iter().map(|row| ((space.clone(), target.clone(), row.place), seq)));
-                    continue;
                 }
             };
             let fed = self.fed.entry((space.clone(), feed.epoch.leadership)).or_default();

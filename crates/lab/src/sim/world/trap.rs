@@ -43,7 +43,7 @@ impl Trap {
         let fits = match (self.moment, message) {
             (Moment::SentWave, Message::Call { request, .. }) => matches!(request, Request::Wave(_)),
             (Moment::SentEffects, Message::Call { request, .. }) => {
-                matches!(request, Request::Deliver { .. })
+                matches!(request, Request::Deliver(_))
             }
             (Moment::SentFate, Message::Feed(feed)) => {
                 feed.items.iter().any(|item| matches!(item, FeedItem::Wave(_)))
@@ -52,7 +52,7 @@ impl Trap {
                 feed.items.iter().any(|item| matches!(item, FeedItem::Event(_)))
             }
             (Moment::Acknowledged, Message::Reply { result, .. }) => {
-                matches!(result, Ok(Response::Event(_) | Response::Committed(_) | Response::Delivered(_)))
+                matches!(result, Ok(Response::Event(_) | Response::Committed(_) | Response::Delivered { .. }))
             }
             (Moment::SentToCopy, Message::Replica(_)) => true,
             _ => false,

@@ -1,7 +1,7 @@
 //! The target's side of effects.
 //!
 //! The target takes only the row after its mark for that source, and moves the mark in the same
-//! write. So each row is applied once and in order, however many executors deliver it, however often.
+//! write. So each row is applied once and in order, however many leaders deliver it, however often.
 //! After a rollback of either side no row may follow the mark. The source then says which comes next, and that
 //! holds only while the mark stands still: a compare-and-swap on a value that never recurs.
 

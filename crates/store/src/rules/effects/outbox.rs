@@ -3,12 +3,11 @@
 use std::ops::Range;
 
 use tidewell_model::Name;
-use tidewell_model::feed::FeedItem;
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Mark, OutboxRow, Parcel, RowPlace};
 
 use crate::format::rows::{OUTBOX, OUTBOX_ENDS, OutboxEnds};
-use crate::format::{Reader, Span, encoded_size};
+use crate::format::{Reader, Span, encoded_size, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -21,34 +20,67 @@ pub(in crate::rules) struct Outgoing {
 /// More rows than any outbox holds. Format 1 let the numbers leap further at a takeover.
 pub(super) const GAP: u64 = 1 << 32;
 
-impl Reader<'_> {
-    /// Visits the numbers of the rows `delivered + 1 ..= last`, as ranges.
-    fn outbox_numbers(
-        &self,
-        target: &Name,
-        (delivered, last): (u64, u64),
-        mut visit: impl FnMut(Range<u64>),
-    ) -> Result<()> {
-        if last.saturating_sub(delivered) < GAP {
-            visit(delivered + 1..last + 1);
-            return Ok(());
-        }
-        let key = |number| (target.clone(), number);
-        let span = Span::under(target).after(Some(&key(delivered))).before(Some(&key(last + 1)));
-        self.scan(&OUTBOX, &span, |key, _| {
-            if let Some(number) = key.last_chunk().copied().map(u64::from_be_bytes) {
-                visit(number..number + 1);
-            }
-            Ok(true)
+/// The numbers of rows that a target has taken, all of which are still in the outbox.
+pub type Trim = (Name, Range<u64>);
+
+fn target_and_number(key: &[u8]) -> Result<(Name, u64)> {
+    let parts = key.split_last_chunk();
+    let parts = parts.and_then(|(target, &number)| Some((name_in(target)?, u64::from_be_bytes(number))));
+    parts.ok_or_else(|| OUTBOX.malformed())
+}
+
+impl<'a> Reader<'a> {
+    /// The targets beyond `after` that have rows, each with the number of its first.
+    pub fn outbox_heads(self, mut after: Option<Name>) -> impl Iterator<Item = Result<(Name, u64)>> + 'a {
+        std::iter::from_fn(move || {
+            let span = Span::all().after(after.clone().map(|target| (target, u64::MAX)).as_ref());
+            let head = self.first_outbox_row(&span).transpose()?;
+            Some(head.inspect(|(target, _)| after = Some(target.clone())))
         })
     }
 
-    pub fn outbox_count(&self, target: &Name, ends: OutboxEnds) -> Result<u64> {
-        let mut count = 0;
-        self.outbox_numbers(target, (ends.delivered, ends.last.number), |numbers| {
-            count += numbers.end - numbers.start
+    pub fn first_outbox_row(&self, span: &Span) -> Result<Option<(Name, u64)>> {
+        let mut first = None;
+        self.scan(&OUTBOX, span, |key, _| {
+            first = Some(target_and_number(key)?);
+            Ok(false)
         })?;
-        Ok(count)
+        Ok(first)
+    }
+
+    /// The first consecutive rows above a number, until they weigh `most`. Also says whether more follow.
+    pub fn outbox_rows(&self, target: &Name, above: u64, most: usize) -> Result<(Vec<OutboxRow>, bool)> {
+        let (mut rows, mut weight, mut more) = (Vec::<OutboxRow>::new(), 0, false);
+        let scanned =
+            self.scan(&OUTBOX, &Span::under(target).after(Some(&(target.clone(), above))), |_, row| {
+                let row = OUTBOX.decode(row)?;
+                more = weight >= most
+                    || rows.last().is_some_and(|last| last.place.number + 1 != row.place.number);
+                if !more {
+                    weight += row.weight();
+                    rows.push(row);
+                }
+                Ok(!more)
+            });
+        match scanned {
+            Err(problem) if rows.is_empty() => Err(problem),
+            _ => Ok((rows, more || scanned.is_err())),
+        }
+    }
+
+    /// Those of the numbers that have rows, if the first and the last do.
+    pub fn outbox_numbers(&self, target: &Name, numbers: Range<u64>) -> Result<Vec<Range<u64>>> {
+        if numbers.end.saturating_sub(numbers.start) < GAP {
+            return Ok(Vec::from_iter((!numbers.is_empty()).then_some(numbers)));
+        }
+        let (key, mut found) = (|number| (target.clone(), number), Vec::new());
+        let span = Span::under(target).from(&key(numbers.start)).before(Some(&key(numbers.end)));
+        self.scan(&OUTBOX, &span, |key, _| {
+            let (_, number) = target_and_number(key)?;
+            found.push(number..number + 1);
+            Ok(true)
+        })?;
+        Ok(found)
     }
 }
 
@@ -78,7 +110,7 @@ impl Edit<'_> {
         Ok(Some(ends.last))
     }
 
-    /// Writes the rows that `send` has collected, and puts them on the feed.
+    /// Writes the rows that `send` has collected.
     pub(in crate::rules) fn flush_outbox(&mut self) {
         if !self.outgoing.is_empty() && !self.has_raised_seq() {
             self.next_seq();
@@ -86,61 +118,53 @@ impl Edit<'_> {
         self.outgoing_bytes = 0;
         for (target, Outgoing { ends, rows }) in std::mem::take(&mut self.outgoing) {
             for row in &rows {
-                self.put(&OUTBOX, &(target.clone(), row.place.number), row);
+                self.insert(&OUTBOX, &(target.clone(), row.place.number), row);
             }
             self.set_outbox_ends(&target, ends);
             self.header.outbox_rows += rows.len() as u64;
-            self.items.push(FeedItem::Outbox { target, rows });
+            self.sent.push((target, rows));
         }
     }
 
-    /// Deletes the rows up to the one that each target has taken.
-    pub fn trim(&mut self, marks: &[(Name, RowPlace)]) -> Result<()> {
-        for (target, place) in marks {
-            if let Some(ends) = absent_if_malformed(self.outbox_ends(target))?
-                && self.holds(target, ends, *place)?
-            {
-                self.trim_through(target, ends, place.number)?;
-            }
+    pub fn trim(&mut self, trims: impl IntoIterator<Item = Trim>) {
+        for (target, numbers) in trims {
+            self.header.outbox_rows = self.header.outbox_rows.saturating_sub(numbers.end - numbers.start);
+            numbers.for_each(|number| self.delete(&OUTBOX, &(target.clone(), number)));
         }
-        Ok(())
+        // Asks for a count, since there may be room now.
+        _ = self.is_full();
     }
 
-    /// Deletes the rows that `mark` shows to have arrived, and returns the number that the rest lie above.
-    /// Every row that the target took before this request has committed, so a mark of no such row proves a rollback.
-    pub fn resume(&mut self, target: &Name, mark: &Mark) -> Result<u64> {
-        let (ends, head) = (self.outbox_ends(target)?.unwrap_or_default(), mark.head());
-        if head.number > ends.delivered && !self.holds(target, ends, head)? {
+    /// Deletes the rows that `mark` shows to have arrived. None is left up to the number `above`.
+    /// Every row that the target has taken has committed, so a mark of no such row proves a rollback.
+    pub fn resume(&mut self, target: &Name, above: u64, mark: &Mark) -> Result<()> {
+        let (last, head) = (self.outbox_ends(target)?.unwrap_or_default().last, mark.head());
+        let first =
+            self.stored.first_outbox_row(&Span::under(target).after(Some(&(target.clone(), above))))?;
+        let first = first.map_or(last.number + 1, |(_, number)| number);
+        if head.number >= first && !self.holds(target, (first, last), head)? {
             let evidence =
                 format!("{target:?} has taken effect number {} from it, which it never sent", head.number);
             self.notice_rollback(0, evidence);
         }
         for &place in mark.places() {
-            if self.holds(target, ends, place)? {
-                return self.trim_through(target, ends, place.number).map(|()| place.number);
+            if self.holds(target, (first, last), place)? {
+                let numbers = self.stored.outbox_numbers(target, first..place.number + 1)?;
+                self.counters.effects_delivered += numbers.iter().map(|it| it.end - it.start).sum::<u64>();
+                self.trim(numbers.into_iter().map(|numbers| (target.clone(), numbers)));
+                break;
             }
         }
-        Ok(ends.delivered)
+        Ok(())
     }
 
     /// Whether the outbox has this very row, and not only one of its number. A malformed one is believed.
-    fn holds(&self, target: &Name, ends: OutboxEnds, place: RowPlace) -> Result<bool> {
-        if place.number <= ends.delivered || place.number > ends.last.number {
+    fn holds(&self, target: &Name, (first, last): (u64, RowPlace), place: RowPlace) -> Result<bool> {
+        if place.number < first || place.number > last.number {
             return Ok(false);
         }
         let row = || absent_if_malformed(self.stored.get(&OUTBOX, &(target.clone(), place.number)));
-        Ok(place.leadership == ends.last.leadership || row()?.is_none_or(|row| row.place == place))
-    }
-
-    fn trim_through(&mut self, target: &Name, ends: OutboxEnds, delivered: u64) -> Result<()> {
-        let mut numbers = Vec::new();
-        self.stored.outbox_numbers(target, (ends.delivered, delivered), |some| numbers.extend(some))?;
-        for &number in &numbers {
-            self.delete(&OUTBOX, &(target.clone(), number));
-        }
-        self.header.outbox_rows = self.header.outbox_rows.saturating_sub(numbers.len() as u64);
-        self.set_outbox_ends(target, OutboxEnds { delivered, ..ends });
-        Ok(())
+        Ok(place.leadership == last.leadership || row()?.is_none_or(|row| row.place == place))
     }
 
     pub(in crate::rules) fn outbox_ends(&mut self, target: &Name) -> Result<Option<OutboxEnds>> {

@@ -58,6 +58,9 @@ impl Shard {
         if let Some(reason) = self.reason_to_wait(call.context, call.space, &request)? {
             return self.hold(call.context, reason, (call.asker, call.space.clone(), request)).map(|()| None);
         }
+        if matches!(request, Request::Status | Request::Backlog | Request::Figures) {
+            self.trim(call.context, call.space);
+        }
         match request {
             Request::Commit(commit) => {
                 self.turns.charge(call.space, &commit);
@@ -153,14 +156,9 @@ impl Shard {
                 Ok(Some(Response::Done))
             }
             Request::Release { epoch, seen } => self.release(call, epoch, seen),
-            Request::Deliver { source, after, rows } => {
-                self.run(call, |edit| edit.deliver(&source, after, rows).map(Response::Delivered))
-            }
-            Request::Resume { epoch, target, mark } => {
-                self.under_lease(call, epoch, |edit| edit.resume(&target, &mark).map(Response::Resume))
-            }
+            Request::Deliver(deliveries) => Ok(Some(self.take_deliveries(call.context, deliveries))),
+            Request::OutboxWaits => Ok(Some(Response::Waits(self.drain.waits_of(call.space)))),
             Request::CheckLease { epoch, .. } => self.under_lease(call, epoch, |_| Ok(Response::Done)),
-            Request::Trim { marks } => self.run(call, |edit| edit.trim(&marks).map(|()| Response::Done)),
             Request::Unreadable { epoch, records, held_up } => {
                 self.on_unreadable(call, epoch, records, &held_up)
             }
@@ -241,7 +239,7 @@ impl Shard {
 
     fn status(&mut self, call: &mut Call<'_, '_>) -> Answer {
         let (leader, replicas) = (self.config.node, call.context.route.replicas.clone());
-        let stuck = self.leases.is_stuck(call.space);
+        let stuck = self.leases.is_stuck(call.space) || self.drain.stuck.contains_key(call.space);
         let overloaded = call.context.admission.room_of(call.space).is_some();
         let unreadable = self.unreadable.records_of(call.space);
         self.edit_in_any_state(call.context, call.space, |edit| {

@@ -1,6 +1,6 @@
 //! Waits that double.
 
-use tidewell_model::Millis;
+use crate::Millis;
 
 /// The wait before the next try, after `failures` in a row.
 pub fn backoff(first: Millis, max: Millis, failures: u32) -> Millis {

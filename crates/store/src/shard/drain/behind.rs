@@ -1,0 +1,106 @@
+//! Sends from the store the rows of pairs that have fallen behind: one delivery at a time for each, until it has
+//! caught up, and in turns among the target shards.
+
+use tidewell_model::outbox::Delivery;
+use tidewell_model::{Millis, Name, Text, mark};
+
+use super::{MAX_RETRY, Pair};
+use crate::problem::{Problem, Result};
+use crate::rules::Edit;
+use crate::shard::{Shard, report};
+use crate::{Context, Courier};
+
+/// What one round may read, by weight, and what starting on a pair counts for.
+const WEIGHT_PER_ROUND: usize = 2 * Delivery::FULL_WEIGHT;
+const COST_OF_A_PAIR: usize = WEIGHT_PER_ROUND / 128;
+/// The line for one target shard may have a pair for this many bytes of the cache.
+const CACHE_PER_PAIR: usize = 4_096;
+
+impl Shard {
+    /// For each round. It does a bounded amount.
+    pub fn send_backlog(&mut self, context: &mut Context<'_>, courier: &mut Courier) {
+        let now = context.now.mono;
+        if !self.drain.has_backlog(now) {
+            return;
+        }
+        self.list_outboxes(context);
+        self.line_up(courier, now);
+        let mut ready = std::mem::take(&mut self.drain.ready);
+        let share = WEIGHT_PER_ROUND / ready.len().max(1);
+        ready.retain(|&destination, line| {
+            let (mut deliveries, mut weight, mut pairs) = (Vec::new(), 0, 0);
+            while weight + pairs * COST_OF_A_PAIR <= share
+                && courier.has_room(destination, weight)
+                && let Some(pair) = line.pop_front()
+            {
+                pairs += 1;
+                deliveries.extend(self.next_delivery(context, pair).inspect(|it| weight += it.weight()));
+            }
+            courier.send(now, deliveries);
+            !line.is_empty()
+        });
+        self.drain.ready = ready;
+    }
+
+    /// A pair that finds its line full is forgotten, until its source is listed again.
+    fn line_up(&mut self, courier: &Courier, now: Millis) {
+        let drain = &mut self.drain;
+        while drain.resting.first().is_some_and(|(due, _)| *due <= now) {
+            let (_, pair) = drain.resting.pop_first().expect("it was just seen");
+            let line = drain.ready.entry(courier.destination(&pair.1)).or_default();
+            if line.len() < 4 + self.config.cache_bytes / CACHE_PER_PAIR {
+                line.push_back(pair);
+            } else {
+                mark!("a pair that is behind is forgotten");
+                drain.forget(&pair);
+                drain.unlisted.add(&pair.0, now + MAX_RETRY);
+            }
+        }
+    }
+
+    fn next_delivery(&mut self, context: &mut Context<'_>, pair: Pair) -> Option<Delivery> {
+        let (source, target) = pair.clone();
+        let flow = self.drain.flow(&pair);
+        flow.under_way = 1;
+        let (above, mark, is_probe) = (flow.delivered, flow.mark.take(), flow.failures > 0);
+        // One row is enough to find out whether a target is back.
+        let most = if is_probe { 1 } else { Delivery::FULL_WEIGHT };
+        let records = || format!("the effects for {target:?}").into();
+        let resumed = mark.iter().try_for_each(|mark| {
+            self.read_outbox(context, &source, records, |edit| edit.resume(&target, above, mark))
+        });
+        let read = resumed.and_then(|()| {
+            self.read_outbox(context, &source, records, |edit| edit.stored.outbox_rows(&target, above, most))
+        });
+        let Some((rows, more)) = read else {
+            self.drain.land(pair, true, Some(context.now.mono));
+            return None;
+        };
+        let flow = self.drain.flow(&pair);
+        let Some(follows) = rows.first().map(|row| row.follows()) else {
+            self.drain.forget(&pair);
+            return None;
+        };
+        mark!("effects are sent from the store");
+        (flow.delivered, flow.is_behind) = (follows.number, more || is_probe);
+        flow.sent = follows.number + rows.len() as u64;
+        Some(Delivery { source, target, after: mark.map_or(follows, |mark| mark.head()), rows })
+    }
+
+    /// Runs a rule on an outbox that has only undelivered rows. If it fails, the space shows as stuck.
+    pub(super) fn read_outbox<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        records: impl FnOnce() -> Text,
+        rule: impl FnOnce(&mut Edit<'_>) -> Result<T>,
+    ) -> Option<T> {
+        let read =
+            self.try_to_trim(context, space).and_then(|()| self.edit_in_any_state(context, space, rule));
+        if matches!(read, Err(Problem::Disk(_) | Problem::Malformed(_))) {
+            mark!("outbox rows cannot be read");
+            self.unreadable.report(space, records(), context.now.mono);
+        }
+        read.map_err(|problem| report(context, space, problem)).ok()
+    }
+}

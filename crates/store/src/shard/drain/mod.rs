@@ -1,0 +1,233 @@
+//! Drains the outboxes of a shard's spaces.
+//!
+//! A row leaves from memory as the log entry that wrote it commits, without waiting for earlier ones to be
+//! acknowledged. That reads nothing. Whatever else befalls a pair of spaces, it *falls behind*: its rows stay in the
+//! store, and once nothing of it is under way, `behind` sends them from there. So a target's mark is all that safety
+//! rests on, and a row is deleted, by `trims`, only when the target has said that it has it.
+
+mod behind;
+mod trims;
+mod unlisted;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use tidewell_model::backlog::Waits;
+use tidewell_model::outbox::{Acknowledgement, Delivery, Mark, OutboxRow};
+use tidewell_model::request::Response;
+use tidewell_model::{HashMap, Millis, Name, backoff, mark};
+
+use self::trims::Trims;
+use self::unlisted::Unlisted;
+use super::Shard;
+use crate::courier::Destination;
+use crate::{Context, Courier};
+
+const FIRST_RETRY: Millis = 10;
+const MAX_RETRY: Millis = 1_000;
+const STUCK_AFTER: Millis = 30_000;
+const WAITS_TOLD: usize = 1_000;
+
+/// A source and a target.
+type Pair = (Name, Name);
+
+/// A pair that has undelivered rows. If none is under way, it is in one of the drain's two lines.
+#[derive(Debug, Default)]
+struct Flow {
+    /// The rows up to this number are deleted, or among the trims.
+    delivered: u64,
+    /// The last that has been put into a delivery.
+    sent: u64,
+    /// Deliveries, fresh ones included.
+    under_way: u32,
+    is_behind: bool,
+    /// Tries in a row in which the target took nothing, and when the first of them ended.
+    failures: u32,
+    failing_since: Option<Millis>,
+    /// What the target last answered, if it fell short.
+    mark: Option<Mark>,
+    /// Where among the fresh deliveries its last was put, and its weight. It may have been sent since.
+    fresh: (usize, usize),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Drain {
+    /// Each stored row is in a flow, among the trims, or of an unlisted space.
+    flows: HashMap<Pair, Flow>,
+    pub trims: Trims,
+    pub unlisted: Unlisted,
+    /// What has been written since the last dispatch.
+    fresh: Vec<Delivery>,
+    /// The flows that are behind wait for their time, and then for room.
+    resting: BTreeSet<(Millis, Pair)>,
+    ready: BTreeMap<Destination, VecDeque<Pair>>,
+    /// Those that have been failing for long: their targets, by source.
+    pub stuck: BTreeMap<Name, BTreeSet<Name>>,
+}
+
+impl Drain {
+    pub fn on_written(&mut self, pair: Pair, rows: Vec<OutboxRow>) {
+        if self.unlisted.has(&pair.0) {
+            self.discover(pair.clone());
+        }
+        let Some(delivered) = rows.first().map(|row| row.follows().number) else { return };
+        let flow =
+            self.flows.entry(pair.clone()).or_insert(Flow { delivered, sent: delivered, ..Flow::default() });
+        // Format 1 left gaps, which no acknowledgement may span.
+        flow.is_behind |= flow.sent != delivered;
+        if flow.is_behind {
+            return;
+        }
+        flow.sent += rows.len() as u64;
+        let (source, target) = pair;
+        for row in rows {
+            let (index, weight) = flow.fresh;
+            let is_own = |it: &Delivery| it.target == target && it.source == source;
+            if weight >= Delivery::FULL_WEIGHT || !self.fresh.get(index).is_some_and(is_own) {
+                (flow.fresh, flow.under_way) = ((self.fresh.len(), 0), flow.under_way + 1);
+                let (source, target, rows) = (source.clone(), target.clone(), Vec::with_capacity(1));
+                self.fresh.push(Delivery { source, target, after: row.follows(), rows });
+            }
+            flow.fresh.1 += row.weight();
+            self.fresh[flow.fresh.0].rows.push(row);
+        }
+    }
+
+    /// The store has rows for the pair.
+    fn discover(&mut self, pair: Pair) {
+        self.flows.entry(pair).or_insert_with_key(|pair| {
+            self.resting.insert((0, pair.clone()));
+            Flow { is_behind: true, ..Flow::default() }
+        });
+    }
+
+    fn flow(&mut self, pair: &Pair) -> &mut Flow {
+        self.flows.get_mut(pair).expect("a flow is kept while it is under way or in line")
+    }
+
+    /// One of the pair's deliveries has ended, at `failed_at` if it got nowhere.
+    fn land(&mut self, pair: Pair, fell_short: bool, failed_at: Option<Millis>) {
+        let flow = self.flow(&pair);
+        flow.under_way -= 1;
+        flow.is_behind |= fell_short;
+        if flow.under_way > 0 {
+            return;
+        }
+        if !flow.is_behind {
+            return self.forget(&pair);
+        }
+        flow.failures = failed_at.map_or(0, |_| flow.failures + 1);
+        flow.failing_since = failed_at.map(|now| flow.failing_since.unwrap_or(now));
+        let due = failed_at.map_or(0, |now| now + backoff(FIRST_RETRY, MAX_RETRY, flow.failures));
+        if failed_at.zip(flow.failing_since).is_some_and(|(now, since)| now >= since + STUCK_AFTER) {
+            self.stuck.entry(pair.0.clone()).or_default().insert(pair.1.clone());
+        } else {
+            self.unstick(&pair);
+        }
+        self.resting.insert((due, pair));
+    }
+
+    fn forget(&mut self, pair: &Pair) {
+        self.flows.remove(pair);
+        self.unstick(pair);
+    }
+
+    fn unstick(&mut self, (source, target): &Pair) {
+        if self.stuck.get_mut(source).is_some_and(|targets| targets.remove(target) && targets.is_empty()) {
+            self.stuck.remove(source);
+        }
+    }
+
+    pub fn has_deadline_by(&self, time: Millis) -> bool {
+        self.has_backlog(time) || self.trims.first_due().is_some_and(|due| due <= time)
+    }
+
+    fn has_backlog(&self, now: Millis) -> bool {
+        !self.ready.is_empty()
+            || self.resting.first().is_some_and(|(due, _)| *due <= now)
+            || self.unlisted.first_due(now).is_some()
+    }
+
+    /// One that may have undelivered rows.
+    pub fn any_source(&self) -> Option<&Name> {
+        self.flows.keys().map(|(source, _)| source).min().or(self.unlisted.any())
+    }
+
+    pub fn waits_of(&self, space: &Name) -> Waits {
+        let failing = self.flows.iter().filter(|((source, _), flow)| source == space && flow.failures > 0);
+        let failing = BTreeMap::from_iter(failing.map(|((_, target), flow)| (target, flow.failures)));
+        let targets = failing.into_iter().take(WAITS_TOLD).map(|(target, failures)| {
+            (target.clone(), format!("another try, after {failures} in which it took nothing"))
+        });
+        Waits { targets: targets.collect(), ..Waits::default() }
+    }
+}
+
+impl Shard {
+    pub fn has_fresh_effects(&self) -> bool {
+        !self.drain.fresh.is_empty()
+    }
+
+    /// Hands over the rows that have been written since the last time. It is best called just before they are sealed.
+    pub fn dispatch(&mut self, context: &mut Context<'_>, courier: &mut Courier) {
+        let (mut leaving, mut weights) = (std::mem::take(&mut self.drain.fresh), HashMap::default());
+        leaving.retain(|delivery| {
+            let destination = courier.destination(&delivery.target);
+            let weight = weights.entry(destination).or_default();
+            let has_room = courier.has_room(destination, *weight);
+            *weight += delivery.weight();
+            if !has_room {
+                mark!("effects find no room on their way to a shard");
+                self.drain.land((delivery.source.clone(), delivery.target.clone()), true, None);
+            }
+            has_room
+        });
+        courier.send(context.now.mono, leaving);
+    }
+
+    pub fn on_acknowledged(&mut self, now: Millis, delivery: Delivery, acknowledgement: Acknowledgement) {
+        let Delivery { source, target, after, rows } = delivery;
+        let pair = (source, target);
+        let flow = self.drain.flow(&pair);
+        match acknowledgement {
+            Acknowledgement::Taken => {
+                let last = rows.last().map_or(0, |row| row.place.number).max(flow.delivered);
+                let numbers = std::mem::replace(&mut flow.delivered, last) + 1..last + 1;
+                flow.mark = None;
+                self.totals.counters.effects_delivered += numbers.end - numbers.start;
+                self.drain.trims.add(&pair.0, (pair.1.clone(), numbers), now);
+                self.drain.land(pair, false, None);
+            }
+            Acknowledgement::Short(mark) => {
+                mark!("a target takes less than it was sent");
+                let is_full = mark.head() == after;
+                flow.mark = Some(mark);
+                self.drain.land(pair, true, is_full.then_some(now));
+            }
+            Acknowledgement::Elsewhere | Acknowledgement::Failed => {
+                mark!("a delivery gets nowhere");
+                self.drain.land(pair, true, Some(now));
+            }
+        }
+    }
+
+    /// The target's side.
+    pub(super) fn take_deliveries(&mut self, context: &mut Context<'_>, all: Arc<Vec<Delivery>>) -> Response {
+        let all = Arc::unwrap_or_clone(all).into_iter();
+        let acknowledgements = all.map(|delivery| self.take_delivery(context, delivery)).collect();
+        Response::Delivered { acknowledgements, lanes: (self.config.node, self.config.lane.count) }
+    }
+
+    fn take_delivery(&mut self, context: &mut Context<'_>, delivery: Delivery) -> Acknowledgement {
+        let Delivery { source, target, after, rows } = delivery;
+        let (hash, last) = (target.space_hash(), rows.last().map(|row| row.place));
+        if !self.range.contains(hash) || !self.config.lane.has(hash) {
+            return Acknowledgement::Elsewhere;
+        }
+        match self.chore(context, &target, |edit| edit.deliver(&source, after, rows)) {
+            Some(mark) if last.is_some_and(|last| mark.covers(last)) => Acknowledgement::Taken,
+            Some(mark) => Acknowledgement::Short(mark),
+            None => Acknowledgement::Failed,
+        }
+    }
+}

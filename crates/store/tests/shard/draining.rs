@@ -1,0 +1,142 @@
+//! What a leader sends of its outboxes, and what that costs it.
+
+use tidewell_model::Message;
+use tidewell_model::request::Request;
+use tidewell_model::storage::{HashRange, Table};
+use tidewell_store::Courier;
+
+use crate::shorthand::*;
+use crate::world::*;
+
+fn with_spaces(spaces: &[&str]) -> (World, Courier) {
+    let mut world = World::new(Mode::Warm);
+    spaces.iter().for_each(|space| world.install(space));
+    let courier = world.courier();
+    (world, courier)
+}
+
+fn emit(world: &mut World, source: &str, targets: &[&str]) {
+    world.emit(source, targets.iter().map(|target| send(target, letter("p", "1"))).collect());
+}
+
+/// Takes a call to its target, and its answer back.
+fn carry(world: &mut World, courier: &mut Courier, call: Message) {
+    let (now, own_id) = (world.now.mono, world.call_id());
+    let Message::Call { id, space, request, issued } = call else { unreachable!() };
+    world.drive(|shard, context| {
+        shard.handle(context, CLIENT, Message::Call { id: own_id, space, request, issued })
+    });
+    courier.on_reply(now, id, world.replies.remove(&own_id.number).unwrap());
+    for (delivery, acknowledgement) in courier.take_acknowledged(now) {
+        world.shard.on_acknowledged(now, delivery, acknowledgement);
+    }
+}
+
+/// Gives the number of calls.
+fn carry_all(world: &mut World, courier: &mut Courier) -> usize {
+    let calls = world.dispatch(courier);
+    calls.iter().for_each(|call| carry(world, courier, call.clone()));
+    calls.len()
+}
+
+fn stored_rows(world: &World, space: &str) -> usize {
+    world.keys(Table::Queues, space, 'o').len()
+}
+
+#[test]
+fn the_effects_of_many_spaces_share_a_call_and_are_sent_and_trimmed_without_a_read() {
+    let (world, courier) = &mut with_spaces(&["a", "b"]);
+    for is_first in [true, false] {
+        emit(world, "a", &["b", "b"]);
+        emit(world, "b", &["a"]);
+        emit(world, "a", &["b"]);
+        let reads = world.disk.reads.get();
+        assert_eq!(carry_all(world, courier), 1);
+        assert_eq!((world.shard.stats().pending_effects, stored_rows(world, "a")), (0, 3));
+        world.post("a");
+        assert_eq!((stored_rows(world, "a"), stored_rows(world, "b")), (0, 1));
+        world.pass(1_000);
+        assert_eq!(stored_rows(world, "b"), 0);
+        assert!(is_first || world.disk.reads.get() == reads);
+    }
+    assert_eq!(world.pending("b").len(), 6);
+}
+
+#[test]
+fn a_delivery_waits_for_no_earlier_one_and_its_acknowledgement_counts_for_those_too() {
+    let (world, courier) = &mut with_spaces(&["a", "b"]);
+    emit(world, "a", &["b"]);
+    let Message::Call { request, .. } = world.dispatch(courier).remove(0) else { unreachable!() };
+    world.ok("b", request);
+    emit(world, "a", &["b"]);
+    assert_eq!(world.status("a").pending_effects, 2);
+    assert_eq!(carry_all(world, courier), 1);
+    assert_eq!((world.pending("b").len(), world.status("a").pending_effects), (2, 0));
+}
+
+#[test]
+fn deliveries_that_overtake_each_other_are_applied_in_order() {
+    let (world, courier) = &mut with_spaces(&["a", "b"]);
+    let calls = ["1", "2", "3"].map(|payload| {
+        world.emit("a", vec![send("b", letter("p", payload))]);
+        world.dispatch(courier).remove(0)
+    });
+    calls.into_iter().rev().for_each(|call| carry(world, courier, call));
+    assert_eq!(world.status("a").pending_effects, 2);
+    carry_all(world, courier);
+    assert_eq!(Vec::from_iter(world.pending("b").iter().map(|it| it.payload.to_string())), ["1", "2", "3"]);
+    assert_eq!(world.status("a").pending_effects, 0);
+}
+
+#[test]
+fn a_delivery_whose_target_has_split_off_goes_on_in_a_call_of_its_own() {
+    let mut spaces = ["a", "b", "c"];
+    spaces.sort_by_key(|space| name(space).space_hash());
+    let ([source, near, far], (world, courier)) = (spaces, &mut with_spaces(&spaces));
+    world.route.range = HashRange { first: 0, last: name(near).space_hash() };
+    world.change_leader();
+    emit(world, source, &[near]);
+    emit(world, source, &[far]);
+    assert_eq!(carry_all(world, courier), 1);
+    let calls = Vec::from_iter(courier.take_calls());
+    assert!(
+        matches!(&calls[..], [(_, _, Message::Call { space, .. })] if space.as_str() == far),
+        "{calls:?}"
+    );
+    assert_eq!(world.keys(Table::Data, far, 'm'), []);
+}
+
+#[test]
+fn a_new_leader_finds_the_rows_for_any_number_of_targets_however_little_it_may_remember() {
+    for mode in [Mode::Warm, Mode::Uncached] {
+        let world = &mut World::new(mode);
+        let (courier, targets) = (&mut world.courier(), Vec::from_iter((0..300).map(|n| format!("t{n}"))));
+        world.install("a");
+        emit(world, "a", &Vec::from_iter(targets.iter().map(String::as_str)));
+        world.change_leader();
+        for _ in 0..400 {
+            carry_all(world, courier);
+            world.pass(1_000);
+        }
+        // None has a program, so each has bounced.
+        assert_eq!(world.keys(Table::Data, "a", 'f').len(), 300);
+        assert_eq!((stored_rows(world, "a"), world.shard.stats().pending_effects), (0, 0));
+    }
+}
+
+#[test]
+fn a_space_whose_target_has_long_taken_nothing_is_stuck_and_says_why() {
+    let (world, courier) = &mut with_spaces(&["a", "b"]);
+    emit(world, "a", &["b"]);
+    for second in 0..32 {
+        assert_eq!(world.status("a").stuck, second > 30);
+        world.shard.on_nearly_full_disk(world.now.mono);
+        assert_eq!(carry_all(world, courier), 1);
+        world.pass(1_000);
+    }
+    assert!(format!("{:?}", world.ok("a", Request::OutboxWaits)).contains("another try, after 32"));
+    assert_eq!(world.shard.stats().stuck_spaces, 1);
+    world.pass(3_000);
+    carry_all(world, courier);
+    assert_eq!((world.status("a").stuck, world.pending("b").len()), (false, 1));
+}
