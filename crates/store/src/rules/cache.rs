@@ -12,11 +12,9 @@ use super::direct::changes::Changes;
 use super::direct::triggers::Triggers;
 use super::events::periods::CachedPeriods;
 use super::events::queue::event_weight;
+use super::partners::Partners;
 use crate::format::rows::{Installed, OutboxEnds, Size};
 
-/// A space may exchange effects with any number of others, and one that is not here costs a read of the engine.
-const PARTNERS: usize = 16_384;
-const PARTNER_BYTES: usize = 112;
 const PROGRAM_BYTES: usize = 384;
 
 #[derive(Debug, Default)]
@@ -35,22 +33,6 @@ pub struct Cache {
     pub(super) size: Option<Size>,
 }
 
-#[derive(Debug, Default)]
-pub(super) struct Partners<T>(HashMap<Name, T>);
-
-impl<T: Clone> Partners<T> {
-    pub fn get(&self, space: &Name) -> Option<T> {
-        self.0.get(space).cloned()
-    }
-
-    pub fn set(&mut self, space: &Name, value: T) {
-        if self.0.len() >= PARTNERS && !self.0.contains_key(space) {
-            self.0.clear();
-        }
-        self.0.insert(space.clone(), value);
-    }
-}
-
 fn program_weight(row: &Installed) -> usize {
     let program = &row.program;
     let names = program.manifest.streams.len() + program.manifest.derived.len() + program.accept_from.len();
@@ -60,9 +42,16 @@ fn program_weight(row: &Installed) -> usize {
 impl Cache {
     pub fn bytes(&self) -> usize {
         self.row_bytes
-            + (self.marks.0.len() + self.outbox_ends.0.len()) * PARTNER_BYTES
+            + self.marks.bytes()
+            + self.outbox_ends.bytes()
             + self.changes.as_ref().map_or(0, |changes| changes.bytes)
             + self.triggers.as_ref().map_or(0, Triggers::bytes)
+    }
+
+    /// Gives up what grows without end in a space that stays in use.
+    pub fn shed(&mut self) {
+        self.marks.shed();
+        self.outbox_ends.shed();
     }
 
     pub(super) fn keep_event(&mut self, event: &Event, limit: usize) {

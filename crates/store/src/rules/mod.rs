@@ -9,6 +9,7 @@ mod edit;
 mod effects;
 mod events;
 mod figures;
+mod partners;
 mod restore;
 mod rollback;
 mod room;

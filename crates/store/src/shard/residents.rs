@@ -81,6 +81,9 @@ impl Residents {
         {
             let resident = self.by_name.get_mut(&space).expect("every queued space is resident");
             if std::mem::take(&mut resident.was_used) {
+                self.bytes -= resident.cache.bytes();
+                resident.cache.shed();
+                self.bytes += resident.cache.bytes();
                 self.queue.push_back(space);
             } else {
                 self.remove(&space);

@@ -140,3 +140,30 @@ fn a_space_whose_target_has_long_taken_nothing_is_stuck_and_says_why() {
     carry_all(world, courier);
     assert_eq!((world.status("a").stuck, world.pending("b").len()), (false, 1));
 }
+
+#[test]
+fn new_partners_cost_no_read_and_no_old_one_is_taken_for_new() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    emit(world, "a", &["first"]);
+    let row = world.outbox("a", "first");
+    // Each is a new source, and by its bounce a new target.
+    let meet = |world: &mut World, partners: std::ops::Range<usize>| {
+        let reads = world.disk.reads.get();
+        partners.for_each(|number| drop(world.deliver(&format!("s{number}"), "a", &row)));
+        world.disk.reads.get() - reads
+    };
+    for first in [0, 200] {
+        world.change_leader();
+        assert!(meet(world, first..first + 5) > 0);
+        assert_eq!(meet(world, first + 5..first + 200), 0);
+    }
+    world.change_leader();
+    for new in 400..410 {
+        meet(world, new..new + 1);
+        meet(world, (new - 400) * 40..(new - 399) * 40);
+    }
+    assert_eq!(stored_rows(world, "a"), 1 + 410);
+    emit(world, "a", &["s99"]);
+    assert_eq!(world.outbox("a", "s99").len(), 2);
+}

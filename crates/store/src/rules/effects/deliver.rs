@@ -23,10 +23,7 @@ const UNTOLD: &str =
 
 impl Edit<'_> {
     pub fn deliver(&mut self, source: &Name, mut after: RowPlace, rows: Vec<OutboxRow>) -> Result<Mark> {
-        let mut mark = match self.cache.marks.get(source) {
-            Some(mark) => mark,
-            None => self.stored.get(&MARKS, source)?.unwrap_or_default(),
-        };
+        let mut mark = self.mark_of(source)?;
         let (old_head, mut earlier) = (mark.head(), Vec::new());
         for row in rows {
             let is_in_turn = row.follows() == mark.head();
@@ -60,6 +57,10 @@ impl Edit<'_> {
             self.cache.marks.set(source, mark.clone());
         }
         Ok(mark.with(earlier))
+    }
+
+    pub(super) fn mark_of(&mut self, source: &Name) -> Result<Mark> {
+        Ok(self.row_of_partner(&MARKS, |cache| &mut cache.marks, source)?.unwrap_or_default())
     }
 
     /// A restore may bring a row back whose leadership has left the mark. `earlier` gathers the places that show it.

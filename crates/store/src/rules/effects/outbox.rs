@@ -168,10 +168,7 @@ impl Edit<'_> {
     }
 
     pub(in crate::rules) fn outbox_ends(&mut self, target: &Name) -> Result<Option<OutboxEnds>> {
-        match self.cache.outbox_ends.get(target) {
-            Some(ends) => Ok(Some(ends)),
-            None => self.get(&OUTBOX_ENDS, target),
-        }
+        self.row_of_partner(&OUTBOX_ENDS, |cache| &mut cache.outbox_ends, target)
     }
 
     pub(in crate::rules) fn set_outbox_ends(&mut self, target: &Name, ends: OutboxEnds) {
