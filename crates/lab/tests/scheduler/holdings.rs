@@ -211,19 +211,17 @@ fn a_backlog_that_slow_loads_cause_gets_no_post_refused() {
 }
 
 #[test]
-fn spaces_without_programs_are_given_back_as_soon_as_the_cache_is_full() {
-    let bounce = |world: &mut World| {
-        world.deploy_plain(&["p"]);
-        let sends = (0..2_000).map(|n| world.send_op(&format!("nobody{n}:p"), Vec::new())).collect();
-        world.run("p", sends);
-        world.run_for(5_000);
-        let used = world.nodes.iter().map(|node| node.executor.stats().cache_bytes as usize);
-        used.max().unwrap()
-    };
-    // Over the budget, and not yet short of memory.
-    let budget = bounce(&mut World::default()) * 9 / 10;
-    let used = bounce(&mut with_budget(budget));
-    assert!(used <= budget, "{used} of {budget} bytes are held by idle spaces");
+fn spaces_without_programs_send_back_what_comes_for_them_without_a_holder() {
+    let mut world = World::default();
+    world.deploy_plain(&["p"]);
+    let sends = (0..2_000).map(|n| world.send_op(&format!("nobody{n}:p"), Vec::new())).collect();
+    world.run("p", sends);
+    for _ in 0..5_000 {
+        world.step();
+        assert_eq!(world.total(|stats| stats.spaces), 1);
+    }
+    let last = world.ask(SPACE, Request::Failures { after: 1_999, limit: 10 });
+    assert!(matches!(last, Ok(Response::Failures(page)) if page.items.len() == 1));
 }
 
 #[test]

@@ -10,6 +10,7 @@ use tidewell_model::{HashMap, Name, Seq};
 
 use super::direct::changes::Changes;
 use super::direct::triggers::Triggers;
+use super::effects::own_sends::OwnSends;
 use super::events::periods::CachedPeriods;
 use super::events::queue::event_weight;
 use super::partners::Partners;
@@ -26,6 +27,7 @@ pub struct Cache {
     row_bytes: usize,
     pub(super) marks: Partners<Mark>,
     pub(super) outbox_ends: Partners<OutboxEnds>,
+    pub(super) own_sends: OwnSends,
     /// All unconsumed changes, once they have been needed.
     pub(super) changes: Option<Changes>,
     pub(super) triggers: Option<Triggers>,

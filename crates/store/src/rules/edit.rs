@@ -63,6 +63,8 @@ pub struct Edit<'a> {
     pub(super) outgoing_bytes: usize,
     /// Those that have been written, by target.
     pub(super) sent: Vec<(Name, Vec<OutboxRow>)>,
+    /// The outbox may have undelivered rows for the space itself.
+    pub has_own_rows: bool,
     pub(super) items: Vec<FeedItem>,
     pub(super) finished: Vec<EventStatus>,
     pub(super) values: Vec<(DocId, Option<Versioned>)>,
@@ -117,6 +119,7 @@ impl<'a> Edit<'a> {
             outgoing: BTreeMap::new(),
             outgoing_bytes: 0,
             sent: Vec::new(),
+            has_own_rows: false,
             items: Vec::new(),
             finished: Vec::new(),
             values: Vec::new(),
@@ -136,7 +139,7 @@ impl<'a> Edit<'a> {
     pub fn apply<T>(&mut self, rule: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.enter_leadership()?;
         let value = rule(self)?;
-        self.flush_outbox();
+        self.flush_outbox()?;
         self.check_size(limits::EDIT_BYTES)?;
         self.note_growth().map(|()| value)
     }

@@ -54,6 +54,7 @@ impl Shard {
         let stored = Reader { view: context.txn, space, prefix: &resident.prefix };
         let mut edit =
             Edit::new(setting, stored, &resident.header, &mut resident.cache, self.totals.counters);
+        edit.has_own_rows = edit.header.outbox_rows > 0 && self.drain.may_have_own_rows(space);
         let result = edit.apply(rule);
         if edit.needs_count {
             self.counts.ask_for(space);

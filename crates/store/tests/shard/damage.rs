@@ -75,6 +75,10 @@ fn a_copy_that_is_behind_gives_neither_an_old_value_nor_a_failure() {
 fn a_read_error_in_the_middle_of_a_wave_leaves_nothing_behind() {
     in_every_mode(|world| {
         world.install("a");
+        // A new target's counter would not be read.
+        world.emit("a", vec![send("broken", letter("p", "1"))]);
+        world.change_leader();
+        world.emit("a", vec![send("c", letter("p", "1"))]);
         let seq = world.post("a").seq;
         world.put("a", "x", "1");
         let mut wave = world.wave("a");

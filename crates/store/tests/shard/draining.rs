@@ -165,5 +165,45 @@ fn new_partners_cost_no_read_and_no_old_one_is_taken_for_new() {
     }
     assert_eq!(stored_rows(world, "a"), 1 + 410);
     emit(world, "a", &["s99"]);
-    assert_eq!(world.outbox("a", "s99").len(), 2);
+    assert_eq!(stored_rows(world, "a"), 1 + 410 + 1);
+}
+
+#[test]
+fn a_send_to_its_own_space_joins_the_back_of_the_queue_with_its_sender_at_a_later_seq() {
+    in_every_mode(|world| {
+        world.install("a");
+        let (sender, waiting) = (world.post("a").seq, world.post("a").seq);
+        world.commit_wave("a", |wave| {
+            wave.writes.push(write("doc", "1"));
+            wave.handled.push(handled(sender, vec![send("a", letter("p", "1"))]));
+        });
+        let pending = world.pending("a");
+        assert_eq!(Vec::from_iter(pending.iter().map(|event| event.seq)), [waiting, waiting + 2]);
+        assert_eq!(pending[1].id.to_string(), format!("a~a~1-{}", leadership(1)));
+        assert_eq!((stored_rows(world, "a"), world.status("a").pending_effects), (0, 0));
+    });
+}
+
+#[test]
+fn sends_to_their_own_space_beyond_its_budget_wait_and_no_later_one_overtakes_them() {
+    for changes_leader in [false, true] {
+        let (world, _) = &mut with_spaces(&["a"]);
+        let emit = |world: &mut World, numbers: std::ops::Range<usize>| {
+            world.pass(100);
+            world.emit("a", numbers.map(|number| send("a", letter("p", &number.to_string()))).collect());
+            stored_rows(world, "a")
+        };
+        assert_eq!((emit(world, 0..300), emit(world, 300..301)), (44, 45));
+        // They have arrived, and the outbox has not heard.
+        let rows = world.outbox("a", "a");
+        world.deliver("a", "a", &rows);
+        if changes_leader {
+            world.change_leader();
+        }
+        assert_eq!(emit(world, 301..302), 46);
+        world.drain("a", "a");
+        assert_eq!(emit(world, 302..303), 0);
+        let payloads = world.pending("a").into_iter().map(|event| event.payload.to_string());
+        assert!(payloads.eq((0..303).map(|number| number.to_string())));
+    }
 }

@@ -247,22 +247,29 @@ fn an_undeliverable_effect_keeps_its_id_through_every_retry() {
         with_two_spaces(|world| {
             world.emit("a", vec![send(target, letter("q", "1"))]);
             let mut ids = Vec::new();
-            for _ in 0..2 {
+            for attempt in [2, 3] {
                 world.drain("a", target);
                 world.drain(target, "a");
                 let id = world.failures("a").remove(0).id;
                 ids.push(expect!(Response::Event, world.ok("a", Request::RetryFailure(id.clone()))).id);
-                assert_eq!(
-                    code_of(world.event("a", &id)),
-                    ErrorCode::NotFound,
-                    "it no longer counts as failed"
-                );
+                if target == "a" {
+                    assert_eq!(world.failures("a")[0].attempt, attempt, "it has bounced again at once");
+                } else {
+                    assert_eq!(
+                        code_of(world.event("a", &id)),
+                        ErrorCode::NotFound,
+                        "it no longer counts as failed"
+                    );
+                }
                 ids.push(id);
             }
             world.ok(target, deploy("q", code("q", &[], &[])));
+            if target == "a" {
+                world.ok("a", Request::RetryFailure(ids[0].clone()));
+            }
             world.drain("a", target);
             let event = world.handle_next(target, Ok(json("1")), vec![]);
-            assert_eq!((ids, event.attempt), (vec![event.id.clone(); 4], 3));
+            assert_eq!((ids, event.attempt), (vec![event.id.clone(); 4], 3 + u32::from(target == "a")));
             assert_eq!(world.outcome(target, &event.id), Some(Ok(json("1"))));
         });
     }

@@ -42,12 +42,13 @@ fn write_outcomes_and_effects(world: &mut World) {
     world.drain("a", "a");
     http::set_secret(world);
     let later = [send_later("1", 9_000, Some("key")), send_later("2", 9_000, None), send_later("3", 1, None)];
-    let effects = [send("a", asking("gone")), send("a", asking("p")), http::request()];
+    world.install("b");
+    let effects = [send("b", asking("gone")), send("b", asking("p")), http::request()];
     world.emit("a", effects.into_iter().chain(later).collect());
-    let rows = world.outbox("a", "a");
-    world.deliver("a", "a", &rows);
-    let seq = world.pending("a").pop().unwrap().seq;
-    world.commit_wave("a", |wave| wave.handled.push(handled(seq, vec![])));
+    let rows = world.outbox("a", "b");
+    world.deliver("a", "b", &rows);
+    let seq = world.pending("b").pop().unwrap().seq;
+    world.commit_wave("b", |wave| wave.handled.push(handled(seq, vec![])));
 }
 
 fn write_values_and_logs(world: &mut World) {

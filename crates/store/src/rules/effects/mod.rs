@@ -1,4 +1,4 @@
-//! A handler's effects: `timers`, `held_timers`, `cancels`, `stamps`, `unknown_time`, `outbox` and `deliver` for
+//! A handler's effects: `timers`, `held_timers`, `cancels`, `stamps`, `unknown_time`, `outbox`, `own_sends` and `deliver` for
 //! sends, and `http`, `responses` and `secrets` for requests.
 
 mod cancels;
@@ -6,6 +6,7 @@ mod deliver;
 mod held_timers;
 pub mod http;
 pub mod outbox;
+pub mod own_sends;
 mod responses;
 pub mod secrets;
 mod stamps;

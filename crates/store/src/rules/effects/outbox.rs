@@ -111,19 +111,24 @@ impl Edit<'_> {
     }
 
     /// Writes the rows that `send` has collected.
-    pub(in crate::rules) fn flush_outbox(&mut self) {
+    pub(in crate::rules) fn flush_outbox(&mut self) -> Result<()> {
         if !self.outgoing.is_empty() && !self.has_raised_seq() {
             self.next_seq();
         }
-        self.outgoing_bytes = 0;
-        for (target, Outgoing { ends, rows }) in std::mem::take(&mut self.outgoing) {
+        // A row that is taken at once may add others, such as its bounce.
+        while let Some((target, Outgoing { ends, mut rows })) = self.outgoing.pop_first() {
+            self.set_outbox_ends(&target, ends);
+            if target == *self.space() {
+                self.take_own_rows(&mut rows)?;
+            }
             for row in &rows {
                 self.insert(&OUTBOX, &(target.clone(), row.place.number), row);
             }
-            self.set_outbox_ends(&target, ends);
             self.header.outbox_rows += rows.len() as u64;
-            self.sent.push((target, rows));
+            self.sent.extend((!rows.is_empty()).then_some((target, rows)));
         }
+        self.outgoing_bytes = 0;
+        Ok(())
     }
 
     pub fn trim(&mut self, trims: impl IntoIterator<Item = Trim>) {

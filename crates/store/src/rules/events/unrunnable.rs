@@ -41,7 +41,6 @@ impl Edit<'_> {
                 Handled { seq: event.seq, outcome, effects, logs, nearer_cause: None, was_parked: true };
             self.commit_run(&run, event, commit_seq)?;
         }
-        self.flush_outbox();
         self.revoke()?;
         Ok(true)
     }

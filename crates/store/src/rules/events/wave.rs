@@ -125,9 +125,9 @@ impl Edit<'_> {
                 self.log(&program, id, lines);
             }
         }
-        self.flush_outbox();
         self.counters.waves_committed += 1;
         self.fire(firings)?;
+        self.flush_outbox()?;
         match (wave.handled.len(), wave.derived_items()) {
             // Runs must not suffer for having shared a wave, so it is refused and they come again in smaller ones.
             (2.., _) => self.check_size(self.setting.wave_bytes),

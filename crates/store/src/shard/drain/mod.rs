@@ -93,6 +93,10 @@ impl Drain {
         }
     }
 
+    pub fn may_have_own_rows(&self, space: &Name) -> bool {
+        self.unlisted.has(space) || self.flows.contains_key(&(space.clone(), space.clone()))
+    }
+
     /// The store has rows for the pair.
     fn discover(&mut self, pair: Pair) {
         self.flows.entry(pair).or_insert_with_key(|pair| {

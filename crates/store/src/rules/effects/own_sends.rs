@@ -1,0 +1,52 @@
+//! Sends to the sender's own space, which join its queue in the sender's edit.
+//!
+//! Such a row is numbered, and moves the mark, as any other. It is only never stored.
+
+use tidewell_model::outbox::OutboxRow;
+use tidewell_model::{Millis, Proven, mark};
+
+use crate::problem::{Result, absent_if_malformed};
+use crate::rules::Edit;
+
+/// A space takes this many in each such period. The rest go through its outbox, and so wait for the log, which keeps an
+/// endless chain from having the lane to itself.
+const BUDGET: usize = 256;
+const PERIOD: Millis = 50;
+
+/// How many a space has taken, and in which period.
+#[derive(Debug, Default)]
+pub struct OwnSends(usize, Millis);
+
+impl OwnSends {
+    fn spend(&mut self, wanted: usize, now: Millis) -> usize {
+        if self.1 != now / PERIOD {
+            *self = Self(0, now / PERIOD);
+        }
+        let allowed = wanted.min(BUDGET - self.0);
+        self.0 += allowed;
+        allowed
+    }
+}
+
+impl Edit<'_> {
+    /// Takes the first of these new rows, as far as it may, and leaves the others.
+    pub(super) fn take_own_rows(&mut self, rows: &mut Vec<OutboxRow>) -> Result<()> {
+        let (space, after) = (self.space(), rows[0].follows());
+        // Whatever could refuse the delivery must not refuse its sender.
+        if self.has_own_rows
+            || self.setting.now.doubt.proven == Proven::Neither
+            || self.header.is_off_limits()
+            || absent_if_malformed(self.mark_of(space).map(|mark| Some(mark.head())))? != Some(after)
+        {
+            return Ok(());
+        }
+        let allowed = self.cache.own_sends.spend(rows.len(), self.setting.now.mono);
+        let taken = self.deliver(space, after, rows[..allowed].to_vec())?.head().number - after.number;
+        if taken > 0 {
+            mark!("a send joins its own space's queue at once");
+        }
+        self.counters.effects_delivered += taken;
+        rows.drain(..taken as usize);
+        Ok(())
+    }
+}
