@@ -1,4 +1,4 @@
-//! What log entries and snapshot chunks hold. An entry's first byte names its format.
+//! What log entries and snapshot chunks hold. An entry's first byte names its format, and 3 is [packed](crate::packed).
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
@@ -7,6 +7,7 @@ use tidewell_model::storage::{HashRange, Period, Table};
 use tidewell_model::{ShardId, SpaceHash};
 
 use crate::layout::Layout;
+use crate::packed::Parts;
 
 const ROWS: u8 = 1;
 const RESHAPE: u8 = 2;
@@ -23,6 +24,14 @@ const PERIOD_TABLE: u8 = 7;
 
 pub(crate) fn table_number(table: Table) -> u8 {
     TABLES.iter().position(|&known| known == table).map_or(PERIOD_TABLE, |number| number as u8)
+}
+
+/// The table with this number, and what follows its period.
+pub(crate) fn take_table(number: u8, rest: &[u8]) -> Option<(Table, &[u8])> {
+    match number {
+        PERIOD_TABLE => rest.split_first_chunk().map(|(end, rest)| (Table::Period(Period(*end)), rest)),
+        _ => Some((*TABLES.get(usize::from(number))?, rest)),
+    }
 }
 
 /// A change of members, or a split.
@@ -48,6 +57,7 @@ impl Reshape {
 pub(crate) fn is_valid(entry: &[u8]) -> bool {
     entry.is_empty()
         || Rows::of(entry).is_some_and(|rows| rows.is_valid())
+        || Parts::of(entry).is_some_and(|parts| parts.is_valid())
         || Reshape::decode(entry).is_some()
 }
 
@@ -95,11 +105,6 @@ impl RowWriter {
         self.0.put_slice(row.value.unwrap_or_default());
     }
 
-    /// Adds all that another writer has written.
-    pub fn append(&mut self, rows: &[u8]) {
-        self.0.put_slice(Rows::of(rows).expect("they come from a writer").0);
-    }
-
     /// Overwrites the value of the row that starts at `place`, which must be of the same length.
     pub fn overwrite(&mut self, place: usize, row: Row<'_>) {
         let value = row.value.unwrap_or_default();
@@ -136,12 +141,7 @@ impl<'a> Iterator for Rows<'a> {
 
     fn next(&mut self) -> Option<Row<'a>> {
         let (mut header, rest) = self.0.split_at_checked(ROW_HEADER_BYTES)?;
-        let (table, rest) = match header.get_u8() {
-            PERIOD_TABLE => {
-                rest.split_first_chunk().map(|(end, rest)| (Table::Period(Period(*end)), rest))?
-            }
-            number => (*TABLES.get(usize::from(number))?, rest),
-        };
+        let (table, rest) = take_table(header.get_u8(), rest)?;
         let (key, rest) = rest.split_at_checked(header.get_u32_le() as usize)?;
         let (value, rest) = match header.get_u32_le() {
             DELETED => (None, rest),

@@ -8,7 +8,7 @@ use tidewell_model::storage::HashRange;
 use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
 
 use crate::group_log::StoredEntries;
-use crate::layout::{Layout, Record, Rumour};
+use crate::layout::{Contents, Layout, Record, Rumour};
 use crate::marker::Stamper;
 use crate::pace::Pace;
 use crate::peers::Peers;
@@ -40,6 +40,8 @@ pub(crate) struct Birth {
     pub is_first: bool,
     /// The disk may have been emptied since this node last took part in the group.
     pub lost: bool,
+    /// The parent's. Its damage may be in either half.
+    pub contents: Contents,
     pub campaigns: bool,
 }
 

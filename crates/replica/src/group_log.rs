@@ -59,6 +59,7 @@ pub(crate) struct GroupLog {
     unreadable: Cell<Position>,
     before_cache: Position,
     cache: VecDeque<Entry>,
+    /// As unpacked, since they also bound how far applying may fall behind.
     cache_bytes: usize,
 }
 
@@ -189,13 +190,13 @@ impl GroupLog {
 
     pub fn drop_from(&mut self, index: u64) {
         while let Some(dropped) = self.cache.pop_back_if(|entry| entry.index >= index) {
-            self.cache_bytes -= dropped.data.len();
+            self.cache_bytes -= dropped.unpacked_bytes();
         }
     }
 
     pub fn append(&mut self, entries: &[Entry]) {
         self.drop_from(entries[0].index);
-        self.cache_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+        self.cache_bytes += entries.iter().map(Entry::unpacked_bytes).sum::<usize>();
         self.cache.extend(entries.iter().cloned());
     }
 
@@ -204,7 +205,7 @@ impl GroupLog {
         while let Some(entry) = self.cache.pop_front_if(|entry| {
             entry.index <= applied && (entry.index <= sent || self.cache_bytes > max_bytes)
         }) {
-            self.cache_bytes -= entry.data.len();
+            self.cache_bytes -= entry.unpacked_bytes();
             self.before_cache = entry.position();
         }
     }

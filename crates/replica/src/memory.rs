@@ -10,6 +10,7 @@ use tidewell_model::{ShardId, SpaceHash};
 
 use crate::command::Territory;
 use crate::layout::{Record, decode_stored};
+use crate::spoilt::{self, SPOILT};
 use crate::{Engine, EngineWrite, Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
 
 #[derive(Clone, Default)]
@@ -123,11 +124,18 @@ pub struct MemorySnapshot {
     sizes: Arc<BTreeMap<SpaceHash, u64>>,
     /// Rows that fail every read until they are written or deleted.
     unreadable: Vec<(Table, Bytes)>,
+    /// A delta has not fitted a row that could be read, which only a bug can cause.
+    pub has_met_wrong_base: bool,
 }
 
 impl MemorySnapshot {
     pub fn tables(&self) -> &MemoryTables {
         &self.tables
+    }
+
+    /// Whether it stands in for a row whose delta could not be applied.
+    pub fn is_spoilt(&self, row: &(Table, Bytes)) -> bool {
+        self.tables.0.get(row).is_some_and(|value| value == SPOILT)
     }
 
     fn check(&self, table: Table, key: &[u8]) -> Result<(), ReadError> {
@@ -136,6 +144,7 @@ impl MemorySnapshot {
     }
 
     fn set(&mut self, table: Table, key: Bytes, value: Option<Bytes>) {
+        self.has_met_wrong_base |= value.as_deref() == Some(SPOILT) && self.get(table, &key).is_ok();
         self.unreadable.retain(|row| row.0 != table || row.1 != key);
         let (hash, key_len) = (key.first_chunk().copied().map(SpaceHash::from_be_bytes), key.len());
         let size = |value: Option<&Bytes>| value.map_or(0, |value| (key_len + value.len()) as u64);
@@ -181,12 +190,12 @@ impl MemorySnapshot {
 impl View for MemorySnapshot {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         self.check(table, key)?;
-        self.tables.get(table, key)
+        spoilt::get(&self.tables, table, key)
     }
 
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
         let mut result = Ok(());
-        self.tables.scan(scan, &mut |key, value| {
+        spoilt::scan(&self.tables, scan, &mut |key, value| {
             result = self.check(scan.table, key);
             result.is_ok() && visit(key, value)
         })?;

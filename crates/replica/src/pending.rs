@@ -13,9 +13,9 @@ use hashbrown::HashTable;
 use tidewell_model::storage::{ReadError, Scan, Table, View};
 use tidewell_model::{HashMap, SpaceHash};
 
-use crate::FULL_ENTRY_BYTES;
 use crate::command::{Row, RowWriter};
 use crate::key::head_of;
+use crate::{FULL_ENTRY_BYTES, Packer, Part};
 
 /// Room for the rows of a few events.
 const FIRST_BYTES: usize = 4096;
@@ -206,14 +206,28 @@ impl Pending {
         self.parts.push(Arc::new(open.seal()));
     }
 
-    /// Ends the open layer, if anything has been written, and gives its parts as log entries hold them.
-    pub fn seal(&mut self, number: u64) -> Vec<Bytes> {
+    /// Ends the open layer, if anything has been written, and gives its parts for the log.
+    pub fn seal(&mut self, number: u64) -> Vec<Part> {
         self.end_part();
         self.sealed_bytes += self.open_bytes();
         self.sealed_count += usize::from(!self.parts.is_empty());
-        let rows = self.parts.iter().map(|part| part.rows.clone()).collect();
+        let parts = self.parts.iter().map(|part| Part { rows: part.rows.clone(), packed: None }).collect();
         self.sealed.extend(self.parts.drain(..).map(|part| (number, part)));
-        rows
+        parts
+    }
+
+    /// The same, for a group with other copies. A delta's base is what a read would have found just before its part. That is what
+    /// every copy has by then, since no other thread writes these keys, and a part commits only after all earlier ones.
+    pub fn seal_and_pack(&mut self, number: u64, applied: &impl View, packer: &mut Packer) -> Vec<Part> {
+        let (first, mut parts) = (self.sealed.len(), self.seal(number));
+        for (at, part) in (first..).zip(&mut parts) {
+            let base_of = |key: &[u8]| {
+                let earlier = self.sealed.range(..at).rev().map(|(_, part)| part.layer());
+                get(earlier, self.hasher.hash_one(key), applied, Table::Data, key).ok()?
+            };
+            part.packed = Some(packer.pack(&part.rows, base_of));
+        }
+        parts
     }
 
     /// Forgets the layers up to this number.
@@ -374,7 +388,7 @@ mod tests {
                 pending.write(row, value.is_some() && expected.get(row.table, row.key) == Ok(None));
                 write(&mut expected, row);
                 if then < 2 {
-                    entries.push_back((index, pending.seal(index).remove(0)));
+                    entries.push_back((index, pending.seal(index).remove(0).rows));
                 } else if then == 2 && let Some((index, entry)) = entries.pop_front() {
                     Rows::of(&entry).unwrap().for_each(|row| write(&mut applied, row));
                     pending.drop_applied(index);
@@ -415,7 +429,7 @@ mod tests {
         for (key, value, is_new) in writes {
             pending.write(Row { table: Table::Queues, key, value }, is_new);
         }
-        let entry = pending.seal(1).remove(0);
+        let entry = pending.seal(1).remove(0).rows;
         let rows = Vec::from_iter(Rows::of(&entry).unwrap().map(|row| (row.key, row.value)));
         assert_eq!(rows, [(&b"header"[..], Some(&b"newer"[..])), (b"stored", None)]);
     }

@@ -2,13 +2,17 @@
 
 use raft::eraftpb::{self, MessageType};
 
-use crate::Entry;
 use crate::layout::Position;
 use crate::wire::{Append, Ballot, RaftMessage};
+use crate::{Entry, packed};
 
 impl Entry {
     pub(crate) fn position(&self) -> Position {
         Position { term: self.term, index: self.index }
+    }
+
+    pub(crate) fn unpacked_bytes(&self) -> usize {
+        packed::unpacked_bytes(&self.data)
     }
 
     pub(crate) fn from_raft(entry: &eraftpb::Entry) -> Self {

@@ -1,13 +1,16 @@
 //! The writes that all groups gather for the log and for the engine between two flushes of the core.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tidewell_model::{Millis, ShardId};
+use tidewell_model::storage::{Table, View};
+use tidewell_model::{HashMap, Millis, ShardId, SpaceHash, mark};
 
 use crate::command::{Row, Rows, Territory};
 use crate::layout::{Position, Record, encode_stored};
 use crate::marker::{BatchId, STAMP, Stamper};
+use crate::packed::{Parts, unpack, unpacked_bytes};
 use crate::{Config, Engine, EngineWrite, LogBatch, LogWrite, WriteError};
 
 pub(crate) struct LogQueue {
@@ -83,6 +86,8 @@ impl LogQueue {
 
 enum Staged {
     Rows(Bytes),
+    /// One of an entry's [`Parts`], until it is unpacked.
+    Packed(usize, Bytes),
     Clear(Territory),
     Record(ShardId, Bytes),
 }
@@ -111,8 +116,45 @@ impl EngineQueue {
     /// Takes an entry or a chunk. Entries of other kinds only count toward the next flush.
     pub fn rows(&mut self, data: Bytes) {
         const ENTRY_OVERHEAD_BYTES: usize = 64;
-        self.unflushed_bytes += data.len() + ENTRY_OVERHEAD_BYTES;
-        self.staged.push(Staged::Rows(data));
+        self.unflushed_bytes += unpacked_bytes(&data) + ENTRY_OVERHEAD_BYTES;
+        match Parts::of(&data) {
+            Some(parts) => {
+                self.staged.extend(parts.map(|(size, part)| Staged::Packed(size, data.slice_ref(part))))
+            }
+            None => self.staged.push(Staged::Rows(data)),
+        }
+    }
+
+    /// Here a delta meets its base: the last row of its key that is staged before it, or else the engine's. The engine stores
+    /// rows together with the index that they are of, so that holds after a crash too. Returns the spaces that got a spoilt row.
+    pub fn unpack(&mut self, engine: &impl View) -> Vec<SpaceHash> {
+        let count =
+            self.staged.iter().rposition(|it| matches!(it, Staged::Packed(..))).map_or(0, |at| at + 1);
+        let (unpacked, mut spoilt) = (vec![OnceCell::new(); count], Vec::new());
+        let mut newest: HashMap<&[u8], (&Bytes, Option<&[u8]>)> = HashMap::default();
+        for (at, staged) in self.staged[..count].iter().enumerate() {
+            let base_of = |table, key: &[u8]| match newest.get(key) {
+                Some(&(rows, value)) => {
+                    mark!("a delta's base has yet to reach the engine");
+                    value.map(|value| rows.slice_ref(value))
+                }
+                None => engine.get(table, key).ok()?,
+            };
+            let rows = match staged {
+                Staged::Rows(rows) => rows,
+                Staged::Packed(size, part) => {
+                    unpacked[at].get_or_init(|| unpack((*size, part), base_of, &mut spoilt))
+                }
+                Staged::Clear(_) | Staged::Record(..) => continue,
+            };
+            let bases = Rows::of(rows).filter(|_| at + 1 < count).unwrap_or_default();
+            newest
+                .extend(bases.filter(|row| row.table == Table::Data).map(|row| (row.key, (rows, row.value))));
+        }
+        for (staged, rows) in self.staged.iter_mut().zip(unpacked) {
+            rows.into_inner().into_iter().for_each(|rows| *staged = Staged::Rows(rows));
+        }
+        spoilt
     }
 
     pub fn clear(&mut self, territory: Territory) {
@@ -131,6 +173,7 @@ impl EngineQueue {
         for staged in &self.staged {
             match staged {
                 Staged::Rows(data) => batch.extend(Rows::of(data).unwrap_or_default().map(row_write)),
+                Staged::Packed(..) => unreachable!("entries are unpacked first"),
                 Staged::Clear(territory) => {
                     let mut periods = engine.periods();
                     periods.extend(batch.iter().filter_map(|write| match write {

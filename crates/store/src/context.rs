@@ -24,6 +24,8 @@ pub struct Config {
     pub wave_bytes: usize,
     /// The most that the `onChange` events of one commit may weigh.
     pub trigger_bytes: usize,
+    /// A document of this size may be logged as a delta.
+    pub least_delta_bytes: usize,
     /// A space that stores more than this takes nothing new.
     pub space_bytes: u64,
     pub keyring: Keyring,
@@ -38,6 +40,7 @@ impl Config {
             cache_bytes,
             wave_bytes: MAX_WRITTEN_BYTES,
             trigger_bytes: limits::TRIGGER_BYTES,
+            least_delta_bytes: usize::MAX,
             space_bytes: u64::MAX,
             keyring,
         }

@@ -117,7 +117,7 @@ fn a_store_keeps_its_data_while_no_other_can_replace_it() {
 fn a_copy_with_a_damaged_entry_in_its_log_is_rebuilt() {
     let space = scrubbed(options(""));
     space.put("doc", value(1));
-    damage(&space.cluster.nodes[1].data.join("log"), "raftlog", "<001><001>", 50_000);
+    damage(&space.cluster.nodes[1].data.join("log"), "raftlog", "<001>", 2);
     eventually("the repair", || log_of(&space, 1).contains("installing a snapshot").then_some(()));
     wait_until_whole(&space, 1);
     let findings = metric(&space, 1, FINDINGS);

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidewell_model::message::CallId;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::ReadError;
 use tidewell_model::{Leadership, Millis, NodeId, ShardId, SpaceHash};
-use tidewell_replica::Claim;
+use tidewell_replica::{Claim, Part};
 use tidewell_store::{Action, Counters, HttpResult, HttpTicket, Stats};
 
 /// One spell for which this node serves a shard without a break. An election, a handover and a split each end one.
@@ -78,7 +77,7 @@ pub enum Report {
 #[derive(Debug)]
 pub struct Proposal {
     /// No part may be divided between log entries.
-    pub rows: Vec<Bytes>,
+    pub rows: Vec<Part>,
     pub claim: Option<Claim>,
     pub held: Vec<Action>,
     pub layer: Layer,

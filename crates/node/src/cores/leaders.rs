@@ -15,7 +15,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
 use tidewell_model::{BootId, DocId, Message, Millis, NodeId, Now, SpaceHash, Text};
-use tidewell_replica::Frozen;
+use tidewell_replica::{Frozen, Packer};
 use tidewell_store::{
     Action, Arrival, Burden, Counters, Courier, Executors, HttpResult, HttpTicket, Outlook, Shard, Stats,
 };
@@ -66,10 +66,20 @@ fn is_congested(led: &BTreeMap<SpaceHash, LedShard>, hash: SpaceHash, pending_by
 impl<S: View> Leaders<S> {
     pub fn new(Config { boot, machine, shard, pending_bytes }: Config) -> Self {
         let (lane, executors) = (shard.lane.index, Executors::new(shard.node, machine));
+        let packer = Packer::new(shard.least_delta_bytes);
         let (applied, admission, now, proposals) = Default::default();
         Self {
             config: shard,
-            around: Surroundings { lane, applied, executors, admission, now, pending_bytes, proposals },
+            around: Surroundings {
+                lane,
+                applied,
+                executors,
+                admission,
+                now,
+                pending_bytes,
+                packer,
+                proposals,
+            },
             led: BTreeMap::new(),
             courier: Courier::new(boot, &shard),
             seals_at: Duration::ZERO,

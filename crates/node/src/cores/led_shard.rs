@@ -9,7 +9,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
 use tidewell_model::{DocId, Millis, Now};
-use tidewell_replica::{Claim, Draft, FULL_ENTRY_BYTES, Pending};
+use tidewell_replica::{Claim, Draft, FULL_ENTRY_BYTES, Packer, Pending};
 use tidewell_store::{Admission, Burden, Context, Executors, Layers, Output, Shard};
 
 use super::delegation::{Layer, Proposal, Session};
@@ -29,6 +29,7 @@ pub(super) struct Surroundings<S> {
     pub now: Now,
     /// Back-pressure sets in above this much that one shard has written here and not applied.
     pub pending_bytes: usize,
+    pub packer: Packer,
     pub proposals: Vec<Proposal>,
 }
 
@@ -128,12 +129,17 @@ impl LedShard {
         self.written_at.is_some() || !self.out.held.is_empty()
     }
 
-    pub fn propose<S>(&mut self, around: &mut Surroundings<S>, is_last: bool) {
+    pub fn propose<S: View>(&mut self, around: &mut Surroundings<S>, is_last: bool) {
         let number = self.layers.open;
         self.layers.open += 1;
         self.written_at = None;
         self.taken_in_at_seals.push_back(self.taken_in);
-        let (rows, held) = (self.pending.seal(number), std::mem::take(&mut self.out.held));
+        around.packer.set_time(around.now.mono);
+        let rows = match around.applied.as_deref().filter(|_| self.route.replicas.len() > 1) {
+            Some(applied) => self.pending.seal_and_pack(number, applied, &mut around.packer),
+            None => self.pending.seal(number),
+        };
+        let held = std::mem::take(&mut self.out.held);
         let is_awaited = self.pending.sealed_count() >= MAX_LAYERS_IN_FLIGHT / 2
             || !around.admission.is_empty()
             || self.pending.bytes() >= around.pending_bytes / 2;

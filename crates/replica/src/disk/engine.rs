@@ -217,11 +217,11 @@ fn next_end(taken_meanwhile: f64) -> f64 {
 
 impl View for DiskEngine {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        self.top.as_of(*self.now).get(table, key)
+        crate::spoilt::get(&self.top.as_of(*self.now), table, key)
     }
 
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
-        self.top.as_of(*self.now).scan(scan, visit)
+        crate::spoilt::scan(&self.top.as_of(*self.now), scan, visit)
     }
 }
 

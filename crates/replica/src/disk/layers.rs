@@ -70,11 +70,11 @@ impl DiskSnapshot {
 
 impl View for DiskSnapshot {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        self.top.as_of(*self.moment).get(table, key)
+        crate::spoilt::get(&self.top.as_of(*self.moment), table, key)
     }
 
     fn scan(&self, scan: Scan<'_>, visit: Visit<'_>) -> Result<(), ReadError> {
-        self.top.as_of(*self.moment).scan(scan, visit)
+        crate::spoilt::scan(&self.top.as_of(*self.moment), scan, visit)
     }
 
     /// Copies what the buffers have of those keys into a small one.

@@ -23,10 +23,13 @@ impl<T> Group<T> {
         while bytes < APPLY_BYTES && self.can_apply(context) {
             let next = self.log().cached_after(self.record.applied.index).next();
             let entry = next.expect("unapplied entries are in memory").clone();
-            bytes += entry.data.len();
+            bytes += entry.unpacked_bytes();
             self.record.applied = entry.position();
             let reshape = Reshape::decode(&entry.data);
-            context.engine.rows(entry.data);
+            match self.leadership.as_mut().and_then(|it| it.take_parts_of(entry.index)) {
+                Some(parts) => parts.into_iter().for_each(|part| context.engine.rows(part.rows)),
+                None => context.engine.rows(entry.data),
+            }
             if let Some(reshape) = reshape {
                 self.apply_reshape(context, reshape);
             }
@@ -112,6 +115,7 @@ impl<T> Group<T> {
             },
             is_first: self.is_active() && at.index > self.recovered_index,
             lost: self.lost,
+            contents: self.record.contents,
             campaigns: self.leadership.is_some(),
         };
         context.tickets.note_split(self.id, child);

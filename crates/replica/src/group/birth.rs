@@ -112,7 +112,7 @@ impl<T> Group<T> {
         }
         let base = self.log().base();
         let is_first = birth.is_first && base == Position::default() && self.record.layout.generation == 0;
-        let contents = if base > Position::BIRTH { Contents::Partial } else { Contents::Whole };
+        let contents = if base > Position::BIRTH { Contents::Partial } else { birth.contents };
         self.record =
             Record { layout: birth.layout, applied: base.max(Position::BIRTH), splits: vec![], contents };
         self.lost &= birth.lost;

@@ -345,8 +345,12 @@ impl<E: Engine, T> Replicas<E, T> {
             round.extend(self.context.offspring.iter().map(|&(child, _)| child));
             self.raise_offspring();
         }
-        self.context.engine.write_to(&mut self.engine, self.context.now)?;
         self.reindex();
+        // The record of a copy's damage shares the batch with its spoilt row.
+        for space in self.context.engine.unpack(&self.engine) {
+            self.group_of(space).into_iter().for_each(|group| self.report_corrupt(group));
+        }
+        self.context.engine.write_to(&mut self.engine, self.context.now)?;
         self.watch_engine();
         let flush_engine = self.is_engine_flush_due();
         if flush_engine {

@@ -1,10 +1,9 @@
 //! What the cores above use to read and write.
 
-use bytes::Bytes;
 use tidewell_model::{Millis, ShardId, SpaceHash};
 
 use super::Replicas;
-use crate::{Claim, Clocks, Engine, Leader, Referees};
+use crate::{Claim, Clocks, Engine, Leader, Part, Referees};
 
 impl<E: Engine, T> Replicas<E, T> {
     /// `Some` from [`Leading`](crate::Event::Leading) until just before
@@ -26,7 +25,7 @@ impl<E: Engine, T> Replicas<E, T> {
 
     /// Adds a sealed layer of a [delegated](Leader::delegate) group to its next entries, and holds the item as
     /// [`Leader::hold`] does. Gives the item back, and writes nothing, if the delegation has ended.
-    pub fn hand_in(&mut self, id: ShardId, rows: Vec<Bytes>, claim: Option<Claim>, item: T) -> Result<(), T> {
+    pub fn hand_in(&mut self, id: ShardId, rows: Vec<Part>, claim: Option<Claim>, item: T) -> Result<(), T> {
         let Some(group) = self.groups.get_mut(&id) else { return Err(item) };
         group.hand_in(&mut self.context, rows, claim, item)
     }

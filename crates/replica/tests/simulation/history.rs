@@ -31,7 +31,7 @@ fn number(bytes: &[u8]) -> u64 {
     u64::from_be_bytes(*bytes.last_chunk().unwrap())
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Op {
     space: u64,
     /// The longest list that had been released when it began.

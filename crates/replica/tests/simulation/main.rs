@@ -10,6 +10,7 @@ mod fuzz;
 mod history;
 mod late_takeovers;
 mod pace;
+mod packing;
 mod recovery;
 mod rest;
 mod restarts;

@@ -55,14 +55,22 @@ fn hash_in(key: &[u8]) -> SpaceHash {
     SpaceHash::from_be_bytes(*key.first_chunk().expect("a shard's keys start with a hash"))
 }
 
-/// Copies that have applied the same entries must hold the same rows. Returns whether all have.
+/// Copies that have applied the same entries must hold the same rows, but for those that a copy knows to be spoilt. Returns whether all have.
 pub fn compare(stores: &[Copies]) -> Result<bool> {
     let mut firsts = BTreeMap::new();
     for store in stores {
-        for (&GroupStatus { group, applied_index, .. }, range) in store.recovered() {
-            let (first, first_range) = *firsts.entry((group, applied_index)).or_insert((store, range));
+        ensure!(!store.rows.has_met_wrong_base, "a delta has met the wrong base on {:?}", store.node);
+        for (&GroupStatus { group, applied_index, damaged, .. }, range) in store.recovered() {
+            let (first, first_range, is_first_damaged) =
+                *firsts.entry((group, applied_index)).or_insert((store, range, damaged));
+            let (mut ours, mut theirs) = (store.rows_of(group, range), first.rows_of(group, first_range));
+            let is_matched = |(row, value): Row<'_>| {
+                let is_lost =
+                    || damaged && store.rows.is_spoilt(row) || is_first_damaged && first.rows.is_spoilt(row);
+                theirs.next().is_some_and(|theirs| theirs.0 == row && (theirs.1 == value || is_lost()))
+            };
             ensure!(
-                first.node == store.node || first.rows_of(group, first_range).eq(store.rows_of(group, range)),
+                first.node == store.node || ours.all(is_matched) && theirs.next().is_none(),
                 "the copies of group {group} on {:?} and {:?} differ at index {applied_index}",
                 first.node,
                 store.node

@@ -57,6 +57,8 @@ impl SimLanes {
                 lane,
                 wave_bytes: knobs.wave_bytes,
                 trigger_bytes: knobs.trigger_bytes,
+                // The documents of its programs are tiny.
+                least_delta_bytes: 0,
                 space_bytes: port.conditions().space_bytes.unwrap_or(u64::MAX),
                 ..tidewell_store::Config::new(
                     me,

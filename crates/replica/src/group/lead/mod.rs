@@ -13,7 +13,7 @@ use tidewell_model::{Millis, NodeId, mark};
 use super::agreement::{Claim, Echoes};
 use super::slow_disk::DiskWatch;
 use super::{Election, Group, MAX_APPENDS_IN_FLIGHT};
-use crate::command::{Reshape, RowWriter};
+use crate::command::Reshape;
 use crate::context::Context;
 use crate::holds::Holds;
 use crate::layout::{Layout, MAX_MEMBERS, raft_id};
@@ -21,7 +21,7 @@ use crate::pace::Brake;
 use crate::peers::Peers;
 use crate::pending::Pending;
 use crate::wire::{Beat, RaftMessage};
-use crate::{Engine, Event, FULL_ENTRY_BYTES, raft_codec};
+use crate::{Engine, Event, FULL_ENTRY_BYTES, Part, packed, raft_codec};
 
 /// With this many entries of writes in flight, further writes gather in one.
 const MAX_ENTRIES_IN_FLIGHT: usize = 4;
@@ -69,7 +69,9 @@ pub(crate) struct Leadership<T> {
     /// Other threads write the group, and may yet hand in rows.
     pub is_delegated: bool,
     /// What they have handed in since the last entry.
-    handed_in: Vec<Bytes>,
+    handed_in: Vec<Part>,
+    /// What its entries hold, by their indexes, until they are applied. So it unpacks none of its own.
+    unapplied: VecDeque<(u64, Vec<Part>)>,
     claim: Option<Claim>,
     /// A split that waits for their last rows.
     pub(super) split: Option<Reshape>,
@@ -123,6 +125,10 @@ impl<T> Leadership<T> {
                 });
             }
         }
+    }
+
+    pub(super) fn take_parts_of(&mut self, index: u64) -> Option<Vec<Part>> {
+        self.unapplied.pop_front_if(|(first, _)| *first == index).map(|(_, parts)| parts)
     }
 
     pub fn assume(&mut self, claim: Claim) {
@@ -195,6 +201,7 @@ impl<T> Group<T> {
                 pending: Pending::default(),
                 is_delegated: false,
                 handed_in: Vec::new(),
+                unapplied: VecDeque::new(),
                 claim: None,
                 split: None,
                 holds: Holds::new(),
@@ -236,7 +243,7 @@ impl<T> Group<T> {
     pub fn hand_in(
         &mut self,
         context: &mut Context<T>,
-        parts: Vec<Bytes>,
+        parts: Vec<Part>,
         claim: Option<Claim>,
         item: T,
     ) -> Result<(), T> {
@@ -244,8 +251,8 @@ impl<T> Group<T> {
             return Err(item);
         }
         for part in parts {
-            let gathered: usize = self.led().handed_in.iter().map(Bytes::len).sum();
-            if gathered > 0 && gathered + part.len() > FULL_ENTRY_BYTES {
+            let gathered: usize = self.led().handed_in.iter().map(|part| part.rows.len()).sum();
+            if gathered > 0 && gathered + part.rows.len() > FULL_ENTRY_BYTES {
                 self.propose_writes(context, true);
             }
             let led = self.led();
@@ -269,7 +276,8 @@ impl<T> Group<T> {
     /// Makes one entry of what was written since the last, and gates what was held.
     pub(super) fn propose_writes(&mut self, context: &mut Context<T>, must: bool) {
         let last = self.log().last().index;
-        let Some(Leadership { pending, handed_in, claim, holds, brake, round, .. }) = &mut self.leadership
+        let Some(Leadership { pending, handed_in, unapplied, claim, holds, brake, round, .. }) =
+            &mut self.leadership
         else {
             return;
         };
@@ -279,7 +287,9 @@ impl<T> Group<T> {
         handed_in.extend(pending.seal(last + 1));
         if !handed_in.is_empty() {
             holds.gate(last, None);
-            let data = joined(std::mem::take(handed_in));
+            // An only voter's log must hold all of a write, which a bad block of its state could otherwise take away.
+            let data = packed::entry_of(handed_in, self.record.layout.quorum() > 1);
+            unapplied.push_back((last + 1, std::mem::take(handed_in)));
             brake.spend(data.len());
             if let Some(claim) = claim.take() {
                 self.await_agreement(context, claim);
@@ -381,13 +391,4 @@ impl<T> Group<T> {
     pub(super) fn matched(&self, node: NodeId) -> u64 {
         self.raft.prs().get(raft_id(node)).map_or(0, |progress| progress.matched)
     }
-}
-
-fn joined(mut parts: Vec<Bytes>) -> Bytes {
-    if parts.len() == 1 {
-        return parts.remove(0);
-    }
-    let mut writer = RowWriter::with_capacity(parts.iter().map(Bytes::len).sum());
-    parts.iter().for_each(|rows| writer.append(rows));
-    writer.finish()
 }

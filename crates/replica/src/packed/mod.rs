@@ -1,0 +1,149 @@
+//! Rows in few bytes, for the entries of a group with several copies. `docs/replication.md` has the format.
+//!
+//! Each value is packed alone, and rows share only their space's name. Otherwise an entry's size would tell whether what one
+//! tenant has written, or sent to another's space, repeats the other's data.
+
+mod packer;
+
+use bytes::Bytes;
+use postcard::take_from_bytes;
+use tidewell_model::storage::Table;
+use tidewell_model::{SpaceHash, delta, mark};
+
+pub use self::packer::Packer;
+use crate::command::{Row, RowWriter, take_table};
+use crate::key::head_of;
+use crate::spoilt::SPOILT;
+
+const PACKED: u8 = 3;
+/// Far more than a leader makes.
+const MOST_PART_BYTES: usize = 1 << 30;
+
+// A row's first byte is its table's number, and one of these forms.
+const FORM: u8 = 0xf0;
+const DELETED: u8 = 0x00;
+const PLAIN: u8 = 0x10;
+const LZ4: u8 = 0x20;
+const DELTA: u8 = 0x30;
+
+/// Rows that go into one entry, each key at most once.
+#[derive(Clone, Debug)]
+pub struct Part {
+    pub(crate) rows: Bytes,
+    /// The same as an entry of its own. It is right only after all parts that its writer has made before it.
+    pub(crate) packed: Option<Bytes>,
+}
+
+/// Packed if that is allowed, and they all are.
+pub(crate) fn entry_of(parts: &[Part], may_pack: bool) -> Bytes {
+    let packed: Option<Vec<_>> = parts.iter().map(|part| part.packed.as_ref().filter(|_| may_pack)).collect();
+    match &packed.unwrap_or_else(|| parts.iter().map(|part| &part.rows).collect())[..] {
+        &[only] => only.clone(),
+        all => {
+            Vec::from_iter([&all[0][..1]].into_iter().chain(all.iter().map(|it| &it[1..]))).concat().into()
+        }
+    }
+}
+
+/// The parts of a packed entry, each with the size of its rows when unpacked.
+#[derive(Clone)]
+pub(crate) struct Parts<'a>(&'a [u8]);
+
+impl<'a> Parts<'a> {
+    pub fn of(entry: &'a [u8]) -> Option<Self> {
+        entry.strip_prefix(&[PACKED]).map(Self)
+    }
+
+    pub fn is_valid(&self) -> bool {
+        let is_whole = |(size, part): (usize, _)| {
+            let mut rows = PackedRows { rest: part, spaces: Vec::new() };
+            let room = rows.try_fold(size, |room, row| room.checked_sub(row.size));
+            size <= MOST_PART_BYTES && room.is_some() && rows.rest.is_empty()
+        };
+        let mut rest = self.clone();
+        rest.all(is_whole) && rest.0.is_empty()
+    }
+}
+
+impl<'a> Iterator for Parts<'a> {
+    type Item = (usize, &'a [u8]);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let (part, rest) = take_from_bytes(self.0).ok()?;
+        self.0 = rest;
+        Some(part)
+    }
+}
+
+/// What applying any entry writes.
+pub(crate) fn unpacked_bytes(entry: &[u8]) -> usize {
+    Parts::of(entry).map_or(entry.len(), |parts| parts.map(|(size, _)| size).sum())
+}
+
+/// `base_of` reads a row as all earlier parts have left it. A row that cannot be unpacked is [`SPOILT`], and its space is noted.
+pub(crate) fn unpack(
+    (size, part): (usize, &[u8]),
+    base_of: impl Fn(Table, &[u8]) -> Option<Bytes>,
+    spoilt: &mut Vec<SpaceHash>,
+) -> Bytes {
+    let (mut writer, mut key) = (RowWriter::with_capacity(size), Vec::new());
+    for PackedRow { table, space, own_key, form, size, bytes } in
+        (PackedRows { rest: part, spaces: Vec::new() })
+    {
+        space.clone_into(&mut key);
+        key.extend_from_slice(own_key);
+        let value = match form {
+            LZ4 => lz4_flex::block::decompress(bytes, size).ok(),
+            DELTA => base_of(table, &key).and_then(|base| delta::apply(&base, bytes, size)),
+            _ => {
+                writer.push(Row { table, key: &key, value: (form == PLAIN).then_some(bytes) });
+                continue;
+            }
+        };
+        if value.is_none() {
+            mark!("a copy cannot read a delta's base");
+            spoilt.push(head_of(&key));
+        }
+        writer.push(Row { table, key: &key, value: Some(value.as_deref().unwrap_or(SPOILT)) });
+    }
+    writer.finish()
+}
+
+struct PackedRow<'a> {
+    table: Table,
+    space: &'a [u8],
+    own_key: &'a [u8],
+    form: u8,
+    /// Of the value that its bytes stand for, unless they are that themselves.
+    size: usize,
+    bytes: &'a [u8],
+}
+
+struct PackedRows<'a> {
+    rest: &'a [u8],
+    spaces: Vec<&'a [u8]>,
+}
+
+impl<'a> Iterator for PackedRows<'a> {
+    type Item = PackedRow<'a>;
+
+    fn next(&mut self) -> Option<PackedRow<'a>> {
+        let (&first, rest) = self.rest.split_first()?;
+        let ((table, rest), form) = (take_table(first & !FORM, rest)?, first & FORM);
+        let (number, mut rest) = take_from_bytes::<usize>(rest).ok()?;
+        if number == self.spaces.len() {
+            let (space, after) = take_from_bytes(rest).ok()?;
+            self.spaces.push(space);
+            rest = after;
+        }
+        let (space, (own_key, rest)) = (*self.spaces.get(number)?, take_from_bytes(rest).ok()?);
+        let ((size, bytes), rest) = match form {
+            DELETED => ((0, &[][..]), rest),
+            PLAIN => take_from_bytes(rest).map(|(bytes, rest)| ((0, bytes), rest)).ok()?,
+            LZ4 | DELTA => take_from_bytes(rest).ok()?,
+            _ => return None,
+        };
+        self.rest = rest;
+        Some(PackedRow { table, space, own_key, form, size, bytes })
+    }
+}

@@ -1,0 +1,177 @@
+//! Rows that another thread packs and hands in: their size, and their bases under faults.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewell_model::delta;
+use tidewell_model::storage::{Period, Scan, Table, Txn, View};
+use tidewell_replica::{Draft, Engine, EngineWrite, Packer, Pending};
+
+use crate::chaos::tiny;
+use crate::cluster::{Cluster, Disk};
+use crate::history::{Op, hash};
+
+fn key(space: u64, id: &str) -> Vec<u8> {
+    [&hash(space).to_be_bytes(), format!("space-{space}\0{id}").as_bytes()].concat()
+}
+
+fn noise(seed: u64, bytes: usize) -> Vec<u8> {
+    ChaCha8Rng::seed_from_u64(seed).random_iter().take(bytes).collect()
+}
+
+/// Each differs from any other in three small places.
+fn edition(number: u64) -> Vec<u8> {
+    let (mut text, at) = (noise(0, 50_000), 1_000 + 100 * number as usize);
+    text.splice(at..at, noise(number + 1, 40));
+    [&number.to_le_bytes(), &text[..]].concat()
+}
+
+/// A writer on the first node.
+struct Lane(Pending, Packer, u64);
+
+impl Lane {
+    fn new() -> Self {
+        Self(Pending::default(), Packer::new(delta::LEAST_BYTES), 0)
+    }
+
+    fn hand_in(&mut self, cluster: &mut Cluster, write: impl FnOnce(&mut dyn Txn)) {
+        let (Self(pending, packer, layer), now, core) = (self, cluster.now, cluster.core(0));
+        let (applied, range) = (&core.snapshot(), core.leader(1).unwrap().range());
+        core.leader(1).unwrap().delegate();
+        write(&mut Draft { group: 1, range, applied, pending });
+        *layer += 1;
+        packer.set_time(now);
+        core.hand_in(1, pending.seal_and_pack(*layer, applied, packer), None, Op::default()).unwrap();
+        core.end_delegation(1);
+    }
+
+    /// Returns the bytes that were sent until all copies had it, heartbeats included.
+    fn commit(&mut self, cluster: &mut Cluster, write: impl FnOnce(&mut dyn Txn)) -> usize {
+        let (before, released) = (cluster.bytes_sent, cluster.history.released);
+        self.hand_in(cluster, write);
+        cluster.run(300);
+        assert!(cluster.history.released > released);
+        self.0.drop_applied(self.2);
+        cluster.bytes_sent - before
+    }
+
+    fn edit(&mut self, cluster: &mut Cluster, number: u64) -> usize {
+        self.commit(cluster, put(number))
+    }
+}
+
+fn put(number: u64) -> impl FnOnce(&mut dyn Txn) {
+    move |txn| txn.put(Table::Data, &key(6, "doc"), &edition(number))
+}
+
+fn holds(cluster: &Cluster, node: usize, number: u64) -> bool {
+    cluster.nodes[node].disk.engine.get(Table::Data, &key(6, "doc")) == Ok(Some(edition(number).into()))
+}
+
+fn assert_all_hold(cluster: &mut Cluster, number: u64) {
+    cluster.await_that("all copies", |cluster| cluster.is_whole());
+    for node in 0..cluster.nodes.len() {
+        assert!(holds(cluster, node, number) && !cluster.core(node).snapshot().has_met_wrong_base, "{node}");
+    }
+}
+
+#[test]
+fn a_small_edit_takes_few_bytes_unless_copies_might_have_to_read_their_disks() {
+    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, |_| ()), Lane::new());
+    assert!(lane.edit(cluster, 0) > 100_000);
+    assert!(lane.edit(cluster, 1) < 2_000);
+    cluster.run(60_000);
+    assert!(lane.edit(cluster, 2) > 100_000);
+    assert!(lane.commit(cluster, |txn| txn.put(Table::Queues, &key(6, "event"), &[7; 50_000])) < 2_000);
+    assert_all_hold(cluster, 2);
+}
+
+#[test]
+fn followers_unpack_what_the_leader_wrote_however_layers_share_entries() {
+    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, |_| ()), Lane::new());
+    let (mut rng, tables) =
+        (ChaCha8Rng::seed_from_u64(1), [Table::Data, Table::Queues, Table::Period(Period::from(8))]);
+    for _ in 0..300 {
+        lane.hand_in(cluster, |txn| {
+            for _ in 0..4 {
+                let (table, key) = (tables[rng.random_range(0..3)], key(rng.random_range(0..3), "a"));
+                match [0, 1, 300, 3_000, 3_001][rng.random_range(0..5)] {
+                    1 => txn.delete(table, &key),
+                    bytes => txn.put(table, &key, &edition(rng.random_range(0..20))[..bytes].repeat(2)),
+                }
+            }
+        });
+        cluster.run(rng.random_range(0..20));
+    }
+    lane.edit(cluster, 0);
+    assert_all_hold(cluster, 0);
+    let states = [0, 1, 2].map(|node| cluster.core(node).snapshot());
+    assert!(states.iter().all(|state| state.tables() == states[0].tables()));
+}
+
+#[test]
+fn deltas_meet_their_bases_after_a_crash_and_after_a_snapshot() {
+    for tune in [tiny, |_: &mut _| ()] {
+        let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, tune), Lane::new());
+        for number in 0..60 {
+            assert!(lane.edit(cluster, number) < 100_000 || number == 0 || number > 30);
+            match number {
+                4 | 15 => cluster.nodes[1].disk.engine.flush(),
+                9 | 16 => cluster.restart(1),
+                30 => cluster.restart_with(2, Disk::default()),
+                _ => {}
+            }
+        }
+        assert_all_hold(cluster, 59);
+        (0..3).for_each(|node| cluster.restart(node));
+        assert_all_hold(cluster, 59);
+    }
+}
+
+#[test]
+fn a_copy_with_an_unreadable_or_wrong_base_shows_no_value_goes_on_and_is_replaced() {
+    for is_readable in [false, true] {
+        let (cluster, mut lane) = (&mut Cluster::new(1, 3, 2, |_| ()), Lane::new());
+        lane.edit(cluster, 0);
+        let (table, key, mut engine) = (Table::Data, key(6, "doc"), cluster.nodes[1].disk.engine.clone());
+        match is_readable {
+            true => engine.write(&[EngineWrite::Put { table, key: &key, value: &edition(50) }]).unwrap(),
+            false => engine.fail_reads(table, key.clone().into()),
+        }
+        lane.hand_in(cluster, put(1));
+        lane.hand_in(cluster, |txn| txn.put(Table::History, &key, b"later"));
+        cluster.await_that("the damage", |cluster| cluster.status(1, 1).unwrap().damaged);
+        assert!(engine.get(table, &key).is_err());
+        assert!(
+            engine.scan(Scan { table, start: &[], end: None, reverse: false }, &mut |_, _| true).is_err()
+        );
+        assert_eq!(engine.get(Table::History, &key), Ok(Some("later".into())));
+        assert!(cluster.leader(2) == Some(1) && !cluster.status(1, 2).unwrap().damaged);
+        cluster.await_that("the repair", |cluster| cluster.is_whole() && holds(cluster, 1, 1));
+    }
+}
+
+#[test]
+fn an_only_voter_logs_whole_rows_so_a_bad_block_loses_no_later_write() {
+    let (cluster, mut lane) = (&mut Cluster::new(1, 1, 1, |_| ()), Lane::new());
+    lane.edit(cluster, 0);
+    cluster.nodes[0].disk.engine.flush();
+    lane.edit(cluster, 1);
+    let disk = cluster.nodes[0].disk.duplicate();
+    disk.engine.fail_reads(Table::Data, key(6, "doc").into());
+    cluster.restart_with(0, disk);
+    assert_all_hold(cluster, 1);
+}
+
+#[test]
+fn the_size_of_an_entry_does_not_tell_whether_one_row_repeats_another() {
+    let bytes_sent = |guess| {
+        let text = |seed| noise(seed, 600);
+        Lane::new().commit(&mut Cluster::new(1, 3, 1, |_| ()), |txn| {
+            txn.put(Table::Data, &[key(0, ""), text(0)].concat(), &text(0));
+            for (table, space) in [(Table::Data, 1), (Table::Queues, 0)] {
+                txn.put(table, &[key(space, ""), text(guess)].concat(), &text(guess));
+            }
+        })
+    };
+    assert_eq!(bytes_sent(0), bytes_sent(1));
+}
