@@ -40,7 +40,7 @@ impl Config {
             cache_bytes,
             wave_bytes: MAX_WRITTEN_BYTES,
             trigger_bytes: limits::TRIGGER_BYTES,
-            least_delta_bytes: usize::MAX,
+            least_delta_bytes: tidewell_model::delta::LEAST_BYTES,
             space_bytes: u64::MAX,
             keyring,
         }
