@@ -2,6 +2,8 @@
 
 use tidewell_model::{BootId, Millis, limits};
 
+use crate::WatchRoom;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub boot: BootId,
@@ -9,6 +11,7 @@ pub struct Config {
     pub lane: u16,
     /// Bytes for all that can be loaded again. What unfinished work rests on may exceed it.
     pub memory_budget: usize,
+    pub watch_room: WatchRoom,
     /// Documents, ranges and pages that may be on their way from the store at once. Each space
     /// may have a handful beyond it, so that a shard that is down cannot hold up the others.
     pub loads_in_flight: usize,
@@ -26,6 +29,7 @@ impl Config {
             boot,
             lane,
             memory_budget: 256 << 20,
+            watch_room: WatchRoom::new(128 << 20),
             loads_in_flight: 4096,
             derived_bytes: 4 << 20,
             trigger_bytes: limits::TRIGGER_BYTES,

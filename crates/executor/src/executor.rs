@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tidewell_model::cluster::MapChange;
 use tidewell_model::near::NearLeader;
@@ -14,7 +15,7 @@ use tidewell_model::{BootId, Epoch, HashMap, Message, Millis, Name, NodeId, Now,
 use crate::context::{Context, SpaceId};
 use crate::engine::Engine;
 use crate::rota::{Appetite, Rota};
-use crate::space::{Ending, Levels, Query, Space, Start, Watch};
+use crate::space::{Asker, Ending, Levels, Query, Space, Start};
 use crate::{Config, Stats};
 
 /// How many cells eviction may look at in one round, while all the thread's spaces wait.
@@ -86,7 +87,7 @@ impl<R: Runner> Executor<R> {
         self.cx.near = Some(leader);
     }
 
-    /// Takes a `Feed`, a `Reply`, a `Query` or an `Inspect`.
+    /// Takes a `Feed`, a `Reply`, a `Query`, an `Order` or an `Inspect`.
     pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
         self.cx.now = now.mono;
         match message {
@@ -102,9 +103,17 @@ impl<R: Runner> Executor<R> {
                     return self.cx.reply(from, call, Err(Refusal::Elsewhere(None)));
                 };
                 let deadline = now.mono.saturating_add(patience);
-                let watch = Watch::of(&selection, now.mono);
-                let query = Query { asker: from, call, min_seq: holder.seq, selection, deadline, watch };
+                let asker = Asker::Client(from, call);
+                let query = Query { asker, min_seq: holder.seq, selection, deadline };
                 self.wake(id, |space, cx| space.on_query(cx, query));
+            }
+            Message::Order { id: call, order } => {
+                match self.leased(&order.space, order.holder.boot, order.holder.epoch) {
+                    Some(id) => {
+                        self.wake(id, |space, cx| space.on_order(cx, from, call, Arc::unwrap_or_clone(order)))
+                    }
+                    None => self.cx.reply(from, call, Err(Refusal::Elsewhere(None))),
+                }
             }
             Message::Inspect { id: call, space, epoch } => {
                 let space = self.ids.get(&space).map(|id| &self.slots[id].space);
@@ -261,7 +270,7 @@ impl<R: Runner> Executor<R> {
         if let Some(at) = slot.timer {
             self.timers.remove(&(at, id));
         }
-        Levels::default().replace(slot.levels, &mut self.cx.stats);
+        Levels::default().replace(slot.levels, &mut self.cx);
         for run in slot.space.close(&mut self.cx) {
             self.engine.take(run);
         }
@@ -291,7 +300,7 @@ impl<R: Runner> Executor<R> {
             self.engine.take(run);
         }
         let levels = slot.space.levels();
-        levels.replace(std::mem::replace(&mut slot.levels, levels), &mut self.cx.stats);
+        levels.replace(std::mem::replace(&mut slot.levels, levels), &mut self.cx);
         if slot.space.has_output() && !std::mem::replace(&mut slot.to_flush, true) {
             self.to_flush.push(id);
         }

@@ -16,7 +16,9 @@ mod space;
 mod stats;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod watch_room;
 
 pub use config::Config;
 pub use executor::Executor;
 pub use stats::Stats;
+pub use watch_room::WatchRoom;

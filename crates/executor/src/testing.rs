@@ -98,6 +98,11 @@ impl Run<'_> {
         }
     }
 
+    pub fn user<'c>(&mut self, call: &'c QueryCall) -> &'c str {
+        self.host.note_user_read();
+        &call.user
+    }
+
     /// Uses up a time slice.
     pub fn spin(&mut self) -> Result<(), Halt> {
         if self.is_new_step() { Err(Halt::Preempted) } else { Ok(()) }

@@ -54,7 +54,7 @@ pub struct Calls {
     backend: Arc<dyn Backend>,
     lanes: Vec<Lane>,
     reads: Turns,
-    boot: BootId,
+    pub boot: BootId,
     roll_call: Mutex<RollCall>,
 }
 
@@ -117,7 +117,7 @@ impl Calls {
         selection: Selection,
         issued: Option<Issued>,
     ) -> Result<Docs, ApiError> {
-        let deadline = self.deadline() + selection.wait();
+        let deadline = self.deadline();
         let ask_store =
             || self.read(space, Call::to_space(space, Request::Read(selection.clone()), issued), deadline);
         let mut answer = Ok(ask_store().await?);
@@ -129,7 +129,7 @@ impl Calls {
                     tokio::select! {
                         biased;
                         answer = query => answer,
-                        news = until_replaced(holder, selection.wait(), ask_store) => Ok(news),
+                        news = until_replaced(holder, ask_store) => Ok(news),
                     }
                 }
                 Ok(_) => return Err(wrong_response()),
@@ -268,10 +268,8 @@ impl Calls {
 /// Ends with the store's answer, once that is no longer to ask this holder.
 async fn until_replaced<F: Future<Output = Result<Response, ApiError>>>(
     holder: Holder,
-    held_for: Millis,
     ask_store: impl Fn() -> F,
 ) -> Response {
-    tokio::time::sleep(Duration::from_millis(held_for)).await;
     loop {
         tokio::time::sleep(HOLDER_CHECKS).await;
         match ask_store().await {

@@ -24,13 +24,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures_util::future::join3;
+use futures_util::future::join4;
 use futures_util::{FutureExt, Stream, StreamExt};
 use prometheus_client::registry::Registry;
 use tidewell_model::cluster::MapChange;
 use tidewell_model::message::CallId;
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
+use tidewell_model::subscription::Results;
 use tidewell_model::watch::Push;
 use tidewell_model::{BootId, NodeId};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -98,6 +99,7 @@ impl Gateway {
         tokio::join!(
             self.calls.keep_time(),
             live::keep_up(&self),
+            live::keep_subscribed(&self),
             server::accept(self.clone(), listener, max_connections, tls)
         );
     }
@@ -106,7 +108,8 @@ impl Gateway {
     pub async fn serve_streams(self: Arc<Self>, streams: impl Stream<Item: AsyncRead + AsyncWrite + Unpin>) {
         let conversations =
             streams.for_each_concurrent(None, |stream| server::converse(&self, stream).map(drop));
-        join3(self.calls.keep_time(), live::keep_up(&self), conversations).await;
+        join4(self.calls.keep_time(), live::keep_up(&self), live::keep_subscribed(&self), conversations)
+            .await;
     }
 
     /// Takes no more connections, and closes each of the others with its next answer, so that no client
@@ -119,13 +122,17 @@ impl Gateway {
         }
     }
 
-    /// Like the three below, it may be called on any thread, also from within [`Backend::send`].
+    /// Like those below, it may be called on any thread, also from within [`Backend::send`].
     pub fn on_reply(&self, id: CallId, result: Result<Response, Refusal>) {
         self.calls.on_reply(id, result);
     }
 
     pub fn on_push(&self, from: NodeId, push: Push) {
         self.watches.on_push(from, push);
+    }
+
+    pub fn on_results(&self, results: Results) {
+        self.watches.on_results(results);
     }
 
     pub fn on_map(&self, change: &MapChange) {

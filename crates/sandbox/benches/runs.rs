@@ -179,4 +179,6 @@ impl Host for Documents {
             self.board = value;
         }
     }
+
+    fn note_user_read(&mut self) {}
 }

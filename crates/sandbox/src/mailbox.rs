@@ -47,6 +47,8 @@ pub struct Letters {
     answer: Option<Answer>,
     /// Those that the host has not been given yet.
     pub writes: Vec<(DocId, Option<Json>)>,
+    /// The host has yet to hear of that.
+    pub has_read_user: bool,
     /// Kept here so that they outlive a run that is cut off.
     pub logs: Vec<LogLine>,
     /// When the run must next give way.
@@ -74,6 +76,9 @@ impl Letters {
     pub fn deliver(&mut self, host: &mut dyn Host) -> Result<bool, Blocked> {
         for (id, value) in self.writes.drain(..) {
             host.write(id, value);
+        }
+        if std::mem::take(&mut self.has_read_user) {
+            host.note_user_read();
         }
         let Some(question) = &self.question else { return Ok(false) };
         self.answer = Some(question.put_to(host)?);

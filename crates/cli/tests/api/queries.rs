@@ -74,7 +74,7 @@ async fn the_admins_watched_query_does_not_go_on_into_the_next_tenant() {
         let watch = json!({ "space": space.name, "program": "p", "query": "tenant" });
         socket.send(&json!({ "id": id, "watch": watch })).await.unwrap();
         assert_eq!(socket.receive().await.unwrap().docs[0].value, id - 1);
-        // Time for the next poll to reach the executor, which holds it.
+        // Time for the watch to come to rest.
         tokio::time::sleep(std::time::Duration::from_millis(300)).await;
         let key = format!("deletion-{id}");
         let former = space.present_tenant();
@@ -83,5 +83,32 @@ async fn the_admins_watched_query_does_not_go_on_into_the_next_tenant() {
         space.present_tenant().deploy("p", &format!("query: {{ tenant: () => {id} }}"));
         let end = socket.receive().await.unwrap();
         assert!(matches!(end.status, Some(404 | 503)), "{end:?}");
+    }
+}
+
+#[tokio::test]
+async fn users_who_watch_one_query_get_their_own_results_and_errors_once_it_reads_who_they_are() {
+    let space = Space::running(
+        "query: { q(ctx) {
+            const mode = ctx.get('mode');
+            if (mode === 'throw') throw new Error(ctx.user);
+            return mode === 'own' ? ctx.user : 'anyone';
+        } }",
+    );
+    let (mut sockets, users) = (Vec::new(), ["ada", "bob", "eve"]);
+    for user in users {
+        let token = space.token(&["--space", &space.name, "--user", user, "--can", "query"]);
+        let mut socket = Client::new(&space.cluster.urls(), &token).unwrap().connect(0).await.unwrap();
+        let watch = json!({ "space": space.name, "program": "p", "query": "q" });
+        socket.send(&json!({ "id": 1, "watch": watch })).await.unwrap();
+        assert_eq!(socket.receive().await.unwrap().docs[0].value, "anyone");
+        sockets.push(socket);
+    }
+    for mode in ["own", "shared", "throw", "shared", "own"] {
+        space.put("mode", json!(mode));
+        for (socket, user) in sockets.iter_mut().zip(users) {
+            let shown = format!("{:?}", socket.receive().await.unwrap().docs[0]);
+            assert!(shown.contains(if mode == "shared" { "anyone" } else { user }), "{mode}: {shown}");
+        }
     }
 }

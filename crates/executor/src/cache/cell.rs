@@ -26,6 +26,8 @@ pub type Value = Option<DerivedValue>;
 pub enum Reader {
     Node(CellIx),
     Job(JobId),
+    /// All the results of watched queries that have read this derived value or index.
+    TopicsOf(CellIx),
 }
 
 /// Something read. A range of derived values stands only for which of them exist; their values are

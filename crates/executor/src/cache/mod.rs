@@ -23,7 +23,7 @@ use tidewell_model::{DocId, Json, Seq};
 pub use cell::{Cell, CellIx, Edge, JobId, Ledger, Node, Reader, Status, StoredNode, Value};
 use cells::Cells;
 pub use cells::Chunk;
-use range_readers::RangeReaders;
+pub use range_readers::RangeReaders;
 use span::{Span, SpanSet, just_above};
 
 const CELL_BYTES: usize = size_of::<Cell>() + 48;

@@ -9,9 +9,8 @@ use tidewell_model::{HashMap, Text};
 use crate::cache::Reader;
 
 /// Each range is filed under the longest text that all its ids start with.
-#[derive(Default)]
-pub struct RangeReaders {
-    by_stem: HashMap<Text, BTreeSet<(Reader, Arc<IdRange>)>>,
+pub struct RangeReaders<R = Reader> {
+    by_stem: HashMap<Text, BTreeSet<(R, Arc<IdRange>)>>,
     /// How many stems there are of each length.
     lengths: BTreeMap<usize, usize>,
 }
@@ -23,9 +22,15 @@ fn stem(range: &IdRange) -> &str {
     if shared.len() > range.prefix.len() { shared } else { &range.prefix }
 }
 
-impl RangeReaders {
+impl<R> Default for RangeReaders<R> {
+    fn default() -> Self {
+        Self { by_stem: HashMap::default(), lengths: BTreeMap::new() }
+    }
+}
+
+impl<R: Copy + Ord> RangeReaders<R> {
     /// False if it was there already.
-    pub fn insert(&mut self, range: &Arc<IdRange>, reader: Reader) -> bool {
+    pub fn insert(&mut self, range: &Arc<IdRange>, reader: R) -> bool {
         let stem = stem(range);
         let readers = self.by_stem.entry(stem.into()).or_insert_with(|| {
             *self.lengths.entry(stem.len()).or_default() += 1;
@@ -34,7 +39,7 @@ impl RangeReaders {
         readers.insert((reader, range.clone()))
     }
 
-    pub fn remove(&mut self, range: &Arc<IdRange>, reader: Reader) -> bool {
+    pub fn remove(&mut self, range: &Arc<IdRange>, reader: R) -> bool {
         let stem = stem(range);
         let Some(readers) = self.by_stem.get_mut(stem) else { return false };
         let removed = readers.remove(&(reader, range.clone()));
@@ -49,7 +54,7 @@ impl RangeReaders {
         removed
     }
 
-    pub fn of<'a>(&'a self, id: &'a str) -> impl Iterator<Item = Reader> + 'a {
+    pub fn of<'a>(&'a self, id: &'a str) -> impl Iterator<Item = R> + 'a {
         let stems = self.lengths.range(..=id.len()).filter_map(|(&length, _)| id.get(..length));
         let filed = stems.filter_map(|stem| self.by_stem.get(stem)).flatten();
         filed.filter(|(_, range)| range.contains(id)).map(|(reader, _)| *reader)

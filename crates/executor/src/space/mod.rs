@@ -10,12 +10,12 @@
 //!
 //! The executor makes these calls, and an event meets them in this order:
 //!
-//! 1. [`Space::on_feed`], [`Space::on_query`], [`Space::on_answer`] or [`Space::on_timer`] takes an input, and runs no
+//! 1. [`Space::on_feed`], [`Space::on_query`], [`Space::on_order`], [`Space::on_answer`] or [`Space::on_timer`] takes an input, and runs no
 //!    program. The `view` moves on, and an event joins the `scheduler`'s queue.
 //! 2. [`Space::work`], until it is false. The `scheduler` runs handlers, and then what the `graph` and the `queries`
 //!    need. The `committer` keeps the finished runs and cuts a wave, whose fate comes back by the feed.
 //! 3. [`Space::evict`], if memory is short.
-//! 4. [`Space::flush`], if it [`Space::has_output`], sends loads.
+//! 4. [`Space::flush`], if it [`Space::has_output`], sends loads and watched queries' results.
 //!
 //! After each it reads [`Space::take_dropped_runs`], [`Space::levels`], [`Space::next_timer`] and [`Space::ending`].
 
@@ -31,14 +31,13 @@ use tidewell_model::near::Near;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::{ApiError, Epoch, Millis, Name, Seq};
 
-use crate::Stats;
 use crate::cache::span::SpanSet;
 use crate::context::{Context, Purpose, SpaceId};
 use crate::engine::RunKey;
 use committer::Committer;
 use graph::{Cause, Graph};
 use queries::Queries;
-pub use queries::{Query, watched::Watch};
+pub use queries::{Asker, Query};
 use scheduler::{Scheduler, queue::Arrival};
 pub use scheduler::{readers::Readers, spare::Window};
 use view::SpaceView;
@@ -66,13 +65,16 @@ pub struct Start {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Levels {
     bytes: usize,
+    watched_bytes: usize,
     loads: usize,
     parked: usize,
     is_yielding: bool,
 }
 
 impl Levels {
-    pub fn replace(self, old: Levels, stats: &mut Stats) {
+    pub fn replace(self, old: Levels, cx: &mut Context) {
+        cx.config.watch_room.replace(old.watched_bytes, self.watched_bytes);
+        let stats = &mut cx.stats;
         stats.cache_bytes = stats.cache_bytes + self.bytes as u64 - old.bytes as u64;
         stats.loads_in_flight = stats.loads_in_flight + self.loads as u64 - old.loads as u64;
         stats.parked_events = stats.parked_events + self.parked as u64 - old.parked as u64;
@@ -133,6 +135,7 @@ impl Space {
     pub fn levels(&self) -> Levels {
         let parts = self.view.bytes() + self.scheduler.bytes() + self.graph.bytes() + self.committer.bytes();
         Levels {
+            watched_bytes: self.queries.watched_bytes(),
             bytes: size_of::<Self>() + parts,
             loads: self.view.loader().in_flight,
             parked: self.scheduler.queue.busy.saturating_sub(self.scheduler.ready_writers()),
@@ -145,11 +148,12 @@ impl Space {
     }
 
     pub fn has_output(&self) -> bool {
-        self.view.loader().has_queued()
+        self.view.loader().has_queued() || self.queries.has_pushes()
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
         self.send_loads(cx);
+        self.queries.push_results(cx);
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, purpose: Purpose, answer: Result<Response, ApiError>) {
@@ -217,7 +221,7 @@ impl Space {
     fn release_if_idle(&mut self, cx: &mut Context) {
         let no_work = self.scheduler.is_idle() && self.committer.is_idle();
         let no_calls = self.view.loader().is_empty() && !self.releasing;
-        if no_work && no_calls && !self.has_wave_work(cx) {
+        if no_work && no_calls && !self.queries.has_subscriptions() && !self.has_wave_work(cx) {
             self.releasing = true;
             self.call(cx, Request::Release { epoch: self.epoch, seen: self.view.seq() }, Purpose::Release);
         }

@@ -12,7 +12,7 @@ enum Wakeup {
     Contention,
     Rest,
     Query,
-    Kept,
+    Watches,
     Stuck,
     Load,
     Rerun,
@@ -22,7 +22,7 @@ enum Wakeup {
 /// When any is due, all act in this order, each on what is due of its own.
 const WAKEUPS: [Wakeup; 10] = {
     use Wakeup::*;
-    [Repair, Wave, Contention, Rest, Query, Kept, Stuck, Load, Rerun, Idle]
+    [Repair, Wave, Contention, Rest, Query, Watches, Stuck, Load, Rerun, Idle]
 };
 
 impl Space {
@@ -38,7 +38,7 @@ impl Space {
             Wakeup::Contention => self.committer.contention().next_timer(),
             Wakeup::Rest => self.scheduler.next_rest_ends_at(),
             Wakeup::Query => self.queries.next_deadline(),
-            Wakeup::Kept => self.queries.next_result_ends_at(),
+            Wakeup::Watches => self.next_timer_of_watches(cx),
             Wakeup::Stuck => self.graph.retry_at(),
             Wakeup::Load => self.view.loader().next_retry_at(),
             Wakeup::Rerun => self.scheduler.next_rerun_at(),
@@ -59,7 +59,7 @@ impl Space {
                 }
                 Wakeup::Rest => self.end_rests(cx.now),
                 Wakeup::Query => self.drop_abandoned_queries(cx),
-                Wakeup::Kept => self.queries.drop_unclaimed_results(&mut self.view, cx.now),
+                Wakeup::Watches => self.on_timer_of_watches(cx),
                 Wakeup::Stuck if is_due => self.graph.probe_stuck_nodes(&mut self.view),
                 Wakeup::Idle if is_due => {
                     self.last_active = cx.now;

@@ -11,8 +11,8 @@ use tokio::sync::Notify;
 use super::line::Lines;
 use super::topic::{Entry, ReaderId, Topic};
 
-const MAX_BYTES: usize = 512 << 20;
-const SPACE_BYTES: usize = 128 << 20;
+pub const MAX_BYTES: usize = 512 << 20;
+pub const SPACE_BYTES: usize = 128 << 20;
 const TOPIC_BYTES: usize = 2_048;
 const TARGET_BYTES: usize = 192;
 const READER_BYTES: usize = 512;
@@ -84,7 +84,7 @@ pub struct Hub {
     pub counts: Counts,
 }
 
-fn overloaded() -> ApiError {
+pub fn overloaded() -> ApiError {
     ApiError::new(ErrorCode::Overloaded, "this node holds too much for the watches of this space, or of all")
 }
 

@@ -10,10 +10,14 @@
 //!
 //! `topic` is the state and its readers, `hub` routes pushes to topics, and `upkeep` makes the calls, which
 //! wait in a `line`.
+//!
+//! Results of queries come from the space's holder instead. `query_hub` takes them in, and `subscriber` makes the calls.
 
 mod hub;
 mod line;
+mod query_hub;
 mod query_watcher;
+mod subscriber;
 mod targets;
 mod topic;
 mod upkeep;
@@ -22,17 +26,23 @@ mod watcher;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewell_model::subscription::{Results, WatchId};
 use tidewell_model::watch::Push;
 use tidewell_model::{ApiError, ErrorCode, NodeId, Seq};
 
 use crate::calls::unavailable;
 pub use query_watcher::QueryWatcher;
+pub use subscriber::keep_subscribed;
 pub use targets::{require_rights, targets};
 pub use upkeep::keep_up;
 pub use watcher::{Framing, HEARTBEAT, Watcher};
 
 /// How long a watch may be out of touch with its space, or without room for an update, before it ends.
 const PATIENCE: Duration = Duration::from_secs(10);
+
+fn out_of_touch() -> ApiError {
+    unavailable(format!("the space could not be reached for {PATIENCE:?}"))
+}
 
 /// A watch names the tenant that it began with, but its watcher may be welcome to the present one.
 fn name_a_deletion(error: ApiError) -> ApiError {
@@ -45,11 +55,11 @@ fn name_a_deletion(error: ApiError) -> ApiError {
 /// How a watcher is given a seq to reach while it waits for an update. It must not be used after the watcher.
 pub enum Reach {
     Topic(hub::TopicId, topic::ReaderId),
-    Query(tokio::sync::watch::Sender<Seq>),
+    Query(WatchId),
 }
 
 #[derive(Default)]
-pub struct Watches(Mutex<hub::Hub>);
+pub struct Watches(Mutex<hub::Hub>, Mutex<query_hub::QueryHub>);
 
 impl Watches {
     pub fn on_push(&self, from: NodeId, push: Push) {
@@ -58,19 +68,35 @@ impl Watches {
         self.0.lock().on_push(from, &push, docs);
     }
 
+    fn queries(&self) -> &Mutex<query_hub::QueryHub> {
+        &self.1
+    }
+
+    pub fn on_results(&self, results: Results) {
+        self.queries().lock().on_results(results);
+    }
+
     /// Asks for an update at `seq` or later, which is empty if nothing has changed.
     pub fn reach(&self, watcher: &Reach, seq: Seq) {
         match watcher {
             Reach::Topic(topic, reader) => self.0.lock().reach(*topic, *reader, seq),
-            Reach::Query(goal) => drop(goal.send_replace(seq)),
+            Reach::Query(watch) => self.queries().lock().reach(*watch, seq),
         }
     }
 
     pub fn on_unreachable(&self, node: NodeId) {
         self.0.lock().on_unreachable(node);
+        self.queries().lock().on_unreachable(node);
     }
 
     pub fn counts(&self) -> hub::Counts {
-        self.0.lock().counts
+        let (of_targets, of_queries) = (self.0.lock().counts, self.queries().lock().counts);
+        hub::Counts {
+            watchers: of_targets.watchers + of_queries.watchers,
+            bytes: of_targets.bytes + of_queries.bytes,
+            pushes: of_targets.pushes + of_queries.pushes,
+            broken_channels: of_targets.broken_channels + of_queries.broken_channels,
+            ..of_targets
+        }
     }
 }

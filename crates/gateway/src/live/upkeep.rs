@@ -15,9 +15,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::hub::{Chore, Errand};
 use super::topic::{Entry, Topic, too_large};
-use super::{PATIENCE, name_a_deletion};
+use super::{PATIENCE, name_a_deletion, out_of_touch};
 use crate::Gateway;
-use crate::calls::{unavailable, wrong_response};
+use crate::calls::wrong_response;
 
 const RENEW_EVERY: Duration = Duration::from_secs(1);
 const RENEW_PATIENCE: Millis = 3_000;
@@ -103,7 +103,6 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
             }
         };
         let limit = give_up_at.get_or_insert_with(|| Instant::now() + PATIENCE);
-        let out_of_touch = || unavailable(format!("the space could not be reached for {PATIENCE:?}"));
         // Boxed, so that a topic at rest stays small.
         let called = Box::pin(call_in_turn(gateway, &errand, subscribes, limit)).await;
         match called.ok_or_else(out_of_touch) {

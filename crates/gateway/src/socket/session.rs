@@ -238,7 +238,7 @@ impl<'a> Session<'a> {
                 space.clone(),
                 (**call).clone(),
                 issued,
-            ))),
+            )?)),
         };
         let unchecked = match &watched {
             Watched::Targets(space, _) => Some((space.clone(), issued)),

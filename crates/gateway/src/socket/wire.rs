@@ -207,7 +207,7 @@ fn wish(fields: Fields<'_>, keep: impl FnOnce(&[u8]) -> Bytes) -> Result<Wish, A
                         )));
                     }
                     let (program, name) = (Name::new(&program)?, Name::new(&name)?);
-                    let call = QueryCall { program, name, args, user: Text::default(), unless: None };
+                    let call = QueryCall { program, name, args, user: Text::default() };
                     Ok(Wish::WatchQuery(space, Box::new(call), fields.tenant))
                 }
                 _ => Err(bad_request(

@@ -1,8 +1,11 @@
 //! Watches that are many, that wait, or whose client is slow.
 
 use serde_json::{Value, json};
+use tidewell_model::feed::Holder;
 use tidewell_model::load::Versioned;
+use tidewell_model::message::CallId;
 use tidewell_model::request::{Docs, Request, Response, Selection};
+use tidewell_model::subscription::{Order, Pushed, QueryResult, Results};
 use tidewell_model::watch::{Position, Target};
 use tidewell_model::{DocId, Json};
 
@@ -14,12 +17,22 @@ const BRIEFLY: Duration = Duration::from_millis(20);
 type Reply = (Duration, Result<Value, ErrorCode>);
 
 impl Rig {
-    /// Its store takes every watch, and answers reads as `read` says.
+    /// Its store takes every watch, and answers reads as `read` says. Its holder answers each order so, and then ends
+    /// the subscription.
     pub fn reading(mut read: impl FnMut(&Selection) -> Reply + Send + 'static) -> Self {
         let rig = Self::new();
         let gateway = Arc::downgrade(&rig.gateway);
         *rig.node.on_message.lock() = Some(Box::new(move |message| {
-            let Message::Call { id, request, .. } = message else { return };
+            let gateway = gateway.upgrade().unwrap();
+            let (id, request) = match message {
+                Message::Call { id, request, .. } => (id, request),
+                Message::Order { id, order } => {
+                    let call = order.asked.first().map(|(_, call)| Selection::Query(Box::new(call.clone())));
+                    let reply = call.map_or((BRIEFLY, Ok(Value::Null)), |call| read(&call));
+                    return drop(tokio::spawn(answer_order(gateway, id, order, reply)));
+                }
+                _ => return,
+            };
             let channel = Position { channel: Default::default(), pushed: 0, stale: Vec::new() };
             let (delay, answer) = match request {
                 Request::Read(selection) => {
@@ -27,10 +40,13 @@ impl Rig {
                     (delay, value.map(|value| docs(&value)))
                 }
                 Request::Watch { .. } => (BRIEFLY, Ok(Response::Watching(channel, 0))),
+                Request::FindHolder => {
+                    let holder = Holder { node: NodeId(1), boot: 1, epoch: Default::default(), seq: 1 };
+                    (BRIEFLY, Ok(Response::AskExecutor(holder)))
+                }
                 Request::CheckIssued => (Duration::ZERO, Ok(Response::Tenancy { tenant: 0, since: 0 })),
                 _ => (BRIEFLY, Ok(Response::Channel(channel))),
             };
-            let gateway = gateway.upgrade().unwrap();
             tokio::spawn(async move {
                 sleep(delay).await;
                 gateway.on_reply(id, answer.map_err(|code| ApiError::new(code, "as scripted").into()));
@@ -48,6 +64,24 @@ impl Rig {
         }
         client
     }
+}
+
+async fn answer_order(gateway: Arc<Gateway>, id: CallId, order: Arc<Order>, (delay, value): Reply) {
+    sleep(delay).await;
+    let after = Pushed { since: 0, bytes: 0 };
+    let answer = value.map(|value| {
+        let result = Arc::new(QueryResult { seq: 1, outcome: Ok(Ok(Json::of(&value))) });
+        let results = vec![(result, order.asked.iter().map(|(watch, _)| *watch).collect())];
+        gateway.on_results(Results {
+            subscription: order.subscription,
+            after,
+            bytes: 1,
+            results,
+            is_last: true,
+        });
+        Response::Ordered { pushed: after, is_behind: false }
+    });
+    gateway.on_reply(id, answer.map_err(|code| ApiError::new(code, "as scripted").into()));
 }
 
 fn docs(value: &Value) -> Response {

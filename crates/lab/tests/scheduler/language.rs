@@ -274,7 +274,7 @@ impl Machine<'_> {
             },
             Op::User => {
                 let Entrance::Query(call) = &self.spec.entry else { panic!("only a query has this") };
-                self.number += call.user.len() as u64;
+                self.number += run.user(call).len() as u64;
             }
             Op::Spin(slices) => (0..*slices).try_for_each(|_| run.spin())?,
             Op::Throw => return Err(thrown()),

@@ -60,7 +60,7 @@ fn no_query_is_answered_from_a_value_that_is_too_large_for_its_triggers() {
     for read in ["@p/v", "@p/w"] {
         let mut world = with_a_slow_value(20, Vec::new());
         world.put("n", 2);
-        let mut answer = world.try_read(SPACE, query(&world, vec![get(read)], None)).unwrap();
+        let mut answer = world.try_read(SPACE, query(&world, vec![get(read)])).unwrap();
         let error = answer.docs.remove(0).1.unwrap().value.map(drop).unwrap_err();
         assert_eq!(error.code, EventErrorCode::LimitExceeded);
     }
@@ -145,7 +145,7 @@ fn with_a_stored_value() -> World {
 fn assert_all_readers_agree(world: &mut World, is_ok: bool) {
     for doc in ["@p/v", "@p/w"] {
         assert_eq!(world.read(doc).unwrap().is_ok(), is_ok, "a read of {doc}");
-        let mut answer = world.try_read(SPACE, query(world, vec![get(doc)], None)).unwrap();
+        let mut answer = world.try_read(SPACE, query(world, vec![get(doc)])).unwrap();
         assert_eq!(answer.docs.remove(0).1.unwrap().value.is_ok(), is_ok, "a query of {doc}");
         let watch = Selection::Targets(vec![Target::Id(id(doc))]);
         let mut state = world.try_read(SPACE, watch).unwrap();

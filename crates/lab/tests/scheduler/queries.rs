@@ -3,33 +3,28 @@
 use std::collections::BTreeMap;
 
 use tidewell_executor::Config;
+use tidewell_model::Millis;
 use tidewell_model::request::{LoadFault, QueryCall, Response, Selection};
 use tidewell_model::run::ListQuery;
 use tidewell_model::wave::IdRange;
-use tidewell_model::{Json, Millis};
 
 use crate::language::{Op, get, id, name, padded};
 use crate::user::SPACE;
+use crate::watchers::Watchers;
 use crate::world::{Setup, World};
 
 const PATIENCE: Millis = 5_000;
 
-pub fn query(world: &World, ops: Vec<Op>, unless: Option<[u8; 32]>) -> Selection {
+pub fn query(world: &World, ops: Vec<Op>) -> Selection {
     let args = world.library.steps(ops);
-    Selection::Query(Box::new(QueryCall {
-        program: name("p"),
-        name: name("ask"),
-        args,
-        user: "ada".into(),
-        unless,
-    }))
+    Selection::Query(Box::new(QueryCall { program: name("p"), name: name("ask"), args, user: "ada".into() }))
 }
 
 #[test]
 fn twice_as_many_slow_queries_as_fit_their_patience_still_get_answers_and_the_rest_are_dropped() {
     let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });
     world.deploy_plain(&["p"]);
-    let slow = query(&world, vec![Op::Spin(700)], None);
+    let slow = query(&world, vec![Op::Spin(700)]);
     let calls = [(); 14].map(|()| world.start_read_within(SPACE, slow.clone(), PATIENCE));
     world.run_for(PATIENCE + 100);
     assert!(
@@ -49,7 +44,7 @@ fn queries_that_never_leave_the_thread_idle_keep_no_trigger_from_firing() {
         let values = names.iter().map(|name| (name.as_str(), vec![get("count"), Op::Spin(2)]));
         world.deploy_following("p", &["@p/"], values.collect());
         world.settle();
-        let (asked, mut calls) = (query(&world, vec![Op::Spin(slices)], None), Vec::new());
+        let (asked, mut calls) = (query(&world, vec![Op::Spin(slices)]), Vec::new());
         for ms in 0..8_000 {
             calls.retain(|call| !world.answers.contains_key(call));
             calls.resize_with(clients, || world.start_read_within(SPACE, asked.clone(), PATIENCE));
@@ -69,7 +64,7 @@ fn chase_under_writes(loads: &[&'static str], delay: Millis, pause: Millis) -> (
     world.deploy_plain(&["p"]);
     world.fault("far/", LoadFault::Delay(delay));
     let ops = [get("pointer")].into_iter().chain(loads.iter().map(|it| Op::Follow(it)));
-    let chase = query(&world, ops.collect(), None);
+    let chase = query(&world, ops.collect());
     let mut prompt_writes = 0;
     let answered = (0..16).position(|_| {
         let call = world.start_read_within(SPACE, chase.clone(), PATIENCE);
@@ -109,7 +104,7 @@ fn two_callers_of_a_query_that_cannot_end_leave_writers_most_of_the_time() {
     world.deploy_plain(&["p"]);
     world.fault("far/", LoadFault::Delay(2_000));
     let loads = ["far/a/", "far/b/", "far/c/"].map(Op::Follow);
-    let chase = query(&world, [get("pointer")].into_iter().chain(loads).collect(), None);
+    let chase = query(&world, [get("pointer")].into_iter().chain(loads).collect());
     let mut prompt_writes = 0;
     for round in 0..800 {
         if round % 26 == 0 {
@@ -136,7 +131,7 @@ fn prompt_writes_beside_endless_calls(salt: impl Fn(u64) -> u64) -> usize {
     let (mut calls, mut prompt_writes) = (BTreeMap::new(), 0);
     for round in 0..800 {
         if round % 26 == 0 {
-            let new = |salt: &u64| query(&world, [ops.clone(), vec![Op::Add(*salt)]].concat(), None);
+            let new = |salt: &u64| query(&world, [ops.clone(), vec![Op::Add(*salt)]].concat());
             let call = calls.entry(salt(round)).or_insert_with_key(new).clone();
             world.start_read_within(SPACE, call, PATIENCE);
         }
@@ -228,18 +223,19 @@ fn a_listing_with_a_limit_keeps_no_document_beyond_it_in_the_cache() {
         let mut world = World::new(Setup { executor, ..Setup::default() });
         world.deploy_plain(&["p"]);
         world.put("files/0", 1);
+        let mut watchers = Watchers::default();
         let unfinished = if is_watched {
-            let ops = vec![first.clone(), Op::Times(0)];
-            let watch = query(&world, ops, Some(QueryCall::digest(&Ok(Json::of(&0)))));
-            world.start_read(SPACE, watch)
+            watchers.add("p", &world.library.steps(vec![first.clone()]), "ada");
+            None
         } else {
             world.fault("slow", LoadFault::Flaky(600_000));
-            world.start_read(SPACE, query(&world, vec![first.clone(), get("slow")], None))
+            Some(world.start_read(SPACE, query(&world, vec![first.clone(), get("slow")])))
         };
-        world.run_for(50);
+        watchers.run_for(&mut world, 50);
         world.put_all((1..200).map(|n| (format!("files/{n}"), padded(n, 100_000))));
-        world.run_for(100);
-        assert!(!world.answers.contains_key(&unfinished));
+        watchers.run_for(&mut world, 100);
+        assert!(unfinished.is_none_or(|call| !world.answers.contains_key(&call)));
+        assert!(watchers.updates().all(|updates| updates == 1));
         let cached = world.holder_stats().cache_bytes;
         assert!(cached < 2 * BUDGET as u64, "{cached} bytes are cached");
         world.finish();

@@ -118,7 +118,8 @@ impl Dice {
             1 => vec![dice.index_read()],
             _ => dice.reads(),
         });
-        [steps.concat(), vec![Op::User]].concat()
+        let user = if self.below(2) == 0 { Op::User } else { Op::IfEven(vec![Op::User]) };
+        [steps.concat(), vec![user]].concat()
     }
 
     /// Some of the documents have words, or several keys.
@@ -236,13 +237,12 @@ impl Dice {
             50..78 => drop(world.commit(SPACE, self.writes())),
             78..85 if self.has_indexes => {
                 let args = world.library.steps(self.several(3, Self::reads).concat());
-                let unless = (self.below(2) == 0).then(|| QueryCall::digest(&Ok(Json::of(&0))));
+                let user = if self.below(2) == 0 { "ada" } else { "grace" };
                 let call = QueryCall {
                     program: name(self.pick(&PROGRAMS)),
                     name: name("ask"),
                     args,
-                    user: "ada".into(),
-                    unless,
+                    user: user.into(),
                 };
                 world.start_read(SPACE, Selection::Query(Box::new(call)));
             }
@@ -343,7 +343,7 @@ fn watched_queries_show_only_committed_results_of_their_own_and_reach_the_last_t
         for _ in 0..100 {
             match dice.below(12) {
                 0..3 => drop(world.commit(SPACE, dice.varied_writes())),
-                3 => watchers.reach(&mut world, dice.below(24) as usize),
+                3 => watchers.reach(dice.below(24) as usize),
                 _ => dice.act(&mut world),
             }
             if dice.below(calm) == 0 {
@@ -354,7 +354,7 @@ fn watched_queries_show_only_committed_results_of_their_own_and_reach_the_last_t
         world.clear_faults();
         world.setup.loss = 0.0;
         watchers.run_until_current(&mut world);
-        // Now each must hear of a change before its call would have ended anyway.
+        // Now each must hear of a change without asking.
         for _ in 0..2 {
             world.commit(SPACE, dice.varied_writes());
             watchers.run_for(&mut world, 2_000);

@@ -270,6 +270,8 @@ impl Host for State {
         self.undo.push((id, old));
         self.values.clear();
     }
+
+    fn note_user_read(&mut self) {}
 }
 
 pub fn cycle() -> DerivedValue {

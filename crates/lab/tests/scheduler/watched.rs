@@ -1,10 +1,12 @@
 //! How often watched queries run, and who waits for them. `random` checks what they answer.
 
+use tidewell_executor::{Config, WatchRoom};
 use tidewell_model::Json;
 use tidewell_model::index::{Ask, Key, Page};
-use tidewell_model::request::LoadFault;
+use tidewell_model::request::{LoadFault, QueryCall, Selection};
 
 use crate::language::{Op, get, increment, name, set};
+use crate::user::SPACE;
 use crate::watchers::Watchers;
 use crate::world::{Setup, World};
 
@@ -19,11 +21,9 @@ fn first(limit: u32) -> Ask {
     Ask::List(Page { starts_with: None, after: None, through: None, limit, reverse: false })
 }
 
-/// Their first calls that are held have run.
 fn watch(world: &mut World, queries: Vec<Vec<Op>>) -> Watchers {
     let mut watchers = Watchers::default();
     queries.into_iter().for_each(|ops| watchers.add("p", &world.library.steps(ops), "ada"));
-    watchers.run_until_current(world);
     watchers.run_until_current(world);
     world.take_started();
     watchers
@@ -69,6 +69,7 @@ fn no_watcher_hears_that_nothing_has_changed_while_its_index_is_behind() {
     world.fault("@#p/#by/d", LoadFault::Flaky(4_000));
     world.put("docs/new", 100);
     watchers.unchanged = 0;
+    watchers.reach_all();
     watchers.run_for(&mut world, 3_900);
     assert_eq!((watchers.unchanged, watchers.updates().max()), (0, Some(1)));
     watchers.run_until_current(&mut world);
@@ -161,4 +162,107 @@ fn a_favoured_watchers_answer_holds_the_write_that_overtook_its_wave() {
     };
     let undisturbed = time_to_an_update(None);
     (undisturbed - 50..undisturbed).for_each(|time| _ = time_to_an_update(Some(time)));
+}
+
+/// It reads its user only while `mode` is even, and then fails for half of them.
+fn at_times_personal() -> Vec<Op> {
+    vec![get("mode"), Op::IfEven(vec![Op::User, Op::IfEven(vec![Op::Throw])])]
+}
+
+fn users() -> impl Iterator<Item = String> {
+    (1..=20).map(|length| "u".repeat(length))
+}
+
+#[test]
+fn equal_watches_share_each_run_that_does_not_read_its_user() {
+    let (mut world, mut watchers) = (World::default(), Watchers::default());
+    world.deploy_plain(&["p"]);
+    let args = world.library.steps(at_times_personal());
+    users().chain(users()).for_each(|user| watchers.add("p", &args, &user));
+    watchers.run_until_current(&mut world);
+    assert_eq!(runs(&mut world), 20);
+    // The users' own runs begin together, before the first can show that one would do.
+    for (mode, expected) in [(1, 1..=20), (3, 1..=1), (4, 20..=20), (6, 20..=20), (7, 1..=20), (9, 1..=1)] {
+        world.put("mode", mode);
+        watchers.run_for(&mut world, 200);
+        assert!(watchers.are_current(&mut world) && expected.contains(&runs(&mut world)), "{mode}");
+    }
+    world.finish();
+}
+
+#[test]
+fn equal_calls_that_wait_together_share_a_run_that_does_not_read_its_user() {
+    let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });
+    world.deploy_plain(&["p"]);
+    let args = world.library.steps([vec![Op::Spin(20)], at_times_personal()].concat());
+    for (mode, expected) in [(1, 1), (2, 20)] {
+        world.put("mode", mode);
+        let before = world.total(|stats| stats.recomputes);
+        let calls = users().chain(users()).map(|user| {
+            let call =
+                QueryCall { program: name("p"), name: name("ask"), args: args.clone(), user: user.into() };
+            world.start_read(SPACE, Selection::Query(Box::new(call)))
+        });
+        Vec::from_iter(calls).into_iter().for_each(|call| _ = world.answer(call).unwrap());
+        assert_eq!(world.total(|stats| stats.recomputes) - before, expected);
+    }
+    world.finish();
+}
+
+#[test]
+fn a_write_at_any_moment_of_a_watchs_beginning_is_not_missed() {
+    for (delay, is_direct) in (0..30).flat_map(|delay| [(delay, true), (delay, false)]) {
+        let (mut world, mut watchers) =
+            (World::new(Setup { max_delay: 3, ..Setup::default() }), Watchers::default());
+        world.deploy_indexed("p", INDEX, Vec::new());
+        world.settle();
+        for query in [vec![get("docs/new")], vec![crate::language::list("docs/")], ask("[]", first(9))] {
+            watchers.add("p", &world.library.steps(query), "ada");
+        }
+        watchers.run_for(&mut world, delay);
+        if is_direct {
+            world.put("docs/new", 1);
+        } else {
+            world.post("p", increment("docs/new"));
+        }
+        watchers.run_for(&mut world, 300);
+        assert!(watchers.are_current(&mut world), "{delay} {is_direct}");
+        world.finish();
+    }
+}
+
+#[test]
+fn all_watches_get_an_error_when_their_value_or_index_cannot_catch_up() {
+    for fault in [LoadFault::Fail, LoadFault::Flaky(600_000)] {
+        let mut world = World::default();
+        world.deploy_indexed("p", INDEX, vec![("far", vec![get("docs/new"), Op::Follow("far/")])]);
+        world.settle();
+        world.evict();
+        let both = |n| [vec![get("@p/far"), Op::Add(n)], [ask("[]", first(9)), vec![Op::Add(n)]].concat()];
+        let mut watchers = watch(&mut world, (0..30).flat_map(both).collect());
+        world.fault("@#p/#by/d", fault);
+        world.fault("far/", fault);
+        world.put("docs/new", 100);
+        watchers.run_for(&mut world, 23_000);
+        assert_eq!(watchers.failed.len(), 60, "{fault:?}");
+        world.finish();
+    }
+}
+
+#[test]
+fn watches_beyond_the_room_are_refused_and_the_others_go_on() {
+    let executor = Config { watch_room: WatchRoom::new(50_000), ..Config::new(0, 0) };
+    let (mut world, mut watchers) = (World::new(Setup { executor, ..Setup::default() }), Watchers::default());
+    world.deploy_plain(&["p"]);
+    for n in 0..100 {
+        watchers.add("p", &world.library.steps(vec![get("doc"), Op::Add(n)]), "ada");
+        watchers.run_for(&mut world, 5);
+    }
+    world.put("doc", 1);
+    watchers.run_for(&mut world, 200);
+    assert!((30..70).contains(&watchers.failed.len()), "{:?}", watchers.failed);
+    assert!(
+        watchers.updates().enumerate().all(|(nth, updates)| updates == 2 || watchers.failed.contains(&nth))
+    );
+    world.finish();
 }

@@ -1,27 +1,32 @@
-//! Clients that watch queries as a gateway does, by one held call after another.
+//! Clients that watch queries as a gateway does, through one subscription.
 //!
-//! The oracle judges each answer, also one that says what the watcher has: it is the result for that user at its seq, which
-//! is no lower than the store's was at the call.
+//! The oracle judges each result, also one that says what the watcher has: it is the result for that user at its seq, which
+//! is no lower than the store's was when the watcher last asked.
 
-use tidewell_model::request::{QueryCall, Response, Selection};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidewell_model::feed::Holder;
+use tidewell_model::load::Versioned;
+use tidewell_model::request::{Docs, QueryCall, Request, Response, Selection};
 use tidewell_model::run::Entry;
-use tidewell_model::{Json, Millis, Seq};
+use tidewell_model::subscription::{Digest, Order, QueryResult, SubscriptionId, digest};
+use tidewell_model::{Json, Message, Millis, Seq};
 
-use crate::language::name;
+use crate::language::{id, name};
 use crate::user::SPACE;
-use crate::world::World;
+use crate::world::{CLIENT, World};
 
-const PATIENCE: Millis = 8_000;
-const AFTER_AN_ANSWER: Millis = 20;
+const ORDER_EVERY: Millis = 1_000;
 const AFTER_AN_ERROR: Millis = 100;
 
 struct Watcher {
     call: QueryCall,
-    /// The number of the call under way, and when it was made.
-    asking: Option<(u64, Millis)>,
-    next_call_at: Millis,
-    /// When the last call that has been answered was made.
-    confirmed_at: Millis,
+    has: Option<Digest>,
+    asks_at: Option<Millis>,
+    /// It has had a result since it last wanted to ask.
+    is_confirmed: bool,
+    asked_seq: Seq,
     seq: Seq,
     updates: usize,
 }
@@ -29,28 +34,42 @@ struct Watcher {
 #[derive(Default)]
 pub struct Watchers {
     all: Vec<Watcher>,
-    /// How many answers have had no news.
+    /// The last order, with the number of its call.
+    last: Option<(Order, u64)>,
+    next_order_at: Millis,
+    /// How many results have had no news.
     pub unchanged: usize,
-}
-
-fn ask(world: &mut World, call: QueryCall) -> u64 {
-    world.start_read_within(SPACE, Selection::Query(Box::new(call)), PATIENCE)
+    /// Those that have had an error.
+    pub failed: BTreeSet<usize>,
 }
 
 impl Watchers {
     pub fn add(&mut self, program: &str, args: &Json, user: &str) {
-        let (program, args, user) = (name(program), args.clone(), user.into());
-        let call = QueryCall { program, name: name("ask"), args, user, unless: None };
-        self.all.push(Watcher { call, asking: None, next_call_at: 0, confirmed_at: 0, seq: 0, updates: 0 });
+        let call =
+            QueryCall { program: name(program), name: name("ask"), args: args.clone(), user: user.into() };
+        let asks_at = Some(0);
+        self.all.push(Watcher {
+            call,
+            has: None,
+            asks_at,
+            is_confirmed: false,
+            asked_seq: 0,
+            seq: 0,
+            updates: 0,
+        });
     }
 
     pub fn updates(&self) -> impl Iterator<Item = usize> {
         self.all.iter().map(|watcher| watcher.updates)
     }
 
-    /// A call that is not held, beside the one that is.
-    pub fn reach(&self, world: &mut World, nth: usize) {
-        ask(world, QueryCall { unless: None, ..self.all[nth].call.clone() });
+    /// Asks for a result at the store's present seq.
+    pub fn reach(&mut self, nth: usize) {
+        (self.all[nth].asks_at, self.all[nth].is_confirmed) = (Some(0), false);
+    }
+
+    pub fn reach_all(&mut self) {
+        (0..self.all.len()).for_each(|nth| self.reach(nth));
     }
 
     pub fn run_for(&mut self, world: &mut World, time: Millis) {
@@ -60,46 +79,98 @@ impl Watchers {
         }
     }
 
-    /// Until each has the answer to a call that it makes from now on, unless its program is gone.
+    /// Until each has a result that it asks for from now on, unless its program is gone.
     pub fn run_until_current(&mut self, world: &mut World) {
-        let (since, expected) = (world.now, self.expected(world));
+        let expected = self.expected(world);
+        self.reach_all();
         world.run_until("all watchers have an answer", |world| {
             self.attend(world);
-            self.all.iter().zip(&expected).all(|(it, expected)| it.confirmed_at > since || expected.is_none())
+            self.all.iter().zip(&expected).all(|(it, expected)| it.is_confirmed || expected.is_none())
         });
         assert!(self.are_current(world), "seed {}: a watch has not reached the last state", world.setup.seed);
     }
 
     pub fn are_current(&self, world: &mut World) -> bool {
         let expected = self.expected(world);
-        self.all.iter().zip(expected).all(|(it, expected)| expected.is_none() || it.call.unless == expected)
+        self.all.iter().zip(expected).all(|(it, expected)| expected.is_none() || it.has == expected)
     }
 
-    /// The watchers take no answer meanwhile.
-    fn expected(&self, world: &mut World) -> Vec<Option<[u8; 32]>> {
+    /// The watchers take no result meanwhile.
+    fn expected(&self, world: &mut World) -> Vec<Option<Digest>> {
         world.settle();
         let mut state = world.history.state(&name(SPACE), &world.library, world.setup.seed);
         let outputs = self.all.iter().map(|it| state.run(&it.call.program, Entry::Query(&it.call)));
-        outputs.map(|output| Some(QueryCall::digest(&output?.outcome))).collect()
+        outputs.map(|output| Some(digest(&output?.outcome))).collect()
     }
 
     fn attend(&mut self, world: &mut World) {
-        for watcher in &mut self.all {
-            if let Some((call, made_at)) = watcher.asking
-                && let Some(answer) = world.answers.remove(&call)
-            {
-                (watcher.asking, watcher.next_call_at) = (None, world.now + AFTER_AN_ERROR);
-                let Ok(Response::Docs(docs)) = answer else { continue };
-                assert!(docs.seq >= watcher.seq, "seed {}: a watch went back", world.setup.seed);
-                let digest = docs.docs[0].1.as_ref().map(|found| QueryCall::digest(&found.value));
-                *(if digest == watcher.call.unless { &mut self.unchanged } else { &mut watcher.updates }) +=
-                    1;
-                (watcher.seq, watcher.call.unless, watcher.confirmed_at) = (docs.seq, digest, made_at);
-                watcher.next_call_at = world.now + AFTER_AN_ANSWER;
-            } else if world.now >= watcher.next_call_at {
-                watcher.asking = Some((ask(world, watcher.call.clone()), world.now));
-                watcher.next_call_at = world.now + PATIENCE;
+        for push in std::mem::take(&mut world.results) {
+            let Some((order, _)) = self.last.as_mut().filter(|(it, _)| it.subscription == push.subscription)
+            else {
+                continue;
+            };
+            assert_eq!(order.received, push.after.bytes);
+            order.received += push.bytes;
+            for (result, watches) in push.results {
+                watches.into_iter().for_each(|nth| self.take(world, nth as usize, &result));
+            }
+            if push.is_last {
+                (self.last, self.next_order_at) = (None, 0);
             }
         }
+        if self.last.take_if(|(_, call)| world.answers.get(call).is_some_and(Result::is_err)).is_some() {
+            self.next_order_at = world.now + AFTER_AN_ERROR;
+        }
+        let now = world.now;
+        if now >= self.next_order_at || self.all.iter().any(|it| it.asks_at.is_some_and(|at| at <= now)) {
+            self.order(world);
+        }
+    }
+
+    fn take(&mut self, world: &mut World, nth: usize, QueryResult { seq, outcome }: &QueryResult) {
+        let watcher = &mut self.all[nth];
+        let Ok(outcome) = outcome else {
+            self.failed.insert(nth);
+            return watcher.asks_at = Some(world.now + AFTER_AN_ERROR);
+        };
+        let (call, found) = (world.call_id(), Versioned { version: *seq, value: outcome.clone() });
+        let docs = Docs { seq: *seq, docs: vec![(id("result"), Some(found))], more: false };
+        let selection = Selection::Query(Box::new(watcher.call.clone()));
+        world.history.note_read(call.number, name(SPACE), selection, watcher.seq.max(watcher.asked_seq));
+        world.history.note_answer(CLIENT, &Message::Reply { id: call, result: Ok(Response::Docs(docs)) });
+        let has = Some(digest(outcome));
+        *(if has == watcher.has { &mut self.unchanged } else { &mut watcher.updates }) += 1;
+        (watcher.seq, watcher.has, watcher.is_confirmed) = (*seq, has, watcher.asks_at.is_none());
+    }
+
+    fn order(&mut self, world: &mut World) {
+        self.next_order_at = world.now + ORDER_EVERY;
+        let Ok(Response::AskExecutor(holder)) = world.ask(SPACE, Request::FindHolder) else { return };
+        self.last.take_if(|(last, _)| Holder { seq: holder.seq, ..last.holder } != holder);
+        // A result that is on its way would seem older than this order allows.
+        let is_awake =
+            world.nodes.iter().all(|node| node.id != holder.node || node.paused_until <= world.now);
+        if !is_awake || !world.results.is_empty() {
+            return;
+        }
+        let call = world.call_id();
+        let (subscription, number, received) = match self.last.take() {
+            Some((last, _)) => (last.subscription, last.number + 1, last.received),
+            None => {
+                self.reach_all();
+                (SubscriptionId { boot: 0, number: call.number }, 0, 0)
+            }
+        };
+        let mut asked = Vec::new();
+        for (nth, watcher) in (0..).zip(&mut self.all) {
+            if watcher.asks_at.take_if(|at| *at <= world.now).is_some() {
+                watcher.asked_seq = holder.seq;
+                asked.push((nth, watcher.call.clone()));
+            }
+        }
+        let order =
+            Order { space: name(SPACE), holder, subscription, number, received, asked, ended: Vec::new() };
+        self.last = Some((order.clone(), call.number));
+        world.deliver(CLIENT, holder.node, Message::Order { id: call, order: Arc::new(order) });
     }
 }

@@ -15,6 +15,7 @@ use tidewell_model::load::{Load, Loaded, Page};
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, MemoryTables};
+use tidewell_model::subscription::Results;
 use tidewell_model::{Leadership, Message, Millis, Name, NodeId, Now};
 use tidewell_store::{Action, Context, Courier, Executors, Output, Shard, serve};
 
@@ -89,6 +90,7 @@ pub struct World {
     pub filter: Filter,
     /// The answers that the client has had, by the number of its call.
     pub answers: BTreeMap<u64, Result<Response, Refusal>>,
+    pub results: Vec<Results>,
     pub calls: u64,
     pub tables: MemoryTables,
     /// The most bytes that the store has written in one step.
@@ -174,6 +176,7 @@ impl World {
             nodes: Vec::new(),
             filter: Box::new(|_| Some(0)),
             answers: BTreeMap::new(),
+            results: Vec::new(),
             calls: 0,
             tables,
             most_written: 0,
@@ -400,6 +403,8 @@ impl World {
         if let (CLIENT, Message::Reply { id, result }) = (to, &message) {
             self.answers.insert(id.number, result.clone());
             return;
+        } else if let Message::Results(push) = message {
+            return self.results.push(*push);
         }
         let Some(held) = (self.filter)(&mut message).filter(|_| !self.rng.random_bool(self.setup.loss))
         else {

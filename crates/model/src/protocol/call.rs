@@ -1,10 +1,13 @@
 //! What one node can ask of another, and whether it may be asked again.
 
+use std::sync::Arc;
+
 use crate::backup::{CutStep, PinnedRead};
 use crate::feed::Holder;
 use crate::message::{CallId, Issued};
 use crate::request::{Request, Selection};
 use crate::roster::Filter;
+use crate::subscription::Order;
 use crate::{Message, Millis, Name, NodeId, SpaceHash};
 
 #[derive(Debug)]
@@ -20,6 +23,8 @@ pub enum Call {
     /// It is sent once, and waits until its deadline unless the link breaks. Only the store can tell meanwhile whether the
     /// holder still has the lease.
     Query(Name, Holder, Selection),
+    /// It too is sent once.
+    Order(Arc<Order>),
     /// Ends with `Unavailable` if the holder does not answer.
     Inspect(Name, Holder),
 }
@@ -36,7 +41,7 @@ impl Call {
         match self {
             Self::Space(space, _) | Self::Issued(space, ..) => Some(space.space_hash()),
             Self::ClearFaults(hash) | Self::Cut(hash, _) | Self::Survey(hash, _) => Some(*hash),
-            Self::Query(..) | Self::Inspect(..) | Self::Pinned(..) => None,
+            Self::Query(..) | Self::Order(_) | Self::Inspect(..) | Self::Pinned(..) => None,
         }
     }
 
@@ -52,7 +57,7 @@ impl Call {
         match self {
             Self::Space(_, request) | Self::Issued(_, request, _) => request.is_repeatable(),
             Self::ClearFaults(_) | Self::Cut(..) | Self::Pinned(..) | Self::Survey(..) => true,
-            Self::Query(..) | Self::Inspect(..) => false,
+            Self::Query(..) | Self::Order(_) | Self::Inspect(..) => false,
         }
     }
 
@@ -82,6 +87,7 @@ impl Call {
             Self::Inspect(space, holder) => {
                 Message::Inspect { id, space: space.clone(), epoch: holder.epoch }
             }
+            Self::Order(order) => Message::Order { id, order: order.clone() },
             Self::Query(space, holder, selection) => Message::Query {
                 id,
                 space: space.clone(),

@@ -320,6 +320,7 @@ impl<T> Caller<T> {
         let wait = pending.call.wait();
         let target = match &pending.call {
             Call::Query(_, holder, _) | Call::Inspect(_, holder) => Some(holder.node),
+            Call::Order(order) => Some(order.holder.node),
             Call::Pinned(node, ..) => Some(*node),
             call => call.hash().and_then(|hash| self.target(now, hash, &pending)),
         };
@@ -329,8 +330,9 @@ impl<T> Caller<T> {
         };
         let timeout = (ATTEMPT_TIMEOUT << pending.timeouts.min(MAX_TIMEOUTS_COUNTED)).max(self.lateness(now));
         pending.sent_at = now;
-        let only_chance = matches!(pending.call, Call::Space(..) | Call::Issued(..) | Call::Query(..))
-            && !pending.call.may_resend();
+        let only_chance =
+            matches!(pending.call, Call::Space(..) | Call::Issued(..) | Call::Query(..) | Call::Order(_))
+                && !pending.call.may_resend();
         (pending.sent_to, pending.has_news) = (Some(target), false);
         pending.lost_at = now + wait + LOST_AFTER;
         pending.has_scouted = self.scout_at.contains_key(&target);

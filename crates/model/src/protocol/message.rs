@@ -1,5 +1,7 @@
 //! Everything that one node sends to another. Any message may be lost, delayed or doubled.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -8,6 +10,7 @@ use crate::cluster::{ClusterMessage, TimeMessage};
 use crate::feed::{Beat, Feed, Holder};
 use crate::request::{Refusal, Request, Response, Selection};
 use crate::roster::Filter;
+use crate::subscription::{Order, Results};
 use crate::watch::Push;
 use crate::{BootId, Epoch, Millis, Name, NodeId, Seq, SpaceHash, Tenant, UnixMs};
 
@@ -53,6 +56,11 @@ pub enum Message {
         /// How long the asker waits. The holder then drops the read.
         patience: Millis,
     },
+    /// To a lease holder, which answers with `Ordered` at once.
+    Order {
+        id: CallId,
+        order: Arc<Order>,
+    },
     /// To a lease holder, which answers with `Waits` at once. Another epoch may be another tenant's.
     Inspect {
         id: CallId,
@@ -78,6 +86,8 @@ pub enum Message {
     Beat(Beat),
     /// From a leader to the gateway of a node that serves watches.
     Push(Push),
+    /// From a lease holder to a gateway that has subscribed to queries.
+    Results(Box<Results>),
 
     /// From a store to the leaders of its shards, again and again while its disk is nearly full.
     NearlyFull,

@@ -12,6 +12,7 @@ pub mod request;
 pub mod roster;
 mod round_trip;
 pub mod routing;
+pub mod subscription;
 pub mod watch;
 pub mod wave;
 pub mod wire;

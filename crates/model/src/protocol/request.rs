@@ -7,13 +7,14 @@ use serde::{Deserialize, Serialize};
 use crate::backlog::{Backlog, Pending, PendingKind, Waits};
 use crate::backup::{Part, Pin, PinnedRead, RestoreStep, RowPage};
 use crate::bounds::BoundsChange;
-use crate::event::{EventId, EventStatus, ListedFailure, LogLine, Outcome};
+use crate::event::{EventId, EventStatus, ListedFailure, LogLine};
 use crate::feed::Holder;
 use crate::load::{LoadBatch, LoadReply, Page, Versioned};
 use crate::outbox::{Acknowledgement, Delivery};
 use crate::program::{Code, Program};
 use crate::roster::{Figures, Surveyed};
 use crate::routing::Route;
+use crate::subscription::Pushed;
 use crate::watch::{Position, Target};
 use crate::wave::{GraphNode, IdRange, Wave};
 use crate::{ApiError, CodeHash, DocId, Epoch, Json, Millis, Name, NodeId, Seq, Tenant, Text, UnixMs};
@@ -115,6 +116,9 @@ pub enum Request {
     CheckLease { epoch: Epoch, committed: Seq },
     /// `Done` or `Superseded`. The holder has just tried in vain to load some of the space's own records.
     Unreadable { epoch: Epoch, records: Text, held_up: HeldUp },
+
+    /// `AskExecutor`, for a subscription to queries.
+    FindHolder,
 }
 
 impl Request {
@@ -225,13 +229,6 @@ pub enum Selection {
     Query(Box<QueryCall>),
 }
 
-impl Selection {
-    /// How long an executor may hold it on purpose.
-    pub fn wait(&self) -> Millis {
-        if matches!(self, Self::Query(call) if call.unless.is_some()) { 3_000 } else { 0 }
-    }
-}
-
 /// A call of one of a program's queries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryCall {
@@ -239,15 +236,6 @@ pub struct QueryCall {
     pub name: Name,
     pub args: Json,
     pub user: Text,
-    /// The digest of an outcome that the asker has. It is held for a while, unless the outcome is another.
-    pub unless: Option<[u8; 32]>,
-}
-
-impl QueryCall {
-    pub fn digest(outcome: &Outcome) -> [u8; 32] {
-        let text = outcome.clone().unwrap_or_else(|error| error.to_json());
-        *blake3::Hasher::new().update(&[outcome.is_ok().into()]).update(text.as_bytes()).finalize().as_bytes()
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -287,7 +275,7 @@ pub enum Response {
     Committed(Seq),
     Triggers(Vec<DocId>),
     Docs(Docs),
-    /// Send the holder a [`crate::Message::Query`] with these.
+    /// Send the holder a [`crate::Message::Query`] or an order with these.
     AskExecutor(Holder),
     Deployed {
         code: CodeHash,
@@ -321,6 +309,11 @@ pub enum Response {
     },
     Watching(Position, Tenant),
     Channel(Position),
+    Ordered {
+        pushed: Pushed,
+        /// The holder has not reached the seq of the order before.
+        is_behind: bool,
+    },
     Loaded(LoadReply),
     /// The epoch's lease has ended.
     Superseded,

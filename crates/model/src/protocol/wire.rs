@@ -73,12 +73,13 @@ impl Label {
             Message::Feed(Feed { space, .. })
             | Message::Query { space, .. }
             | Message::Inspect { space, .. } => Self::Holder(space.space_hash() as u16),
+            Message::Order { order, .. } => Self::Holder(order.space.space_hash() as u16),
             Message::Reply { id, .. } if id.lane / FIRST_COURIER == 1 => {
                 Self::Leader(id.lane - FIRST_COURIER)
             }
             Message::Reply { id, .. } => Self::Reply(id.lane),
             Message::Probe => Self::Probe,
-            Message::Push(_) => Self::Push,
+            Message::Push(_) | Message::Results(_) => Self::Push,
             Message::Cluster(ClusterMessage::ToMember(_)) | Message::Time(_) => Self::Member,
             Message::NearlyFull | Message::Reread(_) | Message::Pinned { .. } | Message::Cluster(_) => {
                 Self::Store

@@ -61,6 +61,8 @@ pub trait Host {
     fn index(&mut self, query: &IndexQuery) -> Result<DerivedValue, Blocked>;
     /// `None` deletes. Called by handlers only.
     fn write(&mut self, id: DocId, value: Option<Json>);
+    /// A query has read who calls it, so however it ends, that is for this user alone.
+    fn note_user_read(&mut self);
 }
 
 /// How a run ended. If it failed, the executor drops its writes, and `effects` is empty.

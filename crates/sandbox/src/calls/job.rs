@@ -22,6 +22,7 @@ pub struct Job {
     pub task: Task,
 }
 
+#[expect(clippy::large_enum_variant, reason = "most runs are handlers'")]
 pub enum Task {
     Handle(Event),
     Derive(Name),

@@ -161,6 +161,7 @@ impl Run {
             }
             Call::User => {
                 if let Task::Query(call) = &self.job.task {
+                    self.mailbox.lock().has_read_user = true;
                     reply.string(&call.user);
                 }
             }

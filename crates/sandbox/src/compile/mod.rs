@@ -138,4 +138,6 @@ impl Host for NoSpace {
     }
 
     fn write(&mut self, _: DocId, _: Option<Json>) {}
+
+    fn note_user_read(&mut self) {}
 }

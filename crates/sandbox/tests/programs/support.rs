@@ -85,6 +85,8 @@ impl Host for Documents {
             None => self.values.remove(&id),
         };
     }
+
+    fn note_user_read(&mut self) {}
 }
 
 pub struct Space {

@@ -7,13 +7,16 @@ use std::collections::VecDeque;
 
 use tidewell_model::message::CallId;
 use tidewell_model::request::{Docs, Refusal, Request, Response};
+use tidewell_model::subscription::QueryResult;
 use tidewell_model::{ApiError, NodeId, Seq, mark};
 
 use crate::context::{Context, Purpose};
+use crate::space::queries::TopicId;
 use crate::space::{Committer, Space};
 
 pub enum Output {
     Answer { asker: NodeId, call: CallId, docs: Result<Docs, ApiError> },
+    Result { topic: TopicId, result: QueryResult, is_personal: bool },
 }
 
 #[derive(Default)]
@@ -36,7 +39,7 @@ impl Committer {
     pub fn close_gate(&mut self, cx: &mut Context) {
         for (_, output) in self.gate.waiting.drain(..) {
             mark!("a lease ends with output at its gate");
-            let Output::Answer { asker, call, .. } = output;
+            let Output::Answer { asker, call, .. } = output else { continue };
             cx.reply(asker, call, Err(Refusal::Elsewhere(None)));
         }
     }
@@ -95,6 +98,9 @@ impl Space {
             Output::Answer { asker, call, docs } => {
                 self.queries.on_answered();
                 cx.reply(asker, call, docs.map(Response::Docs).map_err(Refusal::from));
+            }
+            Output::Result { topic, result, is_personal } => {
+                self.queries.publish(cx.now, topic, result, is_personal)
             }
         }
     }

@@ -170,10 +170,9 @@ impl Space {
         self.scheduler.put_off_closing();
     }
 
-    /// Something that a job read has changed. One that has ended may have left its result.
+    /// Something that a job read has changed.
     pub(in crate::space) fn lose(&mut self, id: JobId, cause: Cause) {
-        let Some(job) = self.scheduler.get(id) else { return self.queries.drop_result(&mut self.view, id) };
-        if job.spoiled {
+        if self.scheduler.get(id).is_none_or(|job| job.spoiled) {
             return;
         }
         let earlier = self
@@ -190,7 +189,6 @@ impl Space {
             self.scheduler[id].losses = Losses::default();
             self.lift_shield(id);
         }
-        self.shorten_hold(id);
         self.scheduler.count_withdrawn(1);
         self.spoil(id);
         // It has lost as its turn began. A read has no time to wait for a load that it may not need.

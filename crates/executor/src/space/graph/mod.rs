@@ -87,7 +87,7 @@ pub fn downstream<'a>(
     while let Some(reader) = readers.pop() {
         match reader {
             Reader::Node(ix) if nodes.insert(ix) => readers.extend(cache[ix].readers()),
-            Reader::Node(_) => {}
+            Reader::Node(_) | Reader::TopicsOf(_) => {}
             Reader::Job(job) => on_job(job),
         }
     }
@@ -249,6 +249,7 @@ impl Space {
     /// Tells all who read a document that the view of it has changed, or all who read a derived value
     /// that it has come or gone.
     pub(super) fn disturb(&mut self, id: &DocId, cause: Cause) {
+        self.queries.on_change(&mut self.view, id);
         let readers: VecDeque<_> =
             self.view.cache.readers_of(id).map(|reader| (reader, Status::Dirty)).collect();
         for &(reader, _) in &readers {
@@ -269,13 +270,12 @@ impl Space {
         let hops = Some(if let Cause::Run { hops } = cause { hops } else { Hops::NONE });
         while let Some((reader, status)) = readers.pop_front() {
             match reader {
-                Reader::Job(job) if status == Status::Suspect => self.doubt(job, cause),
-                Reader::Job(job) => self.lose(job, cause),
                 Reader::Node(ix) if self.graph.mark(&mut self.view, ix, status, hops) == Status::Clean => {
                     readers.extend(self.view.cache[ix].readers().map(|reader| (reader, Status::Suspect)));
                     self.view.fetch_old_value(ix);
                 }
                 Reader::Node(_) => {}
+                _ => self.tell_reader(reader, status, cause),
             }
         }
     }
@@ -326,7 +326,9 @@ impl Space {
             for reader in self.view.cache[ix].readers().collect::<Vec<_>>() {
                 match reader {
                     Reader::Node(reader) => _ = self.graph.mark(&mut self.view, reader, Status::Dirty, hops),
-                    Reader::Job(watcher) => self.lose(watcher, Cause::Run { hops: hops.unwrap_or_default() }),
+                    _ => {
+                        self.tell_reader(reader, Status::Dirty, Cause::Run { hops: hops.unwrap_or_default() })
+                    }
                 }
             }
         }

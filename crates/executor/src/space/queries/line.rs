@@ -17,7 +17,7 @@ use crate::space::committer::turn::LOSSES_OF_A_WHOLE_CALL;
 use crate::space::scheduler::job::{Job, Losses, Task, Wait};
 use crate::space::{Queries, Space};
 
-pub const QUERIES_AT_ONCE: usize = 4096;
+const QUERIES_AT_ONCE: usize = 4096;
 /// New queries are refused while more jobs than this have been in line for this long without a break. A longer line would
 /// soon hold only queries that cannot end in time.
 const SHORT_LINE: usize = 16;
@@ -28,6 +28,8 @@ const OLDEST: usize = 256;
 const REPEAT_WITHIN: Millis = 10_000;
 /// A query that cannot end even in a turn must not hold writes most of the time.
 const AFTER_A_TURN_IN_VAIN: Millis = 30_000;
+/// How long a watched query may take if it lacks only time on the thread.
+const BUSY_PATIENCE: Millis = 30_000;
 
 /// The last query that starved.
 struct Starved {
@@ -40,7 +42,7 @@ struct Starved {
 
 impl Starved {
     fn is_repeated_by(&self, query: &Query) -> bool {
-        matches!(&query.selection, Selection::Query(call) if **call == self.call)
+        query.watch().is_none() && matches!(&query.selection, Selection::Query(call) if **call == self.call)
     }
 }
 
@@ -74,10 +76,10 @@ impl Space {
         let is_crowded = self.queries.count > SHORT_LINE && self.scheduler.ready_readers() > SHORT_LINE;
         let since = is_crowded.then(|| self.queries.line.crowded_since.unwrap_or(cx.now));
         self.queries.line.crowded_since = since;
-        let is_standing = query.watch.is_none() && since.is_some_and(|since| cx.now >= since + STANDING_LINE);
+        let is_standing = since.is_some_and(|since| cx.now >= since + STANDING_LINE);
         if is_standing || !self.make_room_for_a_query(cx) {
             mark!("a read is refused, as too many wait");
-            return cx.reply(query.asker, query.call, Err(too_many().into()));
+            return query.turn_away(cx, too_many().into());
         }
         self.last_active = cx.now;
         self.queries.count += 1;
@@ -145,14 +147,30 @@ impl Space {
         let deadline = query.deadline;
         let id = self.scheduler.spawn(Task::Answer(query), losses, false);
         self.queries.line.deadlines.insert((deadline, id));
+        self.queries.equal_calls.add(id, &self.scheduler[id].task);
         self.take_over_result(id);
     }
 
     pub(in crate::space) fn drop_abandoned_queries(&mut self, cx: &mut Context) {
         self.queries.line.starved.take_if(|it| it.until <= cx.now);
         while let Some(&(_, id)) = self.queries.line.deadlines.first().filter(|(at, _)| *at <= cx.now) {
-            self.remember_if_starved(id, cx.now);
-            self.drop_query(cx, id, ApiError::new(ErrorCode::Unavailable, "the read did not end in time"));
+            let Job { task: Task::Answer(query), wait, .. } = &mut self.scheduler[id] else {
+                unreachable!("only a query has a deadline")
+            };
+            let code = match query.watch().map(|watch| watch.began_at + BUSY_PATIENCE) {
+                Some(latest) if *wait == Wait::Nothing && cx.now < latest => {
+                    self.queries.line.deadlines.remove(&(std::mem::replace(&mut query.deadline, latest), id));
+                    self.queries.line.deadlines.insert((latest, id));
+                    continue;
+                }
+                Some(_) if *wait == Wait::Nothing => ErrorCode::Overloaded,
+                Some(_) => ErrorCode::Unavailable,
+                None => {
+                    self.remember_if_starved(id, cx.now);
+                    ErrorCode::Unavailable
+                }
+            };
+            self.drop_query(cx, id, ApiError::new(code, "the read did not end in time"));
         }
     }
 
@@ -160,8 +178,11 @@ impl Space {
     fn drop_query(&mut self, cx: &mut Context, id: JobId, error: ApiError) {
         self.queries.parked.retain(|parked| *parked != id);
         let (query, _) = self.take_query(id);
+        if query.watch().is_some() {
+            return self.refuse(cx, &query, error);
+        }
         self.queries.count -= 1;
-        cx.reply(query.asker, query.call, Err(error.into()));
+        query.turn_away(cx, error.into());
     }
 
     /// For a job that has been preempted, and is last in line. The lead goes to the oldest that has time enough to end.

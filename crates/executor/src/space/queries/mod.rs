@@ -4,16 +4,22 @@
 //! is the space's own seq. Otherwise the answer is taken as a wave is cut and rides with it: it is the
 //! state at the wave's seq, unless the wave is refused or a change before it touches what was read.
 //!
-//! `line` admits them. One that is `watched` waits for news, and its result is `kept` from one call to the next.
+//! `line` admits them, and `equal_calls` share a run.
+//! Gateways' `subscriptions` bring watches, which share `topics`. A topic's result is `standing`
+//! until something that it read changes, and `watched` then gets it the next.
 
-mod kept;
+mod equal_calls;
 mod line;
-pub mod watched;
+mod standing;
+mod subscriptions;
+mod topics;
+mod watched;
 
 use tidewell_model::load::Versioned;
 use tidewell_model::message::CallId;
 use tidewell_model::request::{Docs, Refusal, Selection};
 use tidewell_model::run::{Blocked, Host};
+use tidewell_model::subscription::QueryResult;
 use tidewell_model::watch::Target;
 use tidewell_model::wave::{DerivedValue, IdRange};
 use tidewell_model::{
@@ -29,9 +35,9 @@ use crate::space::committer::footprint::{Footprint, Touched};
 use crate::space::committer::gate::Output;
 use crate::space::scheduler::host::RunHost;
 use crate::space::scheduler::job::{Losses, Task, Wait};
-use kept::Kept;
 use line::QueryLine;
-use watched::Watch;
+pub use topics::TopicId;
+use watched::{Checks, Watch};
 
 const PAGE_BYTES: usize = 4 * MIB;
 /// How many values a page reads at a time.
@@ -41,14 +47,29 @@ pub const ANSWER_BYTES: usize = 32 * MIB;
 /// Stands for the seq of the wave that a query rides with.
 const UNCOMMITTED: Seq = Seq::MAX;
 
+pub enum Asker {
+    Client(NodeId, CallId),
+    Topic(Watch),
+}
+
 pub struct Query {
-    pub asker: NodeId,
-    pub call: CallId,
+    pub asker: Asker,
     pub min_seq: Seq,
     pub selection: Selection,
     /// When the asker gives up.
     pub deadline: Millis,
-    pub watch: Option<Watch>,
+}
+
+impl Query {
+    fn turn_away(&self, cx: &mut Context, refusal: Refusal) {
+        if let Asker::Client(node, call) = self.asker {
+            cx.reply(node, call, Err(refusal));
+        }
+    }
+
+    fn watch(&self) -> Option<&Watch> {
+        if let Asker::Topic(watch) = &self.asker { Some(watch) } else { None }
+    }
 }
 
 pub struct Riding {
@@ -56,13 +77,21 @@ pub struct Riding {
     docs: Docs,
     footprint: Footprint,
     losses: Losses,
+    has_read_user: bool,
 }
 
 #[derive(Default)]
 pub struct Queries {
+    /// Of clients' reads.
     count: usize,
     line: QueryLine,
-    kept: Kept,
+    equal_calls: equal_calls::EqualCalls,
+    subscriptions: subscriptions::Subscriptions,
+    topics: topics::Topics,
+    standing: standing::Standing,
+    checks: Checks,
+    /// When the space last took a step.
+    now: Millis,
     /// Those for a seq that the feed has not reached.
     early: Vec<Query>,
     /// Jobs that wait for a wave to be cut.
@@ -92,6 +121,12 @@ impl Space {
     pub(super) fn finish_query(&mut self, cx: &mut Context, id: JobId, outcome: DerivedValue) {
         let is_call = matches!(&self.scheduler[id].task, Task::Answer(query) if matches!(query.selection, Selection::Query(_)));
         match outcome {
+            // What sent it to that load may no longer be so.
+            Err(error) if error.code == EventErrorCode::LoadFailed && self.doubts(id).next().is_some() => {
+                self.spoil(id);
+                self.wake(id, false);
+                self.scheduler.line_up_first(id);
+            }
             Err(error)
                 if !is_call
                     || matches!(error.code, EventErrorCode::LoadFailed | EventErrorCode::NoHandler) =>
@@ -100,13 +135,14 @@ impl Space {
             }
             outcome => {
                 self.scheduler[id].attempt.outcome = Some(outcome);
+                self.share_run(id);
                 self.step_query(cx, id);
             }
         }
     }
 
     pub(super) fn step_query(&mut self, cx: &mut Context, id: JobId) {
-        if self.keeps_watcher_waiting(cx, id) {
+        if self.settles_doubts(cx, id) {
             return;
         }
         let Some(docs) = self.evaluate_query(cx, id) else { return };
@@ -114,9 +150,9 @@ impl Space {
             && !has_uncommitted(&docs)
             && self.removals_seen(id).next().is_none()
         {
-            self.keep_result(cx, id);
+            let (kept, has_read_user) = (self.keep_result(cx, id), self.scheduler[id].attempt.has_read_user);
             let (query, _) = self.take_query(id);
-            self.answer(cx, &query, docs);
+            self.answer(cx, &query, kept.map(|()| docs), has_read_user);
         } else {
             self.park_query(id);
             // Were it spoiled, it would miss the next wave too.
@@ -198,7 +234,7 @@ impl Space {
     }
 
     /// Has the parked queries look again: all, or those whose reads may have changed. True if there were any.
-    /// A watcher's call that is fit for a wave which goes anyway stays, since it might not get a step before that.
+    /// A watched query that is fit for a wave which goes anyway stays, since it might not get a step before that.
     pub(super) fn wake_parked_queries(&mut self, only_unsure: bool) -> bool {
         let parked = std::mem::take(&mut self.queries.parked);
         let stays = |id: &JobId| {
@@ -237,24 +273,31 @@ impl Space {
                 self.park_query(id);
                 continue;
             }
-            let job = &mut self.scheduler[id];
-            let footprint = Footprint::of(&mut job.attempt, &mut self.view.cache);
-            self.keep_result(cx, id);
+            if let Err(error) = self.keep_result(cx, id) {
+                let (query, _) = self.take_query(id);
+                self.refuse(cx, &query, error);
+                continue;
+            }
+            let attempt = &mut self.scheduler[id].attempt;
+            let (footprint, has_read_user) =
+                (Footprint::of(attempt, &mut self.view.cache), attempt.has_read_user);
             let (query, losses) = self.take_query(id);
             mark!("a read rides with a wave");
-            self.queries.riding.push(Riding { query, docs, footprint, losses });
+            self.queries.riding.push(Riding { query, docs, footprint, losses, has_read_user });
         }
     }
 
     pub(super) fn answer_riding_queries(&mut self, cx: &mut Context, seq: Seq) {
-        for Riding { query, mut docs, footprint, .. } in std::mem::take(&mut self.queries.riding) {
+        for Riding { query, mut docs, footprint, has_read_user, .. } in
+            std::mem::take(&mut self.queries.riding)
+        {
             footprint.release(&mut self.view.cache);
             docs.seq = seq;
             docs.docs
                 .iter_mut()
                 .flat_map(|(_, found)| found)
                 .for_each(|found| found.version = found.version.min(seq));
-            self.answer(cx, &query, docs);
+            self.answer(cx, &query, Ok(docs), has_read_user);
         }
     }
 
@@ -280,13 +323,15 @@ impl Space {
     }
 
     pub(super) fn fail_early_queries(&mut self, cx: &mut Context, error: &ApiError) {
+        self.queries.fail_watches(cx.now, error);
         for query in std::mem::take(&mut self.queries.early) {
             self.refuse(cx, &query, error.clone());
         }
     }
 
     /// Sends the askers back to the store, which knows the next holder.
-    pub(super) fn refuse_queries(&self, cx: &mut Context) {
+    pub(super) fn refuse_queries(&mut self, cx: &mut Context) {
+        self.queries.end_subscriptions_lapsed_by(cx, Millis::MAX);
         let started = self.scheduler.jobs().filter_map(|job| match &job.task {
             Task::Answer(query) => Some(&**query),
             _ => None,
@@ -294,7 +339,7 @@ impl Space {
         let riding = self.queries.riding.iter().map(|riding| &*riding.query);
         for query in self.queries.early.iter().chain(started).chain(riding) {
             mark!("a lease ends under a read");
-            cx.reply(query.asker, query.call, Err(Refusal::Elsewhere(None)));
+            query.turn_away(cx, Refusal::Elsewhere(None));
         }
     }
 
@@ -303,20 +348,29 @@ impl Space {
         let job = self.remove_job(id);
         let Task::Answer(query) = job.task else { unreachable!("the job is a query's") };
         self.queries.line.forget(id, &query);
+        self.queries.equal_calls.forget(id, &query);
         self.wake_all(job.waiters);
         (query, job.losses)
     }
 
-    fn answer(&mut self, cx: &mut Context, query: &Query, docs: Docs) {
-        self.pass_gate(cx, docs.seq, Output::Answer { asker: query.asker, call: query.call, docs: Ok(docs) });
+    fn answer(&mut self, cx: &mut Context, query: &Query, docs: Result<Docs, ApiError>, has_read_user: bool) {
+        let seq = docs.as_ref().map_or(self.view.seq(), |docs| docs.seq);
+        let output = match query.asker {
+            Asker::Client(asker, call) => Output::Answer { asker, call, docs },
+            Asker::Topic(Watch { topic, .. }) => {
+                self.queries.topics.on_answered(topic);
+                self.queries.checks.has_failure |= docs.is_err();
+                // A refusal may rest on attempts that have been thrown away.
+                let is_personal = has_read_user || docs.is_err();
+                let outcome = docs.map(|mut it| it.docs.remove(0).1.expect("a call has an outcome").value);
+                Output::Result { topic, result: QueryResult { seq, outcome }, is_personal }
+            }
+        };
+        self.pass_gate(cx, seq, output);
     }
 
     fn refuse(&mut self, cx: &mut Context, query: &Query, error: ApiError) {
-        self.pass_gate(
-            cx,
-            self.view.seq(),
-            Output::Answer { asker: query.asker, call: query.call, docs: Err(error) },
-        );
+        self.answer(cx, query, Err(error), true);
     }
 }
 

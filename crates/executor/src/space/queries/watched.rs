@@ -1,79 +1,182 @@
-//! A watcher's call of a query, which names the result that it has, and is held until there is another.
+//! Takes a topic from being due to its next result.
 //!
-//! Its result stands until a document, a row or a value that it has read changes. A value or an index that is only out of
-//! date puts it in doubt, and no answer leaves before those have caught up. While it is held it does not even hear of that
-//! from an index, which catches up unasked, so a write costs nothing for the watchers of other rows.
+//! That is a query like a client's, in the line of `reruns`. It needs no run if the last result still stands. A value or an
+//! index that is only out of date puts a result in doubt, and it does not leave before those have caught up.
 
-use tidewell_model::request::{QueryCall, Selection};
-use tidewell_model::{Millis, mark};
+use std::collections::BTreeSet;
 
-use super::line::QUERIES_AT_ONCE;
-use crate::cache::{Cache, Edge, JobId, Reader, Status};
+use tidewell_model::request::Selection;
+use tidewell_model::{ApiError, DocId, EventErrorCode, Millis, Name, mark};
+
+use super::standing::LastResult;
+use super::subscriptions::no_room;
+use super::{Asker, Query, TopicId};
+use crate::cache::{CellIx, Edge, JobId, Reader, Status};
 use crate::context::Context;
-use crate::space::scheduler::job::{HeldSpans, Job, Losses, Task, Wait};
-use crate::space::{Cause, Space};
+use crate::space::scheduler::job::{Job, Losses, Task};
+use crate::space::{Cause, Queries, Space, SpaceView};
 
-/// How long a held query lets changes gather before it runs again.
-const CHANGES_GATHER: Millis = 50;
+/// A topic waits to begin while so many are ready to run, or so many are under way.
+const READY_AT_ONCE: usize = 8;
+const BUSY_AT_ONCE: usize = 1_024;
+/// How long it may then take.
+const PATIENCE: Millis = 10_000;
+/// A run that has met a limit may not meet it again.
+const RETRY_LIMITED_AFTER: Millis = 3_000;
+const CHECK_EVERY: Millis = 1_000;
 
 pub struct Watch {
-    /// From then on it is answered even with the result that the watcher has.
-    held_until: Millis,
-    /// When it came, or when it was last held until.
-    pub due: Millis,
-    /// How many it has had since.
+    pub topic: TopicId,
+    pub began_at: Millis,
     pub steps: u32,
     pub is_favoured: bool,
 }
 
-impl Watch {
-    pub fn of(selection: &Selection, now: Millis) -> Option<Self> {
-        let wait = selection.wait();
-        (wait > 0).then_some(Self { held_until: now + wait, due: now, steps: 0, is_favoured: false })
-    }
+/// A value or an index that cannot catch up changes nothing, so its watchers would never hear of that by themselves.
+#[derive(Default)]
+pub struct Checks {
+    next_at: Millis,
+    /// Some topic has failed since the last.
+    pub has_failure: bool,
 }
 
 impl Job {
     /// Its place in the line of reruns, if that is its line.
     pub fn rerun_due(&self) -> Option<Millis> {
         let Task::Answer(query) = &self.task else { return None };
-        query.watch.as_ref().filter(|watch| !watch.is_favoured).map(|watch| watch.due)
+        query.watch().filter(|watch| !watch.is_favoured).map(|watch| watch.began_at)
     }
 
     pub fn watch_mut(&mut self) -> Option<&mut Watch> {
-        if let Task::Answer(query) = &mut self.task { query.watch.as_mut() } else { None }
+        let Task::Answer(query) = &mut self.task else { return None };
+        if let Asker::Topic(watch) = &mut query.asker { Some(watch) } else { None }
     }
 }
 
-pub(super) fn is_to_an_index(edge: &Edge, cache: &Cache) -> bool {
-    matches!(edge, Edge::Cell(ix) if cache[*ix].is_index())
+impl Queries {
+    pub fn watched_bytes(&self) -> usize {
+        self.subscriptions.bytes() + self.topics.bytes + self.standing.bytes
+    }
+
+    /// One reader has it brought up to date for all.
+    fn ask_about(&mut self, node: CellIx, readers: usize) {
+        let watched = self.standing.readers_of_node(node).filter(|id| self.topics.is_watched(*id));
+        Vec::from_iter(watched.take(readers)).into_iter().for_each(|id| self.topics.make_due(id, self.now));
+    }
+
+    fn drop_results(&mut self, view: &mut SpaceView, topics: impl IntoIterator<Item = TopicId>) {
+        for topic in topics {
+            if self.standing.take(&mut view.cache, topic).is_some() {
+                self.topics.make_due(topic, self.now);
+            }
+        }
+    }
+
+    pub fn on_change(&mut self, view: &mut SpaceView, id: &DocId) {
+        self.drop_results(view, self.standing.readers_of(id));
+    }
+
+    pub fn drop_results_of(&mut self, view: &mut SpaceView, programs: &BTreeSet<&Name>) {
+        self.drop_results(view, self.standing.of_programs(programs));
+    }
 }
 
 impl Space {
-    /// For a job that has a result. True if that is in doubt, or is no news.
-    pub(super) fn keeps_watcher_waiting(&mut self, cx: &mut Context, id: JobId) -> bool {
-        let until = self.may_hold(cx, id);
-        if self.doubts(id).any(|edge| until.is_none() || !is_to_an_index(edge, &self.view.cache)) {
-            self.settle_doubts(cx, id);
-            return true;
+    /// Tells a reader that is no node that what it read has changed, or as `Suspect`, that it is out of date.
+    pub(in crate::space) fn tell_reader(&mut self, reader: Reader, status: Status, cause: Cause) {
+        let (queries, view) = (&mut self.queries, &mut self.view);
+        match (reader, status) {
+            (Reader::Job(id), Status::Suspect)
+                if self.scheduler.get(id).and_then(Job::rerun_due).is_some() => {}
+            (Reader::Job(id), _) => self.lose(id, cause),
+            // It catches up unasked.
+            (Reader::TopicsOf(node), Status::Suspect) if view.cache[node].is_index() => {}
+            (Reader::TopicsOf(node), Status::Suspect) => queries.ask_about(node, 1),
+            (Reader::TopicsOf(node), _) => {
+                queries.drop_results(view, Vec::from_iter(queries.standing.readers_of_node(node)))
+            }
+            (Reader::Node(_), _) => unreachable!("the graph marks its own"),
         }
-        until.map(|until| self.hold_query(id, until)).is_some()
     }
 
-    /// Until when. Held calls leave room for other reads.
-    fn may_hold(&self, cx: &Context, id: JobId) -> Option<Millis> {
-        let job = &self.scheduler[id];
-        let Task::Answer(query) = &job.task else { unreachable!("the job is a query's") };
-        let (Selection::Query(call), Some(watch)) = (&query.selection, &query.watch) else { return None };
-        let holds = self.queries.count <= QUERIES_AT_ONCE / 2
-            && !cx.is_out_of_memory()
-            && cx.now < watch.held_until
-            && call.unless == job.attempt.outcome.as_ref().map(QueryCall::digest);
-        holds.then_some(watch.held_until)
+    fn has_room_for_a_topic(&self, cx: &Context) -> bool {
+        let busy = self.queries.topics.busy;
+        self.view.is_open()
+            && self.scheduler.ready_reruns() < READY_AT_ONCE
+            && busy < BUSY_AT_ONCE
+            && cx.may_add_a_job(busy)
+    }
+
+    pub(in crate::space) fn next_timer_of_watches(&self, cx: &Context) -> Option<Millis> {
+        let Queries { subscriptions, topics, checks, .. } = &self.queries;
+        let check = subscriptions.next_lapse().map(|at| at.min(checks.next_at));
+        check.into_iter().chain(topics.next_due_at().filter(|_| self.has_room_for_a_topic(cx))).min()
+    }
+
+    pub(in crate::space) fn on_timer_of_watches(&mut self, cx: &mut Context) {
+        let queries = &mut self.queries;
+        queries.end_subscriptions_lapsed_by(cx, cx.now);
+        if cx.now >= queries.checks.next_at {
+            let readers = if queries.checks.has_failure { usize::MAX } else { 1 };
+            (queries.now, queries.checks) =
+                (cx.now, Checks { next_at: cx.now + CHECK_EVERY, has_failure: false });
+            let outdated = queries.standing.nodes().filter(|ix| self.view.status_of(*ix) != Status::Clean);
+            Vec::from_iter(outdated).into_iter().for_each(|node| queries.ask_about(node, readers));
+        }
+    }
+
+    pub(in crate::space) fn start_due_topics(&mut self, cx: &Context) {
+        self.queries.now = cx.now;
+        while self.queries.topics.next_due_at().is_some()
+            && self.has_room_for_a_topic(cx)
+            && let Some((topic, asked)) = self.queries.topics.take_due(cx.now)
+        {
+            let Some((call, min_seq)) = asked else {
+                self.queries.standing.take(&mut self.view.cache, topic);
+                continue;
+            };
+            let asker = Asker::Topic(Watch { topic, began_at: cx.now, steps: 0, is_favoured: false });
+            let selection = Selection::Query(Box::new(call));
+            let query = Query { asker, min_seq, selection, deadline: cx.now + PATIENCE };
+            if min_seq > self.view.seq() {
+                self.queries.early.push(query);
+            } else {
+                self.start_query(Box::new(query), Losses::default());
+            }
+        }
+    }
+
+    /// For a new job. A result may be in doubt, which one that is favoured would not notice.
+    pub(super) fn take_over_result(&mut self, id: JobId) {
+        let (job, cache) = (&mut self.scheduler[id], &mut self.view.cache);
+        let last = job.watch_mut().and_then(|watch| self.queries.standing.take(cache, watch.topic));
+        if let Some(last) = last.filter(|last| last.outcome.is_some() && job.rerun_due().is_some()) {
+            mark!("a topic's last result still stands");
+            (job.attempt, job.spoiled) = (last.lend(cache, Reader::Job(id)), false);
+        }
+    }
+
+    /// For a job that is about to end with an answer.
+    pub(super) fn keep_result(&mut self, cx: &Context, id: JobId) -> Result<(), ApiError> {
+        let Some(&mut Watch { topic, .. }) = self.scheduler[id].watch_mut() else { return Ok(()) };
+        let mut result = LastResult::of(&self.scheduler[id].attempt, &self.view.cache);
+        let (used, room) = (cx.config.watch_room.used(), cx.config.watch_room.bytes);
+        if matches!(&result.outcome, Some(Err(error)) if error.code == EventErrorCode::LimitExceeded) {
+            self.queries.topics.make_due(topic, cx.now + RETRY_LIMITED_AFTER);
+            result.outcome = None;
+        } else if used + result.bytes() > room / 2 {
+            result.outcome = None;
+        }
+        // New watches are refused from the bound on, so that those which are there can still grow.
+        if used + result.bytes() > room + room / 4 {
+            return Err(no_room());
+        }
+        self.queries.standing.insert(&mut self.view.cache, topic, result);
+        Ok(())
     }
 
     /// The values and indexes that the job has read, and that are out of date. Any other job is spoiled by that.
-    pub(super) fn doubts(&self, id: JobId) -> impl Iterator<Item = &Edge> {
+    pub(in crate::space) fn doubts(&self, id: JobId) -> impl Iterator<Item = &Edge> {
         let job = &self.scheduler[id];
         let reads = if job.rerun_due().is_some() { &job.attempt.reads[..] } else { &[] };
         reads
@@ -81,42 +184,15 @@ impl Space {
             .filter(|edge| matches!(edge, Edge::Cell(ix) if self.view.status_of(*ix) != Status::Clean))
     }
 
-    fn settle_doubts(&mut self, cx: &mut Context, id: JobId) {
-        mark!("a watched query waits to learn whether its result stands");
+    /// True if the job has any, and now waits.
+    pub(super) fn settles_doubts(&mut self, cx: &mut Context, id: JobId) -> bool {
         let needs = Vec::from_iter(self.doubts(id).cloned());
-        // Or to meet them would count as new reads.
-        needs.iter().for_each(|edge| _ = self.view.cache.link(edge, Reader::Job(id)));
+        if needs.is_empty() {
+            return false;
+        }
+        mark!("a watched query waits to learn whether its result stands");
         self.scheduler[id].needs = needs.into();
         self.wait_for_first_need(cx, id);
-    }
-
-    fn hold_query(&mut self, id: JobId, until: Millis) {
-        let job = &mut self.scheduler[id];
-        job.losses = Losses::default();
-        // It needs only to hear of changes.
-        job.held_spans = HeldSpans::default();
-        job.holding.let_go();
-        for edge in &job.attempt.reads {
-            if is_to_an_index(edge, &self.view.cache) {
-                self.view.cache.unlink(edge, Reader::Job(id));
-            }
-        }
-        self.scheduler.rest_until_due(id, until);
-        self.lift_shield(id);
-    }
-
-    pub(in crate::space) fn shorten_hold(&mut self, id: JobId) {
-        if let Wait::Rest(until) = self.scheduler[id].wait {
-            self.scheduler.rest_until_due(id, until.min(self.last_active + CHANGES_GATHER));
-        }
-    }
-
-    /// A value or an index that a job, or a kept result, has read is out of date.
-    pub(in crate::space) fn doubt(&mut self, id: JobId, cause: Cause) {
-        match self.scheduler.get(id) {
-            Some(job) if job.rerun_due().is_some() && job.attempt.outcome.is_some() => self.shorten_hold(id),
-            Some(_) => self.lose(id, cause),
-            None => {}
-        }
+        true
     }
 }

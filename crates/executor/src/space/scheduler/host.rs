@@ -366,6 +366,10 @@ impl Host for RunHost<'_> {
         self.attempt.writes.insert(id, value);
         self.attempt.write_count += 1;
     }
+
+    fn note_user_read(&mut self) {
+        self.attempt.has_read_user = true;
+    }
 }
 
 /// What a listing depends on: nothing beyond `last`, if it stopped there at its limit.

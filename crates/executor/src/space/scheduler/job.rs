@@ -79,6 +79,7 @@ pub struct Attempt {
     pub indexing: Option<Box<Indexing>>,
     /// What a program's query has given.
     pub outcome: Option<DerivedValue>,
+    pub has_read_user: bool,
 }
 
 impl Attempt {

@@ -1,4 +1,4 @@
-//! The line of watchers' calls. Thousands may be due after one write, so they stand apart from all other jobs.
+//! The line of watched queries. Thousands may be due after one write, so they stand apart from all other jobs.
 //!
 //! They get a quarter of the time while other jobs are ready, and also while writes are under way, whose loads and waves
 //! would each wait for a busy thread. That quarter goes first to the ends of closings (`schedule`). The one that has been due
@@ -63,6 +63,10 @@ impl Scheduler {
             .then(|| self.reruns.used_until.saturating_sub(ADVANCE).as_millis() as Millis + 1)
     }
 
+    pub fn ready_reruns(&self) -> usize {
+        self.reruns.line.len()
+    }
+
     /// False if the job is not in their line.
     pub fn leave_reruns(&mut self, id: JobId) -> bool {
         self[id].rerun_due().is_some_and(|due| self.reruns.line.remove(&(due, id)))
@@ -109,17 +113,18 @@ impl Space {
 
     fn favour_if_overdue(&mut self, id: JobId, now: Millis) {
         let is_free = self.scheduler.reruns.favoured.is_none() && now >= self.scheduler.reruns.next_favour_at;
+        let has_doubts = self.doubts(id).next().is_some();
         let job = &mut self.scheduler[id];
-        let watch = job.watch_mut().expect("only watchers' calls are in this line");
+        let watch = job.watch_mut().expect("only watched queries are in this line");
         watch.steps += 1;
-        if !is_free || watch.steps <= STEPS_IN_VAIN || now < watch.due + OVERDUE {
+        if !is_free || watch.steps <= STEPS_IN_VAIN || now < watch.began_at + OVERDUE {
             return;
         }
         mark!("a watched query that does not get through is favoured");
         watch.is_favoured = true;
         job.losses.count = job.losses.count.min(LOSSES_ALLOWED);
-        // A shield protects only what the job hears of, which is less once it has a result.
-        if job.attempt.outcome.is_some() {
+        // A client's call would have been spoiled by them.
+        if has_doubts {
             self.spoil(id);
         }
         self.scheduler.reruns.favoured = Some((id, now));

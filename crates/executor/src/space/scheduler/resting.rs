@@ -65,13 +65,6 @@ impl Scheduler {
         self.resting.forget(id, &before);
         self.resting.0.insert((until, id));
     }
-
-    pub fn rest_until_due(&mut self, id: JobId, due: Millis) {
-        if let Some(watch) = self[id].watch_mut() {
-            (watch.due, watch.steps, watch.is_favoured) = (due, 0, false);
-        }
-        self.rest(id, due);
-    }
 }
 
 impl Space {

@@ -244,6 +244,11 @@ impl Space {
             self.view.programs().get(name).ok_or_else(|| missing(format!("there is no program {name:?}")))?;
         prefetch(program);
         prefetch(program.config.as_bytes());
+        if let Callee::Query(call) = target
+            && !program.manifest.queries.contains(&call.name)
+        {
+            return Err(missing(format!("the program {name:?} has no query {:?}", call.name)));
+        }
         let Callee::Handler(event) = target else { return Ok(program) };
         prefetch(event.payload.as_bytes());
         let exists = match event.source {

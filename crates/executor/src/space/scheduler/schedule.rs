@@ -183,6 +183,7 @@ impl Space {
         self.ask_for_turn_if_wanted(cx);
         self.await_portion_if_spent(cx);
         self.scheduler.notice_end_of_favour(cx.now);
+        self.start_due_topics(cx);
         let was_closing = self.scheduler.pace.closing_since.is_some();
         let closing_for = self.update_phase(cx);
         self.put_favourite_first();

@@ -121,4 +121,8 @@ impl Host for Interrupting<'_> {
     fn write(&mut self, id: DocId, value: Option<Json>) {
         self.host.write(id, value);
     }
+
+    fn note_user_read(&mut self) {
+        self.host.note_user_read();
+    }
 }

@@ -12,6 +12,7 @@ use tidewell_model::feed::{Feed, FeedItem};
 use tidewell_model::message::CallId;
 use tidewell_model::outbox::{OutboxRow, RowPlace};
 use tidewell_model::request::{Request, Response};
+use tidewell_model::subscription::SubscriptionId;
 use tidewell_model::{BootId, Epoch, Leadership, Message, Name, NodeId, Seq};
 
 use crate::check::script::SECRET_PREFIX;
@@ -37,6 +38,7 @@ pub struct Audit {
     rows: BTreeMap<(Name, Name, RowPlace), OutboxRow>,
     /// The reads that holders have been asked to answer.
     queries: BTreeMap<CallId, (Name, Leadership)>,
+    subscriptions: BTreeMap<SubscriptionId, (Name, Leadership)>,
     pub hotspot: Option<Hotspot>,
 }
 
@@ -55,6 +57,14 @@ impl Audit {
             }
             Message::Query { id, space, holder, .. } => {
                 self.queries.insert(*id, (space.clone(), holder.epoch.leadership));
+            }
+            Message::Order { order, .. } => {
+                self.subscriptions
+                    .insert(order.subscription, (order.space.clone(), order.holder.epoch.leadership));
+            }
+            Message::Results(push) => {
+                let (space, leadership) = self.subscriptions[&push.subscription].clone();
+                push.results.iter().for_each(|(result, _)| self.vouch(&space, leadership, result.seq));
             }
             Message::Reply { id, result: Ok(Response::Docs(docs)) } => {
                 if let Some((space, leadership)) = self.queries.remove(id) {

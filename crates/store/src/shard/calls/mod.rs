@@ -24,6 +24,12 @@ struct Call<'a, 'b> {
 /// `None` if the answer will come later, or from a reader.
 type Answer = Result<Option<Response>>;
 
+fn name_holder(edit: &mut Edit<'_>) -> Result<Response> {
+    edit.ensure_holder();
+    let none = || Problem::refused(ErrorCode::Unavailable, "no executor is available to compute the answer");
+    edit.header.holder().map(Response::AskExecutor).ok_or_else(none)
+}
+
 impl Shard {
     pub(super) fn call(
         &mut self,
@@ -87,6 +93,10 @@ impl Shard {
             Request::Event { id, only_for, wait } => self.event(call, id, only_for, wait),
 
             Request::Read(selection) => self.read(call, selection),
+            Request::FindHolder => self.run(call, |edit| match edit.header.seq {
+                0 => Err(Problem::not_found("the space has no program".to_owned())),
+                _ => name_holder(edit),
+            }),
             Request::Program(_)
             | Request::Programs { .. }
             | Request::Graph { .. }
@@ -211,12 +221,8 @@ impl Shard {
         }
         self.run(call, |edit| {
             query.into_iter().try_for_each(|query| edit.check_query(&query.program, &query.name))?;
-            edit.ensure_holder();
             mark!("a read needs an executor");
-            let message = "no executor is available to compute the answer";
-            let holder =
-                edit.header.holder().ok_or_else(|| Problem::refused(ErrorCode::Unavailable, message))?;
-            Ok(Response::AskExecutor(holder))
+            name_holder(edit)
         })
     }
 
