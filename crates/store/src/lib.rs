@@ -4,6 +4,7 @@
 //! - `admission`: what a lane takes in, and what it refuses as overload.
 //! - `courier`: the calls that carry a lane's effects to other shards.
 //! - `format`: the keys and rows that are stored.
+//! - `known_keys`: what tells the leader that an idempotency key is new, without a read.
 //! - `rules`: what each request does to one space, as an edit that takes effect whole or not at all.
 //! - `shard`: what the leader keeps in memory: leases to watch, held writes, waiters, and work that falls due.
 //! - `serve`: everything that only reads, answered from a snapshot on any thread.
@@ -15,6 +16,7 @@ mod executors;
 mod format;
 mod http;
 mod keyring;
+mod known_keys;
 mod places;
 mod problem;
 mod redaction;

@@ -33,6 +33,7 @@ counters! {
     events_failed: "Events and effects that were listed as failures",
     effects_accepted: "Outbox rows taken in by their target space",
     effects_delivered: "Outbox rows that their target acknowledged",
+    key_reads: "Idempotency keys that had to be looked for among the stored ones",
     direct_commits: "Direct writes by clients",
     waves_committed: "Waves that committed",
     waves_refused: "Waves refused for a conflict or as invalid",

@@ -10,6 +10,7 @@ use serde_json::{Map, Value, json};
 use tidewell_model::{Seq, Text};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::keys::Keys;
 use super::recorder::Recorder;
 use super::users::Users;
 use crate::check::history::{
@@ -36,6 +37,7 @@ pub struct Clients {
     /// For requests that are not recorded.
     pub client: Client,
     pub recorder: Recorder,
+    pub keys: Keys,
     pub spaces: Vec<Text>,
     /// Where programs may send HTTP requests.
     pub outside: Option<Text>,
@@ -53,6 +55,7 @@ impl Clients {
         Self {
             client: client.over(Carrier::Both),
             recorder,
+            keys: Keys::default(),
             spaces,
             outside,
             following: Following::OneValue,
@@ -82,6 +85,10 @@ impl Clients {
     /// Whether a wait has passed only because a backlog put its deadline off.
     pub fn needed_more_time(&self) -> bool {
         self.overtime.load(Ordering::Relaxed)
+    }
+
+    fn keyed(&self, request: Request, tag: Tag, effort: Effort) -> Request {
+        if effort == Effort::Once { request } else { request.key(self.keys.of(tag)) }
     }
 
     async fn exchange(&self, request: &Request, effort: Effort) -> Option<Response> {
@@ -128,7 +135,7 @@ impl Clients {
         wait: Duration,
         effort: Effort,
     ) -> Option<Accepted> {
-        let request = keyed(Request::event(space, program, "run"), script.tag, effort);
+        let request = self.keyed(Request::event(space, program, "run"), script.tag, effort);
         let request = request.json(&json!(script)).wait(wait);
         let entry = |answer| Entry::Post { program: program.into(), script: script.clone(), answer };
         let sent = self.recorder.begin(space, || entry(None));
@@ -146,7 +153,8 @@ impl Clients {
         let delete: Vec<_> =
             commit.writes.iter().filter(|(_, cell)| cell.is_none()).map(|(id, _)| id).collect();
         let triggers = if commit.skips_triggers { "skip" } else { "run" };
-        let request = keyed(Request::in_space(Method::POST, space, "commit"), commit.tag, effort)
+        let request = self
+            .keyed(Request::in_space(Method::POST, space, "commit"), commit.tag, effort)
             .json(&json!({ "expect": commit.expect, "set": set, "delete": delete, "triggers": triggers }));
         let unanswered = || Entry::Commit { commit: commit.clone(), answer: CommitAnswer::Unknown };
         let sent = self.recorder.begin(space, unanswered);
@@ -295,10 +303,6 @@ fn gap_in(failure: &Value) -> Option<Gap> {
     let is_gap = failure["error"]["code"] == "load_failed" && failure["stream"].as_str()?.starts_with('@');
     let [before, after] = ["before", "after"].map(|side| u32::deserialize(&failure["payload"][side]).ok());
     is_gap.then_some(Gap { program: failure["program"].as_str()?.into(), before, after, is_in_doubt: false })
-}
-
-fn keyed(request: Request, tag: Tag, effort: Effort) -> Request {
-    if effort == Effort::Once { request } else { request.key(format!("tag-{tag}")) }
 }
 
 fn says_full(response: &Option<Response>) -> bool {

@@ -7,6 +7,7 @@ mod faults;
 mod growth;
 mod injected;
 mod injector;
+mod keys;
 mod links;
 mod mock;
 mod outside;

@@ -159,6 +159,9 @@ async fn simulate(seed: u64, world: Arc<World>) -> Result<Passed> {
     world.outside.get_or_init(|| Outside::new(trial.clients.clone()));
     let clients = trial.clients.clone();
     injector.clients = Some(clients.clone());
+    if !world.knobs.has(Kind::ClockJump) {
+        clients.keys.mix_in_uuids(clients.new_tag(), EPOCH_MS + world.elapsed());
+    }
     injector.play(world.knobs.length).await?;
     if world.knobs.has(Kind::ClockJump) {
         injector.outrun_wrong_clocks();

@@ -22,6 +22,11 @@ pub fn tables_of(period: Period) -> [Period; TABLES_PER_PERIOD as usize] {
     [period, (u32::from(period) | 1).into()]
 }
 
+/// The period whose keys this table holds, if it holds keys.
+pub fn period_of_keys(table: Table) -> Option<Period> {
+    table.period().filter(|&period| u32::from(period) % TABLES_PER_PERIOD == 0)
+}
+
 pub struct Aging<Key, Row> {
     /// Its place among [`tables_of`].
     table: usize,

@@ -51,6 +51,8 @@ pub struct HotPart {
     pub unsaved_growth: u64,
     /// For its pending events, from its last two leaders. The newer comes first.
     pub checks: [Option<TimeCheck>; 2],
+    /// No UUIDv7 key beyond [`Header::last_unmarked_period`] has a later time.
+    pub key_mark: UnixMs,
     pub stored: StoredParts,
 }
 
@@ -94,6 +96,8 @@ pub struct ExpiryPart {
     /// The age at which it last forgot keys, and how far back those reached that it kept.
     pub keys_forgotten: Option<(Millis, Millis)>,
     pub notes: Notes,
+    /// The `key_mark` holds for the periods beyond this one. If `None`, it holds for none, which is always safe.
+    pub marked_after: Option<Period>,
 }
 
 /// Its delayed sends.
@@ -308,6 +312,11 @@ impl Header {
 
     pub fn is_being_deleted(&self) -> bool {
         self.cold.life.deletion.is_some_and(|it| it.stage != Stage::Complete)
+    }
+
+    pub fn last_unmarked_period(&self) -> Period {
+        let ExpiryPart { marked_after, periods, .. } = self.cold.expiry;
+        marked_after.or(periods.map(|(_, newest)| newest)).unwrap_or(0.into())
     }
 
     pub fn may_have_fingerprints(&self) -> bool {

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use aging::{Aging, period_around, tables_of};
+pub use aging::{Aging, period_around, period_of_keys, tables_of};
 pub use header::{
     Barrier, Batch, Deletion, Header, HotPart, LifePart, Notes, Secrets, Side, Stage, Stopwatch, TimeCheck,
 };

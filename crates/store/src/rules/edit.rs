@@ -20,6 +20,7 @@ use super::writes::Writes;
 use crate::admission::{Finished, Seniority, Ticket};
 use crate::format::rows::RequestKey;
 use crate::format::{Family, Header, KeyPart, Reader, Row};
+use crate::known_keys::{KeyTime, KnownKeys};
 use crate::problem::{Problem, Result};
 use crate::{Counters, Executors, Keyring};
 
@@ -57,6 +58,9 @@ pub struct Edit<'a> {
     pub stored: Reader<'a>,
     pub header: Header,
     pub(super) cache: &'a mut Cache,
+    pub(super) known_keys: &'a mut KnownKeys,
+    /// That of the idempotency key which it has used.
+    pub(super) key_time: KeyTime,
     pub(super) counters: Counters,
     pub(super) outgoing: BTreeMap<Name, Outgoing>,
     /// The size of those rows.
@@ -108,6 +112,7 @@ impl<'a> Edit<'a> {
         stored: Reader<'a>,
         before: &'a Header,
         cache: &'a mut Cache,
+        known_keys: &'a mut KnownKeys,
         counters: Counters,
     ) -> Self {
         Self {
@@ -115,6 +120,8 @@ impl<'a> Edit<'a> {
             stored,
             header: before.clone(),
             cache,
+            known_keys,
+            key_time: KeyTime::Unknown,
             counters,
             outgoing: BTreeMap::new(),
             outgoing_bytes: 0,
@@ -149,6 +156,7 @@ impl<'a> Edit<'a> {
         if self.needs_holder() {
             self.ensure_holder();
         }
+        self.note_written_keys();
         if self.has_changes() {
             self.header.age = self.setting.age;
             self.record_time_check();

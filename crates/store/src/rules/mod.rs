@@ -25,7 +25,7 @@ pub use effects::http::Due;
 pub use effects::outbox::Trim;
 pub use effects::secrets::Reencryption;
 pub use events::outcomes::{find_event, no_such_event};
-pub use events::periods::next_expiry;
+pub use events::periods::{Periods, due, next_expiry};
 pub use events::post::Post;
 pub use events::queue::{decode_event, event_weight};
 pub use events::sweep::Sweep;

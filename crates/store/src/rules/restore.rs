@@ -129,7 +129,7 @@ impl Edit<'_> {
         saved.seq = seq;
         let ColdParts { life, expiry, .. } = &mut *saved.cold;
         (life.era, life.inquired) = (era, life.inquired.map(|_| self.setting.era));
-        expiry.periods = self.header.cold.expiry.periods;
+        (expiry.periods, expiry.marked_after) = (self.header.cold.expiry.periods, None);
         expiry.oldest_stamp = expiry.oldest_stamp.map(|_| self.setting.age);
         self.header = saved;
         *self.cache = Cache::default();

@@ -82,6 +82,11 @@ impl Writes {
         recent.or_else(|| self.index.get(&(table, key))).map(|&write| self.row(write))
     }
 
+    /// The keys of all but the deletions.
+    pub fn puts(&self) -> impl Iterator<Item = (Table, &[u8])> + Clone {
+        self.rows.iter().filter(|&&it| self.row(it).is_some()).map(|&it| (it.table, self.key(it)))
+    }
+
     pub fn apply(&self, txn: &mut dyn Txn) {
         for &write in &self.rows {
             match self.row(write) {

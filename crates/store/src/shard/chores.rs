@@ -8,7 +8,7 @@ use crate::Context;
 use crate::executors::Health;
 use crate::format::tables_of;
 use crate::problem::Result;
-use crate::rules::{Edit, Sweep, next_expiry};
+use crate::rules::{Edit, Sweep, due, next_expiry};
 
 const GRANTS_PER_TICK: usize = 512;
 pub(super) const TIMERS_PER_TICK: usize = 1_000;
@@ -41,6 +41,7 @@ impl Shard {
         self.inquire(context);
         self.trim_overdue(context);
         self.sweep(context);
+        self.tend_known_keys(context);
         self.count_rows(context);
         self.go_on_deleting(context);
     }
@@ -146,6 +147,12 @@ impl Shard {
             self.timers.set(&space, next.map(|next| next.max(now)));
             budget = budget.saturating_sub(COST_OF_A_SPACE);
         }
+    }
+
+    fn tend_known_keys(&mut self, context: &mut Context<'_>) {
+        let (age, retention) = (self.age(context.now), self.config.retention);
+        let result = self.known_keys.tick(context.txn, context.now, |period| due(period, retention) <= age);
+        context.out.read_errors.extend(result.err());
     }
 
     fn sweep(&mut self, context: &mut Context<'_>) {

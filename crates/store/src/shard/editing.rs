@@ -52,8 +52,14 @@ impl Shard {
         let resident = self.residents.load(context.txn, space)?;
         let cached_before = resident.cache.bytes();
         let stored = Reader { view: context.txn, space, prefix: &resident.prefix };
-        let mut edit =
-            Edit::new(setting, stored, &resident.header, &mut resident.cache, self.totals.counters);
+        let mut edit = Edit::new(
+            setting,
+            stored,
+            &resident.header,
+            &mut resident.cache,
+            &mut self.known_keys,
+            self.totals.counters,
+        );
         edit.has_own_rows = edit.header.outbox_rows > 0 && self.drain.may_have_own_rows(space);
         let result = edit.apply(rule);
         if edit.needs_count {

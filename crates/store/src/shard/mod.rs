@@ -58,6 +58,7 @@ use self::waiters::Waiters;
 use self::write_barrier::WriteBarrier;
 use crate::context::Asker;
 use crate::format::{Header, space_of_header_key};
+use crate::known_keys::KnownKeys;
 use crate::problem::{Problem, Result};
 use crate::rules::Sweep;
 use crate::{Burden, Config, Context, Output, Stats};
@@ -77,6 +78,7 @@ pub struct Shard {
     age_at_open: Millis,
     age_recorded: Millis,
     residents: Residents,
+    known_keys: KnownKeys,
     leases: Leases,
     barrier: WriteBarrier,
     turns: Turns,
@@ -161,6 +163,7 @@ impl Shard {
             age_at_open: age,
             age_recorded: age,
             residents: Residents::new(config.cache_bytes),
+            known_keys: KnownKeys::default(),
             leases: Leases::default(),
             barrier: WriteBarrier::default(),
             turns: Turns::default(),
@@ -203,6 +206,7 @@ impl Shard {
             spaces_with_events: 0,
             written_bytes: 0,
         };
+        shard.set_cache_bytes(config.cache_bytes);
         let blank = Header::default();
         for (space, header) in &headers {
             shard.track(space, &blank, header, 0, now.mono);
@@ -258,6 +262,7 @@ impl Shard {
     /// Panics unless what it keeps in memory agrees with `view`, which has its pending writes.
     pub fn check_invariants(&self, view: &dyn View) {
         self.residents.check_invariants(view);
+        self.known_keys.check_invariants();
         self.check_deadlines();
     }
 
@@ -268,8 +273,8 @@ impl Shard {
             stuck_spaces: (self.leases.stuck() + others.count()) as u64,
             load: self.meter.rate(),
             split_at: self.meter.median_split(),
-            cache_bytes: self.residents.bytes() as u64,
             pending_effects: self.totals.pending_effects.saturating_sub(self.drain.trims.rows()),
+            cache_bytes: (self.residents.bytes() + self.known_keys.bytes()) as u64,
             ..self.totals
         }
     }
@@ -278,10 +283,11 @@ impl Shard {
         self.lacks_disk_until = now + DISK_WARNING_LASTS;
     }
 
-    /// The shards that a node leads share its memory.
+    /// The shards that a node leads share its memory. Filters of keys may take half of it, and rows get the rest.
     pub fn set_cache_bytes(&mut self, bytes: usize) {
         self.config.cache_bytes = bytes;
-        self.residents.set_max_bytes(bytes);
+        self.known_keys.set_max_bytes(bytes / 2);
+        self.residents.set_max_bytes(bytes.saturating_sub(self.known_keys.bytes()));
     }
 
     pub fn burden(&self) -> Burden {

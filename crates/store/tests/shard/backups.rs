@@ -105,11 +105,11 @@ fn first_page(world: &mut World) -> Answer {
 }
 
 /// Those of the world's only space.
-fn rows_of(world: &mut World) -> Vec<StoredRow> {
+pub fn rows_of(world: &mut World) -> Vec<StoredRow> {
     expect!(Response::Rows, first_page(world).unwrap()).pieces.remove(0).rows
 }
 
-fn steps_for(rows: Vec<StoredRow>) -> [RestoreStep; 4] {
+pub fn steps_for(rows: Vec<StoredRow>) -> [RestoreStep; 4] {
     let open = RestoreStep::Open(rows[0].value.clone());
     [RestoreStep::Begin, RestoreStep::Write(rows), RestoreStep::Seal, open]
 }

@@ -8,11 +8,11 @@ use crate::expect;
 use crate::shorthand::*;
 use crate::world::*;
 
-fn uuid_v7(made_at: u64) -> String {
+pub fn uuid_v7(made_at: u64) -> String {
     format!("{:08x}-{:04x}-7000-8000-000000000000", made_at >> 16, made_at & 0xffff)
 }
 
-fn seq_of(world: &mut World, key: &str) -> u64 {
+pub fn seq_of(world: &mut World, key: &str) -> u64 {
     expect!(Response::Event, world.ok("a", post("1", Some(key), 0))).seq
 }
 

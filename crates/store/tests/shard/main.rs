@@ -16,6 +16,7 @@ mod gaps;
 mod header;
 mod http;
 mod keys;
+mod known_keys;
 mod leases;
 mod loads;
 mod notes;

@@ -9,7 +9,10 @@ use tidewell_model::{ErrorCode, Millis, Seq, Text, UnixMs};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::periods::Periods;
+use crate::format::period_of_keys;
 use crate::format::rows::{FORMER_KEYS, FirstAnswer, KEYS, KeyUse, STAMPED_KEYS};
+use crate::known_keys::{Digest, KeyRow, KeyTime};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -20,7 +23,7 @@ pub(in crate::rules) struct Claim {
     user: Text,
     key: Text,
     /// Stands for those two. It is cryptographic, so that no user can find a key that is taken for another's.
-    pub digest: [u8; 16],
+    pub digest: Digest,
     pub fingerprint: u64,
     made_at: Option<UnixMs>,
 }
@@ -83,10 +86,10 @@ impl Edit<'_> {
     }
 
     /// The next tenant may choose a key such as "order-17" again, but a random one can only be a late repeat.
-    fn check_is_no_former_key(&mut self, Claim { key, digest, .. }: &Claim) -> Result<()> {
+    fn check_is_no_former_key(&mut self, claim @ Claim { key, digest, .. }: &Claim) -> Result<()> {
         let is_random = || Uuid::try_parse(key).is_ok_and(|uuid| matches!(uuid.get_version_num(), 4 | 7));
         if self.header.cold.life.deletion.is_some() && is_random() {
-            let periods = self.periods()?;
+            let periods = self.periods_to_read(claim)?;
             if self.stored.find(&FORMER_KEYS, &periods, digest)?.is_some() {
                 return Err(Problem::not_found(
                     "the space has been deleted since this idempotency key was used",
@@ -114,15 +117,26 @@ impl Edit<'_> {
 
     pub(in crate::rules) fn earlier_use(
         &mut self,
-        Claim { user, key, digest, .. }: &Claim,
+        claim @ Claim { user, key, digest, .. }: &Claim,
     ) -> Result<Option<KeyUse>> {
-        let periods = self.periods()?;
+        let periods = self.periods_to_read(claim)?;
         let found = self.stored.find(&KEYS, &periods, digest)?;
         if found.is_some() || self.header.cold.expiry.oldest_stamp.is_none() {
             return Ok(found);
         }
         let stamped = self.stored.get(&STAMPED_KEYS, &(user.len() as u16, (user.clone(), key.clone())))?;
         Ok(stamped.map(|(_, earlier)| earlier))
+    }
+
+    fn periods_to_read(&mut self, claim: &Claim) -> Result<Periods> {
+        let mut periods = self.periods()?;
+        self.known_keys.narrow(
+            (self.stored.space, self.before),
+            (&claim.digest, claim.made_at),
+            &mut periods,
+        );
+        self.counters.key_reads += u64::from(!periods.is_empty());
+        Ok(periods)
     }
 
     pub(in crate::rules) fn remember_answer(
@@ -139,5 +153,31 @@ impl Edit<'_> {
         let ahead = made_at.map_or(0, |made_at| made_at.saturating_sub(self.setting.now.earliest()));
         let period = self.enter_period(ahead.min(self.setting.retention));
         self.put(&KEYS.of(period), &digest, &KeyUse { fingerprint, answer });
+        self.key_time = made_at.map_or(KeyTime::None, KeyTime::MadeAt);
+    }
+
+    /// Every edit ends with this, so no rule can put a key's row behind the back of a filter or of the header's mark.
+    pub(in crate::rules) fn note_written_keys(&mut self) {
+        let rows = self.writes.puts().filter_map(|(table, key)| Some((period_of_keys(table)?, key)));
+        let time = match rows.clone().count() {
+            0 => return,
+            1 => self.key_time,
+            _ => KeyTime::Unknown,
+        };
+        for (period, key) in rows {
+            self.known_keys.add((self.stored.space, self.before), KeyRow { period, key, time });
+        }
+        // A mark from the far future would be of no use for longer than its key is kept.
+        let furthest = self.setting.now.wall.saturating_add(self.setting.retention);
+        let mark = match time {
+            KeyTime::None => Some(0),
+            KeyTime::MadeAt(made_at) if made_at <= furthest => Some(made_at),
+            KeyTime::MadeAt(_) | KeyTime::Unknown => None,
+        };
+        self.header.key_mark = self.before.key_mark.max(mark.unwrap_or(0));
+        let marked_after = mark.map(|_| self.before.last_unmarked_period());
+        if self.header.cold.expiry.marked_after != marked_after {
+            self.header.cold.expiry.marked_after = marked_after;
+        }
     }
 }

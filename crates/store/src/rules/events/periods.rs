@@ -41,7 +41,8 @@ impl CachedPeriods {
     }
 }
 
-fn due(period: Period, retention: Millis) -> Millis {
+/// The age at which a period is dropped.
+pub fn due(period: Period, retention: Millis) -> Millis {
     period.end().saturating_add(retention).saturating_add(retention / MARGIN_PARTS)
 }
 
@@ -105,6 +106,9 @@ impl Edit<'_> {
         if !self.header.cold.expiry.periods.is_some_and(is_an_end)
             && !self.cache.periods.known.contains(&period)
         {
+            if self.header.cold.expiry.periods.is_none() {
+                self.header.cold.expiry.marked_after = Some(0.into());
+            }
             let (oldest, newest) = self.header.cold.expiry.periods.unwrap_or((period, period));
             self.header.cold.expiry.periods = Some((oldest.min(period), newest.max(period)));
             self.cache.periods.add(period);
