@@ -3,6 +3,7 @@
 use std::marker::PhantomData;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use tidewell_model::event::EventId;
 use tidewell_model::storage::{Period, Table};
 use tidewell_model::{CodeHash, DocId, Leadership, Name, SpaceHash, Text};
@@ -152,6 +153,34 @@ impl KeyPart for EventId {
         }
     }
 }
+
+/// An event's id among the rows of one space, which leaves out that space's name and a number's leading zeros.
+/// A local id is written without its space, so check that first.
+pub struct ShortId(SmallVec<[u8; 64]>);
+
+impl ShortId {
+    pub fn new(id: &EventId, own: &Name) -> Self {
+        let mut bytes = SmallVec::new();
+        let (number, leadership) = match id {
+            EventId::Local { seq, leadership, .. } => (*seq, leadership),
+            EventId::Effect { source, target, place } => {
+                for name in [source, target] {
+                    bytes.extend_from_slice(if name == own { &[] } else { name.as_bytes() });
+                    bytes.push(0);
+                }
+                (place.number, &place.leadership)
+            }
+        };
+        // From 1 to 8, with which no effect's id begins.
+        let length = number.max(1).ilog(256) as usize + 1;
+        bytes.push(length as u8);
+        bytes.extend_from_slice(&number.to_be_bytes()[size_of::<u64>() - length..]);
+        bytes.extend_from_slice(leadership.bytes());
+        Self(bytes)
+    }
+}
+
+plain_key_part!(ShortId, |id| id.0);
 
 impl<First: KeyPart, Second: KeyPart> KeyPart for (First, Second) {
     fn size(&self) -> usize {

@@ -25,7 +25,9 @@ pub use header::{
     Barrier, Batch, Deletion, Header, HotPart, LifePart, Notes, Secrets, Side, Stage, Stopwatch, TimeCheck,
 };
 pub use header_rows::{ColdParts, MALFORMED_HEADER};
-pub use keys::{Family, KeyPart, SpacePrefix, name_in, number_in, pair_in, space_of_header_key, successor};
+pub use keys::{
+    Family, KeyPart, ShortId, SpacePrefix, name_in, number_in, pair_in, space_of_header_key, successor,
+};
 pub use reader::{Reader, Span};
 
 /// The first byte of every row.

@@ -76,7 +76,9 @@ pub const CARRIED: Family<Seq, Vec<StoredSecret>> =
 pub const KEYS: Aging<[u8; 16], KeyUse> = Aging::new(0, b'k', "idempotency key");
 /// All that a deletion leaves of those.
 pub const FORMER_KEYS: Aging<[u8; 16], ()> = Aging::new(0, b'f', "idempotency key");
-pub const OUTCOMES: Aging<EventId, Conclusion> = Aging::new(1, b'r', "outcome");
+pub const OUTCOMES: Aging<super::ShortId, Conclusion> = Aging::new(1, b'o', "outcome");
+/// Those of formats 2 and 3, which are read where they lie.
+pub const OLD_OUTCOMES: Aging<EventId, Conclusion> = Aging::new(1, b'r', "outcome");
 
 /// Those in which the space has keys or outcomes.
 pub const PERIODS: Family<Period, ()> = Family::new(History, b'p', "period");

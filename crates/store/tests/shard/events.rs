@@ -120,7 +120,7 @@ fn keys_and_outcomes_expire_after_the_retention_and_failures_stay() {
     assert_eq!(seq_of(world, "7"), seqs[7]);
     let young = seq_of(world, "young");
     world.pass(RETENTION / 2);
-    assert_eq!((world.aging_keys("a", 'k').len(), world.aging_keys("a", 'r').len()), (1, 0));
+    assert_eq!((world.aging_keys("a", 'k').len(), world.aging_keys("a", 'o').len()), (1, 0));
     assert_eq!(seq_of(world, "young"), young);
     assert_eq!(world.failures("a").len(), 1);
     world.pass(2 * RETENTION);

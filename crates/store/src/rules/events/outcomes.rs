@@ -5,8 +5,8 @@ use tidewell_model::outbox::Parcel;
 use tidewell_model::{EventError, EventErrorCode, Name, Seq, Text};
 
 use super::queue::{malformed_row_error, stand_in};
-use crate::format::Reader;
-use crate::format::rows::{Conclusion, EVENTS, OUTCOMES, RECEIPTS, Receipt};
+use crate::format::rows::{Conclusion, EVENTS, OLD_OUTCOMES, OUTCOMES, RECEIPTS, Receipt};
+use crate::format::{Reader, ShortId};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -32,7 +32,8 @@ pub fn find_event(stored: Reader<'_>, id: &EventId, only_for: Option<&Text>) -> 
     }
     let periods = stored.periods()?;
     let receipt_of = |id: &EventId| -> Result<Option<Receipt>> {
-        match stored.find(&OUTCOMES, &periods, id)? {
+        let found = stored.find(&OUTCOMES, &periods, &ShortId::new(id, stored.space)).transpose();
+        match found.or_else(|| stored.find(&OLD_OUTCOMES, &periods, id).transpose()).transpose()? {
             Some(conclusion) => Ok(Some(conclusion.into_receipt(id))),
             None => stored.get(&RECEIPTS, id),
         }
@@ -100,14 +101,17 @@ impl Edit<'_> {
         finished: (Outcome, Seq),
     ) {
         let (period, conclusion) = (self.enter_period(0), Conclusion::new(&id, seq, user, finished));
-        self.put(&OUTCOMES.of(period), &id, &conclusion);
+        self.put(&OUTCOMES.of(period), &ShortId::new(&id, self.space()), &conclusion);
         let finished = conclusion.into_receipt(&id).finished;
         self.finished.push(EventStatus { id, seq, finished });
     }
 
     /// For a retry, so that no id has more than one outcome.
     pub(super) fn forget_outcome(&mut self, id: &EventId) -> Result<()> {
-        self.periods()?.into_iter().for_each(|period| self.delete(&OUTCOMES.of(period), id));
+        for period in self.periods()? {
+            self.delete(&OUTCOMES.of(period), &ShortId::new(id, self.space()));
+            self.delete(&OLD_OUTCOMES.of(period), id);
+        }
         self.delete(&RECEIPTS, id);
         Ok(())
     }
