@@ -166,16 +166,15 @@ impl<R: Runner> Executor<R> {
     /// Does a bounded amount of work for the space that is next in the rota. False if there was nothing to do.
     pub fn work(&mut self, now: Now) -> bool {
         (self.cx.now, self.cx.wall) = (now.mono, now.wall);
-        let Some(stint) = self.rota.next() else { return self.cx.litter.pop().is_some() };
-        let id = stint.space;
+        let Some(id) = self.rota.next() else { return self.cx.litter.pop().is_some() };
         if let Some(slot) = self.slots.get_mut(&id) {
             let before = self.engine.runner.time_spent();
             slot.in_rota = slot.space.work(&mut self.cx, &mut self.engine);
             let runs_took = self.engine.runner.time_spent() - before;
             slot.appetite.record(runs_took);
-            self.rota.charge(&stint, runs_took);
+            self.rota.charge(runs_took);
             if slot.in_rota {
-                self.rota.again(stint, slot.space.standing(slot.appetite));
+                self.rota.join(id, slot.space.standing(slot.appetite));
             }
             self.account(id);
         }

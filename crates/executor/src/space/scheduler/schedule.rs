@@ -168,14 +168,14 @@ impl Space {
         progress != Progress::None && self.view.is_open()
     }
 
+    /// A backlog of its own making does not count.
     pub fn standing(&self, appetite: Appetite) -> Standing {
-        let (backlog, is_yielding) = (self.scheduler.queue.len() as u64, self.scheduler.portion.is_in_use);
+        if self.scheduler.has_long_run() {
+            return Standing { appetite: Appetite(appetite.0.max(SLICE)), backlog: 0 };
+        }
         Standing {
             appetite,
-            has_long_run: self.scheduler.has_long_run(),
-            arrears: self.scheduler.arrears(),
-            backlog,
-            is_yielding,
+            backlog: if self.scheduler.is_yielding() { 0 } else { self.scheduler.queue.len() },
         }
     }
 

@@ -1,7 +1,7 @@
 //! Runs the backlogs that spaces make for themselves on spare capacity, as LEDBAT does with bulk transfers.
 //!
 //! A client that posts too much is refused, but events far from any client have no such valve, and nothing tells a
-//! runaway from a large job. So neither is held to a rate. Such a backlog takes its turns behind other spaces' events, and
+//! runaway from a large job. So neither is held to a rate. Such a backlog earns its space no larger share of the thread, and
 //! after each portion of it waits for that to commit. The time that this takes shows every queue that it has caused,
 //! at any stage. The portions grow while it is about as short as it has lately been, and halve when it is not.
 
