@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 
@@ -28,10 +28,11 @@ impl Room {
 }
 
 /// Whether items wake the thread, or wait until it looks for another reason.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Urgency {
-    Now,
     Later,
+    UnlessResting,
+    Now,
 }
 
 impl Urgency {
@@ -43,7 +44,9 @@ impl Urgency {
 struct Contents<T> {
     items: Vec<T>,
     bytes: usize,
-    is_urgent: bool,
+    /// The highest of the items', and the least that wakes the thread.
+    urgency: Urgency,
+    wakes_for: Urgency,
 }
 
 pub(crate) struct Mailbox<T> {
@@ -60,7 +63,8 @@ impl<T> Default for Mailbox<T> {
 
 impl<T> Mailbox<T> {
     pub fn sharing(room: Room) -> Self {
-        let contents = Contents { items: Vec::new(), bytes: 0, is_urgent: false };
+        let contents =
+            Contents { items: Vec::new(), bytes: 0, urgency: Urgency::Later, wakes_for: Urgency::Now };
         Self { contents: Mutex::new(contents), filled: Condvar::new(), room }
     }
 
@@ -87,27 +91,46 @@ impl<T> Mailbox<T> {
         contents.bytes += bytes;
         self.room.used.fetch_add(bytes, Relaxed);
         contents.items.extend(items);
-        if urgency == Urgency::Now && !std::mem::replace(&mut contents.is_urgent, true) {
+        let wakes = contents.urgency < contents.wakes_for && contents.wakes_for <= urgency;
+        contents.urgency = contents.urgency.max(urgency);
+        if wakes {
             drop(contents);
             self.filled.notify_one();
         }
         true
     }
 
+    pub fn would_wake(&self) -> bool {
+        self.contents.lock().urgency > Urgency::Later
+    }
+
     /// Moves everything into the empty `batch`, waiting up to `patience` for something urgent to come.
     pub fn take(&self, batch: &mut Vec<T>, patience: Duration) {
+        self.take_when(Urgency::UnlessResting, batch, patience);
+    }
+
+    pub fn take_after_rest(&self, batch: &mut Vec<T>, rest: Duration) {
+        self.take_when(Urgency::Now, batch, rest);
+    }
+
+    fn take_when(&self, urgency: Urgency, batch: &mut Vec<T>, patience: Duration) {
         let mut contents = self.contents.lock();
-        if !contents.is_urgent && !patience.is_zero() {
-            self.filled.wait_while_until(&mut contents, |it| !it.is_urgent, Instant::now() + patience);
+        if contents.urgency < urgency && !patience.is_zero() {
+            contents.wakes_for = urgency;
+            self.filled.wait_while_for(&mut contents, |it| it.urgency < urgency, patience);
         }
-        self.room.used.fetch_sub(contents.bytes, Relaxed);
-        (contents.bytes, contents.is_urgent) = (0, false);
+        if contents.bytes > 0 {
+            self.room.used.fetch_sub(contents.bytes, Relaxed);
+        }
+        (contents.bytes, contents.urgency) = (0, Urgency::Later);
         std::mem::swap(&mut contents.items, batch);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
     use super::*;
 
     fn take(mailbox: &Mailbox<u8>, patience: Duration) -> Vec<u8> {
@@ -128,6 +151,23 @@ mod tests {
             mailbox.put(3);
             assert_eq!(taker.join().unwrap(), [2, 3]);
         });
+    }
+
+    #[test]
+    fn only_the_most_urgent_items_end_a_rest() {
+        let (mailbox, start, rest, mut batch) =
+            (Mailbox::default(), Instant::now(), Duration::from_millis(5), Vec::new());
+        mailbox.put_all([1], Urgency::UnlessResting);
+        mailbox.take_after_rest(&mut batch, rest);
+        assert!(start.elapsed() >= rest && batch.pop() == Some(1));
+        mailbox.put_all([2], Urgency::UnlessResting);
+        assert_eq!(take(&mailbox, Duration::from_secs(600)), [2]);
+        std::thread::scope(|scope| {
+            scope.spawn(|| mailbox.take_after_rest(&mut batch, Duration::from_secs(600)));
+            mailbox.put_all([3], Urgency::UnlessResting);
+            mailbox.put(4);
+        });
+        assert_eq!(batch, [3, 4]);
     }
 
     #[test]

@@ -74,7 +74,7 @@ impl Store {
     fn round(&mut self, lane: usize, input: Option<LaneInput<MemorySnapshot>>) {
         self.lanes[lane].take_in(self.now, input.into_iter());
         self.lanes[lane].work(self.now, |_| false);
-        let work = self.lanes[lane].end_round(Duration::from_millis(self.now.mono));
+        let work = self.lanes[lane].end_round(Duration::from_millis(self.now.mono), false);
         self.sent.extend(work.messages);
         work.reports.into_iter().for_each(|report| self.host.on_report(report));
     }

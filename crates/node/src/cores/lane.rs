@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tidewell_executor::Executor;
 use tidewell_model::cluster::MapChange;
+use tidewell_model::request::Response;
 use tidewell_model::run::Runner;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
@@ -28,6 +29,22 @@ pub enum LaneInput<S> {
     Unreachable(NodeId),
     /// No process listens at the node's address.
     Absent(NodeId),
+}
+
+impl<S> LaneInput<S> {
+    /// Whether it cuts a [rest](Lane::rest) short.
+    pub fn is_urgent(&self) -> bool {
+        match self {
+            Self::Message(_, message) => is_urgent(message),
+            Self::News(news) => news.is_urgent(),
+            Self::Map(_) | Self::Unreachable(_) | Self::Absent(_) => true,
+        }
+    }
+}
+
+/// A run may need many loads in a row, and must not wait a period for each.
+pub fn is_urgent(message: &Message) -> bool {
+    matches!(message, Message::Reply { result: Ok(Response::Loaded(_)), .. })
 }
 
 pub type Tap = Box<dyn FnMut(&Message)>;
@@ -167,13 +184,13 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
         any
     }
 
-    /// `at` is the time since the start of the process.
-    pub fn end_round(&mut self, at: Duration) -> LaneWork<S> {
+    /// `at` is the time since the start of the process. `has_mail` says that inputs wait for the next round.
+    pub fn end_round(&mut self, at: Duration, has_mail: bool) -> LaneWork<S> {
         let messages = std::mem::take(&mut self.outgoing);
         let Some(mut leaders) = leaders(&self.near) else {
             return LaneWork { messages, addressees: Vec::new(), loads: Vec::new(), reports: Vec::new() };
         };
-        leaders.end_round(at);
+        leaders.end_round(at, !has_mail && !self.has_work);
         LaneWork {
             messages,
             addressees: std::mem::take(&mut leaders.addressees),
@@ -192,6 +209,12 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
     pub fn check_invariants(&mut self) {
         leaders(&self.near).iter_mut().for_each(|leaders| leaders.check_invariants());
         self.executor.iter().for_each(Executor::check_invariants);
+    }
+
+    /// How long the next round is put off, whatever comes that is not urgent. `None` for a lane that no tick is near.
+    pub fn rest(&self, at: Duration) -> Option<Duration> {
+        let end = leaders(&self.near)?.cadence.rest_ends_at.filter(|&end| at < end)?;
+        Some((end - at).min(self.patience(at, TICK)))
     }
 
     /// How long the next round may wait for an input, if the thread need not be back before `longest` otherwise.

@@ -22,6 +22,7 @@ use tidewell_store::{
 
 use super::delegation::{Item, LaneReadings, Layer, News, Proposal, Report, Session};
 use super::led_shard::{LedShard, Surroundings};
+use super::tick::Cadence;
 
 const READINGS_INTERVAL: Millis = 200;
 
@@ -43,8 +44,7 @@ pub struct Leaders<S> {
     /// By their first hashes.
     led: BTreeMap<SpaceHash, LedShard>,
     courier: Courier,
-    seals_at: Duration,
-    period: Duration,
+    pub(super) cadence: Cadence,
     readings_at: Millis,
     past_counters: Counters,
     is_behind: bool,
@@ -82,8 +82,7 @@ impl<S: View> Leaders<S> {
             },
             led: BTreeMap::new(),
             courier: Courier::new(boot, &shard),
-            seals_at: Duration::ZERO,
-            period: Duration::ZERO,
+            cadence: Cadence::default(),
             readings_at: 0,
             past_counters: Counters::default(),
             is_behind: false,
@@ -142,7 +141,7 @@ impl<S: View> Leaders<S> {
                     self.of(session).into_iter().for_each(|led| led.on_applied(layer));
                 }
                 Item::Tick { next_at, period, delay } => {
-                    (self.seals_at, self.period) = (next_at, period);
+                    self.cadence.on_tick(next_at, period);
                     self.around.admission.on_log_delay(delay);
                 }
                 Item::Http(done) => self.on_http(*done),
@@ -200,6 +199,7 @@ impl<S: View> Leaders<S> {
     }
 
     pub(super) fn receive(&mut self, from: NodeId, message: Message) {
+        self.cadence.on_mail();
         match message {
             Message::Call { id, space, request, issued } => {
                 let is_congested = is_congested(&self.led, space.space_hash(), self.around.pending_bytes);
@@ -339,14 +339,14 @@ impl<S: View> Leaders<S> {
 
     /// When it next hands something in, if it has something.
     pub(super) fn seals_at(&self) -> Option<Duration> {
-        self.led.values().any(|led| led.wants_tick(self.around.now.mono)).then_some(self.seals_at)
+        self.led.values().any(|led| led.wants_tick(self.around.now.mono)).then_some(self.cadence.seals_at)
     }
 
     /// A round takes only so much new work, however many flushes it has.
-    pub(super) fn end_round(&mut self, at: Duration) {
-        self.send_effects(self.seals_at <= at);
-        if self.seals_at().is_some_and(|due| due <= at) {
-            self.seals_at = at + self.period;
+    pub(super) fn end_round(&mut self, at: Duration, is_done: bool) {
+        let has_caught_up = is_done && self.loads.is_empty() && self.around.admission.is_empty();
+        self.send_effects(self.cadence.is_time_to_seal(at, has_caught_up));
+        if self.cadence.end_round(at, self.seals_at().is_some(), has_caught_up) {
             let now = self.around.now.mono;
             let ready = self.led.values_mut().filter(|led| led.wants_tick(now));
             ready.for_each(|led| led.propose(&mut self.around, false));

@@ -37,6 +37,59 @@ impl Tick {
     }
 }
 
+/// A lane's side of the tick. Waking a thread costs more than an event does, so a lane rests while its inputs gather. It then
+/// works just before the tick, and hands in what it wrote as soon as nothing is left to do.
+#[derive(Debug, Default)]
+pub(super) struct Cadence {
+    period: Duration,
+    /// When it hands in at the latest.
+    pub seals_at: Duration,
+    /// How long before that its rest ends: a little more than it has lately needed, with its waits for a core.
+    lead: Duration,
+    /// From the start of a rest until it has caught up after it.
+    pub rest_ends_at: Option<Duration>,
+    has_gathered: bool,
+}
+
+impl Cadence {
+    pub fn on_tick(&mut self, next_at: Duration, period: Duration) {
+        (self.seals_at, self.period) = (next_at, period);
+    }
+
+    pub fn on_mail(&mut self) {
+        self.has_gathered |= self.rest_ends_at.is_some();
+    }
+
+    fn wakes_at(&self) -> Duration {
+        self.seals_at.saturating_sub(self.lead.min(self.period))
+    }
+
+    pub fn is_time_to_seal(&self, at: Duration, has_caught_up: bool) -> bool {
+        at >= if has_caught_up { self.wakes_at() } else { self.seals_at }
+    }
+
+    /// Whether to hand in now, for a lane that `has_writes`.
+    pub fn end_round(&mut self, at: Duration, has_writes: bool, has_caught_up: bool) -> bool {
+        let seals = has_writes && self.is_time_to_seal(at, has_caught_up);
+        if let Some(since) = self.rest_ends_at.take_if(|since| has_caught_up && *since <= at) {
+            // To be late costs a whole period, and to be early only as much as it is.
+            let (needed, inertia) =
+                ((at - since).min(self.period), if at - since > self.lead { 4 } else { 16 });
+            self.lead = ((inertia - 1) * self.lead + needed) / inertia;
+        }
+        if seals {
+            // A guess until the tick tells, and rather too early than too late.
+            let is_in_step = at < self.seals_at + self.period;
+            self.seals_at = if is_in_step { self.seals_at } else { at - self.period / GRACE } + self.period;
+        }
+        // A rest in which nothing gathers only costs one more waking.
+        if has_caught_up && (std::mem::take(&mut self.has_gathered) || has_writes && !seals) {
+            self.rest_ends_at = Some(self.wakes_at()).filter(|&end| at < end);
+        }
+        seals
+    }
+}
+
 /// The share of an idle node's cores that writes and syncs may take, beyond what their bytes cost.
 const SHARE: f32 = 0.1;
 const SHORTEST: Duration = Duration::from_micros(250);
@@ -106,6 +159,24 @@ mod tests {
             assert_eq!(settled(busy, cost, 2 * wanted), Duration::ZERO);
         }
         assert_eq!(settled(4, cost, often), LONGEST);
+    }
+
+    #[test]
+    fn a_busy_lane_learns_to_finish_just_before_each_tick_and_an_idle_one_hands_in_at_once() {
+        let (period, mut cadence) = (Duration::from_millis(8), Cadence::default());
+        let mut tick_at = period;
+        for work in [3, 6, 1].map(Duration::from_millis) {
+            for round in 0..100 {
+                cadence.on_tick(tick_at, period);
+                assert!(!cadence.end_round(tick_at - period, true, true), "it gathers while it rests");
+                let done_at = cadence.rest_ends_at.unwrap() + work;
+                assert!(cadence.end_round(done_at, true, true));
+                assert!(round < 60 || done_at.abs_diff(tick_at) < period / 32, "{cadence:?}");
+                tick_at += period;
+            }
+        }
+        let much_later = tick_at + 10 * period;
+        assert!(cadence.end_round(much_later, true, false));
     }
 
     #[test]

@@ -12,7 +12,7 @@ use tidewell_replica::disk::DiskSnapshot;
 
 use crate::clock::Clock;
 use crate::cores::delegation::News;
-use crate::cores::lane::LaneInput;
+use crate::cores::lane::{LaneInput, is_urgent};
 use crate::cores::vitals::{Vitals, Watchdog};
 use crate::mailbox::{Mailbox, Room, Urgency};
 use crate::switchboard::Mail;
@@ -52,11 +52,17 @@ impl Lanes {
         &self,
         lane: usize,
         from: NodeId,
-        mail: impl IntoIterator<Item = Mail>,
+        mail: impl IntoIterator<Item = Mail> + AsRef<[Mail]>,
         bytes: usize,
     ) -> bool {
+        let is_urgent =
+            mail.as_ref().iter().any(|mail| matches!(mail, Mail::Open(message) if is_urgent(message)));
         let inputs = mail.into_iter().map(|mail| Input::Mail(from, mail));
-        self.threads[lane].inbox.offer(inputs, bytes, Urgency::Now)
+        self.threads[lane].inbox.offer(
+            inputs,
+            bytes,
+            if is_urgent { Urgency::Now } else { Urgency::UnlessResting },
+        )
     }
 
     pub fn tell(&self, lane: usize, news: News<DiskSnapshot>) {

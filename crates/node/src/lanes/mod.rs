@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidewell_executor::Executor;
 use tidewell_model::NodeId;
 use tidewell_model::run::Runner;
+use tidewell_model::time::TICK;
 use tidewell_model::wire::LaneId;
 use tidewell_replica::disk::DiskSnapshot;
 use tidewell_sandbox::Sandbox;
@@ -23,6 +24,7 @@ use crate::test_engine::FakeTime;
 
 /// How long a thread runs handlers before it sends what they produced and looks at its inbox.
 const WORK_SLICE: Duration = Duration::from_micros(1_000);
+const SLICE_PER_INPUT: Duration = Duration::from_micros(100);
 
 /// What the lanes do, with the budgets of all of them together.
 pub(crate) struct Jobs {
@@ -71,20 +73,23 @@ fn drive(
 ) -> ! {
     let (thread, clock, mut batch) = (&lanes.threads[index], lanes.clock, Vec::new());
     let (mut measured_since, mut busy) = (clock.elapsed(), Duration::ZERO);
-    let mut longest_sleep = vitals::INTERVAL;
+    let (mut ended, mut longest_sleep) = (measured_since, vitals::INTERVAL);
     loop {
-        thread.inbox.take(&mut batch, lane.patience(clock.elapsed(), longest_sleep));
+        match lane.rest(ended) {
+            Some(rest) => thread.inbox.take_after_rest(&mut batch, rest),
+            None => thread.inbox.take(&mut batch, lane.patience(ended, longest_sleep)),
+        }
         let now = switchboard.parts().timekeeper.await_time(switchboard);
         let now = fake_time.map_or(now, |time| time.replace(now));
-        let woke = clock.elapsed();
+        let (woke, slice) = (clock.elapsed(), (WORK_SLICE + SLICE_PER_INPUT * batch.len() as u32).min(TICK));
         lane.take_in(now, batch.drain(..).filter_map(|input| input.open(index)));
         let began = clock.elapsed();
         // A tick that is due already waits for this round's handlers, or their waves would need another.
         let end = |seals_at: Option<Duration>| {
-            seals_at.filter(|&at| at > woke).unwrap_or(Duration::MAX).min(began + WORK_SLICE)
+            seals_at.filter(|&at| at > woke).unwrap_or(Duration::MAX).min(began + slice)
         };
         lane.work(now, |seals_at| clock.elapsed() < end(seals_at));
-        let mut work = lane.end_round(clock.elapsed());
+        let mut work = lane.end_round(clock.elapsed(), thread.inbox.would_wake());
         if let Some(store) = &switchboard.parts().duty.store {
             store.report(work.reports);
             store.load(switchboard, work.loads, clock, &mut work.messages);
@@ -95,7 +100,7 @@ fn drive(
             time.step(|| lane.look_ahead());
         }
 
-        let ended = clock.elapsed();
+        ended = clock.elapsed();
         busy += ended - woke;
         longest_sleep = vitals::INTERVAL;
         if ended - measured_since >= vitals::INTERVAL {

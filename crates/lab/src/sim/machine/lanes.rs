@@ -6,10 +6,10 @@ use std::time::Duration;
 use rand::Rng;
 use tidewell_executor::{Config, Executor};
 use tidewell_gateway::Backend;
-use tidewell_model::Millis;
 use tidewell_model::cluster::NodeInfo;
 use tidewell_model::feed::Beat;
 use tidewell_model::wire::LaneId;
+use tidewell_model::{Millis, mark};
 use tidewell_node::cores::lane::{Lane, LaneInput};
 use tidewell_node::cores::leaders::{self, Leaders};
 use tidewell_node::cores::near::IfQuick;
@@ -29,6 +29,7 @@ struct Thread {
     inbox: Vec<Input>,
     vitals: Vitals,
     checks_at: Millis,
+    rests_until: Duration,
 }
 
 pub struct SimLanes {
@@ -92,7 +93,13 @@ impl SimLanes {
                 info.role.executes().then(|| executor(id)),
             );
             lane.tap = Some(Box::new(move |message| world.network().audit.read(me, me, message)));
-            Thread { lane, inbox: Vec::new(), vitals: Vitals::default(), checks_at: 0 }
+            Thread {
+                lane,
+                inbox: Vec::new(),
+                vitals: Vitals::default(),
+                checks_at: 0,
+                rests_until: Duration::ZERO,
+            }
         };
         let threads = (0..knobs.lanes).map(thread).collect();
         Self { port: port.clone(), threads, watchdog: Watchdog::default(), draining: false }
@@ -146,10 +153,17 @@ impl SimLanes {
                 patience = Duration::ZERO;
                 continue;
             }
+            if at < thread.rests_until && !thread.inbox.iter().any(LaneInput::is_urgent) {
+                if !thread.inbox.is_empty() {
+                    mark!("a lane rests while its inputs gather");
+                }
+                patience = patience.min(thread.rests_until - at);
+                continue;
+            }
             let mut steps = 1..world.knobs.steps_per_round;
             thread.lane.take_in(now, thread.inbox.drain(..));
             thread.lane.work(now, |_| steps.next().is_some());
-            let work = thread.lane.end_round(at);
+            let work = thread.lane.end_round(at, false);
             if now.mono >= thread.checks_at {
                 thread.checks_at = now.mono + CHECK_INTERVAL;
                 thread.lane.check_invariants();
@@ -164,7 +178,10 @@ impl SimLanes {
             let executor = thread.lane.executor.as_ref();
             let queue_wait = executor.map_or(0, |executor| executor.stats().queue_wait);
             thread.vitals = thread.vitals.next(now.mono, busy, queue_wait);
-            patience = patience.min(thread.lane.patience(at, thread.vitals.good_for()));
+            let rest = thread.lane.rest(at);
+            thread.rests_until = at + rest.unwrap_or_default();
+            patience =
+                patience.min(rest.unwrap_or_else(|| thread.lane.patience(at, thread.vitals.good_for())));
         }
         patience
     }
