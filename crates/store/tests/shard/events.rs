@@ -54,6 +54,16 @@ fn a_post_to_nowhere_changes_nothing() {
 }
 
 #[test]
+fn waiting_longer_and_posting_again_scan_nothing() {
+    let mut world = World::new(Mode::Warm);
+    world.install("a");
+    let event = expect!(Response::Event, world.ok("a", post("1", Some("key"), 0)));
+    let before = world.disk.scans.get();
+    world.send("a", Request::Event { id: event.id, only_for: None, wait: 2_000 });
+    assert_eq!((seq_of(&mut world, "key"), world.disk.scans.get()), (event.seq, before));
+}
+
+#[test]
 fn an_event_is_found_only_in_its_space_and_for_its_poster() {
     in_every_mode(|world| {
         world.install("a");

@@ -30,6 +30,7 @@ pub struct Disk {
     pub tables: MemoryTables,
     pub unreadable: Option<&'static str>,
     pub reads: Cell<usize>,
+    pub scans: Cell<usize>,
     pub writes: usize,
 }
 
@@ -53,6 +54,7 @@ impl View for Disk {
 
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
         self.reads.set(self.reads.get() + 1);
+        self.scans.set(self.scans.get() + 1);
         let mut checked = Ok(());
         self.tables.scan(scan, &mut |key, row| {
             checked = self.check(key);

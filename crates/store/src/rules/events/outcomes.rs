@@ -2,6 +2,7 @@
 
 use tidewell_model::event::{Event, EventId, EventStatus, Outcome, Source};
 use tidewell_model::outbox::Parcel;
+use tidewell_model::storage::Period;
 use tidewell_model::{EventError, EventErrorCode, Name, Seq, Text};
 
 use super::queue::{malformed_row_error, stand_in};
@@ -27,13 +28,21 @@ pub(super) fn is_foreign(id: &EventId, own: &Name) -> bool {
 
 /// Looks an event up by its id. That does not find an effect before its first outcome.
 pub fn find_event(stored: Reader<'_>, id: &EventId, only_for: Option<&Text>) -> Result<Option<EventStatus>> {
+    find_in(stored, &stored.periods()?, id, only_for)
+}
+
+fn find_in(
+    stored: Reader<'_>,
+    periods: &[Period],
+    id: &EventId,
+    only_for: Option<&Text>,
+) -> Result<Option<EventStatus>> {
     if is_foreign(id, stored.space) {
         return Ok(None);
     }
-    let periods = stored.periods()?;
     let receipt_of = |id: &EventId| -> Result<Option<Receipt>> {
-        let found = stored.find(&OUTCOMES, &periods, &ShortId::new(id, stored.space)).transpose();
-        match found.or_else(|| stored.find(&OLD_OUTCOMES, &periods, id).transpose()).transpose()? {
+        let found = stored.find(&OUTCOMES, periods, &ShortId::new(id, stored.space)).transpose();
+        match found.or_else(|| stored.find(&OLD_OUTCOMES, periods, id).transpose()).transpose()? {
             Some(conclusion) => Ok(Some(conclusion.into_receipt(id))),
             None => stored.get(&RECEIPTS, id),
         }
@@ -53,6 +62,12 @@ pub fn find_event(stored: Reader<'_>, id: &EventId, only_for: Option<&Text>) -> 
 }
 
 impl Edit<'_> {
+    /// Like [`find_event`], but with no scan, since every client of a backlog asks.
+    pub fn find_event(&mut self, id: &EventId, only_for: Option<&Text>) -> Result<Option<EventStatus>> {
+        let periods = self.periods()?;
+        find_in(self.stored, &periods, id, only_for)
+    }
+
     /// Gives an event that is not, or no longer, on the queue its outcome.
     pub(super) fn conclude(&mut self, event: Event, outcome: Outcome, commit_seq: Seq) -> Result<()> {
         if let (Some(reply_to), Source::Effect { space, program }) = (event.reply_to.clone(), &event.source) {

@@ -8,7 +8,7 @@ use super::idempotency::Claim;
 use crate::admission::Ticket;
 use crate::format::rows::{FirstAnswer, STAMPED_KEYS};
 use crate::problem::{Problem, Result};
-use crate::rules::{Edit, find_event};
+use crate::rules::Edit;
 
 pub struct Post {
     pub program: Name,
@@ -34,7 +34,7 @@ impl Edit<'_> {
                 let message = format!("this key's event \"{id}\" has finished, and its outcome has expired");
                 Problem::refused(ErrorCode::KeyExpired, message)
             };
-            return find_event(self.stored, &id, None)?.ok_or_else(expired);
+            return self.find_event(&id, None)?.ok_or_else(expired);
         }
         self.check_stream(&program, &stream)?;
         self.check_backlog(&user, key.as_ref())?;

@@ -10,7 +10,7 @@ use tidewell_model::{ErrorCode, Millis, Name, Seq, SpaceHash, Text, mark};
 use super::{Shard, report};
 use crate::context::Asker;
 use crate::problem::{Problem, Result};
-use crate::rules::{Edit, Post, find_event};
+use crate::rules::{Edit, Post};
 use crate::serve::involves_derived_values;
 use crate::{Action, Context, Output};
 
@@ -204,7 +204,7 @@ impl Shard {
         wait: Millis,
     ) -> Answer {
         if wait > 0 {
-            let find = |edit: &mut Edit<'_>| find_event(edit.stored, &id, only_for.as_ref());
+            let find = |edit: &mut Edit<'_>| edit.find_event(&id, only_for.as_ref());
             if let Some(status) = self.edit(call.context, call.space, find)? {
                 return Ok(self.answer_or_wait(call, status, wait));
             }
