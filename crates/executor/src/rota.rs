@@ -1,11 +1,11 @@
-//! Which space has the thread next, for one *stint* of a few runs: the one whose stint is due first.
+//! Which space has the thread next, for one *stint* of a few runs.
 //!
-//! A stint is due when the space's share of the thread will have paid for it, counted in the time that stints take.
-//! The spaces in line have equal shares, but one with a backlog of quick events has one for each, up to a limit. So it
-//! waits about as long as they would in spaces of their own, and a flood gains little.
+//! Spaces go in the order in which they came, but each is set back in proportion to the time that its stints take. A quick one
+//! hardly is. One that uses whole time slices is set back by several passes through the line, so an event waits for one slice,
+//! however many endless loops share its thread. None starves.
 //!
-//! The shares add up to a part of the thread only. The rest goes to the shortest stints, so an event waits for one time
-//! slice, however many endless loops share its thread. Time passes for all, so none starves.
+//! A space with a backlog keeps the thread for further stints. The backlogs share a fixed time in each pass, by their lengths.
+//! So a busy space keeps up with its neighbours, and floods delay those by no more than that time.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -13,15 +13,15 @@ use std::time::Duration;
 
 use crate::context::SpaceId;
 
-/// Equal shares add up to the thread's time divided by this.
-const SLACK: u64 = 4;
-/// A backlog has at most so many shares, and fewer if as many of its stints would take over `MOST_TIME_AHEAD`.
-const MOST_SHARES: usize = 32;
-const MOST_TIME_AHEAD: Duration = Duration::from_millis(3);
+/// A space is set back by one pass for each such time that a stint of its takes.
+const STINT_PER_PASS: Duration = Duration::from_micros(500);
+const FOR_BACKLOGS: Duration = Duration::from_millis(3);
+/// The most events that a backlog counts for.
+const LONGEST_BACKLOG: usize = 256;
 /// What one stint, which the kernel may have interrupted, can count for beyond the earlier ones.
 const MOST_SURPRISE: Duration = Duration::from_micros(500);
-/// About what a stint takes beside its runs.
-const BOOKKEEPING: Duration = Duration::from_micros(15);
+/// What a stint counts for at least, since only its runs are timed.
+const SHORTEST_STINT: Duration = Duration::from_micros(50);
 
 /// How long a space's runs have lately taken in one stint.
 #[derive(Clone, Copy, Default)]
@@ -43,41 +43,49 @@ pub struct Standing {
     pub backlog: usize,
 }
 
-/// Times are in nanoseconds.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Stint {
-    due: u64,
+    /// `None` if its space keeps the thread.
+    due: Option<Duration>,
     space: SpaceId,
-    length: u64,
+    length: Duration,
+    backlog: u32,
 }
 
 #[derive(Default)]
 pub struct Rota {
     line: BinaryHeap<Reverse<Stint>>,
     /// What all stints so far have taken.
-    clock: u64,
-    /// Of those in line.
-    total_length: u64,
+    clock: Duration,
+    /// The sums of the line's lengths and backlogs.
+    pass: Duration,
+    backlog: u32,
+    /// Which space has the thread, and since when.
+    present: (SpaceId, Duration),
 }
 
 impl Rota {
     pub fn join(&mut self, space: SpaceId, Standing { appetite, backlog }: Standing) {
-        let length = (appetite.0 + BOOKKEEPING).as_nanos() as u64;
-        let shares = (backlog.min(MOST_SHARES) as u64).min(MOST_TIME_AHEAD.as_nanos() as u64 / length).max(1);
-        self.total_length += length;
-        // A slow space in a crowd is not passed by the same others over and over.
-        let wait = (length * (self.line.len() as u64 + 1) / shares).min(self.total_length);
-        self.line.push(Reverse(Stint { due: self.clock + SLACK * wait, space, length }));
+        let (length, backlog) =
+            (appetite.0.max(SHORTEST_STINT), backlog.saturating_sub(1).min(LONGEST_BACKLOG) as u32);
+        (self.pass, self.backlog) = (self.pass + length, self.backlog + backlog);
+        let (present, since) = self.present;
+        let stays = space == present && (self.clock - since + length) * self.backlog < FOR_BACKLOGS * backlog;
+        let due = (!stays).then(|| self.clock + self.pass.mul_f64(length.div_duration_f64(STINT_PER_PASS)));
+        self.line.push(Reverse(Stint { due, space, length, backlog }));
     }
 
     pub fn next(&mut self) -> Option<SpaceId> {
         let Reverse(stint) = self.line.pop()?;
-        self.total_length -= stint.length;
+        (self.pass, self.backlog) = (self.pass - stint.length, self.backlog - stint.backlog);
+        if stint.due.is_some() {
+            self.present = (stint.space, self.clock);
+        }
         Some(stint.space)
     }
 
     pub fn charge(&mut self, runs_took: Duration) {
-        self.clock += (runs_took + BOOKKEEPING).as_nanos() as u64;
+        self.clock += runs_took.max(SHORTEST_STINT);
     }
 }
 
@@ -92,7 +100,7 @@ mod tests {
     const SPAN: u64 = 10_000_000;
 
     fn standing(stint: u64, backlog: usize) -> Standing {
-        Standing { appetite: Appetite(Duration::from_micros(stint) - BOOKKEEPING), backlog }
+        Standing { appetite: Appetite(Duration::from_micros(stint)), backlog }
     }
 
     /// Runs spaces that always want more, with these stints and backlogs, while other spaces get one event each, `gap` apart,
@@ -110,7 +118,7 @@ mod tests {
             let space = rota.next().unwrap();
             let (stint, backlog) = hungry.get(space as usize).copied().unwrap_or((EVENT, 0));
             now += stint;
-            rota.charge(Duration::from_micros(stint) - BOOKKEEPING);
+            rota.charge(Duration::from_micros(stint));
             if let Some(arrival) = arrivals.remove(&space) {
                 longest_wait = longest_wait.max(now - arrival);
             } else {
@@ -132,7 +140,7 @@ mod tests {
 
     #[test]
     fn floods_take_only_what_their_neighbours_leave() {
-        for (floods, stint) in [(1, EVENT), (1, 10 * EVENT), (3, 3 * EVENT)] {
+        for (floods, stint) in [(1, EVENT), (1, 10 * EVENT), (3, 3 * EVENT), (20, 3 * EVENT)] {
             let (longest_wait, _) = contest(&vec![(stint, 100_000); floods], 2 * EVENT);
             assert!(longest_wait < 10_000, "{longest_wait} µs beside {floods} with stints of {stint}");
         }
@@ -145,19 +153,9 @@ mod tests {
     }
 
     #[test]
-    fn after_a_stall_a_backlog_does_not_wait_for_the_crowd() {
-        let (mut rota, busiest, mut backlog, mut others) = (Rota::default(), 1_000, 100, 0);
-        (0..100).for_each(|space| rota.join(space, standing(EVENT, 1)));
-        while backlog > 10 {
-            rota.join(busiest, standing(3 * EVENT, backlog));
-            while rota.next() != Some(busiest) {
-                rota.charge(standing(EVENT, 0).appetite.0);
-                others += 1;
-            }
-            rota.charge(standing(3 * EVENT, 0).appetite.0);
-            backlog -= 3;
-        }
-        assert!((30..100).contains(&others), "{others} went before nine tenths of it");
+    fn backlogs_share_their_time_by_their_lengths() {
+        let (_, got) = contest(&[(EVENT, 31), (EVENT, 91)], 2 * EVENT);
+        assert_eq!((got[1] + got[0] / 2) / got[0], 3);
     }
 
     #[test]
