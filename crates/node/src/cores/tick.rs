@@ -94,6 +94,10 @@ impl Cadence {
 const SHARE: f32 = 0.1;
 const SHORTEST: Duration = Duration::from_micros(250);
 const LONGEST: Duration = Duration::from_millis(10);
+/// The measure misses what a tick costs in wakings and cold caches, and spare cores may be another process's. So the period
+/// is also at least this long for each core that other work takes, up to so many.
+const PERIOD_PER_BUSY_CORE: Duration = Duration::from_millis(3);
+const MOST_BUSY_CORES: f32 = 1.5;
 const WINDOW: Duration = Duration::from_millis(90);
 
 /// CPU time since the start of the process.
@@ -129,6 +133,8 @@ impl Period {
             let excess = share(on_ticks) / (SHARE * idle * idle);
             // Their cost falls as the period grows. The root takes half of each step, since a window is short.
             let period = self.period.max(SHORTEST).mul_f32(excess.sqrt().min(2.0)).min(LONGEST);
+            let busy_cores = on_the_rest.div_duration_f32(now - then).min(MOST_BUSY_CORES);
+            let period = period.max(PERIOD_PER_BUSY_CORE.mul_f32(busy_cores));
             self.period = if period < SHORTEST { Duration::ZERO } else { period };
         }
         self.period
@@ -153,11 +159,13 @@ mod tests {
     #[test]
     fn the_period_holds_ticks_to_their_share_of_the_spare_cores_and_is_nothing_while_they_are_rare() {
         let (cost, often) = (Duration::from_micros(200), Duration::from_micros(10));
-        for (busy, allowed) in [(0, 4.0 * SHARE), (2, SHARE)] {
-            let wanted = cost.div_f32(allowed);
-            assert!(settled(busy, cost, often).abs_diff(wanted) < wanted / 50);
-            assert_eq!(settled(busy, cost, 2 * wanted), Duration::ZERO);
-        }
+        let wanted = cost.div_f32(4.0 * SHARE);
+        assert!(settled(0, cost, often).abs_diff(wanted) < wanted / 50);
+        assert_eq!(settled(0, cost, 2 * wanted), Duration::ZERO);
+        let wanted = (4 * cost).div_f32(SHARE);
+        assert!(settled(2, 4 * cost, often).abs_diff(wanted) < wanted / 50);
+        let least = PERIOD_PER_BUSY_CORE.mul_f32(MOST_BUSY_CORES);
+        assert_eq!(settled(2, cost / 100, often), least, "a busy node gathers however cheap its ticks seem");
         assert_eq!(settled(4, cost, often), LONGEST);
     }
 
