@@ -135,7 +135,15 @@ impl Node {
         let gateway = self.new_gateway(sandbox);
         let transport = self.start_transport(membership.badge().to_bytes(), switchboard.clone())?;
         let timekeeper = Timekeeper::new(self.info.clone(), self.clock, options.data.as_deref());
-        switchboard.plug_in(Parts { transport, gateway: gateway.clone(), membership, duty, timekeeper });
+        let sockets = tokio::runtime::Handle::current();
+        switchboard.plug_in(Parts {
+            transport,
+            gateway: gateway.clone(),
+            membership,
+            duty,
+            timekeeper,
+            sockets,
+        });
 
         let serving = tokio::spawn(gateway.clone().serve(listener, self.max_connections()?, tls));
         let membership_task = tokio::spawn(membership_task.run(switchboard.clone(), self.clock));

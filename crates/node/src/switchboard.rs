@@ -72,6 +72,7 @@ pub(crate) struct Parts {
     pub membership: Arc<Membership>,
     pub duty: Duty,
     pub timekeeper: Timekeeper,
+    pub sockets: tokio::runtime::Handle,
 }
 
 pub(crate) struct Switchboard {
@@ -140,8 +141,10 @@ impl Switchboard {
     /// Each thread is woken once, for all of its mail. `bytes` are what the mail holds together.
     /// False if one of them had no room.
     fn deliver(&self, from: NodeId, mail: impl Iterator<Item = Mail>, bytes: usize) -> bool {
-        let Some(Parts { gateway, membership, duty, timekeeper, .. }) = self.parts.get() else { return true };
-        let (mut for_lanes, mut for_store, mut count) = (Vec::new(), Vec::new(), 0);
+        let Some(Parts { gateway, membership, duty, timekeeper, sockets, .. }) = self.parts.get() else {
+            return true;
+        };
+        let (mut for_lanes, mut for_store, mut replies, mut count) = (Vec::new(), Vec::new(), Vec::new(), 0);
         for mail in mail {
             count += 1;
             let label = mail.label();
@@ -159,6 +162,7 @@ impl Switchboard {
                 }
                 _ => match mail.open(from) {
                     Some(Message::Time(message)) => timekeeper.receive(self, from, message),
+                    Some(Message::Reply { id, result }) if from == self.me => replies.push((id, result)),
                     Some(Message::Beat(beat)) => duty.lanes.on_beat(from, beat),
                     Some(message) => {
                         route(gateway, from, message).into_iter().for_each(|it| membership.receive(from, it))
@@ -166,6 +170,13 @@ impl Switchboard {
                     None => {}
                 },
             }
+        }
+        if !replies.is_empty() {
+            // A connection that was woken for the first would write before the rest had come.
+            let gateway = gateway.clone();
+            sockets.spawn(async move {
+                replies.into_iter().for_each(|(id, result)| gateway.on_reply(id, result))
+            });
         }
         let mut has_room = true;
         if let Some(store) = duty.store.as_ref().filter(|_| !for_store.is_empty()) {
