@@ -3,13 +3,18 @@
 use futures_util::future::BoxFuture;
 use tidewell_model::cluster::{Answer, Question};
 use tidewell_model::program::Code;
-use tidewell_model::{ApiError, Message, Name, NodeId, Now, Text};
+use tidewell_model::{ApiError, Message, Millis, Name, NodeId, Now, Text};
 
 pub trait Backend: Send + Sync + 'static {
     /// Called on any thread, and must not block. The message may be lost. `to` may be this node.
     fn send(&self, to: NodeId, message: Message);
 
     fn now(&self) -> Now;
+
+    /// For timeouts, which need none of the rest.
+    fn mono(&self) -> Millis {
+        self.now().mono
+    }
 
     /// From the cached map.
     fn name_of(&self, node: NodeId) -> Option<Name>;

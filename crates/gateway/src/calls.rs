@@ -35,7 +35,10 @@ const READS_OF_A_SPACE: usize = 64;
 const MAX_LANES: usize = 8;
 /// How often the calls of clients that have left are dropped, with the payloads that they hold, and
 /// those for shards that are out of reach are refused.
-const SWEEP_TICKS: u32 = 5;
+const SWEEP_TICKS: usize = 5;
+/// A sweep looks at every call, so a backlog makes sweeps rarer.
+const CALLS_SWEPT_PER_TICK: usize = 16;
+const MOST_SWEEP_TICKS: usize = 25;
 /// The number of such a call is the node that it went to.
 const ROLL_CALL_LANE: u16 = u16::MAX;
 
@@ -68,11 +71,11 @@ impl Calls {
 
     /// When a request that starts now is given up.
     pub fn deadline(&self) -> Millis {
-        self.backend.now().mono + PATIENCE
+        self.backend.mono() + PATIENCE
     }
 
     fn is_past(&self, deadline: Millis) -> bool {
-        self.backend.now().mono >= deadline
+        self.backend.mono() >= deadline
     }
 
     /// Asks the leader of a space's shard.
@@ -193,7 +196,7 @@ impl Calls {
     }
 
     pub fn on_unreachable(&self, node: NodeId) {
-        self.roll_call.lock().on_unreachable(self.backend.now().mono, node);
+        self.roll_call.lock().on_unreachable(self.backend.mono(), node);
         for lane in &self.lanes {
             self.drive(lane, |caller, now| caller.on_unreachable(now, node));
         }
@@ -212,10 +215,12 @@ impl Calls {
 
     async fn tick_until_idle(&self, lane: &Lane) {
         loop {
-            for _ in 0..SWEEP_TICKS {
+            for ticks in 1..=MOST_SWEEP_TICKS {
                 tokio::time::sleep(TICK).await;
-                if self.drive(lane, Caller::tick) == 0 {
-                    return;
+                match self.drive(lane, Caller::tick) {
+                    0 => return,
+                    pending if ticks >= SWEEP_TICKS.max(pending / CALLS_SWEPT_PER_TICK) => break,
+                    _ => {}
                 }
             }
             self.sweep(lane);
@@ -223,7 +228,7 @@ impl Calls {
     }
 
     fn sweep(&self, lane: &Lane) {
-        let (now, mut questions) = (self.backend.now().mono, Vec::new());
+        let (now, mut questions) = (self.backend.mono(), Vec::new());
         let hopeless = {
             let (mut caller, mut roll_call) = (lane.caller.lock(), self.roll_call.lock());
             caller.retain(|waiter| !waiter.answer.is_closed());
@@ -246,7 +251,7 @@ impl Calls {
 
     /// Gives a lane's caller an input, acts on its outputs, and returns how many calls are pending.
     fn drive(&self, lane: &Lane, input: impl FnOnce(&mut Caller<Waiter>, Millis)) -> usize {
-        let now = self.backend.now().mono;
+        let now = self.backend.mono();
         let mut caller = lane.caller.lock();
         input(&mut caller, now);
         let outgoing: SmallVec<[_; 1]> = caller.outgoing.drain(..).collect();

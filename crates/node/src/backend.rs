@@ -6,7 +6,7 @@ use futures_util::future::BoxFuture;
 use tidewell_gateway::{Backend, CompileError};
 use tidewell_model::cluster::{Answer, Question};
 use tidewell_model::program::Code;
-use tidewell_model::{ApiError, ErrorCode, Message, Name, NodeId, Now, Proven};
+use tidewell_model::{ApiError, ErrorCode, Message, Millis, Name, NodeId, Now, Proven};
 use tidewell_sandbox::Sandbox;
 
 use crate::clock::Clock;
@@ -32,6 +32,10 @@ impl Backend for NodeBackend {
             now.doubt.proven = Proven::Neither;
         }
         now
+    }
+
+    fn mono(&self) -> Millis {
+        self.clock.elapsed().as_millis() as Millis
     }
 
     fn name_of(&self, node: NodeId) -> Option<Name> {

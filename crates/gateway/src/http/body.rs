@@ -187,6 +187,9 @@ impl<'a> Upload<'a> {
     }
 
     async fn read_within(&mut self, what: &str, limit: usize, most: usize) -> Result<Bytes, ApiError> {
+        if matches!(self.source, Source::Whole(_)) {
+            return self.collect(what, limit, most).await;
+        }
         let late = || bad_request(format!("{what} did not arrive within {} s", READ_TIMEOUT.as_secs()));
         tokio::time::timeout(READ_TIMEOUT, self.collect(what, limit, most)).await.map_err(|_| late())?
     }
