@@ -1,4 +1,4 @@
-// The guest's entry points, and its one way out. The engine is included, not linked, because moving
+// The guest's entry points, and its way out. The engine is included, not linked, because moving
 // values quickly needs its internals.
 
 #include <unistd.h>
@@ -50,6 +50,9 @@ static const uint8_t *next_part(void);
 __attribute__((import_module("tidewell"), import_name("call")))
 size_t host_call(int call, const void *arguments, size_t length, void *reply, size_t capacity);
 
+// Returns once the host can answer the call that has blocked.
+__attribute__((import_module("tidewell"), import_name("wait"))) void host_wait(void);
+
 // What run.js returns, in its order.
 enum { HookAdopt, HookDescribe, HookFollow, HookFinish, HookFail, HookRaise, HookTrack, HookContext, HookCount };
 static JSValue hooks[HookCount];
@@ -82,7 +85,8 @@ static void report_stack(void) {
 }
 
 static size_t ask(int call, const void *arguments, size_t length) {
-    size_t size = exchange(call, arguments, length);
+    size_t size;
+    while ((size = exchange(call, arguments, length)) == 1 && reply.bytes[0] == TagWait) host_wait();
     if (size == 1 && reply.bytes[0] == TagAbort) report_stack();
     return size;
 }

@@ -90,6 +90,8 @@ numbered! {
         Throw,
         /// A whole tape to the guest: the run has failed, and only its stack is still wanted.
         Abort,
+        /// A whole tape to the guest: it is to call `wait`, and then to repeat its call.
+        Wait,
         /// These three end a tape to the host at a value that is not JSON.
         Cycle,
         TooDeep,

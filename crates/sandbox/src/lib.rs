@@ -1,7 +1,7 @@
 //! Compiles and runs users' programs.
 //!
 //! The engine is QuickJS-ng compiled to WebAssembly, so a program can reach nothing but its own
-//! memory and one host function. In the order in which a program meets them:
+//! memory and two host functions. In the order in which a program meets them:
 //!
 //! - `compile` strips types in a child process and finds the manifest.
 //! - `runner` starts, pauses and resumes runs, and charges their CPU time.
@@ -14,6 +14,7 @@ mod abi;
 mod calls;
 mod compile;
 mod course;
+mod cpu_meter;
 mod fiber;
 mod growth;
 mod machine;

@@ -1,22 +1,25 @@
 //! What passes between a run on its fiber and the runner that drives it.
 //!
-//! The runner holds the `Host` only for one step, so a run never calls it. It leaves a question here
-//! and suspends; the runner answers and resumes it at once, or hands it back as blocked.
+//! The runner holds the `Host` only for one step, and lends it to the run for that long. A run whose question
+//! blocks leaves it here and suspends. The runner resumes it once there is an answer, and the guest repeats its call.
 
 use std::future::poll_fn;
+use std::mem;
+use std::ptr::NonNull;
 use std::task::Poll;
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
+use tidewell_model::DocId;
 use tidewell_model::event::LogLine;
 use tidewell_model::index::IndexQuery;
 use tidewell_model::run::{Blocked, Host, ListQuery};
 use tidewell_model::wave::DerivedValue;
-use tidewell_model::{DocId, Json};
 
 use crate::fiber::FiberStack;
 
+#[derive(PartialEq)]
 pub enum Question {
     Get(DocId),
     GetMany(Vec<DocId>),
@@ -43,12 +46,9 @@ pub type Mailbox = Mutex<Letters>;
 
 #[derive(Default)]
 pub struct Letters {
-    question: Option<Question>,
-    answer: Option<Answer>,
-    /// Those that the host has not been given yet.
-    pub writes: Vec<(DocId, Option<Json>)>,
-    /// The host has yet to hear of that.
-    pub has_read_user: bool,
+    host: Option<LentHost>,
+    blocked: Option<Question>,
+    answered: Option<Box<(Question, Answer)>>,
     /// Kept here so that they outlive a run that is cut off.
     pub logs: Vec<LogLine>,
     /// When the run must next give way.
@@ -71,19 +71,50 @@ pub enum Size {
     MayGrow,
 }
 
+struct LentHost(NonNull<dyn Host>);
+
+// SAFETY: it exists only within `lend_host`, during which no other thread can reach the run or its letters.
+unsafe impl Send for LentHost {}
+
+/// The run can call `host` during `step`.
+pub fn lend_host<T>(mailbox: &Mailbox, host: &mut dyn Host, step: impl FnOnce() -> T) -> T {
+    struct TakeBack<'a>(&'a Mailbox);
+    impl Drop for TakeBack<'_> {
+        fn drop(&mut self) {
+            self.0.lock().host = None;
+        }
+    }
+    // SAFETY: only the lifetime changes, and the pointer is taken back before that ends, also after a panic.
+    let host = unsafe { mem::transmute::<NonNull<dyn Host + '_>, NonNull<dyn Host>>(NonNull::from(host)) };
+    mailbox.lock().host = Some(LentHost(host));
+    let _take_back = TakeBack(mailbox);
+    step()
+}
+
 impl Letters {
-    /// Gives the host the run's writes and then its question. Returns whether there was one.
-    pub fn deliver(&mut self, host: &mut dyn Host) -> Result<bool, Blocked> {
-        for (id, value) in self.writes.drain(..) {
-            host.write(id, value);
+    pub fn host(&mut self) -> &mut dyn Host {
+        // SAFETY: `lend_host` holds the host's only other borrow, and needs these letters before it can end.
+        unsafe { self.host.as_mut().expect("a guest runs only within a step").0.as_mut() }
+    }
+
+    pub fn ask(&mut self, question: Question) -> Result<Answer, Blocked> {
+        match self.answered.take() {
+            Some(answered) if answered.0 == question => Ok(answered.1),
+            _ => question.put_to(self.host()).inspect_err(|_| self.blocked = Some(question)),
         }
-        if std::mem::take(&mut self.has_read_user) {
-            host.note_user_read();
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.blocked.is_some()
+    }
+
+    /// Puts the question that has blocked, if there is one.
+    pub fn ask_again(&mut self, host: &mut dyn Host) -> Result<(), Blocked> {
+        if let Some(question) = &self.blocked {
+            let answer = question.put_to(host)?;
+            self.answered = self.blocked.take().map(|question| Box::new((question, answer)));
         }
-        let Some(question) = &self.question else { return Ok(false) };
-        self.answer = Some(question.put_to(host)?);
-        self.question = None;
-        Ok(true)
+        Ok(())
     }
 }
 
@@ -98,7 +129,6 @@ pub async fn wait_to_grow(mailbox: &Mailbox) {
     .await
 }
 
-pub async fn ask(mailbox: &Mailbox, question: Question) -> Answer {
-    mailbox.lock().question = Some(question);
-    poll_fn(|_| mailbox.lock().answer.take().map_or(Poll::Pending, Poll::Ready)).await
+pub async fn wait_for_answer(mailbox: &Mailbox) {
+    poll_fn(|_| if mailbox.lock().is_blocked() { Poll::Pending } else { Poll::Ready(()) }).await
 }

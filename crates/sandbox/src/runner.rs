@@ -7,15 +7,15 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
 use tidewell_model::outbox::Effect;
 use tidewell_model::program::Code;
-use tidewell_model::run::{Blocked, Host, RunOutput, RunSpec, Runner, Step};
+use tidewell_model::run::{Host, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::{CodeHash, HashSet};
 
 use crate::calls::{Ending, Job, exceeded};
+use crate::cpu_meter::{CpuMeter, thread_cpu_time};
 use crate::machine::Pool;
-use crate::mailbox::{Mailbox, Size};
+use crate::mailbox::{self, Mailbox, Size};
 use crate::{Shared, abi, course, growth, ticker};
 
 /// A run gives way at the first tick after this long.
@@ -26,8 +26,6 @@ const FORGIVEN_BEYOND_ONE_IN: u32 = 10;
 /// A blocked run that is kept makes the next run use another machine, which the processor's caches do not
 /// hold. That costs about as much as this.
 pub(crate) const CHEAP_RUN: Duration = Duration::from_micros(100);
-/// Reading the thread's CPU clock is a system call, so a step may go by a reading of this age.
-const MAX_READING_AGE: Duration = Duration::from_millis(1);
 /// About what a small paused run keeps resident: its machine, and its fiber's stack.
 pub(crate) const PAUSED_RUN_BYTES: usize = 640 << 10;
 
@@ -41,8 +39,7 @@ pub struct SandboxRunner {
     time_spent: Duration,
     last_run_cpu: Duration,
     limits_cpu: bool,
-    /// When the thread's CPU clock was last read, and what it showed.
-    cpu_reading: Option<(Instant, Duration)>,
+    meter: CpuMeter,
     paused_bytes: Arc<AtomicUsize>,
     turns: growth::Turns,
 }
@@ -97,7 +94,7 @@ impl SandboxRunner {
             time_spent: Duration::ZERO,
             last_run_cpu: Duration::ZERO,
             limits_cpu: true,
-            cpu_reading: None,
+            meter: CpuMeter::new(Instant::now()),
             paused_bytes: Arc::default(),
             turns: growth::Turns::default(),
         }
@@ -125,12 +122,6 @@ impl SandboxRunner {
             },
             host,
         )
-    }
-
-    /// The thread's CPU time, now or a little earlier.
-    fn recent_cpu_time(&mut self, now: Instant) -> Duration {
-        self.cpu_reading.take_if(|(at, _)| now - *at > MAX_READING_AGE);
-        self.cpu_reading.get_or_insert_with(|| (now, thread_cpu_time())).1
     }
 
     fn claim_for(&self, run: &Paused) -> Claim {
@@ -175,15 +166,13 @@ impl Runner for SandboxRunner {
             run.claim = Some(self.claim_for(&run));
             return Step::Preempted(run);
         }
-        let cpu_before = self.recent_cpu_time(began);
+        self.meter.begin(began, run.cpu_used, thread_cpu_time);
         let was_compiling = run.mailbox.lock().is_compiling;
         let halt = self.shared.ticker.during(&self.flag, || run.advance(host, began + SLICE));
         let took = began.elapsed();
         self.time_spent += took;
         self.turns.note_slice(&run.mailbox, began + took);
-        // Wall time is close unless the thread was off its core, which must not count.
-        let cpu_took =
-            if took < CHEAP_RUN { took } else { took.min(thread_cpu_time().saturating_sub(cpu_before)) };
+        let cpu_took = self.meter.end(began + took, took, thread_cpu_time);
         // A question is put again after each wait, and how often depends on the cache and the loads. So only the
         // call that answers it counts, and the first, whose results the host may keep for the others.
         if !matches!(halt, Halt::StillBlocked) {
@@ -230,17 +219,19 @@ impl Paused {
     fn advance(&mut self, host: &mut dyn Host, slice_end: Instant) -> Halt {
         let mut letters = self.mailbox.lock();
         letters.slice_end = Some(slice_end);
-        if letters.deliver(host).is_err() {
+        if letters.ask_again(host).is_err() {
             return Halt::StillBlocked;
         }
         drop(letters);
-        loop {
-            let poll = self.course.as_mut().poll(&mut Context::from_waker(Waker::noop()));
-            match (poll, self.mailbox.lock().deliver(host)) {
-                (Poll::Ready(ending), _) => return Halt::Ended(ending),
-                (Poll::Pending, Err(Blocked)) => return Halt::Blocked,
-                (Poll::Pending, Ok(false)) => return Halt::Preempted,
-                (Poll::Pending, Ok(true)) => {}
+        let go_on = || self.course.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+        match (mailbox::lend_host(&self.mailbox, host, go_on), self.mailbox.lock().is_blocked()) {
+            (Poll::Ready(ending), false) => Halt::Ended(ending),
+            (Poll::Pending, false) => Halt::Preempted,
+            (Poll::Pending, true) => Halt::Blocked,
+            // Only a broken engine does not wait. The host has been told that the run does.
+            (Poll::Ready(ending), true) => {
+                self.course = Box::pin(std::future::ready(ending));
+                Halt::Blocked
             }
         }
     }
@@ -252,10 +243,6 @@ impl Paused {
             Err(error) => RunOutput { outcome: Err(error), effects: Vec::new(), logs },
         })
     }
-}
-
-fn thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// Leaves out the sends without a delay that the run has cancelled or replaced. The store keeps no keys for those.

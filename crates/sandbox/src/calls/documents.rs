@@ -12,7 +12,7 @@ use tidewell_model::{DocId, EventErrorCode, HashMap, HashSet, Json, Text};
 
 use super::{Refusal, Run, malformed, put_json, within};
 use crate::abi::Tag;
-use crate::mailbox::{self, Answer, Question};
+use crate::mailbox::{Answer, Question};
 use crate::value::{Arguments, Bound, Listed, Reply};
 
 /// How many reads are noted before they are told apart, which only a run near the limit needs.
@@ -48,19 +48,15 @@ impl Documents {
 }
 
 impl Run {
-    pub(super) async fn get(
-        &mut self,
-        args: &mut Arguments<'_>,
-        reply: &mut Reply<'_>,
-    ) -> Result<(), Refusal> {
+    pub(super) fn get(&mut self, args: &mut Arguments<'_>, reply: &mut Reply<'_>) -> Result<(), Refusal> {
         let id = self.documents.id_to_read(args)?;
-        match self.ask(Question::Get(id)).await?.as_slice() {
+        match self.ask(Question::Get(id))?.as_slice() {
             [(id, Some(value))] => put_json(reply, or_raise(id, value)?, &mut self.views),
             _ => Ok(()),
         }
     }
 
-    pub(super) async fn get_many(
+    pub(super) fn get_many(
         &mut self,
         args: &mut Arguments<'_>,
         reply: &mut Reply<'_>,
@@ -71,15 +67,11 @@ impl Run {
             within(count, RUN_READS, "documents read")?;
             self.documents.id_to_read(args)
         })?;
-        let answer = self.ask(Question::GetMany(ids)).await?;
+        let answer = self.ask(Question::GetMany(ids))?;
         self.send_many(answer, false, reply)
     }
 
-    pub(super) async fn list(
-        &mut self,
-        args: &mut Arguments<'_>,
-        reply: &mut Reply<'_>,
-    ) -> Result<(), Refusal> {
+    pub(super) fn list(&mut self, args: &mut Arguments<'_>, reply: &mut Reply<'_>) -> Result<(), Refusal> {
         let prefix = id_part(args, "the prefix of ctx.list")?;
         let after = args.optional(|args| id_part(args, "`after`"))?;
         let limit = limit_of(args)?;
@@ -88,12 +80,12 @@ impl Run {
             return Ok(());
         }
         let query = ListQuery { prefix, after, limit: Some(limit), reverse: args.skip(Tag::True) };
-        let answer = self.ask(Question::List(query)).await?;
+        let answer = self.ask(Question::List(query))?;
         answer.iter().try_for_each(|(id, _)| self.documents.count_read(id))?;
         self.send_many(answer, true, reply)
     }
 
-    pub(super) async fn ask_index(
+    pub(super) fn ask_index(
         &mut self,
         args: &mut Arguments<'_>,
         reply: &mut Reply<'_>,
@@ -123,20 +115,21 @@ impl Run {
             Ask::Totals
         };
         let query = IndexQuery { index: DocId::index(&self.job.program, &spec.name), prefix, ask };
-        let answer = self.ask(Question::Index(Box::new(query))).await?;
+        let answer = self.ask(Question::Index(Box::new(query)))?;
         let [(id, Some(value))] = answer.as_slice() else { unreachable!("an index answers") };
         put_json(reply, or_raise(id, value)?, &mut self.views)
     }
 
-    async fn ask(&mut self, question: Question) -> Result<Answer, Refusal> {
+    fn ask(&mut self, question: Question) -> Result<Answer, Refusal> {
         match &question {
             Question::Get(id) => self.job.permit([Access::Read(id)]),
             Question::GetMany(ids) => self.job.permit(ids.iter().map(|id| Access::Read(id))),
             Question::List(query) => self.job.permit([Access::Read(&query.prefix)]),
             Question::Index(query) => self.job.permit([Access::Read(&query.index)]),
         }?;
-        self.mailbox.lock().held_bytes = self.output_bytes + self.views.held_bytes();
-        let mut answer = mailbox::ask(&self.mailbox, question).await;
+        let mut letters = self.mailbox.lock();
+        letters.held_bytes = self.output_bytes + self.views.held_bytes();
+        let mut answer = letters.ask(question).map_err(|_| Refusal::Blocked)?;
         self.job.hide_errors_of_others(&mut answer);
         Ok(answer)
     }
@@ -188,7 +181,7 @@ impl Run {
         self.output_bytes -= self.documents.written.insert(id.clone(), bytes).unwrap_or(0);
         within(self.documents.written.len(), RUN_WRITES, "documents written")?;
         self.add_output(bytes)?;
-        self.mailbox.lock().writes.push((id, value));
+        self.mailbox.lock().host().write(id, value);
         Ok(())
     }
 }

@@ -46,6 +46,8 @@ pub struct Run {
     /// The guest has neither learnt anything about this run nor done anything in it but log.
     pub is_untouched: bool,
     pub has_logged: bool,
+    /// Its last call has blocked, and it may make no other before it has waited.
+    pub must_wait: bool,
     /// Where the guest says that its heap ended when the module had been evaluated. `None` until then.
     pub heap_end: Option<usize>,
     pub failure: Option<Box<EventError>>,
@@ -67,6 +69,7 @@ impl Run {
             input: Bytes::new(),
             is_untouched: true,
             has_logged: false,
+            must_wait: false,
             heap_end: None,
             failure: None,
             result: None,
@@ -85,13 +88,14 @@ impl Run {
     }
 
     /// Writes the reply to `tape`, where none means `undefined`. Returns whether the guest may go on.
-    pub async fn answer(&mut self, call: Call, arguments: &[u8], tape: &mut Vec<u8>) -> bool {
+    pub fn answer(&mut self, call: Call, arguments: &[u8], tape: &mut Vec<u8>) -> bool {
         if let Some(failure) = &mut self.failure {
             let trace = Arguments::new(arguments).string("").ok().filter(|_| call == Call::Stack);
             failure.stack = trace.and_then(|trace| stack::in_source(&self.job.code, &trace));
             return false;
         }
         match call {
+            _ if self.must_wait => return false,
             Call::Input => tape.extend_from_slice(&mem::take(&mut self.input)),
             Call::Bytecode => self.input = Bytes::copy_from_slice(arguments),
             Call::Library => match arguments.first().and_then(|&number| LIBRARIES.get(usize::from(number))) {
@@ -106,7 +110,7 @@ impl Run {
             _ => {
                 let mut reply = Reply::new(tape);
                 let answered = match self.admit(call, arguments) {
-                    Ok(()) => self.dispatch(call, &mut Arguments::new(arguments), &mut reply).await,
+                    Ok(()) => self.dispatch(call, &mut Arguments::new(arguments), &mut reply),
                     refused => refused,
                 };
                 match answered {
@@ -122,6 +126,12 @@ impl Run {
         let thrown = match refusal {
             Refusal::Misuse(message) => Json::of(&serde_json::json!({ "message": message })),
             Refusal::Raise(description) => description,
+            Refusal::Blocked => {
+                self.must_wait = true;
+                tape.clear();
+                tape.push(Tag::Wait as u8);
+                return true;
+            }
             Refusal::Forbidden(message) => {
                 self.refuse(Refusal::fail(EventErrorCode::HandlerThrew, message), tape);
                 return true;
@@ -142,7 +152,7 @@ impl Run {
         is_written
     }
 
-    async fn dispatch(
+    fn dispatch(
         &mut self,
         call: Call,
         args: &mut Arguments<'_>,
@@ -161,14 +171,14 @@ impl Run {
             }
             Call::User => {
                 if let Task::Query(call) = &self.job.task {
-                    self.mailbox.lock().has_read_user = true;
+                    self.mailbox.lock().host().note_user_read();
                     reply.string(&call.user);
                 }
             }
-            Call::Get => self.get(args, reply).await?,
-            Call::GetMany => self.get_many(args, reply).await?,
-            Call::List => self.list(args, reply).await?,
-            Call::Index => self.ask_index(args, reply).await?,
+            Call::Get => self.get(args, reply)?,
+            Call::GetMany => self.get_many(args, reply)?,
+            Call::List => self.list(args, reply)?,
+            Call::Index => self.ask_index(args, reply)?,
             Call::More => self.next_part(reply)?,
             Call::OpenView => self.open_view(args, reply)?,
             Call::Set => self.set(args)?,

@@ -11,6 +11,8 @@ pub enum Refusal {
     Forbidden(String),
     /// Throws an error that this JSON describes.
     Raise(Json),
+    /// The guest is to wait, and then to repeat its call.
+    Blocked,
     /// Ends the run.
     Fail(Box<EventError>),
 }

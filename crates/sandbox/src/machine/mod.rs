@@ -50,7 +50,8 @@ impl Blueprint {
             Module::deserialize(&engine, include_bytes!(concat!(env!("OUT_DIR"), "/guest.cwasm")))
         }?;
         let mut linker = Linker::new(&engine);
-        linker.func_wrap_async("tidewell", "call", |caller, call| Box::new(answer(caller, call)))?;
+        linker.func_wrap("tidewell", "call", answer)?;
+        linker.func_wrap_async("tidewell", "wait", |caller, ()| Box::new(wait(caller)))?;
         // wasi-libc imports a few system calls, for messages that only a broken engine prints.
         linker.define_unknown_imports_as_traps(&module)?;
         let mut blueprint = Self { guest: linker.instantiate_pre(&module)?, base: Arc::new([]), secret };
@@ -82,8 +83,8 @@ pub struct Machine {
     secret: [u8; 32],
     /// The most that one reset has had to restore: a measure of the pages that this machine holds.
     touched_bytes: usize,
-    /// What its fiber's stack had grown by when it was last measured.
-    stack_bytes: usize,
+    /// What its fiber's stack has grown by, if that has been measured since its last run.
+    stack_bytes: Option<usize>,
     /// The snapshot that is in the memory.
     restored: Option<Arc<Snapshot>>,
     /// What a reset goes back to, if not the base. Such a machine serves only modules that have an image.
@@ -135,7 +136,7 @@ impl Machine {
             base,
             secret,
             touched_bytes: 0,
-            stack_bytes: 0,
+            stack_bytes: None,
             restored: None,
             image: None,
             has_reused_image: false,
@@ -171,6 +172,12 @@ impl Machine {
         assert!(self.image.is_none(), "modules are evaluated on the base");
         let heap_end = self.run().heap_end?;
         Snapshot::take(self.memory.data_mut(&mut self.store), &self.base, heap_end).ok()
+    }
+
+    /// The memory that its runs have made resident. After a run it takes a system call.
+    fn used_bytes(&mut self) -> usize {
+        self.touched_bytes
+            + *self.stack_bytes.get_or_insert_with(|| self.store.data().fiber_stack.grown_bytes())
     }
 
     pub fn base(&self) -> &[u8] {
@@ -240,9 +247,13 @@ fn engine_failed(cause: impl std::fmt::Display) -> Box<EventError> {
 }
 
 /// `host_call` in `glue.c`. Nothing that the guest passes is trusted.
-async fn answer(
+fn answer(
     mut caller: Caller<'_, State>,
-    (call, arguments, length, reply_at, capacity): (u32, u32, u32, u32, u32),
+    call: u32,
+    arguments: u32,
+    length: u32,
+    reply_at: u32,
+    capacity: u32,
 ) -> wasmtime::Result<u32> {
     let invalid = || format_err!("an invalid call");
     let memory = caller.data().memory.ok_or_else(invalid)?;
@@ -256,14 +267,21 @@ async fn answer(
     if call != Call::TakeReply {
         let arguments = memory.get(arguments as usize..).and_then(|rest| rest.get(..length as usize));
         reply.clear();
-        let goes_on =
-            run.as_mut().ok_or_else(invalid)?.answer(call, arguments.ok_or_else(invalid)?, reply).await;
+        let goes_on = run.as_mut().ok_or_else(invalid)?.answer(call, arguments.ok_or_else(invalid)?, reply);
         wasmtime::ensure!(goes_on, "the run has failed");
     }
     if !reply.is_empty() && reply.len() <= capacity as usize {
         cards::write(memory, reply_at as usize, reply).ok_or_else(invalid)?;
     }
     Ok(reply.len() as u32)
+}
+
+/// `host_wait` in `glue.c`.
+async fn wait(mut caller: Caller<'_, State>) {
+    if let Some(run) = &mut caller.data_mut().run {
+        mailbox::wait_for_answer(&run.mailbox).await;
+        run.must_wait = false;
+    }
 }
 
 #[async_trait::async_trait]

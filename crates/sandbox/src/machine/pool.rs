@@ -13,10 +13,9 @@ use crate::Shared;
 use crate::abi::INITIAL_MEMORY_BYTES;
 use crate::runner::{CHEAP_RUN, PAUSED_RUN_BYTES};
 
-/// Up to this many idle machines may have held larger runs, which are likely to recur.
-const MAX_IDLE_LARGE: usize = 2;
 /// A runner needs about this many without a backlog. The others are spares.
 const USUAL_IDLE: usize = 2;
+/// Two idle machines may have held larger runs, which are likely to recur.
 const SMALL_TOUCHED_BYTES: usize = 256 << 10;
 /// Beyond what its image needs. A memory cannot shrink, and a reset searches the cards of all of it.
 const MAX_GROWTH_BYTES: usize = 5 << 20;
@@ -33,7 +32,8 @@ pub struct Pool {
 pub struct Loan<'a> {
     pool: &'a Pool,
     machine: Option<Box<Machine>>,
-    since: Instant,
+    /// Only for a resident, which would otherwise be measured at each return.
+    since: Option<Instant>,
 }
 
 impl Pool {
@@ -66,21 +66,23 @@ impl Pool {
             Box::new(Machine::new(&self.shared.blueprint).unwrap_or_else(|error| system_has_no_memory(error)))
         };
         let idle = self.idle.lock().pop();
-        Loan { pool: self, machine: Some(idle.unwrap_or_else(new)), since: Instant::now() }
+        Loan { pool: self, machine: Some(idle.unwrap_or_else(new)), since: None }
     }
 
     /// A machine that holds this image, if there is one. It may hold another.
     pub fn lend_for(&self, image: &Arc<Image>) -> Loan<'_> {
         let resident = self.residents.lock().take(image, self.resident_bytes());
-        resident
-            .map_or_else(|| self.lend(), |it| Loan { pool: self, machine: Some(it), since: Instant::now() })
+        resident.map_or_else(
+            || self.lend(),
+            |it| Loan { pool: self, machine: Some(it), since: Some(Instant::now()) },
+        )
     }
 
     fn resident_bytes(&self) -> usize {
         self.shared.config.paused_bytes_per_runner() / 4
     }
 
-    fn take_back(&self, mut machine: Box<Machine>, lent_since: Instant) {
+    fn take_back(&self, mut machine: Box<Machine>, lent_since: Option<Instant>) {
         let state = machine.store.data_mut();
         if state.may_owe_marks {
             return;
@@ -88,24 +90,27 @@ impl Pool {
         state.run = None;
         state.reply.clear();
         state.reply.shrink_to(MAX_REPLY_BYTES);
-        if lent_since.elapsed() >= CHEAP_RUN {
-            machine.stack_bytes = state.fiber_stack.grown_bytes();
+        if lent_since.is_none_or(|since| since.elapsed() >= CHEAP_RUN) {
+            machine.stack_bytes = None;
         }
         let needed = machine.image.as_ref().map_or(0, |image| image.memory_bytes).max(INITIAL_MEMORY_BYTES);
         if machine.memory.data_size(&machine.store) > needed + MAX_GROWTH_BYTES || machine.reset().is_err() {
             return;
         }
         if let Some(image) = machine.image.clone() {
-            return self.residents.lock().keep(machine, image, lent_since, self.resident_bytes());
+            return self.residents.lock().keep(machine, image, self.resident_bytes());
         }
         let mut idle = self.idle.lock();
-        let is_large = |machine: &Machine| machine.touched_bytes + machine.stack_bytes > SMALL_TOUCHED_BYTES;
-        let fits =
-            !is_large(&machine) || idle.iter().filter(|other| is_large(other)).count() < MAX_IDLE_LARGE;
-        // Making a machine costs ten runs, so all that the paused runs' memory has room for are kept.
-        if fits && idle.len() <= self.shared.config.paused_bytes_per_runner() / PAUSED_RUN_BYTES {
-            idle.push(machine);
+        // The latest is kept whatever its size, so the one that serves run after run is never measured.
+        if let Some(mut previous) = idle.pop() {
+            let is_large = |machine: &mut Machine| machine.used_bytes() > SMALL_TOUCHED_BYTES;
+            let fits = !is_large(&mut previous) || !idle.iter_mut().any(|other| is_large(other));
+            // Making a machine costs ten runs, so all that the paused runs' memory has room for are kept.
+            if fits && idle.len() < self.shared.config.paused_bytes_per_runner() / PAUSED_RUN_BYTES {
+                idle.push(previous);
+            }
         }
+        idle.push(machine);
     }
 }
 

@@ -40,9 +40,9 @@ impl Residents {
     }
 
     /// The latest is kept whatever its size.
-    pub fn keep(&mut self, machine: Box<Machine>, image: Arc<Image>, now: Instant, budget: usize) {
-        let bytes = PAUSED_RUN_BYTES + machine.image_bytes + machine.touched_bytes + machine.stack_bytes;
-        self.0.push(Resident { machine, image, used_at: now, bytes });
+    pub fn keep(&mut self, mut machine: Box<Machine>, image: Arc<Image>, budget: usize) {
+        let bytes = PAUSED_RUN_BYTES + machine.image_bytes + machine.used_bytes();
+        self.0.push(Resident { machine, image, used_at: Instant::now(), bytes });
         while self.0.len() > MAX_RESIDENTS || (self.0.len() > 1 && self.bytes() > budget) {
             self.0.remove(0);
         }
