@@ -47,6 +47,26 @@ pub const ENGINE: &[(&str, &str)] = &[
             BREAK; \\
         } $0",
     ),
+    // `x >>> 0` is how a program keeps a sum or a hash to 32 bits.
+    (
+        "CASE(OP_shr):\n",
+        "$0 if (JS_TAG_IS_FLOAT64(JS_VALUE_GET_TAG(sp[-2])) && JS_VALUE_GET_TAG(sp[-1]) == JS_TAG_INT
+            && fabs(JS_VALUE_GET_FLOAT64(sp[-2])) < 0x1p63) sp[-2] = js_int32((int64_t)JS_VALUE_GET_FLOAT64(sp[-2]));",
+    ),
+    // These are for guest/layout.h.
+    ("static inline bool __JS_AtomIsConst(JSAtom v)\n{", "static int32_t first_counted_atom = JS_ATOM_END;\n$0"),
+    ("return (int32_t)v < JS_ATOM_END;", "return (int32_t)v < first_counted_atom;"),
+    (
+        "static void *js_arena_malloc(JSRuntime *rt, size_t size)",
+        "static inline void *take_from_nursery(int, size_t);
+        static inline bool return_to_nursery(JSMallocBlockHeader *);
+        $0",
+    ),
+    (
+        "head = &rt->arena_state.free_arena_list[block_size_idx];",
+        "void *young = take_from_nursery(block_size_idx, block_size); if (young) return young; $0",
+    ),
+    ("if (unlikely(b->u.block_idx == JS_ARENA_FREE_NIL)) {", "if (return_to_nursery(b)) return; $0"),
     // The rest call guest/short_cuts.h and guest/json.h.
     (
         "static JSValue js_new_string_char(JSContext *ctx, uint16_t c)\n{",

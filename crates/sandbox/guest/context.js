@@ -44,9 +44,7 @@ function checkBody(body) {
 
 const askEvent = host(Call.Event);
 const askUser = host(Call.User);
-const get = host(Call.Get);
-const remove = host(Call.Delete);
-const cancel = host(Call.Cancel);
+const get = host(Call.Get, "get");
 const getMany = host(Call.GetMany);
 const list = host(Call.List);
 const send = host(Call.Send);
@@ -68,7 +66,7 @@ const ctx = {
     return askUser();
   },
   // As callbacks these also get an index and a whole array, which must not be copied to the host.
-  get: (id) => get(id),
+  get,
   getMany(ids) {
     if (!Array.isArray(ids) || ids.length <= IDS_IN_A_CALL) return getMany(ids);
     let values = [];
@@ -81,13 +79,13 @@ const ctx = {
     return list(prefix, after, limit, !!reverse);
   },
   set: host(Call.Set),
-  delete: (id) => remove(id),
+  delete: host(Call.Delete, "delete"),
   send(address, payload, given) {
     if (given === undefined) return send(address, payload);
     const { delayMs, key, replyTo, context } = options(given, "ctx.send", SEND_OPTIONS);
     send(address, payload, delayMs, key, replyTo, context);
   },
-  cancel: (key) => cancel(key),
+  cancel: host(Call.Cancel, "cancel"),
   reject: host(Call.Reject),
   request(url, given = {}) {
     const { method, headers, body, bodyBase64, timeoutMs, replyTo, context } = options(

@@ -34,6 +34,7 @@ static JSContext *ctx;
 static JSValue checked(JSValue value);
 static const uint8_t *next_part(void);
 
+#include "layout.h"
 #include "corrections.h"
 #include "parameters.h"
 #include "block_functions.h"
@@ -122,9 +123,15 @@ static JSValue js_bytecode_autoinit(JSContext *realm, JSObject *object, JSAtom k
     return call_host(ctx, JS_UNDEFINED, 1, vc(&number), CallOpenView);
 }
 
-// `host(Call.Get)` in the prelude: a function that makes that call.
+static JSValue call_host_with_one(JSContext *realm, JSValueConst this, int count, JSValueConst *arguments, int call) {
+    return call_host(realm, this, 1, arguments, call);
+}
+
+// `host(Call.Set)` in the prelude: a function that makes that call. With a name, it passes on only one argument.
 static JSValue bind_call(JSContext *realm, JSValueConst this, int count, JSValueConst *arguments) {
-    return JS_NewCFunctionMagic(ctx, call_host, "", 0, JS_CFUNC_generic_magic, JS_VALUE_GET_INT(arguments[0]));
+    int call = JS_VALUE_GET_INT(arguments[0]);
+    if (count == 1) return JS_NewCFunctionMagic(ctx, call_host, "", 0, JS_CFUNC_generic_magic, call);
+    return JS_NewCFunctionMagic(ctx, call_host_with_one, JS_ToCString(ctx, arguments[1]), 1, JS_CFUNC_generic_magic, call);
 }
 
 // `utf8(text)` in the prelude: a Uint8Array.
@@ -183,25 +190,6 @@ static JSValue evaluate(const char *source, const char *name, int kind) {
     return checked(JS_Eval(ctx, source, strlen(source), name, kind));
 }
 
-// Does in advance what the engine would otherwise do in each run, and record in each snapshot: growing
-// its tables, and laying out arenas. A run's small blocks then also lie together, on few cards.
-static void make_room(void) {
-    JSAtom atoms[512];
-    for (size_t i = 0; i < countof(atoms); i++) {
-        char name[16];
-        atoms[i] = JS_NewAtomLen(ctx, name, snprintf(name, sizeof name, "spare %zu", i));
-    }
-    for (size_t i = countof(atoms); i-- > 0;) JS_FreeAtom(ctx, atoms[i]);
-    resize_shape_hash(rt, rt->shape_hash_bits + 1);
-    for (int class = 0; class < JS_ARENA_BLOCK_SIZE_COUNT; class++) {
-        size_t size = arena_block_sizes[class];
-        while (!list_empty(&rt->arena_state.free_arena_list[class]))
-            js_malloc_rt(rt, size - sizeof(JSMallocBlockHeader));
-        // An arena that counts one block as used is never freed.
-        for (int left = size <= 128 ? 4 : 2; left > 0; left--) arena_new(rt, class)->n_used_blocks = 1;
-    }
-}
-
 // Gives `ctx` a constant that the host is asked for on first use.
 static void define_on_context(const char *name, uintptr_t call) {
     void *opaque = (void *)(call | CALL_BIT);
@@ -240,10 +228,10 @@ EXPORT(initialize) {
     JS_SetHostPromiseRejectionTracker(rt, track_rejection, NULL);
 
     JS_RunGC(rt);
-    make_room();
     JS_SetGCThreshold(rt, UNCOLLECTED_BYTES);
     reply.bytes = malloc(reply.capacity = 16 * 1024);
     grow_tape(16 * 1024);
+    lay_out();
 }
 
 // Turns the host's JavaScript, which ends with a zero byte, into bytecode for the host.
@@ -281,12 +269,11 @@ EXPORT(load) {
 }
 
 // Calls the function that the host names as `[section, key, payload]`. Nothing here is freed: the reset does that.
-static JSValue call_entry(JSValue entry) {
-    JSValue section = sections[JS_VALUE_GET_INT(JS_GetPropertyUint32(ctx, entry, 0))];
-    JSValue function = JS_GetPropertyValue(ctx, JS_GetPropertyUint32(ctx, section, 1), JS_GetPropertyUint32(ctx, entry, 1));
+static JSValue call_entry(JSValue named) {
+    const JSValue *entry = elements_of(named), *section = elements_of(sections[JS_VALUE_GET_INT(entry[0])]);
+    JSValue function = JS_GetProperty(ctx, section[1], JS_NewAtomStr(ctx, JS_VALUE_GET_STRING(js_dup(entry[1]))));
     if (JS_IsUndefined(checked(function))) call_host(ctx, JS_UNDEFINED, 0, NULL, CallNoHandler);
-    JSValue arguments[] = {hooks[HookContext], JS_GetPropertyUint32(ctx, entry, 2)};
-    return checked(JS_Call(ctx, function, JS_GetPropertyUint32(ctx, section, 0), 2, vc(arguments)));
+    return checked(JS_Call(ctx, function, section[0], 2, (JSValueConst[]){hooks[HookContext], entry[2]}));
 }
 
 // Runs one handler or derived value of the loaded module.

@@ -6,6 +6,9 @@
 typedef uint32_t Word __attribute__((aligned(1), may_alias));
 typedef double Double __attribute__((aligned(1), may_alias));
 
+// Of an array that no program has had.
+static inline JSValue *elements_of(JSValueConst array) { return JS_VALUE_GET_OBJ(array)->u.array.u.values; }
+
 static inline uint32_t take_word(const uint8_t **at) {
     *at += 4;
     return *(const Word *)(*at - 4);
@@ -18,14 +21,17 @@ static inline JSValue take_string(const uint8_t **at, uint8_t tag) {
     return tag == TagUtf8 ? JS_NewStringLen(ctx, text, length) : js_new_string8_len(ctx, text, length);
 }
 
-// JS_NewAtomLen confuses UTF-8 with Latin-1 keys of the same bytes, so it gets only those that are ASCII.
+// The search by bytes confuses UTF-8 with Latin-1 keys of the same bytes, so it gets only those that are ASCII.
 static JSAtom take_key(const uint8_t **at, int *flags) {
     *flags = *(*at)++ ? JS_PROP_C_W_E | JS_PROP_AUTOINIT : JS_PROP_C_W_E;
     uint8_t tag = *(*at)++;
     if (tag == TagUtf8) return JS_NewAtomStr(ctx, JS_VALUE_GET_STRING(take_string(at, tag)));
     uint32_t length = take_word(at);
     *at += length;
-    return JS_NewAtomLen(ctx, (const char *)*at - length, length);
+    const char *text = (const char *)*at - length;
+    // An index is no atom of the table.
+    JSAtom known = is_digit(*text) ? JS_ATOM_NULL : __JS_FindAtom(rt, text, length, JS_ATOM_TYPE_STRING);
+    return known ? known : JS_NewAtomStr(ctx, JS_VALUE_GET_STRING(js_new_string8_len(ctx, text, length)));
 }
 
 typedef struct { JSAtom atom; int flags; } Key;
@@ -45,9 +51,8 @@ static JSShape *find_shape(JSObject *prototype, const Key *keys, uint32_t count,
 // Makes the layout for objects with these keys in one step, where the engine would take one a key.
 static JSShape *make_shape(JSObject *prototype, const Key *keys, uint32_t count, uint32_t hash) {
     uint32_t size = max_int(count, JS_PROP_INITIAL_HASH_SIZE);
-    JSShape *shape = js_new_shape2(ctx, prototype, 1 << (32 - clz32(size - 1)), size);
-    js_shape_hash_unlink(rt, shape);
-    shape->is_hashed = false;
+    if (2 * (rt->shape_hash_count + 1) > rt->shape_hash_size) resize_shape_hash(rt, rt->shape_hash_bits + 1);
+    JSShape *shape = js_new_shape_nohash(ctx, prototype, 1 << (32 - clz32(size - 1)), size);
     for (uint32_t i = 0; i < count; i++) add_shape_property(ctx, &shape, NULL, keys[i].atom, keys[i].flags);
     // Only a hashed shape may be shared.
     shape->hash = hash;
