@@ -20,6 +20,20 @@ const GLOBALS: &[(&str, &str)] = &[
     ),
 ];
 
+/// Listing keys, adding a private field and setting a prototype do not ask an object's class. See `guest/elements.h`.
+const ELEMENTS: &[(&str, &str)] = &[
+    (
+        "static inline JSShapeProperty *find_own_property1(",
+        "enum { CLASS_UNOPENED = JS_CLASS_INIT_COUNT };
+        static void open_element(JSObject *);
+        static inline JSObject *opened(JSObject *p) { return unlikely(p->class_id == CLASS_UNOPENED) ? open_element(p), p : p; }
+        $0",
+    ),
+    ("/* compute the number of returned properties */", "opened(p);"),
+    ("JSShape *sh, *new_sh;\n\n    if (unlikely(p->is_prototype)) {", "opened(p); $0"),
+    ("uint32_t idx = 0;    /* prevent warning */\n\n    sh = p->shape;", "opened(p); $0"),
+];
+
 /// A member of a struct, and the members to put before it.
 const MEMBERS: &[(&str, &str)] = &[
     ("uint32_t *vars_htab;", "int indexed_vars, indexed_globals, indexed_closure;"),
@@ -54,7 +68,7 @@ pub fn apply(source: String) -> Result<String> {
     let mut source = corrections::ALL
         .iter()
         .copied()
-        .chain([CLOCK, GLOBALS, short_cuts::ENGINE])
+        .chain([CLOCK, GLOBALS, ELEMENTS, short_cuts::ENGINE])
         .try_fold(source, replace)?;
     for (member, added) in MEMBERS {
         source.insert_str(only_place(&source, member)?, added);

@@ -53,6 +53,11 @@ pub const ENGINE: &[(&str, &str)] = &[
         "$0 if (JS_TAG_IS_FLOAT64(JS_VALUE_GET_TAG(sp[-2])) && JS_VALUE_GET_TAG(sp[-1]) == JS_TAG_INT
             && fabs(JS_VALUE_GET_FLOAT64(sp[-2])) < 0x1p63) sp[-2] = js_int32((int64_t)JS_VALUE_GET_FLOAT64(sp[-2]));",
     ),
+    // Setting the length drops what `splice` has left over. Deleting it would make the array a slow one.
+    (
+        "for (k = len; k-- > new_len; ) {",
+        "if (!js_is_fast_array(ctx, obj) || !(get_shape_prop(JS_VALUE_GET_OBJ(obj)->shape)->flags & JS_PROP_WRITABLE)) $0",
+    ),
     // These are for guest/layout.h.
     ("static inline bool __JS_AtomIsConst(JSAtom v)\n{", "static int32_t first_counted_atom = JS_ATOM_END;\n$0"),
     ("return (int32_t)v < JS_ATOM_END;", "return (int32_t)v < first_counted_atom;"),

@@ -4,7 +4,7 @@ static JSValue copy_properties(JSContext *, JSValueConst, int, JSValueConst *);
 
 // As `clone(member, copies)`, which it calls for all but plain objects and arrays.
 static JSValue clone_member(JSValueConst member, JSValueConst clone, JSValueConst copies) {
-    JSObject *object = JS_IsObject(member) ? JS_VALUE_GET_OBJ(member) : NULL;
+    JSObject *object = JS_IsObject(member) ? opened(JS_VALUE_GET_OBJ(member)) : NULL;
     bool is_array = object && object->class_id == JS_CLASS_ARRAY;
     if (!is_array && !(object && object->class_id == JS_CLASS_OBJECT &&
                        object->shape->proto == JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_OBJECT])))

@@ -33,6 +33,8 @@ static JSContext *ctx;
 
 static JSValue checked(JSValue value);
 static const uint8_t *next_part(void);
+static JSValue call_host(JSContext *, JSValueConst, int count, JSValueConst *arguments, int call);
+static JSValue make_unopened(uint32_t view);
 
 #include "layout.h"
 #include "corrections.h"
@@ -42,6 +44,7 @@ static const uint8_t *next_part(void);
 #include "sort.h"
 #include "clone.h"
 #include "tape_in.h"
+#include "elements.h"
 #include "tape_out.h"
 #include "json.h"
 
@@ -74,8 +77,6 @@ static size_t exchange(int call, const void *arguments, size_t length) {
 }
 
 #include "lazy.h"
-
-static JSValue call_host(JSContext *, JSValueConst, int count, JSValueConst *arguments, int call);
 
 // The host answers this with a trap, so no catch or finally block runs.
 static void report_stack(void) {
@@ -214,6 +215,7 @@ EXPORT(initialize) {
     JS_AddIntrinsicWeakRef(ctx);
     JS_AddIntrinsicAToB(ctx);
     make_characters();
+    define_unopened();
 
     JSValue natives[] = {JS_NewCFunction(ctx, bind_call, "host", 1), JS_NewCFunction(ctx, encode_utf8, "utf8", 1),
                          JS_NewCFunction(ctx, copy_properties, "copyProperties", 4),

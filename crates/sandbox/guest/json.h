@@ -60,7 +60,7 @@ static bool write_json(StringBuffer *out, JSValueConst value, const Parent *pare
     case JS_TAG_OBJECT: break;
     default: return false;
     }
-    Parent self = {JS_VALUE_GET_OBJ(value), parent, parent ? parent->depth + 1 : 1};
+    Parent self = {opened(JS_VALUE_GET_OBJ(value)), parent, parent ? parent->depth + 1 : 1};
     for (; parent; parent = parent->outer)
         if (parent->object == self.object) return false;
     JSClassID class = self.object->class_id;

@@ -65,8 +65,6 @@ static void settle_shapes(void) {
         if (JS_GC_TYPE(object) == JS_GC_OBJ_TYPE_JS_OBJECT && JS_REF_COUNT(object->shape) == 1)
             js_shape_prepare_update(ctx, object, NULL);
     }
-    // Every literal starts with this one's shape.
-    JS_NewObject(ctx);
     resize_shape_hash(rt, 32 - clz32(2 * (rt->shape_hash_count + 64)));
 }
 

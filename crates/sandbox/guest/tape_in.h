@@ -134,6 +134,7 @@ static JSValue read_tape(const uint8_t *at, uint8_t *last) {
             value = view.u.value;
             break;
         }
+        case TagElement: value = make_unopened(take_word(&at)); break;
         case TagArray: {
             uint32_t count = take_word(&at);
             value = JS_NewArrayFrom(ctx, count, top -= count);

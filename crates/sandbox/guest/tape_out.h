@@ -49,12 +49,29 @@ static inline void put_key(JSAtom key) {
 }
 
 static int put_value(JSValue value, JSAtom key, const Parent *parent);
+static bool may_inherit_to_json(void);
+
+static inline bool is_unopened(JSValueConst value) {
+    return JS_IsObject(value) && JS_VALUE_GET_OBJ(value)->class_id == CLASS_UNOPENED;
+}
+
+static inline void put_unopened(JSValueConst value) { *(Word *)put(TagView, 4) = view_of(JS_VALUE_GET_OBJ(value)); }
+
+// Writes the unopened elements from `at` on, between which no code can run, and returns where they end.
+static int64_t put_unopened_from(JSObject *array, int64_t at, int64_t end) {
+    if (array->class_id != JS_CLASS_ARRAY || !array->fast_array) return at;
+    const JSValue *elements = array->u.array.u.values;
+    end = min_int64(end, array->u.array.count);
+    if (at >= end || !is_unopened(elements[at]) || may_inherit_to_json()) return at;
+    while (at < end && is_unopened(elements[at])) put_unopened(elements[at++]);
+    return at;
+}
 
 static int put_elements(JSValueConst array, const Parent *self) {
     int64_t length;
     if (js_get_length64(ctx, &length, array)) return Threw;
     put(TagArray, 0);
-    for (int64_t i = 0; i < length; i++) {
+    for (int64_t i = 0; (i = put_unopened_from(self->object, i, length)) < length; i++) {
         int status = put_value(JS_GetPropertyInt64(ctx, array, i), __JS_AtomFromUInt32(i), self);
         if (status) return status;
     }
@@ -149,7 +166,7 @@ static int put_primitive(JSValueConst value) {
 }
 
 static int put_object(JSValueConst value, const Parent *parent) {
-    Parent self = {JS_VALUE_GET_OBJ(value), parent, parent ? parent->depth + 1 : 1};
+    Parent self = {opened(JS_VALUE_GET_OBJ(value)), parent, parent ? parent->depth + 1 : 1};
     JSClassID class = self.object->class_id;
     switch (class) {
     case JS_CLASS_OBJECT:
@@ -191,6 +208,7 @@ static JSValue apply_to_json(JSValue value, JSAtom key) {
 
 // Takes over the value, which may be an exception.
 static int put_value(JSValue value, JSAtom key, const Parent *parent) {
+    if (is_unopened(value) && !may_inherit_to_json()) return put_unopened(value), JS_FreeValue(ctx, value), Written;
     if (JS_IsObject(value) || JS_IsBigInt(value)) value = apply_to_json(value, key);
     int status = JS_IsObject(value) ? put_object(value, parent) : put_primitive(value);
     JS_FreeValue(ctx, value);

@@ -81,8 +81,10 @@ numbered! {
         Keys,
         /// To the guest: an object in which a key repeats, with a count and that many keys.
         LooseObject,
-        /// The number of a property's value that is still text on the host.
+        /// The number of a value that is still text on the host. To the guest, that of a property.
         View,
+        /// To the guest: the number of the view of an object in an array.
+        Element,
         End,
         /// Ends a part of a tape to the guest, which asks for the next.
         More,
@@ -127,6 +129,7 @@ numbered! {
         Index,
         More,
         OpenView,
+        OpenElements,
         Set,
         Delete,
         Send,

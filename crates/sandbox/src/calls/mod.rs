@@ -181,6 +181,7 @@ impl Run {
             Call::Index => self.ask_index(args, reply)?,
             Call::More => self.next_part(reply)?,
             Call::OpenView => self.open_view(args, reply)?,
+            Call::OpenElements => self.open_elements(args, reply)?,
             Call::Set => self.set(args)?,
             Call::Delete => self.delete(args)?,
             Call::Send => self.send(args)?,
@@ -255,6 +256,12 @@ impl Run {
     fn open_view(&mut self, args: &mut Arguments<'_>, reply: &mut Reply<'_>) -> Result<(), Refusal> {
         let Some(view) = self.views.get(args.amount("a view")? as usize) else { return Ok(()) };
         put_json(reply, &Json::from_compact(view.text.clone()), &mut self.views)
+    }
+
+    fn open_elements(&mut self, args: &mut Arguments<'_>, reply: &mut Reply<'_>) -> Result<(), Refusal> {
+        let (first, count) = (args.amount("a view")? as usize, args.amount("a count")? as usize);
+        let texts = self.views.neighbours(first, count, args.skip(Tag::True));
+        reply.elements(&texts, &mut self.views).ok_or_else(malformed)
     }
 
     fn set_result(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::scan::{container_end, string_end};
-use super::views::{MIN_VIEW_BYTES, View, Views};
+use super::views::{MIN_ELEMENT_BYTES, MIN_LAZY_ARRAY_BYTES, MIN_VIEW_BYTES, View, Views};
 use super::{MAX_EXACT_INTEGER, number};
 use crate::abi::{SHAPE_SLOTS, Tag, VALUE_NESTING};
 
@@ -15,6 +15,9 @@ const MAX_DEPTH: usize = VALUE_NESTING + 8;
 
 /// A part of a long reply ends with the document that takes it beyond this.
 const PART_BYTES: usize = 8 << 10;
+
+/// After this many small objects in a row, the rest of an array is not measured.
+const SMALL_ELEMENTS: usize = 8;
 
 /// A document among many. With its id it is shown as `{ id, value }`.
 pub struct Listed<'t> {
@@ -77,6 +80,14 @@ impl<'a> Reply<'a> {
     /// `None` if the text is not compact JSON, which the system never stores.
     pub fn json(&mut self, text: &Bytes, views: &mut Views) -> Option<()> {
         Parser::new(self, views, false).document(text)
+    }
+
+    /// An array of these.
+    pub fn elements(&mut self, texts: &[Bytes], views: &mut Views) -> Option<()> {
+        let mut parser = Parser::new(self, views, texts.len() > 1);
+        texts.iter().try_for_each(|text| parser.document(text))?;
+        parser.reply.array(texts.len());
+        Some(())
     }
 
     /// Writes a part of an array of documents, of which the guest has `sent` and `rest` are to come, and
@@ -208,7 +219,10 @@ impl<'r, 'a, 't> Parser<'r, 'a, 't> {
             }
             b'{' if depth < MAX_DEPTH => self.object(depth)?,
             b'[' if depth < MAX_DEPTH => {
-                let count = self.members(b']', |parser| parser.value(depth + 1))?;
+                let is_long =
+                    self.at >= self.small_until && self.text.len() - self.at >= MIN_LAZY_ARRAY_BYTES;
+                let mut tries = if is_long { SMALL_ELEMENTS } else { 0 };
+                let count = self.members(b']', |parser| parser.element(depth + 1, &mut tries))?;
                 self.reply.array(count);
             }
             b't' => self.literal(Tag::True, "true"),
@@ -287,7 +301,7 @@ impl<'r, 'a, 't> Parser<'r, 'a, 't> {
             b'"' => {
                 let string = self.quoted()?;
                 if string.text.len() >= MIN_VIEW_BYTES {
-                    return Some(self.view(start, 0));
+                    return Some(self.view(Tag::View, start, 0));
                 }
                 self.write_string(string)?;
                 self.reply.replace(0);
@@ -297,7 +311,7 @@ impl<'r, 'a, 't> Parser<'r, 'a, 't> {
                 let (end, nesting) = container_end(self.text, start)?;
                 if end - start >= MIN_VIEW_BYTES {
                     self.at = end;
-                    return Some(self.view(start, nesting));
+                    return Some(self.view(Tag::View, start, nesting));
                 }
                 self.small_until = end;
             }
@@ -306,11 +320,26 @@ impl<'r, 'a, 't> Parser<'r, 'a, 't> {
         self.value(depth).map(|()| false)
     }
 
+    /// Reads an element of an array. While there are `tries` left, a large object becomes a view.
+    fn element(&mut self, depth: usize, tries: &mut usize) -> Option<()> {
+        let start = self.at;
+        if *tries > 0 && self.text.get(start) == Some(&b'{') && self.views.has_room() {
+            let (end, nesting) = container_end(self.text, start)?;
+            if end - start >= MIN_ELEMENT_BYTES {
+                (self.at, *tries) = (end, SMALL_ELEMENTS);
+                self.view(Tag::Element, start, nesting);
+                return Some(());
+            }
+            (self.small_until, *tries) = (end, *tries - 1);
+        }
+        self.value(depth)
+    }
+
     /// Makes a view of the text from `start` to here.
-    fn view(&mut self, start: usize, nesting: usize) -> bool {
+    fn view(&mut self, tag: Tag, start: usize, nesting: usize) -> bool {
         let view = View { text: self.source.slice(start..self.at), nesting };
         let number = self.views.add(view, std::mem::take(&mut self.unheld_bytes));
-        self.reply.counted(Tag::View, number);
+        self.reply.counted(tag, number);
         self.reply.replace(0);
         true
     }

@@ -44,6 +44,70 @@ fn a_document_behaves_as_one_that_was_built_whole() {
     }
 }
 
+fn rows() -> String {
+    let row = |n: usize| match n % 50 {
+        17 => format!(r#"{{"n":{n}}}"#),
+        _ => format!(r#"{{"n":{n},"3":1.50,"tags":["a}}"],"text":"{}"}}"#, "é".repeat(20 + n % 7 * 20)),
+    };
+    format!("[{}]", Vec::from_iter((0..300).map(row)).join(","))
+}
+
+#[test]
+fn an_element_behaves_as_one_that_was_built_whole() {
+    let mut space = Space::new();
+    space.put("doc", &format!(r#"{{"rows":{}}}"#, rows()));
+    space.put("text", &serde_json::to_string(&rows()).unwrap());
+    for steps in [
+        "return [e.n, d[9].none, 'n' in d[20], 'none' in d[40], Object.hasOwn(d[80], 3), e === d[5]]",
+        "return [Object.keys(e), Object.getOwnPropertyDescriptor(d[9], 'text'), Reflect.ownKeys(d[40])]",
+        "return [{ ...e }, Object.assign({}, d[9]), structuredClone(d), JSON.stringify(d[290])]",
+        "return [JSON.stringify(e), JSON.stringify(d[9], null, 1), `${d[40]}`, d[80] instanceof Object]",
+        "const keys = []; for (const key in e) keys.push(key); return keys",
+        "e.n = 'x'; d[9].more = 1; d[20][3]++; delete d[40].text; delete d[80].none; return d",
+        "Object.defineProperty(e, 'n', { enumerable: false }); return [e, e.n]",
+        "Object.freeze(e); return [Reflect.set(e, 'n', 1), Object.isFrozen(e), Object.isFrozen(d[9]), e]",
+        "[e, d[9]].forEach(Object.preventExtensions); return [Reflect.set(e, 'z', 1), Object.isSealed(d[9]), e]",
+        "Object.preventExtensions(e); e.n = 0; return [e, Object.isExtensible(e)]",
+        "Object.setPrototypeOf(e, { toJSON: () => 0 }); Object.setPrototypeOf(d[9], { z: 1 }); return [d[9].z, d]",
+        "const child = Object.create(e); child.n = 1; return [child, e, Object.create(d[9]).n]",
+        "const keys = []; for (const key in Object.create(e)) keys.push(key); return keys",
+        "return [Reflect.set({}, 'n', 1, e), Reflect.set(d[9], 'n', 1, d[40]), new Proxy(d[80], {}), d]",
+        "class A extends function (o) { return o } { #x = 7; static of = (o) => o.#x }; new A(e); return [e.n, A.of(e)]",
+        "class A extends function (o) { return o } { n = 7 }; new A(e); return e",
+        "const m = new WeakMap([[e, 1]]); return [e.n, m.get(d[5]), d.indexOf(e), new Set(d).size]",
+        "d.splice(7, 2); d.splice(100, 0, e, e); d.unshift(d.pop()); d.reverse(); e.n = -1; return d",
+        "return d.sort((a, b) => (a.n % 7) - (b.n % 7))",
+        "return [d.findLast((row) => row.n < 30), d.filter((row) => row.n % 9 === 0)]",
+        "d.length = 8; d[6] = 0; return d.map((row) => row.n)",
+        "d[1] = { toJSON() { e.n = 0; d.length = 9; return 1 } }; return d",
+        "Object.prototype.toJSON = function () { return this.n ?? this }; return d",
+        "Error.captureStackTrace(e); return new Function('e', 'with (e) { n += 1; return e }')(d[9])",
+    ] {
+        let mut run = |rows| {
+            let result = space.result(&format!("const d = {rows}, e = d[5]; {steps}"));
+            serde_json::from_str::<serde_json::Value>(&result).unwrap()
+        };
+        assert_eq!(run("ctx.get('doc').rows"), run("JSON.parse(ctx.get('text'))"), "{steps}");
+    }
+    assert_eq!(space.result("const { rows } = ctx.get('doc'); rows[5].n; return rows"), rows());
+}
+
+#[test]
+fn elements_that_were_collected_are_not_opened_with_their_neighbours() {
+    let mut space = Space::unhurried();
+    space.put("rows", &rows());
+    let steps = "let sum = 0;
+        for (let n = 0; n < 600; n++) {
+            let rows = ctx.get('rows');
+            const row = rows[n % 300];
+            if (n % 2) rows.push(rows);
+            rows = null;
+            sum += row.n;
+        }
+        return sum";
+    assert_eq!(space.result(steps), (299 * 300).to_string());
+}
+
 #[test]
 fn a_part_keeps_the_value_that_was_read() {
     let mut space = Space::new();
@@ -82,6 +146,9 @@ fn limits_count_the_parts_that_were_never_opened() {
     assert!(space.error("ctx.set('copy', [ctx.get('deep')])").message.contains("nested"));
     assert_eq!(space.error("return ctx.get('deep')").code, LimitExceeded);
     assert!(space.error("const all = []; for (;;) all.push(ctx.get('deep'))").message.contains("64 MiB"));
+    space.put("rows", &format!(r#"[{{"a":{}"{}"{}}}]"#, "[".repeat(62), "x".repeat(600), "]".repeat(62)));
+    space.result("ctx.set('copy', ctx.get('rows'))");
+    assert!(space.error("ctx.set('copy', [ctx.get('rows')])").message.contains("nested"));
 }
 
 #[test]
