@@ -12,8 +12,19 @@ pub const ENGINE: &[(&str, &str)] = &[
     (
         "ret_val = JS_CallInternal(ctx, call_argv[-1], call_argv[-2],\n",
         "if (JS_IsObject(call_argv[-1]) && JS_VALUE_GET_OBJ(call_argv[-1])->class_id == JS_CLASS_C_FUNCTION)
-            ret_val = js_call_c_function(ctx, call_argv[-1], call_argv[-2], call_argc, vc(call_argv), 0);
+            ret_val = call_built_in(call_argc, call_argv);
         else $0",
+    ),
+    // With a second way into the interpreter's loop, WebAssembly needs another loop and another dispatch around it.
+    ("    size_t alloca_size;\n\n#ifdef ENABLE_DUMPS", "bool starts_by_throwing = false; $0"),
+    ("if (s->throw_flag)\n                goto exception;\n            else\n", "starts_by_throwing = s->throw_flag;"),
+    (
+        "    for(;;) {\n        int call_argc;",
+        "if (unlikely(*(volatile bool *)&starts_by_throwing)) { starts_by_throwing = false; goto exception; } $0",
+    ),
+    (
+        "CASE(OP_get_field2):\n",
+        "$0 if (JS_IsString(sp[-1]) && find_string_method(get_u32(pc), sp)) { pc += 4; sp++; BREAK; }",
     ),
     (
         "} else {\n                get_length_slow_path:",
@@ -78,6 +89,8 @@ pub const ENGINE: &[(&str, &str)] = &[
         "static void keep_shape(JSShape *);
         static int define_field(JSContext *, JSValueConst, JSAtom, JSValue, int);
         static JSValue character(JSContext *, uint8_t), iso_date(JSContext *, const int *);
+        static inline JSValue call_built_in(int, JSValue *);
+        static inline bool find_string_method(JSAtom, JSValue *);
         static JSValue stringify_plainly(JSValueConst), parse_plainly(const char *, size_t);
         $0 if (c < 0x100) return character(ctx, c);",
     ),

@@ -231,7 +231,7 @@ EXPORT(initialize) {
 
     JS_RunGC(rt);
     JS_SetGCThreshold(rt, UNCOLLECTED_BYTES);
-    reply.bytes = malloc(reply.capacity = 16 * 1024);
+    reply.bytes = calloc(1, reply.capacity = 16 * 1024);
     grow_tape(16 * 1024);
     lay_out();
 }
@@ -266,6 +266,9 @@ EXPORT(load) {
     size_t held = rt->malloc_state.malloc_size;
     JS_SetGCThreshold(rt, held + max_uint32(held / 2, UNCOLLECTED_BYTES));
     start_keeping_shapes();
+    renew_nursery();
+    // The bytecode is of no more use, and zeros stay out of the snapshot.
+    memset(reply.bytes, 0, reply.capacity);
     void *heap_end = sbrk(0);
     exchange(CallLoaded, &heap_end, sizeof heap_end);
 }

@@ -28,9 +28,9 @@ function entryOf(index, value, id) {
     if (keys[0] === undefined) return null;
     const amount = index.sum?.(value, id) ?? 0;
     if (!Number.isFinite(amount)) throw new TypeError(`sum gave ${show(amount)}, which is no finite number`);
-    const entry = keys.map(checkedKey);
-    entry.push(amount);
-    return entry;
+    for (let at = 0; at < keys.length; at++) keys[at] = checkedKey(keys[at]);
+    keys.push(amount);
+    return keys;
   } catch (error) {
     // The host tells these as limits.
     if (error instanceof InternalError) throw error;
@@ -47,16 +47,23 @@ function listOfKeys(given) {
   return Array.from(keys, (key) => (Array.isArray(key) ? key : [key]));
 }
 
-/** As in JSON, a part that is undefined is null. */
+const isPart = (part) =>
+  typeof part === "string"
+    ? part.isWellFormed()
+    : part === null || typeof part === "boolean" || Number.isFinite(part);
+
+function refuseKey(key) {
+  throw new TypeError(`a key must be an array of strings, numbers, booleans and nulls, not ${show(key)}`);
+}
+
+/** As in JSON, a part that is undefined is null. An iterator or a callback would cost more than most handlers' own code. */
 function checkedKey(key) {
-  const isPart = (part) =>
-    part === null ||
-    typeof part === "boolean" ||
-    Number.isFinite(part) ||
-    (typeof part === "string" && part.isWellFormed());
-  const parts = Array.isArray(key) ? Array.from(key, (part) => part ?? null) : undefined;
-  if (!parts?.every(isPart))
-    throw new TypeError(`a key must be an array of strings, numbers, booleans and nulls, not ${show(key)}`);
+  if (!Array.isArray(key)) refuseKey(key);
+  const parts = [];
+  for (let at = 0; at < key.length; at++) {
+    parts[at] = key[at] ?? null;
+    if (!isPart(parts[at])) refuseKey(key);
+  }
   return parts;
 }
 
@@ -83,7 +90,9 @@ ctx.index = (name) => ({
       "an index's list",
       PAGE_OPTIONS,
     );
-    const [start, from, to] = [checkedKey(prefix), keyAt(after), keyAt(through)];
+    const start = checkedKey(prefix);
+    const from = keyAt(after);
+    const to = keyAt(through);
     const ask = (most, last = [after?.id, from]) =>
       askIndex(name, start, true, startsWith, last[1], last[0], to, through?.id, most, !!reverse);
     const entries = ids === undefined ? ask(limit) : entriesOf(ids, ask).slice(0, limit ?? undefined);

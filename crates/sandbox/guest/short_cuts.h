@@ -28,6 +28,33 @@ static int define_field(JSContext *realm, JSValueConst target, JSAtom key, JSVal
     return true;
 }
 
+static inline bool find_string_method(JSAtom key, JSValue *method) {
+    JSProperty *place;
+    JSShapeProperty *found = find_own_property(&place, JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_STRING]), key);
+    // The prototype has a length, and may have elements, but a string has its own.
+    if (!found || found->flags & JS_PROP_TMASK || key == JS_ATOM_length || __JS_AtomIsTaggedInt(key)) return false;
+    return *method = js_dup(place->u.value), true;
+}
+
+// The language's ToUint32, for the numbers that need no more than a cast.
+static inline bool low_bits(JSValueConst number, uint32_t *bits) {
+    if (JS_VALUE_GET_TAG(number) == JS_TAG_INT) return *bits = JS_VALUE_GET_INT(number), true;
+    if (!JS_TAG_IS_FLOAT64(JS_VALUE_GET_TAG(number)) || !(fabs(JS_VALUE_GET_FLOAT64(number)) < 0x1p63)) return false;
+    return *bits = (int64_t)JS_VALUE_GET_FLOAT64(number), true;
+}
+
+// `this` and the function lie before the arguments. The two that loops over text call for each character need no frame.
+static inline JSValue call_built_in(int count, JSValue *arguments) {
+    JSValue this = arguments[-2];
+    JSCFunction *code = JS_VALUE_GET_OBJ(arguments[-1])->u.cfunc.c_function.generic;
+    uint32_t a, b;
+    if (code == js_math_imul && count == 2 && low_bits(arguments[0], &a) && low_bits(arguments[1], &b)) return js_int32(a * b);
+    if (code == js_string_charCodeAt && count == 1 && JS_VALUE_GET_TAG(this) == JS_TAG_STRING &&
+        JS_VALUE_GET_TAG(arguments[0]) == JS_TAG_INT && (a = JS_VALUE_GET_INT(arguments[0])) < JS_VALUE_GET_STRING(this)->len)
+        return js_int32(string_get(JS_VALUE_GET_STRING(this), a));
+    return js_call_c_function(ctx, arguments[-1], this, count, vc(arguments), 0);
+}
+
 // Strings of one ASCII character, made at build time.
 static JSValue characters[128];
 

@@ -58,21 +58,17 @@ fn escaped_bytes(backslashes: u64, escapes_next: &mut u64) -> u64 {
 
 /// The index of the quote that closes a string, and whether the string is ASCII without escapes.
 pub fn string_end(text: &[u8], mut at: usize) -> Option<(usize, bool)> {
-    const ONES: u64 = u64::MAX / 255;
-    const HIGH: u64 = ONES * 0x80;
-    // The lowest bit of the result is in the first byte of `word` that equals `byte`.
-    let find = |word: u64, byte: u8| {
-        let difference = word ^ (ONES * u64::from(byte));
-        difference.wrapping_sub(ONES) & !difference & HIGH
-    };
     let mut is_plain = true;
     loop {
-        while let Some(word) = text.get(at..)?.first_chunk().map(|chunk| u64::from_le_bytes(*chunk)) {
-            let stops = find(word, b'"') | find(word, b'\\') | if is_plain { word & HIGH } else { 0 };
-            at += stops.trailing_zeros() as usize / 8;
+        while let Some(lane) = text.get(at..)?.first_chunk().map(|chunk| u8x16::from_array(*chunk)) {
+            let special = lane.simd_eq(u8x16::splat(b'"')) | lane.simd_eq(u8x16::splat(b'\\'));
+            let high = (lane & u8x16::splat(0x80)).simd_eq(u8x16::splat(0x80));
+            let stops = if is_plain { special | high } else { special }.to_bitmask() as u16;
             if stops != 0 {
+                at += stops.trailing_zeros() as usize;
                 break;
             }
+            at += 16;
         }
         let byte = *text.get(at)?;
         if byte == b'"' {

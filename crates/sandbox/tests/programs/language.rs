@@ -375,3 +375,18 @@ fn text_that_is_compiled_in_a_run_keeps_to_the_grammar() {
         assert_eq!(sloppy(body), expected, "{body}");
     }
 }
+
+#[test]
+fn short_cuts_for_hashing_and_splicing_give_what_the_long_way_does() {
+    let steps = "const numbers = [0, -0, -1, 1.5, -2.5, 2 ** 31, 2 ** 32 + 3, -(2 ** 53), 2 ** 63, 3e30, NaN, Infinity];
+        const boxed = (n) => Object(n), wrong = [];
+        for (const a of numbers) for (const b of [...numbers, 2, 33]) {
+            if (Math.imul(a, b) !== Math.imul(boxed(a), boxed(b)) || a >>> b !== boxed(a) >>> b) wrong.push(`${a} ${b}`);
+            if (!Object.is('aé€'.charCodeAt(b), 'aé€'.charCodeAt(boxed(b)))) wrong.push(`${b}`);
+        }
+        const list = [1, 2, 3, 4, 5], fixed = Object.defineProperty([1, 2, 3], 'length', { writable: false });
+        try { fixed.splice(0, 1) } catch { list.splice(1, 2) }
+        String.prototype[0] = () => 1;
+        try { 'ab'[0]() } catch { return [wrong, list, 3 in list, Object.keys(fixed)] }";
+    assert_eq!(Space::new().result(steps), r#"[[],[1,4,5],false,["0","1"]]"#);
+}
