@@ -33,7 +33,7 @@ pub fn compile(module: &Module, out: &Path) -> Result<()> {
 }
 
 /// The store holds the source, and then the bytecode.
-fn answer(
+pub fn answer(
     mut caller: Caller<'_, Vec<u8>>,
     call: u32,
     arguments: u32,
@@ -51,7 +51,7 @@ fn answer(
         }
         Some(Call::Input) if held.len() > capacity as usize => {}
         Some(Call::Input | Call::TakeReply) => memory[reply as usize..][..held.len()].copy_from_slice(held),
-        _ => wasmtime::bail!("a library does not compile: {}", String::from_utf8_lossy(arguments)),
+        _ => wasmtime::bail!("the guest has failed: {}", String::from_utf8_lossy(arguments)),
     }
     Ok(held.len() as u32)
 }

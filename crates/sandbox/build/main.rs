@@ -5,6 +5,7 @@
 mod abi;
 mod barrier;
 mod clang;
+mod cold_blocks;
 mod corrections;
 mod libraries;
 mod patches;
@@ -20,10 +21,11 @@ fn main() -> Result<()> {
     println!("cargo::rerun-if-changed=guest");
     let out = PathBuf::from(env::var("OUT_DIR")?);
     let wasm = clang::build_guest(&out)?;
-    let module = compile_quickly(&wasm)?;
+    let module = compile_quickly(&cold_blocks::with_probes(&wasm)?)?;
     let image = initialised_memory(&module).context("initialising the engine")?;
     libraries::compile(&module, &out)?;
     let wasm = barrier::rewrite(&wasm, &image)?;
+    let wasm = cold_blocks::with_hints(&wasm, &cold_blocks::rehearse(&module).context("rehearsing a run")?)?;
     Ok(fs::write(out.join("guest.cwasm"), precompile(&wasm)?)?)
 }
 

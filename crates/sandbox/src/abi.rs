@@ -26,7 +26,7 @@ pub const MODULE_NAME: &str = "program.js";
 pub fn engine_config() -> wasmtime::Config {
     let mut config = wasmtime::Config::new();
     config.epoch_interruption(true).wasm_backtrace_max_frames(None::<NonZeroUsize>);
-    config.native_unwind_info(false).generate_address_map(false);
+    config.native_unwind_info(false).generate_address_map(false).wasm_branch_hinting(true);
     config
 }
 
