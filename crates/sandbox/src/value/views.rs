@@ -9,7 +9,7 @@ use bytes::Bytes;
 /// A shorter value costs less to build than to put off.
 pub const MIN_VIEW_BYTES: usize = 200;
 /// The same for an object in an array, since those are opened many at a time,
-pub const MIN_ELEMENT_BYTES: usize = 64;
+pub const MIN_ELEMENT_BYTES: usize = 128;
 /// and for the text from that array on.
 pub const MIN_LAZY_ARRAY_BYTES: usize = 512;
 /// Elements that are opened together end with the one that takes them beyond this.
