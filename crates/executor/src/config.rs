@@ -17,6 +17,8 @@ pub struct Config {
     pub loads_in_flight: usize,
     /// The derived values that one wave carries. The rest follow in later ones.
     pub derived_bytes: usize,
+    /// A node that is no store sends an edit of a document of this size as a delta.
+    pub least_delta_bytes: usize,
     /// The store's limit for the `onChange` events of one commit.
     pub trigger_bytes: usize,
     /// How long a space has nothing to do before its lease is given back.
@@ -32,6 +34,7 @@ impl Config {
             watch_room: WatchRoom::new(128 << 20),
             loads_in_flight: 4096,
             derived_bytes: 4 << 20,
+            least_delta_bytes: 1024,
             trigger_bytes: limits::TRIGGER_BYTES,
             idle_after: 30_000,
         }

@@ -39,6 +39,25 @@ fn a_conflict_withdraws_the_readers_their_dependants_and_their_programs_later_ev
     world.finish();
 }
 
+#[test]
+fn an_edit_goes_as_a_delta_and_then_whole_if_a_client_has_replaced_its_base() {
+    let mut world = slow_waves(&["p"]);
+    let overwrite = |number| vec![Op::Pad(50_000), Op::Add(number), set("doc"), Op::Pad(0)];
+    world.run("p", overwrite(1));
+    let whole = world.record(|message| {
+        let Message::Call { request: Request::Wave(wave), .. } = message else { return false };
+        wave.writes.iter().flat_map(|write| &write.value).any(|value| value.byte_len() > 100)
+    });
+    world.run("p", overwrite(2));
+    assert_eq!((world.read("doc"), whole.borrow().len()), (Some(Ok(padded(2, 50_000))), 0));
+    world.post("p", overwrite(3));
+    world.run_for(10);
+    world.put("doc", 9);
+    world.settle();
+    assert_eq!((world.read("doc"), whole.borrow().len()), (Some(Ok(padded(3, 50_000))), 1));
+    world.finish();
+}
+
 /// Dropped as a no-op, the second write would vanish with the first.
 #[test]
 fn a_write_equal_to_an_uncommitted_value_survives_that_values_withdrawal() {

@@ -222,6 +222,7 @@ impl Replay<'_> {
     }
 
     fn check_wave(&mut self, wave: &Wave, seq: Seq, sent: &mut Sent, place: &str) {
+        let wave = &wave.without_deltas(|id| self.state.docs.get(id).cloned()).expect(place);
         let mut written = BTreeMap::new();
         for handled in &wave.handled {
             let event = &self.log.events[&handled.seq];

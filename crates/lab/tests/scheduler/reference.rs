@@ -37,7 +37,7 @@ pub type Answer = Result<Vec<(DocId, DerivedValue)>, Blocked>;
 pub struct State {
     pub space: Name,
     script: Rc<Script>,
-    docs: BTreeMap<DocId, Json>,
+    pub docs: BTreeMap<DocId, Json>,
     programs: BTreeMap<Name, (Arc<Code>, Json)>,
     derived: BTreeMap<DocId, (Name, Name)>,
     /// Emptied by every write.

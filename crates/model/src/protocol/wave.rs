@@ -1,12 +1,15 @@
 //! A wave: one atomic commit of many runs.
 
+use std::borrow::Cow;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::event::{LogLine, Outcome};
 use crate::hops::Hops;
 use crate::ids::INDEX_ROWS;
 use crate::outbox::Effect;
-use crate::{DocId, Epoch, EventError, Json, Name, Seq, Text};
+use crate::{DocId, Epoch, EventError, Json, Name, Seq, Text, delta, mark};
 
 /// The ids that a listing depends on: those under `prefix` that lie between the two bounds.
 /// Derived values are in it only if the prefix starts with `@`.
@@ -72,6 +75,14 @@ pub struct Write {
     pub value: Option<Json>,
     /// The fewest of the runs that wrote it, for the triggers that it fires.
     pub hops: Hops,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    /// Its place among the wave's writes.
+    at: usize,
+    pub value_bytes: usize,
+    steps: Bytes,
 }
 
 /// What a derived value holds.
@@ -161,6 +172,8 @@ pub struct Wave {
     pub reads: ReadSet,
     /// Each document once, with its last value.
     pub writes: Vec<Write>,
+    /// On the way to another node, these stand for the values of some writes. See [`Wave::make_deltas`].
+    pub deltas: Vec<Delta>,
     pub derived: Vec<DerivedUpdate>,
     /// How many derived values are marked stale once this wave has committed, or [`ALL_STALE`].
     pub stale_count: u64,
@@ -195,6 +208,31 @@ pub struct IndexLag {
 }
 
 impl Wave {
+    /// Takes fewer bytes, given documents that the store is believed to have.
+    pub fn make_deltas<'a>(&mut self, stored: impl Fn(&DocId) -> Option<&'a Json>) {
+        for (at, Write { id, value, .. }) in self.writes.iter_mut().enumerate() {
+            if let (Some(base), Some(value)) = (stored(id), value)
+                && let Some(delta) = delta::between(base.as_bytes(), value.as_bytes())
+            {
+                mark!("a wave carries a delta");
+                self.deltas.push(Delta { at, value_bytes: value.byte_len(), steps: delta.into() });
+                *value = Json::NULL;
+            }
+        }
+    }
+
+    /// As it was cut. `None` if a stored document is not the one that a delta was made from.
+    pub fn without_deltas(&self, mut stored: impl FnMut(&DocId) -> Option<Json>) -> Option<Cow<'_, Self>> {
+        let mut wave = Cow::Borrowed(self);
+        for Delta { at, value_bytes, steps } in &self.deltas {
+            wave.to_mut().deltas.clear();
+            let write = wave.to_mut().writes.get_mut(*at)?;
+            let value = delta::apply(stored(&write.id)?.as_bytes(), steps, *value_bytes)?;
+            write.value = Some(Json::from_compact(value));
+        }
+        Some(wave)
+    }
+
     /// The updates and logs of derived values that could have been left for a later wave.
     pub fn derived_items(&self) -> usize {
         let updates = self.derived.iter().filter(|update| !matches!(update, DerivedUpdate::Row { .. }));
@@ -214,7 +252,7 @@ pub struct WaveFate {
 pub enum Verdict {
     /// Its documents and derived values have the fate's seq as their version.
     Committed,
-    /// A change that the feed shows before this fate touched what it read.
+    /// A change that the feed shows before this fate touched what it read, or one of its deltas does not fit.
     Conflict,
     /// It named an event that is not pending. The executor must start the space afresh.
     Invalid,

@@ -334,7 +334,11 @@ fn weight_of(request: &Request) -> usize {
             let runs: usize = wave.handled.iter().map(|run| 1 + run.effects.len()).sum();
             (
                 runs + wave.writes.len() + wave.derived.len(),
-                wave.writes.iter().map(|write| size(&write.value)).sum(),
+                wave.writes
+                    .iter()
+                    .map(|write| size(&write.value))
+                    .chain(wave.deltas.iter().map(|it| it.value_bytes))
+                    .sum(),
             )
         }
         // A row's weight has the other half.

@@ -192,6 +192,7 @@ impl World {
             spares_followed: false,
             needs_notes: false,
             first_values: Vec::new(),
+            deltas: Vec::new(),
             asks_to_write: false,
             handled,
             derived_logs,

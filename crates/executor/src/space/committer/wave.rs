@@ -45,6 +45,8 @@ pub struct Waves {
     /// When a wave must go, even with nothing in it.
     send_by: Option<Millis>,
     change_bytes: usize,
+    /// Its deltas may have been the cause, so the next wave has none.
+    was_last_refused: bool,
     /// What the last wave said.
     pub said_all_stale: bool,
     pub said_followed_are_current: bool,
@@ -165,7 +167,7 @@ impl Space {
         let (runs, writes) = (&self.committer.journal.sent, self.committer.last_writes(&self.view));
         // Values that follow from the writes would be of no state at all, if a change of their inputs came first.
         let values = (!writes.is_empty()).then(|| Footprint::of_values(derived.values(), &self.view.cache));
-        let wave = Wave {
+        let mut wave = Wave {
             epoch: self.epoch,
             number: self.committer.waves.last_number,
             seen: self.view.seq(),
@@ -177,6 +179,7 @@ impl Space {
             asks_to_write: !followed_are_current
                 && self.committer.waves.must_catch_up.is_some_and(|at| at <= cx.now),
             writes,
+            deltas: Vec::new(),
             needs_notes: self.graph.newborn().needs_notes(),
             first_values: self.graph.newborn().for_the_store(&derived.updates),
             derived: derived.updates,
@@ -188,6 +191,13 @@ impl Space {
             keeps_turn,
             index_lag,
         };
+        if self.near.is_none() && !self.committer.waves.was_last_refused {
+            let cache = &self.view.cache;
+            wave.make_deltas(|id| {
+                let stored = cache[cache.find(id)?].stored()?.as_ref()?.as_ref().ok();
+                stored.filter(|it| it.byte_len() >= cx.config.least_delta_bytes)
+            });
+        }
         let wave = Arc::new(wave);
         self.send_wave(cx, wave.clone());
         self.committer.waves.flight =
@@ -223,6 +233,7 @@ impl Space {
         else {
             return;
         };
+        self.committer.waves.was_last_refused = fate.verdict != Verdict::Committed;
         match fate.verdict {
             Verdict::Committed if !flight.doomed => {
                 cx.stats.waves_committed += 1;

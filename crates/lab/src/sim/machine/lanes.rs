@@ -47,6 +47,7 @@ impl SimLanes {
                 memory_budget: knobs.executor_memory,
                 loads_in_flight: knobs.loads_in_flight,
                 derived_bytes: knobs.derived_bytes,
+                least_delta_bytes: 0,
                 trigger_bytes: knobs.trigger_bytes,
                 idle_after: knobs.idle_after,
                 ..Config::new(port.boot, lane.index as u16)

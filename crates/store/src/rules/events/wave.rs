@@ -12,7 +12,7 @@ use tidewell_model::wave::{DerivedUpdate, Handled, ReadSet, Verdict, Wave, WaveF
 use tidewell_model::{EventErrorCode, Name, Seq, limits, mark};
 
 use super::queue::{is_stand_in, malformed_row_error};
-use crate::format::rows::{EVENTS, GRAPH, INDEXES, Timer};
+use crate::format::rows::{DOCS, EVENTS, GRAPH, INDEXES, Timer};
 use crate::problem::Result;
 use crate::rules::Edit;
 use crate::rules::direct::triggers::Firings;
@@ -36,6 +36,10 @@ impl Edit<'_> {
             self.repeat_feed = true;
             return Ok(None);
         }
+        let Some(wave) = &wave.without_deltas(|id| self.get(&DOCS, id).ok()??.value.ok()) else {
+            mark!("a wave's delta does not fit the stored document");
+            return Ok(Some(self.refuse_wave(wave, Verdict::Conflict)));
+        };
         match self.admit(wave, last_number)? {
             Ok((events, firings)) => {
                 self.commit_wave(wave, events, firings).map(|()| Some(Verdict::Committed))
