@@ -151,6 +151,21 @@ fn a_copy_with_an_unreadable_or_wrong_base_shows_no_value_goes_on_and_is_replace
 }
 
 #[test]
+fn a_spoilt_row_that_a_split_takes_along_is_repaired_though_nobody_reads_it() {
+    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, |_| ()), Lane::new());
+    lane.edit(cluster, 0);
+    cluster.nodes[1].disk.engine.fail_reads(Table::Data, key(6, "doc").into());
+    // The leader does not hear of the damage in time.
+    cluster.cuts.insert((1, 0));
+    lane.edit(cluster, 1);
+    cluster.core(0).split(1, hash(3), 2).unwrap();
+    cluster.await_that("the split", |cluster| cluster.status(1, 2).is_some_and(|it| it.has_state));
+    assert!(!holds(cluster, 1, 1));
+    cluster.cuts.clear();
+    cluster.await_that("the repair", |cluster| cluster.is_whole() && holds(cluster, 1, 1));
+}
+
+#[test]
 fn an_only_voter_logs_whole_rows_so_a_bad_block_loses_no_later_write() {
     let (cluster, mut lane) = (&mut Cluster::new(1, 1, 1, |_| ()), Lane::new());
     lane.edit(cluster, 0);
