@@ -93,8 +93,9 @@ The simulator makes deltas of documents of any size, and fails if one does not f
 |---|---|
 | The leader takes a base from below its pending layers | By the first seed: the followers never stay whole |
 | A follower overlooks the rows that are staged before the delta | The same |
-| No hash is checked | Not in 10 seeds |
-| A copy does not report its spoilt row | Not in 10 seeds |
+| No hash is checked | By `replica/tests/simulation/packing.rs`, but not in the 10 seeds that were run |
+| A copy does not report its spoilt row | The same |
+| A split forgets the damage; an only voter logs deltas | By those tests. No seed was run. |
 
 ## What is left
 
