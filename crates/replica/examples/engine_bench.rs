@@ -163,6 +163,7 @@ impl Batch {
             }
         }));
         engine.write(if dry { &[] } else { &writes }).unwrap();
+        engine.snapshot().index_rows_of(0);
         self.writes.clear();
         self.text.truncate(TEXT_BYTES);
         bytes
