@@ -26,6 +26,9 @@ const PAUSES_AT_START_MS: &[u64] = &[10, 100, 1000, 2000];
 const LATER_PAUSES_MS: &[u64] = &[10, 40];
 /// Of a file without records.
 const HEADER_BYTES: usize = 69;
+/// The kernel caches a file in units as large as the writes that made it. When a file is used again, each sync dirties
+/// and walks a whole unit, which after a bulk load had 2 MiB.
+const PIECE_BYTES: usize = 16 << 10;
 
 type PlainFile = <DefaultFileSystem as FileSystem>::Handle;
 
@@ -194,7 +197,7 @@ pub struct Writer {
 
 impl Write for Writer {
     fn write(&mut self, record: &[u8]) -> io::Result<usize> {
-        self.plain.write_all(record)?;
+        record.chunks(PIECE_BYTES).try_for_each(|piece| self.plain.write_all(piece))?;
         self.file.unsynced_end.store(self.plain.stream_position()?, Relaxed);
         // A purge would sync several records at once, but a replay looks for torn entries only in the last.
         if self.file.id.is_some_and(|id| id.queue == LogQueue::Rewrite) {
