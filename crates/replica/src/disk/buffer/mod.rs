@@ -13,7 +13,6 @@ mod tests;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::Unbounded;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
@@ -26,6 +25,7 @@ use tidewell_model::prefetch::prefetch;
 use tidewell_model::storage::{Period, Scan, Table};
 use tidewell_model::wire::LaneId;
 
+use self::listing::Listed;
 use self::part::{Change, Part, ROWS_FETCHED_TOGETHER};
 pub use self::pool::Pool;
 use crate::EngineWrite;
@@ -303,12 +303,19 @@ fn net_rows<'a>(
     parts: &'a [RwLockReadGuard<'_, Part>],
     table: Table,
 ) -> impl Iterator<Item = EngineWrite<'a>> {
-    let spaces =
-        parts.iter().map(|part| part.listings(table, (Unbounded, Unbounded)).map(move |it| (it, &**part)));
-    let mut rows = spaces.kmerge_by(|a, b| a.0.0 < b.0.0).flat_map(|((_, listing), part)| {
-        let entries = listing.lock().entries.clone();
+    let mut listed: Vec<Listed> = Vec::new();
+    parts.iter().filter_map(|part| part.listing(table)).for_each(|listing| listed.extend(listing.all()));
+    listed.sort_unstable_by_key(|it| it.head);
+    let spaces = listed.into_iter().peekable().batching(|left| {
+        let head = left.peek()?.head;
+        Some((
+            &parts[LaneId::of(head, parts.len()).index],
+            left.peeking_take_while(|it| it.head == head).collect_vec(),
+        ))
+    });
+    let mut rows = spaces.flat_map(|(part, space)| {
         part.keys()
-            .in_order(&entries)
+            .in_order(&space)
             .into_iter()
             .map(|entry| (part.keys().of(entry), part.newest_value(entry)))
     });

@@ -3,25 +3,23 @@
 //! Each key has one entry, which names its newest value. A replaced value is kept while a snapshot from before
 //! lives, and then its memory is used again.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use tidewell_model::HashMap;
+use parking_lot::{Mutex, MutexGuard};
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::storage::{Scan, Table};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::arena::{Arena, Block};
 use super::directory::Directory;
-use super::listing::{Bounds, Listing};
+use super::listing::{Listed, Listing, heads_of};
 use super::pool::Pool;
 use super::{ClearedRange, Moment, OwnedRow};
 use crate::command::table_number;
-use crate::key::{Key, directed, first_of_each_in_order, head_of};
+use crate::key::{Key, first_of_each_in_order};
 
-const SPACE_BYTES: usize = size_of::<(u64, Mutex<Listing>)>() * 2;
 pub const ROWS_FETCHED_TOGETHER: usize = 32;
 
 /// An entry is these numbers, and then its key.
@@ -52,19 +50,12 @@ struct Version {
     earlier: u32,
 }
 
-/// The keys of one table, by their first eight bytes.
-#[derive(Default)]
-struct Spaces {
-    by_head: HashMap<u64, Mutex<Listing>>,
-    heads: BTreeSet<u64>,
-}
-
 pub struct Part {
     arena: Arena,
     entries: Directory,
     /// Random, because users choose the keys.
     seed: u64,
-    tables: Vec<(Table, Spaces)>,
+    tables: Vec<(Table, Mutex<Listing>)>,
     /// Oldest first, each with the moment of its replacement.
     replaced: VecDeque<(Moment, Version)>,
     /// How many have left that queue.
@@ -82,10 +73,10 @@ impl<'a> Keys<'a> {
         &self.0.at(entry)[FIELDS_BYTES..][..self.field(entry, Field::KeyLen) as usize]
     }
 
-    pub fn in_order(self, entries: &[Block]) -> Vec<Block> {
-        entries.iter().for_each(|&entry| self.prefetch(entry));
-        let keys = Vec::from_iter(entries.iter().map(|&entry| self.of(entry)));
-        first_of_each_in_order(keys.len(), |at| keys[at]).into_iter().map(|at| entries[at]).collect()
+    pub fn in_order(self, group: &[Listed]) -> Vec<Block> {
+        group.iter().for_each(|it| self.prefetch(it.entry));
+        let keys = Vec::from_iter(group.iter().map(|it| self.of(it.entry)));
+        first_of_each_in_order(keys.len(), |at| keys[at]).into_iter().map(|at| group[at].entry).collect()
     }
 
     fn field(self, entry: Block, field: Field) -> u32 {
@@ -136,23 +127,25 @@ impl Part {
         for &hash in &hashes[..changes.len()] {
             self.entries.find(hash).take(1).for_each(|entry| self.keys().prefetch(entry));
         }
-        let mut added = [None; ROWS_FETCHED_TOGETHER];
         for (at, &(table, key, value)) in changes.iter().enumerate() {
             let (entry, earlier) = match self.find(hashes[at], table, key) {
                 Some(entry) => (entry, self.set_aside(entry, now)),
-                None => (*added[at].insert(self.add(hashes[at], table, key)), 0),
+                None => (self.add(hashes[at], table, key), 0),
             };
             self.set_value(entry, value, now, earlier);
         }
-        added.into_iter().flatten().for_each(|entry| self.list(entry));
     }
 
     pub fn clear(&mut self, range: ClearedRange) {
-        let bounds = (Included(&range.start[..]), range.end.as_deref().map_or(Unbounded, Excluded));
-        let entries = self.listings(range.table, bounds).flat_map(|(_, it)| it.lock().entries.clone());
+        let heads = heads_of((Included(&range.start[..]), range.end.as_deref().map_or(Unbounded, Excluded)));
+        let listing = self.listing(range.table);
+        let entries =
+            listing.iter().flat_map(|it| it.all()).filter(|it| heads.contains(&it.head)).map(|it| it.entry);
         let is_hit =
             |&entry: &Block| range.contains(self.keys().of(entry)) && self.newest(entry).value.is_some();
-        for entry in Vec::from_iter(entries.filter(is_hit)) {
+        let hit = Vec::from_iter(entries.filter(is_hit));
+        drop(listing);
+        for entry in hit {
             let earlier = self.set_aside(entry, range.written);
             self.set_value(entry, None, range.written, earlier);
         }
@@ -181,9 +174,8 @@ impl Part {
         if let Some(after) = after {
             *(if scan.reverse { &mut bounds.1 } else { &mut bounds.0 }) = Excluded(after);
         }
-        let listings = directed(self.listings(scan.table, bounds), scan.reverse);
-        let entries = listings.flat_map(|(_, it)| it.lock().first(limit, bounds, scan.reverse, keys));
-        let entries = Vec::from_iter(entries.take(limit));
+        let entries =
+            self.listing(scan.table).map_or(Vec::new(), |mut it| it.first(limit, bounds, scan.reverse, keys));
         let row =
             |&entry: &Block| self.read(entry, as_of).map(|value| (Key::from_slice(keys.of(entry)), value));
         (
@@ -197,20 +189,8 @@ impl Part {
         self.tables.iter().map(|(table, _)| *table)
     }
 
-    /// Those of the spaces that the bounds touch, in order, each with its keys' first eight bytes.
-    pub fn listings<'a>(
-        &'a self,
-        table: Table,
-        (start, end): Bounds<'_>,
-    ) -> impl DoubleEndedIterator<Item = (u64, &'a Mutex<Listing>)> + use<'a> {
-        let [first, last] = [(start, 0), (end, u64::MAX)].map(|(bound, utmost)| match bound {
-            Included(key) | Excluded(key) => head_of(key),
-            Unbounded => utmost,
-        });
-        let spaces = self.place_of(table).filter(|_| first <= last).map(|at| &self.tables[at].1);
-        spaces
-            .into_iter()
-            .flat_map(move |it| it.heads.range(first..=last).map(|head| (*head, &it.by_head[head])))
+    pub fn listing(&self, table: Table) -> Option<MutexGuard<'_, Listing>> {
+        self.place_of(table).map(|at| self.tables[at].1.lock())
     }
 
     pub fn keys(&self) -> Keys<'_> {
@@ -238,27 +218,16 @@ impl Part {
 
     fn add(&mut self, hash: u32, table: Table, key: &[u8]) -> Block {
         let table = self.place_of(table).unwrap_or_else(|| {
-            self.tables.push((table, Spaces::default()));
+            self.tables.push((table, Mutex::default()));
             self.tables.len() - 1
         });
         let entry = self.arena.allocate(FIELDS_BYTES + key.len());
         self.set(entry, [(Field::KeyLen, key.len() as u32), (Field::Table, table as u32)]);
         self.arena.at_mut(entry)[FIELDS_BYTES..][..key.len()].copy_from_slice(key);
         self.entries.insert(hash, entry);
+        self.tables[table].1.get_mut().add(entry, Keys(&self.arena));
+        self.listing_bytes += size_of::<Listed>();
         entry
-    }
-
-    fn list(&mut self, entry: Block) {
-        let keys = Keys(&self.arena);
-        let (head, (_, spaces)) =
-            (head_of(keys.of(entry)), &mut self.tables[keys.field(entry, Field::Table) as usize]);
-        let listing = spaces.by_head.entry(head).or_insert_with(|| {
-            spaces.heads.insert(head);
-            self.listing_bytes += SPACE_BYTES;
-            Mutex::default()
-        });
-        listing.get_mut().add(entry, keys);
-        self.listing_bytes += 2 * size_of::<Block>();
     }
 
     /// Keeps the entry's newest version for snapshots, and returns the next one's [`Version::earlier`].

@@ -31,8 +31,8 @@ proptest! {
     /// With enough keys in a space, and scans between the writes, that they lie in several runs.
     #[test]
     fn a_scan_sees_its_moment_although_older_values_have_been_written_over(
-        writes in vec(((0..3u8, any::<u8>()), prop::option::of(value()), 0..50u8), 0..2_000),
-        (start, end) in ((0..2u8, any::<u8>()), (0..4u8, any::<u8>())),
+        writes in vec(((prop_oneof![0..2u8, 0..20u8], any::<u8>()), prop::option::of(value()), 0..50u8), 0..2_000),
+        (start, end) in ((0..3u8, any::<u8>()), (prop_oneof![0..3u8, 0..21u8], any::<u8>())),
         (as_of, lanes, reverse) in (0..2_000u32, 1..4usize, any::<bool>()),
     ) {
         let (buffer, mut expected) = (Buffer::new(lanes, &Pool::default()), BTreeMap::new());
