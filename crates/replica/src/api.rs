@@ -63,7 +63,9 @@ impl Config {
 
     /// A start reads all entries since the last flush into memory, while its caches are empty. So a small node flushes sooner.
     pub fn within(self, memory_bytes: usize) -> Self {
-        Self { flush_bytes: self.flush_bytes.min((memory_bytes / 2).max(32 * MIB)), ..self }
+        let most = self.flush_bytes.min((memory_bytes / 2).max(32 * MIB));
+        // The copies of a shard apply the same bytes, and would otherwise all flush at the same moments.
+        Self { flush_bytes: most - (self.seed as usize) % (most / 8 + 1), ..self }
     }
 
     /// How long messages may wait for a follower that the quorum does not need.
@@ -180,7 +182,9 @@ mod tests {
 
     #[test]
     fn a_start_replays_at_most_half_of_the_memory() {
-        let flush_mib = |mib| Config::new(NodeId(1), 1, 1).within(mib * MIB).flush_bytes / MIB;
+        let flush_mib = |mib| Config::new(NodeId(1), 1, 0).within(mib * MIB).flush_bytes / MIB;
         assert_eq!([16, 256, 1024, 8192].map(flush_mib), [32, 128, 256, 256]);
+        let of_another = Config::new(NodeId(2), 1, u64::MAX / 3).within(1024 * MIB).flush_bytes;
+        assert!((224 * MIB..256 * MIB).contains(&of_another));
     }
 }
