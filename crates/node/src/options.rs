@@ -14,6 +14,9 @@ use tidewell_model::cluster::{NodeInfo, Role};
 
 use crate::store::AllowedHost;
 
+/// The caches are divided among the lanes, and a space has only its own lane's share.
+const MEMORY_PER_CORE: u64 = 32 << 20;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// A store keeps data, and an executor runs programs. Give each machine one node that does both
@@ -58,7 +61,7 @@ pub struct Options {
     /// Copies of a shard are spread over zones
     #[arg(long, value_parser = label)]
     pub zone: Option<String>,
-    /// How many cores to plan threads for [default: those the process may use, at most 8]
+    /// How many cores to plan threads for [default: those the process may use, up to 32 for each GiB of --memory]
     #[arg(long)]
     pub threads: Option<NonZeroU16>,
     /// The budget for caches and buffers
@@ -167,8 +170,12 @@ impl Options {
     }
 
     pub(crate) fn cores(&self) -> usize {
-        let available = || std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-        self.threads.map_or_else(available, |threads| threads.get().into())
+        self.cores_of(std::thread::available_parallelism().map_or(1, usize::from))
+    }
+
+    fn cores_of(&self, available: usize) -> usize {
+        let affordable = (self.memory.as_u64() / MEMORY_PER_CORE).max(1) as usize;
+        self.threads.map_or(available.min(affordable), |threads| threads.get().into())
     }
 }
 
@@ -190,6 +197,16 @@ mod tests {
         let line = format!("node --role executor --name e --secret-file s --seed a:1 {flags}");
         let matches = Options::augment_args(Command::new("node")).get_matches_from(line.split(' '));
         Options::from_arg_matches(&matches).unwrap().info().map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn all_cores_are_used_that_the_memory_is_enough_for() {
+        let options = parse("a:1").unwrap();
+        assert_eq!([4, 32, 96].map(|cores| options.cores_of(cores)), [4, 32, 32]);
+        assert_eq!(Options { memory: ByteSize::gib(4), ..options.clone() }.cores_of(96), 96);
+        let tiny = Options { memory: ByteSize::mib(1), ..options };
+        assert_eq!(tiny.cores_of(96), 1);
+        assert_eq!(Options { threads: NonZeroU16::new(5), ..tiny }.cores_of(2), 5);
     }
 
     #[test]
