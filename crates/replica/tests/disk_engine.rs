@@ -23,6 +23,7 @@ const TABLES: [Table; 8] = [
 ];
 /// The write buffers overflow with nearly every batch, now and then, and never.
 const MEMORY_BYTES: [usize; 3] = [16 << 10, 256 << 10, 1 << 30];
+const MOST_LANES: usize = 4;
 
 type Key = Vec<u8>;
 
@@ -50,7 +51,8 @@ enum Step {
     Snapshot,
     DropSnapshot(usize),
     Flush,
-    Restart,
+    Index { lane: usize },
+    Restart { lanes: usize },
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -124,8 +126,11 @@ fn contents(view: &dyn View) -> MemoryTables {
     tables
 }
 
-fn open(path: &Path, memory_bytes: usize) -> DiskEngine {
-    Disk::open(&Arc::new(DataFolder::lock(path, "store").unwrap()), memory_bytes).unwrap().engine
+fn open(path: &Path, memory_bytes: usize, lanes: usize) -> DiskEngine {
+    let mut engine =
+        Disk::open(&Arc::new(DataFolder::lock(path, "store").unwrap()), memory_bytes).unwrap().engine;
+    engine.divide_among(lanes);
+    engine
 }
 
 fn flush(engine: &mut DiskEngine) {
@@ -162,13 +167,14 @@ fn step() -> impl Strategy<Value = Step> {
         12 => Just(Step::Snapshot),
         10 => any::<usize>().prop_map(Step::DropSnapshot),
         1 => Just(Step::Flush),
-        1 => Just(Step::Restart),
+        10 => (0..MOST_LANES).prop_map(|lane| Step::Index { lane }),
+        1 => (1..=MOST_LANES).prop_map(|lanes| Step::Restart { lanes }),
     ]
 }
 
 fn run(steps: Vec<Step>, memory_bytes: usize) {
     let folder = tempfile::tempdir().unwrap();
-    let mut engine = open(folder.path(), memory_bytes);
+    let mut engine = open(folder.path(), memory_bytes, MOST_LANES);
     let mut model = Model::default();
     let mut since_flush = vec![model.clone()];
     let mut snapshots = Vec::new();
@@ -193,11 +199,12 @@ fn run(steps: Vec<Step>, memory_bytes: usize) {
                 flush(&mut engine);
                 since_flush = vec![model.clone()];
             }
-            Step::Restart => {
+            Step::Index { lane } => engine.snapshot().index_rows_of(lane),
+            Step::Restart { lanes } => {
                 assert_eq!(Model::of(&engine), model);
                 snapshots.clear();
                 drop(engine);
-                engine = open(folder.path(), memory_bytes);
+                engine = open(folder.path(), memory_bytes, lanes);
                 model = Model::of(&engine);
                 assert!(since_flush.contains(&model), "a restart must leave a prefix of whole batches");
                 since_flush = vec![model.clone()];
