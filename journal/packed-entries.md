@@ -78,7 +78,16 @@ so CPU times are within about 5% and tails say little. Commit ab1393aa is the si
 | `tidewell`, 6,000/s, a later build: deltas from 1 KiB, and from 256 B | 2,625 B, 1,992 B | 486, 467 | 75, 82 |
 | `tidewell`, 6,000/s: before, and packed | 5,307 B, 2,352 B | 509, 506 | 76, 88 |
 
-With `--executors 2`, 300 documents and 300 edits a second, an edit took 1,995 B, the nodes' idle traffic included.
+With `--executors 2`, `edits` took 2,161 B at 1,000 a second, which misses the aim of 2 KB, and 1,995 B with 300 documents at 300 a second.
+
+These pairs shared six busy cores, twice each. The later build of `hot` has other changes too.
+
+| Before, and packed | Between nodes | CPU, µs |
+|---|---|---|
+| `counter`, 5,000/s | 2,962 B, 1,268 B; 2,713 B, 1,054 B | 396, 373; 343, 320 |
+| `hot`, 50 KB, `--executors 2` | 62 KB, 16 KB; 69 KB, 17 KB | 1,268, 1,101; 1,115, 971 |
+
+Run one after the other on those cores, `counter` came out worse, at 339 and 389 µs, and so did deltas in `hot`'s waves, at 952 and 1,089.
 
 **On loopback packing saves CPU only for large documents,** and may cost up to 4% elsewhere. At 8,000 a second, which saturates four cores, the side with deltas
 completed 7,326 against 8,209. At 20 ns a byte, deltas save 17 µs for a `tidewell` event beyond compression, and packing 380 µs in `projects`. That was not measured on real machines.
