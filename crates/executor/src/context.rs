@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidewell_model::caller::{Call, Caller};
+use tidewell_model::feed::Feed;
 use tidewell_model::message::CallId;
 use tidewell_model::near::Near;
 use tidewell_model::program::Code;
@@ -52,6 +53,8 @@ pub struct Context {
     pub wall: Millis,
     pub caller: Caller<(SpaceId, Purpose)>,
     pub near: Near,
+    /// Empty between waves, but it keeps its memory.
+    pub feeds: Vec<Feed>,
     pub codes: Codes,
     /// The cells of large spaces that have closed, to be dropped between other work.
     pub litter: Vec<Chunk>,
@@ -72,6 +75,7 @@ impl Context {
             wall: 0,
             caller: Caller::new(config.boot, config.lane),
             near: None,
+            feeds: Vec::new(),
             codes: Codes::new(config.memory_budget / 4),
             litter: Vec::new(),
             stats: Stats::default(),

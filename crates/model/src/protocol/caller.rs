@@ -175,6 +175,12 @@ impl<T> Caller<T> {
         }
     }
 
+    /// For a call that its owner makes directly. It takes its place in the order of the others.
+    pub fn next_id(&mut self) -> CallId {
+        self.next_number += 1;
+        CallId { boot: self.boot, lane: self.lane, number: self.next_number << ATTEMPT_BITS }
+    }
+
     /// Starts a call, which ends with `Unavailable` if no attempt has succeeded by `deadline`.
     pub fn call(&mut self, now: Millis, call: Call, deadline: Millis, token: T) {
         self.next_number += 1;

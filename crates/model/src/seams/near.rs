@@ -4,8 +4,13 @@
 //! does of a leader elsewhere.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
+use crate::feed::Feed;
 use crate::load::Versioned;
+use crate::message::CallId;
+use crate::request::Response;
+use crate::wave::Wave;
 use crate::{DocId, Epoch, Name, Seq};
 
 /// A holder's lease, and the seq that its cache is at.
@@ -19,6 +24,9 @@ pub struct Standpoint<'a> {
 pub trait NearLeader {
     /// A document, a stored derived value or a row of an index, as it is at exactly that seq.
     fn load(&self, at: Standpoint<'_>, id: &DocId) -> Option<Option<Versioned>>;
+
+    /// The answer to a [`crate::request::Request::Wave`]. What that feeds the holder is added to `feeds`.
+    fn judge(&self, id: CallId, space: &Name, wave: &Arc<Wave>, feeds: &mut Vec<Feed>) -> Option<Response>;
 }
 
 /// `None` on a node that leads nothing.

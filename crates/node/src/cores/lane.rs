@@ -19,7 +19,7 @@ use tidewell_model::{Message, Millis, NodeId, Now};
 
 use super::delegation::{News, Report};
 use super::leaders::{Leaders, Load};
-use super::near::{IfQuick, NearLeaders};
+use super::near::{IfQuick, NearLeaders, Tap};
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum LaneInput<S> {
@@ -47,8 +47,6 @@ pub fn is_urgent(message: &Message) -> bool {
     matches!(message, Message::Reply { result: Ok(Response::Loaded(_)), .. })
 }
 
-pub type Tap = Box<dyn FnMut(&Message)>;
-
 /// What a round leaves for the driver.
 pub struct LaneWork<S> {
     pub messages: Vec<(NodeId, Message)>,
@@ -66,8 +64,6 @@ pub struct Lane<R: Runner, S> {
     id: LaneId,
     near: Option<Rc<NearLeaders<S>>>,
     pub executor: Option<Executor<R>>,
-    /// Shows the simulator each message that stays within the lane.
-    pub tap: Option<Tap>,
     outgoing: Vec<(NodeId, Message)>,
     /// Empty between exchanges, but it keeps its memory.
     passing: Vec<(NodeId, Message)>,
@@ -86,8 +82,9 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
         leading: Option<(Leaders<S>, IfQuick)>,
         mut executor: Option<Executor<R>>,
     ) -> Self {
-        let near =
-            leading.map(|(leaders, if_quick)| Rc::new(NearLeaders { leaders: leaders.into(), if_quick }));
+        let near = leading.map(|(leaders, if_quick)| {
+            Rc::new(NearLeaders { leaders: leaders.into(), if_quick, tap: Default::default() })
+        });
         if let (Some(near), Some(executor)) = (&near, &mut executor) {
             executor.share_lane_with(near.clone());
         }
@@ -96,12 +93,16 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
             id,
             near,
             executor,
-            tap: None,
             outgoing: Vec::new(),
             passing: Vec::new(),
             tick_at: 0,
             has_work: false,
         }
+    }
+
+    /// Shows the simulator, as messages, all that the lane's leaders and executor tell each other.
+    pub fn set_tap(&mut self, tap: Tap) {
+        self.near.as_ref().inspect(|near| _ = near.tap.set(tap));
     }
 
     pub fn take_in(&mut self, now: Now, inputs: impl Iterator<Item = LaneInput<S>>) {
@@ -175,7 +176,7 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
         for (to, message) in messages.drain(..) {
             if to == self.me && Label::of(&message).lane(self.id.count) == Some(self.id.index) {
                 any = true;
-                self.tap.iter_mut().for_each(|tap| tap(&message));
+                self.near.as_ref().and_then(|near| near.tap.get()).inspect(|tap| tap(&message));
                 receive(leaders(&self.near).as_deref_mut(), self.executor.as_mut(), now, to, message);
             } else {
                 self.outgoing.push((to, message));

@@ -9,15 +9,18 @@ use std::time::Duration;
 
 use tidewell_model::cluster::MapChange;
 use tidewell_model::load::Versioned;
-use tidewell_model::message::ReadJob;
+use tidewell_model::message::{CallId, ReadJob};
 use tidewell_model::near::Standpoint;
+use tidewell_model::request::Request;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
-use tidewell_model::{BootId, DocId, Message, Millis, NodeId, Now, SpaceHash, Text};
+use tidewell_model::wave::Wave;
+use tidewell_model::{BootId, DocId, Message, Millis, Name, NodeId, Now, SpaceHash, Text};
 use tidewell_replica::{Frozen, Packer};
 use tidewell_store::{
-    Action, Arrival, Burden, Counters, Courier, Executors, HttpResult, HttpTicket, Outlook, Shard, Stats,
+    Action, Admission, Arrival, Burden, Counters, Courier, Executors, HttpResult, HttpTicket, Outlook, Shard,
+    Stats,
 };
 
 use super::delegation::{Item, LaneReadings, Layer, News, Proposal, Report, Session};
@@ -246,6 +249,23 @@ impl<S: View> Leaders<S> {
 
     pub(super) fn load_at_once(&mut self, at: Standpoint<'_>, id: &DocId) -> Option<Option<Versioned>> {
         serving(&mut self.led, at.space.space_hash())?.load_at_once(self.around.applied.as_deref()?, at, id)
+    }
+
+    /// Takes a wave from this lane's executor, unless it must wait its turn. Gives what need not wait for its commit.
+    pub(super) fn judge_at_once(
+        &mut self,
+        id: CallId,
+        space: &Name,
+        wave: &Arc<Wave>,
+    ) -> Option<&mut Vec<Action>> {
+        let (led, request) = (serving(&mut self.led, space.space_hash())?, Request::Wave(wave.clone()));
+        let must_wait = led.is_congested(self.around.pending_bytes) || !Admission::is_light(&request);
+        if must_wait || wave.epoch.leadership != led.session.leadership {
+            return None;
+        }
+        let call = Message::Call { id, space: space.clone(), request, issued: None };
+        led.run(&mut self.around, |rules, context| rules.handle(context, self.config.node, call));
+        Some(&mut led.out.immediate)
     }
 
     pub(super) fn tick(&mut self) {

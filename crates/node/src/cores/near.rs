@@ -1,21 +1,30 @@
 //! A lane's leaders, as its executor calls them in the middle of a stint.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
+use std::sync::Arc;
 
-use tidewell_model::DocId;
+use tidewell_model::feed::Feed;
 use tidewell_model::load::Versioned;
+use tidewell_model::message::CallId;
 use tidewell_model::near::{NearLeader, Standpoint};
+use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::View;
+use tidewell_model::wave::Wave;
+use tidewell_model::{DocId, Message, Name};
+use tidewell_store::Action;
 
 use super::leaders::Leaders;
 
 /// The driver's: it makes a small read and times it, unless too many have lately been slow.
 pub type IfQuick = Box<dyn Fn(&mut dyn FnMut())>;
 
+pub type Tap = Box<dyn Fn(&Message)>;
+
 pub(super) struct NearLeaders<S> {
     /// They never call the executor, so they are never borrowed twice.
     pub leaders: RefCell<Leaders<S>>,
     pub if_quick: IfQuick,
+    pub tap: OnceCell<Tap>,
 }
 
 impl<S: View> NearLeader for NearLeaders<S> {
@@ -23,5 +32,34 @@ impl<S: View> NearLeader for NearLeaders<S> {
         let mut found = None;
         (self.if_quick)(&mut || found = self.leaders.borrow_mut().load_at_once(at, id));
         found
+    }
+
+    fn judge(&self, id: CallId, space: &Name, wave: &Arc<Wave>, feeds: &mut Vec<Feed>) -> Option<Response> {
+        if let Some(tap) = self.tap.get() {
+            tap(&Message::Call {
+                id,
+                space: space.clone(),
+                request: Request::Wave(wave.clone()),
+                issued: None,
+            });
+        }
+        let is_its_own = |action: &mut Action| match action {
+            Action::Send(_, Message::Feed(feed)) => {
+                feed.space == *space && feed.epoch == wave.epoch && !feed.nudge
+            }
+            Action::Send(_, Message::Reply { id: answered, .. }) => *answered == id,
+            _ => false,
+        };
+        let mut answer = None;
+        for action in self.leaders.borrow_mut().judge_at_once(id, space, wave)?.extract_if(.., is_its_own) {
+            let Action::Send(_, message) = action else { continue };
+            self.tap.get().inspect(|tap| tap(&message));
+            match message {
+                Message::Feed(feed) => feeds.push(feed),
+                Message::Reply { result, .. } => answer = result.ok(),
+                _ => {}
+            }
+        }
+        answer
     }
 }

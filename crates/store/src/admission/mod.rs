@@ -164,6 +164,11 @@ impl Admission {
         None
     }
 
+    /// Whether a wave or a delivery needs no turn.
+    pub fn is_light(request: &Request) -> bool {
+        weight_of(request) < SETTINGS.bulk_weight
+    }
+
     /// The next call that has waited and may now go on.
     pub fn next(&mut self, is_congested: impl Fn(SpaceHash) -> bool) -> Option<Arrival> {
         if let Some(waiting) = self.bulk.pop(self.now, &is_congested) {

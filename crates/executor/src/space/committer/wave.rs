@@ -199,14 +199,27 @@ impl Space {
             });
         }
         let wave = Arc::new(wave);
-        self.send_wave(cx, wave.clone());
-        self.committer.waves.flight =
-            Some(Flight { wave, undo: derived.undo, doomed: false, decided: false, resend_at: None });
+        self.committer.waves.flight = Some(Flight {
+            wave: wave.clone(),
+            undo: derived.undo,
+            doomed: false,
+            decided: false,
+            resend_at: None,
+        });
+        self.send_wave(cx, wave);
     }
 
-    fn send_wave(&self, cx: &mut Context, wave: Arc<Wave>) {
+    /// A leader on this lane tells its fate before this returns.
+    fn send_wave(&mut self, cx: &mut Context, wave: Arc<Wave>) {
         let purpose = Purpose::Wave { number: wave.number, takes_turn: wave.takes_turn };
-        self.call(cx, Request::Wave(wave), purpose);
+        let mut feeds = std::mem::take(&mut cx.feeds);
+        let answer =
+            self.near.as_ref().and_then(|it| it.judge(cx.caller.next_id(), &self.name, &wave, &mut feeds));
+        feeds.drain(..).for_each(|feed| self.on_feed(cx, feed));
+        cx.feeds = feeds;
+        let Some(answer) = answer else { return self.call(cx, Request::Wave(wave), purpose) };
+        mark!("a wave is judged within its stint");
+        self.on_answer(cx, purpose, Ok(answer));
     }
 
     pub(in crate::space) fn on_wave_answer(&mut self, cx: &mut Context, number: u64, decided: bool) {

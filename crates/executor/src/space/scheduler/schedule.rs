@@ -150,7 +150,8 @@ impl Space {
     pub fn work<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> bool {
         let mut cost = 0;
         let mut progress = Progress::Little;
-        while cost < STINT_COST && progress != Progress::None && self.view.is_open() {
+        while cost < STINT_COST && progress != Progress::None && self.view.is_open() && self.ending.is_none()
+        {
             // Room that has been given up must be free before another run asks for it.
             self.scheduler.dropped_runs.drain(..).for_each(|run| drop(engine.take(run)));
             let before = engine.runner.time_spent();

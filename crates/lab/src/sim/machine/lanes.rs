@@ -93,7 +93,7 @@ impl SimLanes {
                 info.role.stores().then(|| leaders(id)),
                 info.role.executes().then(|| executor(id)),
             );
-            lane.tap = Some(Box::new(move |message| world.network().audit.read(me, me, message)));
+            lane.set_tap(Box::new(move |message| world.network().audit.read(me, me, message)));
             Thread {
                 lane,
                 inbox: Vec::new(),
