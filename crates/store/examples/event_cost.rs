@@ -141,6 +141,7 @@ fn main() -> Result<(), ReadError> {
                 node,
                 Message::Call { id, space: space.clone(), request: request.clone(), issued: None },
             );
+            shard.close_edits(context);
             out.held.clear();
         }
     };

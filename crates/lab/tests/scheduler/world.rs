@@ -369,19 +369,17 @@ impl World {
         let (now, executors) = (clock(self.now), &self.executors);
         self.admission.update(now.mono, self.shard.burden());
         let mut txn = Metered { tables: &mut self.tables, bytes: 0, read: 0.into() };
-        act(
-            &mut self.shard,
-            &mut Context {
-                now,
-                txn: &mut txn,
-                executors,
-                admission: &mut self.admission,
-                route: &route,
-                layers: Default::default(),
-                out: &mut out,
-            },
-            &mut self.courier,
-        );
+        let context = &mut Context {
+            now,
+            txn: &mut txn,
+            executors,
+            admission: &mut self.admission,
+            route: &route,
+            layers: Default::default(),
+            out: &mut out,
+        };
+        act(&mut self.shard, context, &mut self.courier);
+        self.shard.close_edits(context);
         self.most_written = self.most_written.max(txn.bytes);
         self.most_read = self.most_read.max(txn.read.get());
         for action in out.immediate.into_iter().chain(out.held) {

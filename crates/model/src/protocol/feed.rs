@@ -4,6 +4,8 @@
 //! loads. While a leased space has work and stays quiet, the leader repeats an empty feed, so that a
 //! lost last message is noticed too.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::event::Event;
@@ -39,9 +41,8 @@ pub struct Feed {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "most items are events")]
 pub enum FeedItem {
-    Event(Event),
+    Event(Arc<Event>),
     Change(Change),
     Wave(WaveFate),
 }

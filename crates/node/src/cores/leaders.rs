@@ -195,6 +195,7 @@ impl<S: View> Leaders<S> {
             return;
         };
         self.courier.abandon(led.route.range);
+        led.close_edits(&mut self.around);
         led.rules.answer_waiters(&mut led.out);
         led.propose(&mut self.around, true);
         self.past_counters = self.past_counters + led.rules.stats().counters;
@@ -268,6 +269,10 @@ impl<S: View> Leaders<S> {
         Some(&mut led.out.immediate)
     }
 
+    pub(super) fn close_edits(&mut self) {
+        self.led.values_mut().for_each(|led| led.close_edits(&mut self.around));
+    }
+
     pub(super) fn tick(&mut self) {
         let now = self.around.now.mono;
         self.outgoing.extend(self.around.executors.tick(now).into_iter().map(|to| (to, Message::Probe)));
@@ -309,6 +314,9 @@ impl<S: View> Leaders<S> {
 
     fn pass_on_outputs(&mut self) {
         for led in self.led.values_mut() {
+            if led.out.immediate.iter().any(|action| matches!(action, Action::Read(_))) {
+                led.close_edits(&mut self.around);
+            }
             for action in led.out.immediate.drain(..) {
                 match action {
                     Action::Send(to, message) => self.outgoing.push((to, message)),
@@ -366,6 +374,7 @@ impl<S: View> Leaders<S> {
     pub(super) fn end_round(&mut self, at: Duration, is_done: bool) {
         let has_caught_up = is_done && self.loads.is_empty() && self.around.admission.is_empty();
         self.send_effects(self.cadence.is_time_to_seal(at, has_caught_up));
+        self.close_edits();
         if self.cadence.end_round(at, self.seals_at().is_some(), has_caught_up) {
             let now = self.around.now.mono;
             let ready = self.led.values_mut().filter(|led| led.wants_tick(now));

@@ -79,6 +79,19 @@ impl LedShard {
         around: &mut Surroundings<S>,
         step: impl FnOnce(&mut Shard, &mut Context),
     ) {
+        self.write(around, step);
+        if self.pending.open_bytes() >= FULL_ENTRY_BYTES {
+            self.propose(around, false);
+        }
+    }
+
+    pub fn close_edits<S: View>(&mut self, around: &mut Surroundings<S>) {
+        if self.rules.has_open_edits() {
+            self.write(around, Shard::close_edits);
+        }
+    }
+
+    fn write<S: View>(&mut self, around: &mut Surroundings<S>, step: impl FnOnce(&mut Shard, &mut Context)) {
         let applied = around.applied.as_deref().expect("a session begins with news");
         let (group, range) = (self.session.group, self.route.range);
         let txn = &mut Draft { group, range, applied, pending: &mut self.pending };
@@ -96,13 +109,9 @@ impl LedShard {
             },
         );
         let needs_referees = std::mem::take(&mut self.out.needs_referees);
-        if self.pending.open_bytes() > 0 {
+        if self.pending.open_bytes() > 0 || self.rules.has_open_edits() {
             let latest = now.latest() as i64 - now.moment.ms as i64;
             self.claim = Some(Claim { latest, needs_referees }.and(self.claim));
-        }
-        if self.pending.open_bytes() >= FULL_ENTRY_BYTES {
-            self.propose(around, false);
-        } else if self.pending.open_bytes() > 0 {
             self.written_at.get_or_insert(now.mono);
         }
     }
@@ -130,6 +139,7 @@ impl LedShard {
     }
 
     pub fn propose<S: View>(&mut self, around: &mut Surroundings<S>, is_last: bool) {
+        self.close_edits(around);
         let number = self.layers.open;
         self.layers.open += 1;
         self.written_at = None;

@@ -20,8 +20,8 @@ const PROGRAM_BYTES: usize = 384;
 
 #[derive(Debug, Default)]
 pub struct Cache {
-    /// Some of the pending events.
-    events: BTreeMap<Seq, Box<Event>>,
+    /// Some of the events that have rows.
+    events: BTreeMap<Seq, Arc<Event>>,
     programs: HashMap<Name, Arc<Installed>>,
     /// The size of those two.
     row_bytes: usize,
@@ -56,21 +56,21 @@ impl Cache {
         self.outbox_ends.shed();
     }
 
-    pub(super) fn keep_event(&mut self, event: &Event, limit: usize) {
+    pub fn keep_event(&mut self, event: Arc<Event>, limit: usize) {
         if self.row_bytes < limit {
-            self.row_bytes += event_weight(event);
-            self.events.insert(event.seq, Box::new(event.clone()));
+            self.row_bytes += event_weight(&event);
+            self.events.insert(event.seq, event);
         }
     }
 
     pub(super) fn event(&self, seq: Seq) -> Option<&Event> {
-        self.events.get(&seq).map(Box::as_ref)
+        self.events.get(&seq).map(Arc::as_ref)
     }
 
-    pub(super) fn take_event(&mut self, seq: Seq) -> Option<Event> {
+    pub(super) fn take_event(&mut self, seq: Seq) -> Option<Arc<Event>> {
         let event = self.events.remove(&seq)?;
         self.row_bytes -= event_weight(&event);
-        Some(*event)
+        Some(event)
     }
 
     /// The oldest pending event's seq, if all `pending` of them are here.

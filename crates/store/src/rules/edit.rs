@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
+use smallvec::SmallVec;
 use tidewell_model::era::Era;
 use tidewell_model::event::EventStatus;
 use tidewell_model::feed::FeedItem;
@@ -14,9 +15,9 @@ use tidewell_model::outbox::OutboxRow;
 use tidewell_model::storage::Table;
 use tidewell_model::{DocId, ErrorCode, Leadership, Millis, Name, Now, Seq, limits};
 
-use super::Cache;
 use super::effects::outbox::Outgoing;
 use super::writes::Writes;
+use super::{Cache, Unwritten};
 use crate::admission::{Finished, Seniority, Ticket};
 use crate::format::rows::RequestKey;
 use crate::format::{Family, Header, KeyPart, Reader, Row};
@@ -69,6 +70,11 @@ pub struct Edit<'a> {
     pub(super) sent: Vec<(Name, Vec<OutboxRow>)>,
     /// The outbox may have undelivered rows for the space itself.
     pub has_own_rows: bool,
+    pub(super) unwritten: &'a Unwritten,
+    pub(super) accepted: Unwritten,
+    /// What those would take as rows.
+    pub(super) accepted_bytes: usize,
+    pub(super) taken: SmallVec<[Seq; 2]>,
     pub(super) items: Vec<FeedItem>,
     pub(super) finished: Vec<EventStatus>,
     pub(super) values: Vec<(DocId, Option<Versioned>)>,
@@ -93,7 +99,14 @@ pub struct Edit<'a> {
 /// An edit that succeeded, for the shard to apply.
 pub struct Edited {
     pub header: Header,
+    /// Without the header's hot row and the new events' rows, which wait until the space's edit is closed.
     pub writes: Writes,
+    /// With those events.
+    pub bytes: usize,
+    pub has_changed: bool,
+    pub accepted: Unwritten,
+    /// The events that have left the queue, in rising order.
+    pub taken: SmallVec<[Seq; 2]>,
     /// What to tell the holder, if anything.
     pub feed: Option<Vec<FeedItem>>,
     pub nudge: bool,
@@ -111,6 +124,7 @@ impl<'a> Edit<'a> {
         setting: Setting<'a>,
         stored: Reader<'a>,
         before: &'a Header,
+        unwritten: &'a Unwritten,
         cache: &'a mut Cache,
         known_keys: &'a mut KnownKeys,
         counters: Counters,
@@ -127,6 +141,10 @@ impl<'a> Edit<'a> {
             outgoing_bytes: 0,
             sent: Vec::new(),
             has_own_rows: false,
+            unwritten,
+            accepted: Unwritten::default(),
+            accepted_bytes: 0,
+            taken: SmallVec::new(),
             items: Vec::new(),
             finished: Vec::new(),
             values: Vec::new(),
@@ -157,17 +175,21 @@ impl<'a> Edit<'a> {
             self.ensure_holder();
         }
         self.note_written_keys();
-        if self.has_changes() {
+        let has_changed = self.has_changes();
+        if has_changed {
             self.header.age = self.setting.age;
             self.record_time_check();
             let key = self.stored.prefix.bytes();
-            let hot = self.header.store(self.before, |tag, row| {
+            self.header.store(self.before, |tag, row| {
                 self.writes.push_encoded(Table::Spaces, [key, &[tag]], &row.unwrap_or_default());
             });
-            self.writes.push(Table::Spaces, |text| text.extend_from_slice(key), Some(hot));
         }
         let has_news = self.has_raised_seq() || self.header.epoch != self.before.epoch;
         Edited {
+            bytes: self.written_bytes(),
+            has_changed,
+            accepted: self.accepted,
+            taken: self.taken,
             header: self.header,
             writes: self.writes,
             feed: (has_news || self.repeat_feed).then_some(self.items),
@@ -186,7 +208,7 @@ impl<'a> Edit<'a> {
 
     /// Gives the edit up, and forgets whatever it may have put into the cache.
     pub fn abort(self, problem: &Problem) {
-        if !self.writes.is_empty() || !matches!(problem, Problem::Refused(_)) {
+        if self.written_bytes() > 0 || !self.taken.is_empty() || !matches!(problem, Problem::Refused(_)) {
             *self.cache = Cache::default();
         }
     }
@@ -243,9 +265,13 @@ impl<'a> Edit<'a> {
         self.write(family, &key, None::<&()>);
     }
 
+    pub(super) fn written_bytes(&self) -> usize {
+        self.writes.bytes() + self.accepted_bytes
+    }
+
     /// Whether the edit has outgrown what it may add to a log entry.
     pub(super) fn check_size(&self, limit: usize) -> Result<()> {
-        if self.writes.bytes() + self.outgoing_bytes <= limit {
+        if self.written_bytes() + self.outgoing_bytes <= limit {
             return Ok(());
         }
         let message = format!("the request writes more than the limit of {} MiB", limit >> 20);

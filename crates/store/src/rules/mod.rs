@@ -29,5 +29,6 @@ pub use events::periods::{Periods, due, next_expiry};
 pub use events::post::Post;
 pub use events::queue::{decode_event, event_weight};
 pub use events::sweep::Sweep;
+pub use events::unwritten::Unwritten;
 pub use room::Count;
 pub use tenancy::{check_issued, check_tenant, may_be_former};

@@ -96,11 +96,11 @@ impl Edit<'_> {
             return Ok(());
         }
         let limit = self.setting.space_bytes;
-        if self.writes.has_deletions() {
+        if !self.taken.is_empty() || self.writes.has_deletions() {
             // Asks for a count, or events that wait would fail although there is room.
             self.is_full()?;
         }
-        self.header.unsaved_growth += self.writes.bytes() as u64;
+        self.header.unsaved_growth += self.written_bytes() as u64;
         if self.header.unsaved_growth < MAX_STEP.min(limit / 64) {
             return Ok(());
         }

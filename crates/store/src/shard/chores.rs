@@ -21,6 +21,7 @@ const AGE_RECORDS: Millis = 16;
 
 impl Shard {
     pub fn tick(&mut self, context: &mut Context<'_>) {
+        self.close_edits(context);
         let now = context.now.mono;
         self.meter.tick(now);
         self.unreadable.tick(now);
@@ -34,7 +35,6 @@ impl Shard {
         self.end_lapsed_hold(context);
         self.check_holders(context);
         self.nudge_quiet_spaces(context);
-        self.fire_timers(context);
         self.tend_held_timers(context);
         self.start_http(context);
         self.reencrypt_secrets(context);
@@ -44,6 +44,8 @@ impl Shard {
         self.tend_known_keys(context);
         self.count_rows(context);
         self.go_on_deleting(context);
+        // Last, since any other chore closes the edits that it opens.
+        self.fire_timers(context);
     }
 
     /// Whether a tick that comes only after `span` would be late for a timer, a waiting client or a space with work.
@@ -67,6 +69,16 @@ impl Shard {
         rule: impl FnOnce(&mut Edit<'_>) -> Result<T>,
     ) -> Option<T> {
         self.edit(context, space, rule).map_err(|problem| report(context, space, problem)).ok()
+    }
+
+    /// The same for one whose events may yet finish within its edit.
+    pub(super) fn bring_events<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        rule: impl FnOnce(&mut Edit<'_>) -> Result<T>,
+    ) -> Option<T> {
+        self.edit_and_stay_open(context, space, rule).map_err(|problem| report(context, space, problem)).ok()
     }
 
     /// For a new leader, so that no lease outlasts its leadership for want of a request.
@@ -142,7 +154,7 @@ impl Shard {
             let fire = |edit: &mut Edit<'_>| {
                 edit.fire_timers(now, &mut budget).map(|()| edit.header.cold.schedule.next_timer)
             };
-            let next = self.chore(context, &space, fire).unwrap_or(Some(now + RETRY_AFTER));
+            let next = self.bring_events(context, &space, fire).unwrap_or(Some(now + RETRY_AFTER));
             // One that has more to fire goes behind the others that are due.
             self.timers.set(&space, next.map(|next| next.max(now)));
             budget = budget.saturating_sub(COST_OF_A_SPACE);

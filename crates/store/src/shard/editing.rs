@@ -1,12 +1,14 @@
 //! Running a rule on a space, and all that follows from its edit.
 
+use tidewell_model::Name;
 use tidewell_model::era::Era;
-use tidewell_model::{Millis, Name};
+use tidewell_model::storage::View;
 
 use super::Shard;
+use super::open_edits::OpenEdit;
 use crate::format::{Header, Notes, Reader};
 use crate::problem::Result;
-use crate::rules::{Edit, Setting, next_expiry};
+use crate::rules::{Edit, Setting, Unwritten, next_expiry};
 use crate::{Action, Context};
 
 impl Shard {
@@ -30,6 +32,42 @@ impl Shard {
         space: &Name,
         rule: impl FnOnce(&mut Edit<'_>) -> Result<T>,
     ) -> Result<T> {
+        self.close_edits(context);
+        let result = self.run_rule(context, space, rule);
+        self.close_edits(context);
+        result
+    }
+
+    /// As [`Self::edit`], for a rule that brings or finishes events. It shares the space's open edit: see `open_edits`.
+    pub(super) fn edit_and_stay_open<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        rule: impl FnOnce(&mut Edit<'_>) -> Result<T>,
+    ) -> Result<T> {
+        self.run_rule(context, space, |edit| edit.header.check_is_open(space).and_then(|()| rule(edit)))
+    }
+
+    fn run_rule<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        rule: impl FnOnce(&mut Edit<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let (mut rule, mut value) = (Some(rule), None);
+        let mut erased =
+            |edit: &mut Edit<'_>| rule.take().expect("it runs once")(edit).map(|it| value = Some(it));
+        self.run_any_rule(context, space, &mut erased)?;
+        Ok(value.expect("the rule has succeeded"))
+    }
+
+    /// Not generic, so that the processor keeps one copy of it for all rules.
+    fn run_any_rule(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        rule: &mut dyn FnMut(&mut Edit<'_>) -> Result<()>,
+    ) -> Result<()> {
         let setting = Setting {
             now: context.now,
             age: self.age(context.now),
@@ -51,11 +89,16 @@ impl Shard {
         };
         let resident = self.residents.load(context.txn, space)?;
         let cached_before = resident.cache.bytes();
-        let stored = Reader { view: context.txn, space, prefix: &resident.prefix };
+        let none = Unwritten::default();
+        let unwritten = resident.open.as_ref().map_or(&none, |open| &open.unwritten);
+        let with_unwritten = unwritten.over(context.txn, &resident.prefix);
+        let view: &dyn View = if unwritten.0.is_empty() { context.txn } else { &with_unwritten };
+        let stored = Reader { view, space, prefix: &resident.prefix };
         let mut edit = Edit::new(
             setting,
             stored,
             &resident.header,
+            unwritten,
             &mut resident.cache,
             &mut self.known_keys,
             self.totals.counters,
@@ -70,15 +113,15 @@ impl Shard {
             self.outbound.on_queued(space, key);
         }
         let (runs, applicant, is_watched) = (edit.runs, edit.applicant, setting.is_watched);
-        let (value, edited) = match result {
-            Ok(value) => {
+        let edited = match result {
+            Ok(()) => {
                 if edit.header.outbox_rows > 0
                     && edit.has_changes()
                     && let Some(trims) = self.drain.trims.take(space)
                 {
                     edit.trim(trims);
                 }
-                (value, edit.finish())
+                edit.finish()
             }
             Err(problem) => {
                 edit.abort(&problem);
@@ -99,9 +142,11 @@ impl Shard {
         if (resident.header.lease, resident.header.epoch) != (edited.header.lease, edited.header.epoch) {
             context.admission.on_lease_change(space);
         }
-        context.txn.allow_cut();
+        if self.open.spaces.is_empty() {
+            context.txn.allow_cut();
+        }
         edited.writes.apply(context.txn);
-        self.written_bytes += edited.writes.bytes() as u64;
+        self.written_bytes += edited.bytes as u64;
         let before = std::mem::replace(&mut resident.header, edited.header.clone());
         let committed = resident.horizon.advance(context.layers, edited.header.seq);
         if let (Some(items), Some(holder)) = (edited.feed, edited.header.holder()) {
@@ -109,28 +154,40 @@ impl Shard {
             let out = &mut context.out.immediate;
             resident.feed.push(out, space, holder, before.seq, items, (committed, edited.nudge));
         }
+        let open = resident.open.get_or_insert_with(|| {
+            self.open.spaces.push(space.clone());
+            Box::new(OpenEdit::new(before.clone()))
+        });
+        open.has_changed |= edited.has_changed;
+        open.handled += runs.events;
+        let held = &mut context.out.held;
+        if is_watched {
+            self.channels.push(space, &edited.header, edited.values, context.now.mono, held);
+        }
+        held.extend(edited.rollback.map(|evidence| Action::ReportRollback(space.clone(), evidence)));
+        for status in edited.finished {
+            self.waiters.finish(space, &status, held);
+            held.extend(open.finish(status));
+        }
+        if !edited.taken.is_empty() {
+            open.unwritten.0.retain(|event| edited.taken.binary_search(&event.seq).is_err());
+        }
+        open.unwritten.0.extend(edited.accepted.0);
         let cached = resident.cache.bytes();
         self.residents.resize(cached_before, cached);
         self.totals.counters = edited.counters;
-        self.track(space, &before, &edited.header, runs.events, context.now.mono);
+        self.track(space, &before, &edited.header);
         for (target, rows) in edited.sent {
             self.drain.on_written((space.clone(), target), rows);
         }
-        if is_watched {
-            self.channels.push(space, &edited.header, edited.values, context.now.mono, &mut context.out.held);
+        if !self.open.add(edited.bytes) {
+            self.close_edits(context);
         }
-        context
-            .out
-            .held
-            .extend(edited.rollback.map(|evidence| Action::ReportRollback(space.clone(), evidence)));
-        for status in edited.finished {
-            self.waiters.finish(space, status, &mut context.out.held);
-        }
-        Ok(value)
+        Ok(())
     }
 
-    /// Keeps all that is known across spaces in step with one space's header.
-    pub(super) fn track(&mut self, space: &Name, old: &Header, new: &Header, handled: u64, now: Millis) {
+    /// Keeps all that is known across spaces in step with one space's header, apart from its lease.
+    pub(super) fn track(&mut self, space: &Name, old: &Header, new: &Header) {
         let adjust = |total: &mut u64, part: fn(&Header) -> u64| *total = *total + part(new) - part(old);
         adjust(&mut self.totals.spaces, |header| u64::from(!header.is_blank() && !header.is_stand_in()));
         adjust(&mut self.totals.leases, |header| u64::from(header.lease.is_some()));
@@ -138,7 +195,6 @@ impl Shard {
         adjust(&mut self.spaces_with_events, |header| u64::from(header.pending_events > 0));
         adjust(&mut self.totals.pending_effects, Header::pending_effects);
         self.age_recorded = self.age_recorded.max(new.age);
-        self.leases.track(space, old, new, handled, now);
         if !new.shares_cold_with(old) {
             self.track_cold(space, old, new);
         }

@@ -156,7 +156,7 @@ impl Leases {
         let watch = self.watches.entry(space.clone()).or_default();
         let (was_granted, has_begun) = (watch.epoch != new.epoch, !watch.busy && new.is_busy());
         let new_wave = new.last_wave.filter(|_| new.last_wave != old.last_wave);
-        let has_committed = new_wave.is_some_and(|fate| fate.verdict == Verdict::Committed);
+        let has_committed = handled > 0 || new_wave.is_some_and(|fate| fate.verdict == Verdict::Committed);
         // Neither a space's whole past, which a new leader sees as one step, nor a leap is load.
         let has_leapt = was_granted
             || (old.cold.life.rollback, old.cold.life.era) != (new.cold.life.rollback, new.cold.life.era);

@@ -19,6 +19,7 @@ mod held_timers;
 mod inquiries;
 mod leases;
 mod meter;
+mod open_edits;
 mod outbound;
 mod outlook;
 mod reencryption;
@@ -47,6 +48,7 @@ use self::drain::Drain;
 use self::held_timers::HeldTimers;
 use self::leases::Leases;
 use self::meter::Meter;
+use self::open_edits::OpenEdits;
 use self::outbound::Outbound;
 pub use self::outlook::Outlook;
 use self::residents::Residents;
@@ -79,6 +81,7 @@ pub struct Shard {
     age_recorded: Millis,
     residents: Residents,
     known_keys: KnownKeys,
+    open: OpenEdits,
     leases: Leases,
     barrier: WriteBarrier,
     turns: Turns,
@@ -164,6 +167,7 @@ impl Shard {
             age_recorded: age,
             residents: Residents::new(config.cache_bytes),
             known_keys: KnownKeys::default(),
+            open: OpenEdits::default(),
             leases: Leases::default(),
             barrier: WriteBarrier::default(),
             turns: Turns::default(),
@@ -209,10 +213,11 @@ impl Shard {
         shard.set_cache_bytes(config.cache_bytes);
         let blank = Header::default();
         for (space, header) in &headers {
-            shard.track(space, &blank, header, 0, now.mono);
             if header.outbox_rows > 0 {
                 shard.drain.unlisted.add(space, 0);
             }
+            shard.track(space, &blank, header);
+            shard.leases.track(space, &blank, header, 0, now.mono);
         }
         Ok(shard)
     }
@@ -261,6 +266,7 @@ impl Shard {
 
     /// Panics unless what it keeps in memory agrees with `view`, which has its pending writes.
     pub fn check_invariants(&self, view: &dyn View) {
+        assert!(!self.has_open_edits(), "no edit outlasts its round");
         self.residents.check_invariants(view);
         self.known_keys.check_invariants();
         self.check_deadlines();

@@ -7,6 +7,7 @@ use tidewell_model::storage::View;
 use tidewell_model::{HashMap, Name};
 
 use super::feeds::{Horizon, OpenFeed};
+use super::open_edits::OpenEdit;
 use crate::format::{Header, Reader, SpacePrefix};
 use crate::problem::Result;
 use crate::rules::Cache;
@@ -19,6 +20,7 @@ pub struct Resident {
     pub prefix: SpacePrefix,
     pub header: Header,
     pub cache: Cache,
+    pub open: Option<Box<OpenEdit>>,
     pub feed: OpenFeed,
     pub horizon: Horizon,
     was_used: bool,
@@ -51,6 +53,10 @@ impl Residents {
         self.by_name.get(space).map(Box::as_ref)
     }
 
+    pub fn get_mut(&mut self, space: &Name) -> Option<&mut Resident> {
+        self.by_name.get_mut(space).map(Box::as_mut)
+    }
+
     pub fn load(&mut self, view: &dyn View, space: &Name) -> Result<&mut Resident> {
         match self.by_name.entry(space.clone()) {
             Entry::Occupied(entry) => {
@@ -63,8 +69,16 @@ impl Residents {
                 let header = Reader { view, space, prefix: &prefix }.header()?;
                 self.bytes += RESIDENT_BYTES;
                 self.queue.push_back(space.clone());
-                let (cache, feed, horizon) = Default::default();
-                Ok(entry.insert(Box::new(Resident { prefix, header, cache, feed, horizon, was_used: false })))
+                let (cache, open, feed, horizon) = Default::default();
+                Ok(entry.insert(Box::new(Resident {
+                    prefix,
+                    header,
+                    cache,
+                    open,
+                    feed,
+                    horizon,
+                    was_used: false,
+                })))
             }
         }
     }
@@ -80,7 +94,10 @@ impl Residents {
             && let Some(space) = self.queue.pop_front()
         {
             let resident = self.by_name.get_mut(&space).expect("every queued space is resident");
-            if std::mem::take(&mut resident.was_used) {
+            if resident.open.is_some() {
+                // Its closing goes on from here.
+                return self.queue.push_front(space);
+            } else if std::mem::take(&mut resident.was_used) {
                 self.bytes -= resident.cache.bytes();
                 resident.cache.shed();
                 self.bytes += resident.cache.bytes();

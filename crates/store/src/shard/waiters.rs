@@ -51,7 +51,10 @@ impl Waiters {
         self.by_deadline.insert(ticket, Box::new(Waiter { space: space.clone(), asker, pending }));
     }
 
-    pub fn finish(&mut self, space: &Name, status: EventStatus, out: &mut Vec<Action>) {
+    pub fn finish(&mut self, space: &Name, status: &EventStatus, out: &mut Vec<Action>) {
+        if self.by_event.is_empty() {
+            return;
+        }
         let bucket = bucket_of(space, &status.id);
         for ticket in self.by_event.remove(&bucket).unwrap_or_default() {
             let waiter = self.by_deadline.remove(&ticket).expect("every ticket has its waiter");
@@ -137,7 +140,7 @@ mod tests {
         }
         for (node, id) in (0..).zip(&ids) {
             let mut out = Vec::new();
-            waiters.finish(&space, status(id), &mut out);
+            waiters.finish(&space, &status(id), &mut out);
             assert!(matches!(out[..], [Action::Send(to, Message::Reply { .. })] if to == NodeId(node)));
         }
         assert!(!waiters.any_lapses_by(100));

@@ -259,3 +259,30 @@ fn a_wave_of_one_run_is_refused_too_if_it_would_outgrow_a_log_entry() {
     assert_eq!(world.judge("a", wave), Verdict::TooLarge);
     assert_eq!((world.get("a", "0"), world.pending("a").len()), (None, 1));
 }
+
+#[test]
+fn a_refused_wave_undoes_no_acceptance_of_the_same_edit_and_a_repeat_finds_the_event_there() {
+    for mode in [Mode::Warm, Mode::Uncached] {
+        let world = &mut World::new(mode);
+        world.install("a");
+        world.emit("a", vec![]);
+        let (mut wave, megabyte) = (world.wave("a"), format!("\"{}\"", "x".repeat(1 << 20)));
+        wave.writes = (0..=limits::EDIT_BYTES >> 20).map(|n| write(&n.to_string(), &megabyte)).collect();
+        wave.handled.push(handled(wave.seen + 1, vec![]));
+        let requests = [post("0", Some("key"), 900), post("0", Some("key"), 900), Request::Wave(wave.into())];
+        let calls = requests.map(|request| (world.call_id(), request));
+        let numbers = [calls[0].0.number, calls[1].0.number];
+        world.drive(|shard, context| {
+            for (id, request) in calls {
+                shard.handle(context, CLIENT, Message::Call { id, space: name("a"), request, issued: None });
+            }
+        });
+        assert_eq!(world.load("a", Vec::new()).last_wave.unwrap().verdict, Verdict::TooLarge);
+        assert_eq!(world.pending("a").len(), 1);
+        world.handle_next("a", Ok(json("7")), vec![]);
+        for number in numbers {
+            let status = expect!(Response::Event, world.replies.remove(&number).unwrap().unwrap());
+            assert_eq!(status.finished.unwrap().0, Ok(json("7")));
+        }
+    }
+}

@@ -228,18 +228,17 @@ impl World {
         let mut out = Output::default();
         let (now, executors, route) = (self.now, &self.executors, &self.route);
         self.admission.update(now.mono, self.shard.burden());
-        batch(
-            &mut self.shard,
-            &mut Context {
-                now,
-                txn: &mut self.disk,
-                executors,
-                admission: &mut self.admission,
-                route,
-                layers: Default::default(),
-                out: &mut out,
-            },
-        );
+        let context = &mut Context {
+            now,
+            txn: &mut self.disk,
+            executors,
+            admission: &mut self.admission,
+            route,
+            layers: Default::default(),
+            out: &mut out,
+        };
+        batch(&mut self.shard, context);
+        self.shard.close_edits(context);
         self.read_errors += out.read_errors.len();
         for action in out.immediate.into_iter().chain(out.held) {
             match action {

@@ -58,7 +58,7 @@ struct ProgramLine {
 /// The feed's events since `after`, kept while the backlog before them is being loaded.
 struct Tail {
     after: Seq,
-    events: Vec<Event>,
+    events: Vec<Arc<Event>>,
     bytes: usize,
 }
 
@@ -123,7 +123,7 @@ impl Queue {
         !self.turns.is_empty()
     }
 
-    pub fn on_feed(&mut self, event: Event, arrival: Arrival) {
+    pub fn on_feed(&mut self, event: Arc<Event>, arrival: Arrival) {
         let Some(tail) = &mut self.tail else { return self.admit(event, arrival) };
         tail.bytes += event.size();
         if tail.bytes > TAIL_BYTES {
@@ -143,7 +143,7 @@ impl Queue {
     pub fn on_backlog(&mut self, after: Seq, page: Page<Event>, seq: Seq, arrival: Arrival) -> Option<Want> {
         let tail = self.tail.take()?;
         if after <= self.known_through {
-            page.items.into_iter().for_each(|event| self.admit(event, arrival));
+            page.items.into_iter().for_each(|event| self.admit(event.into(), arrival));
             if !page.more {
                 self.known_through = self.known_through.max(seq);
             }
@@ -157,7 +157,7 @@ impl Queue {
         None
     }
 
-    fn admit(&mut self, event: Event, arrival: Arrival) {
+    fn admit(&mut self, event: Arc<Event>, arrival: Arrival) {
         if event.seq <= self.known_through {
             return;
         }
@@ -189,7 +189,7 @@ impl Queue {
                 if at == 0 {
                     line.list(&event.program, &mut self.turns);
                 }
-                self.event_bytes += line.keep(at, event);
+                self.event_bytes += line.keep(at, event.into());
             }
         }
         let Some(line) = self.lines.get_mut(program) else { return };
@@ -313,10 +313,10 @@ impl ProgramLine {
         }
     }
 
-    fn keep(&mut self, at: usize, event: Event) -> usize {
+    fn keep(&mut self, at: usize, event: Arc<Event>) -> usize {
         let size = event.size();
         self.bytes += size;
-        self.waiting[at].event = Some(Arc::new(event));
+        self.waiting[at].event = Some(event);
         size
     }
 }

@@ -130,7 +130,7 @@ impl Edit<'_> {
         stored.scan(family, &Span::all(), |key, _| {
             if let Some(name) = name_in(key).filter(|name| !kept.contains(name)) {
                 remove(self, name.clone())?;
-                stopped_at = (self.writes.bytes() >= BYTES_PER_STEP).then(|| name.as_str().into());
+                stopped_at = (self.written_bytes() >= BYTES_PER_STEP).then(|| name.as_str().into());
             }
             Ok(stopped_at.is_none())
         })?;

@@ -11,4 +11,5 @@ pub mod post;
 pub mod queue;
 pub mod sweep;
 mod unrunnable;
-pub mod wave;
+pub mod unwritten;
+mod wave;

@@ -1,12 +1,15 @@
 //! A space's one queue of pending events, in seq order.
 
+use std::sync::Arc;
+
+use smallvec::SmallVec;
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::hops::Hops;
 use tidewell_model::{Doubt, EventError, EventErrorCode, Json, Leadership, Millis, Name, Seq, Text};
 
 use crate::format::rows::EVENTS;
-use crate::format::{Span, decode, number_in};
+use crate::format::{Span, decode, encoded_size, number_in};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -90,37 +93,40 @@ impl Edit<'_> {
             self.header.first_event = event.seq;
         }
         self.header.pending_events += 1;
-        self.insert(&EVENTS, &event.seq, &event);
-        self.cache.keep_event(&event, self.setting.cache_bytes);
+        self.accepted_bytes +=
+            self.stored.prefix.bytes().len() + 1 + size_of::<Seq>() + 1 + encoded_size(&event);
+        let event = Arc::new(event);
+        self.accepted.0.push(event.clone());
         self.items.push(FeedItem::Event(event));
         Ok(())
     }
 
     /// Takes events off the queue. Changes nothing and returns `None` unless each is pending, and
-    /// named once.
+    /// named once. An edit does this at most once.
     pub(super) fn take_events(&mut self, seqs: &[Seq]) -> Result<Option<Vec<Event>>> {
-        let mut sorted = seqs.to_vec();
+        let mut sorted = SmallVec::from_slice(seqs);
         sorted.sort_unstable();
         if sorted.windows(2).any(|pair| pair[0] == pair[1]) {
             return Ok(None);
         }
         let mut events = Vec::with_capacity(seqs.len());
         for &seq in seqs {
-            match self.cache.take_event(seq) {
-                Some(event) => events.push(event),
+            match self.unwritten.get(seq).cloned().or_else(|| self.cache.take_event(seq)) {
+                Some(event) => events.push(Arc::unwrap_or_clone(event)),
                 None => match self.stored_event(seq)? {
                     Some(event) => events.push(event),
                     None => return Ok(None),
                 },
             }
         }
-        for seq in seqs {
+        for seq in seqs.iter().filter(|&&seq| self.unwritten.get(seq).is_none()) {
             self.delete(&EVENTS, seq);
         }
         self.header.pending_events = self.header.pending_events.saturating_sub(seqs.len() as u64);
         if sorted.first() == Some(&self.header.first_event) {
             self.header.first_event = self.first_event_without(&sorted)?;
         }
+        self.taken = sorted;
         Ok(Some(events))
     }
 
@@ -135,7 +141,12 @@ impl Edit<'_> {
         if self.header.pending_events == 0 {
             return Ok(0);
         }
-        let mut first = self.cache.first_event(self.header.pending_events);
+        let mut unwritten =
+            self.unwritten.0.iter().map(|it| it.seq).filter(|seq| taken.binary_search(seq).is_err());
+        let mut first = match self.header.pending_events.saturating_sub(unwritten.clone().count() as u64) {
+            0 => unwritten.next(),
+            with_rows => self.cache.first_event(with_rows),
+        };
         if first.is_none() {
             self.stored.scan(&EVENTS, &Span::all().from(&self.header.first_event), |key, _| {
                 first = number_in(key).filter(|seq| taken.binary_search(seq).is_err());

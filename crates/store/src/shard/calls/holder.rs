@@ -76,7 +76,7 @@ impl Shard {
     }
 
     pub(super) fn wave(&mut self, call: &mut Call<'_, '_>, wave: &Wave) -> Answer {
-        let judged = self.edit(call.context, call.space, |edit| {
+        let judged = self.edit_and_stay_open(call.context, call.space, |edit| {
             edit.header.is_leased_at(wave.epoch).then(|| edit.wave(wave)).transpose()
         });
         let judged = match judged {

@@ -87,7 +87,7 @@ impl Shard {
 
             Request::Post { program, stream, payload, user, key, wait } => {
                 let post = Post { program, stream, payload, user, key };
-                let status = self.edit(call.context, call.space, |edit| edit.post(post))?;
+                let status = self.edit_and_stay_open(call.context, call.space, |edit| edit.post(post))?;
                 Ok(self.answer_or_wait(call, status, wait))
             }
             Request::Event { id, only_for, wait } => self.event(call, id, only_for, wait),
@@ -192,7 +192,11 @@ impl Shard {
         if wait == 0 || status.finished.is_some() || self.waiters.is_full() {
             return Some(Response::Event(status));
         }
-        self.waiters.add(call.space, call.asker, status, call.context.now.mono.saturating_add(wait));
+        let deadline = call.context.now.mono.saturating_add(wait);
+        let open = self.residents.get_mut(call.space).and_then(|resident| resident.open.as_mut());
+        if !open.is_some_and(|open| open.wait(status.seq, call.asker, deadline)) {
+            self.waiters.add(call.space, call.asker, status, deadline);
+        }
         None
     }
 

@@ -228,7 +228,7 @@ impl Shard {
         if !self.range.contains(hash) || !self.config.lane.has(hash) {
             return Acknowledgement::Elsewhere;
         }
-        match self.chore(context, &target, |edit| edit.deliver(&source, after, rows)) {
+        match self.bring_events(context, &target, |edit| edit.deliver(&source, after, rows)) {
             Some(mark) if last.is_some_and(|last| mark.covers(last)) => Acknowledgement::Taken,
             Some(mark) => Acknowledgement::Short(mark),
             None => Acknowledgement::Failed,
