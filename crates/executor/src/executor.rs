@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewell_model::cluster::MapChange;
 use tidewell_model::near::NearLeader;
@@ -24,6 +25,8 @@ const EVICTION_VISITS: usize = 2_000;
 const EVICTION_ROUNDS: u32 = 10;
 /// How long it trusts a measure of what it cannot free.
 const FLOOR_HOLDS_FOR: Millis = 1_000;
+const QUICK_STINTS: usize = 16;
+const QUICK_RUNS: Duration = Duration::from_millis(1);
 
 struct Slot {
     space: Space,
@@ -179,6 +182,19 @@ impl<R: Runner> Executor<R> {
             self.account(id);
         }
         true
+    }
+
+    /// Works until nothing is left, which gives true, or until that has proved to be more than a few short runs.
+    pub fn finish_quickly(&mut self, now: Now) -> bool {
+        let until = self.engine.runner.time_spent() + QUICK_RUNS;
+        for _ in 0..QUICK_STINTS {
+            if !self.work(now) {
+                return true;
+            } else if self.engine.runner.time_spent() >= until {
+                break;
+            }
+        }
+        false
     }
 
     /// Batches loads and deliveries, and gives the messages to send.

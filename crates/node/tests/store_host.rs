@@ -1,8 +1,13 @@
 //! A store's cores on an in-memory disk, alone in their cluster.
 
+mod fused;
+
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_executor::Executor;
 use tidewell_model::cluster::{MapChange, NodeInfo, Role};
 use tidewell_model::feed::Beat;
 use tidewell_model::message::CallId;
@@ -20,10 +25,28 @@ use tidewell_replica::memory::{MemoryEngine, MemoryLog, MemorySnapshot};
 use tidewell_replica::{Engine, LogWrite};
 use tidewell_sandbox::SandboxRunner;
 
-const STORE: NodeId = NodeId(1);
 const GATEWAY: NodeId = NodeId(2);
 const SHARD: u64 = 1;
 const LANES: usize = 2;
+
+fn store_name() -> Name {
+    Name::new("store").unwrap()
+}
+
+fn store_id() -> NodeId {
+    NodeId::of(&store_name())
+}
+
+fn route() -> Route {
+    Route {
+        shard: SHARD,
+        range: HashRange::ALL,
+        generation: 0,
+        term: 0,
+        leader: None,
+        replicas: vec![store_id()],
+    }
+}
 
 struct Store {
     host: StoreHost<MemoryEngine>,
@@ -36,25 +59,31 @@ struct Store {
     has_stuck_disk: bool,
     largest_entry: usize,
     sent: Vec<(NodeId, Message)>,
+    is_engine_quick: Rc<Cell<bool>>,
+    /// Those that the lanes have left for a reader.
+    loads: Vec<leaders::Load<MemorySnapshot>>,
 }
 
 impl Store {
     fn found() -> Self {
+        Self::with_executors(|_| None)
+    }
+
+    fn with_executors(executor: impl Fn(LaneId) -> Option<Executor<SandboxRunner>>) -> Self {
+        let is_engine_quick = Rc::new(Cell::new(true));
         let (log, engine, now) =
             (MemoryLog::default(), MemoryEngine::default(), Now { mono: 1, wall: 1, ..Now::default() });
-        let replica = tidewell_replica::Config::new(STORE, 1, 1);
+        let replica = tidewell_replica::Config::new(store_id(), 1, 1);
         let config = Config { replica, placement: Default::default(), lanes: LANES };
         let mut host =
             StoreHost::open(config, Arc::new(log.clone()), engine.clone(), Duration::ZERO).unwrap();
-        let (range, replicas) = (HashRange::ALL, vec![STORE]);
-        let routes = vec![Route { shard: SHARD, range, generation: 0, term: 0, leader: None, replicas }];
-        host.on_map(&MapChange { routes, is_genesis: true, ..MapChange::default() });
+        host.on_map(&MapChange { routes: vec![route()], is_genesis: true, ..MapChange::default() });
         let lane = |index| {
             let lane = LaneId { index, count: LANES };
             let shard = tidewell_store::Config {
                 lane,
                 ..tidewell_store::Config::new(
-                    STORE,
+                    store_id(),
                     86_400_000,
                     1 << 20,
                     tidewell_store::Keyring::new(b"secret", None),
@@ -62,20 +91,39 @@ impl Store {
             };
             let config =
                 leaders::Config { boot: 1, machine: "machine".into(), shard, pending_bytes: 1 << 20 };
-            Lane::new(STORE, lane, Some((Leaders::new(config), Box::new(|read| read()))), None)
+            let is_quick = is_engine_quick.clone();
+            Lane::new(
+                store_id(),
+                lane,
+                Some((Leaders::new(config), Box::new(move |read| _ = is_quick.get().then(read)))),
+                executor(lane),
+            )
         };
-        let (lanes, (unsynced, sent)) = ((0..LANES).map(lane).collect(), Default::default());
-        let mut store =
-            Self { host, lanes, log, engine, now, unsynced, has_stuck_disk: false, largest_entry: 0, sent };
+        let (lanes, (unsynced, sent, loads)) = ((0..LANES).map(lane).collect(), Default::default());
+        let mut store = Self {
+            host,
+            lanes,
+            log,
+            engine,
+            now,
+            unsynced,
+            has_stuck_disk: false,
+            largest_entry: 0,
+            sent,
+            is_engine_quick,
+            loads,
+        };
         store.run();
         store
     }
 
-    fn round(&mut self, lane: usize, input: Option<LaneInput<MemorySnapshot>>) {
+    fn round(&mut self, lane: usize, input: impl IntoIterator<Item = LaneInput<MemorySnapshot>>) {
         self.lanes[lane].take_in(self.now, input.into_iter());
-        self.lanes[lane].work(self.now, |_| false);
+        let mut steps = 0..100;
+        self.lanes[lane].work(self.now, |_| steps.next().is_some());
         let work = self.lanes[lane].end_round(Duration::from_millis(self.now.mono), false);
         self.sent.extend(work.messages);
+        self.loads.extend(work.loads);
         work.reports.into_iter().for_each(|report| self.host.on_report(report));
     }
 

@@ -1,7 +1,7 @@
 //! One of a node's threads for spaces, and what it does in a round.
 //!
-//! Where a space's leader and its executor are on one lane, messages between them are plain calls. An event is then
-//! accepted, run and judged within a round, and all of it goes into one log entry.
+//! Where a space's leader and its executor are on one lane, an event is accepted, run and judged within one edit of the
+//! space, by plain calls (`near`). What they cannot settle at once passes as messages, as it does between nodes.
 
 use std::cell::RefMut;
 use std::rc::Rc;
@@ -17,6 +17,7 @@ use tidewell_model::time::TICK;
 use tidewell_model::wire::{Label, LaneId};
 use tidewell_model::{Message, Millis, NodeId, Now};
 
+use super::arrivals::Arrivals;
 use super::delegation::{News, Report};
 use super::leaders::{Leaders, Load};
 use super::near::{IfQuick, NearLeaders, Tap};
@@ -64,6 +65,7 @@ pub struct Lane<R: Runner, S> {
     id: LaneId,
     near: Option<Rc<NearLeaders<S>>>,
     pub executor: Option<Executor<R>>,
+    arrivals: Arrivals,
     outgoing: Vec<(NodeId, Message)>,
     /// Empty between exchanges, but it keeps its memory.
     passing: Vec<(NodeId, Message)>,
@@ -93,6 +95,7 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
             id,
             near,
             executor,
+            arrivals: Arrivals::default(),
             outgoing: Vec::new(),
             passing: Vec::new(),
             tick_at: 0,
@@ -111,7 +114,14 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
         for input in inputs {
             let (leaders, executor) = (leaders.as_deref_mut(), self.executor.as_mut());
             match input {
-                LaneInput::Message(from, message) => receive(leaders, executor, now, from, message),
+                LaneInput::Message(from, message) if leaders.is_none() || executor.is_none() => {
+                    receive(leaders, executor, now, from, message)
+                }
+                LaneInput::Message(from, message) => {
+                    if let Some(message) = self.arrivals.offer(from, message) {
+                        receive(leaders, executor, now, from, message);
+                    }
+                }
                 LaneInput::News(news) => leaders.expect("only a store has news").on_news(news),
                 LaneInput::Map(change) => {
                     leaders.into_iter().for_each(|leaders| leaders.on_map(&change));
@@ -138,6 +148,7 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
 
     /// Takes one step, and more for as long as `may_go_on`, which is told when the lane's next proposal is due.
     pub fn work(&mut self, now: Now, mut may_go_on: impl FnMut(Option<Duration>) -> bool) {
+        self.visit_spaces(now, &mut may_go_on);
         self.exchange(now);
         loop {
             let seals_at = self.seals_at();
@@ -150,6 +161,22 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
             self.has_work |= self.exchange(now);
             if was_cut_short || !self.has_work || !may_go_on(self.seals_at()) {
                 return;
+            }
+        }
+    }
+
+    /// Takes one space after another from its calls to its verdict, while it is in the processor's caches. Once the lane
+    /// does not keep up, the rest are only accepted, and the rota has them run.
+    fn visit_spaces(&mut self, now: Now, mut may_go_on: impl FnMut(Option<Duration>) -> bool) {
+        let (Some(near), Some(executor)) = (&self.near, &mut self.executor) else { return };
+        let mut keeps_up = !self.has_work;
+        while let Some(space) =
+            self.arrivals.take_space(|from, call| near.leaders.borrow_mut().receive(from, call))
+        {
+            if keeps_up {
+                near.take_feeds(self.me, &space, &mut self.passing);
+                self.passing.drain(..).for_each(|(from, feed)| executor.receive(now, from, feed));
+                keeps_up = executor.finish_quickly(now) && may_go_on(near.leaders.borrow().seals_at());
             }
         }
     }

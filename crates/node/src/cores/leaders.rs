@@ -269,6 +269,10 @@ impl<S: View> Leaders<S> {
         Some(&mut led.out.immediate)
     }
 
+    pub(super) fn immediate_of(&mut self, space: &Name) -> Option<&mut Vec<Action>> {
+        serving(&mut self.led, space.space_hash()).map(|led| &mut led.out.immediate)
+    }
+
     pub(super) fn close_edits(&mut self) {
         self.led.values_mut().for_each(|led| led.close_edits(&mut self.around));
     }

@@ -5,6 +5,7 @@
 //! executor that runs them, or both. It works ahead of the log, and at each `tick` hands what it has written to the
 //! `store_host`, which replicates it and is the output gate: it alone lets out what rests on those writes.
 
+mod arrivals;
 pub mod delegation;
 pub mod handover;
 pub mod lane;

@@ -10,7 +10,7 @@ use tidewell_model::near::{NearLeader, Standpoint};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::View;
 use tidewell_model::wave::Wave;
-use tidewell_model::{DocId, Message, Name};
+use tidewell_model::{DocId, Message, Name, NodeId};
 use tidewell_store::Action;
 
 use super::leaders::Leaders;
@@ -25,6 +25,19 @@ pub(super) struct NearLeaders<S> {
     pub leaders: RefCell<Leaders<S>>,
     pub if_quick: IfQuick,
     pub tap: OnceCell<Tap>,
+}
+
+impl<S: View> NearLeaders<S> {
+    /// Those of other spaces stay, since more may yet arrive for them.
+    pub fn take_feeds(&self, me: NodeId, space: &Name, feeds: &mut Vec<(NodeId, Message)>) {
+        let is_its_own = |it: &mut Action| matches!(it, Action::Send(to, Message::Feed(feed)) if *to == me && feed.space == *space);
+        let mut leaders = self.leaders.borrow_mut();
+        for action in leaders.immediate_of(space).into_iter().flat_map(|all| all.extract_if(.., is_its_own)) {
+            let Action::Send(_, feed) = action else { continue };
+            self.tap.get().inspect(|tap| tap(&feed));
+            feeds.push((me, feed));
+        }
+    }
 }
 
 impl<S: View> NearLeader for NearLeaders<S> {

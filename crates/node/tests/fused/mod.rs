@@ -1,0 +1,114 @@
+//! Events whose holder is on their leader's lane.
+
+use tidewell_model::event::Outcome;
+use tidewell_model::request::{InjectedFault, LoadFault};
+use tidewell_model::{EventErrorCode, Seq};
+use tidewell_sandbox::Sandbox;
+
+use super::*;
+
+const SOURCE: &str = r#"
+import { program } from "tidewell";
+export default program({
+  on: { add(ctx, id) { const count = (ctx.get(id) ?? 0) + 1; ctx.set(id, count); return count; } },
+});"#;
+
+/// Two spaces of the first lane, each leased there, and with a document `cold` that its holder has never read.
+fn store_and_spaces() -> (Store, [Name; 2]) {
+    let sandbox = Sandbox::new(tidewell_sandbox::Config::new([7; 32], LANES)).unwrap();
+    let config = |lane: LaneId| tidewell_executor::Config::new(1, lane.index as u16);
+    let mut store = Store::with_executors(|lane| Some(Executor::new(config(lane), sandbox.runner())));
+    let names = (0..).map(|number| Name::new(&format!("s{number}")).unwrap());
+    let mut names = names.filter(|name| LaneId::of(name.space_hash(), LANES).index == 0);
+    let spaces = [(); 2].map(|()| names.next().unwrap());
+    for space in &spaces {
+        let mut deploy = deploy("p", Manifest::default());
+        let Request::Deploy { code, .. } = &mut deploy else { unreachable!() };
+        *code = Some(CodeRef::New(sandbox.compile(SOURCE).unwrap().into()));
+        store.call(space, deploy).unwrap();
+        store.call(space, write_of("cold", Some(Json::of(&10)))).unwrap();
+    }
+    let (machine, (address, url)) = ("machine".into(), Default::default());
+    let nodes = vec![NodeInfo { name: store_name(), role: Role::Both, machine, zone: None, address, url }];
+    store.round(
+        0,
+        [LaneInput::Map(MapChange { nodes, routes: vec![route()], ..MapChange::default() }.into())],
+    );
+    store.post_all(&[(&spaces[0], "warm", 0), (&spaces[1], "warm", 0)]);
+    store.answer_loads();
+    assert_eq!(store.run().len(), 2);
+    (store, spaces)
+}
+
+impl Store {
+    /// In one round. Each is a space, a document, and how long to wait.
+    fn post_all(&mut self, posts: &[(&Name, &str, u64)]) {
+        let beat = Message::Beat(Beat { boot: 1, busy_permille: 0, queue_wait: 0, draining: false });
+        let calls = (0..).zip(posts).map(|(number, &(space, doc, wait))| {
+            let (program, stream) = (Name::new("p").unwrap(), Name::new("add").unwrap());
+            let request = Request::Post {
+                program,
+                stream,
+                payload: Json::of(&doc),
+                user: "ann".into(),
+                key: None,
+                wait,
+            };
+            let id = CallId { boot: 1, lane: 0, number };
+            LaneInput::Message(GATEWAY, Message::Call { id, space: space.clone(), request, issued: None })
+        });
+        self.now.mono += 1_000;
+        self.round(0, [LaneInput::Message(store_id(), beat)].into_iter().chain(calls));
+    }
+
+    fn answer_loads(&mut self) {
+        while let Some((view, job)) = self.loads.pop() {
+            let served = tidewell_store::serve(job, &view, self.now);
+            self.round(0, [LaneInput::Message(store_id(), served.message)]);
+        }
+    }
+
+    fn outcomes(&mut self) -> Vec<Option<(Outcome, Seq)>> {
+        let outcome = |reply| match reply {
+            Ok(Response::Event(status)) => status.finished,
+            other => panic!("{other:?}"),
+        };
+        self.run().into_iter().map(outcome).collect()
+    }
+}
+
+#[test]
+fn all_that_a_round_brings_a_space_shares_one_wave_despite_a_miss_and_is_answered_only_once_it_is_synced() {
+    let (mut store, [a, b]) = store_and_spaces();
+    store.has_stuck_disk = true;
+    store.post_all(&[(&a, "cold", 9_000), (&b, "cold", 9_000), (&a, "cold", 9_000)]);
+    assert_eq!((store.outcomes().len(), store.loads.len()), (0, 0));
+    store.has_stuck_disk = false;
+    let (outcomes, seqs): (Vec<_>, Vec<_>) = store.outcomes().into_iter().flatten().unzip();
+    assert_eq!(outcomes, [11, 12, 11].map(|count| Ok(Json::of(&count))));
+    assert_eq!(seqs[0], seqs[1]);
+}
+
+#[test]
+fn a_slow_engine_parks_the_run_and_holds_back_neither_its_acceptance_nor_another_space() {
+    let (mut store, [a, b]) = store_and_spaces();
+    store.is_engine_quick.set(false);
+    store.post_all(&[(&a, "cold", 0), (&a, "cold", 9_000), (&b, "warm", 9_000)]);
+    let mut results = |answers_loads: bool| {
+        answers_loads.then(|| store.answer_loads());
+        Vec::from_iter(store.outcomes().into_iter().map(|it| Some(it?.0.unwrap())))
+    };
+    assert_eq!(results(false), [None, Some(Json::of(&2))]);
+    assert_eq!(results(true), [Some(Json::of(&12))]);
+}
+
+#[test]
+fn an_injected_fault_is_met_although_the_engine_is_quick() {
+    let (mut store, [a, _]) = store_and_spaces();
+    let fault = InjectedFault::Load { prefix: "cold".into(), mode: LoadFault::Fail };
+    store.call(&a, Request::InjectFault(fault)).unwrap();
+    store.post_all(&[(&a, "cold", 9_000)]);
+    store.answer_loads();
+    let [Some((Err(error), _))] = &store.outcomes()[..] else { panic!("it has not failed") };
+    assert_eq!(error.code, EventErrorCode::LoadFailed);
+}
