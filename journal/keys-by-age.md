@@ -125,3 +125,5 @@ caught it, and one test of the shard. So was a snapshot that leaves out its olde
 
 - Look a whole tick's keys up at once, so that their cache misses overlap.
 - Keep the latest time of a UUIDv7 key in a space's header. A later key then needs no look-up, which covers the SDK's in most spaces.
+
+[No read for a new key](new-keys.md) tells what came of both.
