@@ -50,7 +50,7 @@ Under `tidewell`, with one executor of a cluster parsing whole behind a throw-aw
 
 Elements of an array are not lazy, so reading one builds them all. The engine's fast arrays have no lazy
 slots, and its slow ones would make a scan of the whole array pay a host call for each element. We did not
-build that.
+build that. Large objects in arrays [became lazy later](cost-of-a-run.md), by another means.
 
 The cache still holds plain text. An index stored with each document would save the scan, but the scan and
 the copy together now add only about 10 µs to a run.

@@ -29,7 +29,7 @@ A run is a future that owns its instance and a fiber. The executor's view of the
 step only, so the run cannot keep it. Storing a raw pointer for each step would work; instead the run leaves
 its question in a mailbox and suspends, and the runner answers and resumes it. That costs two fiber switches
 a read, which did not show in the profile, and the runtime's only `unsafe` is loading the precompiled code
-and the constructor described below.
+and the constructor described below. [The pointer won later](cost-of-a-run.md).
 
 Time is the thread's CPU clock, summed over the run's slices. One slice is charged at most 100 ms, in case
 the clock ran on while a virtual machine was stopped. The thread that advances the epoch parks when no
