@@ -12,7 +12,7 @@ mod chores;
 mod counts;
 mod cuts;
 mod deletions;
-mod drain;
+pub(crate) mod drain;
 mod editing;
 mod feeds;
 mod held_timers;
