@@ -164,12 +164,7 @@ impl Courier {
         open.into_iter().for_each(|((destination, _), call)| self.call(now, destination, call));
     }
 
-    pub(crate) fn call(
-        &mut self,
-        now: Millis,
-        destination: Destination,
-        (deliveries, weight): (Vec<Delivery>, usize),
-    ) {
+    fn call(&mut self, now: Millis, destination: Destination, (deliveries, weight): (Vec<Delivery>, usize)) {
         let Some(first) = deliveries.first().map(|it| it.target.clone()) else { return };
         self.weight += weight;
         *self.weights.entry(destination).or_default() += weight;

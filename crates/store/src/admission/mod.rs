@@ -142,7 +142,6 @@ impl Admission {
             _ if is_new => {
                 !is_congested && self.has_room_for(&call.space) && self.new_work.pass(&call.space, weight)
             }
-            Request::Deliver(_) if *crate::shard::drain::by_shards::BY_SHARDS => true,
             Request::Wave(_) | Request::Deliver(_) => {
                 !is_congested && (weight < SETTINGS.bulk_weight || self.bulk.pass(&call.space, weight))
             }

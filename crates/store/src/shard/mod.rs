@@ -12,7 +12,7 @@ mod chores;
 mod counts;
 mod cuts;
 mod deletions;
-pub(crate) mod drain;
+mod drain;
 mod editing;
 mod feeds;
 mod held_timers;

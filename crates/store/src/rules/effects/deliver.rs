@@ -82,7 +82,7 @@ impl Edit<'_> {
         Ok(())
     }
 
-    pub fn receive(&mut self, source: &Name, OutboxRow { place, hops, parcel, .. }: OutboxRow) -> Result<()> {
+    fn receive(&mut self, source: &Name, OutboxRow { place, hops, parcel, .. }: OutboxRow) -> Result<()> {
         if self.is_for_former_tenant(source, &parcel)? {
             return Ok(());
         }

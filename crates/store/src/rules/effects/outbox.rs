@@ -10,7 +10,6 @@ use crate::format::rows::{OUTBOX, OUTBOX_ENDS, OutboxEnds};
 use crate::format::{Reader, Span, encoded_size, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
-use crate::shard::drain::by_shards::BY_SHARDS;
 
 /// The rows that one edit adds for one target.
 pub(in crate::rules) struct Outgoing {
@@ -94,7 +93,7 @@ impl Edit<'_> {
         parcel: Parcel,
     ) -> Result<Option<RowPlace>> {
         if !self.outgoing.contains_key(target) {
-            let ends = match if *BY_SHARDS { Ok(None) } else { self.outbox_ends(target) } {
+            let ends = match self.outbox_ends(target) {
                 Err(Problem::Malformed(kind)) => return self.report_loss(kind).map(|()| None),
                 ends => ends?.unwrap_or_default(),
             };
@@ -103,11 +102,9 @@ impl Edit<'_> {
             }
             self.outgoing.insert(target.clone(), Outgoing { ends, rows: Vec::new() });
         }
-        let seq = BY_SHARDS.then(|| self.next_seq());
         let Outgoing { ends, rows } = self.outgoing.get_mut(target).expect("it was just added");
         let previous = ends.last.leadership;
-        ends.last =
-            RowPlace { number: seq.unwrap_or(ends.last.number + 1), leadership: self.setting.leadership };
+        ends.last = RowPlace { number: ends.last.number + 1, leadership: self.setting.leadership };
         self.outgoing_bytes += encoded_size(&parcel);
         rows.push(OutboxRow { place: ends.last, previous, hops, parcel });
         Ok(Some(ends.last))
@@ -120,12 +117,8 @@ impl Edit<'_> {
         }
         // A row that is taken at once may add others, such as its bounce.
         while let Some((target, Outgoing { ends, mut rows })) = self.outgoing.pop_first() {
-            if !*BY_SHARDS {
-                self.set_outbox_ends(&target, ends);
-            }
-            if target == *self.space() && *BY_SHARDS {
-                rows.drain(..).try_for_each(|row| self.receive(&target, row))?;
-            } else if target == *self.space() {
+            self.set_outbox_ends(&target, ends);
+            if target == *self.space() {
                 self.take_own_rows(&mut rows)?;
             }
             for row in &rows {

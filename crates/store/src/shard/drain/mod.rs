@@ -6,7 +6,6 @@
 //! rests on, and a row is deleted, by `trims`, only when the target has said that it has it.
 
 mod behind;
-pub(crate) mod by_shards;
 mod trims;
 mod unlisted;
 
@@ -18,7 +17,6 @@ use tidewell_model::outbox::{Acknowledgement, Delivery, Mark, OutboxRow};
 use tidewell_model::request::Response;
 use tidewell_model::{HashMap, Millis, Name, backoff, mark};
 
-use self::by_shards::{BY_SHARDS, Links};
 use self::trims::Trims;
 use self::unlisted::Unlisted;
 use super::Shard;
@@ -57,7 +55,6 @@ pub(super) struct Drain {
     /// Each stored row is in a flow, among the trims, or of an unlisted space.
     flows: HashMap<Pair, Flow>,
     pub trims: Trims,
-    links: Links,
     pub unlisted: Unlisted,
     /// What has been written since the last dispatch.
     fresh: Vec<Delivery>,
@@ -70,14 +67,6 @@ pub(super) struct Drain {
 
 impl Drain {
     pub fn on_written(&mut self, pair: Pair, rows: Vec<OutboxRow>) {
-        if *BY_SHARDS {
-            return self.fresh.push(Delivery {
-                source: pair.0,
-                target: pair.1,
-                after: Default::default(),
-                rows,
-            });
-        }
         if self.unlisted.has(&pair.0) {
             self.discover(pair.clone());
         }
@@ -185,9 +174,6 @@ impl Shard {
 
     /// Hands over the rows that have been written since the last time. It is best called just before they are sealed.
     pub fn dispatch(&mut self, context: &mut Context<'_>, courier: &mut Courier) {
-        if *BY_SHARDS {
-            return self.dispatch_by_shards(context, courier);
-        }
         let (mut leaving, mut weights) = (std::mem::take(&mut self.drain.fresh), HashMap::default());
         leaving.retain(|delivery| {
             let destination = courier.destination(&delivery.target);
@@ -204,9 +190,6 @@ impl Shard {
     }
 
     pub fn on_acknowledged(&mut self, now: Millis, delivery: Delivery, acknowledgement: Acknowledgement) {
-        if *BY_SHARDS {
-            return self.trim_by_shards(now, delivery);
-        }
         let Delivery { source, target, after, rows } = delivery;
         let pair = (source, target);
         let flow = self.drain.flow(&pair);
@@ -234,9 +217,6 @@ impl Shard {
 
     /// The target's side.
     pub(super) fn take_deliveries(&mut self, context: &mut Context<'_>, all: Arc<Vec<Delivery>>) -> Response {
-        if *BY_SHARDS {
-            return self.take_by_shards(context, all);
-        }
         let all = Arc::unwrap_or_clone(all).into_iter();
         let acknowledgements = all.map(|delivery| self.take_delivery(context, delivery)).collect();
         Response::Delivered { acknowledgements, lanes: (self.config.node, self.config.lane.count) }
