@@ -28,6 +28,10 @@ pub struct Config {
     pub least_delta_bytes: usize,
     /// A space that stores more than this takes nothing new.
     pub space_bytes: u64,
+    /// After this, a call with effects that has no answer gives up its rows' memory.
+    pub delivery_deadline: Millis,
+    /// How many of its sends to itself a space takes at once, in a short period.
+    pub own_sends: usize,
     pub keyring: Keyring,
 }
 
@@ -42,6 +46,8 @@ impl Config {
             trigger_bytes: limits::TRIGGER_BYTES,
             least_delta_bytes: tidewell_model::delta::LEAST_BYTES,
             space_bytes: u64::MAX,
+            delivery_deadline: 5_000,
+            own_sends: 256,
             keyring,
         }
     }

@@ -16,8 +16,6 @@ use tidewell_model::{BootId, HashMap, Message, Millis, Name, NodeId, SpaceHash, 
 
 use crate::Config;
 
-/// After this, a call that has no answer gives up its rows' memory.
-const DEADLINE: Millis = 5_000;
 const MOST_FOR_A_SHARD: usize = 8 << 20;
 
 /// A target shard, by its first hash.
@@ -39,6 +37,7 @@ pub struct Courier {
     weights: HashMap<Destination, usize>,
     weight: usize,
     max_weight: usize,
+    deadline: Millis,
 }
 
 impl Courier {
@@ -50,6 +49,7 @@ impl Courier {
             weights: HashMap::default(),
             weight: 0,
             max_weight: config.cache_bytes / 4,
+            deadline: config.delivery_deadline,
         }
     }
 
@@ -170,6 +170,6 @@ impl Courier {
         *self.weights.entry(destination).or_default() += weight;
         let deliveries = Arc::new(deliveries);
         let call = Call::Space(first, Request::Deliver(deliveries.clone()));
-        self.caller.call(now, call, now + DEADLINE, Consignment { deliveries, destination, weight });
+        self.caller.call(now, call, now + self.deadline, Consignment { deliveries, destination, weight });
     }
 }

@@ -68,8 +68,8 @@ pub struct Edit<'a> {
     pub(super) outgoing_bytes: usize,
     /// Those that have been written, by target.
     pub(super) sent: Vec<(Name, Vec<OutboxRow>)>,
-    /// The outbox may have undelivered rows for the space itself.
-    pub has_own_rows: bool,
+    /// [`crate::Config::own_sends`], or 0 if the outbox may have undelivered rows for the space itself.
+    pub own_sends: usize,
     pub(super) unwritten: &'a Unwritten,
     pub(super) accepted: Unwritten,
     /// What those would take as rows.
@@ -140,7 +140,7 @@ impl<'a> Edit<'a> {
             outgoing: BTreeMap::new(),
             outgoing_bytes: 0,
             sent: Vec::new(),
-            has_own_rows: false,
+            own_sends: 0,
             unwritten,
             accepted: Unwritten::default(),
             accepted_bytes: 0,

@@ -103,7 +103,9 @@ impl Shard {
             &mut self.known_keys,
             self.totals.counters,
         );
-        edit.has_own_rows = edit.header.outbox_rows > 0 && self.drain.may_have_own_rows(space);
+        if edit.header.outbox_rows == 0 || !self.drain.may_have_own_rows(space) {
+            edit.own_sends = self.config.own_sends;
+        }
         let result = edit.apply(rule);
         if edit.needs_count {
             self.counts.ask_for(space);

@@ -27,6 +27,11 @@ fn carry(world: &mut World, courier: &mut Courier, call: Message) {
         shard.handle(context, CLIENT, Message::Call { id: own_id, space, request, issued })
     });
     courier.on_reply(now, id, world.replies.remove(&own_id.number).unwrap());
+    pass_on_acknowledgements(world, courier);
+}
+
+fn pass_on_acknowledgements(world: &mut World, courier: &mut Courier) {
+    let now = world.now.mono;
     for (delivery, acknowledgement) in courier.take_acknowledged(now) {
         world.shard.on_acknowledged(now, delivery, acknowledgement);
     }
@@ -205,5 +210,23 @@ fn sends_to_their_own_space_beyond_its_budget_wait_and_no_later_one_overtakes_th
         assert_eq!(emit(world, 302..303), 0);
         let payloads = world.pending("a").into_iter().map(|event| event.payload.to_string());
         assert!(payloads.eq((0..303).map(|number| number.to_string())));
+    }
+}
+
+#[test]
+fn a_delivery_that_is_never_answered_frees_its_memory_and_keeps_its_rows() {
+    let (world, courier) = &mut with_spaces(&["a", "b"]);
+    emit(world, "a", &["b", "b"]);
+    while !world.dispatch(courier).is_empty() {
+        world.pass(3_000);
+        courier.tick(world.now.mono);
+        pass_on_acknowledgements(world, courier);
+    }
+    world.pass(2_000);
+    assert_eq!((courier.weight(), stored_rows(world, "a")), (0, 2));
+    // The first try has only one row.
+    for taken in [1, 2] {
+        carry_all(world, courier);
+        assert_eq!(world.pending("b").len(), taken);
     }
 }

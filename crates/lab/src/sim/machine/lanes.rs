@@ -58,6 +58,8 @@ impl SimLanes {
             let shard = tidewell_store::Config {
                 lane,
                 wave_bytes: knobs.wave_bytes,
+                delivery_deadline: knobs.delivery_deadline,
+                own_sends: knobs.own_sends,
                 trigger_bytes: knobs.trigger_bytes,
                 // The documents of its programs are tiny.
                 least_delta_bytes: 0,

@@ -51,6 +51,8 @@ pub struct Knobs {
     pub quiet_after: Millis,
     pub demote_after: Millis,
     pub shard_cache_bytes: usize,
+    pub delivery_deadline: Millis,
+    pub own_sends: usize,
     pub wave_bytes: usize,
     pub trigger_bytes: usize,
     pub stints_loads: bool,
@@ -129,6 +131,8 @@ impl Knobs {
             sync_cost: Duration::from_micros(one_of(rng, [0, 100, 2_000])),
             executor_busy: one_of(rng, [0.0, 0.1, 0.25]),
             has_weak_machines: rng.random_ratio(1, 4),
+            delivery_deadline: one_of(rng, [800, 5_000]),
+            own_sends: one_of(rng, [1, 256]),
             reshapes_around_restores: false,
         }
     }

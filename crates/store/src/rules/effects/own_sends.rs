@@ -8,9 +8,8 @@ use tidewell_model::{Millis, Proven, mark};
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
 
-/// A space takes this many in each such period. The rest go through its outbox, and so wait for the log, which keeps an
-/// endless chain from having the lane to itself.
-const BUDGET: usize = 256;
+/// A space has a budget for each such period. Its other sends go through its outbox, and so wait for the log, which keeps
+/// an endless chain from having the lane to itself.
 const PERIOD: Millis = 50;
 
 /// How many a space has taken, and in which period.
@@ -18,11 +17,11 @@ const PERIOD: Millis = 50;
 pub struct OwnSends(usize, Millis);
 
 impl OwnSends {
-    fn spend(&mut self, wanted: usize, now: Millis) -> usize {
+    fn spend(&mut self, wanted: usize, budget: usize, now: Millis) -> usize {
         if self.1 != now / PERIOD {
             *self = Self(0, now / PERIOD);
         }
-        let allowed = wanted.min(BUDGET - self.0);
+        let allowed = wanted.min(budget - self.0);
         self.0 += allowed;
         allowed
     }
@@ -33,14 +32,14 @@ impl Edit<'_> {
     pub(super) fn take_own_rows(&mut self, rows: &mut Vec<OutboxRow>) -> Result<()> {
         let (space, after) = (self.space(), rows[0].follows());
         // Whatever could refuse the delivery must not refuse its sender.
-        if self.has_own_rows
+        if self.own_sends == 0
             || self.setting.now.doubt.proven == Proven::Neither
             || self.header.is_off_limits()
             || absent_if_malformed(self.mark_of(space).map(|mark| Some(mark.head())))? != Some(after)
         {
             return Ok(());
         }
-        let allowed = self.cache.own_sends.spend(rows.len(), self.setting.now.mono);
+        let allowed = self.cache.own_sends.spend(rows.len(), self.own_sends, self.setting.now.mono);
         let taken = self.deliver(space, after, rows[..allowed].to_vec())?.head().number - after.number;
         if taken > 0 {
             mark!("a send joins its own space's queue at once");

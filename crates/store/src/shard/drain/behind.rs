@@ -48,7 +48,7 @@ impl Shard {
         while drain.resting.first().is_some_and(|(due, _)| *due <= now) {
             let (_, pair) = drain.resting.pop_first().expect("it was just seen");
             let line = drain.ready.entry(courier.destination(&pair.1)).or_default();
-            if line.len() < 4 + self.config.cache_bytes / CACHE_PER_PAIR {
+            if line.len() <= self.config.cache_bytes / CACHE_PER_PAIR {
                 line.push_back(pair);
             } else {
                 mark!("a pair that is behind is forgotten");
