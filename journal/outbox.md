@@ -3,6 +3,8 @@
 An effect must arrive exactly once and in order if its wave commits, and never otherwise, although for some
 seconds of a handover two executors may both be draining. Options marked *reasoned* were not built.
 
+The numbers and marks still stand. Draining has since moved [to the leader](effects-in-bulk.md), with its own trims and limits.
+
 ## What the target remembers
 
 | Option | Verdict |
