@@ -36,3 +36,5 @@ grows with the inverse of that square, so this holds the harm that ticks do to o
 figure of the second row, and about 5 ms at the load of the last rows.
 
 A tick waits an eighth of a period for lanes that are in the middle of a run, and no longer.
+
+Later the period got a floor, and lanes began to [work by the tick](rounds.md).
