@@ -28,11 +28,12 @@ Cells are without the change, and then with it.
 | One thread for sockets, not two (dropped); HTTP | 1, 9,000 | sockets 69 → 53 | 13 → 13 | 82 → 101 |
 
 **Rests.** The first form rested after every tick, and ended each stretch of work with an empty round. A lane with an event now and then
-woke three times for it, which the third row shows, and a simulated slow fleet did not settle. Now a lane rests only if it has something
+woke three times for it, which may explain the third row, and why a simulated slow fleet did not settle. Now a lane rests only if it has something
 to hand in, or its last rest gathered something. The rows are of the first form. The price is that what arrives after a lane has handed
 in misses that tick.
 
 **The period.** It stays for its packets, which cost far more between machines. It also holds where several nodes share a machine, and each takes all cores for spare.
+At 500 events a second the p50 rose from 3.3 to 3.9 ms. A floor that begins at half a core should spare that, but the simulated slow fleet did not settle with it. The cause was not found.
 
 **One thread for sockets.** A thread of tokio that finds work wakes another to look for more, and memory is freed on the wrong one. But one thread
 would cap a node of four cores near 20,000 posts a second over HTTP, and watchers would hold up its links.
@@ -50,6 +51,25 @@ once calls were late. It now looks less often the more there are. Neither was ti
 | First come, first served, set back by a stint's length; backlogs share 3 ms in each pass | Kept. In the same test neighbours wait under 10 ms beside 20 floods, and under two slices beside 100 endless loops. |
 
 A backlog that a space made for itself used to get one stint in five while others waited. It now gets about one in each pass.
+
+## All of it together
+
+One node at 3,000 events a second took 257 µs for an event against 340, with a p50 of 4.0 ms against 2.8. The newer build also answers a miss within its run.
+The others' p99 in ms, beside 16 runaway spaces:
+
+| | Alone | `loop` | `derived` | `trigger` | `timer` | `fan-out` | `output` |
+|---|---|---|---|---|---|---|---|
+| Before | 9.5 | 51 | 54 | 29 | 48 | 203 | 63 |
+| After | 9.0 | 33 | 51 | 21 | 49 | 83 | 38 |
+
+During the burst of `cold` at a tenth of its size, the others had a p99 of 16 ms against 32, but a p50 of 6.4 against 3.1.
+`counter` with two separate executors, at 6,000 a second, took 350 µs against 373, with a p50 of 47 ms against 41 and a p99 of 256 against 445.
+With 50 ms between machines a read took 58 ms, a post 61, and one among eight clients 67.
+
+| Planted fault | Outcome |
+|---|---|
+| A renewed wait or a repeated post misses the newest period | Each of 12 seeds fails. |
+| A rest has no end | 12 seeds passed, since rests are rare there and any urgent input ends one. The simulator now bounds a rest, and all 12 fail. |
 
 ## What is left in the sockets' threads
 

@@ -8,6 +8,7 @@ use tidewell_executor::{Config, Executor};
 use tidewell_gateway::Backend;
 use tidewell_model::cluster::NodeInfo;
 use tidewell_model::feed::Beat;
+use tidewell_model::time::TICK;
 use tidewell_model::wire::LaneId;
 use tidewell_model::{Millis, mark};
 use tidewell_node::cores::lane::{Lane, LaneInput};
@@ -182,6 +183,7 @@ impl SimLanes {
             let queue_wait = executor.map_or(0, |executor| executor.stats().queue_wait);
             thread.vitals = thread.vitals.next(now.mono, busy, queue_wait);
             let rest = thread.lane.rest(at);
+            assert!(rest <= Some(TICK), "no rest holds up a lane's timeouts");
             thread.rests_until = at + rest.unwrap_or_default();
             patience =
                 patience.min(rest.unwrap_or_else(|| thread.lane.patience(at, thread.vitals.good_for())));
