@@ -5,6 +5,7 @@
 At [full size](full-size.md) compaction took 79 µs an event and write-back 54, for three copies, and a long run's tail was
 far worse than a short one's. The aim was half of that CPU, and no bad seconds.
 **Both cost about a third less in models of one copy, not half. One cause of bad seconds is gone, and one remains.**
+The buffers described here were [later replaced](buffers-by-lane.md).
 
 ## Method
 
