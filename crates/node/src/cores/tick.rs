@@ -5,6 +5,7 @@
 //! the node's other work leaves over.
 //! The first proposal after a rest goes at once.
 
+use std::ops::Range;
 use std::time::Duration;
 
 /// The share of a period for which a tick waits for lanes that are in the middle of a run.
@@ -95,9 +96,9 @@ const SHARE: f32 = 0.1;
 const SHORTEST: Duration = Duration::from_micros(250);
 const LONGEST: Duration = Duration::from_millis(10);
 /// The measure misses what a tick costs in wakings and cold caches, and spare cores may be another process's. So the period
-/// is also at least this long for each core that other work takes, up to so many.
-const PERIOD_PER_BUSY_CORE: Duration = Duration::from_millis(3);
-const MOST_BUSY_CORES: f32 = 1.5;
+/// also has a floor, which rises between these numbers of busy cores. A client that waits for each answer needs fewer.
+const FLOOR_RISES: Range<f32> = 0.5..1.5;
+const HIGHEST_FLOOR: Duration = Duration::from_micros(4_500);
 const WINDOW: Duration = Duration::from_millis(90);
 
 /// CPU time since the start of the process.
@@ -133,8 +134,9 @@ impl Period {
             let excess = share(on_ticks) / (SHARE * idle * idle);
             // Their cost falls as the period grows. The root takes half of each step, since a window is short.
             let period = self.period.max(SHORTEST).mul_f32(excess.sqrt().min(2.0)).min(LONGEST);
-            let busy_cores = on_the_rest.div_duration_f32(now - then).min(MOST_BUSY_CORES);
-            let period = period.max(PERIOD_PER_BUSY_CORE.mul_f32(busy_cores));
+            let busy_cores = on_the_rest.div_duration_f32(now - then);
+            let rise = (busy_cores - FLOOR_RISES.start) / (FLOOR_RISES.end - FLOOR_RISES.start);
+            let period = period.max(HIGHEST_FLOOR.mul_f32(rise.clamp(0.0, 1.0)));
             self.period = if period < SHORTEST { Duration::ZERO } else { period };
         }
         self.period
@@ -164,8 +166,11 @@ mod tests {
         assert_eq!(settled(0, cost, 2 * wanted), Duration::ZERO);
         let wanted = (4 * cost).div_f32(SHARE);
         assert!(settled(2, 4 * cost, often).abs_diff(wanted) < wanted / 50);
-        let least = PERIOD_PER_BUSY_CORE.mul_f32(MOST_BUSY_CORES);
-        assert_eq!(settled(2, cost / 100, often), least, "a busy node gathers however cheap its ticks seem");
+        assert_eq!(
+            settled(2, cost / 100, often),
+            HIGHEST_FLOOR,
+            "a busy node gathers however cheap its ticks seem"
+        );
         assert_eq!(settled(4, cost, often), LONGEST);
     }
 
