@@ -2,6 +2,7 @@
 
 mod codings;
 pub mod inbox;
+pub mod query_pool;
 mod readers;
 mod requests;
 mod reserve;

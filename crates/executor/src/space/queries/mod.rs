@@ -10,6 +10,8 @@
 
 mod equal_calls;
 mod line;
+pub mod on_snapshot;
+mod pool;
 mod standing;
 mod subscriptions;
 mod topics;
@@ -90,6 +92,7 @@ pub struct Queries {
     topics: topics::Topics,
     standing: standing::Standing,
     checks: Checks,
+    pooled: pool::Pooled,
     /// When the space last took a step.
     now: Millis,
     /// Those for a seq that the feed has not reached.
