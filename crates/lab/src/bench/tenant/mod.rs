@@ -60,6 +60,9 @@ pub struct Options {
     /// How long to wait for watches or events that are behind, before they count as missed
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     patience: Duration,
+    /// One user in a hundred has a query with a loop of this many steps
+    #[arg(long, default_value_t = 0)]
+    costly_steps: u32,
     /// The secret of the cluster at --url, to sign the users' tokens
     #[arg(long)]
     secret_file: Option<PathBuf>,
@@ -135,7 +138,9 @@ impl Options {
 
     async fn index(&self, space: &Space) -> Result<Section> {
         let seconds = async |indexes, release| {
-            let took = upkeep::deploy(space, indexes, release, BUILD_PATIENCE * self.patience).await?;
+            let took =
+                upkeep::deploy(space, indexes, release, self.costly_steps, BUILD_PATIENCE * self.patience)
+                    .await?;
             anyhow::Ok(took.map(|took| took.as_secs_f64()))
         };
         Ok(Section::new("index: building one, and a deploy that keeps it")

@@ -1,9 +1,10 @@
 // The indexes and queries of an issue tracker.
 import { type IndexDefinition, program, type QueryContext } from "tidewell";
 
-// The benchmark sets both at each deploy.
+// The benchmark sets these at each deploy.
 const INDEXES = 3;
 const RELEASE = 0;
+const COSTLY_STEPS = 0;
 
 type Field = "owner" | "reviewer" | "project";
 type Issue = Record<Field, number> & { open: boolean; rank: number };
@@ -25,7 +26,12 @@ const latest = (ctx: QueryContext, field: Field, value: number): Issue[] =>
 export default program({
   indexes: Object.fromEntries(fields.map((field) => [field, by(field)])),
   query: {
-    mine: (ctx) => [...latest(ctx, "owner", Number(ctx.user)), ...latest(ctx, "reviewer", Number(ctx.user))],
+    mine(ctx) {
+      const user = Number(ctx.user);
+      let steps = user % 100 === 1 ? COSTLY_STEPS : 0;
+      while (steps > 0) steps--;
+      return [...latest(ctx, "owner", user), ...latest(ctx, "reviewer", user)];
+    },
     news: (ctx) => latest(ctx, "project", 0),
     counts: (ctx) => [RELEASE, fields.map((field) => ctx.index(field).count())],
   },

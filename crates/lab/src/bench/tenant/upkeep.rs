@@ -19,10 +19,12 @@ pub async fn deploy(
     space: &Space,
     indexes: usize,
     release: u32,
+    costly_steps: u32,
     patience: Duration,
 ) -> Result<Option<Duration>> {
     let source = include_str!("tracker.ts")
         .replace("INDEXES = 3", &format!("INDEXES = {indexes}"))
+        .replace("COSTLY_STEPS = 0", &format!("COSTLY_STEPS = {costly_steps}"))
         .replace("RELEASE = 0", &format!("RELEASE = {release}"));
     let Space { client, name, size, .. } = space;
     client.deploy(name, "tracker", &json!({ "source": source })).await?;
