@@ -119,15 +119,16 @@ fn two_callers_of_a_query_that_cannot_end_leave_writers_most_of_the_time() {
 }
 
 /// How many of 800 writes did not wait, beside calls that each have 8 s of loads. Each adds `salt` to its steps.
-fn prompt_writes_beside_endless_calls(salt: impl Fn(u64) -> u64) -> usize {
+fn prompt_writes_beside_endless_calls(salt: impl Fn(u64) -> u64, through_a_value: bool) -> usize {
     let mut world = World::default();
-    world.deploy_plain(&["p"]);
     // After so much, no neighbours are loaded ahead.
     let large = ["a", "b", "c", "d"];
     world.put_all(large.into_iter().map(|doc| (doc.into(), padded(0, 500_000))));
     world.fault("far/", LoadFault::Delay(160));
     let loads = (0..50).map(|n| Op::Follow(format!("far/{n}/").leak()));
-    let ops = Vec::from_iter(large.into_iter().chain(["pointer"]).map(get).chain(loads));
+    let mut ops = Vec::from_iter(large.into_iter().chain(["pointer"]).map(get).chain(loads));
+    let value = through_a_value.then(|| ("far", std::mem::replace(&mut ops, vec![get("@p/far")])));
+    world.deploy("p", Vec::from_iter(value));
     let (mut calls, mut prompt_writes) = (BTreeMap::new(), 0);
     for round in 0..800 {
         if round % 26 == 0 {
@@ -145,15 +146,16 @@ fn prompt_writes_beside_endless_calls(salt: impl Fn(u64) -> u64) -> usize {
 
 #[test]
 fn callers_of_a_query_with_too_many_loads_leave_writers_most_of_the_time() {
-    let prompt_writes = prompt_writes_beside_endless_calls(|_| 0);
+    let prompt_writes = prompt_writes_beside_endless_calls(|_| 0, false);
     assert!(prompt_writes > 500, "{prompt_writes} of 800 writes");
 }
 
 #[test]
-#[should_panic(expected = "known issue: writes wait most of the time")]
-fn known_issue_queries_that_cannot_end_and_all_differ_hold_writes_most_of_the_time() {
-    let prompt_writes = prompt_writes_beside_endless_calls(|round| round);
-    assert!(prompt_writes > 400, "known issue: writes wait most of the time, {prompt_writes} of 800 did not");
+fn queries_that_cannot_end_leave_writers_most_of_the_time_also_if_they_differ_or_wait_for_a_value() {
+    for through_a_value in [false, true] {
+        let prompt_writes = prompt_writes_beside_endless_calls(|round| round, through_a_value);
+        assert!(prompt_writes > 600, "{through_a_value}: {prompt_writes} of 800 writes");
+    }
 }
 
 /// Makes 400 writes, after each of which a value that nobody reads has 2 s of new loads. Tells how many did not wait.

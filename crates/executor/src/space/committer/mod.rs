@@ -11,6 +11,7 @@ pub mod gate;
 pub mod journal;
 mod oversize;
 mod quota;
+mod slow_reads;
 pub mod turn;
 pub mod wave;
 

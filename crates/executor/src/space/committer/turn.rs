@@ -23,6 +23,7 @@ use std::collections::BTreeSet;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::{Millis, Seq, backoff, mark};
 
+use super::slow_reads::SlowReads;
 use crate::cache::JobId;
 use crate::context::{Context, Purpose};
 use crate::space::graph::{Cause, downstream};
@@ -80,6 +81,7 @@ pub struct Contention {
     shields: BTreeSet<(Millis, JobId)>,
     /// The job that only reads for which the turn waits.
     favourite: Option<JobId>,
+    pub(super) slow_reads: SlowReads,
 }
 
 impl Contention {
@@ -89,7 +91,15 @@ impl Contention {
 
     pub fn next_timer(&self) -> Option<Millis> {
         let shield = self.shields.first().map(|(at, _)| *at);
-        [shield, self.awaits_loads_until, self.prolong_at].into_iter().flatten().min()
+        [shield, self.awaits_loads_until, self.prolong_at, self.slow_reads.spent_at()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Those whose shields last longest come first.
+    pub(super) fn shielded(&self) -> impl Iterator<Item = JobId> {
+        self.shields.iter().rev().map(|(_, id)| *id)
     }
 
     pub fn on_committed(&mut self) {
@@ -204,7 +214,7 @@ impl Space {
     pub(in crate::space) fn shield_if_starved(&mut self, id: JobId, now: Millis) {
         let job = &self.scheduler[id];
         let losses = job.losses;
-        if !losses.are_too_many() || !job.is_wanted || job.rerun_due().is_some() || self.is_hopeless(id) {
+        if !losses.are_too_many() || !job.is_wanted || job.rerun_due().is_some() {
             return;
         }
         // The handler's shield outlasts this job, so the turn goes on for the next value that it needs.
@@ -349,6 +359,7 @@ impl Space {
 
     /// Not while a wave is in flight, which might end the turn as it begins.
     pub(in crate::space) fn ask_for_turn_if_wanted(&mut self, cx: &mut Context) {
+        self.limit_slow_reads(cx.now);
         if self.committer.contention.turn == TurnState::Wanted && !self.committer.waves.in_flight() {
             mark!("a turn is asked for");
             self.committer.contention.note_asked(cx);

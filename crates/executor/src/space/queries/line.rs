@@ -3,7 +3,6 @@
 //! A read is dropped when its asker gives up, so no time goes to answers that nobody awaits. Long queries that shared the
 //! thread evenly would all end together and too late, so one of them at a time gets every other slice.
 //! A query that writes have sent from load to load until it was dropped gets its turn at once when it is called again.
-//! If it is dropped even then, it gets no turn at all for a while.
 
 use std::collections::BTreeSet;
 
@@ -26,8 +25,6 @@ const STANDING_LINE: Millis = 200;
 const OLDEST: usize = 256;
 /// How long a query that has starved is waited for.
 const REPEAT_WITHIN: Millis = 10_000;
-/// A query that cannot end even in a turn must not hold writes most of the time.
-const AFTER_A_TURN_IN_VAIN: Millis = 30_000;
 /// How long a watched query may take if it lacks only time on the thread.
 const BUSY_PATIENCE: Millis = 30_000;
 
@@ -35,8 +32,6 @@ const BUSY_PATIENCE: Millis = 30_000;
 struct Starved {
     call: QueryCall,
     to_clients: bool,
-    /// It has had its turn in vain.
-    is_hopeless: bool,
     until: Millis,
 }
 
@@ -104,11 +99,7 @@ impl Space {
         for query in due {
             let favoured = self.queries.line.favoured.and_then(|id| self.scheduler.get(id));
             let is_free = favoured.is_none_or(|job| job.losses.count < LOSSES_OF_A_WHOLE_CALL);
-            let starved = self
-                .queries
-                .line
-                .starved
-                .take_if(|it| is_free && !it.is_hopeless && it.is_repeated_by(&query));
+            let starved = self.queries.line.starved.take_if(|it| is_free && it.is_repeated_by(&query));
             let losses = starved
                 .as_ref()
                 .map(|it| Losses { count: LOSSES_OF_A_WHOLE_CALL, to_clients: it.to_clients });
@@ -123,24 +114,16 @@ impl Space {
     /// With a single loss it has only waited for one load, which no turn would make quicker.
     fn remember_if_starved(&mut self, id: JobId, now: Millis) {
         let (job, line) = (&self.scheduler[id], &mut self.queries.line);
-        let is_hopeless = line.favoured == Some(id);
         if let Task::Answer(query) = &job.task
             && let Selection::Query(call) = &query.selection
-            && (is_hopeless || job.has_waited && job.losses.count > 1 && line.starved.is_none())
+            && job.has_waited
+            && job.losses.count > 1
+            && line.starved.is_none()
+            && line.favoured != Some(id)
         {
-            let until = now + if is_hopeless { AFTER_A_TURN_IN_VAIN } else { REPEAT_WITHIN };
             let (call, to_clients) = ((**call).clone(), job.losses.to_clients);
-            line.starved = Some(Box::new(Starved { call, to_clients, is_hopeless, until }));
+            line.starved = Some(Box::new(Starved { call, to_clients, until: now + REPEAT_WITHIN }));
         }
-    }
-
-    /// Whether the job repeats a call that has just had a whole turn in vain, so that shorter ones are of no use.
-    pub(in crate::space) fn is_hopeless(&self, id: JobId) -> bool {
-        let (Task::Answer(query), Some(starved)) = (&self.scheduler[id].task, &self.queries.line.starved)
-        else {
-            return false;
-        };
-        starved.is_hopeless && starved.is_repeated_by(query)
     }
 
     pub(super) fn start_query(&mut self, query: Box<Query>, losses: Losses) {

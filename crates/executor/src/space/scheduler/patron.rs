@@ -12,7 +12,7 @@ use crate::space::{Scheduler, Space, SpaceView};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Patron {
-    is_read: bool,
+    pub is_read: bool,
     pub job: JobId,
 }
 
