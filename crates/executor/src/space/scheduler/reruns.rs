@@ -84,7 +84,10 @@ impl Space {
     pub(super) fn may_rerun(&self, now: Millis, ends_closing: bool) -> bool {
         let has_writers = self.scheduler.queue.busy > 0 || !self.committer.journal().is_empty();
         let advance = if ends_closing { 2 * ADVANCE } else { ADVANCE };
+        // They would only wait for the indexes and values that these runs have put out of date.
+        let awaits_closing = !self.committer.journal().open.is_empty() && self.graph.has_outdated();
         !self.scheduler.reruns.line.is_empty()
+ && (ends_closing || !awaits_closing)
             && (!has_writers || self.scheduler.reruns.used_until < Duration::from_millis(now) + advance)
     }
 
