@@ -15,7 +15,7 @@ use crate::cache::Chunk;
 use crate::codes::Codes;
 use crate::loader::Batch;
 use crate::size::{KIB, MIB};
-use crate::space::{Readers, TopicId, Window};
+use crate::space::{Readers, Window};
 use crate::stats::WaitMeter;
 use crate::{Config, Stats};
 
@@ -38,7 +38,6 @@ pub enum Purpose {
         takes_turn: bool,
     },
     Turn,
-    Pool(TopicId),
     Release,
     /// Whether the state at this seq has committed.
     Commit {

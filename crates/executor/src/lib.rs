@@ -20,6 +20,5 @@ mod watch_room;
 
 pub use config::Config;
 pub use executor::Executor;
-pub use space::run_on_snapshot;
 pub use stats::Stats;
 pub use watch_room::WatchRoom;

@@ -225,13 +225,7 @@ impl Node {
         let (role, (for_store, for_executor)) = (self.options.role, self.memory());
         let inbox_room = Room::within(for_store + for_executor);
         let lanes = Lanes::new(self.boot, self.clock, self.lane_count(), &inbox_room);
-        // Off by default, as it is here only to be compared: see journal/where-queries-run.md.
-        let uses_pool = role == Role::Both && std::env::var_os("TIDEWELL_QUERY_POOL").is_some();
-        if uses_pool {
-            crate::store::query_pool::start(self.options.cores(), sandbox, &self.switchboard, self.clock)?;
-        }
         let executor = tidewell_executor::Config {
-            uses_pool,
             memory_budget: for_executor / 2,
             watch_room: tidewell_executor::WatchRoom::new(for_executor / 4),
             ..tidewell_executor::Config::new(self.boot, 0)

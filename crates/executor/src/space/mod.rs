@@ -37,7 +37,7 @@ use crate::engine::RunKey;
 use committer::Committer;
 use graph::{Cause, Graph};
 use queries::Queries;
-pub use queries::{Asker, Query, TopicId, on_snapshot::run_on_snapshot};
+pub use queries::{Asker, Query};
 use scheduler::{Scheduler, queue::Arrival};
 pub use scheduler::{readers::Readers, spare::Window};
 use view::SpaceView;
@@ -166,7 +166,6 @@ impl Space {
                     self.on_turn(cx, answer.ok());
                 }
             }
-            (Purpose::Pool(topic), answer) => self.on_pool_answer(cx, topic, answer.ok()),
             (Purpose::Turn, answer) => self.on_turn(cx, answer.ok()),
             (Purpose::Commit { seq }, answer) => self.on_lease_checked(cx, seq, answer.is_ok()),
             (Purpose::Report, _) => {}

@@ -14,7 +14,7 @@ use crate::outbox::{Acknowledgement, Delivery};
 use crate::program::{Code, Program};
 use crate::roster::{Figures, Surveyed};
 use crate::routing::Route;
-use crate::subscription::{Pushed, Ran};
+use crate::subscription::Pushed;
 use crate::watch::{Position, Target};
 use crate::wave::{GraphNode, IdRange, Wave};
 use crate::{ApiError, CodeHash, DocId, Epoch, Json, Millis, Name, NodeId, Seq, Tenant, Text, UnixMs};
@@ -119,8 +119,6 @@ pub enum Request {
 
     /// `AskExecutor`, for a subscription to queries.
     FindHolder,
-    /// `Ran`, `Superseded`, or `Done` if the holder must run it itself.
-    RunQuery { epoch: Epoch, call: Box<QueryCall> },
 }
 
 impl Request {
@@ -155,7 +153,6 @@ impl Request {
             Self::CheckLease { epoch, committed } => Some((*epoch, *committed)),
             Self::Load(LoadBatch { epoch, .. })
             | Self::Release { epoch, .. }
-            | Self::RunQuery { epoch, .. }
             | Self::TakeTurn { epoch }
             | Self::ProlongTurn { epoch, .. }
             | Self::Unreadable { epoch, .. } => Some((*epoch, 0)),
@@ -312,7 +309,6 @@ pub enum Response {
     },
     Watching(Position, Tenant),
     Channel(Position),
-    Ran(Box<Ran>),
     Ordered {
         pushed: Pushed,
         /// The holder has not reached the seq of the order before.

@@ -69,24 +69,6 @@ pub struct QueryResult {
     pub outcome: Result<Outcome, ApiError>,
 }
 
-/// A run of a query against a snapshot.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ran {
-    pub seq: Seq,
-    pub outcome: Outcome,
-    pub reads: Vec<crate::wave::Input>,
-    pub has_read_user: bool,
-}
-
-/// One space at one seq, with one of its programs.
-pub struct SpaceSnapshot<'a> {
-    pub seq: Seq,
-    pub program: crate::program::Program,
-    /// So are the indexes.
-    pub values_are_current: bool,
-    pub load: &'a dyn Fn(&crate::load::Load) -> Option<crate::load::Loaded>,
-}
-
 pub fn digest(outcome: &Outcome) -> Digest {
     let text = outcome.clone().unwrap_or_else(|error| error.to_json());
     *blake3::Hasher::new().update(&[outcome.is_ok().into()]).update(text.as_bytes()).finalize().as_bytes()

@@ -2,7 +2,6 @@
 
 mod codings;
 pub mod inbox;
-pub mod query_pool;
 mod readers;
 mod requests;
 mod reserve;

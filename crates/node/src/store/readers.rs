@@ -120,9 +120,7 @@ impl StoreInbox {
     ) {
         let mut others = Vec::new();
         for (space, job) in loads {
-            if let (Request::RunQuery { .. }, Some(pool)) = (&job.request, super::query_pool::JOBS.get()) {
-                _ = pool.send((space, job));
-            } else if is_small_load(&job) && self.readers.are_loads_quick() {
+            if is_small_load(&job) && self.readers.are_loads_quick() {
                 replies.extend(self.answer(switchboard, job, &space, clock));
             } else {
                 others.push((Arc::new(space) as Snapshot, job));

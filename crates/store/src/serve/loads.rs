@@ -78,7 +78,7 @@ impl Snapshot<'_> {
         })))
     }
 
-    pub(super) fn load(&self, load: &Load) -> Result<Loaded> {
+    fn load(&self, load: &Load) -> Result<Loaded> {
         match load {
             Load::Doc(id) => self.rows.value_or_row(id).map(Loaded::Doc),
             Load::Range { range, reverse, limit } => self.range(range, *reverse, *limit).map(Loaded::Range),

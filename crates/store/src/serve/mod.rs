@@ -18,8 +18,7 @@ use tidewell_model::backup::being_restored;
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::storage::{ReadError, View};
-use tidewell_model::subscription::SpaceSnapshot;
-use tidewell_model::{Message, Millis, Name, NodeId, Now, mark};
+use tidewell_model::{Message, Millis, NodeId, Now, mark};
 
 pub(crate) use self::clients::involves_derived_values;
 pub use self::pins::Pins;
@@ -87,27 +86,6 @@ pub fn serve(mut job: ReadJob, snapshot: &dyn View, now: Now) -> Served {
     Served { to: job.asker, message, delay: notes.delay, read_error: notes.read_error }
 }
 
-/// `None` if the program is absent, or the space cannot be read plainly.
-pub fn with_snapshot<T>(
-    view: &dyn View,
-    space: &Name,
-    program: &Name,
-    now: Now,
-    read: impl FnOnce(&SpaceSnapshot<'_>) -> Option<T>,
-) -> Option<T> {
-    let rows = Reader { view, space, prefix: &SpacePrefix::of(space) };
-    let header = &rows.header().ok().filter(|header| !header.cold.setup.has_faults)?;
-    let snapshot = Snapshot { rows, header, now, is_last_copy: false, page_bytes: pages::PAGE_BYTES };
-    let (program, values_are_current) =
-        (rows.program(program).ok()??.program, header.derived_values_are_current());
-    read(&SpaceSnapshot {
-        seq: header.seq,
-        program,
-        values_are_current,
-        load: &|load| snapshot.load(load).ok(),
-    })
-}
-
 /// `None` if this snapshot cannot answer, but a later one may.
 fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result<Option<Response>> {
     let rows = Reader { view, space: &job.space, prefix: &SpacePrefix::of(&job.space) };
@@ -123,7 +101,6 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
         return Ok(None);
     }
     match &job.request {
-        Request::RunQuery { .. } => Ok(Some(Response::Done)),
         Request::Figures => snapshot.figures().map(Some),
         Request::Load(batch) => snapshot.load_batch(batch, notes),
         _ if is_overtaken(job, snapshot.header) => Err(being_deleted(&job.space)),

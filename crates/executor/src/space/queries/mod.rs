@@ -10,8 +10,6 @@
 
 mod equal_calls;
 mod line;
-pub mod on_snapshot;
-mod pool;
 mod standing;
 mod subscriptions;
 mod topics;
@@ -92,7 +90,6 @@ pub struct Queries {
     topics: topics::Topics,
     standing: standing::Standing,
     checks: Checks,
-    pooled: pool::Pooled,
     /// When the space last took a step.
     now: Millis,
     /// Those for a seq that the feed has not reached.

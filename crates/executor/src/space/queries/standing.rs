@@ -8,8 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewell_model::subscription::Ran;
-use tidewell_model::wave::{DerivedValue, IdRange, Input};
+use tidewell_model::wave::{DerivedValue, IdRange};
 use tidewell_model::{DocId, Name};
 
 use super::TopicId;
@@ -48,16 +47,6 @@ impl LastResult {
         Self { program, reads, id_bytes: *id_bytes, outcome, has_read_user: *has_read_user }
     }
 
-    pub fn of_pool(program: Name, Ran { outcome, reads, has_read_user, .. }: Ran, cache: &mut Cache) -> Self {
-        let id_bytes = reads.size();
-        let reads = reads.into_iter().map(|read| match read {
-            Input::Doc(id) if id.is_derived() && !id.is_index_row() => Read::Node(cache.intern(&id)),
-            Input::Doc(id) => Read::Id(id),
-            Input::Range(range) => Read::Range(range.into()),
-        });
-        Self { program, reads: reads.collect(), id_bytes, outcome: Some(outcome), has_read_user }
-    }
-
     /// The attempt of a job that has read just the same.
     pub fn lend(&self, cache: &mut Cache, reader: Reader) -> Attempt {
         let reads = self.reads.iter().map(|read| {
@@ -92,10 +81,6 @@ pub struct Standing {
 }
 
 impl Standing {
-    pub fn has(&self, topic: TopicId) -> bool {
-        self.results.contains_key(&topic)
-    }
-
     pub fn nodes(&self) -> impl Iterator<Item = CellIx> {
         self.by_node.keys().copied()
     }

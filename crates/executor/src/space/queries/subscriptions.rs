@@ -191,7 +191,7 @@ impl Queries {
             if result.seq < watcher.min_seq || has.is_some() && watcher.has == has {
                 continue;
             }
-            (watcher.has, watcher.min_seq) = (has, result.seq);
+            watcher.has = has;
             self.subscriptions.of(node).tell(watch, result.clone(), share);
             if has.is_none() {
                 self.end_watch(member, now);

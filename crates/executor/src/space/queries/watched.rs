@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use tidewell_model::request::{QueryCall, Selection};
-use tidewell_model::{ApiError, DocId, EventErrorCode, Millis, Name, Seq, mark};
+use tidewell_model::request::Selection;
+use tidewell_model::{ApiError, DocId, EventErrorCode, Millis, Name, mark};
 
 use super::standing::LastResult;
 use super::subscriptions::no_room;
@@ -73,12 +73,10 @@ impl Queries {
     }
 
     pub fn on_change(&mut self, view: &mut SpaceView, id: &DocId) {
-        self.pooled.on_change(id);
         self.drop_results(view, self.standing.readers_of(id));
     }
 
     pub fn drop_results_of(&mut self, view: &mut SpaceView, programs: &BTreeSet<&Name>) {
-        self.pooled.on_deploy();
         self.drop_results(view, self.standing.of_programs(programs));
     }
 }
@@ -105,7 +103,6 @@ impl Space {
         let busy = self.queries.topics.busy;
         self.view.is_open()
             && self.scheduler.ready_reruns() < READY_AT_ONCE
-            && (!cx.config.uses_pool || self.committer.journal().is_empty())
             && busy < BUSY_AT_ONCE
             && cx.may_add_a_job(busy)
     }
@@ -128,7 +125,7 @@ impl Space {
         }
     }
 
-    pub(in crate::space) fn start_due_topics(&mut self, cx: &mut Context) {
+    pub(in crate::space) fn start_due_topics(&mut self, cx: &Context) {
         self.queries.now = cx.now;
         while self.queries.topics.next_due_at().is_some()
             && self.has_room_for_a_topic(cx)
@@ -138,22 +135,14 @@ impl Space {
                 self.queries.standing.take(&mut self.view.cache, topic);
                 continue;
             };
-            if cx.config.uses_pool && !self.queries.standing.has(topic) {
-                self.send_to_pool(cx, topic, call, min_seq);
+            let asker = Asker::Topic(Watch { topic, began_at: cx.now, steps: 0, is_favoured: false });
+            let selection = Selection::Query(Box::new(call));
+            let query = Query { asker, min_seq, selection, deadline: cx.now + PATIENCE };
+            if min_seq > self.view.seq() {
+                self.queries.early.push(query);
             } else {
-                self.start_topic(cx, topic, call, min_seq);
+                self.start_query(Box::new(query), Losses::default());
             }
-        }
-    }
-
-    pub(super) fn start_topic(&mut self, cx: &Context, topic: TopicId, call: QueryCall, min_seq: Seq) {
-        let asker = Asker::Topic(Watch { topic, began_at: cx.now, steps: 0, is_favoured: false });
-        let selection = Selection::Query(Box::new(call));
-        let query = Query { asker, min_seq, selection, deadline: cx.now + PATIENCE };
-        if min_seq > self.view.seq() {
-            self.queries.early.push(query);
-        } else {
-            self.start_query(Box::new(query), Losses::default());
         }
     }
 

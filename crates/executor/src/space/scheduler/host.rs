@@ -373,7 +373,7 @@ impl Host for RunHost<'_> {
 }
 
 /// What a listing depends on: nothing beyond `last`, if it stopped there at its limit.
-pub fn range_read(mut range: IdRange, last: Option<&DocId>, reverse: bool) -> Arc<IdRange> {
+fn range_read(mut range: IdRange, last: Option<&DocId>, reverse: bool) -> Arc<IdRange> {
     match last {
         Some(last) if reverse => range.above = range.above.max(Some(a_little_below(last))),
         Some(last) => range.below = Some(just_above(last)),

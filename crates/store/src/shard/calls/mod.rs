@@ -158,11 +158,6 @@ impl Shard {
                 call.context.out.immediate.push(job);
                 Ok(None)
             }
-            Request::RunQuery { .. } => {
-                let job = self.read_job(call, 0, request);
-                call.context.out.immediate.push(job);
-                Ok(None)
-            }
             Request::TakeTurn { epoch } => self.take_turn(call, epoch),
             Request::ProlongTurn { epoch, seq } => {
                 if self.header(call.context, call.space)?.is_leased_at(epoch) {
