@@ -2,7 +2,7 @@
 
 mod watches;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
@@ -34,6 +34,8 @@ type Listener = Box<dyn FnMut(Message) + Send>;
 /// A cluster that answers only as a test tells it to, and a compiler that works only when it is told to.
 #[derive(Default)]
 struct Stalled {
+    /// Until it is set, no call times out.
+    clock_began: OnceLock<Instant>,
     calls: Mutex<Vec<Name>>,
     on_message: Mutex<Option<Listener>>,
     compiles: Mutex<Vec<Box<dyn FnOnce() + Send>>>,
@@ -50,7 +52,7 @@ impl Backend for Stalled {
     }
 
     fn now(&self) -> Now {
-        Now::default()
+        Now { mono: self.clock_began.get().map_or(0, |at| at.elapsed().as_millis() as u64), ..Now::default() }
     }
 
     fn name_of(&self, _: NodeId) -> Option<Name> {

@@ -235,3 +235,38 @@ async fn a_client_that_reads_slowly_but_steadily_is_not_cut_off() {
     }
     client.read_exact(fast).await.unwrap();
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_watched_query_subscribes_anew_after_a_lost_last_push_or_a_holders_silence() {
+    for is_silent in [false, true] {
+        let rig = Rig::reading(|_| (BRIEFLY, Ok(json!("second"))));
+        let (gateway, mut otherwise) =
+            (Arc::downgrade(&rig.gateway), rig.node.on_message.lock().take().unwrap());
+        rig.node.clock_began.get_or_init(Instant::now);
+        let mut first = None;
+        *rig.node.on_message.lock() = Some(Box::new(move |message| match message {
+            Message::Order { id, order }
+                if *first.get_or_insert(order.subscription) == order.subscription =>
+            {
+                let (gateway, after) = (gateway.upgrade().unwrap(), Pushed { since: 0, bytes: 0 });
+                if let [(watch, _)] = order.asked[..] {
+                    let result = QueryResult { seq: 1, outcome: Ok(Ok(Json::of(&"first"))) };
+                    let (subscription, results) = (order.subscription, vec![(result.into(), vec![watch])]);
+                    gateway.on_results(Results { subscription, after, bytes: 1, results, is_last: false });
+                } else if is_silent {
+                    return;
+                }
+                let pushed = Pushed { bytes: 2 * order.number.min(1), ..after };
+                gateway.on_reply(id, Ok(Response::Ordered { pushed, is_behind: false }));
+            }
+            message => otherwise(message),
+        }));
+        let mut client = rig.watching([of_query()]).await;
+        for value in ["first", "second"] {
+            assert_eq!(
+                timeout(4 * SECOND, next_message(&mut client)).await.unwrap()["docs"][0]["value"],
+                value
+            );
+        }
+    }
+}

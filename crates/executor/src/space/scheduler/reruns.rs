@@ -87,7 +87,7 @@ impl Space {
         // They would only wait for the indexes and values that these runs have put out of date.
         let awaits_closing = !self.committer.journal().open.is_empty() && self.graph.has_outdated();
         !self.scheduler.reruns.line.is_empty()
- && (ends_closing || !awaits_closing)
+            && (ends_closing || !awaits_closing)
             && (!has_writers || self.scheduler.reruns.used_until < Duration::from_millis(now) + advance)
     }
 
