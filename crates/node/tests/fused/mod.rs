@@ -64,6 +64,10 @@ impl Store {
     fn answer_loads(&mut self) {
         while let Some((view, job)) = self.loads.pop() {
             let served = tidewell_store::serve(job, &view, self.now);
+            assert!(
+                matches!(served.message, Message::Reply { result: Ok(_), .. }),
+                "it sees all that was fed"
+            );
             self.round(0, [LaneInput::Message(store_id(), served.message)]);
         }
     }

@@ -353,3 +353,27 @@ fn a_leader_in_doubt_of_the_time_takes_fresh_keys_and_runs_no_forgotten_one_agai
         assert_eq!(code_of(world.call("a", post("1", Some(&forgotten), 0))), refusal);
     }
 }
+
+#[test]
+fn wherever_the_log_ends_among_a_batch_of_posts_each_key_has_its_event() {
+    let (world, payload) = (&mut World::new(Mode::Warm), "1".repeat(100_000));
+    world.install("a");
+    let posts = ["k", "l", "m", "n", "o"].map(|key| post(&payload, Some(key), 0));
+    let calls = posts.clone().map(|request| Message::Call {
+        id: world.call_id(),
+        space: name("a"),
+        request,
+        issued: None,
+    });
+    world.disk.cuts = Some(Vec::new());
+    world.drive(|shard, context| calls.into_iter().for_each(|call| shard.handle(context, CLIENT, call)));
+    let cuts = world.disk.cuts.take().unwrap();
+    assert!(cuts.len() > 1);
+    for tables in cuts {
+        let world = &mut World::new(Mode::Warm);
+        world.disk.tables = tables;
+        world.reopen();
+        posts.iter().for_each(|post| _ = world.ok("a", post.clone()));
+        assert_eq!(world.pending("a").len(), posts.len());
+    }
+}

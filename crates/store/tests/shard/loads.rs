@@ -133,3 +133,19 @@ fn an_outage_ends_by_itself_and_a_delay_holds_back_only_its_own_loads() {
         assert_eq!(load(&["slow", "other"], 0), (vec![Loaded::Unavailable, Loaded::Doc(None)], 0));
     });
 }
+
+#[test]
+fn a_load_within_a_run_is_only_for_the_present_holder_at_the_present_seq() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.post("a");
+    let (seq, space) = (world.put("a", "x", "1"), &name("a"));
+    let version = |epoch, seq| {
+        let at = tidewell_model::near::Standpoint { space, epoch, seq };
+        world.shard.load_at_once(&world.disk, at, &id("x")).map(|found| found.unwrap().version)
+    };
+    assert_eq!(
+        [version(epoch(1), seq), version(epoch(1), seq - 1), version(epoch(0), seq)],
+        [Some(seq), None, None]
+    );
+}

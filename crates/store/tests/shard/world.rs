@@ -27,6 +27,8 @@ pub type Answer = Result<Response, Refusal>;
 /// Tables that count what is done to them, and cannot read the keys that hold `unreadable`.
 #[derive(Clone, Default)]
 pub struct Disk {
+    /// Once it is set, each state at which the log may end.
+    pub cuts: Option<Vec<MemoryTables>>,
     pub tables: MemoryTables,
     pub unreadable: Option<&'static str>,
     pub reads: Cell<usize>,
@@ -65,6 +67,10 @@ impl View for Disk {
 }
 
 impl Txn for Disk {
+    fn allow_cut(&mut self) {
+        self.cuts.iter_mut().for_each(|cuts| cuts.push(self.tables.clone()));
+    }
+
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
         self.writes += 1;
         self.tables.put(table, key, value);
