@@ -13,8 +13,10 @@ impl Edit<'_> {
     pub(super) fn count_derived_error(&mut self, id: &DocId, is_error: bool) -> Result<()> {
         let was_error = self.header.cold.trouble.derived_errors > 0
             && absent_if_malformed(self.get(&DERIVED, id))?.is_some_and(|old| old.value.is_err());
-        self.header.cold.trouble.derived_errors =
-            self.header.cold.trouble.derived_errors + u64::from(is_error) - u64::from(was_error);
+        if is_error != was_error {
+            let errors = &mut self.header.cold.trouble.derived_errors;
+            *errors = *errors + u64::from(is_error) - u64::from(was_error);
+        }
         Ok(())
     }
 

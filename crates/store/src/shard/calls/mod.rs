@@ -209,7 +209,7 @@ impl Shard {
     ) -> Answer {
         if wait > 0 {
             let find = |edit: &mut Edit<'_>| edit.find_event(&id, only_for.as_ref());
-            if let Some(status) = self.edit(call.context, call.space, find)? {
+            if let Some(status) = self.edit_and_stay_open(call.context, call.space, find)? {
                 return Ok(self.answer_or_wait(call, status, wait));
             }
         }
