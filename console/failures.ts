@@ -39,9 +39,17 @@ function drawDerived({ id, error }: Doc) {
   return h("article", {}, header, error && drawError(error));
 }
 
-/** The derived values that hold an error: how many, and the first of them if the token may read those. */
+type BrokenIndex = { program: string; index: string; document: string };
+type Status = { derivedErrors: number; brokenIndexes: BrokenIndex[] };
+
+function drawIndex({ program, index, document }: BrokenIndex) {
+  const header = h("header", {}, h("b", {}, `${program}/${index}`), badge("broken", "bad"), muted("an index"));
+  return h("article", {}, header, note(`It cannot be read, as it has failed on the document ${document}.`));
+}
+
+/** The broken indexes, and the derived values that hold an error: how many, and the first if the token may read those. */
 async function failingValues(api: Api, space: string) {
-  const { derivedErrors: total } = await api.get<{ derivedErrors: number }>(space);
+  const { derivedErrors: total, brokenIndexes } = await api.get<Status>(space);
   const found: Doc[] = [];
   try {
     for (let after: string | null = ""; after !== null && found.length < Math.min(total, MOST_FAILURES); ) {
@@ -54,7 +62,7 @@ async function failingValues(api: Api, space: string) {
     // Failed events are shown also while derived values cannot be read.
     if (!(error instanceof ApiError)) throw error;
   }
-  return { total, found: found.slice(0, MOST_FAILURES) };
+  return { total, found: found.slice(0, MOST_FAILURES), brokenIndexes };
 }
 
 export const failures: View = (api, space) => {
@@ -81,11 +89,12 @@ export const failures: View = (api, space) => {
     return buttons;
   }
 
-  const draw = ([{ failures, next }, { total, found }]: Awaited<ReturnType<typeof load>>) =>
+  const draw = ([{ failures, next }, { total, found, brokenIndexes }]: Awaited<ReturnType<typeof load>>) =>
     group(
-      failures.length + total === 0 && empty("No failures."),
+      failures.length + total + brokenIndexes.length === 0 && empty("No failures."),
       ...failures.map((failure) => drawFailure(failure, actions(failure))),
       next !== null && note(`The oldest ${failures.length} are shown.`),
+      ...brokenIndexes.map(drawIndex),
       ...found.map(drawDerived),
       total > found.length && note(`Derived values that hold an error: ${count(total)}.`),
     );

@@ -129,6 +129,16 @@ test("a derived value that holds an error is among the failures", async (t) => {
   await sees(page, "Failures", "No failures");
 });
 
+test("an index that a document has broken is among the failures", async (t) => {
+  const client = cluster.client("indexed");
+  await client.put("people/nobody", {});
+  await cluster.command("deploy", "--space", "indexed", `${import.meta.dirname}/people.ts`);
+  const page = await visit(t, "failures", "indexed");
+  await sees(page, "Failures", "people/byCity", "people/nobody");
+  await client.put("people/nobody", { home: { city: "Oslo" } });
+  await sees(page, "Failures", "No failures");
+});
+
 test("a space that is being deleted is not called idle", async (t) => {
   const space = await cluster.space();
   const status = JSON.parse(await cluster.command("status", "--space", space, "--json"));

@@ -225,6 +225,7 @@ async fn a_status_names_nodes_that_the_map_here_does_not_have_yet() {
         is_being_deleted: false,
         is_being_restored: false,
         derived_errors: 0,
+        broken_indexes: Vec::new(),
         unreadable: None,
     };
     let rig = Rig::new(false, [Ok(Response::Status(status))]).await;

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::support::{Space, assert_contains, each, source};
+use crate::support::{Space, assert_contains, each, eventually, source};
 
 const ISSUES: &str = "
     indexes: { by: { prefix: 'issues/', key: (it) => it.hidden ? undefined : [it.who, it.rank], sum: (it) => it.points } },
@@ -203,4 +203,31 @@ fn changed_functions_reach_the_old_documents_only_with_a_new_version() {
     assert_eq!([space.doc("@p/ada"), deploy("'b'", "100")], [102, 300]);
     let shown = space.get("programs/p").is(200)["indexes"].take();
     assert_eq!(shown, json!([{ "name": "by", "prefix": "issues/", "version": "b" }]));
+}
+
+#[test]
+fn a_space_is_failing_until_each_document_that_breaks_an_index_is_mended() {
+    let space = Space::new();
+    let fails = |count: Value, broken: Value| {
+        eventually("the figures", || {
+            let listed = space.get(&format!("/v1/spaces?prefix={}&failing=true", space.name)).is(200);
+            let own = listed["spaces"].as_array()?.iter().filter(|it| it["name"] == space.name.as_str());
+            let failures = Value::from_iter(own.map(|it| it["failures"].clone()));
+            (failures == count && space.send("GET", "").is(200)["brokenIndexes"] == broken).then_some(())
+        })
+    };
+    let on = |index: &str, document: &str| json!({ "program": "p", "index": index, "document": document });
+    let index = "{ prefix: 'd/', key: (it) => [it.who.name] }";
+    space.put("d/1", json!({}));
+    space.deploy("p", &format!("indexes: {{ by: {index}, 'by-2': {index} }}"));
+    fails(json!([2]), json!([on("by-2", "d/1"), on("by", "d/1")]));
+    space.put("d/2", json!({}));
+    // Another message for the same document.
+    space.put("d/1", json!({ "who": null }));
+    fails(json!([4]), json!([on("by-2", "d/1"), on("by", "d/1")]));
+    space.deploy("p", &format!("indexes: {{ by: {index} }}"));
+    space.put("d/1", json!({ "who": { "name": "ada" } }));
+    fails(json!([1]), json!([on("by", "d/2")]));
+    space.delete("docs/d/2").is(200);
+    fails(json!([]), json!([]));
 }

@@ -176,6 +176,25 @@ async fn indexes_of_format_3_go_on_from_a_folder_and_from_a_backup() {
     }
 }
 
+#[tokio::test]
+async fn an_index_that_was_broken_in_format_3_counts_as_failing_until_it_is_mended() {
+    let dir = unpack("3-broken-index");
+    let cluster = start(Some(&dir));
+    let client = Client::new(&cluster.urls(), &cluster.token).unwrap();
+    let failing = Request::new(Method::GET, "/v1/spaces?failing=true");
+    // Two documents break the index that was built, and the one that is built now.
+    for (failures, mended) in [(json!(4), "bad1"), (json!(2), "bad2"), (Value::Null, "1")] {
+        let has_come = async {
+            while client.call::<Value>(&failing).await.unwrap()["spaces"][0]["failures"] != failures {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(30), has_come).await.expect("the count");
+        let mend = Request::in_space(Method::PUT, "team", format_args!("docs/d/{mended}"));
+        client.send_retrying(&mend.json(&json!(0))).await.unwrap();
+    }
+}
+
 /// Documents, programs, logs, keys, failures, timers and pending events.
 async fn check_all_is_there(cluster: &LocalCluster) {
     let client = Client::new(&cluster.urls(), &cluster.token).unwrap();

@@ -37,6 +37,7 @@ pub async fn space(scope: &Scope<'_>) -> Answer {
         "deleting": status.is_being_deleted,
         "restoring": status.is_being_restored,
         "derivedErrors": status.derived_errors,
+        "brokenIndexes": status.broken_indexes,
     })))
 }
 

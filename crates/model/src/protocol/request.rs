@@ -395,4 +395,13 @@ pub struct SpaceStatus {
     pub is_being_restored: bool,
     /// How many of its derived values hold an error.
     pub derived_errors: u64,
+    pub broken_indexes: Vec<BrokenIndex>,
+}
+
+/// An index, and the first document that it has failed on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BrokenIndex {
+    pub program: Text,
+    pub index: Text,
+    pub document: Text,
 }

@@ -38,12 +38,12 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         true => Barrier::default().after(Side::Unknown, header.seq),
         false => Barrier { is_closed: true, ..Barrier::default() },
     };
-    let ColdParts { life, trouble, .. } = &mut *header.cold;
+    let ColdParts { life, setup, trouble, .. } = &mut *header.cold;
     (life.rollback, life.inquired) = (old.rollback, Some(Default::default()));
     (life.is_in_use, life.deletion) = (old.is_in_use, old.deletion.map(Deletion::from));
     life.restoring = old.restoring.map(Restoring::Begun);
     (trouble.listed_failures, trouble.derived_errors) = (old.listed_failures, old.derived_errors);
-    trouble.failures_uncounted = old.failures_uncounted;
+    trouble.failures_uncounted = old.failures_uncounted || setup.deriving_programs > 0;
     // So its leader looks, and keeps their key before the cluster's secret can be lost.
     header.cold.setup.secrets = if header.may_have_fingerprints() { Secrets::Unknown } else { old.secrets };
     Some(header)

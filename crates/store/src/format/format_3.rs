@@ -143,6 +143,6 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
     schedule.stopwatch = old.stopwatch.map(stopwatch);
     schedule.refereed_from = (schedule.last_timer > 0).then_some(0);
     (trouble.listed_failures, trouble.derived_errors) = (old.listed_failures, old.derived_errors);
-    trouble.failures_uncounted = old.failures_uncounted;
+    trouble.failures_uncounted = old.failures_uncounted || setup.deriving_programs > 0;
     Some(header)
 }

@@ -131,7 +131,9 @@ pub struct TroublePart {
     pub last_failure: u64,
     pub listed_failures: u64,
     pub derived_errors: u64,
-    /// Format 1 kept neither count.
+    /// One for each index and each document that it has failed on.
+    pub index_errors: u64,
+    /// Format 1 kept none of these counts, and formats 2 and 3 not the last.
     pub failures_uncounted: bool,
 }
 
@@ -324,7 +326,8 @@ impl Header {
     }
 
     pub fn failures(&self) -> u64 {
-        self.cold.trouble.listed_failures + self.cold.trouble.derived_errors
+        let trouble = &self.cold.trouble;
+        trouble.listed_failures + trouble.derived_errors + trouble.index_errors
     }
 
     /// Whether the holder has something left to do. In a space without triggers, it may give up stale

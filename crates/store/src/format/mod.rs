@@ -7,6 +7,7 @@ mod format_2;
 mod format_3;
 mod header;
 mod header_rows;
+pub mod index_errors;
 mod keys;
 mod old_header;
 mod old_programs;

@@ -2,9 +2,11 @@
 
 use tidewell_model::DocId;
 use tidewell_model::load::Versioned;
+use tidewell_model::request::BrokenIndex;
 
 use super::Edit;
-use crate::format::rows::{DERIVED, FAILURES};
+use crate::format::index_errors::is_index_error;
+use crate::format::rows::{DERIVED, FAILURES, INDEXES};
 use crate::format::{Span, decode};
 use crate::problem::{Result, absent_if_malformed};
 
@@ -18,6 +20,25 @@ impl Edit<'_> {
             *errors = *errors + u64::from(is_error) - u64::from(was_error);
         }
         Ok(())
+    }
+
+    /// The same for a row of an index.
+    pub(super) fn count_index_error(&mut self, row: &DocId, exists: bool) -> Result<()> {
+        if is_index_error(row) {
+            let count = self.header.cold.trouble.index_errors;
+            let existed = count > 0 && absent_if_malformed(self.get(&INDEXES, row))?.is_some();
+            self.header.cold.trouble.index_errors = count + u64::from(exists) - u64::from(existed);
+        }
+        Ok(())
+    }
+
+    pub fn broken_indexes(&self) -> Result<Vec<BrokenIndex>> {
+        let trouble = &self.header.cold.trouble;
+        if trouble.index_errors > 0 || trouble.failures_uncounted {
+            self.stored.broken_indexes()
+        } else {
+            Ok(Vec::new())
+        }
     }
 
     pub fn refresh_figures(&mut self) -> Result<()> {
@@ -36,6 +57,7 @@ impl Edit<'_> {
         })?;
         (self.header.cold.trouble.listed_failures, self.header.cold.trouble.derived_errors) =
             (listed, errors);
+        self.header.cold.trouble.index_errors = self.stored.count_index_errors()?;
         Ok(())
     }
 }

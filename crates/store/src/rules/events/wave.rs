@@ -167,6 +167,7 @@ impl Edit<'_> {
                 Ok(())
             }
             DerivedUpdate::Row { id, value } => {
+                self.count_index_error(id, value.is_some())?;
                 match value {
                     Some(value) => {
                         self.put(&INDEXES, id, &Versioned { version: seq, value: Ok(value.clone()) })

@@ -273,6 +273,8 @@ impl Shard {
                 is_being_deleted: edit.header.is_being_deleted(),
                 is_being_restored: edit.header.cold.life.restoring.is_some(),
                 derived_errors: edit.header.cold.trouble.derived_errors,
+                // The status must come from a damaged space too.
+                broken_indexes: edit.broken_indexes().unwrap_or_default(),
             })))
         })
     }

@@ -1,0 +1,5 @@
+import { program } from "tidewell";
+
+export default program({
+  indexes: { byCity: { prefix: "people/", key: (it: { home: { city: string } }) => [it.home.city] } },
+});
