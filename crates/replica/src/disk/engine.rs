@@ -143,7 +143,7 @@ impl DiskEngine {
 
     fn start_buffer(&mut self) {
         self.write_back.give(Job::Write(self.newest().clone()));
-        self.buffers.insert(0, (Arc::new(Buffer::new(self.newest().lanes(), &self.pool)), 0));
+        self.buffers.insert(0, (Arc::new(self.newest().next(&self.pool)), 0));
         self.top = Layer::new(self.newest().clone(), Below::Layer(self.top.clone()));
         (self.now, self.shown) = Default::default();
         self.pace_write_back();
@@ -221,7 +221,7 @@ impl View for DiskEngine {
     }
 
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
-        crate::spoilt::scan(&self.top.as_of(*self.now), scan, visit)
+        crate::spoilt::scan(&self.top.wader(*self.now), scan, visit)
     }
 }
 

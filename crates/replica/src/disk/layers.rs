@@ -12,12 +12,11 @@ use tidewell_model::storage::{ReadError, Scan, SharedView, Table, View};
 
 use super::buffer::{Buffer, Moment, OwnedRow, Pool, Times};
 use super::rocks::RocksSnapshot;
+use super::tombstones::{Visit, Wader, note_passed};
 use crate::EngineWrite;
 use crate::key::is_ahead;
 
 const ROW_OVERHEAD: usize = 128;
-
-type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 
 /// A buffer, on top of all that was written before it.
 pub struct Layer {
@@ -39,6 +38,10 @@ impl Layer {
 
     pub fn as_of(&self, moment: Moment) -> Stack<'_> {
         Stack { top: self, as_of: moment }
+    }
+
+    pub fn wader(&self, as_of: Moment) -> Wader<'_, Stack<'_>> {
+        Wader { layers: self.as_of(as_of), newest: &self.buffer, as_of }
     }
 
     /// Puts `base` in the place of all but this many buffers, for snapshots too.
@@ -74,7 +77,7 @@ impl View for DiskSnapshot {
     }
 
     fn scan(&self, scan: Scan<'_>, visit: Visit<'_>) -> Result<(), ReadError> {
-        crate::spoilt::scan(&self.top.as_of(*self.moment), scan, visit)
+        crate::spoilt::scan(&self.top.wader(*self.moment), scan, visit)
     }
 
     /// Copies what the buffers have of those keys into a small one.
@@ -132,7 +135,8 @@ impl View for Stack<'_> {
     /// Merges the top buffer's rows into a scan of all that lies under it.
     fn scan(&self, scan: Scan<'_>, visit: Visit<'_>) -> Result<(), ReadError> {
         let cleared = self.top.buffer.cleared(scan, self.as_of);
-        let mut newer = self.top.buffer.rows(scan, self.as_of).peekable();
+        let newer = self.top.buffer.rows(scan, self.as_of);
+        let mut newer = newer.inspect(|(_, value)| note_passed(value.is_none().into())).peekable();
         let mut wants_more = true;
         let mut merge = |key: &[u8], value: &[u8]| {
             let mut hidden = cleared.iter().any(|range| range.contains(key));

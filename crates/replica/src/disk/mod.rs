@@ -25,6 +25,7 @@ mod reclaim;
 mod rocks;
 mod salvage;
 mod scrub;
+mod tombstones;
 mod tuning;
 mod vouch;
 mod wipe;

@@ -8,6 +8,7 @@ mod directory;
 mod listing;
 mod part;
 mod pool;
+mod shortcuts;
 #[cfg(test)]
 mod tests;
 
@@ -28,6 +29,7 @@ use tidewell_model::wire::LaneId;
 use self::listing::Listed;
 use self::part::{Change, Part, ROWS_FETCHED_TOGETHER};
 pub use self::pool::Pool;
+pub use self::shortcuts::{Shortcut, just_above};
 use crate::EngineWrite;
 use crate::command::table_number;
 use crate::key::{Key, head_of, is_ahead};
@@ -183,6 +185,17 @@ impl Buffer {
         Self { parts, ranges: 0.into(), records: Mutex::default() }
     }
 
+    /// The one that follows it, once it takes no more writes.
+    pub fn next(&self, pool: &Pool) -> Self {
+        let mut next = Self::new(self.lanes(), pool);
+        for (old, new) in self.parts.iter().zip(&mut next.parts) {
+            if !old.indexed.read().shortcuts.lock().is_empty() {
+                new.indexed.get_mut().shortcuts = old.read().shortcuts.lock().for_next_buffer().into();
+            }
+        }
+        next
+    }
+
     pub fn lanes(&self) -> usize {
         self.parts.len()
     }
@@ -276,6 +289,16 @@ impl Buffer {
     pub fn rows(&self, scan: Scan<'_>, as_of: Moment) -> impl Iterator<Item = OwnedRow> {
         let of_parts = self.parts_of(scan).iter().map(move |part| Box::new(part.rows(scan, as_of)));
         of_parts.kmerge_by(move |a, b| is_ahead(&a.0, &b.0, scan.reverse))
+    }
+
+    /// For a scan within one space.
+    pub fn first_shortcut(&self, scan: Scan<'_>, as_of: Moment) -> Option<Shortcut> {
+        self.parts[self.lane_of(scan.start)].read().shortcuts.lock().first(scan, as_of)
+    }
+
+    /// The snapshot that it was found in must still live.
+    pub fn add_shortcut(&self, shortcut: Shortcut) {
+        self.parts[self.lane_of(&shortcut.start)].indexed.read().add_shortcut(shortcut);
     }
 
     /// Those of the scan's table.

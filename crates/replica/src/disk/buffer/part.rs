@@ -16,11 +16,13 @@ use super::arena::{Arena, Block};
 use super::directory::Directory;
 use super::listing::{Listed, Listing, heads_of};
 use super::pool::Pool;
+use super::shortcuts::{Shortcut, Shortcuts};
 use super::{ClearedRange, Moment, OwnedRow};
 use crate::command::table_number;
 use crate::key::{Key, first_of_each_in_order};
 
 pub const ROWS_FETCHED_TOGETHER: usize = 32;
+const MOST_ROWS_BEHIND: usize = 100_000;
 
 /// An entry is these numbers, and then its key.
 #[derive(Clone, Copy)]
@@ -60,6 +62,9 @@ pub struct Part {
     replaced: VecDeque<(Moment, Version)>,
     /// How many have left that queue.
     forgotten: u32,
+    /// The entries that have been given a value since the oldest snapshot, oldest first.
+    put: VecDeque<(Moment, Block)>,
+    pub shortcuts: Mutex<Shortcuts>,
     pub cleared: Vec<ClearedRange>,
     listing_bytes: usize,
 }
@@ -98,6 +103,8 @@ impl Part {
             tables: Vec::new(),
             replaced: VecDeque::new(),
             forgotten: 0,
+            put: VecDeque::new(),
+            shortcuts: Mutex::default(),
             cleared: Vec::new(),
             listing_bytes: 0,
         }
@@ -106,7 +113,8 @@ impl Part {
     /// About how much memory it holds, which is more than its rows take in a file.
     pub fn bytes(&self) -> usize {
         let replaced = self.replaced.capacity() * size_of::<(Moment, Version)>();
-        self.arena.bytes() + self.entries.bytes() + self.listing_bytes + replaced
+        let put = self.put.capacity() * size_of::<(Moment, Block)>();
+        self.arena.bytes() + self.entries.bytes() + self.listing_bytes + replaced + put
     }
 
     /// No snapshot is left from before `oldest`.
@@ -115,6 +123,7 @@ impl Part {
             version.value.inspect(|&value| self.arena.free(value, version.value_len as usize));
             self.forgotten += 1;
         }
+        self.put.drain(..self.put.partition_point(|(at, _)| *at <= oldest));
     }
 
     /// Takes up to [`ROWS_FETCHED_TOGETHER`], in short loops whose misses of the processor's cache overlap.
@@ -133,6 +142,22 @@ impl Part {
                 None => (self.add(hashes[at], table, key), 0),
             };
             self.set_value(entry, value, now, earlier);
+            if value.is_some() {
+                self.put.push_back((now, entry));
+                self.shortcuts.get_mut().note_row(table, key);
+            }
+        }
+    }
+
+    /// It is told of the rows that have come since its snapshot. Writes wait meanwhile, so one that is far behind is dropped.
+    pub fn add_shortcut(&self, mut shortcut: Shortcut) {
+        let since = self.put.range(self.put.partition_point(|(at, _)| *at <= shortcut.since)..);
+        if since.len() <= MOST_ROWS_BEHIND {
+            for &(_, entry) in since {
+                let (table, _) = self.tables[self.keys().field(entry, Field::Table) as usize];
+                shortcut.note_row(table, self.keys().of(entry));
+            }
+            self.shortcuts.lock().add(shortcut);
         }
     }
 
