@@ -15,7 +15,7 @@ use crate::cache::Chunk;
 use crate::codes::Codes;
 use crate::loader::Batch;
 use crate::size::{KIB, MIB};
-use crate::space::{Readers, Window};
+use crate::space::{BuildLoad, Errand, Readers, Window};
 use crate::stats::WaitMeter;
 use crate::{Config, Stats};
 
@@ -33,6 +33,7 @@ pub type SpaceId = u64;
 #[derive(Debug)]
 pub enum Purpose {
     Load(Batch),
+    Build(BuildLoad),
     Wave {
         number: u64,
         takes_turn: bool,
@@ -58,6 +59,9 @@ pub struct Context {
     pub codes: Codes,
     /// The cells of large spaces that have closed, to be dropped between other work.
     pub litter: Vec<Chunk>,
+    /// For the driver to take, and how many have yet to come back.
+    pub errands: Vec<Errand>,
+    pub errands_away: usize,
     pub stats: Stats,
     pub waits: WaitMeter,
     pub window: Window,
@@ -78,6 +82,8 @@ impl Context {
             feeds: Vec::new(),
             codes: Codes::new(config.memory_budget / 4),
             litter: Vec::new(),
+            errands: Vec::new(),
+            errands_away: 0,
             stats: Stats::default(),
             waits: WaitMeter::default(),
             window: Window::default(),

@@ -17,7 +17,7 @@ use crate::context::{Context, SpaceId};
 use crate::engine::Engine;
 use crate::rota::{Appetite, Rota};
 use crate::space::{Asker, Ending, Levels, Query, Space, Start};
-use crate::{Config, Stats};
+use crate::{Config, DoneErrand, Errand, Stats};
 
 /// How many cells eviction may look at in one round, while all the thread's spaces wait.
 const EVICTION_VISITS: usize = 2_000;
@@ -129,6 +129,18 @@ impl<R: Runner> Executor<R> {
             }
             _ => {}
         }
+    }
+
+    /// Work for other threads. Each must come back through [`Self::on_errand`], in any order.
+    pub fn take_errands(&mut self) -> Vec<Errand> {
+        std::mem::take(&mut self.cx.errands)
+    }
+
+    pub fn on_errand(&mut self, now: Now, done: DoneErrand) {
+        self.cx.now = now.mono;
+        self.cx.errands_away -= 1;
+        self.cx.stats.recomputes += 1;
+        self.wake(done.sender.space, |space, _| space.on_errand(done));
     }
 
     pub fn on_map(&mut self, change: &MapChange) {

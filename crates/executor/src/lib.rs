@@ -20,5 +20,6 @@ mod watch_room;
 
 pub use config::Config;
 pub use executor::Executor;
+pub use space::{DoneErrand, Errand};
 pub use stats::Stats;
 pub use watch_room::WatchRoom;

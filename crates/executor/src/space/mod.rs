@@ -10,7 +10,7 @@
 //!
 //! The executor makes these calls, and an event meets them in this order:
 //!
-//! 1. [`Space::on_feed`], [`Space::on_query`], [`Space::on_order`], [`Space::on_answer`] or [`Space::on_timer`] takes an input, and runs no
+//! 1. [`Space::on_feed`], [`Space::on_query`], [`Space::on_order`], [`Space::on_answer`], [`Space::on_errand`] or [`Space::on_timer`] takes an input, and runs no
 //!    program. The `view` moves on, and an event joins the `scheduler`'s queue.
 //! 2. [`Space::work`], until it is false. The `scheduler` runs handlers, and then what the `graph` and the `queries`
 //!    need. The `committer` keeps the finished runs and cuts a wave, whose fate comes back by the feed.
@@ -35,6 +35,10 @@ use crate::cache::span::SpanSet;
 use crate::context::{Context, Purpose, SpaceId};
 use crate::engine::RunKey;
 use committer::Committer;
+pub use graph::index::{
+    build::BuildLoad,
+    errand::{DoneErrand, Errand},
+};
 use graph::{Cause, Graph};
 use queries::Queries;
 pub use queries::{Asker, Query};
@@ -160,6 +164,7 @@ impl Space {
         match (purpose, answer) {
             (_, Ok(Response::Superseded | Response::Released)) => self.ending = Some(Ending::LeaseOver),
             (Purpose::Load(batch), answer) => self.on_loaded(cx, batch, answer.ok()),
+            (Purpose::Build(load), answer) => self.on_build_load(load, answer.ok()),
             (Purpose::Wave { number, takes_turn }, answer) => {
                 self.on_wave_answer(cx, number, answer.is_ok());
                 if takes_turn {

@@ -1,5 +1,6 @@
 //! What indexes cost, and how they are built and removed. `random` checks what they answer.
 
+use rand::Rng;
 use tidewell_executor::Config;
 use tidewell_model::index::{Ask, Key};
 use tidewell_model::request::{LoadFault, Request};
@@ -169,7 +170,7 @@ fn a_turn_sends_the_wave_that_its_handlers_index_waits_for() {
 /// The scan takes some seconds.
 fn with_a_slow_scan(derived: Vec<(&str, Vec<Op>)>) -> World {
     let mut world = World::default();
-    fill(&mut world, 4_000);
+    fill(&mut world, 24_000);
     world.deploy_plain(&["writer"]);
     world.evict();
     world.fault("docs/", LoadFault::Delay(500));
@@ -201,7 +202,7 @@ fn a_handler_that_waits_for_a_new_index_holds_no_writes() {
             }
             let held = Vec::from_iter(writes.iter().filter(|took| **took >= 400));
             assert!(writes.len() > 20 && held.is_empty(), "of {} writes, some took {held:?}", writes.len());
-            assert!(world.result(&event) >= 4_000 + 4_000 * 249 / 2, "it has counted all documents");
+            assert!(world.result(&event) >= 24_000 + 24_000 * 249 / 2, "it has counted all documents");
         }
     }
 }
@@ -348,5 +349,93 @@ fn small_documents_with_many_keys_come_and_go_in_bounded_waves() {
     world.evict();
     world.deploy_indexed("p", &[("by", "none/")], vec![("all", vec![count()])]);
     assert_eq!((world.value("@p/all"), oversized.borrow().len()), (0, 0));
+    world.finish();
+}
+
+#[test]
+fn a_broken_index_is_known_through_new_leases_and_leaders_until_it_is_mended() {
+    let mut world = World::default();
+    fill(&mut world, 100);
+    world.put("docs/50", BREAKS_A_RUN);
+    world.deploy_indexed("p", INDEX, Vec::new());
+    for (value, broken) in [(BREAKS_A_RUN, &["docs/50"][..]), (100, &[]), (BREAKS_A_RUN, &["docs/50"])] {
+        world.put("docs/50", value);
+        world.settle();
+        world.evict();
+        world.change_leader();
+        assert_eq!(Vec::from_iter(world.status(SPACE).broken_indexes.iter().map(|it| &*it.document)), broken);
+    }
+    world.finish();
+}
+
+#[test]
+fn events_go_on_and_a_build_takes_bounded_memory_while_one_errand_stays_away() {
+    let executor = Config { derived_bytes: 100_000, ..Config::new(0, 0) };
+    let mut world = World::new(Setup { executor, ..Setup::default() });
+    fill(&mut world, 40_000);
+    world.deploy_plain(&["writer"]);
+    world.evict();
+    world.deploy_indexed("p", INDEX, vec![("all", vec![count()])]);
+    let holder = world.holder();
+    world.run_until("several errands are away", |world| world.nodes[holder].errands.len() > 2);
+    let slow = world.nodes[holder].errands.remove(0);
+    for n in 0..100 {
+        world.run("writer", increment(&format!("docs/{}", n * 50)));
+        world.run_for(5);
+    }
+    let runs = world.take_started().iter().filter(|run| *run == "@p/#by").count();
+    assert!((4..40).contains(&runs), "{runs} runs");
+    assert!(world.holder_stats().cache_bytes < 4 << 20);
+    world.nodes[holder].errands.push(slow);
+    assert_eq!(world.value("@p/all"), 40_000 + 40_000 * 249 / 2 + 100);
+    world.finish();
+}
+
+/// Handlers write what the view has already, and so hide clients' writes, which the build's loads can see.
+#[test]
+fn a_build_is_right_under_writes_deploys_handovers_and_lost_messages() {
+    for seed in 0..40 {
+        let executor = Config { derived_bytes: 20_000, ..Config::new(0, 0) };
+        let setup = Setup { seed, executor, max_delay: 8, loss: 0.01, short_pages: 0.5, ..Setup::default() };
+        let (mut world, docs) = (World::new(setup), if seed % 4 == 0 { 1_500 } else { 12 });
+        fill(&mut world, docs);
+        world.deploy_plain(&["writer"]);
+        for edition in ["a", "b", "c", "d"] {
+            world.try_post("writer", vec![Op::Add(149), set(&format!("docs/{edition}"))]);
+            world.run_for(12);
+            world.deploy_indexed("p", INDEX, vec![(edition, vec![count()])]);
+            for _ in 0..8 {
+                let (n, pause) = (world.rng.random_range(0..docs), world.rng.random_range(0..8));
+                let doc = format!("docs/{n}");
+                world.try_post("writer", vec![Op::Add(100 + n % 50), set(&doc)]);
+                world.run_for(pause);
+                world.put(&doc, 120);
+            }
+            if world.rng.random_bool(0.3) {
+                world.evict();
+            }
+            if world.rng.random_bool(0.7) {
+                world.run("p", vec![count()]);
+            }
+        }
+        world.finish();
+    }
+}
+
+#[test]
+fn a_prefix_that_changes_back_after_a_handover_keeps_no_row_of_the_other() {
+    let executor = Config { derived_bytes: 20_000, ..Config::new(0, 0) };
+    let mut world = World::new(Setup { executor, ..Setup::default() });
+    fill(&mut world, 10_000);
+    let has_entry =
+        |world: &World, id: &str| world.tables.0.keys().any(|(_, key)| key.ends_with(id.as_bytes()));
+    for (prefix, reached) in [("docs/1", "/ddocs/1"), ("docs/", "/ddocs/3")] {
+        world.deploy_indexed("p", &[("by=1", prefix)], Vec::new());
+        world.run_until("the build is under way", |world| has_entry(world, reached));
+    }
+    (0..world.nodes.len()).for_each(|node| world.restart_executor(node));
+    world.deploy_indexed("p", &[("by=1", "docs/1")], Vec::new());
+    world.run("p", vec![count()]);
+    assert!(!has_entry(&world, "/ddocs/3"));
     world.finish();
 }

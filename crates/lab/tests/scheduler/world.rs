@@ -68,6 +68,8 @@ pub struct Node {
     pub boot: u64,
     pub executor: Executor<ScriptedRunner>,
     pub paused_until: Millis,
+    /// Other threads end one of them each millisecond, in any order.
+    pub errands: Vec<tidewell_executor::Errand>,
     pub draining: bool,
 }
 
@@ -207,7 +209,7 @@ impl World {
         let runner = ScriptedRunner::new(self.setup.room, self.library.script(true));
         let mut executor = Executor::new(Config { boot, ..self.setup.executor.clone() }, runner);
         executor.learn(&route());
-        Node { id, boot, executor, paused_until: 0, draining: false }
+        Node { id, boot, executor, paused_until: 0, errands: Vec::new(), draining: false }
     }
 
     pub fn restart_executor(&mut self, index: usize) {
@@ -305,7 +307,13 @@ impl World {
             if ticks {
                 node.executor.tick(now);
             }
+            if !node.errands.is_empty() {
+                let errand = node.errands.swap_remove(self.rng.random_range(0..node.errands.len()));
+                node.executor
+                    .on_errand(now, errand.run(&mut ScriptedRunner::new(1, self.library.script(true))));
+            }
             (0..self.setup.steps_per_ms).all(|_| node.executor.work(now));
+            node.errands.append(&mut node.executor.take_errands());
             let (from, outgoing) = (node.id, node.executor.flush(now).collect::<Vec<_>>());
             outgoing.into_iter().for_each(|(to, message)| self.send(from, to, message, 0));
         }

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_executor::Executor;
+use tidewell_executor::{DoneErrand, Errand, Executor};
 use tidewell_model::cluster::MapChange;
 use tidewell_model::request::Response;
 use tidewell_model::run::Runner;
@@ -26,6 +26,7 @@ use super::near::{IfQuick, NearLeaders, Tap};
 pub enum LaneInput<S> {
     Message(NodeId, Message),
     News(News<S>),
+    Errand(Box<DoneErrand>),
     Map(Arc<MapChange>),
     Unreachable(NodeId),
     /// No process listens at the node's address.
@@ -38,7 +39,7 @@ impl<S> LaneInput<S> {
         match self {
             Self::Message(_, message) => is_urgent(message),
             Self::News(news) => news.is_urgent(),
-            Self::Map(_) | Self::Unreachable(_) | Self::Absent(_) => true,
+            Self::Errand(_) | Self::Map(_) | Self::Unreachable(_) | Self::Absent(_) => true,
         }
     }
 }
@@ -55,6 +56,8 @@ pub struct LaneWork<S> {
     pub loads: Vec<Load<S>>,
     /// The nodes that effects will go to once their waves commit. A handshake can be made meanwhile.
     pub addressees: Vec<NodeId>,
+    /// To be run on other threads, and brought back as [`LaneInput::Errand`].
+    pub errands: Vec<Errand>,
     /// For the Raft thread.
     pub reports: Vec<Report>,
 }
@@ -123,6 +126,9 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
                     }
                 }
                 LaneInput::News(news) => leaders.expect("only a store has news").on_news(news),
+                LaneInput::Errand(done) => {
+                    executor.expect("only an executor has errands").on_errand(now, *done)
+                }
                 LaneInput::Map(change) => {
                     leaders.into_iter().for_each(|leaders| leaders.on_map(&change));
                     executor.into_iter().for_each(|it| it.on_map(&change));
@@ -215,12 +221,20 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
     /// `at` is the time since the start of the process. `has_mail` says that inputs wait for the next round.
     pub fn end_round(&mut self, at: Duration, has_mail: bool) -> LaneWork<S> {
         let messages = std::mem::take(&mut self.outgoing);
+        let errands = self.executor.as_mut().map(Executor::take_errands).unwrap_or_default();
         let Some(mut leaders) = leaders(&self.near) else {
-            return LaneWork { messages, addressees: Vec::new(), loads: Vec::new(), reports: Vec::new() };
+            return LaneWork {
+                messages,
+                errands,
+                addressees: Vec::new(),
+                loads: Vec::new(),
+                reports: Vec::new(),
+            };
         };
         leaders.end_round(at, !has_mail && !self.has_work);
         LaneWork {
             messages,
+            errands,
             addressees: std::mem::take(&mut leaders.addressees),
             loads: std::mem::take(&mut leaders.loads),
             reports: std::mem::take(&mut leaders.reports),

@@ -1,5 +1,6 @@
 //! The threads that lead and run spaces. Each owns the spaces that hash to it, and a sandbox runner, so they share no lock.
 
+mod errands;
 pub mod inbox;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use tidewell_model::wire::LaneId;
 use tidewell_replica::disk::DiskSnapshot;
 use tidewell_sandbox::Sandbox;
 
+use self::errands::Errands;
 use self::inbox::{Input, Lanes};
 use crate::cores::lane::{Lane, LaneInput};
 use crate::cores::leaders::{self, Leaders};
@@ -42,6 +44,7 @@ pub(crate) fn start(
 ) -> std::io::Result<()> {
     let count = lanes.count();
     jobs.fake_time.iter().for_each(|time| _ = time.lanes.set(lanes.clone()));
+    let errands = jobs.executing.as_ref().map(|(_, sandbox)| Errands::start(lanes, sandbox)).transpose()?;
     (0..count).try_for_each(|index| {
         let id = LaneId { index, count };
         let leading = jobs.leading.clone().map(|mut config| {
@@ -53,13 +56,14 @@ pub(crate) fn start(
             (config, sandbox)
         });
         let (lanes, switchboard, fake_time) = (lanes.clone(), switchboard.clone(), jobs.fake_time.clone());
+        let errands = errands.clone();
         stop.spawn(&format!("lane-{index}"), move || -> anyhow::Result<()> {
             let executor = executing.map(|(config, sandbox)| Executor::new(config, sandbox.runner()));
             let (board, clock) = (switchboard.clone(), lanes.clock);
             let if_quick: IfQuick =
                 Box::new(move |read| board.parts().duty.store.iter().for_each(|it| it.if_quick(clock, read)));
             let lane = Lane::new(me, id, leading.map(|config| (Leaders::new(config), if_quick)), executor);
-            drive(lane, index, &lanes, &switchboard, fake_time.as_deref())
+            drive(lane, index, &lanes, &switchboard, errands.as_deref(), fake_time.as_deref())
         })
     })
 }
@@ -69,6 +73,7 @@ fn drive(
     index: usize,
     lanes: &Lanes,
     switchboard: &Arc<Switchboard>,
+    errands: Option<&Errands>,
     fake_time: Option<&FakeTime>,
 ) -> ! {
     let (thread, clock, mut batch) = (&lanes.threads[index], lanes.clock, Vec::new());
@@ -93,6 +98,9 @@ fn drive(
         if let Some(store) = &switchboard.parts().duty.store {
             store.report(work.reports);
             store.load(switchboard, work.loads, clock, &mut work.messages);
+        }
+        if let Some(errands) = errands {
+            work.errands.into_iter().for_each(|errand| errands.add(index, errand));
         }
         switchboard.send_all(work.messages);
         work.addressees.iter().for_each(|node| switchboard.parts().transport.expect(node.0));

@@ -252,6 +252,7 @@ impl Space {
                 cx.stats.waves_committed += 1;
                 self.committer.commit_runs(&mut self.view, cx, fate.seq);
                 self.graph.commit_derived(&mut self.view, &flight.wave.derived, &flight.undo, fate.seq);
+                self.wake_builds();
                 if flight.wave.needs_notes {
                     self.on_notes_taken(cx.now);
                 }
@@ -275,7 +276,7 @@ impl Space {
                 mark!("a wave is refused");
                 cx.stats.conflicts += 1;
                 self.committer.journal.unsend();
-                self.graph.unsend_derived(&mut self.view, flight.undo, &flight.wave.derived_logs);
+                self.graph.unsend_derived(&mut self.view, flight.undo, &flight.wave);
                 self.withdraw_queries(None);
                 self.committer.send_no_later_than(cx.now + MARKS_LINGER);
                 if !flight.wave.asks_to_write {

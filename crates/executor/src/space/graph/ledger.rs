@@ -8,7 +8,7 @@
 
 use tidewell_model::event::LogLine;
 use tidewell_model::hops::Hops;
-use tidewell_model::wave::{ALL_STALE, DerivedUpdate, GraphNode, Input};
+use tidewell_model::wave::{ALL_STALE, DerivedUpdate, GraphNode, Input, Wave};
 use tidewell_model::{DocId, Seq, mark};
 
 use super::index::rows::Rows;
@@ -21,7 +21,7 @@ use crate::space::{Graph, Space, SpaceView};
 #[derive(Default)]
 pub struct DerivedPart {
     pub updates: Vec<DerivedUpdate>,
-    /// For each update, its cell and what the ledger said before.
+    /// For each update, its cell and what the ledger said before. The rows of builds come last, and have none.
     pub undo: Vec<(CellIx, Ledger)>,
     pub logs: Vec<(DocId, Vec<LogLine>)>,
     pub stale_count: u64,
@@ -177,6 +177,7 @@ impl Graph {
         undo: &[(CellIx, Ledger)],
         seq: Seq,
     ) {
+        self.builds.commit(&mut view.cache, &updates[undo.len()..], seq);
         for (update, &(ix, _)) in updates.iter().zip(undo) {
             let value = match update {
                 DerivedUpdate::Set { id, value: Some(value), .. } => {
@@ -204,8 +205,11 @@ impl Graph {
         &mut self,
         view: &mut SpaceView,
         undo: Vec<(CellIx, Ledger)>,
-        logs: &[(DocId, Vec<LogLine>)],
+        Wave { derived, derived_logs: logs, .. }: &Wave,
     ) {
+        let bytes = self.builds.put_back(&derived[undo.len()..]);
+        self.rows.bytes += bytes;
+        self.unsent_bytes += bytes;
         for (ix, before) in undo {
             let ledger = &mut view.cache[ix].ledger;
             (ledger.stored, ledger.stored_bytes) = (before.stored, before.stored_bytes);
@@ -260,6 +264,7 @@ impl Space {
                 part.undo.push((ix, before));
             }
         }
+        part.updates.append(&mut self.graph.builds.take_rows(&self.view.cache));
         part.stale_count =
             if part.lacks_marks { ALL_STALE } else { part.stale_count + self.graph.dirty_count };
         part.values().for_each(|ix| self.assert_is_current(ix));

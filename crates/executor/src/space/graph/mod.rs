@@ -26,6 +26,7 @@ use crate::context::Context;
 use crate::size::Size;
 use crate::space::scheduler::job::{Losses, Task};
 use crate::space::{Space, SpaceView};
+use index::build::Builds;
 use index::lagging::Lagging;
 use index::upkeep::{FIRST_BATCH, UnsentRows};
 
@@ -63,6 +64,7 @@ pub struct Graph {
     unsent: Vec<CellIx>,
     unsent_bytes: usize,
     rows: UnsentRows,
+    builds: Builds,
     lagging: Lagging,
     stuck: BTreeSet<CellIx>,
     stuck_retries: u32,
@@ -124,7 +126,7 @@ impl Graph {
     }
 
     pub fn bytes(&self) -> usize {
-        self.members.len() * NODE_BYTES + self.newborn.bytes
+        self.members.len() * NODE_BYTES + self.newborn.bytes + self.builds.bytes()
     }
 
     pub fn has_outdated(&self) -> bool {

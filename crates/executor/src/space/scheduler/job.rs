@@ -47,7 +47,7 @@ pub enum Wait {
         left: usize,
     },
     Job(JobId),
-    /// A query that has seen something uncommitted, or an index whose rows must go first.
+    /// A query that has seen something uncommitted, an index whose rows must go first, or a build between its steps.
     Wave,
     Rest(Millis),
 }
@@ -165,7 +165,7 @@ pub struct Job {
     pub code: Option<Arc<Code>>,
     /// The documents that its run is making an index's entries for.
     pub to_index: Vec<(DocId, Json)>,
-    /// Its index's present batch is of a scan.
+    /// Its index is being built.
     pub is_scanning: bool,
     /// What its attempts have loaded stays, so that each gets further than the last.
     pub held_cells: BTreeSet<CellIx>,

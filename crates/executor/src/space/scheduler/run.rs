@@ -74,7 +74,7 @@ impl Space {
         let (program, target) = match &self.scheduler[id].task {
             Task::Handle(event) => (event.program.clone(), Callee::Handler(event.clone())),
             &(Task::Derive(cell) | Task::Private { cell, .. }) if self.view.cache[cell].is_index() => {
-                let Some(ids) = self.step_index(cx, id, cell) else { return Progress::Ran };
+                let Some(ids) = self.step_index(cx, &engine.runner, id, cell) else { return Progress::Ran };
                 let (program, name) = self.view.names_of(cell);
                 (program, Callee::Index(name, ids))
             }
@@ -265,7 +265,7 @@ impl Space {
     }
 
     /// The job's code, unless it must first wait for that or for the value that it is to replace.
-    fn prepare(
+    pub(in crate::space) fn prepare(
         &mut self,
         cx: &mut Context,
         runner: &impl Runner,

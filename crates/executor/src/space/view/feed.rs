@@ -150,6 +150,7 @@ impl Space {
                 let view_stays = cell.pending().is_some() || cell.stored() == Some(&value);
                 self.view.cache.set_stored(ix, value, change.seq);
                 if view_stays {
+                    self.note_for_builds(&id);
                     continue;
                 }
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewell_executor::{Config, Executor};
+use tidewell_executor::{Config, Errand, Executor};
 use tidewell_gateway::Backend;
 use tidewell_model::cluster::NodeInfo;
 use tidewell_model::feed::Beat;
@@ -22,12 +22,15 @@ use super::runner::SeededRunner;
 use super::store::{RETENTION, SimStore};
 
 const CHECK_INTERVAL: Millis = 50;
+const LONGEST_ERRAND: Millis = 40;
 
 type Input = LaneInput<MemorySnapshot>;
 
 struct Thread {
     lane: Lane<SeededRunner, MemorySnapshot>,
     inbox: Vec<Input>,
+    /// Each with the time at which another thread has done it.
+    errands: Vec<(Millis, Errand)>,
     vitals: Vitals,
     checks_at: Millis,
     rests_until: Duration,
@@ -100,6 +103,7 @@ impl SimLanes {
             Thread {
                 lane,
                 inbox: Vec::new(),
+                errands: Vec::new(),
                 vitals: Vitals::default(),
                 checks_at: 0,
                 rests_until: Duration::ZERO,
@@ -157,6 +161,11 @@ impl SimLanes {
                 patience = Duration::ZERO;
                 continue;
             }
+            for (_, errand) in thread.errands.extract_if(.., |(done_at, _)| *done_at <= now.mono) {
+                thread
+                    .inbox
+                    .push(LaneInput::Errand(errand.run(&mut SeededRunner::new(world.clone())).into()));
+            }
             if at < thread.rests_until && !thread.inbox.iter().any(LaneInput::is_urgent) {
                 if !thread.inbox.is_empty() {
                     mark!("a lane rests while its inputs gather");
@@ -173,6 +182,10 @@ impl SimLanes {
                 thread.lane.check_invariants();
             }
             work.messages.into_iter().for_each(|(to, message)| self.port.send(to, message));
+            let timed = |errand| (now.mono + world.rng().random_range(1..=LONGEST_ERRAND), errand);
+            thread.errands.extend(work.errands.into_iter().map(timed));
+            let waits = thread.errands.iter().map(|(done_at, _)| Duration::from_millis(done_at - now.mono));
+            patience = waits.fold(patience, Duration::min);
             for node in work.addressees {
                 world.dial(self.port.me, node);
             }

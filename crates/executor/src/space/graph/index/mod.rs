@@ -6,8 +6,12 @@
 //! readers suspect, and only those whose rows change run again.
 //!
 //! `upkeep` brings the rows up to date, and `reading` answers a run from them. `lagging` slows the writers down.
+//! `build` makes them anew, through a `pipeline` that hands each `errand` to another thread.
 
+pub mod build;
+pub mod errand;
 pub mod lagging;
+mod pipeline;
 pub mod reading;
 pub mod rows;
 mod sum;

@@ -21,12 +21,14 @@ use tidewell_model::{DocId, Json, Text};
 
 use super::sum::ExactSum;
 use crate::cache::span::{just_above, just_below};
+use crate::size::Size;
 use crate::space::scheduler::host::RunHost;
 
 /// Sorts below every part of a key, so that a shorter key comes first.
 const END_OF_KEY: &str = "0";
 /// Sorts above every part of a key.
 const PAST_KEYS: &str = "9";
+const USUAL_TOTALS_BYTES: usize = 16;
 
 #[derive(Clone, Copy)]
 pub enum Section {
@@ -58,6 +60,41 @@ impl Totals {
         let parts: Vec<_> = self.sum.0.iter().map(|part| part.to_bits()).collect();
         (self.count > 0).then(|| Json::of(&(self.count, parts)))
     }
+}
+
+/// How the count and the sum of an `n` row change.
+#[derive(Default)]
+pub struct Delta {
+    count: i64,
+    sum: ExactSum,
+}
+
+impl Delta {
+    pub fn is_nothing(&self) -> bool {
+        self.count == 0 && self.sum.0.is_empty()
+    }
+
+    pub fn absorb(&mut self, other: &Self) {
+        self.count += other.count;
+        other.sum.0.iter().for_each(|part| self.sum.add(*part));
+    }
+
+    /// What the row becomes. A damaged one stays so, and goes on failing its readers.
+    pub fn applied_to(&self, row: Option<&Json>) -> Option<Option<Json>> {
+        let mut totals = Totals::parse(row)?;
+        totals.count = totals.count.saturating_add_signed(self.count);
+        self.sum.0.iter().for_each(|part| totals.sum.add(*part));
+        Some(totals.to_row())
+    }
+}
+
+/// What the new entries of different documents do to the rows.
+#[derive(Default)]
+pub struct Changes {
+    /// Each row once.
+    pub rows: Vec<(DocId, Option<Json>)>,
+    pub deltas: BTreeMap<DocId, Delta>,
+    pub bytes: usize,
 }
 
 impl Rows {
@@ -107,47 +144,50 @@ impl Rows {
         }
     }
 
+    pub fn change(&self, id: &DocId, old: Option<&Json>, new: Option<&Json>, changes: &mut Changes) {
+        if old == new {
+            return;
+        }
+        let mut writes = BTreeMap::from([(self.row(Section::Entries, id), new.cloned())]);
+        for (entry, step) in [(old, -1i8), (new, 1)] {
+            match entry.map(IndexEntry::parse) {
+                Some(IndexEntry::Keyed { keys, amount }) => {
+                    for (key, json) in keys {
+                        writes.insert(self.key_row(&key, id), (step > 0).then(|| Json::of(&(id, json))));
+                        for parts in 0..=key.0.len() {
+                            let totals = self.row(Section::Totals, &key.0[..parts].concat());
+                            let delta = changes.deltas.entry(totals).or_insert_with_key(|row| {
+                                changes.bytes += row.size() + USUAL_TOTALS_BYTES;
+                                Delta::default()
+                            });
+                            delta.count += i64::from(step);
+                            delta.sum.add(f64::from(step) * amount);
+                        }
+                    }
+                }
+                Some(IndexEntry::Failed(why)) => {
+                    writes.insert(self.row(Section::Errors, id), (step > 0).then(|| Json::of(&why)));
+                }
+                None => {}
+            }
+        }
+        changes.bytes += writes.iter().map(|(row, value)| row.size() + value.size()).sum::<usize>();
+        changes.rows.extend(writes);
+    }
+
     /// Gives documents new entries, in the view's own rows. It changes all of them or, if it blocks, none.
     pub fn replace(&self, host: &mut RunHost<'_>, entries: &[(DocId, Option<Json>)]) -> Result<(), Blocked> {
         let ids: Vec<_> = entries.iter().map(|(id, _)| self.row(Section::Entries, id)).collect();
-        let (mut writes, mut terms) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        for ((old, (id, new)), row) in host.get_rows(&ids)?.iter().zip(entries).zip(ids) {
-            if old == new {
-                continue;
-            }
-            writes.insert(row, new.clone());
-            for (entry, step) in [(old, -1i8), (new, 1)] {
-                match entry.as_ref().map(IndexEntry::parse) {
-                    Some(IndexEntry::Keyed { keys, amount }) => {
-                        for (key, json) in keys {
-                            writes.insert(self.key_row(&key, id), (step > 0).then(|| Json::of(&(id, json))));
-                            for parts in 0..=key.0.len() {
-                                let totals = self.row(Section::Totals, &key.0[..parts].concat());
-                                terms.entry(totals).or_default().push((step, amount));
-                            }
-                        }
-                    }
-                    Some(IndexEntry::Failed(why)) => {
-                        writes.insert(self.row(Section::Errors, id), (step > 0).then(|| Json::of(&why)));
-                    }
-                    None => {}
-                }
-            }
+        let mut changes = Changes::default();
+        for (old, (id, new)) in host.get_rows(&ids)?.iter().zip(entries) {
+            self.change(id, old.as_ref(), new.as_ref(), &mut changes);
         }
-        let ids: Vec<_> = terms.keys().cloned().collect();
-        for (old, (id, terms)) in host.get_rows(&ids)?.into_iter().zip(terms) {
-            // A damaged row stays so, and goes on failing its readers.
-            let Some(mut totals) = Totals::parse(old.as_ref()) else { continue };
-            let before = (totals.count, totals.sum.0.clone());
-            for (step, amount) in terms {
-                totals.count = totals.count.saturating_add_signed(step.into());
-                totals.sum.add(f64::from(step) * amount);
-            }
-            if (totals.count, &totals.sum.0) != (before.0, &before.1) {
-                writes.insert(id, totals.to_row());
-            }
+        let (ids, deltas): (Vec<_>, Vec<_>) =
+            changes.deltas.into_iter().filter(|it| !it.1.is_nothing()).unzip();
+        for ((old, id), delta) in host.get_rows(&ids)?.into_iter().zip(ids).zip(deltas) {
+            changes.rows.extend(delta.applied_to(old.as_ref()).map(|row| (id, row)));
         }
-        host.attempt.indexing().rows.extend(writes);
+        host.attempt.indexing().rows.extend(changes.rows);
         Ok(())
     }
 }

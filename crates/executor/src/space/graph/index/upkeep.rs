@@ -3,15 +3,15 @@
 //! A change to the view of a document leaves a `t` row. So after each wave, a document's stored entry is right
 //! unless a `t` row or a change row names it, or a scan has yet to reach it. A withdrawn run is just one more change.
 //!
-//! A new version, or without one any new code, starts a scan over the documents and the old entries together, which
-//! mends the rows in place. A scan for an index that is gone empties it, and only then does its node go too.
+//! A new version, or without one any new code, starts a scan (see `build`). A scan for an index that is gone empties it,
+//! and only then does its node go too.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tidewell_model::hops::Hops;
 use tidewell_model::index::IndexEntry;
 use tidewell_model::program::Program;
-use tidewell_model::run::{Blocked, Host};
+use tidewell_model::run::{Blocked, Host, Runner};
 use tidewell_model::wave::{DerivedValue, IdRange};
 use tidewell_model::{DocId, Json, Name, Text, mark};
 
@@ -25,8 +25,8 @@ use crate::space::scheduler::job::{Task, Wait};
 use crate::space::{Cause, Graph, Space, SpaceView};
 
 pub const FIRST_BATCH: u16 = 64;
-const MOST_BATCH: u16 = 512;
-const BATCH_BYTES: usize = MIB;
+pub const MOST_BATCH: u16 = 512;
+pub const BATCH_BYTES: usize = MIB;
 /// With this much waiting for a wave, no batch ends.
 const UNSENT_BYTES: usize = 4 * MIB;
 /// About as many small documents as fill a wave with their rows.
@@ -47,8 +47,6 @@ pub struct UnsentRows {
 #[derive(Clone)]
 pub struct IndexBatch {
     docs: Vec<(DocId, Option<Json>)>,
-    /// What the `s` row becomes, if the batch is of a scan.
-    state: Option<Json>,
     is_last: bool,
     /// Any write under the prefix spoils it, so that in the end the writers give way.
     is_racing: bool,
@@ -58,14 +56,13 @@ pub struct IndexBatch {
 struct Goal {
     /// `None` for one that is gone.
     range: Option<Arc<IdRange>>,
-    code: String,
     batch: usize,
     is_demanded: bool,
 }
 
 impl Graph {
     /// Gives the bytes that this adds to the next wave, or 0 if the row is so already.
-    fn set_row(&mut self, view: &mut SpaceView, id: &DocId, value: Option<Json>) -> usize {
+    pub(super) fn set_row(&mut self, view: &mut SpaceView, id: &DocId, value: Option<Json>) -> usize {
         let (ix, value) = (view.cache.intern(id), value.map(Ok));
         if view.cache.document(ix) == Some(&value) {
             return 0;
@@ -84,6 +81,7 @@ impl Space {
         let inputs = Vec::from_iter(prefix.map(|prefix| Edge::Range(Arc::new(IdRange::under(prefix)))));
         if self.view.node(index).inputs != inputs {
             self.graph.set_inputs(&mut self.view, index, inputs);
+            self.graph.list_unsent(&mut self.view, index);
             self.scan_again(index);
         }
     }
@@ -93,6 +91,8 @@ impl Space {
         self.graph.set_row(&mut self.view, &state, None);
         self.disturb(&state, Cause::Client);
         self.make_dirty(index);
+        self.graph.builds.abandon(index);
+        self.wake_builds();
     }
 
     pub(in crate::space) fn note_for_index(&mut self, index: CellIx, id: &DocId) {
@@ -142,12 +142,13 @@ impl Space {
     pub(in crate::space) fn step_index(
         &mut self,
         cx: &mut Context,
+        runner: &impl Runner,
         id: JobId,
         index: CellIx,
     ) -> Option<Vec<DocId>> {
         let owner = self.scheduler[id].owner(id);
         let docs = if owner == id {
-            self.batch_for(cx, id, index)?.docs
+            self.batch_for(cx, runner, id, index)?.docs
         } else {
             self.host(owner).unseen_writes(index)
         };
@@ -169,26 +170,33 @@ impl Space {
     }
 
     /// `None` if the job must wait.
-    fn batch_for(&mut self, cx: &mut Context, id: JobId, index: CellIx) -> Option<IndexBatch> {
+    fn batch_for(
+        &mut self,
+        cx: &mut Context,
+        runner: &impl Runner,
+        id: JobId,
+        index: CellIx,
+    ) -> Option<IndexBatch> {
         if let Some(batch) = &self.scheduler[id].attempt.indexing().batch {
             return Some(batch.clone());
         }
         let range = self.view.cache[index].indexed_range().cloned();
-        let (program, name) = self.view.names_of(index);
-        let program = self.view.programs().get(&program).filter(|_| range.is_some());
-        let code = program.map(|program| maker_of(program, &name)).unwrap_or_default();
+        let (_, name) = self.view.names_of(index);
+        let code = self.program_of_index(index).map(|program| maker_of(program, &name)).unwrap_or_default();
         let (batch, is_demanded) = (self.view.node(index).batch.into(), self.scheduler[id].demanded);
-        let rows = Rows::of(&self.view.cache[index].id);
-        let mut host = self.host(id);
-        let scanned = scanned_through(&mut host, &rows, &code);
-        let is_scanning = matches!(scanned, Ok(Some(_)));
-        let batch = pick_batch(&mut host, &rows, &Goal { range, code, batch, is_demanded }, scanned);
-        let lacks = host.lacks;
-        self.scheduler[id].is_scanning = is_scanning;
-        let Ok(batch) = batch else {
-            self.on_blocked(cx, id, lacks);
+        let (rows, goal) = (Rows::of(&self.view.cache[index].id), Goal { range, batch, is_demanded });
+        let was_scanning = self.scheduler[id].is_scanning;
+        let scanned = self.read_for(cx, id, |host| {
+            let scanned = scanned_through(host, &rows, &code);
+            // Most indexes are not being built, and their two loads can go together.
+            scanned.inspect_err(|_| _ = (!was_scanning).then(|| first_to_do(host, &rows, &goal)))
+        });
+        self.scheduler[id].is_scanning = self.follow_state(index, code, scanned.ok()?);
+        if self.scheduler[id].is_scanning {
+            self.step_build(cx, runner, id, index);
             return None;
-        };
+        }
+        let batch = self.read_for(cx, id, |host| pick_batch(host, &rows, &goal)).ok()?;
         if !batch.docs.is_empty() && self.graph.rows.bytes >= cx.config.derived_bytes {
             self.spoil(id);
             self.stall(id, index);
@@ -198,9 +206,31 @@ impl Space {
         Some(batch)
     }
 
+    /// `None` for an index that is gone.
+    pub(super) fn program_of_index(&self, index: CellIx) -> Option<&Program> {
+        self.view.cache[index].indexed_range()?;
+        self.view.programs().get(&self.view.names_of(index).0)
+    }
+
+    /// If the read blocks, the job waits for what it lacks.
+    pub(super) fn read_for<T>(
+        &mut self,
+        cx: &mut Context,
+        id: JobId,
+        read: impl FnOnce(&mut RunHost<'_>) -> Result<T, Blocked>,
+    ) -> Result<T, Blocked> {
+        let mut host = self.host(id);
+        let (read, lacks) = (read(&mut host), host.lacks);
+        read.inspect_err(|_| self.on_blocked(cx, id, lacks))
+    }
+
     fn stall(&mut self, id: JobId, index: CellIx) {
         self.graph.lagging.indexes.insert(index);
         mark!("an index waits for a wave to take its rows");
+        self.await_wave(id);
+    }
+
+    pub(super) fn await_wave(&mut self, id: JobId) {
         let job = &mut self.scheduler[id];
         job.wait = Wait::Wave;
         let waiter = Waiter { job: id, ticket: job.ticket };
@@ -211,18 +241,8 @@ impl Space {
     /// Takes the result of a run of an index's functions. One that has failed is split, down to its culprit.
     pub(in crate::space) fn on_entries(&mut self, id: JobId, index: CellIx, outcome: DerivedValue) {
         let docs = std::mem::take(&mut self.scheduler[id].to_index);
-        let entries = outcome.map_err(|error| error.message).and_then(|result| {
-            IndexEntry::split(&result, docs.len())
-                .ok_or_else(|| "the module has changed built-ins".to_owned())
-        });
-        let entries = match entries {
-            Err(why) if docs.len() == 1 => {
-                Some(vec![Some(Json::of(&&why[..why.floor_char_boundary(MESSAGE_BYTES)]))])
-            }
-            entries => entries.ok(),
-        };
         let (owner, batch) = (self.scheduler[id].owner(id), self.view.node(index).batch);
-        if let Some(entries) = entries {
+        if let Some(entries) = entries_in(outcome, docs.len()) {
             let fitting = BATCH_BYTES * docs.len() / docs.size().max(1);
             self.view.node(index).batch = fitting.clamp(1, MOST_BATCH.min(2 * batch).into()) as u16;
             let keys = docs.into_iter().map(|(id, value)| (index, id, value));
@@ -262,13 +282,13 @@ impl Space {
             }
         }
         let is_gone = batch.is_last && self.view.cache[index].indexed_range().is_none();
-        if batch.state.is_some() || is_gone {
-            changed.insert(rows.row(Section::State, ""), batch.state.clone());
+        if is_gone {
+            changed.insert(rows.row(Section::State, ""), None);
         } else if !batch.is_last {
             mark!("an index is more than a batch behind");
         }
         self.start_afresh(id, batch.is_racing);
-        let cause = Cause::Run { hops: self.view.node(index).hops.unwrap_or_default() };
+        let cause = Cause::Run { hops: self.hops_of(index) };
         let mut bytes = 0;
         for (row, value) in changed {
             let added = self.graph.set_row(&mut self.view, &row, value);
@@ -277,14 +297,13 @@ impl Space {
             }
             bytes += added;
         }
-        for (doc, _) in batch.docs.iter().filter(|_| batch.state.is_none()) {
+        for (doc, _) in &batch.docs {
             bytes += self.graph.set_row(&mut self.view, &rows.row(Section::Todo, doc), None);
         }
-        self.graph.rows.bytes += bytes;
-        self.graph.unsent_bytes += bytes;
-        let node = self.view.node(index);
-        node.backlog = if batch.is_last { 0 } else { node.backlog.saturating_sub(batch.docs.len() as u16) };
-        self.graph.lagging.indexed += batch.docs.len();
+        self.note_batch(index, batch.docs.len(), bytes);
+        if batch.is_last {
+            self.view.node(index).backlog = 0;
+        }
         if batch.is_last && self.graph.lagging.indexes.remove(&index) && self.scheduler[id].demanded {
             self.get_into_next_wave(self.scheduler[id].patron.job, cx.now);
         }
@@ -299,10 +318,34 @@ impl Space {
         }
     }
 
+    pub(super) fn hops_of(&self, index: CellIx) -> Hops {
+        self.view.cache[index].node.as_ref().and_then(|node| node.hops).unwrap_or_default()
+    }
+
+    /// So many documents have been taken in, and their rows add `bytes` to the next wave.
+    pub(super) fn note_batch(&mut self, index: CellIx, docs: usize, bytes: usize) {
+        self.graph.rows.bytes += bytes;
+        self.graph.unsent_bytes += bytes;
+        self.graph.lagging.indexed += docs;
+        let node = self.view.node(index);
+        node.backlog = usize::from(node.backlog).saturating_sub(docs) as u16;
+    }
+
     /// The index that a job is for.
     pub(in crate::space) fn index_of(&self, id: JobId) -> Option<CellIx> {
         let (Task::Derive(cell) | Task::Private { cell, .. }) = self.scheduler[id].task else { return None };
         self.view.cache[cell].is_index().then_some(cell)
+    }
+}
+
+/// The entries that a run has made for so many documents. `None` if it has failed, and one of several is the culprit.
+pub fn entries_in(outcome: DerivedValue, count: usize) -> Option<Vec<Option<Json>>> {
+    let entries = outcome.map_err(|error| error.message).and_then(|result| {
+        IndexEntry::split(&result, count).ok_or_else(|| "the module has changed built-ins".to_owned())
+    });
+    match entries {
+        Err(why) if count == 1 => Some(vec![Some(Json::of(&&why[..why.floor_char_boundary(MESSAGE_BYTES)]))]),
+        entries => entries.ok(),
     }
 }
 
@@ -326,29 +369,19 @@ fn scanned_through(host: &mut RunHost<'_>, rows: &Rows, code: &str) -> Result<Op
     })
 }
 
-fn pick_batch(
-    host: &mut RunHost<'_>,
-    rows: &Rows,
-    goal: &Goal,
-    scanned: Result<Option<Text>, Blocked>,
-) -> Result<IndexBatch, Blocked> {
-    // A new `t` row disturbs no one, so this is true only at this instant, or for as long as the batch is racing.
-    let todo = host.list_rows(rows.range(Section::Todo, ""), goal.batch + 1, false);
-    let mut batch = IndexBatch { docs: Vec::new(), state: None, is_last: false, is_racing: false };
-    let ids: Vec<_> = if let Some(scanned) = scanned? {
-        let ids = next_to_scan(host, rows, goal, scanned)?;
-        batch.state = Some(Json::of(&(&goal.code, ids.get(goal.batch - 1))));
-        ids
-    } else {
-        let todo = todo?;
-        batch.is_last = todo.len() <= goal.batch;
-        batch.is_racing = batch.is_last || goal.is_demanded;
-        if let Some(range) = goal.range.clone().filter(|_| batch.is_racing) {
-            host.try_record(&Edge::Range(range));
-        }
-        todo.iter().take(goal.batch).map(|(row, _)| rows.document_of(row)).collect()
-    };
-    host.lacks.loads.clear();
+/// A new `t` row disturbs no one, so this is true only at this instant, or for as long as the batch is racing.
+fn first_to_do(host: &mut RunHost<'_>, rows: &Rows, goal: &Goal) -> Result<Vec<(DocId, Json)>, Blocked> {
+    host.list_rows(rows.range(Section::Todo, ""), goal.batch + 1, false)
+}
+
+fn pick_batch(host: &mut RunHost<'_>, rows: &Rows, goal: &Goal) -> Result<IndexBatch, Blocked> {
+    let todo = first_to_do(host, rows, goal)?;
+    let is_last = todo.len() <= goal.batch;
+    let mut batch = IndexBatch { docs: Vec::new(), is_last, is_racing: is_last || goal.is_demanded };
+    if let Some(range) = goal.range.clone().filter(|_| batch.is_racing) {
+        host.try_record(&Edge::Range(range));
+    }
+    let ids = Vec::from_iter(todo.iter().take(goal.batch).map(|(row, _)| rows.document_of(row)));
     let is_covered = |id: &DocId| goal.range.as_ref().is_some_and(|range| range.contains(id));
     let values = host.get_many(&Vec::from_iter(ids.iter().filter(|id| is_covered(id)).cloned()));
     host.get_rows(&Vec::from_iter(ids.iter().map(|id| rows.row(Section::Entries, id))))?;
@@ -358,22 +391,4 @@ fn pick_batch(
         batch.docs.push((id, value));
     }
     Ok(batch)
-}
-
-/// The next ids that have a document or an entry.
-fn next_to_scan(
-    host: &mut RunHost<'_>,
-    rows: &Rows,
-    goal: &Goal,
-    after: Text,
-) -> Result<Vec<DocId>, Blocked> {
-    let above = Some(rows.row(Section::Entries, &after).as_str().into());
-    let entries = host.list_rows(IdRange { above, ..rows.range(Section::Entries, "") }, goal.batch, false);
-    let mut ids = BTreeSet::new();
-    if let Some(range) = &goal.range {
-        let docs = host.list_range(IdRange { above: Some(after), ..(**range).clone() }, goal.batch, false)?;
-        ids.extend(docs.into_iter().map(|(id, _)| id));
-    }
-    ids.extend(entries?.iter().map(|(row, _)| rows.document_of(row)));
-    Ok(ids.into_iter().take(goal.batch).collect())
 }

@@ -1,0 +1,75 @@
+//! The threads that do the executors' errands, so that an index is built on all cores and holds up no lane.
+//!
+//! The next errand is of the space that has the fewest running. No space gets the last thread, so slow functions
+//! do not keep other spaces' builds waiting.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::{Condvar, Mutex};
+use tidewell_executor::Errand;
+use tidewell_model::Name;
+use tidewell_sandbox::Sandbox;
+
+use super::inbox::{Input, Lanes};
+use crate::cores::lane::LaneInput;
+
+#[derive(Default)]
+struct Queue {
+    /// Each with its lane.
+    waiting: VecDeque<(usize, Errand)>,
+    /// The space of each that is running.
+    running: Vec<Name>,
+}
+
+pub(super) struct Errands {
+    queue: Mutex<Queue>,
+    wanted: Condvar,
+    most_for_a_space: usize,
+}
+
+impl Errands {
+    pub fn start(lanes: &Arc<Lanes>, sandbox: &Sandbox) -> std::io::Result<Arc<Self>> {
+        let count = lanes.count().max(2);
+        let errands =
+            Arc::new(Self { queue: Mutex::default(), wanted: Condvar::new(), most_for_a_space: count - 1 });
+        for _ in 0..count {
+            let (errands, lanes, sandbox) = (errands.clone(), lanes.clone(), sandbox.clone());
+            std::thread::Builder::new().name("errands".into()).spawn(move || {
+                let (mut runner, mut last) = (sandbox.runner(), None);
+                loop {
+                    let (lane, errand) = errands.next(last);
+                    last = Some(errand.space().clone());
+                    let done = LaneInput::Errand(errand.run(&mut runner).into());
+                    lanes.threads[lane].inbox.put(Input::Other(done.into()));
+                }
+            })?;
+        }
+        Ok(errands)
+    }
+
+    pub fn add(&self, lane: usize, errand: Errand) {
+        self.queue.lock().waiting.push_back((lane, errand));
+        self.wanted.notify_one();
+    }
+
+    /// `last` is the space of the errand that the thread has just done.
+    fn next(&self, last: Option<Name>) -> (usize, Errand) {
+        let mut queue = self.queue.lock();
+        if let Some(at) = queue.running.iter().position(|space| Some(space) == last.as_ref()) {
+            queue.running.swap_remove(at);
+        }
+        loop {
+            let running =
+                |(_, errand): &(_, Errand)| queue.running.iter().filter(|it| *it == errand.space()).count();
+            let first = queue.waiting.iter().map(running).zip(0..).min();
+            if let Some(next) =
+                first.filter(|it| it.0 < self.most_for_a_space).and_then(|it| queue.waiting.remove(it.1))
+            {
+                queue.running.push(next.1.space().clone());
+                return next;
+            }
+            self.wanted.wait(&mut queue);
+        }
+    }
+}
