@@ -43,7 +43,13 @@ type BrokenIndex = { program: string; index: string; document: string };
 type Status = { derivedErrors: number; brokenIndexes: BrokenIndex[] };
 
 function drawIndex({ program, index, document }: BrokenIndex) {
-  const header = h("header", {}, h("b", {}, `${program}/${index}`), badge("broken", "bad"), muted("an index"));
+  const header = h(
+    "header",
+    {},
+    h("b", {}, `${program}/${index}`),
+    badge("broken", "bad"),
+    muted("an index"),
+  );
   return h("article", {}, header, note(`It cannot be read, as it has failed on the document ${document}.`));
 }
 

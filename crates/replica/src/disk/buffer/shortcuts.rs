@@ -13,7 +13,7 @@ use crate::key::{Key, head_of};
 /// For one lane's spaces. The oldest goes first.
 const MOST_SHORTCUTS: usize = 128;
 /// Beyond this, one is cut short at its far end.
-const MOST_KEY_BYTES: usize = if cfg!(test) { 1 << 10 } else { 32 << 10 };
+const MOST_KEY_BYTES: usize = if cfg!(test) { 2 << 10 } else { 32 << 10 };
 
 #[derive(Clone, Debug)]
 pub struct Shortcut {
