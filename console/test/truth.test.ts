@@ -132,7 +132,7 @@ test("a derived value that holds an error is among the failures", async (t) => {
 test("an index that a document has broken is among the failures", async (t) => {
   const client = cluster.client("indexed");
   await client.put("people/nobody", {});
-  await cluster.command("deploy", "--space", "indexed", `${import.meta.dirname}/people.ts`);
+  await cluster.command("deploy", "--space", "indexed", `${ROOT}/console/test/people.ts`);
   const page = await visit(t, "failures", "indexed");
   await sees(page, "Failures", "people/byCity", "people/nobody");
   await client.put("people/nobody", { home: { city: "Oslo" } });
