@@ -72,6 +72,8 @@ seeds. It found one bug: a write that reached a kept result by two edges panicke
 
 ## Left
 
+The calls have since given way to [subscriptions](subscriptions.md), which ended the first two.
+
 - Each watch still makes a call every 3 s, through the store, and runs twice as it begins.
 - A call that gets no answer in time is repeated by its gateway as an ordinary one, outside the cap. That takes a line of over 5 s.
 - Writers still give way to a derived value or an index that a watcher waits for, as for any reader.
