@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures_util::future::join4;
+use futures_util::future::join3;
 use futures_util::{FutureExt, Stream, StreamExt};
 use prometheus_client::registry::Registry;
 use tidewell_model::cluster::MapChange;
@@ -96,20 +96,15 @@ impl Gateway {
         max_connections: usize,
         tls: Option<TlsAcceptor>,
     ) {
-        tokio::join!(
-            self.calls.keep_time(),
-            live::keep_up(&self),
-            live::keep_subscribed(&self),
-            server::accept(self.clone(), listener, max_connections, tls)
-        );
+        let _writers = live::Writers::start(live::keep_up(self.clone()));
+        tokio::join!(self.calls.keep_time(), server::accept(self.clone(), listener, max_connections, tls));
     }
 
-    /// Like [`Gateway::serve`], for connections that are no sockets.
+    /// Like [`Gateway::serve`], for connections that are no sockets. It starts no thread.
     pub async fn serve_streams(self: Arc<Self>, streams: impl Stream<Item: AsyncRead + AsyncWrite + Unpin>) {
         let conversations =
             streams.for_each_concurrent(None, |stream| server::converse(&self, stream).map(drop));
-        join4(self.calls.keep_time(), live::keep_up(&self), live::keep_subscribed(&self), conversations)
-            .await;
+        join3(self.calls.keep_time(), live::keep_up(self.clone()), conversations).await;
     }
 
     /// Takes no more connections, and closes each of the others with its next answer, so that no client
@@ -128,11 +123,11 @@ impl Gateway {
     }
 
     pub fn on_push(&self, from: NodeId, push: Push) {
-        self.watches.on_push(from, push);
+        self.watches.tell(live::News::Push(from, push));
     }
 
     pub fn on_results(&self, results: Results) {
-        self.watches.on_results(results);
+        self.watches.tell(live::News::Results(results));
     }
 
     pub fn on_map(&self, change: &MapChange) {
@@ -149,6 +144,6 @@ impl Gateway {
     /// The link to a node broke.
     pub fn on_unreachable(&self, node: NodeId) {
         self.calls.on_unreachable(node);
-        self.watches.on_unreachable(node);
+        self.watches.tell(live::News::Unreachable(node));
     }
 }

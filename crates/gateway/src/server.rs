@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
-use crate::{Gateway, api, socket};
+use crate::{Gateway, api, live, socket};
 
 const HEAD_BYTES: usize = 32 * 1024;
 /// Also ends idle connections. It is longer than the 90 s for which common clients keep theirs, so
@@ -49,13 +49,13 @@ pub async fn accept(
             Ok((stream, _)) => {
                 let (gateway, tls) = (gateway.clone(), tls.clone());
                 gateway.metrics.connections.inc();
-                tokio::spawn(async move {
+                tokio::spawn(live::shared_with_writers(Box::pin(async move {
                     if let Err(error) = serve_socket(&gateway, stream, tls).await {
                         tracing::debug!(%error, "a client's connection ended");
                     }
                     gateway.metrics.connections.dec();
                     drop(place);
-                });
+                })));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client's connection");

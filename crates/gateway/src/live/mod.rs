@@ -12,8 +12,11 @@
 //! wait in a `line`.
 //!
 //! Results of queries come from the space's holder instead. `query_hub` takes them in, and `subscriber` makes the calls.
+//!
+//! Pushes and results wait in the `inbox` for the first of the `writers`, which also makes all those calls.
 
 mod hub;
+mod inbox;
 mod line;
 mod query_hub;
 mod query_watcher;
@@ -22,20 +25,25 @@ mod targets;
 mod topic;
 mod upkeep;
 mod watcher;
+mod writers;
 
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
+use futures_util::future::join3;
 use parking_lot::Mutex;
-use tidewell_model::subscription::{Results, WatchId};
-use tidewell_model::watch::Push;
-use tidewell_model::{ApiError, ErrorCode, NodeId, Seq};
+use tidewell_model::subscription::WatchId;
+use tidewell_model::{ApiError, ErrorCode, Seq};
 
+use crate::Gateway;
 use crate::calls::unavailable;
+pub use inbox::News;
 pub use query_watcher::QueryWatcher;
-pub use subscriber::keep_subscribed;
 pub use targets::{require_rights, targets};
-pub use upkeep::keep_up;
 pub use watcher::{Framing, HEARTBEAT, Watcher};
+pub use writers::{Writers, shared_with_writers};
 
 /// How long a watch may be out of touch with its space, or without room for an update, before it ends.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -58,22 +66,53 @@ pub enum Reach {
     Query(WatchId),
 }
 
+/// Takes in the news, and makes the calls that keep watches going. Never ends.
+pub async fn keep_up(gateway: Arc<Gateway>) {
+    let take_in = poll_fn(|context| {
+        gateway.watches.2.lock().waker = Some(context.waker().clone());
+        gateway.watches.take_in();
+        Poll::<()>::Pending
+    });
+    join3(take_in, upkeep::keep_up(&gateway), subscriber::keep_subscribed(&gateway)).await;
+}
+
 #[derive(Default)]
-pub struct Watches(Mutex<hub::Hub>, Mutex<query_hub::QueryHub>);
+pub struct Watches(Mutex<hub::Hub>, Mutex<query_hub::QueryHub>, Mutex<inbox::Inbox>);
 
 impl Watches {
-    pub fn on_push(&self, from: NodeId, push: Push) {
-        let docs = push.docs.iter().map(|(id, doc)| (id.clone(), topic::Entry::new(id, doc.as_ref())));
-        let docs = docs.collect();
-        self.0.lock().on_push(from, &push, docs);
+    pub fn tell(&self, news: News) {
+        let waker = self.2.lock().add(news);
+        waker.into_iter().for_each(std::task::Waker::wake);
+    }
+
+    /// Also due before an answer is believed that says how much has been pushed, since answers pass no inbox.
+    fn take_in(&self) {
+        let news = self.2.lock().take();
+        news.into_iter().for_each(|news| self.on_news(news));
+    }
+
+    fn on_news(&self, news: News) {
+        match news {
+            News::Push(from, push) => {
+                let docs =
+                    push.docs.iter().map(|(id, doc)| (id.clone(), topic::Entry::new(id, doc.as_ref())));
+                let docs = docs.collect();
+                writers::wake_for(push.space.space_hash());
+                self.0.lock().on_push(from, &push, docs);
+            }
+            News::Results(results) => {
+                writers::wake_for(results.subscription.number);
+                self.queries().lock().on_results(results);
+            }
+            News::Unreachable(node) => {
+                self.0.lock().on_unreachable(node);
+                self.queries().lock().on_unreachable(node);
+            }
+        }
     }
 
     fn queries(&self) -> &Mutex<query_hub::QueryHub> {
         &self.1
-    }
-
-    pub fn on_results(&self, results: Results) {
-        self.queries().lock().on_results(results);
     }
 
     /// Asks for an update at `seq` or later, which is empty if nothing has changed.
@@ -82,11 +121,6 @@ impl Watches {
             Reach::Topic(topic, reader) => self.0.lock().reach(*topic, *reader, seq),
             Reach::Query(watch) => self.queries().lock().reach(*watch, seq),
         }
-    }
-
-    pub fn on_unreachable(&self, node: NodeId) {
-        self.0.lock().on_unreachable(node);
-        self.queries().lock().on_unreachable(node);
     }
 
     pub fn counts(&self) -> hub::Counts {

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::hub::{Chore, Errand};
 use super::topic::{Entry, Topic, too_large};
+use super::writers::wake_for;
 use super::{PATIENCE, name_a_deletion, out_of_touch};
 use crate::Gateway;
 use crate::calls::wrong_response;
@@ -57,6 +58,7 @@ async fn keep_channel(gateway: &Gateway, id: ChannelId) {
             Ok(Response::Channel(position)) => Some(position),
             _ => None,
         };
+        gateway.watches.take_in();
         gateway.watches.0.lock().on_renewed(id, position);
     }
 }
@@ -197,6 +199,7 @@ async fn read(gateway: &Gateway, errand: &Errand) -> Result<bool, ApiError> {
     }
     let slot = hub.slot(errand.id);
     if !slot.topic.has_ended() {
+        wake_for(errand.space.space_hash());
         // The state is good even if the channel has broken meanwhile. It just cannot be followed.
         slot.topic.on_read(read.seq, docs, last_reader);
         if slot.channel.is_none() {

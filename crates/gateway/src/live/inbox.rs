@@ -1,0 +1,53 @@
+//! What has come for watches and waits for their thread.
+
+use std::task::Waker;
+
+use tidewell_model::NodeId;
+use tidewell_model::subscription::Results;
+use tidewell_model::watch::Push;
+
+/// Beyond this a push is dropped, as the network might have dropped it. Its watches then start over.
+const MAX_BYTES: usize = 32 << 20;
+const NEWS_BYTES: usize = 256;
+
+pub enum News {
+    Push(NodeId, Push),
+    Results(Results),
+    Unreachable(NodeId),
+}
+
+impl News {
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Push(_, push) => {
+                let values = push.docs.iter().filter_map(|(_, doc)| doc.as_ref()?.value.as_ref().ok());
+                (1 + push.docs.len()) * NEWS_BYTES + values.map(|value| value.byte_len()).sum::<usize>()
+            }
+            Self::Results(results) => NEWS_BYTES + results.bytes as usize,
+            Self::Unreachable(_) => NEWS_BYTES,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Inbox {
+    news: Vec<News>,
+    bytes: usize,
+    pub waker: Option<Waker>,
+}
+
+impl Inbox {
+    /// Gives whom to wake.
+    pub fn add(&mut self, news: News) -> Option<Waker> {
+        if self.bytes < MAX_BYTES {
+            self.bytes += news.bytes();
+            self.news.push(news);
+        }
+        self.waker.take()
+    }
+
+    pub fn take(&mut self) -> Vec<News> {
+        self.bytes = 0;
+        std::mem::take(&mut self.news)
+    }
+}
