@@ -3,7 +3,7 @@
 //! A reader is only a place in the list of recent changes. That list is kept no larger than the state,
 //! so a slow reader costs no memory: it falls off the end and is given the whole state.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::Waker;
 
@@ -14,8 +14,6 @@ use tidewell_model::{ApiError, DocId, ErrorCode, Seq, Tenant, limits, mark};
 
 use crate::shown_doc::ShownDoc;
 
-/// Small states keep this much more than their own size in changes, so that a burst resets nobody.
-const SPARE_BYTES: usize = 16 * 1024;
 const ENTRY_BYTES: usize = 96;
 
 pub type ReaderId = u64;
@@ -113,6 +111,8 @@ pub struct Topic {
     changes: VecDeque<Update>,
     change_bytes: usize,
     readers: BTreeMap<ReaderId, Reader>,
+    /// Those that have had every change. A change costs nothing for the others.
+    current: BTreeSet<ReaderId>,
     joining: Vec<ReaderId>,
     /// The readers that are owed an update at this seq or later.
     goals: BTreeMap<ReaderId, Seq>,
@@ -134,6 +134,7 @@ impl Topic {
             changes: VecDeque::new(),
             change_bytes: 0,
             readers: BTreeMap::new(),
+            current: BTreeSet::new(),
             joining: Vec::new(),
             goals: BTreeMap::new(),
             error: None,
@@ -250,18 +251,21 @@ impl Topic {
     }
 
     fn publish(&mut self, update: Update) {
+        if self.current.len() == self.readers.len() {
+            self.changes.clear();
+            self.change_bytes = 0;
+        }
         self.change_count += 1;
         self.change_bytes += update.bytes();
         self.changes.push_back(update);
-        let mut unread = 0;
-        for reader in self.readers.values_mut() {
-            if let Bookmark::After(count) = reader.place {
-                unread = unread.max(self.change_count - count);
-                reader.waker.take().into_iter().for_each(Waker::wake);
-            }
+        for id in std::mem::take(&mut self.current) {
+            self.readers
+                .get_mut(&id)
+                .and_then(|reader| reader.waker.take())
+                .into_iter()
+                .for_each(Waker::wake);
         }
-        let room = self.state.memory() + SPARE_BYTES;
-        while self.changes.len() as u64 > unread || (self.changes.len() > 1 && self.change_bytes > room) {
+        while self.changes.len() > 1 && self.change_bytes > self.state.memory() {
             self.change_bytes -= self.changes.pop_front().map_or(0, |oldest| oldest.bytes());
         }
     }
@@ -281,6 +285,7 @@ impl Topic {
 
     pub fn leave(&mut self, id: ReaderId) {
         self.readers.remove(&id);
+        self.current.remove(&id);
         self.goals.remove(&id);
     }
 
@@ -301,31 +306,38 @@ impl Topic {
         let goal = self.goals.get(&id).copied().unwrap_or(Seq::MAX);
         let update = match reader.place {
             Bookmark::After(count) if count == self.change_count && goal <= self.seq => {
-                Some(Update::unchanged(self.seq))
+                Update::unchanged(self.seq)
             }
             place if place == Bookmark::Joining || place == Bookmark::After(self.change_count) => {
                 reader.waker = Some(waker.clone());
-                None
+                return Ok(None);
             }
             Bookmark::After(count) if count >= dropped => {
                 reader.place = Bookmark::After(count + 1);
-                Some(self.changes[(count - dropped) as usize].clone())
+                self.changes[(count - dropped) as usize].clone()
             }
-            _ => {
+            place => {
+                if place != Bookmark::Start {
+                    mark!("a slow reader skips to the newest state");
+                }
                 reader.place = Bookmark::After(self.change_count);
                 let docs = self.state.map.values().map(|(entry, ())| entry.text.clone()).collect();
-                Some(Update { seq: self.seq, reset: true, docs })
+                Update { seq: self.seq, reset: true, docs }
             }
         };
-        reader.told = update.as_ref().map_or(reader.told, |update| update.seq);
+        reader.told = update.seq;
+        if reader.place == Bookmark::After(self.change_count) {
+            self.current.insert(id);
+        }
         if goal <= reader.told {
             self.goals.remove(&id);
         }
-        Ok(update)
+        Ok(Some(update))
     }
 
     /// The update that the reader took last could not be sent.
     pub fn rewind(&mut self, id: ReaderId) {
+        self.current.remove(&id);
         self.readers.entry(id).and_modify(|reader| reader.place = Bookmark::Start);
     }
 }
