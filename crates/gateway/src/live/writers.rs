@@ -217,3 +217,21 @@ impl Drop for Writers {
         self.1.drain(..).for_each(|thread| _ = thread.join());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_line_waits_for_one_turn_of_a_long_one_and_nobody_stands_twice() {
+        let mut lines = Lines::default();
+        for cause in [1; 2 * TURN + 1].into_iter().chain([2; 3]) {
+            let (future, task) = (Mutex::default(), Waker::noop().clone());
+            let connection =
+                Arc::new(Connection { future, callers: 0.into(), is_in_line: false.into(), task });
+            lines.add(cause, connection.clone());
+            lines.add(cause, connection);
+        }
+        assert_eq!([(); 5].map(|()| lines.take_turn().unwrap().len()), [TURN, 3, TURN, 1, 0]);
+    }
+}

@@ -1,6 +1,7 @@
 //! Clients that are slow or many, on a clock that jumps ahead whenever nothing else can happen.
 
 mod watches;
+mod writers;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use tidewell_model::program::Code;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{ApiError, ErrorCode, Message, Name, NodeId, Now};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, duplex};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -39,6 +40,8 @@ struct Stalled {
     calls: Mutex<Vec<Name>>,
     on_message: Mutex<Option<Listener>>,
     compiles: Mutex<Vec<Box<dyn FnOnce() + Send>>>,
+    /// The next writer of updates that reads the clock stands still until this ends.
+    next_writer_awaits: Mutex<Option<std::sync::mpsc::Receiver<()>>>,
 }
 
 impl Backend for Stalled {
@@ -52,6 +55,10 @@ impl Backend for Stalled {
     }
 
     fn now(&self) -> Now {
+        if std::thread::current().name() == Some("watchers") {
+            let held = self.next_writer_awaits.lock().take();
+            held.into_iter().flatten().for_each(drop);
+        }
         Now { mono: self.clock_began.get().map_or(0, |at| at.elapsed().as_millis() as u64), ..Now::default() }
     }
 
@@ -121,14 +128,18 @@ impl Rig {
     /// A WebSocket whose token has been accepted.
     async fn socket(&self) -> DuplexStream {
         let mut client = self.open(HANDSHAKE).await;
+        self.sign_in(&mut client).await;
+        client
+    }
+
+    async fn sign_in(&self, client: &mut (impl AsyncRead + AsyncWrite + Unpin)) {
         let mut head = Vec::new();
         while !head.ends_with(b"\r\n\r\n") {
             head.push(client.read_u8().await.unwrap());
         }
         let token = format!(r#"{{"id":0,"token":"{}"}}"#, self.token);
-        send_frame(&mut client, LAST | TEXT, token.as_bytes()).await;
-        assert_eq!(short_frame(&mut client).await, br#"{"id":0,"status":200,"body":{}}"#);
-        client
+        send_frame(client, LAST | TEXT, token.as_bytes()).await;
+        assert_eq!(short_frame(client).await, br#"{"id":0,"status":200,"body":{}}"#);
     }
 
     async fn deploy(&self, space: &str) -> DuplexStream {
@@ -146,7 +157,7 @@ async fn status(client: &mut (impl AsyncRead + Unpin)) -> u16 {
 }
 
 /// Masked with zeros, which change nothing. The payload is under 64 KiB.
-async fn send_frame(client: &mut DuplexStream, kind: u8, payload: &[u8]) {
+async fn send_frame(client: &mut (impl AsyncWrite + Unpin), kind: u8, payload: &[u8]) {
     let length = match u16::try_from(payload.len()).unwrap() {
         short @ ..126 => vec![0x80 | short as u8],
         long => [&[0x80 | 126][..], &long.to_be_bytes()].concat(),
@@ -154,7 +165,7 @@ async fn send_frame(client: &mut DuplexStream, kind: u8, payload: &[u8]) {
     client.write_all(&[&[kind], &length[..], &[0; 4], payload].concat()).await.unwrap();
 }
 
-async fn short_frame(client: &mut DuplexStream) -> Vec<u8> {
+async fn short_frame(client: &mut (impl AsyncRead + Unpin)) -> Vec<u8> {
     let mut payload = vec![0; usize::from(client.read_u16().await.unwrap() as u8)];
     client.read_exact(&mut payload).await.unwrap();
     payload

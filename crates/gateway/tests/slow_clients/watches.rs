@@ -98,7 +98,7 @@ fn of_query() -> Value {
 }
 
 /// The next that is no heartbeat.
-async fn next_message(client: &mut DuplexStream) -> Value {
+pub async fn next_message(client: &mut (impl AsyncRead + Unpin)) -> Value {
     loop {
         let length = match client.read_u16().await.unwrap() as u8 {
             126 => client.read_u16().await.unwrap(),
