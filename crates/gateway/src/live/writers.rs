@@ -180,7 +180,13 @@ impl Work {
 
     fn write(&self, next_turn: impl FnMut() -> Option<VecDeque<Arc<Connection>>>) {
         CATCH.set(Some(Catch::default()));
-        std::iter::from_fn(next_turn).flatten().for_each(|connection| connection.write(&self.runtime));
+        for turn in std::iter::from_fn(next_turn) {
+            turn.iter().for_each(|connection| connection.write(&self.runtime));
+            if turn.len() == TURN {
+                // A commit passes through many threads, and each would wait for a core behind a long line.
+                std::thread::yield_now();
+            }
+        }
     }
 }
 
