@@ -119,7 +119,12 @@ impl Gateway {
 
     /// Like those below, it may be called on any thread, also from within [`Backend::send`].
     pub fn on_reply(&self, id: CallId, result: Result<Response, Refusal>) {
-        self.calls.on_reply(id, result);
+        match result {
+            Ok(answer @ (Response::Channel(_) | Response::Ordered { .. })) => {
+                self.watches.tell(live::News::Tally(id, answer.into()))
+            }
+            result => self.calls.on_reply(id, result),
+        }
     }
 
     pub fn on_push(&self, from: NodeId, push: Push) {

@@ -3,16 +3,20 @@
 use std::task::Waker;
 
 use tidewell_model::NodeId;
+use tidewell_model::message::CallId;
+use tidewell_model::request::Response;
 use tidewell_model::subscription::Results;
 use tidewell_model::watch::Push;
 
-/// Beyond this a push is dropped, as the network might have dropped it. Its watches then start over.
+/// Beyond this, news is dropped, as the network might have dropped it. Its watches then start over.
 const MAX_BYTES: usize = 32 << 20;
 const NEWS_BYTES: usize = 256;
 
 pub enum News {
     Push(NodeId, Push),
     Results(Results),
+    /// An answer that says how much has been pushed, and so must not overtake that.
+    Tally(CallId, Box<Response>),
     Unreachable(NodeId),
 }
 
@@ -24,7 +28,7 @@ impl News {
                 (1 + push.docs.len()) * NEWS_BYTES + values.map(|value| value.byte_len()).sum::<usize>()
             }
             Self::Results(results) => NEWS_BYTES + results.bytes as usize,
-            Self::Unreachable(_) => NEWS_BYTES,
+            Self::Tally(..) | Self::Unreachable(_) => NEWS_BYTES,
         }
     }
 }
@@ -46,8 +50,8 @@ impl Inbox {
         self.waker.take()
     }
 
-    pub fn take(&mut self) -> Vec<News> {
-        self.bytes = 0;
+    pub fn take(&mut self, waker: &Waker) -> Vec<News> {
+        (self.bytes, self.waker) = (0, Some(waker.clone()));
         std::mem::take(&mut self.news)
     }
 }

@@ -38,7 +38,7 @@ use tidewell_model::subscription::WatchId;
 use tidewell_model::{ApiError, ErrorCode, Seq};
 
 use crate::Gateway;
-use crate::calls::unavailable;
+use crate::calls::{Calls, unavailable};
 pub use inbox::News;
 pub use query_watcher::QueryWatcher;
 pub use targets::{require_rights, targets};
@@ -69,8 +69,8 @@ pub enum Reach {
 /// Takes in the news, and makes the calls that keep watches going. Never ends.
 pub async fn keep_up(gateway: Arc<Gateway>) {
     let take_in = poll_fn(|context| {
-        gateway.watches.2.lock().waker = Some(context.waker().clone());
-        gateway.watches.take_in();
+        let news = gateway.watches.2.lock().take(context.waker());
+        news.into_iter().for_each(|news| gateway.watches.on_news(news, &gateway.calls));
         Poll::<()>::Pending
     });
     join3(take_in, upkeep::keep_up(&gateway), subscriber::keep_subscribed(&gateway)).await;
@@ -85,13 +85,7 @@ impl Watches {
         waker.into_iter().for_each(std::task::Waker::wake);
     }
 
-    /// Also due before an answer is believed that says how much has been pushed, since answers pass no inbox.
-    fn take_in(&self) {
-        let news = self.2.lock().take();
-        news.into_iter().for_each(|news| self.on_news(news));
-    }
-
-    fn on_news(&self, news: News) {
+    fn on_news(&self, news: News, calls: &Calls) {
         match news {
             News::Push(from, push) => {
                 let docs =
@@ -104,6 +98,7 @@ impl Watches {
                 writers::wake_for(results.subscription.number);
                 self.queries().lock().on_results(results);
             }
+            News::Tally(id, answer) => calls.on_reply(id, Ok(*answer)),
             News::Unreachable(node) => {
                 self.0.lock().on_unreachable(node);
                 self.queries().lock().on_unreachable(node);

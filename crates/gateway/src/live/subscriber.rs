@@ -84,7 +84,6 @@ async fn order(gateway: &Gateway, group @ (space, tenant): &GroupId) -> Result<b
     let deadline = gateway.backend.now().mono + ORDER_PATIENCE;
     match calls.call(Call::Order(Arc::new(order)), deadline).await {
         Ok(Response::Ordered { pushed, is_behind }) => {
-            gateway.watches.take_in();
             hub.lock().on_ordered(group, pushed);
             Ok(!is_behind)
         }

@@ -58,7 +58,6 @@ async fn keep_channel(gateway: &Gateway, id: ChannelId) {
             Ok(Response::Channel(position)) => Some(position),
             _ => None,
         };
-        gateway.watches.take_in();
         gateway.watches.0.lock().on_renewed(id, position);
     }
 }
