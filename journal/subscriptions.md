@@ -41,7 +41,8 @@ the leader was killed. The gain of sharing was counted, not timed: 40 watches of
 
 At full scale, with a million documents, 10,000 watched queries and 20,000 other watches, only one node was tried, on six shared cores and at 200 events a second.
 No watch ran for an event that did not concern it. The p99 was 35 ms to commit and 139 ms to update, and other spaces' was 1.2 times their own.
-**A reconnect of all took about 16 s**, and 24 s in a more crowded run, against a target of 5.
+**A reconnect of all took about 16 s**, and 24 s in a more crowded run, against a target of 5. The other watches cause that: a node makes 16 calls at a time for those of a space.
+With 512 of them, and 512 reads of a space for 64, it took 4.65 s. That was not kept, as those bounds protect the readers that all spaces share.
 
 **The target of 100 ms for updates is missed by far.** [Where queries run](where-queries-run.md) has the reasons and what was tried.
 
