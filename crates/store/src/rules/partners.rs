@@ -96,10 +96,15 @@ impl Edit<'_> {
             _ => return Ok(row),
         };
         let mut names = Vec::new();
-        self.stored.scan(family, &Span::all().after(after), |key, _| {
+        let scanned = self.stored.scan(family, &Span::all().after(after), |key, _| {
             names.extend(name_in(key));
             Ok(names.len() < LISTED_PER_MISS)
-        })?;
+        });
+        // Another partner's bad block must not keep this one out.
+        if scanned.is_err() {
+            known.give_up_list();
+            return Ok(None);
+        }
         known.listed.extend(names.iter().map(short_hash));
         known.listing = names.get(LISTED_PER_MISS - 1).cloned().map_or(Listing::Whole, Listing::Through);
         Ok(None)

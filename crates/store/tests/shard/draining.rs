@@ -230,3 +230,36 @@ fn a_delivery_that_is_never_answered_frees_its_memory_and_keeps_its_rows() {
         assert_eq!(world.pending("b").len(), taken);
     }
 }
+
+#[test]
+fn a_bad_block_in_the_rows_for_one_target_holds_up_no_other() {
+    let (world, courier) = &mut with_spaces(&["a", "b", "c", "d"]);
+    emit(world, "a", &["b", "c", "d"]);
+    world.disk.unreadable = Some("a\0oc\0");
+    world.change_leader();
+    for _ in 0..3 {
+        carry_all(world, courier);
+        world.pass(500);
+    }
+    assert_eq!(["b", "c", "d"].map(|target| world.pending(target).len()), [1, 0, 1]);
+    assert_eq!(world.status("a").unreadable.as_deref(), Some(r#"the effects for "c""#));
+    assert!(world.read_errors > 0);
+    world.disk.unreadable = None;
+    carry_all(world, courier);
+    assert_eq!((world.pending("c").len(), world.status("a").pending_effects), (1, 0));
+}
+
+#[test]
+fn a_bad_block_in_one_partners_counter_or_mark_keeps_no_new_one_out() {
+    for row in ["a\0sold", "a\0mold"] {
+        let (world, courier) = &mut with_spaces(&["a", "old", "new"]);
+        for (partner, unreadable) in [("old", None), ("new", Some(row))] {
+            world.disk.unreadable = unreadable;
+            world.change_leader();
+            emit(world, partner, &["a"]);
+            emit(world, "a", &[partner]);
+            while carry_all(world, courier) > 0 {}
+        }
+        assert_eq!((world.keys(Table::Data, "a", 'm').len(), world.pending("new").len()), (2, 1));
+    }
+}

@@ -39,6 +39,20 @@ impl<'a> Reader<'a> {
         })
     }
 
+    /// The first target beyond `after` that may have rows. At a bad block it goes by the counters, so that only the
+    /// targets whose rows are there are held up.
+    pub fn next_target(&self, after: Option<Name>) -> Result<Option<Name>> {
+        if let Ok(head) = self.outbox_heads(after.clone()).next().transpose() {
+            return Ok(head.map(|(target, _)| target));
+        }
+        let mut next = None;
+        self.scan(&OUTBOX_ENDS, &Span::all().after(after.as_ref()), |key, _| {
+            next = name_in(key);
+            Ok(next.is_none())
+        })?;
+        Ok(next)
+    }
+
     pub fn first_outbox_row(&self, span: &Span) -> Result<Option<(Name, u64)>> {
         let mut first = None;
         self.scan(&OUTBOX, span, |key, _| {

@@ -61,7 +61,13 @@ impl Shard {
         {
             let after = self.drain.unlisted.spaces[&space].after.clone();
             let list = |edit: &mut Edit<'_>| -> Result<Vec<_>> {
-                edit.stored.outbox_heads(after).take(budget).map(|head| Ok(head?.0)).collect()
+                let mut targets = Vec::new();
+                while targets.len() < budget
+                    && let Some(next) = edit.stored.next_target(targets.last().or(after.as_ref()).cloned())?
+                {
+                    targets.push(next);
+                }
+                Ok(targets)
             };
             let targets = self.read_outbox(context, &space, || "the space's outbox".into(), list);
             let Unlisted { spaces, agenda } = &mut self.drain.unlisted;
