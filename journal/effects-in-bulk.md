@@ -101,9 +101,9 @@ No seed had kept a target silent for long enough, or sent itself 256 events. The
 
 ## What it costs, and what is left
 
-- The leader reads an outbox from its own disk alone. A holder's load went on to the other copies, and now the damaged copy must first be replaced.
+- The leader reads an outbox from its own disk alone. A holder's load went on to the other copies, and now [another copy must first take the lead](bugs/bad-block-among-partners.md).
 - Rows of pairs that are behind are read on the lane, for up to 128 pairs or 1 MiB a round.
-- The simulator's audit no longer takes a delivery as proof that a seq has committed, since no feed names its rows. The checker finds an early one.
+- No feed names a row, so the simulator's audit cannot tie it to a seq. It demands that no other row ever has the number of one that has left.
 
 | µs for an effect, in a profile with stacks cut at 8 KB | |
 |---|---|

@@ -96,10 +96,13 @@ fn effects_are_applied_once_however_many_leaderships_were_lost() {
 fn a_late_acknowledgement_of_lost_rows_deletes_no_new_one() {
     let mut world = two_spaces();
     let old = world.tables.clone();
-    let answers = world
-        .record(|message| matches!(message, Message::Reply { result: Ok(Response::Delivered { .. }), .. }));
+    let is_answer =
+        |message: &_| matches!(message, Message::Reply { result: Ok(Response::Delivered { .. }), .. });
+    // The call is still under way when its rows are lost.
+    world.filter = Box::new(move |message| (!is_answer(message)).then_some(0));
+    let answers = world.record(is_answer);
     send(&mut world, 3);
-    world.settle();
+    world.run_until("the target answers", |_| !answers.borrow().is_empty());
     world.restore(SPACE, &old);
     hold_deliveries(&mut world);
     send(&mut world, 5);

@@ -36,6 +36,8 @@ pub struct Audit {
     waves: BTreeSet<(Name, Epoch, u64)>,
     /// By source, target and place.
     rows: BTreeMap<(Name, Name, RowPlace), OutboxRow>,
+    /// The leadership that made each committed row, by source, target and number. One that is lost is numbered again.
+    makers: BTreeMap<(Name, Name, u64), Leadership>,
     /// The reads that holders have been asked to answer.
     queries: BTreeMap<CallId, (Name, Leadership)>,
     subscriptions: BTreeMap<SubscriptionId, (Name, Leadership)>,
@@ -78,10 +80,11 @@ impl Audit {
         }
     }
 
-    /// After a restore they may be given out again. Epochs and effects' places may not.
+    /// After a restore they may be given out again, as may effects' numbers. Epochs and effects' places may not.
     pub fn forget_seqs(&mut self) {
         self.seqs.clear();
         self.fed.clear();
+        self.makers.clear();
     }
 
     fn read_feed(&mut self, from: NodeId, to: NodeId, feed: &Feed) {
@@ -117,6 +120,10 @@ impl Audit {
 
     fn read_rows(&mut self, source: &Name, target: &Name, rows: &[OutboxRow]) {
         for row in rows {
+            for RowPlace { number, leadership } in [row.follows(), row.place] {
+                let key = (source.clone(), target.clone(), number);
+                agree("an effect has left without its commit", &mut self.makers, key, &leadership);
+            }
             agree(
                 "two effects have one id",
                 &mut self.rows,
