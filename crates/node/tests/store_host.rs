@@ -95,7 +95,13 @@ impl Store {
             Lane::new(
                 store_id(),
                 lane,
-                Some((Leaders::new(config), Box::new(move |read| _ = is_quick.get().then(read)))),
+                Some((
+                    Leaders::new(config),
+                    Box::new(move |read| {
+                        is_quick.get().then(read);
+                        Duration::ZERO
+                    }),
+                )),
                 executor(lane),
             )
         };

@@ -167,12 +167,13 @@ impl Runner for SandboxRunner {
             return Step::Preempted(run);
         }
         self.meter.begin(began, run.cpu_used, thread_cpu_time);
-        let was_compiling = run.mailbox.lock().is_compiling;
+        let (was_compiling, loaded_before) = (run.mailbox.lock().is_compiling, host.time_loading());
         let halt = self.shared.ticker.during(&self.flag, || run.advance(host, began + SLICE));
         let took = began.elapsed();
         self.time_spent += took;
         self.turns.note_slice(&run.mailbox, began + took);
-        let cpu_took = self.meter.end(began + took, took, thread_cpu_time);
+        let without_loads = took.saturating_sub(host.time_loading() - loaded_before);
+        let cpu_took = self.meter.end(began + took, took, thread_cpu_time).min(without_loads);
         // A question is put again after each wait, and how often depends on the cache and the loads. So only the
         // call that answers it counts, and the first, whose results the host may keep for the others.
         if !matches!(halt, Halt::StillBlocked) {

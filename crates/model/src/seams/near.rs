@@ -5,6 +5,7 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::feed::Feed;
 use crate::load::Versioned;
@@ -24,6 +25,9 @@ pub struct Standpoint<'a> {
 pub trait NearLeader {
     /// A document, a stored derived value or a row of an index, as it is at exactly that seq.
     fn load(&self, at: Standpoint<'_>, id: &DocId) -> Option<Option<Versioned>>;
+
+    /// What all of those have taken so far.
+    fn time_loading(&self) -> Duration;
 
     /// The answer to a [`crate::request::Request::Wave`]. What that feeds the holder is added to `feeds`.
     fn judge(&self, id: CallId, space: &Name, wave: &Arc<Wave>, feeds: &mut Vec<Feed>) -> Option<Response>;

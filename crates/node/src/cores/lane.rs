@@ -88,7 +88,12 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
         mut executor: Option<Executor<R>>,
     ) -> Self {
         let near = leading.map(|(leaders, if_quick)| {
-            Rc::new(NearLeaders { leaders: leaders.into(), if_quick, tap: Default::default() })
+            Rc::new(NearLeaders {
+                leaders: leaders.into(),
+                if_quick,
+                time_loading: Default::default(),
+                tap: Default::default(),
+            })
         });
         if let (Some(near), Some(executor)) = (&near, &mut executor) {
             executor.share_lane_with(near.clone());

@@ -1,7 +1,8 @@
 //! A lane's leaders, as its executor calls them in the middle of a stint.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewell_model::feed::Feed;
 use tidewell_model::load::Versioned;
@@ -16,7 +17,7 @@ use tidewell_store::Action;
 use super::leaders::Leaders;
 
 /// The driver's: it makes a small read and times it, unless too many have lately been slow.
-pub type IfQuick = Box<dyn Fn(&mut dyn FnMut())>;
+pub type IfQuick = Box<dyn Fn(&mut dyn FnMut()) -> Duration>;
 
 pub type Tap = Box<dyn Fn(&Message)>;
 
@@ -24,6 +25,7 @@ pub(super) struct NearLeaders<S> {
     /// They never call the executor, so they are never borrowed twice.
     pub leaders: RefCell<Leaders<S>>,
     pub if_quick: IfQuick,
+    pub time_loading: Cell<Duration>,
     pub tap: OnceCell<Tap>,
 }
 
@@ -43,8 +45,13 @@ impl<S: View> NearLeaders<S> {
 impl<S: View> NearLeader for NearLeaders<S> {
     fn load(&self, at: Standpoint<'_>, id: &DocId) -> Option<Option<Versioned>> {
         let mut found = None;
-        (self.if_quick)(&mut || found = self.leaders.borrow_mut().load_at_once(at, id));
+        let took = (self.if_quick)(&mut || found = self.leaders.borrow_mut().load_at_once(at, id));
+        self.time_loading.update(|time| time + took);
         found
+    }
+
+    fn time_loading(&self) -> Duration {
+        self.time_loading.get()
     }
 
     fn judge(&self, id: CallId, space: &Name, wave: &Arc<Wave>, feeds: &mut Vec<Feed>) -> Option<Response> {

@@ -102,12 +102,15 @@ fn is_small_load(job: &ReadJob) -> bool {
 
 impl StoreInbox {
     /// See [`crate::cores::near::IfQuick`].
-    pub fn if_quick(&self, clock: Clock, read: &mut dyn FnMut()) {
-        if self.readers.are_loads_quick() {
-            let began = clock.elapsed();
-            read();
-            self.readers.note_small_load(clock.elapsed() - began);
+    pub fn if_quick(&self, clock: Clock, read: &mut dyn FnMut()) -> Duration {
+        if !self.readers.are_loads_quick() {
+            return Duration::ZERO;
         }
+        let began = clock.elapsed();
+        read();
+        let took = clock.elapsed() - began;
+        self.readers.note_small_load(took);
+        took
     }
 
     /// Adds the answers to those loads that need no other thread to `replies`.

@@ -85,6 +85,13 @@ fn calls_to_the_host_that_block_again_are_not_charged() {
 }
 
 #[test]
+fn loads_that_the_host_makes_within_a_run_are_not_charged() {
+    let mut space = Space::new();
+    (space.docs.cpu_per_read, space.docs.loads_in_place) = (Duration::from_millis(80), true);
+    assert_eq!(space.result("for (let i = 0; i < 16; i++) ctx.get(`d${i}`); return 1"), "1");
+}
+
+#[test]
 fn work_that_the_host_does_before_it_first_blocks_is_charged() {
     let mut space = Space::new();
     let code = program("for (let i = 0; i < 30; i++) ctx.get(i % 2 ? 'b' : 'a')");

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use tidewell_model::event::{Event, EventId, Source};
@@ -43,7 +43,10 @@ pub struct Documents {
     pub cpu_per_read: Duration,
     /// Only the reads that block take that long.
     pub answers_at_once: bool,
+    /// That time goes into loading.
+    pub loads_in_place: bool,
     pub slow_reads: u32,
+    time_loading: Duration,
 }
 
 impl Host for Documents {
@@ -51,8 +54,9 @@ impl Host for Documents {
         let blocks = self.loading.contains(id.as_str());
         if !self.cpu_per_read.is_zero() && (blocks || !self.answers_at_once) {
             let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
-            let end = cpu() + self.cpu_per_read;
+            let (began, end) = (Instant::now(), cpu() + self.cpu_per_read);
             while cpu() < end {}
+            self.time_loading += began.elapsed() * u32::from(self.loads_in_place);
             self.slow_reads += 1;
         }
         if blocks { Err(Blocked) } else { Ok(self.values.get(id).cloned()) }
@@ -87,6 +91,10 @@ impl Host for Documents {
     }
 
     fn note_user_read(&mut self) {}
+
+    fn time_loading(&self) -> Duration {
+        self.time_loading
+    }
 }
 
 pub struct Space {

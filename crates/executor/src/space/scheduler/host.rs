@@ -5,6 +5,7 @@
 //! There is nothing else to return, so no placeholder can reach a program, directly or through a derived value.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewell_model::index::IndexQuery;
 use tidewell_model::near::{NearLeader, Standpoint};
@@ -369,6 +370,10 @@ impl Host for RunHost<'_> {
 
     fn note_user_read(&mut self) {
         self.attempt.has_read_user = true;
+    }
+
+    fn time_loading(&self) -> Duration {
+        self.near.map_or(Duration::ZERO, |(leader, _)| leader.time_loading())
     }
 }
 

@@ -80,6 +80,7 @@ impl SimLanes {
                 if world.rng().random_ratio(world.knobs.quick_loads_percent, 100) {
                     read();
                 }
+                Duration::ZERO
             });
             (
                 Leaders::new(leaders::Config {
