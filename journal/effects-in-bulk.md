@@ -91,7 +91,7 @@ Each of these needs state for pairs of spaces again. So those stay, at 1 to 2% m
 |---|---|---|
 | The list misses a partner | 2 | fail |
 | A short answer counts as taken | 9 | fail |
-| Calls pass the gate before the commit | 16 | |
+| Calls pass the gate before the commit | 16. With the audit's rule for numbers 5, and 7 of the first 30 | |
 | A call without an answer counts as taken | None of 82, then 16 | pass, then fail |
 | A send to its own space ignores earlier rows and the mark | None of 42, then 0 | fail |
 | The same, if the earlier rows have arrived | None of 42 | fail |
