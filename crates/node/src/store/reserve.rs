@@ -190,7 +190,7 @@ mod tests {
         let peak = peak.join().unwrap();
         assert!(peak < DISK_BYTES, "{peak}");
         drop(store.0);
-        assert!(Store::open(store.2).0.room_to_compact() > 0);
+        assert!(Store::open(store.2).0.room_to_compact() > DISK_BYTES / 3);
     }
 
     #[test]
