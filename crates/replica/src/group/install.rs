@@ -218,6 +218,16 @@ impl<T> Group<T> {
         matches!(&self.phase, Phase::Recovering(recovery) if matches!(recovery.step, Step::Rewriting(_)))
     }
 
+    /// The record that the present rows go on under. Only a takeover's rewrite keeps them.
+    pub(super) fn record_of_kept_rows(&mut self) -> Option<&mut Record> {
+        if let Phase::Recovering(recovery) = &mut self.phase
+            && let Step::Rewriting(Rewrite { record, then, .. }) = &mut recovery.step
+        {
+            return matches!(then, Then::Finish).then_some(record);
+        }
+        Some(&mut self.record)
+    }
+
     pub(super) fn finish_rewrite(&mut self, context: &mut Context<T>) {
         let step = self.recovery().map(|recovery| std::mem::replace(&mut recovery.step, Step::Finishing));
         let Some(Step::Rewriting(Rewrite { record, then, .. })) = step else { return };

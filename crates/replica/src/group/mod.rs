@@ -260,11 +260,12 @@ impl<T> Group<T> {
     }
 
     pub fn report_corrupt(&mut self, context: &mut Context<T>) {
-        if self.record.contents == Contents::Whole && !self.is_rewriting() {
-            tracing::error!(group = self.id, "this copy is damaged and will be replaced");
+        let group = self.id;
+        if let Some(record) = self.record_of_kept_rows().filter(|it| it.contents == Contents::Whole) {
+            tracing::error!(group, "this copy is damaged and will be replaced");
             mark!("a copy is found damaged");
-            self.record.contents = Contents::Damaged;
-            context.engine.record(self.id, &self.record);
+            record.contents = Contents::Damaged;
+            context.engine.record(group, record);
             self.wake(context);
             self.mark_dirty(context);
             if let Some(leader) = self.leader() {

@@ -7,7 +7,7 @@ use tidewell_model::storage::{Period, Scan, Table, Txn, View};
 use tidewell_replica::{Draft, Engine, EngineWrite, Packer, Pending};
 
 use crate::chaos::tiny;
-use crate::cluster::{Cluster, Disk};
+use crate::cluster::{Cluster, Disk, id};
 use crate::history::{Op, hash};
 
 fn key(space: u64, id: &str) -> Vec<u8> {
@@ -175,6 +175,43 @@ fn an_only_voter_logs_whole_rows_so_a_bad_block_loses_no_later_write() {
     disk.engine.fail_reads(Table::Data, key(6, "doc").into());
     cluster.restart_with(0, disk);
     assert_all_hold(cluster, 1);
+}
+
+/// Otherwise the other survivors would drop their rows for its snapshot without a rehearsal.
+#[test]
+fn an_heir_whose_takeover_spoils_a_row_knows_that_it_is_damaged() {
+    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, tiny), Lane::new());
+    lane.edit(cluster, 0);
+    cluster.nodes[1].disk.engine.fail_reads(Table::Data, key(6, "doc").into());
+    // Both followers log the delta, and neither hears of a commit.
+    cluster.cuts.extend([(1, 0), (2, 0)]);
+    lane.hand_in(cluster, put(1));
+    cluster.run(100);
+    cluster.crash(0);
+    cluster.isolate(2);
+    cluster.core(1).force(1, &[id(1)]).unwrap();
+    cluster.await_that("the takeover", |cluster| cluster.leader(1) == Some(1));
+    assert!(cluster.core(1).snapshot().is_spoilt(&(Table::Data, key(6, "doc").into())));
+    assert!(cluster.status(1, 1).unwrap().damaged);
+    cluster.restart(1);
+    assert!(cluster.status(1, 1).unwrap().damaged);
+}
+
+#[test]
+fn known_issue_a_base_that_no_copy_can_read_during_a_replay_stays_lost_once_the_disks_are_mended() {
+    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, |_| ()), Lane::new());
+    lane.edit(cluster, 0);
+    cluster.nodes.iter().for_each(|node| node.disk.engine.flush());
+    lane.edit(cluster, 1);
+    for node in 0..3 {
+        cluster.crash(node);
+        cluster.nodes[node].disk.engine.fail_reads(Table::Data, key(6, "doc").into());
+    }
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.await_that("the replays", |cluster| (0..3).all(|node| cluster.status(node, 1).unwrap().damaged));
+    cluster.nodes.iter().for_each(|node| node.disk.engine.mend());
+    cluster.run(10_000);
+    assert!(cluster.nodes.iter().all(|node| node.disk.engine.get(Table::Data, &key(6, "doc")).is_err()));
 }
 
 #[test]

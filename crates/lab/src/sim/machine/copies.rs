@@ -63,6 +63,12 @@ pub fn compare(stores: &[Copies]) -> Result<bool> {
         for (&GroupStatus { group, applied_index, damaged, .. }, range) in store.recovered() {
             let (first, first_range, is_first_damaged) =
                 *firsts.entry((group, applied_index)).or_insert((store, range, damaged));
+            if !damaged {
+                let has_spoilt_row = store.rows_of(group, range).any(|(row, _)| store.rows.is_spoilt(row));
+                ensure!(!has_spoilt_row, "group {group} on {:?} hides a spoilt row", store.node);
+                // A spoilt row would match whatever the next copy has.
+                firsts.insert((group, applied_index), (store, range, damaged));
+            }
             let (mut ours, mut theirs) = (store.rows_of(group, range), first.rows_of(group, first_range));
             let is_matched = |(row, value): Row<'_>| {
                 let is_lost =
