@@ -63,6 +63,10 @@ impl Wake for Connection {
 }
 
 impl Connection {
+    fn new(future: BoxFuture<'static, ()>, task: Waker) -> Self {
+        Self { future: Mutex::new(Some(future)), callers: 0.into(), is_in_line: false.into(), task }
+    }
+
     fn poll(self: &Arc<Self>) -> Poll<()> {
         if self.callers.fetch_add(1, Ordering::AcqRel) > 0 {
             return Poll::Pending;
@@ -103,8 +107,7 @@ pub async fn shared_with_writers(future: BoxFuture<'static, ()>) {
         }
     }
     let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-    let future = Mutex::new(Some(future));
-    let owner = Owner(Arc::new(Connection { future, callers: 0.into(), is_in_line: false.into(), task }));
+    let owner = Owner(Arc::new(Connection::new(future, task)));
     poll_fn(|_| owner.0.poll()).await;
 }
 
@@ -229,12 +232,26 @@ mod tests {
     use super::*;
 
     #[test]
+    fn whoever_finds_a_connection_taken_has_its_task_poll_it_again() {
+        struct Woken(AtomicBool);
+        impl Wake for Woken {
+            fn wake(self: Arc<Self>) {
+                self.0.store(true, Ordering::Relaxed);
+            }
+        }
+        let woken = Arc::new(Woken(false.into()));
+        let connection = Arc::new_cyclic(|own: &std::sync::Weak<Connection>| {
+            let own = own.clone();
+            Connection::new(Box::pin(poll_fn(move |_| own.upgrade().unwrap().poll())), woken.clone().into())
+        });
+        assert!(connection.poll().is_pending() && woken.0.load(Ordering::Relaxed));
+    }
+
+    #[test]
     fn a_short_line_waits_for_one_turn_of_a_long_one_and_nobody_stands_twice() {
         let mut lines = Lines::default();
         for cause in [1; 2 * TURN + 1].into_iter().chain([2; 3]) {
-            let (future, task) = (Mutex::default(), Waker::noop().clone());
-            let connection =
-                Arc::new(Connection { future, callers: 0.into(), is_in_line: false.into(), task });
+            let connection = Arc::new(Connection::new(Box::pin(async {}), Waker::noop().clone()));
             lines.add(cause, connection.clone());
             lines.add(cause, connection);
         }
