@@ -6,20 +6,20 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 
-const CALLS_AT_ONCE: usize = 16;
+const READS_AT_ONCE: usize = 16;
+/// They take up no reader, and their answers are small.
+const SUBSCRIPTIONS_AT_ONCE: usize = 32;
 
 pub struct CallLine {
     turns: Semaphore,
     answered_at: Mutex<Option<Instant>>,
 }
 
-impl Default for CallLine {
-    fn default() -> Self {
-        Self { turns: Semaphore::new(CALLS_AT_ONCE), answered_at: Mutex::default() }
-    }
-}
-
 impl CallLine {
+    fn new(at_once: usize) -> Self {
+        Self { turns: Semaphore::new(at_once), answered_at: Mutex::default() }
+    }
+
     /// `None` once `limit` has passed. That is put off for as long as the calls ahead get answers, since the
     /// space is then within reach, however long the line.
     pub async fn take_turn(&self, limit: &mut Instant) -> Option<SemaphorePermit<'_>> {
@@ -40,9 +40,19 @@ impl CallLine {
     }
 }
 
-#[derive(Default)]
 pub struct Lines {
+    pub for_subscribing: CallLine,
     pub for_store: CallLine,
     /// Reads of derived values, which may have to wait for an executor and its loads.
     pub for_derived: CallLine,
+}
+
+impl Default for Lines {
+    fn default() -> Self {
+        Self {
+            for_subscribing: CallLine::new(SUBSCRIPTIONS_AT_ONCE),
+            for_store: CallLine::new(READS_AT_ONCE),
+            for_derived: CallLine::new(READS_AT_ONCE),
+        }
+    }
 }

@@ -132,7 +132,11 @@ async fn call_in_turn(
     limit: &mut Instant,
 ) -> Option<Result<bool, ApiError>> {
     let reads_derived = !subscribes && gateway.watches.0.lock().slot(errand.id).topic.has_derived;
-    let line = if reads_derived { &errand.lines.for_derived } else { &errand.lines.for_store };
+    let line = match (subscribes, reads_derived) {
+        (true, _) => &errand.lines.for_subscribing,
+        (_, true) => &errand.lines.for_derived,
+        _ => &errand.lines.for_store,
+    };
     let turn = line.take_turn(limit).await?;
     let mut call = pin!(timeout_at(*limit, async {
         if subscribes {
