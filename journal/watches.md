@@ -38,7 +38,7 @@ selection already: a push for an acknowledged commit may still be on its way.
 
 ## Slow clients
 
-A watcher is a position in its selection's list of recent changes, which is kept no larger than the state plus 16 KiB.
+A watcher is a position in its selection's list of recent changes, which is kept no larger than the state (at first 16 KiB more; see [fan-out](fan-out.md)).
 One that falls off the end gets the state. Documents are rendered once for each push, and an update only joins them.
 `tokio-websockets` was chosen because it queues a message's bytes without copying them, so they stay charged to the
 node's memory for bodies until they are written.
