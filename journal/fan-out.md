@@ -46,6 +46,7 @@ for the second pair, so compare only within one. All figures are p99, in ms.
   stale versions. Now it gets the state whenever that is shorter, and a change visits only readers that were current. That saved 13% of
   the updates in pair 1. Its effect on latency was not measured apart.
 - Waking the writer once for a frame's pushes, and not at the first, seemed sure to save writes. It took the writers from 46 to 45 µs an event, and was removed.
+- Watchers of one query, at ten writes a second, in a noisier pair: others' p99 fell from 149 to 30 ms, and the updates' went from 109 to 116.
 - Subscriptions got a line apart from reads. With 3,000 watches, all were current 2.28 s after their leader was killed, against 2.71 s (one pair).
 
 ## What it costs
