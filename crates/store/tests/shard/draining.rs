@@ -2,7 +2,7 @@
 
 use tidewell_model::Message;
 use tidewell_model::request::Request;
-use tidewell_model::storage::{HashRange, Table};
+use tidewell_model::storage::{HashRange, Table, Txn};
 use tidewell_store::Courier;
 
 use crate::shorthand::*;
@@ -247,6 +247,21 @@ fn a_bad_block_in_the_rows_for_one_target_holds_up_no_other() {
     world.disk.unreadable = None;
     carry_all(world, courier);
     assert_eq!((world.pending("c").len(), world.status("a").pending_effects), (1, 0));
+}
+
+#[test]
+fn a_bad_block_where_a_target_has_no_rows_left_holds_up_none_of_its_new_ones() {
+    let (world, courier) = &mut with_spaces(&["a", "b", "c"]);
+    emit(world, "a", &["b", "c"]);
+    let (_, key) = world.keys(Table::Queues, "a", 'o').remove(0);
+    world.drain("a", "b");
+    world.disk.tables.put(Table::Queues, &[&key[..], b"block"].concat(), b"");
+    world.disk.unreadable = Some("block");
+    world.change_leader();
+    carry_all(world, courier);
+    emit(world, "a", &["b"]);
+    carry_all(world, courier);
+    assert_eq!(["b", "c"].map(|target| world.pending(target).len()), [2, 1]);
 }
 
 #[test]

@@ -46,8 +46,11 @@ impl<'a> Reader<'a> {
             return Ok(head.map(|(target, _)| target));
         }
         let mut next = None;
-        self.scan(&OUTBOX_ENDS, &Span::all().after(after.as_ref()), |key, _| {
-            next = name_in(key);
+        self.scan(&OUTBOX_ENDS, &Span::all().after(after.as_ref()), |key, row| {
+            // A filter can tell that the last row is gone, where a scan would need the block.
+            let last_row =
+                |target: &Name| self.get(&OUTBOX, &(target.clone(), OUTBOX_ENDS.decode(row)?.last.number));
+            next = name_in(key).filter(|target| !matches!(last_row(target), Ok(None)));
             Ok(next.is_none())
         })?;
         Ok(next)
