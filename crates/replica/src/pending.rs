@@ -34,7 +34,7 @@ struct Slot {
     earlier_of_space: Option<u32>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Index {
     slots: Vec<Slot>,
     by_key: HashTable<u32>,
@@ -61,10 +61,13 @@ impl<'a> Layer<'a> {
         self.index.by_key.find(hash, is_it).copied()
     }
 
-    fn rows_of(self, space: SpaceHash) -> impl Iterator<Item = Row<'a>> {
+    fn slots_of(self, space: SpaceHash) -> impl Iterator<Item = u32> {
         let earlier = move |&slot: &u32| self.index.slots[slot as usize].earlier_of_space;
-        let slots = std::iter::successors(self.index.by_space.get(&space).copied(), earlier);
-        slots.filter_map(move |slot| self.row(slot))
+        std::iter::successors(self.index.by_space.get(&space).copied(), earlier)
+    }
+
+    fn rows_of(self, space: SpaceHash) -> impl Iterator<Item = Row<'a>> {
+        self.slots_of(space).filter_map(move |slot| self.row(slot))
     }
 
     /// In no order.
@@ -243,9 +246,17 @@ impl Pending {
         let has_space = |index: &Index| index.by_space.contains_key(&space);
         let mut newest_first = Vec::new();
         if let Some(open) = self.open.as_ref().filter(|open| has_space(&open.index)) {
-            let mut copy = Open::with_capacity(FIRST_BYTES, FIRST_ROWS);
-            open.layer().rows_of(space).for_each(|row| copy.write(self.hasher.hash_one(row.key), row, false));
-            newest_first.push(Arc::new(copy.seal()));
+            // Copying all is quicker than picking a large share.
+            let is_large = open.layer().slots_of(space).nth(open.index.slots.len() / 8).is_some();
+            newest_first.push(Arc::new(if is_large {
+                Sealed { rows: Bytes::copy_from_slice(open.writer.written()), index: open.index.clone() }
+            } else {
+                let mut copy = Open::with_capacity(FIRST_BYTES, FIRST_ROWS);
+                open.layer()
+                    .rows_of(space)
+                    .for_each(|row| copy.write(self.hasher.hash_one(row.key), row, false));
+                copy.seal()
+            }));
         }
         newest_first.extend(self.ended_parts().filter(|sealed| has_space(&sealed.index)).cloned());
         Frozen { newest_first, hasher: self.hasher.clone(), applied }

@@ -278,7 +278,12 @@ impl<'a> Edit<'a> {
         Err(Problem::refused(ErrorCode::LimitExceeded, message))
     }
 
-    fn write<K, R>(&mut self, family: &Family<K, R>, key: &impl KeyPart, row: Option<&impl Serialize>) {
+    pub(super) fn write<K, R>(
+        &mut self,
+        family: &Family<K, R>,
+        key: &impl KeyPart,
+        row: Option<&impl Serialize>,
+    ) {
         self.writes.push(family.table, |text| self.stored.prefix.write_key(family.tag, key, text), row);
     }
 }

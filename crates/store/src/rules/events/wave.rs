@@ -6,8 +6,8 @@
 
 use tidewell_model::event::{Event, Source};
 use tidewell_model::feed::FeedItem;
-use tidewell_model::load::Versioned;
 use tidewell_model::outbox::{Effect, Parcel};
+use tidewell_model::prefetch::prefetch;
 use tidewell_model::wave::{DerivedUpdate, Handled, ReadSet, Verdict, Wave, WaveFate};
 use tidewell_model::{EventErrorCode, Name, Seq, limits, mark};
 
@@ -19,6 +19,8 @@ use crate::rules::direct::triggers::Firings;
 
 /// For a wave of one run or none. It has room for all the values that one read may wait for.
 const DERIVED_WAVE_BYTES: usize = 40 << 20;
+/// Other threads have made a build's rows, so they are fetched early.
+const ROWS_AHEAD: usize = 16;
 
 fn has_failed_for_room(run: &Handled) -> bool {
     let error = run.outcome.as_ref().err();
@@ -113,7 +115,11 @@ impl Edit<'_> {
         for write in &wave.writes {
             self.write_value(&write.id, write.value.clone().map(Ok), seq);
         }
-        for update in &wave.derived {
+        for (at, update) in wave.derived.iter().enumerate() {
+            if let Some(DerivedUpdate::Row { id, value }) = wave.derived.get(at + ROWS_AHEAD) {
+                prefetch(id.as_bytes());
+                value.iter().for_each(|value| prefetch(value.as_bytes()));
+            }
             self.update_derived(update, seq)?;
         }
         self.advance_derived_values(wave, barrier)?;
@@ -168,12 +174,8 @@ impl Edit<'_> {
             }
             DerivedUpdate::Row { id, value } => {
                 self.count_index_error(id, value.is_some())?;
-                match value {
-                    Some(value) => {
-                        self.put(&INDEXES, id, &Versioned { version: seq, value: Ok(value.clone()) })
-                    }
-                    None => self.delete(&INDEXES, id),
-                }
+                // As a `Versioned`, without a clone for each of a build's millions.
+                self.write(&INDEXES, id, value.as_ref().map(|value| (seq, Ok::<_, ()>(value))).as_ref());
                 Ok(())
             }
         }

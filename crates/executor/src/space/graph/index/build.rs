@@ -11,7 +11,6 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use tidewell_model::load::{Load, LoadBatch, Loaded, Page};
-use tidewell_model::prefetch::prefetch;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::run::{Blocked, Runner};
 use tidewell_model::wave::{DerivedUpdate, IdRange};
@@ -248,17 +247,15 @@ impl Space {
             return loaded;
         }
         mark!("a round of a build is ready for its wave");
-        // Other threads have written them.
-        for (id, value) in &round.rows {
-            prefetch(id.as_bytes());
-            value.iter().for_each(|value| prefetch(value.as_bytes()));
+        // Their readers' stale marks must go with the same wave. All of those have read the index itself too.
+        if self.view.cache[index].readers().next().is_some() {
+            let cause = Cause::Run { hops: self.hops_of(index) };
+            round.rows.iter().for_each(|(id, _)| self.disturb(id, cause));
         }
-        self.graph.builds.unsent.reserve(round.rows.len());
-        for (id, value) in round.rows {
-            // Their readers' stale marks must go with the same wave.
-            self.disturb(&id, Cause::Run { hops: self.hops_of(index) });
-            self.graph.builds.unsent.push(DerivedUpdate::Row { id, value });
-        }
+        self.graph
+            .builds
+            .unsent
+            .extend(round.rows.into_iter().map(|(id, value)| DerivedUpdate::Row { id, value }));
         let pipeline = self.graph.pipeline(index);
         (pipeline.stored, pipeline.has_ended) = (Stored::NotSent, round.last.is_none());
         let state = Json::of(&(&pipeline.code, round.last));

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 
 use tidewell_model::load::Page;
+use tidewell_model::prefetch::prefetch;
 use tidewell_model::{DocId, Json, Text, mark};
 
 use super::errand::{DoneErrand, Item, Made};
@@ -221,6 +222,7 @@ impl Pipeline {
             return;
         }
         let mut totals = Vec::from_iter(totals.into_iter().flatten());
+        totals.iter().for_each(|(id, _): &(DocId, _)| prefetch(id.as_bytes()));
         totals.sort_by(|a, b| a.0.cmp(&b.0));
         totals.dedup_by(|later, first| (later.0 == first.0).then(|| first.1.absorb(&later.1)).is_some());
         totals.retain(|(_, delta)| !delta.is_nothing());

@@ -42,6 +42,11 @@ pub enum Section {
 
 pub struct Rows(String);
 
+/// Without the room that it was written in, which is several times its size.
+fn row_of(json: &Json) -> Json {
+    Json::from_compact(json.as_bytes().to_vec())
+}
+
 #[derive(Default)]
 pub struct Totals {
     pub count: u64,
@@ -58,7 +63,7 @@ impl Totals {
 
     fn to_row(&self) -> Option<Json> {
         let parts: Vec<_> = self.sum.0.iter().map(|part| part.to_bits()).collect();
-        (self.count > 0).then(|| Json::of(&(self.count, parts)))
+        (self.count > 0).then(|| row_of(&Json::of(&(self.count, parts))))
     }
 }
 
@@ -153,7 +158,10 @@ impl Rows {
             match entry.map(IndexEntry::parse) {
                 Some(IndexEntry::Keyed { keys, amount }) => {
                     for (key, json) in keys {
-                        writes.insert(self.key_row(&key, id), (step > 0).then(|| Json::of(&(id, json))));
+                        writes.insert(
+                            self.key_row(&key, id),
+                            (step > 0).then(|| row_of(&Json::of(&(id, json)))),
+                        );
                         for parts in 0..=key.0.len() {
                             let totals = self.row(Section::Totals, &key.0[..parts].concat());
                             let delta = changes.deltas.entry(totals).or_insert_with_key(|row| {
