@@ -439,3 +439,16 @@ fn a_prefix_that_changes_back_after_a_handover_keeps_no_row_of_the_other() {
     assert!(!has_entry(&world, "/ddocs/3"));
     world.finish();
 }
+
+/// No deploy has made them dirty, and the scan leaves no row for the notes to change.
+#[test]
+fn a_scan_that_stands_in_for_notes_reruns_the_readers_of_its_rows() {
+    let mut world = World::default();
+    let indexes = ["by", "b", "c", "d"].map(|name| (name, "docs/"));
+    world.deploy_indexed("p", &indexes, vec![("all", vec![count()])]);
+    world.settle();
+    world.nodes.iter_mut().for_each(|node| node.paused_until = world.now + 200);
+    world.put_all((0..12_000).map(|n| (format!("docs/{n:0400}"), Json::of(&100))));
+    assert_eq!(world.value("@p/all"), 12_000 * 101);
+    world.finish();
+}
