@@ -238,7 +238,7 @@ fn a_key_that_never_ends_is_stopped_in_a_build_and_its_document_is_named() {
     let docs = serde_json::Map::from_iter((0..20).map(|n| (format!("d/{n}"), json!(n))));
     space.send("POST commit", json!({ "set": docs })).is(200);
     let parts = "indexes: { by: { prefix: 'd/', key(n) { while (n === 13); return [n]; } } }";
-    space.send("PUT programs/p", json!({ "source": source(parts), "cpuMs": 200 })).is(200);
+    space.send("PUT programs/p", json!({ "source": source(parts), "limits": { "cpuMs": 200 } })).is(200);
     let broken = eventually("the build", || space.send("GET", "").is(200)["brokenIndexes"].get(0).cloned());
     assert_eq!(broken["document"], "d/13");
 }

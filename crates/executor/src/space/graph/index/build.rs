@@ -28,6 +28,8 @@ use crate::space::{Cause, Graph, Space};
 /// The space's thread takes some milliseconds for a round's wave, and does nothing else meanwhile.
 const ROUND_BYTES: usize = 512 * KIB;
 const ROUNDS_AHEAD: usize = 8;
+/// A build takes about five of them.
+const SHARES_OF_MEMORY: usize = 16;
 /// A store's reader answers no other space while it reads them.
 const TOTALS_IN_A_LOT: usize = 1_024;
 /// For all of a thread's spaces. Each build may have one beyond them.
@@ -122,7 +124,9 @@ impl Space {
     /// Moves each stage on as far as it can go, and leaves the job waiting.
     pub(super) fn step_build(&mut self, cx: &mut Context, runner: &impl Runner, id: JobId, index: CellIx) {
         let round_bytes = ROUND_BYTES.min(cx.config.derived_bytes);
-        let room = if cx.is_short_of_memory() { 0 } else { ROUNDS_AHEAD * round_bytes };
+        let most = (ROUNDS_AHEAD * round_bytes).min(cx.config.memory_budget / SHARES_OF_MEMORY);
+        let room = if cx.is_short_of_memory() { 0 } else { most };
+        self.graph.pipeline(index).known.set_room(room);
         self.graph.pipeline(index).join_pages();
         let moved = self
             .advance_round(cx, id, index, round_bytes)
@@ -235,7 +239,7 @@ impl Space {
                 Fetch::Due => self.fetch(cx, index, lot.fetch.ask(), ids.map(Load::Doc).collect()),
                 Fetch::Failed => {
                     let old = self.read_for(cx, id, |host| host.get_rows(&Vec::from_iter(ids)))?;
-                    round.settle(at, old);
+                    round.settle(at, old, &mut self.graph.pipeline(index).known);
                 }
             }
             Ok(())
@@ -296,7 +300,7 @@ impl Space {
                 _ => None,
             }));
             round.lots[at].fetch = if old.len() == answered.max(1) { Fetch::Due } else { Fetch::Failed };
-            round.settle(at, old);
+            round.settle(at, old, &mut pipeline.known);
         }
         self.wake_build(index);
     }

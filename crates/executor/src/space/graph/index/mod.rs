@@ -10,6 +10,7 @@
 
 pub mod build;
 pub mod errand;
+mod known_totals;
 pub mod lagging;
 mod pipeline;
 pub mod reading;

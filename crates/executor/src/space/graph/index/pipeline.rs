@@ -13,6 +13,7 @@ use tidewell_model::prefetch::prefetch;
 use tidewell_model::{DocId, Json, Text, mark};
 
 use super::errand::{DoneErrand, Item, Made};
+use super::known_totals::KnownTotals;
 use super::rows::{Changes, Delta};
 use super::upkeep::{BATCH_BYTES, FIRST_BATCH, MOST_BATCH};
 use crate::size::Size;
@@ -79,9 +80,9 @@ pub struct Round {
 
 impl Round {
     /// Takes the old rows of a lot's first totals.
-    pub fn settle(&mut self, lot: usize, old: Vec<Option<Json>>) {
+    pub fn settle(&mut self, lot: usize, old: Vec<Option<Json>>, known: &mut KnownTotals) {
         for ((id, delta), old) in self.lots[lot].deltas.drain(..old.len()).zip(old) {
-            self.rows.extend(delta.applied_to(old.as_ref()).map(|row| (id, row)));
+            self.rows.extend(known.change_loaded(&id, old.as_ref(), &delta).map(|row| (id, row)));
         }
     }
 }
@@ -104,6 +105,7 @@ pub struct Pipeline {
     pub sources: [Source; 2],
     parts: VecDeque<Part>,
     pub round: Option<Round>,
+    pub known: KnownTotals,
     /// Its first wave has committed.
     pub may_load: bool,
     pub has_ended: bool,
@@ -116,13 +118,27 @@ impl Pipeline {
     pub fn new(code: String, after: Option<Text>) -> Self {
         let (sources, parts, round, item_bytes) = Default::default();
         let (stored, has_ended, batch) = (Stored::NotSent, after.is_none(), FIRST_BATCH.into());
-        Self { code, stored, after, sources, parts, round, may_load: false, has_ended, batch, item_bytes }
+        Self {
+            code,
+            stored,
+            after,
+            sources,
+            parts,
+            round,
+            known: KnownTotals::default(),
+            may_load: false,
+            has_ended,
+            batch,
+            item_bytes,
+        }
     }
 
     pub fn memory(&self) -> usize {
         let pages = self.sources.iter().filter_map(|it| it.page.as_ref()).map(|page| page.items.len());
         let pages = pages.sum::<usize>() * self.item_bytes.unwrap_or(0);
-        MEMORY_PER_BYTE * (pages + self.part_bytes() + self.round.as_ref().map_or(0, |round| round.bytes))
+        self.known.bytes()
+            + MEMORY_PER_BYTE
+                * (pages + self.part_bytes() + self.round.as_ref().map_or(0, |round| round.bytes))
     }
 
     fn part_bytes(&self) -> usize {
@@ -155,6 +171,9 @@ impl Pipeline {
         let ends = pages.iter().filter(|page| page.more).filter_map(|page| page.items.last());
         let end = ends.map(|(id, _)| id.clone()).min();
         let [mut docs, mut entries] = pages.map(|page| page.items.into_iter().peekable());
+        if entries.len() == 0 && self.after.as_deref() == Some("") {
+            self.known.begin_empty(end.is_none());
+        }
         let mut items = Vec::with_capacity(docs.len());
         while let Some(id) = docs.peek().into_iter().chain(entries.peek()).map(|(id, _)| id).min().cloned()
             && end.as_ref().is_none_or(|end| id <= *end)
@@ -225,9 +244,15 @@ impl Pipeline {
         totals.iter().for_each(|(id, _): &(DocId, _)| prefetch(id.as_bytes()));
         totals.sort_by(|a, b| a.0.cmp(&b.0));
         totals.dedup_by(|later, first| (later.0 == first.0).then(|| first.1.absorb(&later.1)).is_some());
-        totals.retain(|(_, delta)| !delta.is_nothing());
-        while !totals.is_empty() {
-            let deltas = totals.split_off(totals.len().saturating_sub(totals_in_a_lot));
+        let mut unknown = Vec::new();
+        for (id, delta) in totals.into_iter().filter(|(_, delta)| !delta.is_nothing()) {
+            match self.known.change(&id, &delta) {
+                Some(row) => round.rows.push((id, row)),
+                None => unknown.push((id, delta)),
+            }
+        }
+        while !unknown.is_empty() {
+            let deltas = unknown.split_off(unknown.len().saturating_sub(totals_in_a_lot));
             round.lots.push(Lot { fetch: Fetch::Due, deltas });
         }
         self.round = Some(round);

@@ -54,14 +54,17 @@ pub struct Totals {
 }
 
 impl Totals {
-    /// `None` if the row is damaged.
+    /// `None` if the row is damaged. It then stays so, and goes on failing its readers.
     pub fn parse(row: Option<&Json>) -> Option<Self> {
         let Some(row) = row else { return Some(Self::default()) };
         let (count, parts): (u64, Vec<u64>) = serde_json::from_slice(row.as_bytes()).ok()?;
         Some(Self { count, sum: ExactSum(parts.into_iter().map(f64::from_bits).collect()) })
     }
 
-    fn to_row(&self) -> Option<Json> {
+    /// Gives the new row.
+    pub fn change(&mut self, delta: &Delta) -> Option<Json> {
+        self.count = self.count.saturating_add_signed(delta.count);
+        delta.sum.0.iter().for_each(|part| self.sum.add(*part));
         let parts: Vec<_> = self.sum.0.iter().map(|part| part.to_bits()).collect();
         (self.count > 0).then(|| row_of(&Json::of(&(self.count, parts))))
     }
@@ -82,14 +85,6 @@ impl Delta {
     pub fn absorb(&mut self, other: &Self) {
         self.count += other.count;
         other.sum.0.iter().for_each(|part| self.sum.add(*part));
-    }
-
-    /// What the row becomes. A damaged one stays so, and goes on failing its readers.
-    pub fn applied_to(&self, row: Option<&Json>) -> Option<Option<Json>> {
-        let mut totals = Totals::parse(row)?;
-        totals.count = totals.count.saturating_add_signed(self.count);
-        self.sum.0.iter().for_each(|part| totals.sum.add(*part));
-        Some(totals.to_row())
     }
 }
 
@@ -193,7 +188,7 @@ impl Rows {
         let (ids, deltas): (Vec<_>, Vec<_>) =
             changes.deltas.into_iter().filter(|it| !it.1.is_nothing()).unzip();
         for ((old, id), delta) in host.get_rows(&ids)?.into_iter().zip(ids).zip(deltas) {
-            changes.rows.extend(delta.applied_to(old.as_ref()).map(|row| (id, row)));
+            changes.rows.extend(Totals::parse(old.as_ref()).map(|mut totals| (id, totals.change(&delta))));
         }
         host.attempt.indexing().rows.extend(changes.rows);
         Ok(())
