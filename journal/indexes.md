@@ -40,6 +40,8 @@ leaves it stuck and fails its readers, and a reader's footprint has the prefix, 
 - **Writers give way only at the end.** A batch watches the whole prefix only once it is the last, or someone waits. Then three
   losses shield it, like any derived value. During a scan nothing is held up.
 
+[Builds](index-builds.md) have since left the cache and the lane.
+
 ## Measured
 
 `bench shapes index`, once each, in a development build on a machine with a load of 90 on 32 cores. So only the CPU
