@@ -40,8 +40,11 @@ Times are for the first index, and then for two more. Rows cannot be compared wi
 | The same, sides swapped | 400,000 | 6.3 + 8.8 | 4.1 + 5.7 |
 | Known totals | 500,000 | 5.4 + 9.5 | 4.8 + 7.4 |
 | The same, sides swapped | 500,000 | 5.6 + 9.6 | 4.7 + 7.6 |
+| All of them, with three stores on the four cores | 150,000 | 11.5 + 16.5 | 3.0 + 4.5 |
 
 A million documents took 17.8 + 25.4 s before known totals, on six cores that a compiler shared. The node stayed under 0.9 GB.
+Our worst run, with three stores and 200,000 documents, took 9.8 + 22.2 s while the machine had a load of over 400.
+Three nodes of eight cores are unmeasured.
 
 Before known totals, an entry at full size cost 12 µs in errands, 9 in the store's readers, under 5 on the lane and 3 in write-back.
 The lane cannot be shared, and three million entries are fifteen million rows for it. So three indexes in 10 s need fewer rows.
