@@ -19,6 +19,7 @@ mod hub;
 mod inbox;
 mod line;
 mod query_hub;
+mod query_memory;
 mod query_watcher;
 mod subscriber;
 mod targets;

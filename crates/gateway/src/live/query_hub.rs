@@ -16,7 +16,8 @@ use tidewell_model::subscription::{
 use tidewell_model::{ApiError, BootId, DocId, HashMap, Name, NodeId, Seq, Tenant, mark};
 use tokio::sync::Notify;
 
-use super::hub::{Counts, MAX_BYTES, SPACE_BYTES, overloaded};
+use super::hub::{Counts, overloaded};
+use super::query_memory::{Need, QueryMemory, Usage};
 use super::topic::{Entry, Update};
 
 const WATCH_BYTES: usize = 1_024;
@@ -31,6 +32,8 @@ struct Unsent {
     digest: Digest,
     /// Its share of the text's length.
     bytes: usize,
+    /// The hub's number when it came, or the first that it has replaced.
+    since: u64,
 }
 
 struct Watch {
@@ -41,6 +44,8 @@ struct Watch {
     /// Of the newest result.
     seq: Seq,
     unsent: Option<Unsent>,
+    /// The newest was dropped for room, and is asked for again once the watcher is ready.
+    has_lost_result: bool,
     /// Of the last update.
     told: Option<(Seq, Digest)>,
     /// The watcher wants an update at this seq or later.
@@ -78,7 +83,7 @@ pub struct QueryHub {
     watches: HashMap<WatchId, Watch>,
     groups: BTreeMap<GroupId, Group>,
     subscriptions: BTreeMap<SubscriptionId, GroupId>,
-    bytes_by_space: HashMap<Name, usize>,
+    memory: QueryMemory,
     new_groups: Vec<(GroupId, Arc<Notify>)>,
     upkeep: Option<Waker>,
     pub counts: Counts,
@@ -87,6 +92,10 @@ pub struct QueryHub {
 impl Watch {
     fn bytes(&self) -> usize {
         WATCH_BYTES + self.call.args.as_bytes().len() + self.unsent.as_ref().map_or(0, |it| it.bytes)
+    }
+
+    fn usage(&self) -> Usage {
+        Usage { bytes: self.bytes(), unsent_since: self.unsent.as_ref().map(|it| it.since) }
     }
 
     fn wake(&mut self) {
@@ -121,32 +130,32 @@ impl QueryHub {
         self.new_groups.pop()
     }
 
-    /// New watches are refused from the bounds on, and results only from a quarter more.
-    fn has_room(&self, space: &Name, quarters: usize) -> bool {
-        let of_space = self.bytes_by_space.get(space).copied().unwrap_or(0);
-        self.counts.bytes < MAX_BYTES / 4 * quarters && of_space < SPACE_BYTES / 4 * quarters
+    /// Drops the results that have waited the longest. False if that is not enough.
+    fn make_room(&mut self, space: &Name, need: Need) -> bool {
+        while !self.memory.has_room(space, need) {
+            let Some(id) = self.memory.slowest(space, need) else { return false };
+            self.set_unsent(id, None);
+            self.watch(id).has_lost_result = true;
+        }
+        true
     }
 
-    fn account(&mut self, space: &Name, before: usize, after: usize) {
-        self.counts.bytes = self.counts.bytes + after - before;
-        let bytes = self.bytes_by_space.entry(space.clone()).or_default();
-        *bytes = *bytes + after - before;
-        if *bytes == 0 {
-            self.bytes_by_space.remove(space);
-        }
+    fn account(&mut self, space: &Name, id: WatchId, before: Usage, after: Usage) {
+        self.memory.replace(space, id, before, after);
+        self.counts.bytes = self.memory.bytes;
     }
 
     fn set_unsent(&mut self, id: WatchId, unsent: Option<Unsent>) {
         let watch = self.watch(id);
-        let before = watch.bytes();
-        watch.unsent = unsent;
-        let (space, after) = (watch.space.clone(), watch.bytes());
-        self.account(&space, before, after);
+        let before = watch.usage();
+        (watch.unsent, watch.has_lost_result) = (unsent, false);
+        let (space, after) = (watch.space.clone(), watch.usage());
+        self.account(&space, id, before, after);
     }
 
     /// The watch gets nothing until it is admitted.
     pub fn add(&mut self, space: &Name, call: QueryCall) -> Result<WatchId, ApiError> {
-        if !self.has_room(space, 4) {
+        if !self.make_room(space, Need::Watch) {
             return Err(overloaded());
         }
         let watch = Watch {
@@ -155,6 +164,7 @@ impl QueryHub {
             call,
             seq: 0,
             unsent: None,
+            has_lost_result: false,
             told: None,
             goal: 0,
             asks_since: None,
@@ -162,7 +172,7 @@ impl QueryHub {
             waker: None,
         };
         let id = self.next_number();
-        self.account(space, 0, watch.bytes());
+        self.account(space, id, Usage::default(), watch.usage());
         self.watches.insert(id, watch);
         self.counts.watchers += 1;
         Ok(id)
@@ -206,7 +216,7 @@ impl QueryHub {
     pub fn remove(&mut self, id: WatchId) {
         self.leave_group(id);
         let watch = self.watches.remove(&id).expect("a watch is removed once");
-        self.account(&watch.space, watch.bytes(), 0);
+        self.account(&watch.space, id, watch.usage(), Usage::default());
         self.counts.watchers -= 1;
     }
 
@@ -227,14 +237,16 @@ impl QueryHub {
 
     pub fn reach(&mut self, id: WatchId, seq: Seq) {
         let watch = self.watch(id);
-        watch.goal = seq;
+        watch.goal = watch.goal.max(seq);
         if watch.seq < seq { self.ask(id) } else { watch.wake() }
     }
 
     /// The watch's next update, which it stays until [`Self::on_told`].
     pub fn poll(&mut self, id: WatchId, waker: &Waker) -> Poll<Result<(Update, Digest), ApiError>> {
-        let Watch { unsent, told, .. } = self.watch(id);
-        if unsent.as_ref().is_some_and(|new| told.is_some_and(|(_, digest)| digest == new.digest)) {
+        let Watch { unsent, told, has_lost_result, .. } = self.watch(id);
+        if *has_lost_result {
+            self.ask(id);
+        } else if unsent.as_ref().is_some_and(|new| told.is_some_and(|(_, digest)| digest == new.digest)) {
             self.set_unsent(id, None);
         }
         let watch = self.watch(id);
@@ -243,7 +255,9 @@ impl QueryHub {
                 Ok((Update { seq: watch.seq, reset: true, docs: [new.text.clone()].into() }, new.digest))
             }
             (.., Some(error)) => Err(error.clone()),
-            (_, Some((told, digest)), _) if told < watch.goal && watch.goal <= watch.seq => {
+            (_, Some((told, digest)), _)
+                if (told + 1..=watch.seq).contains(&watch.goal) && !watch.has_lost_result =>
+            {
                 Ok((Update::unchanged(watch.seq), digest))
             }
             _ => {
@@ -289,7 +303,6 @@ impl QueryHub {
             let Some(watch) = self.watches.get(&id).filter(|it| it.tenant.is_some()) else { continue };
             match &result.outcome {
                 Err(error) => self.end(id, error.clone()),
-                Ok(_) if !self.has_room(&watch.space, 5) => self.end(id, overloaded()),
                 Ok(outcome) => {
                     let (text, digest) = rendered.get_or_insert_with(|| {
                         let QueryCall { program, name, .. } = &watch.call;
@@ -297,8 +310,10 @@ impl QueryHub {
                         let found = Versioned { version: result.seq, value: outcome.clone() };
                         (Entry::new(&id, Some(&found)).text, digest(outcome))
                     });
-                    let bytes = text.len() / watches.len();
-                    self.set_unsent(id, Some(Unsent { text: text.clone(), digest: *digest, bytes }));
+                    let (bytes, space) = (text.len() / watches.len(), watch.space.clone());
+                    let since = watch.usage().unsent_since.unwrap_or_else(|| self.next_number());
+                    self.make_room(&space, Need::Result);
+                    self.set_unsent(id, Some(Unsent { text: text.clone(), digest: *digest, bytes, since }));
                     self.watch(id).seq = result.seq;
                     self.watch(id).wake();
                 }

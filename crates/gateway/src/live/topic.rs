@@ -291,7 +291,7 @@ impl Topic {
 
     pub fn reach(&mut self, id: ReaderId, seq: Seq) {
         if let Some(reader) = self.readers.get_mut(&id).filter(|reader| reader.told < seq) {
-            self.goals.insert(id, seq);
+            self.goals.entry(id).and_modify(|goal| *goal = seq.max(*goal)).or_insert(seq);
             reader.waker.take().into_iter().for_each(Waker::wake);
         }
     }

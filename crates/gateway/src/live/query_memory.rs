@@ -1,0 +1,64 @@
+//! The memory that a node's watches of queries take, and whose result goes when it is short.
+//!
+//! A result that waits for a slow client can be asked for again, so it never costs a watch its place.
+
+use std::collections::BTreeMap;
+
+use tidewell_model::subscription::WatchId;
+use tidewell_model::{HashMap, Name};
+
+use super::hub::{MAX_BYTES, SPACE_BYTES};
+
+/// What one watch takes.
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    pub bytes: usize,
+    /// The hub's number when it began to hold a result.
+    pub unsent_since: Option<u64>,
+}
+
+/// In quarters of the bounds. Results always find room, since watches alone never take more than four.
+#[derive(Clone, Copy)]
+pub enum Need {
+    Watch = 4,
+    Result = 5,
+}
+
+#[derive(Default)]
+struct Share {
+    bytes: usize,
+    unsent: BTreeMap<u64, WatchId>,
+}
+
+#[derive(Default)]
+pub struct QueryMemory {
+    pub bytes: usize,
+    shares: HashMap<Name, Share>,
+}
+
+impl QueryMemory {
+    pub fn replace(&mut self, space: &Name, watch: WatchId, before: Usage, after: Usage) {
+        self.bytes = self.bytes + after.bytes - before.bytes;
+        let share = self.shares.entry(space.clone()).or_default();
+        share.bytes = share.bytes + after.bytes - before.bytes;
+        before.unsent_since.inspect(|since| _ = share.unsent.remove(since));
+        share.unsent.extend(after.unsent_since.map(|since| (since, watch)));
+        if share.bytes == 0 {
+            self.shares.remove(space);
+        }
+    }
+
+    fn full_share(&self, space: &Name, need: Need) -> Option<&Share> {
+        self.shares.get(space).filter(|share| share.bytes >= SPACE_BYTES / 4 * need as usize)
+    }
+
+    pub fn has_room(&self, space: &Name, need: Need) -> bool {
+        self.bytes < MAX_BYTES / 4 * need as usize && self.full_share(space, need).is_none()
+    }
+
+    /// The watch that has held a result the longest: in the space if that is full, and otherwise in the largest.
+    pub fn slowest(&self, space: &Name, need: Need) -> Option<WatchId> {
+        let largest = || self.shares.values().filter(|it| !it.unsent.is_empty()).max_by_key(|it| it.bytes);
+        self.full_share(space, need).or_else(largest)?.unsent.values().next().copied()
+    }
+}
