@@ -15,8 +15,9 @@ impl WatchRoom {
         Self { bytes, used: Arc::default() }
     }
 
-    pub(crate) fn used(&self) -> usize {
-        self.used.load(Relaxed)
+    /// As a space must see it that has `own` bytes. They count a quarter more, so it always leaves some room to the others.
+    pub(crate) fn used(&self, own: usize) -> usize {
+        self.used.load(Relaxed) + own / 4
     }
 
     pub(crate) fn replace(&self, before: usize, after: usize) {

@@ -54,4 +54,5 @@ mod tenants;
 mod timers;
 mod trigger_limits;
 mod triggers;
+mod watched_queries;
 mod watches;

@@ -266,3 +266,44 @@ fn watches_beyond_the_room_are_refused_and_the_others_go_on() {
     );
     world.finish();
 }
+
+/// Adds watches up to the first that is refused, which then leaves.
+fn full_room() -> (World, Watchers) {
+    let executor = Config { watch_room: WatchRoom::new(50_000), ..Config::new(0, 0) };
+    let (mut world, mut watchers) = (World::new(Setup { executor, ..Setup::default() }), Watchers::default());
+    world.deploy_plain(&["p"]);
+    for n in 0..100 {
+        watchers.add("p", &world.library.steps(vec![get("doc"), Op::Add(n)]), "ada");
+        watchers.run_for(&mut world, 20);
+        if watchers.failed.pop_first().is_some() {
+            watchers.remove_last();
+            return (world, watchers);
+        }
+    }
+    panic!("the room has no end");
+}
+
+#[test]
+fn watches_that_fill_the_room_outlive_their_subscription() {
+    let (mut world, mut watchers) = full_room();
+    watchers.subscribe_anew();
+    world.put("doc", 1);
+    watchers.run_for(&mut world, 200);
+    assert!(watchers.failed.is_empty() && watchers.are_current(&mut world), "{:?}", watchers.failed);
+    world.finish();
+}
+
+#[test]
+fn a_watch_that_is_not_current_after_a_minute_behind_costly_ones_has_ended() {
+    let (mut world, mut watchers) =
+        (World::new(Setup { steps_per_ms: 1, ..Setup::default() }), Watchers::default());
+    world.deploy_plain(&["p"]);
+    for n in 0..150 {
+        watchers.add("p", &world.library.steps(vec![Op::Spin(600), Op::Add(n)]), "ada");
+    }
+    watchers.run_for(&mut world, 62_000);
+    let silent = watchers.updates().enumerate().filter(|it| it.1 == 0 && !watchers.failed.contains(&it.0));
+    assert_eq!(silent.count(), 0);
+    assert!(watchers.updates().sum::<usize>() > 20);
+    world.finish();
+}

@@ -59,6 +59,15 @@ impl Watchers {
         });
     }
 
+    /// For one that the holder has refused.
+    pub fn remove_last(&mut self) {
+        self.all.pop();
+    }
+
+    pub fn subscribe_anew(&mut self) {
+        (self.last, self.next_order_at) = (None, 0);
+    }
+
     pub fn updates(&self) -> impl Iterator<Item = usize> {
         self.all.iter().map(|watcher| watcher.updates)
     }

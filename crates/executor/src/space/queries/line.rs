@@ -25,8 +25,8 @@ const STANDING_LINE: Millis = 200;
 const OLDEST: usize = 256;
 /// How long a query that has starved is waited for.
 const REPEAT_WITHIN: Millis = 10_000;
-/// How long a watched query may take if it lacks only time on the thread.
-const BUSY_PATIENCE: Millis = 30_000;
+/// How long a watched query may wait to begin, and may then take if it lacks only time on the thread.
+pub const BUSY_PATIENCE: Millis = 30_000;
 
 /// The last query that starved.
 struct Starved {

@@ -158,9 +158,15 @@ impl Queries {
         }
     }
 
+    /// One that needs no new topic may go a little further, so that all watches find their way back to a new subscription.
+    fn has_room_for(&self, cx: &Context, call: &QueryCall) -> bool {
+        let (used, room) = (cx.config.watch_room.used(self.watched_bytes()), cx.config.watch_room.bytes);
+        used < room || used < room + room / 5 && self.topics.has_one_for(call)
+    }
+
     fn begin_watch(&mut self, cx: &Context, member: Member, call: QueryCall, min_seq: Seq) {
         let ((node, watch), user) = (member, call.user.clone());
-        if !self.end_watch(member, cx.now) && cx.config.watch_room.used() >= cx.config.watch_room.bytes {
+        if !self.end_watch(member, cx.now) && !self.has_room_for(cx, &call) {
             let refusal = QueryResult { seq: 0, outcome: Err(no_room()) };
             return self.subscriptions.of(node).tell(watch, Arc::new(refusal), 0);
         }
@@ -196,6 +202,14 @@ impl Queries {
             if has.is_none() {
                 self.end_watch(member, now);
             }
+        }
+    }
+
+    pub(super) fn fail_watches_of(&mut self, topic: TopicId, now: Millis, error: ApiError) {
+        let result = Arc::new(QueryResult { seq: 0, outcome: Err(error) });
+        for member @ (node, watch) in self.topics.members_of(topic) {
+            self.subscriptions.of(node).tell(watch, result.clone(), 0);
+            self.end_watch(member, now);
         }
     }
 

@@ -77,6 +77,16 @@ impl Topics {
         self.line.first().map(|(at, _)| *at)
     }
 
+    /// Those in line that were due by then.
+    pub fn due_by(&self, time: Millis) -> Vec<TopicId> {
+        self.line.iter().take_while(|(at, _)| *at <= time).map(|(_, id)| *id).collect()
+    }
+
+    pub fn has_one_for(&self, call: &QueryCall) -> bool {
+        let family = self.families.get(&question_of(call));
+        family.is_some_and(|it| it.shared.is_some() || it.by_user.contains_key(&call.user))
+    }
+
     /// The topic becomes due, and its next result is at `min_seq` or later.
     pub fn join(&mut self, call: QueryCall, member: Member, min_seq: Seq, now: Millis) -> TopicId {
         let family = self.families.entry(question_of(&call)).or_default();

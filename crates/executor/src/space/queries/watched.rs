@@ -6,8 +6,9 @@
 use std::collections::BTreeSet;
 
 use tidewell_model::request::Selection;
-use tidewell_model::{ApiError, DocId, EventErrorCode, Millis, Name, mark};
+use tidewell_model::{ApiError, DocId, ErrorCode, EventErrorCode, Millis, Name, mark};
 
+use super::line::BUSY_PATIENCE;
 use super::standing::LastResult;
 use super::subscriptions::no_room;
 use super::{Asker, Query, TopicId};
@@ -62,6 +63,14 @@ impl Queries {
     fn ask_about(&mut self, node: CellIx, readers: usize) {
         let watched = self.standing.readers_of_node(node).filter(|id| self.topics.is_watched(*id));
         Vec::from_iter(watched.take(readers)).into_iter().for_each(|id| self.topics.make_due(id, self.now));
+    }
+
+    fn end_overdue_watches(&mut self) {
+        let Some(long_ago) = self.now.checked_sub(BUSY_PATIENCE) else { return };
+        for topic in self.topics.due_by(long_ago) {
+            let error = ApiError::new(ErrorCode::Overloaded, "too many watched queries are waiting to run");
+            self.fail_watches_of(topic, self.now, error);
+        }
     }
 
     fn drop_results(&mut self, view: &mut SpaceView, topics: impl IntoIterator<Item = TopicId>) {
@@ -122,6 +131,7 @@ impl Space {
                 (cx.now, Checks { next_at: cx.now + CHECK_EVERY, has_failure: false });
             let outdated = queries.standing.nodes().filter(|ix| self.view.status_of(*ix) != Status::Clean);
             Vec::from_iter(outdated).into_iter().for_each(|node| queries.ask_about(node, readers));
+            queries.end_overdue_watches();
         }
     }
 
@@ -160,7 +170,8 @@ impl Space {
     pub(super) fn keep_result(&mut self, cx: &Context, id: JobId) -> Result<(), ApiError> {
         let Some(&mut Watch { topic, .. }) = self.scheduler[id].watch_mut() else { return Ok(()) };
         let mut result = LastResult::of(&self.scheduler[id].attempt, &self.view.cache);
-        let (used, room) = (cx.config.watch_room.used(), cx.config.watch_room.bytes);
+        let (used, room) =
+            (cx.config.watch_room.used(self.queries.watched_bytes()), cx.config.watch_room.bytes);
         if matches!(&result.outcome, Some(Err(error)) if error.code == EventErrorCode::LimitExceeded) {
             self.queries.topics.make_due(topic, cx.now + RETRY_LIMITED_AFTER);
             result.outcome = None;

@@ -1,0 +1,90 @@
+//! What watchers of queries may cost each other, and which updates a watcher can ask for.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+use tidewell_lab::client::{Client, Socket};
+use tidewell_lab::local::{LocalCluster, Options};
+
+use crate::support::{Space, eventually, options};
+
+const QUERIES: &str = "query: { q: (ctx, args) => [ctx.get('a') ?? 0, 'x'.repeat(args?.bytes ?? 0)] }";
+
+fn on_one_node(flags: &str) -> Space {
+    let space = Space::once_ready(LocalCluster::start(Options { stores: 1, ..options(flags) }).unwrap(), "s");
+    space.deploy("p", QUERIES);
+    space
+}
+
+async fn connect(space: &Space) -> Socket {
+    Client::new(&space.cluster.urls(), &space.cluster.token).unwrap().connect(0).await.unwrap()
+}
+
+fn watch(space: &Space, id: u64, args: Value) -> Value {
+    json!({ "id": id, "watch": { "space": space.name, "program": "p", "query": "q", "args": args } })
+}
+
+async fn next_value(socket: &mut Socket) -> (u64, Value) {
+    let update = socket.receive().await.unwrap();
+    assert!(update.reset, "{update:?}");
+    (update.id.unwrap(), update.docs[0].value[0].clone())
+}
+
+fn watch_bytes(space: &Space) -> usize {
+    let metrics = space.get("/metrics").text;
+    metrics.lines().find_map(|line| line.strip_prefix("tidewell_watch_bytes ")).unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn a_client_that_leaves_more_results_than_a_node_holds_ends_no_watch_and_gets_them_later() {
+    let space = on_one_node("");
+    let (mut other, mut slow) = (connect(&space).await, connect(&space).await);
+    other.send(watch(&space, 1, json!(1))).await.unwrap();
+    assert_eq!(next_value(&mut other).await, (1, json!(0)));
+    let mut behind = BTreeSet::from_iter(1..=220);
+    let large = behind.iter().map(|id| watch(&space, *id, json!({ "bytes": 1_000_000, "id": id })));
+    slow.send(Value::from_iter(large)).await.unwrap();
+    eventually("the results to pile up", || (watch_bytes(&space) > 150 << 20).then_some(()));
+    // Its result comes behind all the others.
+    other.send(watch(&space, 2, json!(2))).await.unwrap();
+    assert_eq!(next_value(&mut other).await, (2, json!(0)));
+    assert!(watch_bytes(&space) < 162 << 20);
+    while !behind.is_empty() {
+        assert!(behind.remove(&next_value(&mut slow).await.0));
+    }
+    drop(slow);
+    space.put("a", 1);
+    assert_eq!([next_value(&mut other).await.1, next_value(&mut other).await.1], [1, 1]);
+    drop(other);
+    eventually("all to be forgotten", || (watch_bytes(&space) == 0).then_some(()));
+}
+
+#[tokio::test]
+async fn a_space_with_too_many_watches_leaves_its_executor_room_for_anothers() {
+    let space = on_one_node("--memory 256MiB");
+    let (mut socket, mut id, mut is_full) = (connect(&space).await, 0, false);
+    while !is_full {
+        let watches = (1..=100).map(|n| watch(&space, id + n, json!(format!("{:4000}", id + n))));
+        socket.send(Value::from_iter(watches)).await.unwrap();
+        for _ in 0..100 {
+            is_full |= socket.receive().await.unwrap().status == Some(429);
+        }
+        id += 100;
+        assert!(id < 10_000);
+    }
+    let neighbour = Space::on(space.cluster.clone(), "neighbour");
+    neighbour.deploy("p", QUERIES);
+    socket.send(watch(&neighbour, id + 1, json!(1))).await.unwrap();
+    assert_eq!(next_value(&mut socket).await, (id + 1, json!(0)));
+}
+
+#[tokio::test]
+async fn a_seq_to_reach_is_not_forgotten_for_a_lower_one() {
+    let space = Space::running(QUERIES);
+    let mut socket = connect(&space).await;
+    socket.send(watch(&space, 1, json!(1))).await.unwrap();
+    let (first, seq) = (socket.receive().await.unwrap().seq, space.put("unread", 1));
+    socket.send(json!([{ "id": 1, "reach": seq }, { "id": 1, "reach": first }])).await.unwrap();
+    let update = tokio::time::timeout(std::time::Duration::from_secs(20), socket.receive()).await;
+    assert!(update.unwrap().unwrap().seq >= seq);
+}
