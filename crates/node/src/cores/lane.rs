@@ -76,10 +76,6 @@ pub struct Lane<R: Runner, S> {
     has_work: bool,
 }
 
-fn leaders<S>(near: &Option<Rc<NearLeaders<S>>>) -> Option<RefMut<'_, Leaders<S>>> {
-    near.as_ref().map(|near| near.leaders.borrow_mut())
-}
-
 impl<R: Runner, S: View + 'static> Lane<R, S> {
     pub fn new(
         me: NodeId,
@@ -116,45 +112,64 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
         self.near.as_ref().inspect(|near| _ = near.tap.set(tap));
     }
 
+    /// This borrows the whole lane, so the executor, which may call the leaders, cannot be called meanwhile.
+    fn leaders(&self) -> Option<RefMut<'_, Leaders<S>>> {
+        self.near.as_ref().map(|near| near.leaders.borrow_mut())
+    }
+
+    fn tell_leaders(&self, tell: impl FnOnce(&mut Leaders<S>)) {
+        if let Some(mut leaders) = self.leaders() {
+            tell(&mut leaders);
+        }
+    }
+
     pub fn take_in(&mut self, now: Now, inputs: impl Iterator<Item = LaneInput<S>>) {
-        let mut leaders = leaders(&self.near);
-        leaders.iter_mut().for_each(|leaders| leaders.set_time(now));
+        self.tell_leaders(|leaders| leaders.set_time(now));
         for input in inputs {
-            let (leaders, executor) = (leaders.as_deref_mut(), self.executor.as_mut());
             match input {
-                LaneInput::Message(from, message) if leaders.is_none() || executor.is_none() => {
-                    receive(leaders, executor, now, from, message)
+                LaneInput::Message(from, message) if self.near.is_none() || self.executor.is_none() => {
+                    self.receive(now, from, message)
                 }
                 LaneInput::Message(from, message) => {
                     if let Some(message) = self.arrivals.offer(from, message) {
-                        receive(leaders, executor, now, from, message);
+                        self.receive(now, from, message);
                     }
                 }
-                LaneInput::News(news) => leaders.expect("only a store has news").on_news(news),
+                LaneInput::News(news) => self.leaders().expect("only a store has news").on_news(news),
                 LaneInput::Errand(done) => {
-                    executor.expect("only an executor has errands").on_errand(now, *done)
+                    self.executor.as_mut().expect("only an executor has errands").on_errand(now, *done)
                 }
                 LaneInput::Map(change) => {
-                    leaders.into_iter().for_each(|leaders| leaders.on_map(&change));
-                    executor.into_iter().for_each(|it| it.on_map(&change));
+                    self.tell_leaders(|leaders| leaders.on_map(&change));
+                    self.executor.iter_mut().for_each(|it| it.on_map(&change));
                 }
                 LaneInput::Unreachable(node) => {
-                    leaders.into_iter().for_each(|leaders| leaders.on_unreachable(node));
-                    executor.into_iter().for_each(|it| it.on_unreachable(now, node))
+                    self.tell_leaders(|leaders| leaders.on_unreachable(node));
+                    self.executor.iter_mut().for_each(|it| it.on_unreachable(now, node))
                 }
-                LaneInput::Absent(node) => leaders.into_iter().for_each(|leaders| leaders.on_absent(node)),
+                LaneInput::Absent(node) => self.tell_leaders(|leaders| leaders.on_absent(node)),
             }
         }
         // Timeouts are judged after the inputs, which may hold what they were waiting for.
         if now.mono >= self.tick_at {
             self.tick_at = now.mono + TICK.as_millis() as Millis;
-            leaders.iter_mut().for_each(|leaders| leaders.tick());
+            self.tell_leaders(Leaders::tick);
             self.executor.iter_mut().for_each(|executor| executor.tick(now));
         }
     }
 
+    fn receive(&mut self, now: Now, from: NodeId, message: Message) {
+        match (Label::of(&message), &mut self.executor) {
+            (Label::Leader(_) | Label::Beat, _) => {
+                self.tell_leaders(|leaders| leaders.receive(from, message))
+            }
+            (Label::Holder(_) | Label::Reply(_), Some(executor)) => executor.receive(now, from, message),
+            _ => {}
+        }
+    }
+
     fn seals_at(&self) -> Option<Duration> {
-        leaders(&self.near)?.seals_at()
+        self.leaders()?.seals_at()
     }
 
     /// Takes one step, and more for as long as `may_go_on`, which is told when the lane's next proposal is due.
@@ -199,7 +214,7 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
             passing.extend(executor.flush(now));
         }
         self.pass(now, &mut passing);
-        if let Some(mut leaders) = leaders(&self.near) {
+        if let Some(mut leaders) = self.leaders() {
             leaders.flush();
             passing.append(&mut leaders.outgoing);
         }
@@ -215,7 +230,7 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
             if to == self.me && Label::of(&message).lane(self.id.count) == Some(self.id.index) {
                 any = true;
                 self.near.as_ref().and_then(|near| near.tap.get()).inspect(|tap| tap(&message));
-                receive(leaders(&self.near).as_deref_mut(), self.executor.as_mut(), now, to, message);
+                self.receive(now, to, message);
             } else {
                 self.outgoing.push((to, message));
             }
@@ -227,7 +242,7 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
     pub fn end_round(&mut self, at: Duration, has_mail: bool) -> LaneWork<S> {
         let messages = std::mem::take(&mut self.outgoing);
         let errands = self.executor.as_mut().map(Executor::take_errands).unwrap_or_default();
-        let Some(mut leaders) = leaders(&self.near) else {
+        let Some(mut leaders) = self.leaders() else {
             return LaneWork {
                 messages,
                 errands,
@@ -249,18 +264,18 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
     /// Between rounds, for a test's engine. The next round then starts what is due, however soon it comes.
     pub fn look_ahead(&mut self) -> tidewell_store::Outlook {
         self.tick_at = 0;
-        leaders(&self.near).map(|mut leaders| leaders.look_ahead()).unwrap_or_default()
+        self.leaders().map(|mut leaders| leaders.look_ahead()).unwrap_or_default()
     }
 
     /// Between rounds. It looks at every space, so it is for the simulator.
     pub fn check_invariants(&mut self) {
-        leaders(&self.near).iter_mut().for_each(|leaders| leaders.check_invariants());
+        self.leaders().iter_mut().for_each(|leaders| leaders.check_invariants());
         self.executor.iter().for_each(Executor::check_invariants);
     }
 
     /// How long the next round is put off, whatever comes that is not urgent. `None` for a lane that no tick is near.
     pub fn rest(&self, at: Duration) -> Option<Duration> {
-        let end = leaders(&self.near)?.cadence.rest_ends_at.filter(|&end| at < end)?;
+        let end = self.leaders()?.cadence.rest_ends_at.filter(|&end| at < end)?;
         Some((end - at).min(self.patience(at, TICK)))
     }
 
@@ -272,20 +287,6 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
         let until = |tick: Millis| Duration::from_millis(tick).saturating_sub(at);
         let next_tick = self.executor.as_ref().and_then(Executor::next_tick);
         let patience = next_tick.map_or(longest, until).clamp(TICK, longest);
-        leaders(&self.near).map_or(patience, |leaders| leaders.patience(at, patience))
-    }
-}
-
-fn receive<R: Runner, S: View>(
-    leaders: Option<&mut Leaders<S>>,
-    executor: Option<&mut Executor<R>>,
-    now: Now,
-    from: NodeId,
-    message: Message,
-) {
-    match (Label::of(&message), leaders, executor) {
-        (Label::Leader(_) | Label::Beat, Some(leaders), _) => leaders.receive(from, message),
-        (Label::Holder(_) | Label::Reply(_), _, Some(executor)) => executor.receive(now, from, message),
-        _ => {}
+        self.leaders().map_or(patience, |leaders| leaders.patience(at, patience))
     }
 }

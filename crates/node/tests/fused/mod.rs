@@ -2,7 +2,7 @@
 
 use tidewell_model::event::Outcome;
 use tidewell_model::request::{InjectedFault, LoadFault};
-use tidewell_model::{EventErrorCode, Seq};
+use tidewell_model::{ApiError, ErrorCode, EventErrorCode, Seq};
 use tidewell_sandbox::Sandbox;
 
 use super::*;
@@ -10,7 +10,14 @@ use super::*;
 const SOURCE: &str = r#"
 import { program } from "tidewell";
 export default program({
-  on: { add(ctx, id) { const count = (ctx.get(id) ?? 0) + 1; ctx.set(id, count); return count; } },
+  on: {
+    add(ctx, id) {
+      const count = (ctx.get(id) ?? 0) + 1;
+      ctx.set(id, count);
+      if (id === "timed") ctx.send("p/add", "late", { delayMs: 3_600_000, key: "reminder" });
+      return count;
+    },
+  },
 });"#;
 
 /// Two spaces of the first lane, each leased there, and with a document `cold` that its holder has never read.
@@ -115,4 +122,35 @@ fn an_injected_fault_is_met_although_the_engine_is_quick() {
     store.answer_loads();
     let [Some((Err(error), _))] = &store.outcomes()[..] else { panic!("it has not failed") };
     assert_eq!(error.code, EventErrorCode::LoadFailed);
+}
+
+#[test]
+fn a_wave_that_was_answered_with_an_error_is_sent_again_by_its_timer_and_commits_once() {
+    let (mut store, [a, _]) = store_and_spaces();
+    store.post_all(&[(&a, "timed", 9_000)]);
+    assert_eq!(store.outcomes().len(), 1);
+    let snapshot = store.engine.snapshot();
+    for (table, key) in snapshot.tables().0.keys().filter(|(_, key)| key.ends_with(b"reminder")) {
+        store.engine.fail_reads(*table, key.clone());
+    }
+    // A write brings the lane a new snapshot.
+    store.call(&a, write()).unwrap();
+    store.post_all(&[(&a, "timed", 9_000)]);
+    assert_eq!(store.outcomes(), []);
+    // The holder tries a supposed leader elsewhere, which is too busy.
+    let elsewhere = Route { term: 99, leader: Some(GATEWAY), replicas: vec![GATEWAY], ..route() };
+    store.round(0, [LaneInput::Map(MapChange { routes: vec![elsewhere], ..MapChange::default() }.into())]);
+    store.now.mono += 1_000;
+    store.round(0, None);
+    let wave = store.sent.iter().find_map(|(_, message)| match message {
+        Message::Call { id, request: Request::Wave(_), .. } => Some(*id),
+        _ => None,
+    });
+    let result = Err(ApiError::new(ErrorCode::Overloaded, "busy").into());
+    store.round(0, [LaneInput::Message(GATEWAY, Message::Reply { id: wave.unwrap(), result })]);
+    store.engine.mend();
+    store.send(&a, write());
+    let finished = |reply| if let Ok(Response::Event(status)) = reply { status.finished } else { None };
+    let results = Vec::from_iter(store.run().into_iter().filter_map(finished).map(|(outcome, _)| outcome));
+    assert_eq!(results, [Ok(Json::of(&2))]);
 }
