@@ -237,8 +237,8 @@ async fn a_client_that_reads_slowly_but_steadily_is_not_cut_off() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn a_watched_query_subscribes_anew_after_a_lost_last_push_or_a_holders_silence() {
-    for is_silent in [false, true] {
+async fn a_watched_query_subscribes_anew_after_a_lost_push_or_a_holders_silence() {
+    for (is_silent, has_a_later_push) in [(false, false), (false, true), (true, false)] {
         let rig = Rig::reading(|_| (BRIEFLY, Ok(json!("second"))));
         let (gateway, mut otherwise) =
             (Arc::downgrade(&rig.gateway), rig.node.on_message.lock().take().unwrap());
@@ -255,6 +255,15 @@ async fn a_watched_query_subscribes_anew_after_a_lost_last_push_or_a_holders_sil
                     gateway.on_results(Results { subscription, after, bytes: 1, results, is_last: false });
                 } else if is_silent {
                     return;
+                } else if has_a_later_push {
+                    let (subscription, after) = (order.subscription, Pushed { bytes: 2, ..after });
+                    gateway.on_results(Results {
+                        subscription,
+                        after,
+                        bytes: 1,
+                        results: vec![],
+                        is_last: false,
+                    });
                 }
                 let pushed = Pushed { bytes: 2 * order.number.min(1), ..after };
                 gateway.on_reply(id, Ok(Response::Ordered { pushed, is_behind: false }));

@@ -110,7 +110,7 @@ fn a_removed_index_leaves_no_row() {
 
 /// As after an outage of the executors, during which direct writes went on.
 #[test]
-fn more_writes_than_a_wave_can_note_start_a_scan() {
+fn an_index_catches_up_with_megabytes_of_noted_writes() {
     let mut world = World::default();
     world.deploy_indexed("p", INDEX, vec![("all", vec![count()])]);
     world.settle();

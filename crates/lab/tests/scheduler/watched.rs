@@ -4,6 +4,7 @@ use tidewell_executor::{Config, WatchRoom};
 use tidewell_model::Json;
 use tidewell_model::index::{Ask, Key, Page};
 use tidewell_model::request::{LoadFault, QueryCall, Selection};
+use tidewell_model::subscription::WINDOW_BYTES;
 
 use crate::language::{Op, get, increment, name, set};
 use crate::user::SPACE;
@@ -305,5 +306,22 @@ fn a_watch_that_is_not_current_after_a_minute_behind_costly_ones_has_ended() {
     let silent = watchers.updates().enumerate().filter(|it| it.1 == 0 && !watchers.failed.contains(&it.0));
     assert_eq!(silent.count(), 0);
     assert!(watchers.updates().sum::<usize>() > 20);
+    world.finish();
+}
+
+#[test]
+fn a_gateway_that_acknowledges_nothing_gets_one_window_and_later_the_last_results() {
+    let mut world = World::default();
+    world.deploy_plain(&["p"]);
+    let mut watchers = watch(&mut world, vec![vec![get("doc"), Op::Pad(500_000)]; 20]);
+    watchers.run_for(&mut world, 1_100);
+    for round in 1..=5 {
+        world.put("doc", round);
+        world.run_for(200);
+    }
+    let pushed: u64 = world.results.iter().map(|push| push.bytes).sum();
+    assert!((WINDOW_BYTES..WINDOW_BYTES + (2 << 20)).contains(&pushed), "{pushed}");
+    watchers.run_for(&mut world, 4_000);
+    assert!(watchers.are_current(&mut world) && watchers.updates().all(|updates| updates <= 3));
     world.finish();
 }
