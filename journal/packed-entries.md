@@ -108,8 +108,8 @@ The simulator makes deltas of documents of any size, and fails if one does not f
 
 ## What is left
 
-- **A spoilt row takes the place of its base,** so a failed read that would have passed becomes lasting damage. If that befalls every copy that is left, a row is lost
-  which whole entries would have brought back. The heir of a takeover once [did not notice](bugs/an-heir-hid-its-spoilt-row.md).
+- **A spoilt row took the place of its base,** so a failed read that would have passed became lasting damage. Such deltas now [wait beside it](waiting-deltas.md).
+  The heir of a takeover once [did not notice](bugs/an-heir-hid-its-spoilt-row.md).
 - Followers unpack on the Raft thread, and a read of a base there first indexes what its lane has not. Unpacking by lane needs deltas inside the engine.
 - Each copy still copies and hashes the whole document, and writes it whole to its state.
 - Trigger events, change rows, feeds, loads and snapshots carry whole documents. So do the waves of a node of both roles whose leader is elsewhere.

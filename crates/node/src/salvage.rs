@@ -12,8 +12,8 @@ use crate::membership::saved::Saved;
 
 const MEMORY_BYTES: usize = 256 << 20;
 
-/// The fence is lifted last, so a run that is cut short leaves the store fenced.
-pub fn salvage(data: &Path, store: &Name, shards: &[ShardId]) -> Result<()> {
+/// The fence is lifted last, so a run that is cut short leaves the store fenced. Returns the shards whose copies are damaged.
+pub fn salvage(data: &Path, store: &Name, shards: &[ShardId]) -> Result<Vec<ShardId>> {
     crate::run::keep_files_private();
     std::fs::read_dir(data)?;
     let saved = Saved(DataFolder::lock(data, store)?.into());
@@ -21,7 +21,8 @@ pub fn salvage(data: &Path, store: &Name, shards: &[ShardId]) -> Result<()> {
     let unfenced = unfenced.context(
         "this store is not fenced; if it was named as lost, start it once, so that it hears of that",
     )?;
-    Disk::open(&saved.0, MEMORY_BYTES)?.keep_only(NodeId::of(store), shards)?;
+    let damaged = Disk::open(&saved.0, MEMORY_BYTES)?.keep_only(NodeId::of(store), shards)?;
     saved.write_map(&tidewell_control::Atlas::default().to_bytes())?;
-    saved.write_allegiance(&unfenced)
+    saved.write_allegiance(&unfenced)?;
+    Ok(damaged)
 }

@@ -43,6 +43,10 @@ impl Engine for Sink {
         Ok(())
     }
 
+    fn waiting(&self) -> tidewell_replica::Waiting {
+        tidewell_replica::Waiting::default()
+    }
+
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {
         Ok(Vec::new())
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, Period, ReadError, Table, View};
 
-use crate::WriteError;
+use crate::{Waiting, WriteError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EngineWrite<'a> {
@@ -81,6 +81,9 @@ pub trait Engine: View {
 
     /// The last record of every group.
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError>;
+
+    /// What the last record of waiting rows says. All reads go through it, and it reads no disk.
+    fn waiting(&self) -> Waiting;
 
     /// At least those that have a row. It reads no disk.
     fn periods(&self) -> BTreeSet<Period>;

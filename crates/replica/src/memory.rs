@@ -10,7 +10,8 @@ use tidewell_model::{ShardId, SpaceHash};
 
 use crate::command::Territory;
 use crate::layout::{Record, decode_stored};
-use crate::spoilt::{self, SPOILT};
+use crate::spoilt::SPOILT;
+use crate::waiting::{WAITING, Waiting, is_delta};
 use crate::{Engine, EngineWrite, Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
 
 #[derive(Clone, Default)]
@@ -120,6 +121,7 @@ impl Log for MemoryLog {
 pub struct MemorySnapshot {
     tables: MemoryTables,
     records: Arc<BTreeMap<ShardId, Bytes>>,
+    waiting: Waiting,
     /// The bytes in the shards' tables, by the hash that their keys start with.
     sizes: Arc<BTreeMap<SpaceHash, u64>>,
     /// Rows that fail every read until they are written or deleted.
@@ -133,9 +135,14 @@ impl MemorySnapshot {
         &self.tables
     }
 
-    /// Whether it stands in for a row whose delta could not be applied.
-    pub fn is_spoilt(&self, row: &(Table, Bytes)) -> bool {
-        self.tables.0.get(row).is_some_and(|value| value == SPOILT)
+    /// Whether deltas wait for this row, so that the tables have only its base.
+    pub fn is_waiting(&self, (table, key): &(Table, Bytes)) -> bool {
+        self.waiting.count(*table, key).is_some()
+    }
+
+    /// Whether it is one of those deltas.
+    pub fn is_delta(&self, (table, key): &(Table, Bytes)) -> bool {
+        !self.waiting.is_empty() && is_delta(*table, key)
     }
 
     fn check(&self, table: Table, key: &[u8]) -> Result<(), ReadError> {
@@ -144,7 +151,7 @@ impl MemorySnapshot {
     }
 
     fn set(&mut self, table: Table, key: Bytes, value: Option<Bytes>) {
-        self.has_met_wrong_base |= value.as_deref() == Some(SPOILT) && self.get(table, &key).is_ok();
+        self.has_met_wrong_base |= value.as_deref() == Some(SPOILT);
         self.unreadable.retain(|row| row.0 != table || row.1 != key);
         let (hash, key_len) = (key.first_chunk().copied().map(SpaceHash::from_be_bytes), key.len());
         let size = |value: Option<&Bytes>| value.map_or(0, |value| (key_len + value.len()) as u64);
@@ -180,6 +187,9 @@ impl MemorySnapshot {
             EngineWrite::Expire { period, start, end } => {
                 self.apply(EngineWrite::DeleteRange { table: Table::Period(period), start, end });
             }
+            EngineWrite::Record { group: WAITING, record } => {
+                self.waiting = Waiting::decode(record).expect("the core has encoded it");
+            }
             EngineWrite::Record { group, record } => {
                 Arc::make_mut(&mut self.records).insert(group, record.to_vec().into());
             }
@@ -190,12 +200,12 @@ impl MemorySnapshot {
 impl View for MemorySnapshot {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         self.check(table, key)?;
-        spoilt::get(&self.tables, table, key)
+        self.waiting.get(&self.tables, table, key)
     }
 
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
         let mut result = Ok(());
-        spoilt::scan(&self.tables, scan, &mut |key, value| {
+        self.waiting.scan(&self.tables, scan, &mut |key, value| {
             result = self.check(scan.table, key);
             result.is_ok() && visit(key, value)
         })?;
@@ -330,6 +340,10 @@ impl Engine for MemoryEngine {
 
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {
         Ok(self.snapshot().records.iter().map(|(&group, record)| (group, record.clone())).collect())
+    }
+
+    fn waiting(&self) -> Waiting {
+        self.0.lock().current.waiting.clone()
     }
 
     fn periods(&self) -> BTreeSet<Period> {

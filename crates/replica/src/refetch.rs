@@ -9,6 +9,7 @@ use tidewell_model::ShardId;
 use crate::group_log::LogState;
 use crate::layout::{Contents, Record, decode_stored, encode_stored};
 use crate::tickets::{Recall, Tickets};
+use crate::waiting::WAITING;
 
 /// What an engine that has lost all rows keeps of these records.
 pub fn records_without_rows(records: Vec<(ShardId, Bytes)>) -> Vec<(ShardId, Bytes)> {
@@ -17,7 +18,7 @@ pub fn records_without_rows(records: Vec<(ShardId, Bytes)>) -> Vec<(ShardId, Byt
         let contents = if record.has_state() { Contents::Partial } else { record.contents };
         Some((group, encode_stored(&Record { contents, ..record })))
     };
-    records.into_iter().filter_map(without_rows).collect()
+    records.into_iter().filter(|&(id, _)| id != WAITING).filter_map(without_rows).collect()
 }
 
 /// At a start, lets a copy that took part in Raft until it lost its rows count as one that lags.

@@ -1,7 +1,7 @@
-//! A row that a copy could not unpack, because it could not read the delta's base.
+//! A row that a copy could not unpack, although nothing failed to be read. Only a bug or bad memory causes that.
 //!
 //! The copy goes on applying, as one with a bad block does. That row alone is unreadable until it is written whole, or the
-//! copy is replaced. So every engine passes its reads through here.
+//! copy is replaced.
 
 use bytes::Bytes;
 use tidewell_model::storage::{ReadError, Scan, Table, View};
@@ -9,7 +9,7 @@ use tidewell_model::storage::{ReadError, Scan, Table, View};
 /// Stands in place of the row's value. No real one starts with this byte.
 pub(crate) const SPOILT: &[u8] = b"\xffspoilt";
 
-fn error() -> ReadError {
+pub(crate) fn error() -> ReadError {
     ReadError("a row's last change could not be applied, since the row was damaged".into())
 }
 

@@ -7,11 +7,12 @@ use bytes::Bytes;
 use tidewell_model::storage::{Table, View};
 use tidewell_model::{HashMap, Millis, ShardId, SpaceHash, mark};
 
-use crate::command::{Row, Rows, Territory};
+use crate::command::{Row, RowWriter, Rows, Territory};
 use crate::layout::{Position, Record, encode_stored};
 use crate::marker::{BatchId, STAMP, Stamper};
 use crate::packed::{Parts, unpack, unpacked_bytes};
-use crate::{Config, Engine, EngineWrite, LogBatch, LogWrite, WriteError};
+use crate::waiting::{NewDeltas, WAITING, Waiting};
+use crate::{Config, Engine, EngineWrite, LogBatch, LogWrite, WriteError, spoilt};
 
 pub(crate) struct LogQueue {
     pub stamper: Stamper,
@@ -103,6 +104,8 @@ impl Staged {
 #[derive(Default)]
 pub(crate) struct EngineQueue {
     staged: Vec<Staged>,
+    /// A staged row can always be read, so these are older than all staged rows of their keys.
+    to_wait: NewDeltas,
     writes: u64,
     unflushed_bytes: usize,
     unflushed_since: Option<Millis>,
@@ -126,25 +129,26 @@ impl EngineQueue {
     }
 
     /// Here a delta meets its base: the last row of its key that is staged before it, or else the engine's. The engine stores
-    /// rows together with the index that they are of, so that holds after a crash too. Returns the spaces that got a spoilt row.
+    /// rows together with the index that they are of, so that holds after a crash too. Returns the spaces in which that failed.
     pub fn unpack(&mut self, engine: &impl View) -> Vec<SpaceHash> {
         let count =
             self.staged.iter().rposition(|it| matches!(it, Staged::Packed(..))).map_or(0, |at| at + 1);
-        let (unpacked, mut spoilt) = (vec![OnceCell::new(); count], Vec::new());
+        let (unpacked, mut damaged) = (vec![OnceCell::new(); count], Vec::new());
         let mut newest: HashMap<&[u8], (&Bytes, Option<&[u8]>)> = HashMap::default();
         for (at, staged) in self.staged[..count].iter().enumerate() {
-            let base_of = |table, key: &[u8]| match newest.get(key) {
+            let base_of = |table, key: &[u8], to_wait: &NewDeltas| match newest.get(key) {
                 Some(&(rows, value)) => {
                     mark!("a delta's base has yet to reach the engine");
-                    value.map(|value| rows.slice_ref(value))
+                    Ok(value.map(|value| rows.slice_ref(value)))
                 }
-                None => engine.get(table, key).ok()?,
+                // A second read might succeed, and would lack the earlier delta.
+                None if to_wait.contains_key(key) => Err(spoilt::error()),
+                None => engine.get(table, key),
             };
             let rows = match staged {
                 Staged::Rows(rows) => rows,
-                Staged::Packed(size, part) => {
-                    unpacked[at].get_or_init(|| unpack((*size, part), base_of, &mut spoilt))
-                }
+                Staged::Packed(size, part) => unpacked[at]
+                    .get_or_init(|| unpack((*size, part), base_of, &mut self.to_wait, &mut damaged)),
                 Staged::Clear(_) | Staged::Record(..) => continue,
             };
             let bases = Rows::of(rows).filter(|_| at + 1 < count).unwrap_or_default();
@@ -154,7 +158,30 @@ impl EngineQueue {
         for (staged, rows) in self.staged.iter_mut().zip(unpacked) {
             rows.into_inner().into_iter().for_each(|rows| *staged = Staged::Rows(rows));
         }
-        spoilt
+        damaged
+    }
+
+    /// Adds to the batch what keeps the waiting deltas, and their record, true of its rows.
+    fn stage_waiting(&mut self, before: &Waiting) {
+        if before.is_empty() && self.to_wait.is_empty() {
+            return;
+        }
+        let (mut waiting, [mut added, mut dropped]) = (before.clone(), [0; 2].map(RowWriter::with_capacity));
+        for (key, deltas) in std::mem::take(&mut self.to_wait) {
+            deltas.iter().for_each(|delta| waiting.add(&key, delta, &mut added));
+        }
+        for staged in &self.staged {
+            match staged {
+                Staged::Rows(rows) => {
+                    Rows::of(rows).unwrap_or_default().for_each(|row| waiting.overwrite(row, &mut dropped));
+                }
+                Staged::Clear(territory) => waiting.forget(territory),
+                Staged::Packed(..) | Staged::Record(..) => {}
+            }
+        }
+        self.staged.insert(0, Staged::Rows(added.finish()));
+        self.staged.push(Staged::Rows(dropped.finish()));
+        self.staged.extend((waiting != *before).then(|| Staged::Record(WAITING, waiting.encode())));
     }
 
     pub fn clear(&mut self, territory: Territory) {
@@ -169,6 +196,7 @@ impl EngineQueue {
         if self.staged.is_empty() {
             return Ok(());
         }
+        self.stage_waiting(&engine.waiting());
         let mut batch = Vec::with_capacity(self.staged.iter().map(Staged::likely_writes).sum());
         for staged in &self.staged {
             match staged {

@@ -425,7 +425,7 @@ fn either_half_of_a_split_that_only_the_log_has_is_salvaged_whole_and_alone() {
     for shards in [&[1][..], &[2], &[1, 2]] {
         let folder = folder_after_a_split(keys);
         for _ in 0..2 {
-            open(folder.path()).unwrap().keep_only(NodeId(1), shards).unwrap();
+            assert!(open(folder.path()).unwrap().keep_only(NodeId(1), shards).unwrap().is_empty());
         }
         let Disk { log, engine } = open(folder.path()).unwrap();
         let (id, LogWrite::State(note)) = tidewell_replica::note_of_salvage(shards) else {
@@ -440,6 +440,23 @@ fn either_half_of_a_split_that_only_the_log_has_is_salvaged_whole_and_alone() {
             assert_eq!(core.snapshot().get(Table::Data, key).unwrap().is_some(), shards.contains(&shard));
         }
     }
+}
+
+#[test]
+fn a_salvage_keeps_a_damaged_copy_and_names_it() {
+    let keys: [&[u8]; 2] = [&[0x11; 9], &[0xee; 9]];
+    let folder = folder_after_a_split(keys);
+    let Disk { log, engine } = open(folder.path()).unwrap();
+    let mut core = Replicas::<_, ()>::open(Config::new(NodeId(1), 2, 2), log, engine, 0).unwrap();
+    core.flush().unwrap();
+    core.report_corrupt(2);
+    core.flush().unwrap();
+    let (done, flushed) = std::sync::mpsc::channel();
+    core.engine_mut().flush(move |result| done.send(result).unwrap());
+    flushed.recv().unwrap().unwrap();
+    drop(core);
+    assert_eq!(open(folder.path()).unwrap().keep_only(NodeId(1), &[1, 2]).unwrap(), [2]);
+    assert_eq!(open(folder.path()).unwrap().engine.get(Table::Data, keys[1]), Ok(Some("value".into())));
 }
 
 /// One copy, which has its rows again from the second look on.

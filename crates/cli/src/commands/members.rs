@@ -192,8 +192,18 @@ fn parse_group(text: &str) -> Result<ShardId, &'static str> {
 
 impl Salvage {
     pub fn run(self) -> Result<()> {
-        tidewell_node::salvage(&self.data, &self.name, &self.keep)
+        let damaged = tidewell_node::salvage(&self.data, &self.name, &self.keep)
             .with_context(|| self.data.display().to_string())?;
+        for group in damaged {
+            let name = match group {
+                tidewell_model::cluster::CONTROL_GROUP => "the control group".into(),
+                shard => format!("shard {shard}"),
+            };
+            output::line(format!(
+                "The copy of {name} is damaged: some of its rows could not be read. They are kept, with their later \
+                 changes, but reading one fails until the disk reads it again or it is written anew."
+            ))?;
+        }
         output::line(format!(
             "Start {}, and run `tidewell cluster recover` again without naming it.",
             self.name

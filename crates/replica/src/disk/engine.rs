@@ -19,6 +19,7 @@ use super::tuning::Budget;
 use super::worker::{Worker, giving_way};
 use super::write_back::{self, Job, Written};
 use super::{DataFolder, OpenError};
+use crate::waiting::{WAITING, Waiting};
 use crate::{Engine, EngineWrite, WriteError};
 
 // Both work in bursts of seconds, which requests should not wait behind. Neither may starve on a busy machine.
@@ -39,6 +40,7 @@ pub struct DiskEngine {
     top: Arc<Layer>,
     /// Those of all layers with their bytes, newest first, and at least one.
     buffers: Vec<(Arc<Buffer>, usize)>,
+    waiting: Waiting,
     pool: Pool,
     budget: Budget,
     /// The share of the buffers' memory at which the newest ends.
@@ -75,12 +77,14 @@ impl DiskEngine {
         let pool = Pool::within(budget.buffers_bytes);
         let buffer = Arc::new(Buffer::new(1, &pool));
         let (base, measured) = (Arc::new(rocks.snapshot()), rocks.clone());
+        let waiting = waiting_in(&rocks).map_err(|error| OpenError::Corrupt(format!("state: {error}")))?;
         Ok(DiskEngine {
             // The first stands for those of earlier processes.
             bases: [(Weak::new(), Shrinkage::default()), (Arc::downgrade(&base), Shrinkage::unknown())]
                 .into(),
             top: Layer::new(buffer.clone(), Below::Rocks(base)),
             buffers: vec![(buffer, 0)],
+            waiting,
             pool,
             budget,
             ends_at: next_end(0.0),
@@ -208,6 +212,11 @@ impl DiskEngine {
     }
 }
 
+fn waiting_in(rocks: &Rocks) -> Result<Waiting, ReadError> {
+    let record = rocks.records()?.into_iter().find(|&(id, _)| id == WAITING);
+    record.map_or(Ok(Waiting::default()), |(_, record)| Waiting::decode(&record))
+}
+
 /// Leaves the next buffer the share that came in during the last write-back. The copies of a shard take the same
 /// writes, so without chance they would all write and compact at the same moments.
 fn next_end(taken_meanwhile: f64) -> f64 {
@@ -217,11 +226,11 @@ fn next_end(taken_meanwhile: f64) -> f64 {
 
 impl View for DiskEngine {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        crate::spoilt::get(&self.top.as_of(*self.now), table, key)
+        self.waiting.get(&self.top.as_of(*self.now), table, key)
     }
 
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
-        crate::spoilt::scan(&self.top.wader(*self.now), scan, visit)
+        self.waiting.scan(&self.top.wader(*self.now), scan, visit)
     }
 }
 
@@ -229,7 +238,7 @@ impl Engine for DiskEngine {
     type Snapshot = DiskSnapshot;
 
     fn snapshot(&self) -> DiskSnapshot {
-        DiskSnapshot { top: self.top.clone(), moment: self.now.clone() }
+        DiskSnapshot { top: self.top.clone(), moment: self.now.clone(), waiting: self.waiting.clone() }
     }
 
     fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError> {
@@ -239,6 +248,11 @@ impl Engine for DiskEngine {
         }
         let times = self.advance(batch.len());
         self.newest().write(batch, times);
+        for write in batch {
+            if let EngineWrite::Record { group: WAITING, record } = write {
+                self.waiting = Waiting::decode(record).expect("the core has encoded it");
+            }
+        }
         self.buffers[0].1 = self.newest().bytes();
         self.pace_write_back();
         Ok(())
@@ -273,7 +287,12 @@ impl Engine for DiskEngine {
         for (buffer, _) in self.buffers.iter().rev() {
             records.extend(buffer.records.lock().clone());
         }
+        records.remove(&WAITING);
         Ok(records.into_iter().collect())
+    }
+
+    fn waiting(&self) -> Waiting {
+        self.waiting.clone()
     }
 
     fn periods(&self) -> BTreeSet<Period> {
@@ -322,6 +341,71 @@ mod tests {
             drop(engine);
             assert!((2 << 20..4 << 20).contains(&rocks.size(HashRange::ALL)));
         }
+    }
+
+    struct FailsOnce(std::cell::Cell<bool>);
+
+    impl View for FailsOnce {
+        fn get(&self, _: Table, _: &[u8]) -> Result<Option<Bytes>, ReadError> {
+            if self.0.take() { Err(ReadError("injected".into())) } else { Ok(Some("outdated".into())) }
+        }
+
+        fn scan(&self, _: Scan<'_>, _: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
+            unreachable!("unpacking scans nothing")
+        }
+    }
+
+    #[test]
+    fn deltas_wait_across_a_restart_and_go_with_their_copy() {
+        use crate::command::{Row, RowWriter, Territory};
+
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
+        let reopen = |mut engine: DiskEngine| {
+            let (done, flushed) = std::sync::mpsc::channel();
+            engine.flush(move |result| done.send(result).unwrap());
+            flushed.recv().unwrap().unwrap();
+            drop(engine);
+            DiskEngine::open(&folder, false, 64 << 20).unwrap()
+        };
+        let mut engine = DiskEngine::open(&folder, true, 64 << 20).unwrap();
+        let (table, [key, baseless]) = (Table::Data, [&b"11111111a\0doc"[..], b"22222222b\0doc"]);
+        let edition = |number: u8| Bytes::from_iter((0..200).chain([number]));
+        put(&mut engine, key, &edition(0));
+        let (mut packer, mut queue) = (crate::Packer::new(0), crate::writes::EngineQueue::default());
+        for (key, number) in itertools::iproduct!([key, baseless], 0..3) {
+            let mut rows = RowWriter::with_capacity(0);
+            rows.push(Row { table, key, value: Some(&edition(number)) });
+            let entry = packer.pack(rows.written(), |_| Some(edition(number - 1)));
+            if number > 0 {
+                queue.rows(entry);
+            }
+            if number == 2 {
+                assert_eq!(queue.unpack(&FailsOnce(true.into())).len(), 2);
+                queue.write_to(&mut engine, 0).unwrap();
+            }
+        }
+        let mut engine = reopen(engine);
+        assert_eq!(engine.records(), Ok(Vec::new()));
+        let snapshot = engine.snapshot();
+        queue.clear(Territory::of_shard(HashRange::ALL));
+        queue.write_to(&mut engine, 0).unwrap();
+
+        let all = Scan { table, start: &[], end: None, reverse: false };
+        let (first, mut values) = (Scan { end: Some(b"2"), ..all }, Vec::new());
+        let mut note = |_: &[u8], value: &[u8]| {
+            values.push(value.to_vec());
+            true
+        };
+        snapshot.scan(first, &mut note).unwrap();
+        // A row whose base is gone does not pass for absent.
+        assert!(snapshot.scan(Scan { reverse: true, ..all }, &mut note).is_err());
+        assert!(snapshot.scan(all, &mut |_, _| true).is_err() && snapshot.get(table, baseless).is_err());
+        assert_eq!(values, [edition(2)]);
+        assert_eq!(snapshot.get(table, key), Ok(Some(edition(2))));
+        assert!(snapshot.narrowed(&[first], usize::MAX).is_none());
+        drop(snapshot);
+        reopen(engine).scan(all, &mut |key, _| panic!("{key:?} is left")).unwrap();
     }
 
     #[test]

@@ -13,8 +13,8 @@ use tidewell_model::storage::{ReadError, Scan, SharedView, Table, View};
 use super::buffer::{Buffer, Moment, OwnedRow, Pool, Times};
 use super::rocks::RocksSnapshot;
 use super::tombstones::{Visit, Wader, note_passed};
-use crate::EngineWrite;
 use crate::key::is_ahead;
+use crate::{EngineWrite, Waiting};
 
 const ROW_OVERHEAD: usize = 128;
 
@@ -62,6 +62,7 @@ pub struct DiskSnapshot {
     pub(super) top: Arc<Layer>,
     /// Of the top buffer. The engine counts those who hold it.
     pub(super) moment: Arc<Moment>,
+    pub(super) waiting: Waiting,
 }
 
 impl DiskSnapshot {
@@ -73,15 +74,19 @@ impl DiskSnapshot {
 
 impl View for DiskSnapshot {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        crate::spoilt::get(&self.top.as_of(*self.moment), table, key)
+        self.waiting.get(&self.top.as_of(*self.moment), table, key)
     }
 
     fn scan(&self, scan: Scan<'_>, visit: Visit<'_>) -> Result<(), ReadError> {
-        crate::spoilt::scan(&self.top.wader(*self.moment), scan, visit)
+        self.waiting.scan(&self.top.wader(*self.moment), scan, visit)
     }
 
     /// Copies what the buffers have of those keys into a small one.
     fn narrowed(&self, scans: &[Scan<'_>], bytes: usize) -> Option<SharedView> {
+        // Their deltas lie outside the scans.
+        if scans.iter().any(|&scan| !self.waiting.keys_in(scan).is_empty()) {
+            return None;
+        }
         let mut layers = vec![(self.top.clone(), *self.moment)];
         let base = loop {
             match layers.last()?.0.below() {
@@ -107,7 +112,11 @@ impl View for DiskSnapshot {
             }
         }
         copy.catch_up(0);
-        Some(Arc::new(DiskSnapshot { top: Layer::new(Arc::new(copy), base), moment: Arc::default() }))
+        Some(Arc::new(DiskSnapshot {
+            top: Layer::new(Arc::new(copy), base),
+            moment: Arc::default(),
+            waiting: self.waiting.clone(),
+        }))
     }
 }
 

@@ -24,15 +24,17 @@ pub enum SalvageError {
 
 impl Disk {
     /// Deletes the rows and the logs of all other groups, and what the store knew of other stores' starts. It can be run again.
-    pub fn keep_only(self, node: NodeId, shards: &[ShardId]) -> Result<(), SalvageError> {
+    /// Returns those of the shards in which a read has failed, now or earlier.
+    pub fn keep_only(self, node: NodeId, shards: &[ShardId]) -> Result<Vec<ShardId>, SalvageError> {
         let mut replicas = Replicas::open(Config::new(node, 1, 0), self.log.clone(), self.engine, 0)?;
         replay(&mut replicas)?;
         let engine = replicas.engine_mut();
-        let (mut queue, mut whole) = (EngineQueue::default(), Vec::new());
+        let (mut queue, mut whole, mut damaged) = (EngineQueue::default(), Vec::new(), Vec::new());
         for (group, record) in engine.records()? {
             let record: Record = decode_stored(group, &record)?;
             if shards.contains(&group) {
                 whole.extend(record.has_state().then_some(group));
+                damaged.extend((record.contents == Contents::Damaged).then_some(group));
                 continue;
             }
             if record.contents != Contents::Absent {
@@ -48,7 +50,8 @@ impl Disk {
         let others = self.log.groups()?.into_iter().map(|stored| stored.group);
         let others = others.filter(|group| !shards.contains(group) && *group != TICKETS);
         let writes = others.map(|group| (group, LogWrite::Clear)).chain([note_of_salvage(shards)]).collect();
-        Ok(self.log.write(&[LogBatch { token: 0, writes }])?)
+        self.log.write(&[LogBatch { token: 0, writes }])?;
+        Ok(damaged)
     }
 }
 

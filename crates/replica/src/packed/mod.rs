@@ -7,17 +7,18 @@ mod packer;
 
 use bytes::Bytes;
 use postcard::take_from_bytes;
-use tidewell_model::storage::Table;
+use tidewell_model::storage::{ReadError, Table};
 use tidewell_model::{SpaceHash, delta, mark};
 
 pub use self::packer::Packer;
 use crate::command::{Row, RowWriter, take_table};
 use crate::key::head_of;
 use crate::spoilt::SPOILT;
+use crate::waiting::NewDeltas;
 
 const PACKED: u8 = 3;
 /// Far more than a leader makes.
-const MOST_PART_BYTES: usize = 1 << 30;
+pub(crate) const MOST_PART_BYTES: usize = 1 << 30;
 
 // A row's first byte is its table's number, and one of these forms.
 const FORM: u8 = 0xf0;
@@ -80,11 +81,13 @@ pub(crate) fn unpacked_bytes(entry: &[u8]) -> usize {
     Parts::of(entry).map_or(entry.len(), |parts| parts.map(|(size, _)| size).sum())
 }
 
-/// `base_of` reads a row as all earlier parts have left it. A row that cannot be unpacked is [`SPOILT`], and its space is noted.
+/// `base_of` reads a row as all earlier parts have left it. If that fails, the delta is put among those `to_wait`, and if
+/// the row cannot be unpacked otherwise, it is [`SPOILT`]. Either way its space is noted as `damaged`.
 pub(crate) fn unpack(
     (size, part): (usize, &[u8]),
-    base_of: impl Fn(Table, &[u8]) -> Option<Bytes>,
-    spoilt: &mut Vec<SpaceHash>,
+    base_of: impl Fn(Table, &[u8], &NewDeltas) -> Result<Option<Bytes>, ReadError>,
+    to_wait: &mut NewDeltas,
+    damaged: &mut Vec<SpaceHash>,
 ) -> Bytes {
     let (mut writer, mut key) = (RowWriter::with_capacity(size), Vec::new());
     for PackedRow { table, space, own_key, form, size, bytes } in
@@ -94,15 +97,22 @@ pub(crate) fn unpack(
         key.extend_from_slice(own_key);
         let value = match form {
             LZ4 => lz4_flex::block::decompress(bytes, size).ok(),
-            DELTA => base_of(table, &key).and_then(|base| delta::apply(&base, bytes, size)),
+            DELTA => match base_of(table, &key, to_wait) {
+                Err(_) if table == Table::Data => {
+                    mark!("a copy cannot read a delta's base");
+                    to_wait.entry(key.clone()).or_default().push(bytes.to_vec());
+                    damaged.push(head_of(&key));
+                    continue;
+                }
+                base => base.ok().flatten().and_then(|base| delta::apply(&base, bytes, size)),
+            },
             _ => {
                 writer.push(Row { table, key: &key, value: (form == PLAIN).then_some(bytes) });
                 continue;
             }
         };
         if value.is_none() {
-            mark!("a copy cannot read a delta's base");
-            spoilt.push(head_of(&key));
+            damaged.push(head_of(&key));
         }
         writer.push(Row { table, key: &key, value: Some(value.as_deref().unwrap_or(SPOILT)) });
     }

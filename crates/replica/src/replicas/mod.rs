@@ -346,7 +346,7 @@ impl<E: Engine, T> Replicas<E, T> {
             self.raise_offspring();
         }
         self.reindex();
-        // The record of a copy's damage shares the batch with its spoilt row.
+        // The record of a copy's damage shares the batch with the row that it could not unpack.
         for space in self.context.engine.unpack(&self.engine) {
             self.group_of(space).into_iter().for_each(|group| self.report_corrupt(group));
         }

@@ -151,7 +151,7 @@ fn a_copy_with_an_unreadable_or_wrong_base_shows_no_value_goes_on_and_is_replace
 }
 
 #[test]
-fn a_spoilt_row_that_a_split_takes_along_is_repaired_though_nobody_reads_it() {
+fn a_waiting_row_that_a_split_takes_along_is_repaired_though_nobody_reads_it() {
     let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, |_| ()), Lane::new());
     lane.edit(cluster, 0);
     cluster.nodes[1].disk.engine.fail_reads(Table::Data, key(6, "doc").into());
@@ -191,27 +191,96 @@ fn an_heir_whose_takeover_spoils_a_row_knows_that_it_is_damaged() {
     cluster.isolate(2);
     cluster.core(1).force(1, &[id(1)]).unwrap();
     cluster.await_that("the takeover", |cluster| cluster.leader(1) == Some(1));
-    assert!(cluster.core(1).snapshot().is_spoilt(&(Table::Data, key(6, "doc").into())));
+    assert!(cluster.core(1).snapshot().is_waiting(&(Table::Data, key(6, "doc").into())));
     assert!(cluster.status(1, 1).unwrap().damaged);
     cluster.restart(1);
     assert!(cluster.status(1, 1).unwrap().damaged);
 }
 
-#[test]
-fn known_issue_a_base_that_no_copy_can_read_during_a_replay_stays_lost_once_the_disks_are_mended() {
-    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, |_| ()), Lane::new());
-    lane.edit(cluster, 0);
+fn scanned(cluster: &Cluster, node: usize, reverse: bool) -> Option<Vec<Vec<u8>>> {
+    let (scan, mut values) = (Scan { table: Table::Data, start: &[], end: None, reverse }, Vec::new());
+    let result = cluster.nodes[node].disk.engine.scan(scan, &mut |_, value| {
+        values.push(value.to_vec());
+        true
+    });
+    result.ok().map(|()| values)
+}
+
+/// Editions 1 to 3 are acknowledged deltas, whose base no copy can read as it replays them.
+fn cluster_without_a_base() -> Cluster {
+    let (mut cluster, mut lane) = (Cluster::new(1, 3, 1, |_| ()), Lane::new());
+    lane.edit(&mut cluster, 0);
     cluster.nodes.iter().for_each(|node| node.disk.engine.flush());
-    lane.edit(cluster, 1);
+    (1..=3).for_each(|number| assert!(lane.edit(&mut cluster, number) < 2_000));
     for node in 0..3 {
         cluster.crash(node);
         cluster.nodes[node].disk.engine.fail_reads(Table::Data, key(6, "doc").into());
     }
     (0..3).for_each(|node| cluster.start(node));
     cluster.await_that("the replays", |cluster| (0..3).all(|node| cluster.status(node, 1).unwrap().damaged));
-    cluster.nodes.iter().for_each(|node| node.disk.engine.mend());
     cluster.run(10_000);
-    assert!(cluster.nodes.iter().all(|node| node.disk.engine.get(Table::Data, &key(6, "doc")).is_err()));
+    for node in 0..3 {
+        assert!(cluster.nodes[node].disk.engine.get(Table::Data, &key(6, "doc")).is_err());
+        assert!(scanned(&cluster, node, false).is_none());
+    }
+    cluster
+}
+
+#[test]
+fn a_base_that_no_copy_can_read_during_a_replay_is_whole_once_the_disks_are_mended() {
+    let cluster = &mut cluster_without_a_base();
+    // The log no longer replays the deltas.
+    cluster.nodes.iter().for_each(|node| node.disk.engine.flush());
+    (0..3).for_each(|node| cluster.restart(node));
+    cluster.nodes.iter().for_each(|node| node.disk.engine.mend());
+    for node in 0..3 {
+        assert!(holds(cluster, node, 3));
+        assert!(
+            [false, true].iter().all(|&reverse| scanned(cluster, node, reverse) == Some(vec![edition(3)]))
+        );
+    }
+    cluster.run(10_000);
+    cluster.restart_with(2, Disk::default());
+    cluster.await_that("a snapshot", |cluster| holds(cluster, 2, 3));
+    assert_eq!(cluster.core(2).snapshot().tables().0.keys().filter(|row| row.0 == Table::Data).count(), 1);
+    assert_all_hold(cluster, 3);
+}
+
+#[test]
+fn a_write_or_a_deletion_drops_the_deltas_that_wait_for_the_row() {
+    for value in [Some(edition(0)), None] {
+        let cluster = &mut cluster_without_a_base();
+        let node = cluster.leader(1).unwrap();
+        match &value {
+            Some(value) => cluster.core(node).leader(1).unwrap().put(Table::Data, &key(6, "doc"), value),
+            None => cluster.core(node).leader(1).unwrap().delete(Table::Data, &key(6, "doc")),
+        }
+        cluster.run(10_000);
+        for node in 0..3 {
+            assert!(scanned(cluster, node, false) == Some(Vec::from_iter(value.clone())));
+            let rows =
+                cluster.core(node).snapshot().tables().0.keys().filter(|row| row.0 == Table::Data).count();
+            assert_eq!(rows, usize::from(value.is_some()));
+        }
+    }
+}
+
+#[test]
+fn a_later_delta_builds_on_those_that_wait() {
+    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, |_| ()), Lane::new());
+    let row = (Table::Data, key(6, "doc").into());
+    lane.edit(cluster, 0);
+    cluster.nodes[1].disk.engine.fail_reads(Table::Data, key(6, "doc").into());
+    // It cannot be repaired, and hears of each commit only with the next entry.
+    cluster.cuts.extend([(1, 0), (1, 2)]);
+    lane.edit(cluster, 1);
+    lane.edit(cluster, 2);
+    lane.edit(cluster, 3);
+    assert!(cluster.core(1).snapshot().is_waiting(&row));
+    cluster.nodes[1].disk.engine.mend();
+    assert!(holds(cluster, 1, 2));
+    lane.edit(cluster, 4);
+    assert!(holds(cluster, 1, 3) && !cluster.core(1).snapshot().is_waiting(&row));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tidewell_model::cluster::CONTROL_GROUP;
-use tidewell_model::storage::{HashRange, Table};
+use tidewell_model::storage::{HashRange, Table, View};
 use tidewell_model::{NodeId, ShardId, SpaceHash};
 use tidewell_replica::memory::MemorySnapshot;
 use tidewell_replica::{GroupStatus, Role};
@@ -55,7 +55,7 @@ fn hash_in(key: &[u8]) -> SpaceHash {
     SpaceHash::from_be_bytes(*key.first_chunk().expect("a shard's keys start with a hash"))
 }
 
-/// Copies that have applied the same entries must hold the same rows, but for those that a copy knows to be spoilt. Returns whether all have.
+/// Copies that have applied the same entries must hold the same rows, but for those whose deltas wait in a damaged copy. Returns whether all have.
 pub fn compare(stores: &[Copies]) -> Result<bool> {
     let mut firsts = BTreeMap::new();
     for store in stores {
@@ -64,16 +64,24 @@ pub fn compare(stores: &[Copies]) -> Result<bool> {
             let (first, first_range, is_first_damaged) =
                 *firsts.entry((group, applied_index)).or_insert((store, range, damaged));
             if !damaged {
-                let has_spoilt_row = store.rows_of(group, range).any(|(row, _)| store.rows.is_spoilt(row));
-                ensure!(!has_spoilt_row, "group {group} on {:?} hides a spoilt row", store.node);
-                // A spoilt row would match whatever the next copy has.
+                let waits = store
+                    .rows_of(group, range)
+                    .any(|(row, _)| store.rows.is_waiting(row) || store.rows.is_delta(row));
+                ensure!(!waits, "group {group} on {:?} hides a waiting row", store.node);
+                // A waiting row would match whatever the next copy has.
                 firsts.insert((group, applied_index), (store, range, damaged));
             }
-            let (mut ours, mut theirs) = (store.rows_of(group, range), first.rows_of(group, first_range));
+            let mut ours = store.rows_of(group, range).filter(|(row, _)| !store.rows.is_delta(row));
+            let mut theirs = first.rows_of(group, first_range).filter(|(row, _)| !first.rows.is_delta(row));
             let is_matched = |(row, value): Row<'_>| {
-                let is_lost =
-                    || damaged && store.rows.is_spoilt(row) || is_first_damaged && first.rows.is_spoilt(row);
-                theirs.next().is_some_and(|theirs| theirs.0 == row && (theirs.1 == value || is_lost()))
+                let waits = || {
+                    damaged && store.rows.is_waiting(row) || is_first_damaged && first.rows.is_waiting(row)
+                };
+                let read = |copies: &Copies| copies.rows.get(row.0, &row.1).ok();
+                let reads_alike = || read(store).zip(read(first)).is_none_or(|(ours, theirs)| ours == theirs);
+                theirs
+                    .next()
+                    .is_some_and(|theirs| theirs.0 == row && (theirs.1 == value || waits() && reads_alike()))
             };
             ensure!(
                 first.node == store.node || ours.all(is_matched) && theirs.next().is_none(),
