@@ -22,6 +22,8 @@ pub const TICK: Millis = 250;
 const INTERVAL: Millis = 1_000;
 /// Many clocks may jump at once.
 const LEAST_INTERVAL: Millis = 100;
+/// A slow answer proves little, and the next would be as slow. More questions would only keep a saturated machine so.
+const LAGS_BETWEEN_QUESTIONS: Millis = 4;
 /// By then a node that can be reached has answered. A sighting counts for that long, and longer where it is relayed.
 pub const SILENCE: Millis = 3_000;
 /// The longest that a node takes to pass a sighting on.
@@ -177,8 +179,9 @@ impl Comparison {
         let store = self.neighbours.stores.get_mut(&from)?;
         store.has_called = true;
         let is_known = |it: Sighting| it.clock.is_tight() && now <= it.after + half_life;
+        let pause = (LAGS_BETWEEN_QUESTIONS * store.lag()).clamp(LEAST_INTERVAL, SILENCE);
         if self.sightings.of(&store.machine).is_some_and(is_known)
-            || store.asked_at.is_some_and(|at| now < at + LEAST_INTERVAL)
+            || store.asked_at.is_some_and(|at| now < at + pause)
         {
             return None;
         }

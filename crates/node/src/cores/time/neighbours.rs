@@ -29,12 +29,29 @@ pub(super) struct Store {
     pub has_called: bool,
     /// When each of its last answers was asked for, and when it was given. The newest comes first.
     exchanges: VecDeque<(Millis, Moment)>,
+    /// What two answers took. The second was asked for after the first had come, so one stall cannot delay both.
+    round_trips: [Millis; 2],
+    timed_at: Millis,
 }
 
 impl Store {
     pub fn on(machine: Text) -> Self {
         let (clock, asked_at, unanswered_since, has_called, exchanges) = Default::default();
-        Self { machine, clock, asked_at, unanswered_since, has_called, exchanges }
+        Self {
+            machine,
+            clock,
+            asked_at,
+            unanswered_since,
+            has_called,
+            exchanges,
+            round_trips: [0; 2],
+            timed_at: 0,
+        }
+    }
+
+    /// How long its answers steadily take.
+    pub fn lag(&self) -> Millis {
+        self.round_trips[0].min(self.round_trips[1])
     }
 
     pub fn is_silent(&self, now: Millis) -> bool {
@@ -57,6 +74,9 @@ impl Store {
         sightings: &[Sighting],
     ) -> Option<Vec<Sighting>> {
         self.unanswered_since = None;
+        if asked_at >= self.timed_at {
+            (self.round_trips, self.timed_at) = ([self.round_trips[1], now.saturating_sub(asked_at)], now);
+        }
         if self.exchanges.front().is_some_and(|&(last, _)| last > asked_at) {
             return None;
         }

@@ -126,6 +126,16 @@ impl Fleet {
         self.time - set_at
     }
 
+    /// The node hears from another on other business, as from a copy of its shards. True if it asks for the time.
+    pub fn contact(&mut self, node: usize, from: usize) -> bool {
+        let (reading, comparison) = (self.reading(node), self.machines[node].node.as_mut().unwrap());
+        let question =
+            comparison.lacks_answers().then(|| comparison.on_contact(reading, self.infos[from].id()));
+        let Some(question) = question.flatten() else { return false };
+        self.in_flight.push((self.time + self.machines[from].delay, from, (self.infos[node].id(), question)));
+        true
+    }
+
     pub fn cut_power(&mut self, nodes: Range<usize>) {
         self.machines[nodes].iter_mut().for_each(|machine| (machine.node, machine.uptime) = (None, None));
     }

@@ -538,3 +538,35 @@ fn answers_that_waited_for_their_link_raise_no_doubt() {
         fleet.pass_checking(8_000, |fleet, _| assert_eq!(fleet.now(0).unwrap().doubt, Doubt::NONE));
     }
 }
+
+#[test]
+fn a_machine_whose_answers_all_come_late_does_not_ask_ten_times_as_often() {
+    let mut fleet = Fleet::running(20, 0);
+    fleet.machines[0].delay = 700;
+    let mut questions_in = |seconds: usize| {
+        let step = |_| {
+            fleet.pass(100);
+            (1..=6).filter(|&mate| fleet.contact(0, mate)).count()
+        };
+        (0..10 * seconds).map(step).sum::<usize>()
+    };
+    assert!(questions_in(20) > 0, "late answers prove too little");
+    let questions = questions_in(10);
+    assert!(questions <= 6 * 10, "{questions} questions to six mates in ten seconds");
+    fleet.machines[0].delay = 0;
+    assert!(fleet.set_timer(0) < 5_000);
+}
+
+#[test]
+fn answers_that_one_stall_has_delayed_put_no_question_off() {
+    let mut fleet = Fleet::running(3, 0);
+    fleet.machines[0].delay = 4_000;
+    fleet.pass(3_000);
+    fleet.cut.extend([(1, 0), (2, 0)]);
+    fleet.pass(6_000);
+    let asks = |_: &u32| {
+        fleet.pass(100);
+        fleet.contact(0, 1)
+    };
+    assert!((0..10).filter(asks).count() >= 8);
+}
