@@ -363,3 +363,24 @@ fn a_leader_whose_link_once_broke_is_found_although_a_live_copy_is_thought_to_le
     let wait = longest_wait(caller, answer);
     assert!(wait < 600, "{wait} ms");
 }
+
+#[test]
+fn calls_that_wait_for_a_silent_leader_do_not_each_keep_asking_its_followers() {
+    let (mut caller, mut refusals) = (after_link_broke(1), 0);
+    (0..200).for_each(|_| post(&mut caller, 0));
+    let answered_at = (0..6_000).find(|&now| {
+        caller.tick(now);
+        for (node, id) in sent(&mut caller).into_iter().filter(|&(node, _)| node != 1) {
+            let answer = match (now, node) {
+                (..5_000, _) => redirect(route(1, 1)),
+                (_, 2) => redirect(route(2, 3)),
+                _ => Some(Ok(Response::Done)),
+            };
+            refusals += u32::from((1_000..5_000).contains(&now));
+            caller.on_reply(now, id, answer.unwrap());
+        }
+        caller.in_flight() == 0
+    });
+    assert!(refusals < 200, "{refusals} refusals in four seconds");
+    assert!(answered_at.is_some_and(|at| at < 5_250), "{answered_at:?}");
+}

@@ -6,7 +6,8 @@
 //! A refusal of a client's write is final only if no earlier attempt can still arrive and take effect.
 //!
 //! Retries must not add to an overload. A link loses nothing without breaking, so a node that answers other calls is
-//! taken to be busy, and is waited for. What goes unanswered otherwise is sent again only within a budget.
+//! taken to be busy, and is waited for. What goes unanswered otherwise is sent again only within a budget. While a shard's
+//! copies turn calls away, one call searches for the leader, and the others wait for what it finds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +16,7 @@ use super::round_trip::RoundTrip;
 use crate::message::CallId;
 use crate::request::{Refusal, Response};
 use crate::routing::{Route, Router};
-use crate::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name, NodeId, SpaceHash};
+use crate::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name, NodeId, ShardId, SpaceHash};
 
 /// How long a first attempt may go unanswered. Later ones get longer, so that retries cannot bury a
 /// leader that is only slow.
@@ -86,6 +87,14 @@ impl<T> Pending<T> {
     }
 }
 
+/// The call that a shard's copies last turned away, with no news of their leader.
+#[derive(Debug)]
+struct Search {
+    by: u64,
+    /// Only another refusal extends it, since the leader may hold the call for long.
+    until: Millis,
+}
+
 /// `T` is the caller's own note of what a call is for.
 #[derive(Debug)]
 pub struct Caller<T> {
@@ -95,6 +104,7 @@ pub struct Caller<T> {
     router: Router,
     /// The nodes that have not answered since their link broke, and when each may next be tried.
     scout_at: BTreeMap<NodeId, Millis>,
+    searches: BTreeMap<ShardId, Search>,
     /// Only these are trusted to be holding a call on purpose. Dialling a silent node takes seconds to fail.
     answered_at: HashMap<NodeId, Millis>,
     /// The budget for resends has been used up to this time.
@@ -117,6 +127,7 @@ impl<T> Caller<T> {
             next_number: 0,
             router: Router::default(),
             scout_at: BTreeMap::new(),
+            searches: BTreeMap::new(),
             answered_at: HashMap::default(),
             resent_until: 0,
             round_trip: RoundTrip::default(),
@@ -163,6 +174,7 @@ impl<T> Caller<T> {
 
     fn follow_election(&mut self, route: &Route) {
         route.leader.inspect(|leader| self.note_reachable(*leader));
+        self.searches.remove(&route.shard);
         let is_astray = |pending: &Pending<T>| {
             pending.call.hash().is_some_and(|hash| route.range.contains(hash))
                 && pending.sent_to != route.leader
@@ -253,6 +265,7 @@ impl<T> Caller<T> {
             self.round_trip.learn(now, now - pending.sent_at, !is_plain);
         }
         self.answered_at.extend(answerer.map(|node| (node, now)));
+        self.searches.retain(|_, search| search.by != number && now < search.until);
         match result {
             Ok(response) => self.finished.push((pending.token, Ok(response))),
             Err(Refusal::Error(error)) if pending.may_belie(&error) => {
@@ -266,6 +279,8 @@ impl<T> Caller<T> {
                 if let Some(route) = route.as_ref().filter(|route| self.router.learn(route)) {
                     self.follow_election(route);
                     pending.has_news = true;
+                } else if let Some(route) = &route {
+                    self.let_search(now, &pending, route);
                 }
                 self.avoid_last_target(&pending);
                 // After a restore the true route is older than the known one, and may have other copies.
@@ -334,6 +349,10 @@ impl<T> Caller<T> {
             pending.attempts += 2;
             return self.retry(now, pending);
         };
+        if self.waits_for_search(now, &pending, target) {
+            pending.attempts += 1;
+            return self.retry(now, pending);
+        }
         let timeout = (ATTEMPT_TIMEOUT << pending.timeouts.min(MAX_TIMEOUTS_COUNTED)).max(self.lateness(now));
         pending.sent_at = now;
         let only_chance =
@@ -378,6 +397,33 @@ impl<T> Caller<T> {
         self.router.target(hash)
     }
 
+    /// Only a follower's refusal holds for every call to the shard.
+    fn let_search(&mut self, now: Millis, refused: &Pending<T>, route: &Route) {
+        let is_its_shard = refused.call.hash().is_some_and(|hash| route.range.contains(hash));
+        if is_its_shard && route.leader != refused.sent_to {
+            let until = now + 2 * self.backoff(now, refused.attempts, MAX_BACKOFF) + self.lateness(now);
+            self.searches.insert(route.shard, Search { by: refused.number, until });
+        }
+    }
+
+    /// A call's first two attempts always go, and scouts have a pace of their own.
+    fn waits_for_search(&self, now: Millis, pending: &Pending<T>, target: NodeId) -> bool {
+        pending.attempts > 1
+            && !pending.has_scouted
+            && !self.scout_at.contains_key(&target)
+            && self.searcher(now, pending).is_some_and(|number| number != pending.number)
+    }
+
+    /// The call that searches for the leader of this call's shard.
+    fn searcher(&self, now: Millis, pending: &Pending<T>) -> Option<u64> {
+        let search = self.searches.get(&self.router.route(pending.call.hash()?)?.shard)?;
+        (now < search.until).then_some(search.by)
+    }
+
+    fn backoff(&self, now: Millis, attempts: u32, longest: Millis) -> Millis {
+        longest.min(5 * Millis::from(attempts)).max(self.lateness(now) / 2)
+    }
+
     fn has_live_copy(&self, hash: SpaceHash) -> bool {
         self.router
             .route(hash)
@@ -401,8 +447,9 @@ impl<T> Caller<T> {
             return self.send(now, pending);
         }
         pending.sent_to = None;
-        let longest = MAX_BACKOFF.max(self.pending.len() as Millis / SEARCHES_PER_MS);
-        pending.wake_at = now + longest.min(5 * Millis::from(pending.attempts)).max(self.lateness(now) / 2);
+        let crowd = if self.searcher(now, &pending) == Some(pending.number) { 1 } else { self.pending.len() };
+        let longest = MAX_BACKOFF.max(crowd as Millis / SEARCHES_PER_MS);
+        pending.wake_at = now + self.backoff(now, pending.attempts, longest);
         self.put(pending);
     }
 
