@@ -60,6 +60,8 @@ pub(crate) struct Planner {
     groups: BTreeMap<ShardId, Group>,
     handicaps: Handicaps,
     outage_since: Option<Millis>,
+    /// Stores that are back from an outage reach the controller before their leaders hear them.
+    waits_for_lost_until: Millis,
     /// How many groups had an order after the last round, or were waiting for their turn.
     changing: usize,
 }
@@ -71,6 +73,7 @@ impl Planner {
             groups: BTreeMap::new(),
             handicaps: Handicaps::default(),
             outage_since: None,
+            waits_for_lost_until: 0,
             changing: 1,
         }
     }
@@ -157,7 +160,9 @@ impl Planner {
         let sits_out = self.outage_since.is_some_and(|since| now < since + self.policy.outage_grace);
         if sits_out {
             mark!("the planner sits out an outage");
+            self.waits_for_lost_until = now + self.policy.replace_after;
         }
+        let waits_for_lost = sits_out || self.outage_since.is_none() && now < self.waits_for_lost_until;
         let (subjects, census) = tally(&self.groups, now, atlas, roll, &mut fleet);
         self.handicaps.apply(now, &mut fleet);
         fleet.close_tally();
@@ -165,7 +170,7 @@ impl Planner {
 
         let (mut orders, mut waiting) = (BTreeMap::new(), 0);
         for subject in &subjects {
-            if let Some(order) = subject.repair(&fleet, sits_out) {
+            if let Some(order) = subject.repair(&fleet, waits_for_lost) {
                 mark!("a group is repaired");
                 subject.book(&mut fleet, &mut teams, &order);
                 orders.insert(subject.id(), order);

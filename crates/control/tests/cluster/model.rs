@@ -76,6 +76,8 @@ pub struct Cluster {
     pub received: BTreeMap<NodeId, usize>,
     /// Nothing from other nodes reaches the controller.
     pub loses_reports: bool,
+    /// Stores that their leaders still take for lost, though they run.
+    pub unheard: BTreeSet<NodeId>,
     seeds: Vec<NodeInfo>,
     foremen: BTreeMap<NodeId, Foreman>,
     draining: BTreeSet<NodeId>,
@@ -224,10 +226,14 @@ impl Cluster {
         let is_new = self.transferred_at.get(&route.shard).is_some_and(|at| self.now < at + FIRST_BEATS);
         let is_heard =
             |node: &NodeId| self.members.contains_key(node) && (!is_new || route.leader == Some(*node));
+        let is_unheard = |node: &NodeId| self.unheard.contains(node) && route.leader != Some(*node);
         ShardReport {
-            caught_up: those(&|node| is_heard(node) && !learners.contains_key(node)),
+            caught_up: those(&|node| is_heard(node) && !is_unheard(node) && !learners.contains_key(node)),
             learners: learners.keys().copied().collect(),
-            lost: those(&|node| self.down_since.get(node).is_some_and(|since| self.now >= since + patience)),
+            lost: those(&|node| {
+                is_unheard(node)
+                    || self.down_since.get(node).is_some_and(|since| self.now >= since + patience)
+            }),
             has_order: route.leader.is_some_and(|leader| self.foremen[&leader].has_order(route.shard)),
             bytes: spaces.iter().map(|(_, space)| space.bytes).sum(),
             spaces: spaces.len() as u64,

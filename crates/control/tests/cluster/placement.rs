@@ -267,3 +267,29 @@ fn a_dead_store_is_replaced_before_a_draining_one_if_there_is_a_place_for_only_o
     cluster.settle();
     assert_eq!(copies_on(&cluster, 3), 0);
 }
+
+#[test]
+fn stores_that_are_back_from_an_outage_keep_their_copies_though_their_leaders_hear_them_late() {
+    let mut cluster = grown_to(12);
+    let control = &cluster.groups[&CONTROL_GROUP].route.replicas;
+    // No group loses its quorum.
+    let mut absent: Vec<NodeInfo> = Vec::new();
+    for store in cluster.infos.values().filter(|it| !control.contains(&it.id())) {
+        let mut its_shards = cluster.shards().filter(|route| route.replicas.contains(&store.id()));
+        if its_shards.all(|route| absent.iter().all(|it| !route.replicas.contains(&it.id()))) {
+            absent.push(store.clone());
+        }
+    }
+    let added = cluster.copies_added;
+    absent.iter().for_each(|store| cluster.kill(store.id()));
+    cluster.run(20_000);
+    assert_eq!(cluster.copies_added, added, "{} stores make an outage", absent.len());
+
+    absent.iter().for_each(|store| cluster.start(store));
+    cluster.unheard = absent.iter().map(NodeInfo::id).collect();
+    cluster.run(8_000);
+    cluster.unheard.clear();
+    cluster.settle();
+    assert_eq!(cluster.copies_added, added);
+    assert_whole(&mut cluster);
+}
