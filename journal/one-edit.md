@@ -67,7 +67,7 @@ Graph nodes turned out not to be rewritten when they are unchanged.
 | A reader's load is frozen while an edit is open | Not by 50 seeds, probably as the load is only asked for again. A test now does. |
 | The log is cut within an open edit | A test. The simulator was not tried. |
 | A load within a run ignores injected faults | A test. The simulator was not tried. |
-| A full layer is sealed while an edit is open | **Nothing.** It needs 2 MiB in one layer, in the middle of a round. |
+| A full layer is sealed while an edit is open | Nothing at first, since it needs 2 MiB in one layer, in the middle of a round. A test now fills one among posts. |
 
 ## What is left
 

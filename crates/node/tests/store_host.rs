@@ -28,6 +28,7 @@ use tidewell_sandbox::SandboxRunner;
 const GATEWAY: NodeId = NodeId(2);
 const SHARD: u64 = 1;
 const LANES: usize = 2;
+const PENDING_BYTES: usize = 1 << 20;
 
 fn store_name() -> Name {
     Name::new("store").unwrap()
@@ -66,10 +67,10 @@ struct Store {
 
 impl Store {
     fn found() -> Self {
-        Self::with_executors(|_| None)
+        Self::with(PENDING_BYTES, |_| None)
     }
 
-    fn with_executors(executor: impl Fn(LaneId) -> Option<Executor<SandboxRunner>>) -> Self {
+    fn with(pending_bytes: usize, executor: impl Fn(LaneId) -> Option<Executor<SandboxRunner>>) -> Self {
         let is_engine_quick = Rc::new(Cell::new(true));
         let (log, engine, now) =
             (MemoryLog::default(), MemoryEngine::default(), Now { mono: 1, wall: 1, ..Now::default() });
@@ -89,8 +90,7 @@ impl Store {
                     tidewell_store::Keyring::new(b"secret", None),
                 )
             };
-            let config =
-                leaders::Config { boot: 1, machine: "machine".into(), shard, pending_bytes: 1 << 20 };
+            let config = leaders::Config { boot: 1, machine: "machine".into(), shard, pending_bytes };
             let is_quick = is_engine_quick.clone();
             Lane::new(
                 store_id(),

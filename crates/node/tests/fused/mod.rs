@@ -3,7 +3,10 @@
 use tidewell_model::event::Outcome;
 use tidewell_model::request::{InjectedFault, LoadFault};
 use tidewell_model::{ApiError, ErrorCode, EventErrorCode, Seq};
+use tidewell_node::cores::delegation::Report;
+use tidewell_replica::FULL_ENTRY_BYTES;
 use tidewell_sandbox::Sandbox;
+use tidewell_store::Action;
 
 use super::*;
 
@@ -24,7 +27,7 @@ export default program({
 fn store_and_spaces() -> (Store, [Name; 2]) {
     let sandbox = Sandbox::new(tidewell_sandbox::Config::new([7; 32], LANES)).unwrap();
     let config = |lane: LaneId| tidewell_executor::Config::new(1, lane.index as u16);
-    let mut store = Store::with_executors(|lane| Some(Executor::new(config(lane), sandbox.runner())));
+    let mut store = Store::with(PENDING_BYTES, |lane| Some(Executor::new(config(lane), sandbox.runner())));
     let names = (0..).map(|number| Name::new(&format!("s{number}")).unwrap());
     let mut names = names.filter(|name| LaneId::of(name.space_hash(), LANES).index == 0);
     let spaces = [(); 2].map(|()| names.next().unwrap());
@@ -153,4 +156,39 @@ fn a_wave_that_was_answered_with_an_error_is_sent_again_by_its_timer_and_commits
     let finished = |reply| if let Ok(Response::Event(status)) = reply { status.finished } else { None };
     let results = Vec::from_iter(store.run().into_iter().filter_map(finished).map(|(outcome, _)| outcome));
     assert_eq!(results, [Ok(Json::of(&2))]);
+}
+
+#[test]
+fn a_layer_that_fills_up_within_an_open_edit_holds_each_event_that_it_confirms() {
+    const PAYLOAD: &str = "what was posted";
+    let (mut store, name) = (Store::with(2 * FULL_ENTRY_BYTES, |_| None), || Name::new("a").unwrap());
+    store.call(&name(), deploy("a", Manifest { streams: vec![name()], ..Manifest::default() })).unwrap();
+    // The rows of the posts' keys fill the rest.
+    let filler = Json::of(&"x".repeat((FULL_ENTRY_BYTES - 2_000) / 4));
+    let writes = ["w", "x", "y", "z"].map(|id| write_of(id, Some(filler.clone())));
+    let posts = (0..90).map(|number| {
+        let (payload, key) = (Json::of(&PAYLOAD), Some(format!("key-{number}").into()));
+        Request::Post { program: name(), stream: name(), payload, user: "ann".into(), key, wait: 0 }
+    });
+    let mut calls = (0..).zip(writes.into_iter().chain(posts)).map(|(number, request)| {
+        let id = CallId { boot: 1, lane: 0, number };
+        LaneInput::Message(GATEWAY, Message::Call { id, space: name(), request, issued: None })
+    });
+    let lane = &mut store.lanes[LaneId::of(name().space_hash(), LANES).index];
+    // All of these rounds end before the tick.
+    let mut reports = [1, 1, 1, 1, 90].into_iter().flat_map(|count| {
+        let mut steps = 0..100;
+        lane.take_in(store.now, calls.by_ref().take(count));
+        lane.work(store.now, |_| steps.next().is_some());
+        lane.end_round(Duration::ZERO, false).reports
+    });
+    let Some(Report::Proposal(layer)) = reports.find(|it| matches!(it, Report::Proposal(_))) else {
+        panic!("no layer has filled up")
+    };
+    let confirms = |action: &&Action| {
+        matches!(action, Action::Send(_, Message::Reply { result: Ok(Response::Event(_)), .. }))
+    };
+    let confirmed = layer.held.iter().filter(confirms).count();
+    assert!((1..90).contains(&confirmed), "the layer ends among the posts, not after {confirmed}");
+    assert_eq!(format!("{:?}", layer.rows).matches(PAYLOAD).count(), confirmed);
 }
