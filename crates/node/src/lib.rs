@@ -8,6 +8,7 @@ mod allocator;
 mod allowance;
 mod backend;
 mod clock;
+mod code_pages;
 pub mod cores;
 mod files;
 mod https;
