@@ -10,6 +10,7 @@ mod backend;
 mod clock;
 mod code_pages;
 pub mod cores;
+mod crowding;
 mod files;
 mod https;
 mod lanes;

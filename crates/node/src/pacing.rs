@@ -3,8 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_model::cluster::Role;
+
 use crate::clock::Clock;
 use crate::cores::tick::{Period, Spent};
+use crate::crowding::Crowding;
 use crate::switchboard::Switchboard;
 use crate::usage::process_cpu_time;
 
@@ -12,12 +15,16 @@ use crate::usage::process_cpu_time;
 pub(crate) async fn keep_pace(switchboard: Arc<Switchboard>, clock: Clock, cores: usize) {
     let parts = switchboard.parts();
     let (mut ticks, mut period) = (parts.transport.ticks(), Period::new(cores));
+    let (mut crowding, mut length) = (Crowding::default(), Duration::ZERO);
     loop {
         ticks.tick().await;
         let in_syncs = parts.duty.store.as_ref().map_or(Duration::ZERO, |store| store.time_in_syncs());
         let on_ticks = in_syncs + Duration::from_nanos(parts.transport.counters().write_nanos.get());
-        parts
-            .transport
-            .set_period(period.at(clock.elapsed(), Spent { on_ticks, in_all: process_cpu_time() }));
+        // With the roles apart, an event waits for several ticks in a row.
+        if parts.duty.role == Role::Both && !length.is_zero() {
+            period.crowding = crowding.at(clock.elapsed());
+        }
+        length = period.at(clock.elapsed(), Spent { on_ticks, in_all: process_cpu_time() });
+        parts.transport.set_period(length);
     }
 }

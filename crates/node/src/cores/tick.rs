@@ -99,6 +99,11 @@ const LONGEST: Duration = Duration::from_millis(10);
 /// also has a floor, which rises between these numbers of busy cores. A client that waits for each answer needs fewer.
 const FLOOR_RISES: Range<f32> = 0.5..1.5;
 const HIGHEST_FLOOR: Duration = Duration::from_micros(4_500);
+/// Longer rounds run in warmer caches, which saves up to a quarter of all CPU time. That is worth the wait once these shares
+/// of the cores are busy, whoever uses them, and the node itself keeps this many busy. See `journal/pages-and-lanes.md`.
+const CROWDED_SHARES: Range<f32> = 0.45..0.75;
+const CROWDED_CORES: Range<f32> = 1.0..1.75;
+const CROWDED_FLOOR: Duration = Duration::from_millis(15);
 const WINDOW: Duration = Duration::from_millis(90);
 
 /// CPU time since the start of the process.
@@ -111,6 +116,8 @@ pub struct Spent {
 /// Sizes the period by what ticks have lately cost.
 #[derive(Debug)]
 pub struct Period {
+    /// The share of the node's cores that all processes together keep busy.
+    pub crowding: f32,
     cores: u32,
     period: Duration,
     /// When the window began, and what had been spent by then.
@@ -119,7 +126,7 @@ pub struct Period {
 
 impl Period {
     pub fn new(cores: usize) -> Self {
-        Self { cores: cores as u32, period: Duration::ZERO, last: Default::default() }
+        Self { crowding: 0.0, cores: cores as u32, period: Duration::ZERO, last: Default::default() }
     }
 
     pub fn at(&mut self, now: Duration, spent: Spent) -> Duration {
@@ -135,12 +142,18 @@ impl Period {
             // Their cost falls as the period grows. The root takes half of each step, since a window is short.
             let period = self.period.max(SHORTEST).mul_f32(excess.sqrt().min(2.0)).min(LONGEST);
             let busy_cores = on_the_rest.div_duration_f32(now - then);
-            let rise = (busy_cores - FLOOR_RISES.start) / (FLOOR_RISES.end - FLOOR_RISES.start);
-            let period = period.max(HIGHEST_FLOOR.mul_f32(rise.clamp(0.0, 1.0)));
+            let crowded = rise(self.crowding, CROWDED_SHARES) * rise(busy_cores, CROWDED_CORES);
+            let floor = HIGHEST_FLOOR.mul_f32(rise(busy_cores, FLOOR_RISES));
+            let period = period.max(floor).max(CROWDED_FLOOR.mul_f32(crowded));
             self.period = if period < SHORTEST { Duration::ZERO } else { period };
         }
         self.period
     }
+}
+
+/// From 0 at the start of the range to 1 at its end.
+fn rise(value: f32, range: Range<f32>) -> f32 {
+    ((value - range.start) / (range.end - range.start)).clamp(0.0, 1.0)
 }
 
 #[cfg(test)]
@@ -172,6 +185,16 @@ mod tests {
             "a busy node gathers however cheap its ticks seem"
         );
         assert_eq!(settled(4, cost, often), LONGEST);
+    }
+
+    #[test]
+    fn a_node_gathers_for_longer_only_if_it_is_busy_itself_and_its_cores_are_crowded() {
+        let millis = |busy_cores: f32, crowding| {
+            let spent = Spent { on_ticks: Duration::ZERO, in_all: WINDOW.mul_f32(busy_cores) };
+            (Period { crowding, ..Period::new(12) }.at(WINDOW, spent).as_secs_f32() * 2e3).round() / 2.0
+        };
+        assert_eq!([0.25, 0.6, 0.9].map(|crowding| millis(3.0, crowding)), [4.5, 7.5, 15.0]);
+        assert_eq!(millis(0.3, 1.0), 0.0);
     }
 
     #[test]
