@@ -92,29 +92,30 @@ unsafe impl GlobalAlloc for Allocator {
 
 #[cfg(test)]
 mod tests {
-    use proptest::collection::vec;
-    use proptest::prelude::*;
-
     use super::*;
 
-    proptest! {
-        #[test]
-        fn a_resized_block_keeps_its_bytes_and_little_spare_room(sizes in vec(1..1usize << 20, 1..8)) {
-            let mut layout = Layout::from_size_align(1, 64).unwrap();
-            // SAFETY: the block is used within its size, and freed once.
-            unsafe {
-                let mut block = Allocator.alloc_zeroed(layout);
-                for (byte, size) in (0u8..).zip(sizes) {
-                    block = Allocator.realloc(block, layout, size);
-                    let kept = size.min(layout.size());
-                    prop_assert!(std::slice::from_raw_parts(block, kept) == vec![byte; kept]);
-                    prop_assert!(block.addr().is_multiple_of(64));
-                    prop_assert!((size..=size + size / 4 + LARGE_BYTES).contains(&mimalloc::usable_size(block)));
-                    block.write_bytes(byte + 1, size);
-                    layout = Layout::from_size_align(size, 64).unwrap();
-                }
-                Allocator.dealloc(block, layout);
+    #[test]
+    fn a_resized_block_keeps_its_bytes_and_little_spare_room() {
+        let sizes =
+            [70_000, 70_001, 900_000, 900_100, 850_000, 500_000, 500_001, 65_536, 65_535, 100, 1 << 21];
+        let mut layout = Layout::from_size_align(1, 64).unwrap();
+        // SAFETY: the block is used within its size, and freed once.
+        unsafe {
+            let mut block = Allocator.alloc_zeroed(layout);
+            for (byte, size) in (0u8..).zip(sizes) {
+                block = Allocator.realloc(block, layout, size);
+                assert!(
+                    std::slice::from_raw_parts(block, size.min(layout.size())).iter().all(|&it| it == byte)
+                );
+                assert!(block.addr().is_multiple_of(64));
+                assert!(
+                    (size..=size + size / 4 + LARGE_BYTES).contains(&mimalloc::usable_size(block)),
+                    "{size}"
+                );
+                block.write_bytes(byte + 1, size);
+                layout = Layout::from_size_align(size, 64).unwrap();
             }
+            Allocator.dealloc(block, layout);
         }
     }
 }
