@@ -42,7 +42,7 @@ pub struct Up {
     /// The first port. Each node takes two [default: 7400]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     port: Option<u16>,
-    /// How many cores each node plans threads for [default: twice its share of the cores, at most 8]
+    /// How many cores each node plans threads for [default: its share, or twice that with roles apart; at most 8]
     #[arg(long)]
     threads: Option<NonZeroU16>,
     /// Each node's budget for caches and buffers, as in 512MiB
@@ -124,22 +124,19 @@ impl Up {
             stores,
             executors,
             port: self.port.unwrap_or(usual.port),
-            flags: self.node_flags(nodes + stores + executors, &usual.flags),
+            flags: self.node_flags(cores_of_a_node(nodes, stores + executors), &usual.flags),
             ..usual
         })
     }
 
-    fn node_flags(&self, nodes: u16, earlier: &[String]) -> Vec<String> {
+    fn node_flags(&self, cores: usize, earlier: &[String]) -> Vec<String> {
         // To fall back on the default for these would drop keys, or refuse a space's writes.
         let given_or_kept = |flag, given: Option<String>| {
             let kept = || earlier.iter().skip_while(|word| *word != flag).nth(1).cloned();
             Some((flag, given.or_else(kept)?))
         };
         let mut flags: Vec<(&str, String)> = Vec::new();
-        flags.push((
-            "--threads",
-            self.threads.map_or_else(|| cores_of_a_node(nodes), |given| given.get().into()).to_string(),
-        ));
+        flags.push(("--threads", self.threads.map_or(cores, |given| given.get().into()).to_string()));
         flags.extend(self.memory.map(|memory| ("--memory", memory.as_u64().to_string())));
         flags.extend(self.code_memory.map(|memory| ("--code-memory", memory.as_u64().to_string())));
         flags.extend(given_or_kept("--space-size", self.space_size.map(|size| size.as_u64().to_string())));
@@ -207,7 +204,8 @@ impl Up {
 }
 
 /// The nodes share this machine, and threads that queue for its cores cost more than they add.
-fn cores_of_a_node(nodes: u16) -> usize {
+fn cores_of_a_node(of_both_roles: u16, of_one_role: u16) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    (2 * cores).div_ceil(nodes.into()).min(cores).min(8)
+    let shares = if of_one_role == 0 { 1 } else { 2 };
+    (shares * cores).div_ceil((of_both_roles + of_one_role).into()).min(cores).min(8)
 }
