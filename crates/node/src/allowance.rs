@@ -1,39 +1,25 @@
-//! Decides when the node takes memory from the system, and when it gives it back.
-//!
-//! A thread that first touches a page stalls, and the events behind it too. So a busy node keeps what it frees, and
-//! gets new pages ahead of need. See `journal/pages-and-lanes.md`.
+//! Gives memory back to the system while the node holds too much.
 //!
 //! Huge pages and spare buffers and machines save CPU time, but with them a node keeps each peak that a fault
 //! causes: one block in use keeps all 2 MiB of its page. Beyond its allowance, the node does without them.
 
 use std::ffi::c_long;
 use std::io;
-use std::sync::Once;
 use std::time::Duration;
 
-use mimalloc::sys::{mi_arenas_purge, mi_option_arena_purge_min_size, mi_option_arena_purge_mult};
+use mimalloc::sys::{mi_arenas_purge, mi_option_arena_purge_min_size};
 use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
 
-use crate::allocator::{CHUNK_BYTES, prepare_chunks};
-use crate::code_pages;
 use crate::usage::{process_cpu_time, resident_bytes};
 
-/// Of the budget. A node under a full but steady load stays below all three.
+/// Of the budget. A node under a full but steady load stays below both.
 const ALLOWED_PERCENT: usize = 150;
-const KEPT_PERCENT: usize = 140;
 const SHRUNK_PERCENT: usize = 125;
 const LOOK: Duration = Duration::from_millis(250);
 /// The load is a mean over about half a minute, so that working off a fault's backlog does not count as busy.
 const LOOKS_IN_MEAN: f32 = 120.0;
 /// A node is calm while it uses less than this share of its cores.
 const CALM_LOAD: f32 = 0.125;
-/// Freed memory is kept for this many looks after one that found half a core in use.
-const LOOKS_KEPT: u32 = 16;
-/// A start or a deploy is over sooner.
-const LOOKS_BEFORE_PREPARING: u32 = 8;
-/// At most one part in so many of the budget is prepared, and at most so many chunks.
-const PREPARED_PART: usize = 16;
-const MOST_PREPARED: usize = 4;
 /// The allocator's smallest unit.
 const SLICE_KIB: c_long = 64;
 
@@ -42,23 +28,17 @@ pub(crate) struct Allowance {
     calm_budget: usize,
     cores: usize,
     load: f32,
-    /// How many looks in a row have found no reason to keep freed memory.
-    looks_unneeded: u32,
-    /// How many in a row have found half a core in use.
-    looks_at_work: u32,
     /// The settings to go back to. `Some` while the node does without huge pages.
     usual: Option<Paging>,
 }
 
 impl Allowance {
     pub fn new(busy_budget: usize, calm_budget: usize, cores: usize) -> Self {
-        Self { busy_budget, calm_budget, cores, load: 0.0, looks_unneeded: 0, looks_at_work: 0, usual: None }
+        Self { busy_budget, calm_budget, cores, load: 0.0, usual: None }
     }
 
     /// Starts a thread that calls `drop_spares` whenever it finds the node beyond its allowance.
     pub fn enforce(mut self, drop_spares: impl Fn() + Send + 'static) -> io::Result<()> {
-        // It multiplies the allocator's own delay. With none at all, it would not note what can be given back.
-        mimalloc::option_set(mi_option_arena_purge_mult, i32::MAX.into());
         let watch = move || {
             let mut cpu_time = process_cpu_time();
             loop {
@@ -76,35 +56,12 @@ impl Allowance {
         if resident_bytes > budget / 100 * ALLOWED_PERCENT {
             self.usual.get_or_insert_with(|| Paging::SMALL.swap_in());
             drop_spares();
-            return give_back();
-        }
-        if resident_bytes < budget / 100 * SHRUNK_PERCENT {
+            // SAFETY: any thread may call it at any time.
+            unsafe { mi_arenas_purge() };
+        } else if resident_bytes < budget / 100 * SHRUNK_PERCENT {
             self.usual.take().map(Paging::swap_in);
         }
-        self.looks_at_work = if cpu_used >= LOOK / 2 { self.looks_at_work.saturating_add(1) } else { 0 };
-        let keeps =
-            self.looks_at_work > 0 && resident_bytes < budget / 100 * KEPT_PERCENT && self.usual.is_none();
-        self.looks_unneeded = if keeps { 0 } else { self.looks_unneeded % LOOKS_KEPT + 1 };
-        if self.looks_unneeded == LOOKS_KEPT {
-            give_back();
-        }
-        let chunks = (self.busy_budget / PREPARED_PART / CHUNK_BYTES).min(MOST_PREPARED);
-        if !keeps || chunks == 0 || self.looks_at_work < LOOKS_BEFORE_PREPARING {
-            return;
-        }
-        if !code_pages::must_stay_in_file() {
-            static ONCE: Once = Once::new();
-            ONCE.call_once(|| _ = code_pages::enlarge());
-        }
-        if resident_bytes + chunks * CHUNK_BYTES < budget / 100 * SHRUNK_PERCENT {
-            prepare_chunks(chunks);
-        }
     }
-}
-
-fn give_back() {
-    // SAFETY: any thread may call it at any time.
-    unsafe { mi_arenas_purge() };
 }
 
 struct Paging {
@@ -160,21 +117,6 @@ mod tests {
             allowance.look(mib * MIB, busy_cores * LOOK, || drops = true);
             drops
         };
-        // SAFETY: the block is written within its size, and freed once. `mincore` reads none of it.
-        let is_resident = unsafe {
-            let layout = Layout::new::<[u8; 16 * MIB]>();
-            let block = Allocator.alloc(layout);
-            block.write_bytes(1, layout.size());
-            Allocator.dealloc(block, layout);
-            let middle = block.addr().next_multiple_of(MIB) + 8 * MIB;
-            move || {
-                let mut state = 0;
-                libc::mincore(middle as *mut _, 1, &raw mut state) == 0 && state & 1 == 1
-            }
-        };
-        assert!(!(0..LOOKS_KEPT).any(|_| drops_spares(100, 1)) && is_resident(), "kept while at work");
-        assert!(!(0..LOOKS_KEPT).any(|_| drops_spares(100, 0)) && !is_resident(), "given back at rest");
-
         let before = resident_bytes().unwrap();
         leave_a_peak_behind(400 * MIB);
         assert!(!drops_spares(149, 0) && forbids_huge_pages() == forbade_them);

@@ -8,7 +8,6 @@ mod allocator;
 mod allowance;
 mod backend;
 mod clock;
-mod code_pages;
 pub mod cores;
 mod crowding;
 mod files;
