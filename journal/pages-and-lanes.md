@@ -36,6 +36,14 @@ Two single nodes also ran at the same time, each on four cores, with `--scale 0.
 | The same, with the sides swapped | 117 → 117 | 22 → 21 | 867 → 921 |
 | Saturated at 24,700, and with the longer period | 113 → 112 | | 1,030 → 1,160 |
 
+Other workloads ran once in such pairs, with three nodes on four cores. Cells are before, and then with all changes.
+
+| Workload, events a second | µs an event | p50, ms | p99, ms |
+|---|---|---|---|
+| `hot`, 12,000 | 97 → 95 | 3.5 → 3.9 | 23 → 16 |
+| `counter --scale 0.1`, 14,000 | 234 → 184 | 6.7 → 8.4 | 29 → 32 |
+| `projects --scale 0.2`, 2,000 | 1,532 → 1,296 | 5.8 → 8.3 | 27 → 36 |
+
 ## Switched within one run
 
 A throw-away build changed settings while it ran, so that the machine's drift cancels. First one node in turn had the setting for half a second, at 16,000 a second.
@@ -75,7 +83,7 @@ One node can then no longer use what the others leave. Nodes on machines of thei
 
 ## What was removed
 
-The code is in the commit "Keep a busy node's heap and code on huge pages".
+The code is in 344367b0.
 
 **The heap** was meant to be on huge pages, but 20 to 30% of what was resident was not. A trace of `madvise` and mimalloc's source showed two causes. When part of a range
 that it means to give back is in use again, it gives back the rest in pieces of 64 KiB. And it gives back the tail of a large block that is resized in place.
