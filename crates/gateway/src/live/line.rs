@@ -1,36 +1,99 @@
-//! The line in which one space's topics wait to call the cluster.
+//! The line in which one space's topics wait to call the cluster. The one whose turn it is takes others along.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tidewell_model::watch::Target;
+use tidewell_model::{Tenant, limits};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio::task::yield_now;
 use tokio::time::{Instant, timeout_at};
+
+use super::hub::TopicId;
+use super::party::Outcome;
 
 const READS_AT_ONCE: usize = 16;
 /// They take up no reader, and their answers are small.
 const SUBSCRIPTIONS_AT_ONCE: usize = 32;
 
+/// Only topics that agree in this share a call.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Terms {
+    pub tenant: Option<Tenant>,
+    pub most_topics: usize,
+}
+
+pub struct Member {
+    pub id: TopicId,
+    pub targets: Arc<[Target]>,
+    pub outcome: oneshot::Sender<Outcome>,
+}
+
+struct Waiting {
+    member: Member,
+    /// Its end tells the topic that it has been taken along.
+    _place: oneshot::Sender<()>,
+}
+
+pub enum Turn<'a> {
+    /// The topic makes the call for these, of which it is one.
+    Own(SemaphorePermit<'a>, Vec<Member>),
+    TakenAlong,
+}
+
 pub struct CallLine {
     turns: Semaphore,
+    waiting: Mutex<BTreeMap<(Terms, TopicId), Waiting>>,
     answered_at: Mutex<Option<Instant>>,
 }
 
 impl CallLine {
     fn new(at_once: usize) -> Self {
-        Self { turns: Semaphore::new(at_once), answered_at: Mutex::default() }
+        Self { turns: Semaphore::new(at_once), waiting: Mutex::default(), answered_at: Mutex::default() }
     }
 
-    /// `None` once `limit` has passed. That is put off for as long as the calls ahead get answers, since the
-    /// space is then within reach, however long the line.
-    pub async fn take_turn(&self, limit: &mut Instant) -> Option<SemaphorePermit<'_>> {
-        let (came, first_limit, mut turn) = (Instant::now(), *limit, pin!(self.turns.acquire()));
+    /// `None` once `limit` has passed.
+    pub async fn take_turn(&self, member: Member, terms: Terms, limit: &mut Instant) -> Option<Turn<'_>> {
+        let (key, (_place, taken_along)) = ((terms, member.id), oneshot::channel());
+        self.waiting.lock().insert(key, Waiting { member, _place });
+        let permit = self.wait(limit, async {
+            // Lets those that were woken with it join the line.
+            yield_now().await;
+            tokio::select! {
+                biased;
+                _ = taken_along => None,
+                permit = self.turns.acquire() => permit.ok(),
+            }
+        });
+        let permit = permit.await.flatten();
+        let Some(first) = self.waiting.lock().remove(&key) else { return Some(Turn::TakenAlong) };
+        Some(Turn::Own(permit?, self.gather(first.member, terms)))
+    }
+
+    /// Together they have no more targets than one watch may have.
+    fn gather(&self, first: Member, terms: Terms) -> Vec<Member> {
+        let mut waiting = self.waiting.lock();
+        let mut targets = first.targets.len();
+        let others = waiting.range((terms, 0)..=(terms, TopicId::MAX)).take(terms.most_topics - 1);
+        let others = others.take_while(|(_, other)| {
+            targets += other.member.targets.len();
+            targets <= limits::WATCH_TARGETS
+        });
+        let keys: Vec<_> = others.map(|(key, _)| *key).collect();
+        keys.iter().filter_map(|key| waiting.remove(key)).map(|other| other.member).chain([first]).collect()
+    }
+
+    /// Puts `limit` off for as long as the calls ahead get answers, since the space is then within reach,
+    /// however long the line.
+    async fn wait<T>(&self, limit: &mut Instant, turn: impl Future<Output = T>) -> Option<T> {
+        let (came, first_limit, mut turn) = (Instant::now(), *limit, pin!(turn));
         loop {
             let turn = timeout_at(*limit, turn.as_mut()).await;
             *limit = first_limit + self.answered_at.lock().unwrap_or(came).saturating_duration_since(came);
-            match turn {
-                Ok(turn) => return turn.ok(),
-                Err(_) if *limit <= Instant::now() => return None,
-                Err(_) => {}
+            if turn.is_ok() || *limit <= Instant::now() {
+                return turn.ok();
             }
         }
     }

@@ -9,7 +9,7 @@
 //! leader called it settled, or if it comes from a read, which brings them up to date.
 //!
 //! `topic` is the state and its readers, `hub` routes pushes to topics, and `upkeep` makes the calls, which
-//! wait in a `line`.
+//! wait in a `line`. Topics that wait together make one call, as a `party`.
 //!
 //! Results of queries come from the space's holder instead. `query_hub` takes them in, and `subscriber` makes the calls.
 //!
@@ -18,6 +18,7 @@
 mod hub;
 mod inbox;
 mod line;
+mod party;
 mod query_hub;
 mod query_memory;
 mod query_watcher;

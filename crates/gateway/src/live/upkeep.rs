@@ -1,32 +1,29 @@
 //! The calls that keep topics and channels going. They all run in one future, so they end with it.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use tidewell_model::caller::Call;
-use tidewell_model::message::Issued;
-use tidewell_model::request::{Request, Response, Selection};
+use tidewell_model::request::{Request, Response};
 use tidewell_model::watch::ChannelId;
 use tidewell_model::{ApiError, ErrorCode, Millis, Seq, mark};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use super::hub::{Chore, Errand};
-use super::topic::{Entry, Topic, too_large};
+use super::line::Terms;
+use super::party::{Answer, MOST_TOPICS, Need, Outcome, State, TOPICS_OF_A_READ, call_in_turn};
+use super::topic::Topic;
 use super::writers::wake_for;
 use super::{PATIENCE, name_a_deletion, out_of_touch};
 use crate::Gateway;
-use crate::calls::wrong_response;
 
 const RENEW_EVERY: Duration = Duration::from_secs(1);
 const RENEW_PATIENCE: Millis = 3_000;
 /// How long writes wait for their derived values to follow by themselves, before a read asks for them.
 const SETTLING: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// A read of derived values that takes longer is waiting for the executor, and lets the next one begin.
-const DERIVED_TURN: Duration = Duration::from_millis(100);
 
 /// Never ends.
 pub async fn keep_up(gateway: &Gateway) {
@@ -87,7 +84,7 @@ fn next_step(gateway: &Gateway, errand: &Errand, overdue: Seq) -> Step {
 }
 
 async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
-    let (mut overdue, mut give_up_at) = (0, None);
+    let (mut overdue, mut give_up_at, mut most_topics) = (0, None, MOST_TOPICS);
     loop {
         let subscribes = match next_step(gateway, &errand, overdue) {
             Step::Remove => return Box::pin(remove(gateway, &errand)).await,
@@ -104,114 +101,79 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
             }
         };
         let limit = give_up_at.get_or_insert_with(|| Instant::now() + PATIENCE);
+        let (need, terms) = wish(&gateway.watches.0.lock().slot(errand.id).topic, subscribes, most_topics);
         // Boxed, so that a topic at rest stays small.
-        let called = Box::pin(call_in_turn(gateway, &errand, subscribes, limit)).await;
-        match called.ok_or_else(out_of_touch) {
-            Ok(Ok(true)) => give_up_at = None,
-            Ok(Ok(false)) => {}
+        let Some(Outcome { answer, seen }) =
+            Box::pin(call_in_turn(gateway, &errand, need, terms, limit)).await
+        else {
+            end(gateway, &errand, out_of_touch());
+            continue;
+        };
+        if !subscribes && !matches!(answer, Ok(Answer::Read(_))) {
+            gateway.watches.0.lock().slot(errand.id).is_in_doubt = true;
+        }
+        match answer {
+            Ok(Answer::Watching(position, tenant)) => {
+                let mut hub = gateway.watches.0.lock();
+                hub.slot(errand.id).topic.tenant = Some(tenant);
+                hub.attach(errand.id, &position);
+            }
+            Ok(Answer::Read(state)) => {
+                if take_state(gateway, &errand, &state, seen) {
+                    (give_up_at, most_topics) = (None, MOST_TOPICS);
+                }
+            }
+            Ok(Answer::Divide(topics)) => most_topics = topics,
             // A leader that has no room for the targets will have none in a moment either.
-            Ok(Err(error))
+            Err(error)
                 if error.code == ErrorCode::Unavailable || (error.code.is_retryable() && !subscribes) =>
             {
                 sleep(RETRY_PAUSE).await;
             }
-            Ok(Err(error)) | Err(error) => {
-                let mut hub = gateway.watches.0.lock();
-                hub.slot(errand.id).topic.end(name_a_deletion(error));
-                hub.account(errand.id);
-            }
+            Err(error) => end(gateway, &errand, error),
         }
     }
 }
 
-/// True if the topic has got a state. `None` if `limit` has passed.
-async fn call_in_turn(
-    gateway: &Gateway,
-    errand: &Errand,
-    subscribes: bool,
-    limit: &mut Instant,
-) -> Option<Result<bool, ApiError>> {
-    let reads_derived = !subscribes && gateway.watches.0.lock().slot(errand.id).topic.has_derived;
-    let line = match (subscribes, reads_derived) {
-        (true, _) => &errand.lines.for_subscribing,
-        (_, true) => &errand.lines.for_derived,
-        _ => &errand.lines.for_store,
-    };
-    let turn = line.take_turn(limit).await?;
-    let mut call = pin!(timeout_at(*limit, async {
-        if subscribes {
-            subscribe(gateway, errand).await.map(|()| false)
-        } else {
-            read(gateway, errand).await
-        }
-    }));
-    let outcome = match timeout(if reads_derived { DERIVED_TURN } else { PATIENCE }, call.as_mut()).await {
-        Ok(outcome) => outcome,
-        Err(_) => {
-            drop(turn);
-            call.await
-        }
-    };
-    let outcome = outcome.ok()?;
-    if !outcome.as_ref().is_err_and(|error| error.code.is_retryable()) {
-        line.on_answer();
-    }
-    Some(outcome)
-}
-
-fn known_by(topic: &Topic) -> (Seq, Option<Issued>) {
-    (topic.seen(), topic.tenant.map(Issued::For))
-}
-
-async fn subscribe(gateway: &Gateway, errand: &Errand) -> Result<(), ApiError> {
-    let (stamp, (seen, issued)) = {
-        let mut hub = gateway.watches.0.lock();
-        (hub.next_number(), known_by(&hub.slot(errand.id).topic))
-    };
-    let request = Request::Watch { targets: errand.targets.to_vec(), stamp, seen };
-    let Response::Watching(position, tenant) = gateway.calls.ask_as(&errand.space, request, issued).await?
-    else {
-        return Err(wrong_response());
-    };
+fn end(gateway: &Gateway, errand: &Errand, error: ApiError) {
     let mut hub = gateway.watches.0.lock();
-    hub.slot(errand.id).topic.tenant = Some(tenant);
-    hub.attach(errand.id, &position);
-    Ok(())
+    hub.slot(errand.id).topic.end(name_a_deletion(error));
+    hub.account(errand.id);
 }
 
-async fn read(gateway: &Gateway, errand: &Errand) -> Result<bool, ApiError> {
-    let (last_reader, (seen, issued)) = {
-        let mut hub = gateway.watches.0.lock();
-        hub.counts.reads += 1;
-        hub.slot(errand.id).is_in_doubt = false;
-        (hub.next_number(), known_by(&hub.slot(errand.id).topic))
+fn wish(topic: &Topic, subscribes: bool, most_topics: usize) -> (Need, Terms) {
+    let (need, most_topics) = match (subscribes, topic.has_derived) {
+        (true, _) => (Need::Subscription, most_topics),
+        (_, false) => (Need::Documents, most_topics.min(TOPICS_OF_A_READ)),
+        _ if topic.needs_read() => (Need::DerivedValues, most_topics.min(TOPICS_OF_A_READ)),
+        // The store's values are probably behind, and only the store answers a party.
+        _ => (Need::DerivedValues, 1),
     };
-    let read = gateway.calls.select(&errand.space, Selection::Targets(errand.targets.to_vec()), issued).await;
-    let read = match read {
-        Ok(read) if read.more => return Err(too_large()),
-        Err(error) if error.code == ErrorCode::LimitExceeded => return Err(too_large()),
-        read => read.inspect_err(|_| gateway.watches.0.lock().slot(errand.id).is_in_doubt = true)?,
-    };
-    let docs = read.docs.iter().map(|(id, doc)| (id.clone(), Entry::new(id, doc.as_ref()))).collect();
+    (need, Terms { tenant: topic.tenant, most_topics })
+}
+
+/// True if the topic has got a state.
+fn take_state(gateway: &Gateway, errand: &Errand, read: &State, seen: Seq) -> bool {
+    let docs = read.part(&errand.targets);
     let mut hub = gateway.watches.0.lock();
     if read.seq < seen {
         mark!("a read is older than what a topic had seen before it");
         // Commits were lost. The leader learns that as the topic subscribes again, and leaps over their seqs.
         hub.detach(errand.id);
-        return Ok(false);
+        return false;
     }
     let slot = hub.slot(errand.id);
     if !slot.topic.has_ended() {
         wake_for(errand.space.space_hash());
         // The state is good even if the channel has broken meanwhile. It just cannot be followed.
-        slot.topic.on_read(read.seq, docs, last_reader);
+        slot.topic.on_read(read.seq, docs, read.last_reader);
         if slot.channel.is_none() {
             mark!("a channel breaks during a read");
             slot.topic.stop_following();
         }
     }
     hub.account(errand.id);
-    Ok(true)
+    true
 }
 
 /// A new watcher never joins a topic that has lost its last one, so none can have come meanwhile.

@@ -1,5 +1,6 @@
 //! Clients that are slow or many, on a clock that jumps ahead whenever nothing else can happen.
 
+mod parties;
 mod watches;
 mod writers;
 

@@ -11,7 +11,7 @@ use tidewell_model::{DocId, Json};
 
 use super::*;
 
-const BRIEFLY: Duration = Duration::from_millis(20);
+pub const BRIEFLY: Duration = Duration::from_millis(20);
 
 /// After how long a read is answered, and with what value or error.
 type Reply = (Duration, Result<Value, ErrorCode>);
@@ -56,7 +56,7 @@ impl Rig {
     }
 
     /// A socket with one watch for each of `subjects`, under ids from 1 on.
-    async fn watching(&self, subjects: impl IntoIterator<Item = Value>) -> DuplexStream {
+    pub async fn watching(&self, subjects: impl IntoIterator<Item = Value>) -> DuplexStream {
         let mut client = self.socket().await;
         for (id, subject) in (1..).zip(subjects) {
             let message = json!({ "id": id, "watch": subject }).to_string();
@@ -89,7 +89,7 @@ fn docs(value: &Value) -> Response {
     Response::Docs(Docs { seq: 1, docs: vec![(DocId::new("a").unwrap(), Some(doc))], more: false })
 }
 
-fn of_id(id: String) -> Value {
+pub fn of_id(id: String) -> Value {
     json!({ "space": "s", "ids": [id] })
 }
 
@@ -114,7 +114,11 @@ pub async fn next_message(client: &mut (impl AsyncRead + Unpin)) -> Value {
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn watches_that_wait_long_in_a_line_that_moves_all_get_their_state() {
-    let (rig, start) = (Rig::reading(|_| (SECOND, Ok(json!(1)))), Instant::now());
+    let rig = Rig::reading(|selection| match selection {
+        Selection::Targets(targets) if targets.len() > 1 => (SECOND, Err(ErrorCode::LimitExceeded)),
+        _ => (SECOND, Ok(json!(1))),
+    });
+    let start = Instant::now();
     let mut client = rig.watching((0..500).map(|n| of_id(format!("doc/{n}")))).await;
     for _ in 0..500 {
         let message = next_message(&mut client).await;
@@ -141,8 +145,9 @@ async fn watches_of_derived_values_that_wait_hold_up_no_others() {
         _ => (BRIEFLY, Ok(json!(1))),
     });
     let _waiting = rig.watching((0..40).map(|n| of_id(format!("@stuck/{n}")))).await;
-    sleep(SECOND).await;
-    for id in ["plain", "@sound/value"] {
+    // First they wait together, and later each alone.
+    for id in ["plain", "@sound/value"].repeat(4) {
+        sleep(SECOND).await;
         let mut client = rig.watching([of_id(id.into())]).await;
         assert_eq!(timeout(SECOND, next_message(&mut client)).await.unwrap()["reset"], true);
     }
