@@ -70,10 +70,36 @@ The profile is flat: two fifths kernel, and no function of ours above 4%. An eve
 | Pushes wake connections' own tasks | The test that blocks the runtime |
 | The note of who found a connection taken is ignored | No test reliably, since any later wake-up hides it. It has a unit test now. |
 
+## Selections share their calls
+
+A reconnect of a large tenant took 16 s on one node, as each selection was read alone, 16 at a time. Now the selection whose turn
+it is takes along others of its tenant that wait, and asks for the union of their targets, so the store did not change. A party that
+fails, is too large or waits 2 s for a read is divided by 16. Only the store answers a party: if derived values need the executor, each asks alone.
+A shared subscription names only the highest seq that its members have seen, so it may not tell the operator of a rollback that a lower one would show.
+
+`bench tenant reconnect failover --executors 0 --client shared --rate 200`, at full scale. Three nodes and the generator shared six cores with
+other work, and in all rows but the first two with a second such cluster. They are single runs, and only rows 4 and 5 ran as a pair.
+The build with 16 also had some minutes of other changes. "None" has a watch of one common document in place of each query. Times are in seconds.
+
+| Queries | Selections in a read | Reconnect: all current | Its commits' p99, others' p99.9 | Leader killed: all current | Its updates' p50, others' p99 |
+|---|---|---|---|---|---|
+| 10,000 | 1 | over 10 | 0.9, 1.0 | over 10 | 7.8, 0.27 |
+| 10,000 | 256 | over 25 | 4.5, 3.3 | 15.3 | 0.69, 0.11 |
+| 10,000 | **16** | over 25 | 3.4, 1.2 | 10.5 | 0.03, 0.05 |
+| None | 1 | 17.3 | 1.3, 1.4 | 16.0 | 7.3, 0.16 |
+| None | 256 | 5.3 | 3.2, 2.3 | 9.0 | 1.2, 2.4 |
+| None | **16** | 9.5 | 2.1, 1.8 | 6.0 | 0.18, 0.24 |
+
+- **The target of 5 s is missed.** These reads were thought to be the whole cause. With queries a reconnect is no faster: the updates'
+  p99 was 19 s before and 18 s with 256 under 10 s of load, and 25 to 26 s under 25 s of load. The queries' first runs are the suspect, but were not profiled.
+- Reads for 256 held up commits and other spaces in all three runs (4.9 and 4.6 s in the one not shown), probably because they keep the store's readers for long.
+  So 16 won. The tenant's own commits still wait longer during a reconnect than they did.
+- The gateway's tests catch each planted mistake: a read that also serves who came after it began, a party's error told to all,
+  tenants in one party, and derived values given to the empty prefix. The simulator shared a read in 21 seeds of 30, and was not tried on those mistakes.
+
 ## What is left
 
 - In `bench tenant load --scale 0.1 --rate 1000`, updates of documents mostly have the commits' p99 (15 to 32 ms), but four runs of about a dozen
   had 0.5 to 1.3 s, as had one of four before (some of these count queries' updates too). A lost wake-up was the first guess. In the one such run whose logs were kept, a shard had split and a leadership had moved. Every
-  selection then subscribes and reads again, 16 reads at a time for a space and node. Reading many selections in one call,
-  or handing channels over, would end that.
+  selection then subscribed and read again with calls of its own. They now share them, but those runs have not been repeated.
 - Handshakes and first requests stay on `sockets`. While all 6,668 reconnected, others' p99 was 27 to 75 ms, against 146.
