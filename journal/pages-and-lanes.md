@@ -25,7 +25,7 @@ Each row is one run of 10 or 15 s at 26,000 a second. The first two show the noi
 | Those, and the longer period | 6 | 246 | 154 | 21 | 62 |
 | The same | 3 | 213 | 128 | 16 | 40 |
 
-What was kept is the last row without the pages, and was not timed in that form. Offered 48,000 a second for 6 s, the old build completed 38,600 at 202 µs, that of the
+What was kept is the last row without the pages: **214 µs, with a p50 of 16 ms and a p99 of 36**, in one run. Offered 48,000 a second for 6 s, the old build completed 38,600 at 202 µs, that of the
 last row 42,400 at 185, and that of the row before it **34,100 at 231**. The generator was out of connections in all three.
 
 Two single nodes also ran at the same time, each on four cores, with `--scale 0.2`. Cells are before, and then with the pages of heap and code.
