@@ -37,14 +37,17 @@ impl Clocks {
         if self.0.is_empty() { &[WallClock::RIGHT] } else { &self.0 }
     }
 
+    /// The true times at which a clock showed `reading`, or would have if it had run on for `memory`.
+    fn moments(&self, reading: UnixMs, memory: u64) -> impl Iterator<Item = UnixMs> {
+        let fits = move |it: &&WallClock| {
+            (it.from..=it.until.saturating_add(memory)).contains(&it.true_time(reading))
+        };
+        self.all().iter().filter(fits).map(move |clock| clock.true_time(reading))
+    }
+
     /// The earliest true time of the first reading, and the latest of the second.
     fn span(&self, (first, second): (UnixMs, UnixMs)) -> Option<(UnixMs, UnixMs)> {
-        let moments = |reading, memory| {
-            let fits = move |it: &&WallClock| {
-                (it.from..=it.until.saturating_add(memory)).contains(&it.true_time(reading))
-            };
-            self.all().iter().filter(fits).map(move |clock| clock.true_time(reading))
-        };
+        let moments = |reading, memory| self.moments(reading, memory);
         // A reading that no clock has shown is from one that has jumped just before.
         let earliest = moments(first, 0).min().or_else(|| moments(first, MEMORY_MS).min());
         earliest.zip(moments(second, 0).max().or_else(|| moments(second, MEMORY_MS).max()))
@@ -52,7 +55,12 @@ impl Clocks {
 
     /// Whether `delay` can have passed between two readings, in truth or by any clock.
     pub fn may_have_passed(&self, delay: u64, readings: (UnixMs, UnixMs)) -> bool {
-        let Some((earliest, latest)) = self.span(readings) else { return false };
+        let Some((mut earliest, latest)) = self.span(readings) else { return false };
+        // The first reading was taken first. If clocks showed it only after the second, a node had remembered one.
+        if earliest > latest + SKEW_MS {
+            earliest =
+                self.moments(readings.0, MEMORY_MS).filter(|&at| at <= latest).max().unwrap_or(earliest);
+        }
         let shown_at = |it: &WallClock| it.true_time(readings.0 + delay).max(it.from).max(earliest);
         earliest + delay <= latest + SKEW_MS
             || self.all().iter().any(|it| shown_at(it) <= it.until.min(latest + SKEW_MS))
@@ -99,5 +107,16 @@ mod tests {
         let clocks = jumping(0, 60_000);
         assert_eq!(clocks.span((9_000, 15_000)), Some((9_000, 15_000)));
         assert_eq!(clocks.span((9_000, 15_001)), None);
+    }
+
+    #[test]
+    fn a_reading_that_would_be_out_of_order_is_from_a_remembered_clock_and_counts_by_the_true_time() {
+        let ahead_until = |until| Clocks(vec![WallClock::RIGHT, WallClock { error_ms: 928, from: 0, until }]);
+        // In truth 466 ms lie between them.
+        let readings = (20_776, 20_314);
+        assert!(ahead_until(17_192).may_have_passed(198, readings));
+        assert!(!ahead_until(17_192).may_have_passed(467 + SKEW_MS, readings));
+        assert!(!ahead_until(10_000).may_have_passed(198, readings));
+        assert!(!Clocks::default().may_have_passed(198, readings));
     }
 }
