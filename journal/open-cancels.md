@@ -79,4 +79,5 @@ can be off by as much, and one without referees by a whole outage too.
 Seed 52,100,032 with `--wrong-clocks` reported an ignored cancel at `ee0b55ac`. Its trace shows a right answer: the timer's event came at 19,848 ms, the timer of 198 ms fired at 20,049,
 and the cancel came at 20,314. All three clocks had been wrong, and the leader still went by a reading of the middle one, which had been 928 ms ahead until 17,192. So the
 stamps were 20,776 and 20,314. The checker took the first for a right clock's, although that puts it after an event with a later seq. It now tries remembered clocks in that case
-alone, and takes the one that leaves the least time.
+alone, for both stamps, and demands the whole delay in true time from every placement that keeps their order. A first version moved only the first stamp, and a review
+showed that it would have excused early timers.

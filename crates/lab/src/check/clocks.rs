@@ -55,11 +55,15 @@ impl Clocks {
 
     /// Whether `delay` can have passed between two readings, in truth or by any clock.
     pub fn may_have_passed(&self, delay: u64, readings: (UnixMs, UnixMs)) -> bool {
-        let Some((mut earliest, latest)) = self.span(readings) else { return false };
-        // The first reading was taken first. If clocks showed it only after the second, a node had remembered one.
+        let Some((earliest, latest)) = self.span(readings) else { return false };
+        // If clocks showed them only in the wrong order, either may be remembered, so every way to place them must do.
         if earliest > latest + SKEW_MS {
-            earliest =
-                self.moments(readings.0, MEMORY_MS).filter(|&at| at <= latest).max().unwrap_or(earliest);
+            let gaps = |from| self.moments(readings.1, MEMORY_MS).filter_map(move |to| to.checked_sub(from));
+            return self
+                .moments(readings.0, MEMORY_MS)
+                .flat_map(gaps)
+                .min()
+                .is_some_and(|least| delay <= least);
         }
         let shown_at = |it: &WallClock| it.true_time(readings.0 + delay).max(it.from).max(earliest);
         earliest + delay <= latest + SKEW_MS
@@ -115,7 +119,10 @@ mod tests {
         // In truth 466 ms lie between them.
         let readings = (20_776, 20_314);
         assert!(ahead_until(17_192).may_have_passed(198, readings));
-        assert!(!ahead_until(17_192).may_have_passed(467 + SKEW_MS, readings));
+        assert!(!ahead_until(17_192).may_have_passed(467, readings));
+        let mut either = ahead_until(17_192);
+        either.add(WallClock { error_ms: -486, from: 0, until: 17_192 });
+        assert!(!either.may_have_passed(198, readings), "only 24 ms may have passed");
         assert!(!ahead_until(10_000).may_have_passed(198, readings));
         assert!(!Clocks::default().may_have_passed(198, readings));
     }
