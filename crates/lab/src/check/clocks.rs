@@ -58,12 +58,15 @@ impl Clocks {
         let Some((earliest, latest)) = self.span(readings) else { return false };
         // If clocks showed them only in the wrong order, either may be remembered, so every way to place them must do.
         if earliest > latest + SKEW_MS {
-            let gaps = |from| self.moments(readings.1, MEMORY_MS).filter_map(move |to| to.checked_sub(from));
+            let gaps = |from: UnixMs| {
+                let later = self.moments(readings.1, MEMORY_MS).filter(move |to| to + SKEW_MS >= from);
+                later.map(move |to| to.saturating_sub(from))
+            };
             return self
                 .moments(readings.0, MEMORY_MS)
                 .flat_map(gaps)
                 .min()
-                .is_some_and(|least| delay <= least);
+                .is_some_and(|least| delay < least);
         }
         let shown_at = |it: &WallClock| it.true_time(readings.0 + delay).max(it.from).max(earliest);
         earliest + delay <= latest + SKEW_MS
@@ -119,7 +122,7 @@ mod tests {
         // In truth 466 ms lie between them.
         let readings = (20_776, 20_314);
         assert!(ahead_until(17_192).may_have_passed(198, readings));
-        assert!(!ahead_until(17_192).may_have_passed(467, readings));
+        assert!(!ahead_until(17_192).may_have_passed(466, readings));
         let mut either = ahead_until(17_192);
         either.add(WallClock { error_ms: -486, from: 0, until: 17_192 });
         assert!(!either.may_have_passed(198, readings), "only 24 ms may have passed");
