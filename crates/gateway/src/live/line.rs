@@ -47,11 +47,13 @@ pub struct CallLine {
     turns: Semaphore,
     waiting: Mutex<BTreeMap<(Terms, TopicId), Waiting>>,
     answered_at: Mutex<Option<Instant>>,
+    is_stalled: Mutex<bool>,
 }
 
 impl CallLine {
     fn new(at_once: usize) -> Self {
-        Self { turns: Semaphore::new(at_once), waiting: Mutex::default(), answered_at: Mutex::default() }
+        let (waiting, answered_at, is_stalled) = Default::default();
+        Self { turns: Semaphore::new(at_once), waiting, answered_at, is_stalled }
     }
 
     /// `None` once `limit` has passed.
@@ -74,6 +76,9 @@ impl CallLine {
 
     /// Together they have no more targets than one watch may have.
     fn gather(&self, first: Member, terms: Terms) -> Vec<Member> {
+        if *self.is_stalled.lock() {
+            return vec![first];
+        }
         let mut waiting = self.waiting.lock();
         let mut targets = first.targets.len();
         let others = waiting.range((terms, 0)..=(terms, TopicId::MAX)).take(terms.most_topics - 1);
@@ -98,7 +103,13 @@ impl CallLine {
         }
     }
 
+    /// Topics call alone until the next answer. Otherwise a slow store would be given up on by party after party.
+    pub fn on_party_gave_up(&self) {
+        *self.is_stalled.lock() = true;
+    }
+
     pub fn on_answer(&self) {
+        *self.is_stalled.lock() = false;
         *self.answered_at.lock() = Some(Instant::now());
     }
 }

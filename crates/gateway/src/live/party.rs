@@ -119,7 +119,7 @@ async fn call_for(
     party: Vec<Member>,
     line: &CallLine,
 ) {
-    let (stamp, seen) = begin(gateway, need, &party);
+    let ((stamp, seen), began) = (begin(gateway, need, &party), Instant::now());
     let targets: BTreeSet<_> = party.iter().flat_map(|member| member.targets.iter()).collect();
     let targets = targets.into_iter().cloned().collect();
     let (calls, issued, topics) = (&gateway.calls, terms.tenant.map(Issued::For), party.len());
@@ -135,6 +135,8 @@ async fn call_for(
     };
     if !answer.as_ref().is_err_and(|error| error.code.is_retryable()) {
         line.on_answer();
+    } else if topics > 1 && need != Need::Subscription && began.elapsed() >= SHARED_READ_PATIENCE {
+        line.on_party_gave_up();
     }
     let answer = match answer {
         Err(error) if topics > 1 && error.code != concerns_all => Ok(Answer::Divide(topics.div_ceil(PARTS))),

@@ -128,6 +128,20 @@ async fn watches_that_wait_long_in_a_line_that_moves_all_get_their_state() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn watches_all_get_their_state_from_a_store_that_is_too_slow_for_shared_reads() {
+    let rig = Rig::reading(|_| (3 * SECOND, Ok(json!(1))));
+    let mut client = rig.watching((0..900).map(|n| of_id(format!("doc/{n}")))).await;
+    let mut other = rig.watching((900..1_800).map(|n| of_id(format!("doc/{n}")))).await;
+    let get_states = async |client: &mut DuplexStream| {
+        for _ in 0..900 {
+            let message = next_message(client).await;
+            assert_eq!(message["reset"], true, "{message}");
+        }
+    };
+    tokio::join!(get_states(&mut client), get_states(&mut other));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn watches_in_a_line_that_stands_still_all_end_after_ten_seconds() {
     let (rig, start) = (Rig::new(), Instant::now());
     let mut client = rig.watching((0..500).map(|n| of_id(format!("doc/{n}")))).await;
