@@ -60,6 +60,8 @@ pub(crate) struct Planner {
     groups: BTreeMap<ShardId, Group>,
     handicaps: Handicaps,
     outage_since: Option<Millis>,
+    /// One that comes back before this is the same outage, so stores that come and go cannot put off repairs for ever.
+    outage_until: Millis,
     /// Stores that are back from an outage reach the controller before their leaders hear them.
     waits_for_lost_until: Millis,
     /// How many groups had an order after the last round, or were waiting for their turn.
@@ -73,6 +75,7 @@ impl Planner {
             groups: BTreeMap::new(),
             handicaps: Handicaps::default(),
             outage_since: None,
+            outage_until: 0,
             waits_for_lost_until: 0,
             changing: 1,
         }
@@ -156,13 +159,18 @@ impl Planner {
             return Vec::new();
         }
         self.drop_hopeless_plans(now, &fleet);
-        self.outage_since = fleet.has_outage().then(|| self.outage_since.unwrap_or(now));
-        let sits_out = self.outage_since.is_some_and(|since| now < since + self.policy.outage_grace);
+        let has_outage = fleet.has_outage();
+        if has_outage {
+            self.outage_until = now + self.policy.replace_after;
+        }
+        self.outage_since = (now < self.outage_until).then(|| self.outage_since.unwrap_or(now));
+        let sits_out =
+            has_outage && self.outage_since.is_some_and(|since| now < since + self.policy.outage_grace);
         if sits_out {
             mark!("the planner sits out an outage");
             self.waits_for_lost_until = now + self.policy.replace_after;
         }
-        let waits_for_lost = sits_out || self.outage_since.is_none() && now < self.waits_for_lost_until;
+        let waits_for_lost = sits_out || !has_outage && now < self.waits_for_lost_until;
         let (subjects, census) = tally(&self.groups, now, atlas, roll, &mut fleet);
         self.handicaps.apply(now, &mut fleet);
         fleet.close_tally();

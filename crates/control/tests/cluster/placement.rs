@@ -268,11 +268,8 @@ fn a_dead_store_is_replaced_before_a_draining_one_if_there_is_a_place_for_only_o
     assert_eq!(copies_on(&cluster, 3), 0);
 }
 
-#[test]
-fn stores_that_are_back_from_an_outage_keep_their_copies_though_their_leaders_hear_them_late() {
-    let mut cluster = grown_to(12);
+fn stores_that_no_quorum_needs(cluster: &Cluster) -> Vec<NodeInfo> {
     let control = &cluster.groups[&CONTROL_GROUP].route.replicas;
-    // No group loses its quorum.
     let mut absent: Vec<NodeInfo> = Vec::new();
     for store in cluster.infos.values().filter(|it| !control.contains(&it.id())) {
         let mut its_shards = cluster.shards().filter(|route| route.replicas.contains(&store.id()));
@@ -280,6 +277,13 @@ fn stores_that_are_back_from_an_outage_keep_their_copies_though_their_leaders_he
             absent.push(store.clone());
         }
     }
+    absent
+}
+
+#[test]
+fn stores_that_are_back_from_an_outage_keep_their_copies_though_their_leaders_hear_them_late() {
+    let mut cluster = grown_to(12);
+    let absent = stores_that_no_quorum_needs(&cluster);
     let added = cluster.copies_added;
     absent.iter().for_each(|store| cluster.kill(store.id()));
     cluster.run(20_000);
@@ -292,4 +296,22 @@ fn stores_that_are_back_from_an_outage_keep_their_copies_though_their_leaders_he
     cluster.settle();
     assert_eq!(cluster.copies_added, added);
     assert_whole(&mut cluster);
+}
+
+#[test]
+fn a_dead_store_is_replaced_although_others_keep_coming_and_going() {
+    let mut cluster = grown_to(12);
+    let absent = stores_that_no_quorum_needs(&cluster);
+    let (dead, flapping) = (&absent[..2], &absent[2]);
+    let left = |cluster: &Cluster| {
+        cluster.shards().filter(|route| dead.iter().any(|it| route.replicas.contains(&it.id()))).count()
+    };
+    dead.iter().for_each(|store| cluster.kill(store.id()));
+    for _ in 0..25 {
+        cluster.kill(flapping.id());
+        cluster.run(8_000);
+        cluster.start(flapping);
+        cluster.run(6_000);
+    }
+    assert_eq!(left(&cluster), 0);
 }
