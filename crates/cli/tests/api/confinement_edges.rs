@@ -1,8 +1,9 @@
 //! Confinement where it meets retries, removals, projects and the limits that a space's programs share.
 
 use serde_json::{Value, json};
+use tidewell_lab::local::LocalCluster;
 
-use crate::support::{Space, assert_contains, eventually, source, stderr, stdout};
+use crate::support::{Space, assert_contains, eventually, options, source, stderr, stdout};
 
 const SENDER: &str = "on: {
     send: (ctx, options) => ctx.send('tracker/update', 1, options),
@@ -33,19 +34,22 @@ fn a_send_that_bounced_is_retried_only_while_its_sender_has_the_right() {
 
 #[test]
 fn a_reply_that_finds_its_confined_program_removed_tells_a_new_one_nothing_more() {
-    let space = Space::new();
-    space.deploy("tracker", "on: { spin() { for (;;); }, update() { throw new Error('hush'); } }");
+    let cluster = LocalCluster::start(options("--allow-faults")).unwrap();
+    let space = Space::on(cluster.into(), "alone");
+    space.deploy("tracker", "on: { update(ctx) { ctx.get('gate'); throw new Error('hush'); } }");
     let install = || confine(&space, SENDER, &["write", "send:tracker/update"]);
-    let reply = eventually("a removal that is sooner than the reply", || {
-        install();
-        space.delete("docs/replies");
-        space.send("POST programs/tracker/streams/spin", 0).is(202);
-        space.run("send", json!({ "replyTo": "_got" }));
-        space.delete("programs/p").is(200);
-        space.wait_until_drained();
-        let failures = space.get("failures").is(200)["failures"].take();
-        failures.as_array()?.iter().find(|failure| failure["program"] == "p").cloned()
-    });
+    install();
+    // The reply cannot come before the outage is ended.
+    let outage =
+        json!({ "kind": "load", "space": "alone", "prefix": "gate", "mode": "flaky", "ms": 600_000 });
+    space.send("POST /v1/faults", outage).is(200);
+    space.run("send", json!({ "replyTo": "_got" }));
+    space.delete("programs/p").is(200);
+    space.delete("/v1/faults").is(200);
+    space.wait_until_drained();
+    let failures = space.get("failures").is(200)["failures"].take();
+    let reply =
+        failures.as_array().unwrap().iter().find(|failure| failure["program"] == "p").cloned().unwrap();
     install();
     space.send(&retry_of(&reply), "").is(202);
     let error = &space.wait_for_items("replies", 1)[0]["error"];
