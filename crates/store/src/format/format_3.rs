@@ -133,7 +133,7 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
     (header.barrier, header.unsaved_growth) = (old.barrier(header.seq), old.unsaved_growth);
     let ColdParts { life, setup, expiry, schedule, trouble, .. } = &mut *header.cold;
     let OldHeader { is_in_use, vacant_until, restoring, era, leapt, rollback, inquired, .. } = old;
-    let deletion = old.deletion.map(Deletion::from);
+    let (deletion, leapt) = (old.deletion.map(Deletion::from), [leapt, None, None]);
     *life = LifePart { is_in_use, vacant_until, deletion, restoring, era, leapt, rollback, inquired };
     setup.secrets = old.secrets;
     expiry.keys_forgotten = old.keys_forgotten;

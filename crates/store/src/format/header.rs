@@ -67,8 +67,9 @@ pub struct LifePart {
     pub restoring: Option<Restoring>,
     /// The era of its seq.
     pub era: Era,
-    /// The seqs between these two were leapt over at its last change of era, so whoever has seen one shows a rollback.
-    pub leapt: Option<(Seq, Seq)>,
+    /// The seqs within each pair were leapt over at a change of era, so whoever has seen one shows a rollback. The newest
+    /// comes first. One restore can bring several.
+    pub leapt: [Option<(Seq, Seq)>; 3],
     /// When, and by whom, it was last found to have lost commits.
     pub rollback: Option<(UnixMs, Leadership)>,
     /// The last era in which it has asked the targets of its effects whether they lack any. `None` if it has no targets.
@@ -301,7 +302,7 @@ impl Header {
     }
 
     pub fn has_leapt_over(&self, seq: Seq) -> bool {
-        self.cold.life.leapt.is_some_and(|(from, to)| from < seq && seq < to)
+        self.cold.life.leapt.into_iter().flatten().any(|(from, to)| from < seq && seq < to)
     }
 
     pub fn tenant(&self) -> Tenant {

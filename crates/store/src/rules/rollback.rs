@@ -23,7 +23,8 @@ impl Edit<'_> {
             self.header.cold.life.era = self.setting.era;
             let from = self.header.seq;
             self.header.seq = self.setting.era.leap(from, last, self.setting.leadership);
-            self.header.cold.life.leapt = Some((from, self.header.seq));
+            self.header.cold.life.leapt.rotate_right(1);
+            self.header.cold.life.leapt[0] = Some((from, self.header.seq));
         }
     }
 
@@ -59,7 +60,7 @@ impl Edit<'_> {
         mark!("a rollback is noticed");
         self.header.cold.life.rollback = Some((self.setting.now.wall, leadership));
         self.header.seq = self.next_seq().max(seen).saturating_add(SEQ_LEAP);
-        self.header.cold.life.leapt = None;
+        self.header.cold.life.leapt = Default::default();
         self.rollback = Some(evidence);
     }
 }

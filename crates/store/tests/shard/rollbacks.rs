@@ -30,6 +30,27 @@ fn a_watcher_or_a_holder_shows_a_rollback_also_after_the_seq_has_leapt_past_what
 }
 
 #[test]
+fn a_watcher_shows_a_rollback_also_after_a_second_takeover() {
+    for is_rolled_back in [true, false] {
+        let world = &mut World::new(Mode::Warm);
+        world.put("a", "doc", "0");
+        let snapshot = world.disk.clone();
+        let seen = world.put("a", "doc", "1");
+        if is_rolled_back {
+            world.disk = snapshot;
+        }
+        for value in ["2", "3"] {
+            let start = Era::after(world.route.term).start();
+            (world.route.term, world.route.generation) = (start, start);
+            world.change_leader();
+            world.put("a", "doc", value);
+        }
+        world.ok("a", Request::Watch { targets: vec![Target::Prefix("".into())], stamp: 1, seen });
+        assert_eq!(world.rollbacks, Vec::from_iter(is_rolled_back.then(|| name("a"))));
+    }
+}
+
+#[test]
 fn a_space_whose_first_write_is_lost_with_a_snapshot_or_a_majority_gives_out_no_version_again() {
     for generation in [Era::after(1).start(), 1 + FORCED_LEAP] {
         let world = &mut World::new(Mode::Warm);
