@@ -70,7 +70,7 @@ pub(crate) enum ToMember {
     Leaving {
         version: u64,
     },
-    /// The sender has saved a current map that is as late, so the retired store may exit.
+    /// The sender has saved a current map that is as late. The retired store exits once two have.
     Farewell,
     /// From the store's own steering, for as long as it needs a `Census`.
     CallRoll,

@@ -173,6 +173,11 @@ fn a_loss_of_power_as_a_removed_store_exits_leaves_nobody_waiting_for_it() {
 }
 
 #[test]
+fn a_loss_of_one_disk_as_a_removed_store_exits_leaves_nobody_waiting_for_it() {
+    run_all(0..16, tidewell_lab::sim::run_disk_loss_at_a_retirement);
+}
+
+#[test]
 fn a_restored_store_that_alone_knows_of_its_retirement_is_heard_before_it_exits() {
     run_all(0..6, tidewell_lab::sim::run_restore_of_a_retired_store);
 }

@@ -1,7 +1,7 @@
 //! The last steps of a retired store.
 //!
 //! After a loss of power or a restore, its map may be the only one that has its retirement, and a roll call would wait
-//! for it for ever. So it stays, and shows that map, until a store with a current map has saved one that is as late.
+//! for it for ever. So it stays, and shows that map, until two stores with a current map have saved one that is as late.
 //! It takes no other part meanwhile, since its map may also be of a history that a restore has given up.
 
 use std::collections::BTreeSet;
@@ -12,11 +12,14 @@ use super::{Member, MemberAction};
 use crate::protocol::ToMember;
 
 const WARN_EVERY: Millis = 10_000;
+/// So many stores must have saved the retirement, since one of them may lose its disk.
+const FAREWELLS: usize = 2;
 
 #[derive(Debug)]
 pub(super) struct Leaving {
     ask_at: Millis,
     warn_at: Millis,
+    seen_off_by: BTreeSet<NodeId>,
 }
 
 impl Member {
@@ -26,14 +29,15 @@ impl Member {
 
     pub(super) fn ask_to_leave(&mut self, now: Millis) {
         let next_at = now + self.patience();
-        let leaving = self.leaving.get_or_insert(Leaving { ask_at: now, warn_at: now + WARN_EVERY });
+        let new = Leaving { ask_at: now, warn_at: now + WARN_EVERY, seen_off_by: BTreeSet::new() };
+        let leaving = self.leaving.get_or_insert(new);
         if now < leaving.ask_at {
             return;
         }
         leaving.ask_at = next_at;
         if now >= leaving.warn_at {
             leaving.warn_at = now + WARN_EVERY;
-            tracing::warn!("this store is retired, and exits once a store of the running cluster knows that");
+            tracing::warn!("this store is retired, and exits once two stores of the running cluster know it");
         }
         self.find_seeds();
         let seeds = Vec::from_iter(self.seeds.values().copied());
@@ -53,8 +57,12 @@ impl Member {
         }
     }
 
-    pub(super) fn leave(&mut self) {
-        self.actions.extend(self.is_retired().then_some(MemberAction::Retired));
+    pub(super) fn leave(&mut self, seen_off_by: NodeId) {
+        let Some(leaving) = &mut self.leaving else { return };
+        leaving.seen_off_by.insert(seen_off_by);
+        if leaving.seen_off_by.len() >= FAREWELLS {
+            self.actions.push(MemberAction::Retired);
+        }
     }
 }
 

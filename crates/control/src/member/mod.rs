@@ -207,7 +207,7 @@ impl Member {
         self.excused.remove(&from);
         match message {
             ToMember::Leaving { version } => self.see_off(from, version),
-            ToMember::Farewell => self.leave(),
+            ToMember::Farewell => self.leave(from),
             ToMember::Hello(role) => self.welcome(from, role),
             ToMember::NoCluster(seed, crowd) => {
                 self.seeds_without_map.insert(from, seed);

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use tokio::time::{sleep, timeout};
 
 use super::lost_majority::{await_three_copies, found_with_data, write_everywhere};
-use super::machine::Machine;
+use super::machine::{Disk, Machine};
 use super::straddled::{put_back, recover_all, retire};
 use super::trial::{Passed, connect, run_alone};
 use super::world::World;
@@ -19,6 +19,15 @@ const LONG: Duration = Duration::from_secs(120);
 
 /// All lose power in the moment that the removed store exits, and that one is never started again.
 pub fn run_power_loss_at_a_retirement(seed: u64) -> Result<Passed> {
+    lose_power_at_a_retirement(seed, None)
+}
+
+/// The same, and one of the others comes back with an empty disk.
+pub fn run_disk_loss_at_a_retirement(seed: u64) -> Result<Passed> {
+    lose_power_at_a_retirement(seed, Some(seed as usize % 3))
+}
+
+fn lose_power_at_a_retirement(seed: u64, wiped: Option<usize>) -> Result<Passed> {
     run_alone(async move {
         let world = World::new(seed, |rng| Knobs { stores: 4, ..Knobs::of_a_fleet(rng) });
         let (mut machines, _) = found_with_data(&world).await?;
@@ -34,6 +43,9 @@ pub fn run_power_loss_at_a_retirement(seed: u64) -> Result<Passed> {
         timeout(LONG, exit).await.context("the removed store does not exit")?;
         for store in &mut *stores {
             store.cut_power().await;
+        }
+        if let Some(wiped) = wiped {
+            stores[wiped].disk = Disk::default();
         }
         stores.iter_mut().for_each(Machine::start);
         write_everywhere(&client, "after").await?;

@@ -34,7 +34,9 @@ pub use self::batch::Batch;
 pub use self::confined::run_confined;
 pub use self::faults::lost_source::run_lost_source;
 pub use self::fleet::{FleetShape, run_fleet};
-pub use self::last_word::{run_power_loss_at_a_retirement, run_restore_of_a_retired_store};
+pub use self::last_word::{
+    run_disk_loss_at_a_retirement, run_power_loss_at_a_retirement, run_restore_of_a_retired_store,
+};
 pub use self::lost_majority::{
     run_copies_behind_the_map, run_lost_majority, run_lost_splits, run_newest_state_lost,
 };
