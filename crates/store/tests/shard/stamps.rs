@@ -75,6 +75,25 @@ fn a_stamp_from_before_a_missed_suspend_fires_no_timer_early() {
     }
 }
 
+/// The two clocks are rounded apart, so their difference wavers by a millisecond.
+#[test]
+fn a_held_timer_waits_for_a_wall_clock_that_is_a_little_behind_the_monotonic_one() {
+    for (before_the_run, after_it) in [(0, 1), (1, 0), (0, 10), (5, 5)] {
+        in_every_mode(|world| {
+            world.install("a");
+            world.now.unchecked_from = Some(0);
+            world.post("a");
+            world.now.wall -= before_the_run;
+            run_next(world, vec![send_later("1", 2_000, None)]);
+            world.now.wall -= after_it;
+            world.pass(2_000);
+            assert_eq!(sent(world), [""; 0]);
+            world.pass(10);
+            assert_eq!(sent(world), ["1"]);
+        });
+    }
+}
+
 #[test]
 fn a_stamp_that_a_comparison_has_corrected_leaves_the_whole_delay_for_a_cancel() {
     for (gap, expected) in [(1_900, &[][..]), (2_100, &["1"])] {

@@ -318,8 +318,12 @@ impl Comparison {
         let (clocks, is_late) = (self.with_own(reading), self.waits_until.is_none());
         let machines = self.other_machines + usize::from(!self.local_stores.is_empty());
         // Half of the clocks are enough, but the other half is waited for, in case that it differs.
-        let proof = Proof::among(&clocks, if is_late { (machines - 1) / 2 } else { machines / 2 })
-            .or_else(|| is_late.then(|| self.proof_without_the_gone(&clocks)).flatten());
+        let by_half = || Proof::among(&clocks, (machines - 1) / 2);
+        let proof = if is_late {
+            by_half().or_else(|| self.proof_without_the_gone(&clocks))
+        } else {
+            Proof::among(&clocks, machines / 2)
+        };
         self.lacks_answers = !proof.is_some_and(|it| it.bounds.is_tight());
         let is_unopposed = |origin| clocks.iter().all(|it| it.clock.may_agree_with(Bounds::at(origin)));
         if self.lacks_answers && self.verdict.is_sure() && self.proved_at.is_some_and(|at| mono <= at + GRACE)
@@ -337,9 +341,12 @@ impl Comparison {
             // A slow answer is no sign of another time.
             let nearest = clocks.iter().map(|it| Bounds::at(it.clock.nearest_to(own)));
             let heard = nearest.fold(Bounds::at(own), Bounds::join);
-            let outvotes_guess = is_late && self.sightings.all().next().is_some();
-            let likeliest = if outvotes_guess { heard.nearest_to(guess) } else { guess };
+            let hears_another = self.sightings.all().next().is_some();
+            let likeliest = if is_late && hears_another { heard.nearest_to(guess) } else { guess };
             self.agreed = self.agreed.map(|_| likeliest);
+            // Meanwhile no event gets a time that half of the clocks rule out.
+            let half = by_half().filter(|_| hears_another);
+            let likeliest = half.map_or(likeliest, |it| it.bounds.nearest_to(likeliest));
             *verdict = Verdict { likeliest, ..verdict.outdated(heard) };
             // Before the others could answer, one clock that stepped back would be all that is left.
             if is_late {

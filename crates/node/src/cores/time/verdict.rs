@@ -100,7 +100,7 @@ impl Reading {
             moment: Moment { line: line.wrapping_add(verdict.breaks), ms: mono },
             unchecked_from: verdict.unchecked_from,
             disputed_at: disputed_at.map_or(0, |at| at.saturating_add_signed(bounds.latest)),
-            passed: verdict.passed.map_or(0, |passed| time(passed.min(bounds.earliest))),
+            passed: verdict.passed.map_or(0, |passed| time(passed.min(bounds.earliest).min(origin))),
         }
     }
 

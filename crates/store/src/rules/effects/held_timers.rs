@@ -31,7 +31,9 @@ impl Edit<'_> {
         // A batch that kept growing while the clocks are being read would never be checked.
         let is_closed = passed.is_some() && now.checked_until().is_some_and(|until| until < moment.ms);
         let batch = if is_closed { last.batch } else { batch };
-        let reading = last.reading + passed.unwrap_or(0);
+        let counted = last.reading + passed.unwrap_or(0);
+        // It waits for a wall clock that is only just behind, since that stamps the events which timers bring.
+        let reading = counted.min(unless_moved(last.reading_at(wall), counted));
         Stopwatch {
             read_at: moment,
             wall: unless_moved(last.date_of(reading), wall),
@@ -43,9 +45,9 @@ impl Edit<'_> {
 
     /// Returns what stands for the date in the key of the newest timer.
     pub(super) fn hold(&mut self, start: Stamp, delay: Millis) -> u64 {
-        let stopwatch = self.read_stopwatch();
-        let began = stopwatch.reading.saturating_sub(start.age(self.setting.now).unwrap_or(0));
-        self.hold_until(unless_moved(stopwatch.reading_at(start.at), began).saturating_add(delay).min(HELD))
+        let now = self.setting.now;
+        let began = unless_moved(start.at, now.wall.saturating_sub(start.age(now).unwrap_or(0)));
+        self.hold_until(self.read_stopwatch().reading_at(began).saturating_add(delay).min(HELD))
     }
 
     pub(super) fn hold_until(&mut self, due: Millis) -> u64 {

@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidewell_model::{Doubt, Proven};
 
 use self::fleet::{Fleet, HOUR};
+use super::{Reading, Verdict};
 
 const RIGHT: [i64; 2] = [0, 0];
 
@@ -127,6 +128,27 @@ fn timers_fire_after_a_restart_while_most_machines_with_copies_are_down() {
         fleet.pass_safely(1_000);
         let now = fleet.now(0).unwrap();
         assert_eq!((now.floor(), now.doubt.proven), (fleet.time, Proven::Earliest));
+    }
+}
+
+/// Else a timer's event could be stamped a millisecond before its date.
+#[test]
+fn the_time_that_has_surely_come_is_never_after_the_one_that_events_get() {
+    let passed = Some(1_000);
+    let verdict = Verdict { passed, ..Verdict::unproven(1_000) };
+    let now = Reading { line: 0, mono: 0, own: 999 }.judged_by(Some(verdict));
+    assert_eq!((now.floor(), now.wall), (999, 999));
+}
+
+/// Its monotonic clock has stood still, so the time on which clocks last agreed is behind.
+#[test]
+fn a_node_that_wakes_goes_by_half_of_the_clocks_as_soon_as_it_has_heard_them() {
+    for size in [3, 4, 5, 6] {
+        let mut fleet = Fleet::running(size, 0);
+        fleet.kill(size.div_ceil(2)..size);
+        fleet.suspend(HOUR, &[]);
+        fleet.pass(1_000);
+        assert!(fleet.nows().all(|now| now.wall == fleet.time), "{size}: {:?}", fleet.now(0));
     }
 }
 
