@@ -244,7 +244,7 @@ paths:
               additionalProperties: false
               properties:
                 source: *text
-                code: *text
+                code: { type: string, description: "A source's hash, or `previous` for the source and config before the last deploy" }
                 config: {}
                 acceptFrom: *texts
                 annotation: *text
@@ -819,6 +819,7 @@ components:
           items: { type: object, required: [name, prefix], properties: { name: *text, prefix: *text, version: *text } }
         source: *text
         annotation: *text
+        previous: { type: object, required: [code, config], properties: { code: *text, config: {} } }
 
   responses:
     Error:

@@ -140,7 +140,7 @@ export class Admin {
     space: string,
     name: string,
     options: CallOptions = {},
-  ): Promise<ListedProgram & { source: string }> {
+  ): Promise<ListedProgram & { source: string; previous?: { code: string; config: unknown } }> {
     return this.#request({ path: programAt(space, name) }, options);
   }
 

@@ -8,8 +8,8 @@ export type ProgramRight =
 export interface Deployment {
   /** One module. A new program needs it, or `code`. */
   source?: string;
-  /** The hash of a source that a program of the space uses. */
-  code?: string;
+  /** The hash of a source that a program of the space uses, or `"previous"` for its last source and config. */
+  code?: "previous" | (string & {});
   config?: unknown;
   acceptFrom?: readonly string[];
   /** Confines the program to these. `null` lets it do everything in its space again. */

@@ -41,6 +41,8 @@ enum Command {
     Deploy(deploy::Deploy),
     /// Move all of a space's programs that share some code to a new source, in one commit
     Upgrade(deploy::Upgrade),
+    /// Give programs the source and config that they had before, in one space or many
+    Rollback(commands::rollback::Rollback),
     /// List or remove a space's programs
     Programs(programs::Programs),
     /// Post an event to a stream, and print its handler's result
@@ -152,6 +154,7 @@ fn run(command: Command) -> Result<()> {
         Command::Dev(command) => command.run(),
         Command::Deploy(command) => command.run(),
         Command::Upgrade(command) => command.run(),
+        Command::Rollback(command) => command.run(),
         Command::Programs(command) => command.run(),
         Command::Post(command) => command.run(),
         Command::Get(command) => command.run(),

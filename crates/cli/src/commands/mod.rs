@@ -13,6 +13,7 @@ pub mod post;
 pub mod programs;
 pub mod queue;
 pub mod resume;
+pub mod rollback;
 pub mod secrets;
 pub mod spaces;
 pub mod status;

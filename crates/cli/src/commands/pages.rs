@@ -18,25 +18,33 @@ pub fn print<const N: usize>(
     headings: [&str; N],
     row: impl Fn(&Value) -> [String; N],
 ) -> Result<()> {
-    let (mut next, mut rows) = (Some(String::new()), Vec::new());
-    while let Some(after) = next {
-        let request = Request::new(Method::GET, format!("{path}after={}", encode(&after)));
-        let page: BTreeMap<String, Box<RawValue>> = client.call(&request)?.parse()?;
-        let part =
-            |name| page.get(name).map(|it| it.get()).with_context(|| format!("the answer has no `{name}`"));
-        for item in serde_json::from_str::<Vec<&RawValue>>(part(field)?)? {
-            match as_json {
-                true => output::line(item)?,
-                false => rows.push(row(&parse(item)?)),
-            }
-        }
-        next = serde_json::from_str(part("next")?)?;
-    }
+    let mut rows = Vec::new();
+    for_each(client, (path, field), |item| match as_json {
+        true => output::line(item),
+        false => parse(item).map(|item| rows.push(row(&item))),
+    })?;
     if rows.is_empty() {
         eprint!("{}", if as_json { String::new() } else { format!("no {field}\n") });
         return Ok(());
     }
     output::table([headings.map(String::from)].into_iter().chain(rows))
+}
+
+pub fn for_each(
+    client: &Client,
+    (path, field): (&str, &str),
+    mut visit: impl FnMut(&RawValue) -> Result<()>,
+) -> Result<()> {
+    let mut next = Some(String::new());
+    while let Some(after) = next {
+        let request = Request::new(Method::GET, format!("{path}after={}", encode(&after)));
+        let page: BTreeMap<String, Box<RawValue>> = client.call(&request)?.parse()?;
+        let part =
+            |name| page.get(name).map(|it| it.get()).with_context(|| format!("the answer has no `{name}`"));
+        serde_json::from_str::<Vec<&RawValue>>(part(field)?)?.into_iter().try_for_each(&mut visit)?;
+        next = serde_json::from_str(part("next")?)?;
+    }
+    Ok(())
 }
 
 /// A user's payload stays text, since its numbers may be beyond a double, and its depth beyond the parser's.

@@ -32,6 +32,7 @@ mod neighbours;
 mod operations;
 mod outsiders;
 mod pending;
+mod previous;
 mod programs;
 mod proxies;
 mod put_back;

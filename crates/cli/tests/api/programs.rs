@@ -16,6 +16,7 @@ fn fields_that_are_left_out_keep_their_values() {
     let expected = json!({
         "name": "p", "code": code, "config": 2, "acceptFrom": ["other/q"],
         "streams": ["go"], "derived": ["d"], "onChange": [], "source": source(OLD),
+        "previous": { "code": code, "config": { "a": 1 } },
     });
     assert_eq!(space.get("programs/p").is(200), expected);
     space.deploy("p", NEW);

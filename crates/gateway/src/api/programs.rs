@@ -77,6 +77,14 @@ struct Shown<'a> {
     source: Option<&'a str>,
     #[serde(skip_serializing_if = "str::is_empty")]
     annotation: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    previous: Option<ShownPrevious<'a>>,
+}
+
+#[derive(Serialize)]
+struct ShownPrevious<'a> {
+    code: String,
+    config: &'a Json,
 }
 
 #[derive(Serialize)]
@@ -109,6 +117,7 @@ impl<'a> Shown<'a> {
             queries: &program.manifest.queries,
             source: None,
             annotation: "",
+            previous: None,
         }
     }
 }
@@ -138,6 +147,7 @@ pub async fn deploy(scope: &Scope<'_>, program: &str, body: &mut Upload<'_>) -> 
             Ok(code) => Some(CodeRef::New(code)),
             Err(error) => return Ok(compile_error_reply(&error)),
         },
+        (None, Some(word)) if word == "previous" => Some(CodeRef::Previous),
         (None, Some(hash)) => Some(CodeRef::Stored(hash.parse()?)),
         (None, None) => None,
     };
@@ -176,12 +186,14 @@ pub async fn remove(scope: &Scope<'_>, program: &str) -> Answer {
 pub async fn get(scope: &Scope<'_>, program: &str) -> Answer {
     scope.claims.require_any(Right::Deploy)?;
     let name = name(program)?;
-    let Response::Program { program, source, version, annotation } =
+    let Response::Program { program, source, version, annotation, previous } =
         scope.ask(Request::Program(name.clone())).await?
     else {
         return Err(wrong_response());
     };
-    let shown = Shown { source: Some(&source), annotation: &annotation, ..Shown::new(&name, &program) };
+    let previous = previous.as_deref().map(|(code, config)| ShownPrevious { code: code.to_string(), config });
+    let shown =
+        Shown { source: Some(&source), annotation: &annotation, previous, ..Shown::new(&name, &program) };
     read_version(scope, &name, version, ok(&shown))
 }
 

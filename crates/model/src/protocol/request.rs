@@ -242,6 +242,8 @@ pub struct QueryCall {
 pub enum CodeRef {
     New(Arc<Code>),
     Stored(CodeHash),
+    /// With the config and annotation that went with it.
+    Previous,
 }
 
 /// Text that no log may show.
@@ -286,6 +288,8 @@ pub enum Response {
         source: String,
         version: Seq,
         annotation: Text,
+        /// The code and config that [`CodeRef::Previous`] would give it.
+        previous: Option<Box<(CodeHash, Json)>>,
     },
     Programs(Page<(Name, Program)>),
     Graph(Page<(DocId, GraphNode)>),

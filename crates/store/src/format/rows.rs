@@ -34,6 +34,8 @@ pub const JOINING: Family<(), Joining> = Family::new(Data, b'j', "list of new tr
 /// Read these through [`Reader::program`](super::Reader::program) or its like, which add the last upgrade.
 pub const PROGRAMS: Family<Name, Installed> = Family::new(Data, b'p', "program");
 pub const UPGRADES: Family<Name, Upgraded> = Family::new(Data, b'q', "program");
+/// Each counts as a use of its code.
+pub const PREVIOUS: Family<Name, Previous> = Family::new(Data, b'P', "program's previous version");
 pub const CODE: Family<CodeHash, Arc<Code>> = Family::new(Data, b'c', "source");
 pub const CODE_USES: Family<CodeHash, CodeUse> = Family::new(Data, b'u', "count of a source's programs");
 /// By source.
@@ -134,6 +136,18 @@ pub struct Upgraded {
     pub code: CodeHash,
     pub version: Seq,
 }
+
+/// A program as it was before its code or config last changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Previous {
+    pub code: CodeHash,
+    /// `None` if it is the present one.
+    pub config: Option<tidewell_model::Json>,
+    pub annotation: Text,
+    pub was_confined: bool,
+}
+
+impl super::Row for Previous {}
 
 impl Installed {
     pub fn after(mut self, upgrade: Option<(Upgraded, Manifest)>) -> Self {

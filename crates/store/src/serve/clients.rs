@@ -9,7 +9,9 @@ use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, ErrorCode, Name, Text, limits};
 
 use super::Snapshot;
-use crate::format::rows::{CODE, EVENTS, FAILURES, FailureRow, Installed, LOG_LINES, LOGS, MARKS, values_of};
+use crate::format::rows::{
+    CODE, EVENTS, FAILURES, FailureRow, Installed, LOG_LINES, LOGS, MARKS, PREVIOUS, values_of,
+};
 use crate::format::{Span, decode, encoded_size, number_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::{find_event, no_such_event, no_such_program};
@@ -113,7 +115,9 @@ impl Snapshot<'_> {
         let row = self.rows.program(name)?.ok_or_else(|| no_such_program(name))?;
         let Installed { program, version, annotation, .. } = row;
         let code = self.rows.get(&CODE, &program.code)?.ok_or_else(|| CODE.malformed())?;
-        Ok(Response::Program { program, source: code.source.clone(), version, annotation })
+        let previous = absent_if_malformed(self.rows.get(&PREVIOUS, name))?
+            .map(|it| Box::new((it.code, it.config.unwrap_or_else(|| program.config.clone()))));
+        Ok(Response::Program { program, source: code.source.clone(), version, annotation, previous })
     }
 
     pub(super) fn failures(&self, after: u64, limit: u32) -> Result<Response> {

@@ -53,7 +53,7 @@ fn code_is_stored_once_and_only_while_it_is_used() {
             code_of(world.call("a", Request::Upgrade { from: CodeHash::of("plain"), to })),
             ErrorCode::NotFound
         );
-        for (program, left) in [("p", 2), ("q", 1), ("r", 0)] {
+        for (program, left) in [("p", 3), ("q", 1), ("r", 0)] {
             world.ok("a", Request::RemoveProgram(name(program)));
             assert_eq!(sources(world), left);
         }
@@ -89,6 +89,7 @@ fn an_event_queued_before_an_upgrade_still_gets_an_outcome() {
         on_old_code.handled.push(handled(first.seq, vec![]));
         world.ok("a", Request::Upgrade { from: CodeHash::of("plain"), to: code("new", &[], &[]) });
         assert_eq!(world.judge("a", on_old_code), Verdict::Conflict);
+        world.ok("a", Request::Upgrade { from: CodeHash::of("new"), to: code("newer", &[], &[]) });
         assert_eq!(world.load_one("a", Load::Code(CodeHash::of("plain"))), Loaded::Code(None));
         assert_eq!(world.handle_next("a", Ok(json("1")), vec![]).id, first.id);
 
@@ -201,7 +202,7 @@ fn an_upgrade_keeps_the_config_and_lasts_until_the_next_deploy() {
         assert_eq!(shown(world).0, "fifth");
         world.ok("a", Request::Upgrade { from: CodeHash::of("fifth"), to: code("sixth", &[], &[]) });
         world.ok("a", Request::RemoveProgram(name("p")));
-        assert!(['c', 'p', 'q'].iter().all(|&tag| world.keys(Table::Data, "a", tag).is_empty()));
+        assert!(['c', 'p', 'q', 'P', 'u'].iter().all(|&tag| world.keys(Table::Data, "a", tag).is_empty()));
     });
 }
 

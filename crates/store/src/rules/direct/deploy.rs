@@ -1,5 +1,6 @@
-//! Installing, changing and removing programs. Code is stored while a program of the space uses it.
+//! Installing, changing and removing programs. Code is stored while a program of the space uses it, or can go back to it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewell_model::bounds::{Bounds, BoundsChange};
@@ -9,7 +10,7 @@ use tidewell_model::request::CodeRef;
 use tidewell_model::{CodeHash, ErrorCode, Json, Name, Seq, Text};
 
 use crate::format::Span;
-use crate::format::rows::{CODE, CODE_USES, CodeUse, Installed, PROGRAMS, UPGRADES, Upgraded};
+use crate::format::rows::{CODE, CODE_USES, CodeUse, Installed, PROGRAMS, Previous, UPGRADES, Upgraded};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -69,9 +70,9 @@ impl Edit<'_> {
         &mut self,
         name: Name,
         code: Option<CodeRef>,
-        config: Option<Json>,
+        mut config: Option<Json>,
         accept_from: Option<Vec<Text>>,
-        annotation: Option<Text>,
+        mut annotation: Option<Text>,
         bounds: BoundsChange,
     ) -> Result<(CodeHash, Seq)> {
         self.check_room()?;
@@ -80,6 +81,11 @@ impl Edit<'_> {
         let (hash, manifest) = match (&code, kept) {
             (Some(CodeRef::New(code)), _) => (code.hash, code.manifest.clone()),
             (Some(CodeRef::Stored(hash)), _) => (*hash, self.stored_manifest(*hash)?),
+            (Some(CodeRef::Previous), _) => {
+                let previous = self.previous(&name, bounds.by)?;
+                (config, annotation) = (config.or(previous.config), annotation.or(Some(previous.annotation)));
+                (previous.code, self.stored_manifest(previous.code)?)
+            }
             (None, Some(kept)) => (kept.code, kept.manifest.clone()),
             (None, None) => {
                 let message = format!("the program {name:?} is new, so it needs a source or a code");
@@ -118,7 +124,10 @@ impl Edit<'_> {
             if let Some((name, old)) = &found {
                 self.check_code(name, &old.program.bounds, &to.manifest)?;
             }
-            moved.extend(found.map(|(name, old)| (name, old.program.manifest)));
+            moved
+                .extend(found.map(|(name, old)| {
+                    (name, Previous::of(&old, &old.program.config), old.program.manifest)
+                }));
             Ok(true)
         })?;
         if moved.is_empty() {
@@ -128,15 +137,18 @@ impl Edit<'_> {
             return Ok(self.header.seq);
         }
         self.check_room()?;
-        let joining = self.joining(Some(&moved[0].1), &to.manifest)?;
+        let joining = self.joining(Some(&moved[0].2), &to.manifest)?;
         self.store_code(to)?;
         let version = self.change_programs(true, |edit, version| {
             // Once for all, since each count is written with the manifest.
             let count = moved.len() as i64;
             edit.count_code_use(to.hash, &to.manifest, count)?;
-            edit.count_code_use(from, &moved[0].1, -count)?;
+            let mut released = BTreeMap::new();
             let (mut programs, row) = (Vec::with_capacity(moved.len()), Upgraded { code: to.hash, version });
-            for (name, old) in moved {
+            for (name, previous, old) in moved {
+                if let Some(code) = edit.replace_previous(&name, Some(&previous))? {
+                    *released.entry(code).or_default() += 1;
+                }
                 edit.count_manifest(&name, &old, -1);
                 edit.count_manifest(&name, &to.manifest, 1);
                 edit.put(&UPGRADES, &name, &row);
@@ -144,6 +156,7 @@ impl Edit<'_> {
                 let manifest = if programs.is_empty() { to.manifest.clone() } else { Manifest::default() };
                 programs.push((name, Some(Program::without_settings(to.hash, manifest))));
             }
+            released.into_iter().try_for_each(|(code, count)| edit.release_code(code, count))?;
             Ok(programs)
         })?;
         self.begin_joining(joining);
@@ -169,7 +182,7 @@ impl Edit<'_> {
                 Arc::new(Installed { since, program, version: seq, annotation })
             });
             let program = row.as_ref().map(|row| row.program.clone());
-            edit.count_replacement(&name, old.as_ref().map(|old| &old.program), program.as_ref())?;
+            edit.count_replacement(&name, old.as_deref(), program.as_ref())?;
             match &row {
                 Some(row) => edit.put(&PROGRAMS, &name, row),
                 None => edit.delete(&PROGRAMS, &name),
@@ -198,16 +211,30 @@ impl Edit<'_> {
         Ok(seq)
     }
 
-    fn count_replacement(&mut self, name: &Name, old: Option<&Program>, new: Option<&Program>) -> Result<()> {
+    fn count_replacement(
+        &mut self,
+        name: &Name,
+        old: Option<&Installed>,
+        new: Option<&Program>,
+    ) -> Result<()> {
         if let Some(old) = old {
-            self.count_manifest(name, &old.manifest, -1);
+            self.count_manifest(name, &old.program.manifest, -1);
         }
         if let Some(new) = new {
             self.count_manifest(name, &new.manifest, 1);
             self.count_code_use(new.code, &new.manifest, 1)?;
         }
         // Only now, so that code which the program keeps is never without a user.
-        old.map_or(Ok(()), |old| self.count_code_use(old.code, &old.manifest, -1))
+        match (old, new) {
+            (Some(old), Some(new)) if (old.program.code, &old.program.config) != (new.code, &new.config) => {
+                let replaced = self.replace_previous(name, Some(&Previous::of(old, &new.config)))?;
+                return replaced.map_or(Ok(()), |code| self.release_code(code, 1));
+            }
+            (Some(_), Some(_)) => {}
+            // A program that seems new may replace a malformed one.
+            _ => self.forget_previous(name)?,
+        }
+        old.map_or(Ok(()), |old| self.count_code_use(old.program.code, &old.program.manifest, -1))
     }
 
     fn count_manifest(&mut self, name: &Name, manifest: &Manifest, step: i64) {
@@ -239,7 +266,7 @@ impl Edit<'_> {
         Ok(())
     }
 
-    fn count_code_use(&mut self, code: CodeHash, manifest: &Manifest, step: i64) -> Result<()> {
+    pub(super) fn count_code_use(&mut self, code: CodeHash, manifest: &Manifest, step: i64) -> Result<()> {
         let new = |programs| CodeUse { programs, manifest: manifest.clone() };
         let mut uses = match self.get(&CODE_USES, &code) {
             // With the count lost, the code is kept for good.

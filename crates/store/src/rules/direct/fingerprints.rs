@@ -23,6 +23,7 @@ fn as_given(write: &Request, expect: Option<Expect>) -> Json {
             let (source, hash) = match code {
                 Some(CodeRef::New(code)) => (Some(&code.source), None),
                 Some(CodeRef::Stored(hash)) => (None, Some(hash.to_string())),
+                Some(CodeRef::Previous) => (None, Some("previous".to_owned())),
                 None => (None, None),
             };
             let config = config.as_ref().map(Json::to_string);

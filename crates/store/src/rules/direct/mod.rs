@@ -11,5 +11,6 @@ mod fingerprints;
 mod gaps;
 mod guarded;
 mod notes;
+mod previous;
 mod put_back;
 pub mod triggers;

@@ -78,13 +78,14 @@ impl Edit<'_> {
             }
             PutBack::Program(SavedProgram { name, code, config, accept_from, bounds, annotation }) => {
                 self.deploy(
-                    name,
+                    name.clone(),
                     Some(CodeRef::New(code)),
                     Some(config),
                     Some(accept_from),
                     Some(annotation),
                     BoundsChange::to(bounds, Deployer::Admin),
                 )?;
+                self.forget_previous(&name)?;
             }
         }
         Ok(None)

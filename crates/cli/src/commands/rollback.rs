@@ -1,0 +1,140 @@
+//! `tidewell rollback`.
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use serde_json::json;
+use tidewell_model::Name;
+use ureq::http::Method;
+
+use super::connection::Connection;
+use super::pages;
+use crate::client::{Client, Refusal, Request, encode, fresh_key, is_refusal};
+use crate::output;
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tidewell rollback --space demo tracker
+  tidewell rollback --prefix canary- --from 3fa85f6457b2")]
+pub struct Rollback {
+    /// Programs' names [default: all that run the code of --from]
+    #[arg(required_unless_present = "from")]
+    programs: Vec<Name>,
+    /// Only those that run this code: at least 8 digits of its hash. With it, the command can be repeated safely
+    #[arg(long, value_name = "CODE", value_parser = start_of_hash)]
+    from: Option<String>,
+    /// The space to work in. In a project's folder, the project's by default
+    #[arg(long, short, env = "TIDEWELL_SPACE")]
+    space: Option<Name>,
+    /// In its place, every space whose name starts with this; '' for all
+    #[arg(long, requires = "from")]
+    prefix: Option<String>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+fn start_of_hash(text: &str) -> Result<String> {
+    let is_valid = (8..=64).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+    ensure!(is_valid, "give at least 8 digits of a code's hash, as `tidewell programs` shows it");
+    Ok(text.to_ascii_lowercase())
+}
+
+/// What is needed of a space, a program, its previous version or a deploy's answer.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Item {
+    name: String,
+    code: String,
+    previous: Option<Box<Item>>,
+}
+
+#[derive(Default)]
+struct Tally {
+    done: usize,
+    refused: usize,
+}
+
+impl Tally {
+    /// One refusal must not leave all later programs with the bad code.
+    fn go_on_after(&mut self, place: &str, result: Result<()>) -> Result<()> {
+        match result {
+            Err(error) if error.is::<Refusal>() => self.refuse(place, &format!("{error:#}")),
+            result => result.with_context(|| format!("stopped at {place}"))?,
+        }
+        Ok(())
+    }
+
+    fn refuse(&mut self, place: &str, reason: &str) {
+        eprintln!("{place}: {}", output::printable(reason));
+        self.refused += 1;
+    }
+}
+
+impl Rollback {
+    pub fn run(mut self) -> Result<()> {
+        // A name that is given twice must not go back and forth.
+        self.programs.sort();
+        self.programs.dedup();
+        let (client, mut tally) = (self.connection.open()?, Tally::default());
+        if let Some(prefix) = &self.prefix {
+            let path = format!("/v1/spaces?prefix={}&limit=1000&", encode(prefix));
+            pages::for_each(&client, (&path, "spaces"), |space| {
+                let Item { name, .. } = serde_json::from_str(space.get())?;
+                let result = self.in_space(&client, &name, &mut tally);
+                tally.go_on_after(&name, result)
+            })?;
+        } else {
+            self.in_space(&client, self.space.as_ref().context("give --space or --prefix")?, &mut tally)?;
+        }
+        let Tally { done, refused } = tally;
+        ensure!(refused == 0, "{done} went back, and {refused} could not");
+        if done == 0 {
+            eprintln!("no such program runs that code");
+        }
+        Ok(())
+    }
+
+    fn in_space(&self, client: &Client, space: &str, tally: &mut Tally) -> Result<()> {
+        let mut go_back = |program: &str| {
+            let result = self.go_back(client, space, program, tally);
+            tally.go_on_after(&format!("{space}/{program}"), result)
+        };
+        let Some(from) = self.from.as_ref().filter(|_| self.programs.is_empty()) else {
+            return self.programs.iter().try_for_each(|program| go_back(program));
+        };
+        pages::for_each(
+            client,
+            (&format!("/v1/spaces/{space}/programs?limit=1000&"), "programs"),
+            |program| {
+                let Item { name, code, .. } = serde_json::from_str(program.get())?;
+                if code.starts_with(from) { go_back(&name) } else { Ok(()) }
+            },
+        )
+    }
+
+    fn go_back(&self, client: &Client, space: &str, program: &str, tally: &mut Tally) -> Result<()> {
+        let (path, mut version) = (format!("/v1/spaces/{space}/programs/{program}"), None);
+        if let Some(from) = &self.from {
+            let reply = match client.call(&Request::new(Method::GET, &path)) {
+                Err(error) if is_refusal(&error, "not_found") => return Ok(()),
+                reply => reply?,
+            };
+            let Item { code, previous, .. } = reply.parse()?;
+            if !code.starts_with(from) {
+                return Ok(());
+            } else if previous.is_some_and(|it| it.code == code) {
+                let reason = "its config has changed since it got that code, so deploy the old source";
+                tally.refuse(&format!("{space}/{program}"), reason);
+                return Ok(());
+            }
+            version = reply.version;
+        }
+        let request = Request::new(Method::PUT, &path).key(fresh_key()).if_match(version);
+        let Item { code, .. } =
+            client.call(&request.body(json!({ "code": "previous" }).to_string()))?.parse()?;
+        tally.done += 1;
+        match self.connection.json {
+            true => output::line(json!({ "space": space, "program": program, "code": code })),
+            false => output::line(format!("Rolled {space}/{program} back to code {code:.12}")),
+        }
+    }
+}
