@@ -24,6 +24,8 @@ pub struct Config {
     pub wave_bytes: usize,
     /// The most that the `onChange` events of one commit may weigh.
     pub trigger_bytes: usize,
+    /// A post is refused if so many events would run before its own.
+    pub backlog_events: u64,
     /// A document of this size may be logged as a delta.
     pub least_delta_bytes: usize,
     /// A space that stores more than this takes nothing new.
@@ -44,6 +46,7 @@ impl Config {
             cache_bytes,
             wave_bytes: MAX_WRITTEN_BYTES,
             trigger_bytes: limits::TRIGGER_BYTES,
+            backlog_events: limits::PENDING_EVENTS_FOR_POSTS,
             least_delta_bytes: tidewell_model::delta::LEAST_BYTES,
             space_bytes: u64::MAX,
             delivery_deadline: 5_000,

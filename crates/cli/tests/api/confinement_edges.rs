@@ -87,29 +87,64 @@ fn the_command_shows_where_a_program_lacked_a_right_and_blames_no_token() {
 }
 
 #[test]
-fn known_issue_a_confined_programs_triggers_can_make_others_writes_too_large() {
+fn a_confined_programs_triggers_make_only_its_own_writes_too_large() {
     let (space, id) = (Space::new(), "issues/0b0e7c1e-6f5b-4b53-9d0e-3c1a2f4d5e6f");
     let write = |letter: &str| space.send(&format!("PUT docs/{id}"), json!(letter.repeat(500_000)));
     write("a").is(200);
     let triggers: String =
         ("issues/".len()..=id.len()).map(|end| format!("'{}'() {{}},", &id[..end])).collect();
-    confine(&space, &format!("onChange: {{ {triggers} }}"), &["read:issues/"]);
-    assert_contains(write("b").fails(413, "limit_exceeded"), "onChange events");
+    let own_write = format!("on: {{ write: (ctx) => ctx.set('{id}', ctx.program.slice(0, 1).repeat(5e5)) }}");
+    confine(&space, &format!("{own_write}, onChange: {{ {triggers} }}"), &["read:issues/", "write:issues/"]);
+    let modest = source(
+        "onChange: { 'issues/': (ctx, it) => ctx.set('heard', [...ctx.get('heard') ?? [], it.after[0]]) }",
+    );
+    space.send("PUT programs/modest", json!({ "source": modest, "can": ["read", "write"] })).is(200);
+    space.deploy("tracker", &own_write);
+    write("b").is(200);
+    space.send("POST programs/tracker/streams/write?wait=30", 0).is(200);
+    assert_eq!(space.wait_for_items("heard", 2), json!(["b", "t"]));
+    for failure in space.wait_for_failures(2) {
+        assert_eq!((&failure["program"], &failure["error"]["code"]), (&json!("p"), &json!("limit_exceeded")));
+        assert_contains(space.send(&retry_of(&failure), "").fails(400, "bad_request"), "nothing is left");
+    }
+    assert_contains(
+        &space.send("POST programs/p/streams/write?wait=30", 0).text,
+        "onChange events of this run",
+    );
 }
 
 #[test]
-fn known_issue_a_confined_programs_own_sends_can_get_others_posts_refused() {
+fn a_confined_programs_triggers_make_no_derived_value_too_large_until_it_is_set_free() {
+    let (space, id) = (Space::new(), "@tracker/a-report-with-a-name-of-over-forty-letters");
+    space.deploy(
+        "tracker",
+        &format!("derive: {{ '{}': (ctx) => (ctx.get('letter') ?? 'a').repeat(5e5) }}", &id[9..]),
+    );
+    space.get(&format!("docs/{id}")).is(200);
+    let triggers: String = (9..=id.len()).map(|end| format!("'{}'() {{}},", &id[..end])).collect();
+    confine(&space, &format!("onChange: {{ {triggers} }}"), &["read:@tracker/"]);
+    space.send("PUT docs/letter", json!("b")).is(200);
+    assert_contains(&space.get(&format!("docs/{id}")).text, "bbbb");
+    assert_eq!(space.wait_for_failures(1)[0]["program"], "p");
+    space.send("PUT programs/p", json!({ "can": null })).is(200);
+    assert_contains(&space.get(&format!("docs/{id}")).text, "onChange events of this value");
+}
+
+#[test]
+fn a_confined_programs_own_sends_get_only_its_own_posts_refused() {
     let space = Space::alone();
     space.deploy("tracker", "on: { update() {} }");
     let fields = "on: {
         start(ctx) { for (let n = 0; n < 11; n++) ctx.send('p/_spread'); },
         _spread(ctx) { for (let n = 0; n < 1e4; n++) ctx.send('p/_spin'); },
+        idle() {},
         _spin() { for (;;); },
     }";
     confine(&space, fields, &[]);
     space.run("start", 0);
     eventually("a refusal", || {
-        let reply = space.send("POST programs/tracker/streams/update", 0);
+        let reply = space.send("POST programs/p/streams/idle", 0);
         reply.text.contains("100000 pending events").then_some(())
     });
+    (0..20).for_each(|_| _ = space.send("POST programs/tracker/streams/update?wait=30", 0).is(200));
 }

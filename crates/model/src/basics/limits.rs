@@ -65,10 +65,10 @@ pub const WATCH_BYTES: usize = 8 * MIB;
 pub const CHANGE_HOPS: u8 = 64;
 pub const SEND_HOPS: u16 = 10_000;
 
-/// Posts are refused at or above these two.
+/// Posts are refused at or above these two. They and the next count what is [`crate::backlog::ahead`].
 pub const PENDING_EVENTS_FOR_POSTS: u64 = 100_000;
 pub const OUTBOX_ROWS_FOR_POSTS: u64 = 500_000;
-/// Effects wait at their source above this.
+/// Above this, other spaces' effects wait at their source, and runs fail that multiply their own space's events.
 pub const PENDING_EVENTS_FOR_EFFECTS: u64 = 1_000_000;
 /// A run that would take the outbox past this fails.
 pub const OUTBOX_ROWS: u64 = 1_000_000;

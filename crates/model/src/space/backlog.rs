@@ -1,4 +1,4 @@
-//! What a space has yet to do, and why, for operators.
+//! What a space has yet to do, and why.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,6 +6,11 @@ use crate::event::EventId;
 use crate::feed::Holder;
 use crate::outbox::OutboxSpan;
 use crate::{Json, Millis, Name, Text, UnixMs};
+
+/// How much goes before a new item of a line that has `own`, if all `lines`, which include that one, take turns.
+pub fn ahead(own: u64, lines: impl Iterator<Item = u64>) -> u64 {
+    lines.map(|length| length.min(own + 1)).sum()
+}
 
 /// The store's part. The holder knows what each entry waits for: see [`crate::Message::Inspect`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ use tidewell_model::{HashMap, Name, Seq};
 use super::direct::changes::Changes;
 use super::direct::triggers::Triggers;
 use super::effects::own_sends::OwnSends;
+use super::events::backlog::Tallies;
 use super::events::periods::CachedPeriods;
 use super::events::queue::event_weight;
 use super::partners::Partners;
@@ -28,6 +29,7 @@ pub struct Cache {
     pub(super) marks: Partners<Mark>,
     pub(super) outbox_ends: Partners<OutboxEnds>,
     pub(super) own_sends: OwnSends,
+    pub(super) tallies: Tallies,
     /// All unconsumed changes, once they have been needed.
     pub(super) changes: Option<Changes>,
     pub(super) triggers: Option<Triggers>,
@@ -44,6 +46,7 @@ fn program_weight(row: &Installed) -> usize {
 impl Cache {
     pub fn bytes(&self) -> usize {
         self.row_bytes
+            + self.tallies.bytes()
             + self.marks.bytes()
             + self.outbox_ends.bytes()
             + self.changes.as_ref().map_or(0, |changes| changes.bytes)

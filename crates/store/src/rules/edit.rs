@@ -43,6 +43,7 @@ pub struct Setting<'a> {
     pub seniority: &'a Seniority,
     pub wave_bytes: usize,
     pub trigger_bytes: usize,
+    pub backlog_events: u64,
     pub space_bytes: u64,
     /// The disk of one of the shard's copies is nearly full.
     pub lacks_disk: bool,

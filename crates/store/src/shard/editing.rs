@@ -79,6 +79,7 @@ impl Shard {
             seniority: &context.admission.seniority,
             wave_bytes: self.config.wave_bytes,
             trigger_bytes: self.config.trigger_bytes,
+            backlog_events: self.config.backlog_events,
             space_bytes: self.config.space_bytes,
             lacks_disk: context.now.mono < self.lacks_disk_until,
             keyring: &self.config.keyring,

@@ -2,6 +2,7 @@
 
 mod allowance;
 mod alternation;
+mod backlogs;
 mod backups;
 mod carrying;
 mod damage;

@@ -14,8 +14,8 @@ use crate::space::{Graph, Space, SpaceView};
 
 #[derive(Default)]
 pub struct Followers {
-    /// The triggers on each prefix of derived values.
-    prefixes: BTreeMap<Text, Audience>,
+    /// How many triggers each prefix of derived values has, and those of them that can make a value too large.
+    prefixes: BTreeMap<Text, (usize, Audience)>,
     /// A value that writes have kept out of earlier waves is current, so handlers wait for the cut.
     pub has_a_value_to_catch: bool,
 }
@@ -27,33 +27,49 @@ fn prefixes_of(program: Option<&Program>) -> impl Iterator<Item = &Text> {
         .filter(|prefix| prefix.starts_with('@'))
 }
 
+/// A confined program misses the events that do not fit, so its triggers make no value too large.
+fn weighs(program: Option<&Program>) -> bool {
+    program.is_some_and(|program| program.bounds.can.is_none())
+}
+
 impl Followers {
     pub fn is_empty(&self) -> bool {
         self.prefixes.is_empty()
     }
 
-    /// The triggers that follow the value.
-    pub fn audience(&self, id: &str) -> Audience {
+    fn matching(&self, id: &str) -> impl Iterator<Item = Audience> {
         let longest = if self.is_empty() { 0 } else { id.len() };
-        (1..=longest).filter_map(|length| self.prefixes.get(&id[..length])).copied().sum()
+        (1..=longest).filter_map(|length| self.prefixes.get(&id[..length])).map(|(_, weighed)| *weighed)
+    }
+
+    /// The triggers that can make the value too large.
+    pub fn audience(&self, id: &str) -> Audience {
+        self.matching(id).sum()
     }
 
     pub fn follow(&self, id: &str) -> bool {
-        self.audience(id).triggers > 0
+        self.matching(id).next().is_some()
     }
 }
 
 impl Graph {
     pub fn replace_triggers(&mut self, name: &Name, old: Option<&Program>, new: Option<&Program>) {
         for prefix in prefixes_of(new) {
-            let all = self.followers.prefixes.entry(prefix.clone()).or_default();
-            *all = [*all, Audience::one(prefix, name)].into_iter().sum();
+            let (count, weighed) = self.followers.prefixes.entry(prefix.clone()).or_default();
+            *count += 1;
+            if weighs(new) {
+                *weighed = [*weighed, Audience::one(prefix, name)].into_iter().sum();
+            }
         }
         for prefix in prefixes_of(old) {
-            let all = self.followers.prefixes.get_mut(prefix).expect("it was counted with its program");
-            all.triggers -= 1;
-            all.name_bytes -= Audience::one(prefix, name).name_bytes;
-            if all.triggers == 0 {
+            let (count, weighed) =
+                self.followers.prefixes.get_mut(prefix).expect("it was counted with its program");
+            *count -= 1;
+            if weighs(old) {
+                weighed.triggers -= 1;
+                weighed.name_bytes -= Audience::one(prefix, name).name_bytes;
+            }
+            if *count == 0 {
                 self.followers.prefixes.remove(prefix);
             }
         }
@@ -110,6 +126,14 @@ impl Space {
             prefixes_of(new.as_ref()).filter(move |prefix| !old.contains(prefix))
         });
         added.cloned().collect()
+    }
+
+    /// Those that the deploy would give more weight, as it ends their programs' confinement.
+    pub(in crate::space) fn newly_weighed(&self, programs: &[(Name, Option<Program>)]) -> BTreeSet<Text> {
+        let freed = programs.iter().filter(|(name, new)| {
+            weighs(new.as_ref()) && self.view.programs().get(name).is_some_and(|old| !weighs(Some(old)))
+        });
+        freed.flat_map(|(_, new)| prefixes_of(new.as_ref())).cloned().collect()
     }
 
     /// The prefixes of derived values that these programs follow.

@@ -130,6 +130,7 @@ impl Space {
     fn apply_change(&mut self, cx: &mut Context, mut change: Change) {
         change.spread_manifest();
         let followed = self.newly_followed(&change.programs);
+        let freed = self.newly_weighed(&change.programs);
         self.committer.note_change(
             &change,
             !(self.graph.followers().is_empty() && followed.is_empty()),
@@ -164,7 +165,7 @@ impl Space {
         if !followed.is_empty() {
             self.want_followed_values();
         }
-        self.judge_again(cx, followed, change.seq);
+        self.judge_again(cx, &followed | &freed, change.seq);
     }
 
     pub(in crate::space) fn repair_if_due(&mut self, now: Millis) {

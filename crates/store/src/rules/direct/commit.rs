@@ -41,11 +41,9 @@ impl Edit<'_> {
         self.begin_change(skips_triggers)?;
         let seq = self.next_seq();
         let firings = if skips_triggers { Firings::default() } else { self.firings_of_commit(&writes)? };
+        self.check_backlogs_of(&firings, &user, key.as_ref())?;
         for (id, value) in &writes {
             self.write_value(id, value.clone().map(Ok), seq);
-        }
-        if !firings.is_empty() {
-            self.check_backlog(&user, key.as_ref())?;
         }
         self.record_change(
             Change { seq, docs: writes, programs: Vec::new(), skips_triggers, is_upgrade: false },

@@ -5,6 +5,7 @@
 pub(super) mod barrier;
 pub mod changes;
 mod commit;
+mod confined_triggers;
 pub mod deploy;
 mod faults;
 mod fingerprints;

@@ -82,10 +82,10 @@ struct Firing {
 }
 
 impl Firing {
-    /// That of its events, if their payload had this length.
-    fn weight(&self, space: &Name, payload_bytes: usize) -> usize {
+    /// That of its events for these triggers.
+    fn weight(&self, space: &Name, audience: Audience) -> usize {
         let rows = if self.failure.is_some() { ROWS_OF_A_FAILURE } else { 1 };
-        audience(self.triggers.iter()).weight(space, rows, payload_bytes)
+        audience.weight(space, rows, self.payload.byte_len())
     }
 }
 
@@ -93,12 +93,26 @@ impl Firing {
 #[derive(Default)]
 pub(in crate::rules) struct Firings {
     fired: Vec<Firing>,
-    weight: usize,
+    pub(super) weight: usize,
+    /// The confined programs that get none of their events.
+    pub(super) left_out: BTreeSet<Name>,
 }
 
 impl Firings {
-    pub fn is_empty(&self) -> bool {
-        self.fired.is_empty()
+    /// The program and the weight of each.
+    pub(super) fn events<'a>(&'a self, space: &'a Name) -> impl Iterator<Item = (&'a Name, usize)> {
+        self.fired.iter().flat_map(move |firing| {
+            let triggers = firing.triggers.iter();
+            triggers
+                .map(move |(prefix, program)| (program, firing.weight(space, Audience::one(prefix, program))))
+        })
+    }
+
+    pub(super) fn drop_left_out(&mut self) {
+        self.fired.retain_mut(|firing| {
+            firing.triggers.retain(|(_, program)| !self.left_out.contains(program));
+            !firing.triggers.is_empty()
+        });
     }
 }
 
@@ -116,8 +130,8 @@ impl Edit<'_> {
     pub(super) fn firings_of_commit(&mut self, writes: &[(DocId, Option<Json>)]) -> Result<Firings> {
         let mut firings = Firings::default();
         for (id, value) in writes {
-            let firing = self.firing(id, value.as_ref(), Hops::NONE, false)?;
-            if !self.fits(firing, &mut firings) {
+            let firing = self.firing(id, value.as_ref(), Hops::NONE, false, &firings)?;
+            if !self.fits(firing, &mut firings) && !self.shed(&mut firings, None)? {
                 let limit = self.setting.trigger_bytes >> 20;
                 let message = format!("one commit's onChange events exceed the limit of {limit} MiB");
                 return Err(Problem::refused(ErrorCode::LimitExceeded, message));
@@ -132,8 +146,9 @@ impl Edit<'_> {
     ) -> Result<std::result::Result<Firings, Verdict>> {
         let mut firings = Firings::default();
         for write in &wave.writes {
-            let firing = self.firing(&write.id, write.value.as_ref(), write.hops.through_change(), false)?;
-            if !self.fits(firing, &mut firings) {
+            let firing =
+                self.firing(&write.id, write.value.as_ref(), write.hops.through_change(), false, &firings)?;
+            if !self.fits(firing, &mut firings) && !self.shed_for_run(wave, &mut firings)? {
                 return Ok(Err(Verdict::TooLarge));
             }
         }
@@ -156,7 +171,8 @@ impl Edit<'_> {
             }
             let is_initial =
                 matches!(update, DerivedUpdate::Set { is_initial: true, .. }) && !changed.contains(id);
-            let Some(mut firing) = self.firing(id, after, hops.through_change(), is_initial)? else {
+            let Some(mut firing) = self.firing(id, after, hops.through_change(), is_initial, &firings)?
+            else {
                 continue;
             };
             if telling == Telling::Gap {
@@ -164,29 +180,52 @@ impl Edit<'_> {
                     (Some(EventError::new(EventErrorCode::LoadFailed, GAP)), true);
             }
             // Only triggers that were installed since it was stored can make its `before` too much.
-            if firing.weight(self.space(), firing.payload.byte_len()) > self.setting.trigger_bytes {
+            let space = self.space();
+            if self.is_too_much(&firing.triggers, |audience| firing.weight(space, audience))? {
                 firing.payload = Json::of(&Payload { id, before: None, after });
                 firing.failure = Some(EventError::new(EventErrorCode::LimitExceeded, OLD_VALUE_TOO_LARGE));
             }
-            let is_first = firings.is_empty();
-            if !self.fits(Some(firing), &mut firings) && !is_first {
-                return Ok(Err(Verdict::TooManyValues { fitting: at }));
+            let is_first = firings.fired.is_empty();
+            if !self.fits(Some(firing), &mut firings) {
+                if !is_first {
+                    return Ok(Err(Verdict::TooManyValues { fitting: at }));
+                }
+                self.shed(&mut firings, None)?;
             }
         }
         Ok(Ok(firings))
     }
 
+    /// Runs that are too much only together commit apart.
+    fn shed_for_run(&mut self, wave: &Wave, firings: &mut Firings) -> Result<bool> {
+        let [run] = &wave.handled[..] else { return Ok(false) };
+        let writer = self.stored_event(run.seq)?.map(|event| event.program);
+        self.shed(firings, writer.as_ref())
+    }
+
+    /// Whether these triggers' events exceed the limit even without those of confined programs.
+    fn is_too_much(&mut self, triggers: &[(Text, Name)], weigh: impl Fn(Audience) -> usize) -> Result<bool> {
+        if weigh(audience(triggers.iter())) <= self.setting.trigger_bytes {
+            return Ok(false);
+        }
+        let mut free = Vec::new();
+        for trigger in triggers {
+            free.extend((!self.is_confined(&trigger.1)?).then_some(trigger));
+        }
+        Ok(weigh(audience(free.into_iter())) > self.setting.trigger_bytes)
+    }
+
     /// The executor sends no value that is too large for the triggers that it knows, but a deploy may have added some.
     fn has_outgrown(&mut self, wave: &Wave, id: &DocId, value: &Json) -> Result<bool> {
-        let audience = audience(self.triggers()?.matching(id));
-        Ok(audience.weight_of_value(self.space(), id, value.byte_len()) > self.setting.trigger_bytes
+        let (space, triggers) = (self.space(), Vec::from_iter(self.triggers()?.matching(id).cloned()));
+        Ok(self.is_too_much(&triggers, |audience| audience.weight_of_value(space, id, value.byte_len()))?
             && self.conflicts(wave.seen, &ReadSet { all_programs: true, ..ReadSet::default() })?)
     }
 
     /// Adds a firing, and says whether all are still within the limit.
     fn fits(&self, firing: Option<Firing>, firings: &mut Firings) -> bool {
         if let Some(firing) = firing {
-            firings.weight += firing.weight(self.space(), firing.payload.byte_len());
+            firings.weight += firing.weight(self.space(), audience(firing.triggers.iter()));
             firings.fired.push(firing);
         }
         firings.weight <= self.setting.trigger_bytes
@@ -199,12 +238,14 @@ impl Edit<'_> {
         after: Option<&Json>,
         hops: Hops,
         is_initial: bool,
+        earlier: &Firings,
     ) -> Result<Option<Firing>> {
         if self.header.cold.setup.triggering_programs == 0 {
             return Ok(None);
         }
         let stored = self.stored;
-        let mut matching = self.triggers()?.matching(id).peekable();
+        let matching = self.triggers()?.matching(id);
+        let mut matching = matching.filter(|(_, program)| !earlier.left_out.contains(program)).peekable();
         if matching.peek().is_none() {
             return Ok(None);
         }
@@ -226,6 +267,7 @@ impl Edit<'_> {
     }
 
     pub(in crate::rules) fn fire(&mut self, firings: Firings) -> Result<()> {
+        firings.left_out.into_iter().for_each(|program| self.list_missed_changes(program));
         for Firing { id, triggers, payload, hops, failure, is_gap } in firings.fired {
             for (prefix, program) in triggers {
                 if !is_gap {

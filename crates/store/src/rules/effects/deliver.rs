@@ -34,10 +34,12 @@ impl Edit<'_> {
                 }
                 continue;
             }
-            let must_wait = matches!(row.parcel, Parcel::Letter { .. } | Parcel::Retry { .. })
-                && (self.header.pending_events >= limits::PENDING_EVENTS_FOR_EFFECTS
-                    || (self.setting.lacks_disk && !self.header.is_being_deleted())
-                    || self.holds_letters_back()?);
+            let must_wait = match &row.parcel {
+                Parcel::Letter { letter, .. } | Parcel::Retry { letter, .. } => {
+                    self.must_wait(source, letter)?
+                }
+                _ => false,
+            };
             if after != mark.head() || must_wait {
                 mark!("an effect comes ahead of its turn");
                 break;
@@ -57,6 +59,14 @@ impl Edit<'_> {
             self.cache.marks.set(source, mark.clone());
         }
         Ok(mark.with(earlier))
+    }
+
+    fn must_wait(&mut self, source: &Name, letter: &Letter) -> Result<bool> {
+        // All the space's sends to itself would wait behind it, so its holder fails the runs that multiply well before that.
+        let limit = limits::PENDING_EVENTS_FOR_EFFECTS * if source == self.space() { 2 } else { 1 };
+        let lacks_room = !self.header.is_being_deleted()
+            && (self.setting.lacks_disk || self.is_behind(&letter.program, limit));
+        Ok(lacks_room || self.holds_letters_back()?)
     }
 
     pub(super) fn mark_of(&mut self, source: &Name) -> Result<Mark> {

@@ -1,6 +1,7 @@
-//! An event, in the order of its life: `post` and `idempotency`, `queue`, `lease`, `wave`, then
+//! An event, in the order of its life: `post`, `idempotency` and `backlog`, `queue`, `lease`, `wave`, then
 //! `outcomes`, `failures`, `logs`, `periods` and `sweep`.
 
+pub mod backlog;
 mod failures;
 pub mod idempotency;
 mod lease;

@@ -2,10 +2,9 @@
 
 use tidewell_model::event::{EventId, EventStatus, Source};
 use tidewell_model::program::check_open_to_clients;
-use tidewell_model::{ErrorCode, Json, Leadership, Name, Text, limits, mark};
+use tidewell_model::{ErrorCode, Json, Leadership, Name, Text, mark};
 
 use super::idempotency::Claim;
-use crate::admission::Ticket;
 use crate::format::rows::{FirstAnswer, STAMPED_KEYS};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
@@ -37,7 +36,7 @@ impl Edit<'_> {
             return self.find_event(&id, None)?.ok_or_else(expired);
         }
         self.check_stream(&program, &stream)?;
-        self.check_backlog(&user, key.as_ref())?;
+        self.check_backlog(std::slice::from_ref(&program), &user, key.as_ref())?;
         self.check_room()?;
         let mut event = self.new_event(program, stream.as_str().into(), payload, Source::User { user });
         event.key = key;
@@ -54,28 +53,5 @@ impl Edit<'_> {
             return Err(Problem::not_found(format!("the program {program:?} has no stream {stream:?}")));
         }
         check_open_to_clients(stream).map_err(Problem::Refused)
-    }
-
-    /// Refuses a client's request that would add to a backlog which is already too long.
-    pub(in crate::rules) fn check_backlog(&mut self, user: &Text, key: Option<&Text>) -> Result<()> {
-        let room = self.setting.room.map(|room| {
-            let ticket = Ticket::new(self.space().space_hash(), user, key);
-            self.applicant = Some(ticket);
-            room * self.setting.seniority.advantage(ticket, self.setting.now.mono)
-        });
-        let header = &self.header;
-        let message = if header.pending_events >= limits::PENDING_EVENTS_FOR_POSTS {
-            format!("the space has reached the limit of {} pending events", limits::PENDING_EVENTS_FOR_POSTS)
-        } else if header.pending_effects() >= limits::OUTBOX_ROWS_FOR_POSTS {
-            format!(
-                "the space has reached the limit of {} undelivered effects",
-                limits::OUTBOX_ROWS_FOR_POSTS
-            )
-        } else if room.is_some_and(|room| header.pending_events as f32 >= room) {
-            "the space gets more events than it can handle, and their wait has been growing".to_owned()
-        } else {
-            return Ok(());
-        };
-        Err(Problem::refused(ErrorCode::Overloaded, message))
     }
 }

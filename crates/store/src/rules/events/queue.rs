@@ -95,6 +95,7 @@ impl Edit<'_> {
         self.header.pending_events += 1;
         self.accepted_bytes +=
             self.stored.prefix.bytes().len() + 1 + size_of::<Seq>() + 1 + encoded_size(&event);
+        self.tally_accepted(&event);
         let event = Arc::new(event);
         self.accepted.0.push(event.clone());
         self.items.push(FeedItem::Event(event));
@@ -127,10 +128,11 @@ impl Edit<'_> {
             self.header.first_event = self.first_event_without(&sorted)?;
         }
         self.taken = sorted;
+        self.tally_taken(&events);
         Ok(Some(events))
     }
 
-    fn stored_event(&self, seq: Seq) -> Result<Option<Event>> {
+    pub(in crate::rules) fn stored_event(&self, seq: Seq) -> Result<Option<Event>> {
         match self.stored.get(&EVENTS, &seq) {
             Err(Problem::Malformed(_)) => Ok(Some(stand_in(self.space(), seq))),
             other => other,

@@ -197,6 +197,7 @@ impl Edit<'_> {
         }
         self.log(&event.program, &event.id, &handled.logs);
         if handled.outcome.is_ok() {
+            self.cache.tallies.on_effects(&event.program, handled.effects.len());
             for effect in &handled.effects {
                 self.commit_effect(&event, effect)?;
             }

@@ -1,0 +1,67 @@
+//! Keeps a confined program's triggers from getting others' writes refused.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewell_model::{ErrorCode, Name, Text, limits, mark};
+
+use super::triggers::Firings;
+use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::rules::Edit;
+
+impl Edit<'_> {
+    pub(super) fn is_confined(&mut self, program: &Name) -> Result<bool> {
+        Ok(absent_if_malformed(self.program(program))?.is_some_and(|row| row.program.bounds.can.is_some()))
+    }
+
+    /// Leaves out all the events of confined programs other than the `writer`, the heaviest first. True if the rest fit.
+    pub(super) fn shed(&mut self, firings: &mut Firings, writer: Option<&Name>) -> Result<bool> {
+        let mut weights = BTreeMap::new();
+        for (program, weight) in firings.events(self.space()) {
+            *weights.entry(program).or_insert(0) += weight;
+        }
+        let mut confined = Vec::new();
+        for (program, weight) in weights {
+            if Some(program) != writer && self.is_confined(program)? {
+                confined.push((Reverse(weight), program.clone()));
+            }
+        }
+        confined.sort();
+        let mut theirs: usize = confined.iter().map(|(weight, _)| weight.0).sum();
+        let Some(room) = self.setting.trigger_bytes.checked_sub(firings.weight - theirs) else {
+            return Ok(false);
+        };
+        mark!("a confined program misses a commit's events");
+        for (Reverse(weight), program) in confined {
+            // With no slack, each further write could have all events weighed again.
+            if theirs <= room - room / 4 {
+                break;
+            }
+            (theirs, firings.weight) = (theirs - weight, firings.weight - weight);
+            firings.left_out.insert(program);
+        }
+        firings.drop_left_out();
+        Ok(true)
+    }
+
+    /// A confined program's backlog holds writers back only once effects would wait for it too.
+    pub(super) fn check_backlogs_of(
+        &mut self,
+        firings: &Firings,
+        user: &Text,
+        key: Option<&Text>,
+    ) -> Result<()> {
+        let mut free = Vec::new();
+        for program in BTreeSet::from_iter(firings.events(self.space()).map(|(program, _)| program)) {
+            let limit = limits::PENDING_EVENTS_FOR_EFFECTS;
+            if !self.is_confined(program)? {
+                free.push(program.clone());
+            } else if self.is_behind(program, limit) {
+                let message =
+                    format!("the program {program:?} has reached the limit of {limit} pending events");
+                return Err(Problem::refused(ErrorCode::Overloaded, message));
+            }
+        }
+        if free.is_empty() { Ok(()) } else { self.check_backlog(&free, user, key) }
+    }
+}

@@ -1,0 +1,67 @@
+//! A backlog gets only its own program's new events refused.
+
+use tidewell_model::request::Request;
+use tidewell_model::{ErrorCode, limits};
+
+use crate::shorthand::*;
+use crate::world::*;
+
+fn with_two_programs() -> World {
+    let mut world = World::with_executors(Mode::Warm, 1);
+    for program in ["p", "q"] {
+        world.ok("a", deploy(program, code(program, &[], &[program])));
+    }
+    world
+}
+
+/// Whether a post to the program is taken, and likewise a write that fires it.
+fn takes(world: &mut World, to: &str) -> bool {
+    let (mut request, value) = (post("1", None, 0), world.status("a").seq.to_string());
+    if let Request::Post { program, .. } = &mut request {
+        *program = name(to);
+    }
+    let [posted, written] = [request, Request::Commit(commit(&[(to, Some(&value))]))].map(|request| {
+        let answer = world.call("a", request);
+        answer.is_ok() || code_of(answer) != ErrorCode::Overloaded
+    });
+    assert_eq!(posted, written);
+    posted
+}
+
+#[test]
+fn a_full_queue_refuses_no_other_program_also_under_a_new_leader() {
+    let world = &mut with_two_programs();
+    (0..limits::PENDING_EVENTS_FOR_POSTS).for_each(|_| _ = world.post("a"));
+    for _ in 0..2 {
+        assert!((0..60).all(|_| takes(world, "q") && !takes(world, "p")));
+        world.change_leader();
+    }
+}
+
+#[test]
+fn a_program_that_falls_behind_is_refused_and_a_burst_of_another_is_not() {
+    let world = &mut with_two_programs();
+    let refused_at = (0..100).find(|_| {
+        let is_refused = (0..2).any(|_| world.call("a", post("1", None, 0)).is_err());
+        world.pass(250);
+        world.handle_next("a", Ok(json("1")), vec![]);
+        is_refused
+    });
+    assert!(refused_at.is_some());
+    assert!((0..40).all(|_| takes(world, "q")) && !takes(world, "p"));
+    world.pass(300);
+    world.handle_next("a", Ok(json("1")), vec![]);
+    assert!(!takes(world, "q"), "now it is behind too");
+}
+
+#[test]
+fn a_full_outbox_refuses_only_the_program_that_has_filled_it() {
+    let world = &mut with_two_programs();
+    while world.status("a").pending_effects < limits::OUTBOX_ROWS_FOR_POSTS {
+        world.emit("a", vec![send("b", letter("p", "1")); 10_000]);
+    }
+    for _ in 0..2 {
+        assert!(takes(world, "q") && !takes(world, "p"));
+        world.change_leader();
+    }
+}
