@@ -21,6 +21,8 @@ pub struct Config {
     pub least_delta_bytes: usize,
     /// The store's limit for the `onChange` events of one commit.
     pub trigger_bytes: usize,
+    /// A program with so many pending events takes no more from sends that multiply.
+    pub backlog_events: u64,
     /// How long a space has nothing to do before its lease is given back.
     pub idle_after: Millis,
 }
@@ -36,6 +38,7 @@ impl Config {
             derived_bytes: 4 << 20,
             least_delta_bytes: 1024,
             trigger_bytes: limits::TRIGGER_BYTES,
+            backlog_events: limits::PENDING_EVENTS_FOR_EFFECTS,
             idle_after: 30_000,
         }
     }

@@ -395,14 +395,17 @@ fn an_outage_in_a_starved_handlers_turn_lets_writers_go_on() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a followed value starves until the writes pause")]
-fn known_issue_a_followed_value_with_very_slow_loads_waits_for_a_pause_in_the_writes() {
-    let (mut world, ops) = chase(45, 400);
-    world.deploy_following("follower", &["@d/"], Vec::new());
-    world.deploy("d", vec![("chase", ops)]);
-    let has_fired = |world: &World| !world.history.changes(&name(SPACE)).is_empty();
-    write_rate_until(&mut world, has_fired, 300_000);
-    let has_fired_meanwhile = has_fired(&world);
-    world.run_until("the trigger fires", |world| has_fired(world));
-    assert!(has_fired_meanwhile, "known issue: a followed value starves until the writes pause");
+fn a_followed_value_with_very_slow_loads_fires_under_writes_and_then_leaves_them_alone() {
+    for (loads, delay, followed) in [(45, 400, "@d/chase"), (45, 400, "@d/top"), (1, 11_000, "@d/chase")] {
+        let (mut world, ops) = chase(loads, delay);
+        world.deploy_following("follower", &[followed], Vec::new());
+        world.deploy("d", vec![("chase", ops), ("top", vec![get("@d/chase")])]);
+        let has_fired = |world: &World| !world.history.changes(&name(SPACE)).is_empty();
+        write_rate_until(&mut world, has_fired, 300_000);
+        assert!(has_fired(&world), "it starves: {loads} {followed}");
+        let until = world.now + 100_000;
+        let longest = write_rate_until(&mut world, |_| false, until);
+        assert!(longest < 100, "a write waited {longest} ms: {loads} {followed}");
+        world.finish();
+    }
 }

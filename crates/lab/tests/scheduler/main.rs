@@ -17,6 +17,7 @@ mod indexes;
 mod language;
 mod large_values;
 mod loads;
+mod long_runs;
 mod lost_commits;
 mod memory;
 mod metered;

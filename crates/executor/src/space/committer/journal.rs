@@ -127,10 +127,12 @@ impl Committer {
 
 impl Space {
     pub(in crate::space) fn finish_handler(&mut self, cx: &mut Context, id: JobId, mut output: RunOutput) {
-        if output.outcome.is_ok() && (self.yields_to_starved(id) || !self.check_quota(id, &mut output)) {
+        if output.outcome.is_ok() && (self.yields_to_starved(id) || !self.check_quota(cx, id, &mut output)) {
             self.scheduler.count_withdrawn(1);
             return;
         }
+        self.scheduler.repay_writers(id, cx.now);
+        let cpu = self.scheduler[id].cpu();
         let mut job = self.remove_job(id);
         let Task::Handle(event) = job.task else { unreachable!("the job is a handler's") };
         let footprint = Footprint::of(&mut job.attempt, &mut self.view.cache);
@@ -164,7 +166,7 @@ impl Space {
             writes.push((ix, write.1));
         }
         self.scheduler.charge_to_portion(&mut self.view, cx, &event, handled.effects.len() + writes.len());
-        self.scheduler.queue.on_finished(&event.program, job.has_waited.then_some(cx.now));
+        self.scheduler.queue.on_finished(&event.program, job.has_waited.then_some(cx.now), cpu);
         self.committer.journal.open_bytes += size;
         self.committer.journal.effects += handled.effects.len() as u64;
         if job.has_waited {

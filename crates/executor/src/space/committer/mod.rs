@@ -12,6 +12,7 @@ pub mod journal;
 mod oversize;
 mod quota;
 mod slow_reads;
+mod slow_values;
 pub mod turn;
 pub mod wave;
 

@@ -1,10 +1,14 @@
-//! Keeps handlers from filling the space, or its outbox, beyond the limit.
+//! Keeps handlers from filling the space, its queue or its outbox beyond the limit.
 
+use std::collections::BTreeSet;
+
+use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Effect;
 use tidewell_model::run::RunOutput;
-use tidewell_model::{EventError, EventErrorCode, Seq, limits};
+use tidewell_model::{EventError, EventErrorCode, Seq, limits, mark};
 
 use crate::cache::JobId;
+use crate::context::Context;
 use crate::loader::Want;
 use crate::space::scheduler::job::Task;
 use crate::space::{Committer, Space};
@@ -40,10 +44,19 @@ impl Committer {
 impl Space {
     /// Fails a run that does not fit the space or its outbox. The estimate knows nothing of deliveries, so
     /// before the latter it puts the run off until the store has counted, and is then false.
-    pub(super) fn check_quota(&mut self, id: JobId, output: &mut RunOutput) -> bool {
+    pub(super) fn check_quota(&mut self, cx: &Context, id: JobId, output: &mut RunOutput) -> bool {
         let full_at = self.committer.quota.full_at;
         if matches!(&self.scheduler[id].task, Task::Handle(event) if event.seq <= full_at) {
             fail(output, limits::SPACE_IS_FULL.into());
+            return true;
+        }
+        let limit = cx.config.backlog_events;
+        if self.scheduler.queue.len() as u64 >= limit && self.multiplies_backlog(id, &output.effects, limit) {
+            mark!("a run fails that would multiply a full backlog");
+            fail(
+                output,
+                format!("the run sends to a program that has reached the limit of {limit} pending events"),
+            );
             return true;
         }
         let rows =
@@ -60,6 +73,19 @@ impl Space {
         }
         fail(output, format!("the space's outbox would exceed the limit of {} rows", limits::OUTBOX_ROWS));
         true
+    }
+
+    /// No refusal of a client slows such runs. One that sends a single event only hands its own place on.
+    fn multiplies_backlog(&self, id: JobId, effects: &[Effect], limit: u64) -> bool {
+        let targets = effects.iter().filter_map(|effect| match effect {
+            Effect::Send { target, letter, .. } if *target == self.name => Some(&letter.program),
+            _ => None,
+        });
+        matches!(&self.scheduler[id].task, Task::Handle(event) if event.hops != Hops::NONE)
+            && targets.clone().count() > 1
+            && BTreeSet::from_iter(targets)
+                .iter()
+                .any(|program| self.scheduler.queue.is_behind(program, limit))
     }
 }
 

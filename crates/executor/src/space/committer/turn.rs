@@ -7,7 +7,7 @@
 //! A handler's has that long for each of its loads, up to a total that doubles too. So slow loads hold others up for a
 //! bounded time, and the job still gets through in the end. A turn waits as long as the shields that it began with.
 //! A derived value that a handler waits for is treated like that handler, and they count their losses together.
-//! Once it has waited a while for loads, other programs' runs commit in waves that do not end it.
+//! While it runs long, or once it has waited a while for loads, other programs' runs commit in waves that do not end it.
 //! An index's scan keeps its progress, so nothing is held for those who wait for one, and their losses start anew.
 //! Reads may come faster than they finish, so of the jobs that only read, a turn waits just for the oldest loser.
 //!
@@ -24,9 +24,11 @@ use tidewell_model::request::{Request, Response};
 use tidewell_model::{Millis, Seq, backoff, mark};
 
 use super::slow_reads::SlowReads;
+use super::slow_values::SlowValues;
 use crate::cache::JobId;
 use crate::context::{Context, Purpose};
 use crate::space::graph::{Cause, downstream};
+use crate::space::scheduler::LONG_RUN_SLICES;
 use crate::space::scheduler::job::{Losses, Task, Wait};
 use crate::space::{Committer, Space};
 
@@ -82,6 +84,7 @@ pub struct Contention {
     /// The job that only reads for which the turn waits.
     favourite: Option<JobId>,
     pub(super) slow_reads: SlowReads,
+    pub(super) slow_values: SlowValues,
 }
 
 impl Contention {
@@ -214,7 +217,8 @@ impl Space {
     pub(in crate::space) fn shield_if_starved(&mut self, id: JobId, now: Millis) {
         let job = &self.scheduler[id];
         let losses = job.losses;
-        if !losses.are_too_many() || !job.is_wanted || job.rerun_due().is_some() {
+        if !losses.are_too_many() || !job.is_wanted || job.rerun_due().is_some() || self.owes_writers(id, now)
+        {
             return;
         }
         // The handler's shield outlasts this job, so the turn goes on for the next value that it needs.
@@ -226,6 +230,7 @@ impl Space {
         }
         mark!("a job that keeps losing is shielded");
         self.shield(id, now + self.patience_of(id));
+        self.scheduler[id].shielded_since = Some(now);
         self.scheduler[id].shield_limit = now.saturating_add(self.time_for_loads(id));
         if losses.to_clients {
             self.committer.contention.want_turn();
@@ -237,22 +242,22 @@ impl Space {
         }
     }
 
+    fn must_get_through(&self, id: JobId) -> bool {
+        self.scheduler.works_for_a_handler(id) || self.starves_a_trigger(id)
+    }
+
     /// How long the job's shield waits for one load. Only loads that have ended raise the bound, so one that never does
     /// holds nobody for long.
     fn patience_of(&self, id: JobId) -> Millis {
         let job = &self.scheduler[id];
-        let most = if self.scheduler.works_for_a_handler(id) {
-            MAX_SHIELD.max(2 * job.slowest_load)
-        } else {
-            MAX_SHIELD
-        };
+        let most = if self.must_get_through(id) { MAX_SHIELD.max(2 * job.slowest_load) } else { MAX_SHIELD };
         backoff(FIRST_SHIELD, most, job.losses.count.saturating_sub(LOSSES_ALLOWED))
     }
 
     /// How long it waits for all of them.
     fn time_for_loads(&self, id: JobId) -> Millis {
         let job = &self.scheduler[id];
-        let most = if self.scheduler.works_for_a_handler(id) { Millis::MAX } else { MAX_SHIELD };
+        let most = if self.must_get_through(id) { Millis::MAX } else { MAX_SHIELD };
         backoff(FIRST_SHIELD, most, job.losses.count.saturating_sub(LOSSES_ALLOWED)).max(LEAST_FOR_LOADS)
     }
 
@@ -308,7 +313,7 @@ impl Space {
                 self.lift_shield(id);
             } else if self.scheduler.ready_for(id).is_some() {
                 self.shield(id, now + FIRST_SHIELD);
-            } else if self.scheduler.works_for_a_handler(id)
+            } else if self.must_get_through(id)
                 && now < job.shield_limit
                 && self.scheduler.progress_of(id) != job.progress
             {
@@ -413,7 +418,7 @@ impl Space {
 
     fn awaited_jobs(&self) -> impl Iterator<Item = JobId> + '_ {
         self.committer.contention.shields.iter().map(|(_, id)| *id).filter(|id| {
-            (self.scheduler.works_for_a_handler(*id) || self.committer.contention.favourite == Some(*id))
+            (self.must_get_through(*id) || self.committer.contention.favourite == Some(*id))
                 && self.is_worth_the_wait(*id)
         })
     }
@@ -430,10 +435,16 @@ impl Space {
 
     /// Whether others have work for a wave that need not end the turn.
     pub(super) fn wave_keeps_turn(&self) -> bool {
-        self.committer.contention.is_long
-            && self.committer.holds_turn()
+        self.committer.holds_turn()
             && (!self.committer.journal.open.is_empty() || self.queries.has_parked())
-            && self.awaits_loads()
+            && (self.committer.contention.is_long && self.awaits_loads() || self.turn_awaits_long_run())
+    }
+
+    pub(in crate::space) fn turn_awaits_long_run(&self) -> bool {
+        let is_long =
+            |id: JobId| self.scheduler.runs_long(id) || self.scheduler[id].slices >= LONG_RUN_SLICES;
+        self.committer.holds_turn()
+            && self.awaited_jobs().filter_map(|id| self.scheduler.ready_for(id)).any(is_long)
     }
 
     /// The last writes before a turn may have left an index with rows for another wave or two.
@@ -450,7 +461,7 @@ impl Space {
             TurnState::Wanted | TurnState::Asked => false,
             TurnState::Held(_) if is_closing => true,
             TurnState::Held(seq) => {
-                let all_in = self.scheduler.ready_writers() == 0 && self.awaited_jobs().next().is_none();
+                let all_in = !self.scheduler.has_short_writer_ready() && self.awaited_jobs().next().is_none();
                 seq <= self.view.seq() && (all_in || self.handlers_must_wait() || self.wave_keeps_turn())
             }
         }

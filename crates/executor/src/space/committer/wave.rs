@@ -146,7 +146,7 @@ impl Space {
                     followed_are_current,
                 ) && followed_are_current
                     && !self.graph.followers().is_empty());
-        let keeps_turn = index_keeps_turn || self.wave_keeps_turn();
+        let keeps_turn = index_keeps_turn || self.wave_keeps_turn() || self.turn_awaits_long_run();
         self.board_queries(cx);
         let awaited = has_news
             | self.committer.waves.send_by.take().is_some()

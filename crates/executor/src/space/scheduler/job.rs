@@ -13,6 +13,7 @@ use tidewell_model::{DocId, HashMap, HashSet, Json, Millis, Name};
 
 use super::holdings::Holding;
 use super::patron::Patron;
+use super::schedule::SLICE;
 use super::stale::OnStale;
 use crate::cache::span::Span;
 use crate::cache::{CellIx, Edge, JobId, Reader};
@@ -145,6 +146,8 @@ pub struct Job {
     pub spoiled: bool,
     pub losses: Losses,
     pub shield: Option<Millis>,
+    /// When it last got one for its losses.
+    pub shielded_since: Option<Millis>,
     /// Where it stood when it last got that.
     pub progress: Option<(JobId, u32)>,
     /// No load that is answered prolongs its shield beyond this.
@@ -155,6 +158,8 @@ pub struct Job {
     pub slowest_load: Millis,
     pub paused: Option<RunKey>,
     pub slices: u64,
+    /// That of its run, once that has ended, if the runner can tell.
+    pub run_cpu: Duration,
     /// It, or one that it has waited for, has taken more than one slice or batch.
     pub is_long: bool,
     /// What must be up to date, in this order, before the run goes on.
@@ -192,6 +197,12 @@ impl Job {
         if self.demanded { self.patron.priority() } else { Priority::Background(id) }
     }
 
+    /// What its attempt has taken.
+    pub fn cpu(&self) -> Duration {
+        let own = if self.run_cpu.is_zero() { SLICE * self.slices as u32 } else { self.run_cpu };
+        own + self.attempt.overlay.as_ref().map_or(Duration::ZERO, |overlay| overlay.cpu)
+    }
+
     pub fn is_writer(&self) -> bool {
         matches!(self.task, Task::Handle(_) | Task::Private { .. })
     }
@@ -214,12 +225,14 @@ impl Scheduler {
             spoiled: true,
             losses,
             shield: None,
+            shielded_since: None,
             progress: None,
             shield_limit: 0,
             trying_since: None,
             slowest_load: 0,
             paused: None,
             slices: 0,
+            run_cpu: Duration::ZERO,
             is_long: false,
             needs: VecDeque::new(),
             verifying: false,
@@ -261,7 +274,7 @@ impl Scheduler {
             self.reruns.line.insert((due, id));
             return;
         }
-        let ready = if job.is_writer() { &mut self.ready_writers } else { &mut self.ready_readers };
+        let ready = self.line_of(id, job.is_writer());
         if first { ready.push_front(id) } else { ready.push_back(id) }
     }
 
@@ -302,11 +315,8 @@ impl Space {
                 Task::Answer(_) => first && job.is_long,
                 Task::Handle(_) | Task::Private { .. } => first,
             };
-            let ready = if job.is_writer() {
-                &mut self.scheduler.ready_writers
-            } else {
-                &mut self.scheduler.ready_readers
-            };
+            let is_writer = job.is_writer();
+            let ready = self.scheduler.line_of(id, is_writer);
             ready.insert(if first { 0 } else { ready.partition_point(|other| *other < id) }, id);
         }
     }
@@ -381,7 +391,10 @@ impl Space {
                     self.scheduler.jobs.get_mut(&owner).and_then(|owner| owner.attempt.overlay.as_mut());
                 overlay.map(|overlay| overlay.jobs.remove(&cell));
             }
-            Task::Handle(_) => _ = self.scheduler.set_aside.handlers.remove(&id),
+            Task::Handle(_) => {
+                self.scheduler.set_aside.handlers.remove(&id);
+                self.scheduler.long.forget(id);
+            }
             Task::Answer(_) => {}
         }
         job

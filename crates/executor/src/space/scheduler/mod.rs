@@ -1,6 +1,6 @@
 //! Decides what runs next, and runs it.
 //!
-//! Events wait in the `queue`. `schedule` picks the next step, `reruns` that of watched queries, and `resting` and `spare` put
+//! Events wait in the `queue`. `schedule` picks the next step, `long` that of long handlers, `reruns` that of watched queries, and `resting` and `spare` put
 //! work off. `job`, `run` and `wait` take a run through its pauses, `host` answers its reads, `holdings` and `readers` bound
 //! what those keep in memory, and `inspect` tells an operator what it waits for.
 
@@ -8,6 +8,7 @@ mod holdings;
 pub mod host;
 mod inspect;
 pub mod job;
+mod long;
 mod patron;
 pub mod queue;
 pub mod readers;
@@ -27,6 +28,7 @@ use tidewell_model::Millis;
 use crate::cache::JobId;
 use crate::engine::RunKey;
 use job::Job;
+pub use schedule::LONG_RUN_SLICES;
 
 #[derive(Default)]
 pub struct Scheduler {
@@ -37,6 +39,7 @@ pub struct Scheduler {
     /// Ready jobs that may write, and those that only read, which go first.
     ready_writers: VecDeque<JobId>,
     ready_readers: VecDeque<JobId>,
+    long: long::LongRuns,
     reruns: reruns::Reruns,
     /// Those of them whose runs used up a time slice.
     preempted: VecDeque<JobId>,
@@ -83,7 +86,11 @@ impl Scheduler {
     }
 
     pub fn ready_writers(&self) -> usize {
-        self.ready_writers.len()
+        self.ready_writers.len() + self.long.ready.len()
+    }
+
+    pub fn has_short_writer_ready(&self) -> bool {
+        !self.ready_writers.is_empty()
     }
 
     pub fn ready_readers(&self) -> usize {

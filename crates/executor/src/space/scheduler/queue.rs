@@ -1,4 +1,4 @@
-//! A space's pending events: one line for each program, served in turn.
+//! A space's pending events: one line for each program, served in turn. One whose runs are costly sits turns out (deficit round robin).
 //!
 //! Every pending event is known by its seq, so a program with a long line hides no other's events.
 //! The events themselves are kept only up to a bound, and the rest are fetched when their turn nears.
@@ -6,7 +6,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
+use tidewell_model::backlog::ahead;
 use tidewell_model::event::Event;
 use tidewell_model::load::Page;
 use tidewell_model::{HashMap, Millis, Name, Seq, mark};
@@ -25,6 +27,10 @@ const TAIL_BYTES: usize = 4 * MIB;
 const FETCH_AHEAD: usize = 256;
 const FRUGAL_FETCH_AHEAD: usize = 32;
 const FETCH_LIMIT: u64 = 1024;
+/// The CPU time that a turn is worth.
+const QUANTUM: Duration = Duration::from_micros(200);
+/// A run that takes longer pays for the rest in the line of `long` handlers.
+const MOST_TURNS_OWED: u32 = 32;
 
 struct Queued {
     seq: Seq,
@@ -47,6 +53,7 @@ struct ProgramLine {
     job: Option<JobId>,
     /// It is in `Queue::turns`.
     listed: bool,
+    turns_owed: u32,
     /// When it last waited for a load, which is not waiting for the thread.
     parked_until: Millis,
     /// How long it has waited for loads in all.
@@ -117,6 +124,12 @@ impl Queue {
     /// The events that have not begun to run.
     pub fn len(&self) -> usize {
         self.queued
+    }
+
+    /// Whether so many events would run before a new one of the program.
+    pub fn is_behind(&self, program: &Name, events: u64) -> bool {
+        let length = |line: &ProgramLine| line.waiting.len() as u64;
+        ahead(self.lines.get(program).map_or(0, length), self.lines.values().map(length)) >= events
     }
 
     pub fn has_turns(&self) -> bool {
@@ -203,9 +216,17 @@ impl Queue {
 
     /// What the program whose turn it is needs.
     pub fn next(&mut self, arrival: Arrival) -> Option<Next> {
-        let program = self.turns.pop_front()?;
-        self.lines.get_mut(&program)?.listed = false;
-        self.next_of(&program, arrival)
+        loop {
+            let program = self.turns.pop_front()?;
+            let line = self.lines.get_mut(&program)?;
+            if line.turns_owed == 0 || self.turns.is_empty() {
+                line.listed = false;
+                return self.next_of(&program, arrival);
+            }
+            mark!("a program with costly runs sits a turn out");
+            line.turns_owed -= 1;
+            self.turns.push_back(program);
+        }
     }
 
     pub fn next_of(&mut self, program: &Name, Arrival { now, frugal }: Arrival) -> Option<Next> {
@@ -269,9 +290,10 @@ impl Queue {
     }
 
     /// `parked_until` is now, if the job had to wait for a load.
-    pub fn on_finished(&mut self, program: &Name, parked_until: Option<Millis>) {
+    pub fn on_finished(&mut self, program: &Name, parked_until: Option<Millis>, cpu: Duration) {
         let line = self.lines.get_mut(program).expect("a line outlives its job");
         line.job = None;
+        line.turns_owed = (cpu.div_duration_f32(QUANTUM) as u32).min(MOST_TURNS_OWED);
         line.parked_until = parked_until.unwrap_or(line.parked_until);
         self.busy -= 1;
         self.release(program);

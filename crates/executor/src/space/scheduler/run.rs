@@ -51,7 +51,10 @@ impl Space {
         }
         self.scheduler.set_aside.handlers.remove(&id);
         if job.spoiled {
-            if self.scheduler.rests_if_costly(&mut self.view, id, cx.now) || self.rests_for_memory(cx, id) {
+            if self.scheduler.rests_if_costly(&mut self.view, id, cx.now)
+                || self.scheduler.rests_before_shield(id, cx.now)
+                || self.rests_for_memory(cx, id)
+            {
                 return Progress::Little;
             }
             self.scheduler[id].spoiled = false;
@@ -195,6 +198,9 @@ impl Space {
         let has_room = engine.make_room();
         if !has_room && self.scheduler[id].slices > 0 {
             mark!("there is no room to start a run");
+            self.scheduler[id].slices +=
+                u64::from(self.scheduler[id].is_writer() && !self.scheduler.runs_long(id));
+            self.notice_long_run(id);
             self.scheduler.line_up_first(id);
             // Only the end of a preempted run makes room now, and it may be one of this space's.
             return self.resume_preempted(cx, engine);
@@ -302,11 +308,7 @@ impl Space {
     ) -> Progress {
         let Some(&id) = self.scheduler.preempted.front() else { return Progress::Preempted };
         if !self.scheduler.leave_reruns(id) {
-            let ready = if self.scheduler[id].is_writer() {
-                &mut self.scheduler.ready_writers
-            } else {
-                &mut self.scheduler.ready_readers
-            };
+            let ready = self.scheduler.line_of(id, self.scheduler[id].is_writer());
             ready.remove(ready.iter().position(|job| *job == id).expect("a preempted job is ready"));
         }
         self.step_job(cx, engine, id)
@@ -328,15 +330,18 @@ impl Space {
                     let overlay = self.scheduler[owner].attempt.overlay.get_or_insert_default();
                     overlay.runs += 1;
                     overlay.cpu += engine.runner.last_run_cpu().max(LEAST_PRIVATE_CPU);
+                    self.notice_long_run(id);
                 }
+                self.scheduler[id].run_cpu = engine.runner.last_run_cpu();
                 self.finish(cx, id, output);
             }
             Step::Preempted(paused) => {
                 let job = &mut self.scheduler[id];
                 job.paused = Some(engine.keep_preempted(paused));
                 job.slices += 1;
-                self.scheduler.line_up_as_long(id);
                 self.scheduler.preempted.push_back(id);
+                self.notice_long_run(id);
+                self.scheduler.line_up_as_long(id);
                 self.let_a_query_lead(id, cx.now);
                 return Progress::Preempted;
             }
@@ -374,6 +379,7 @@ impl Space {
         match self.scheduler[id].task {
             Task::Handle(_) => self.finish_handler(cx, id, output),
             Task::Derive(cell) => {
+                self.note_slow_value(id, cell, cx.now);
                 let mut job = self.remove_job(id);
                 let mut inputs = std::mem::take(&mut job.attempt.reads);
                 let value = self.judge(cx, cell, output.outcome, &mut inputs);

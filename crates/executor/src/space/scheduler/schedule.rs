@@ -71,6 +71,8 @@ pub struct Pace {
     spent_on_reruns: Duration,
     /// The present step is of one of those.
     is_rerunning: bool,
+    /// It is of a long handler.
+    is_long_run: bool,
 }
 
 impl Pace {
@@ -85,6 +87,10 @@ impl Scheduler {
     }
 
     fn charge_for_step(&mut self, took: Duration, now: Millis) {
+        match std::mem::take(&mut self.pace.is_long_run) {
+            true => self.long.charge(took),
+            false => self.long.credit(took),
+        }
         let (spent, took) = if std::mem::take(&mut self.pace.is_rerunning) {
             let took = took.max(SHORT_RUN);
             self.reruns.charge(took, now);
@@ -103,11 +109,17 @@ impl Scheduler {
         if !self.queue.is_empty() && self.preempted.is_empty() { self.arrears } else { 0 }
     }
 
-    /// Whether one of its runs has used up several time slices, or waits for room to.
+    /// Whether its next step may be of a run that has used up several time slices, or waits for room to.
     fn has_long_run(&self) -> bool {
+        let has_short_work =
+            self.queue.has_turns() || !self.ready_writers.is_empty() || self.pace.closing_since.is_some();
+        if self.long.is_due() || !(self.long.ready.is_empty() || has_short_work) {
+            return true;
+        }
         let is_long = |&id| {
-            self.get(id)
-                .is_some_and(|job| job.slices >= if job.paused.is_some() { LONG_RUN_SLICES } else { 1 })
+            self.get(id).is_some_and(|job| {
+                job.slices >= if job.paused.is_some() { LONG_RUN_SLICES } else { 1 } && !self.runs_long(id)
+            })
         };
         self.preempted.iter().chain(self.ready_readers.front()).chain(self.ready_writers.front()).any(is_long)
     }
@@ -197,10 +209,18 @@ impl Space {
             }
         }
         // A preempted run may be waiting for the memory of another, so none may be left standing.
-        if self.scheduler.preempted.len() > usize::from(self.has_room_for_a_run())
-            && self.scheduler.preempted.iter().any(|id| self.scheduler[*id].is_writer())
+        let mut preempted = self.scheduler.preempted.iter().filter(|id| !self.scheduler.runs_long(**id));
+        let others_preempted = preempted.clone().count();
+        if others_preempted > usize::from(self.has_room_for_a_run())
+            && preempted.any(|id| self.scheduler[*id].is_writer())
         {
             return self.resume_preempted(cx, engine);
+        }
+        if self.scheduler.long.is_due()
+            && (closing_for.is_none() && self.has_room_for_a_run() || others_preempted > 0)
+            && let Some(progress) = self.step_long_run(cx, engine)
+        {
+            return progress;
         }
         let writes_wait =
             self.committer.holds_turn() || closing_for.is_some() && !self.committer.journal().open.is_empty();
@@ -219,7 +239,13 @@ impl Space {
             return if more_to_do { Progress::Little } else { self.end_closing(cx, engine) };
         }
         if !self.can_run_handler(cx) {
-            return if self.may_rerun(cx.now, false) { self.rerun_next(cx, engine) } else { Progress::None };
+            return match self.may_rerun(cx.now, false) {
+                true => self.rerun_next(cx, engine),
+                false => self.step_long_run(cx, engine).unwrap_or(Progress::None),
+            };
+        }
+        if !self.has_short_handler(cx) {
+            return self.step_long_run(cx, engine).unwrap_or(Progress::Little);
         }
         self.scheduler.pace.batch_since.get_or_insert(cx.now);
         if self.scheduler.ready_writers.is_empty() {
@@ -230,6 +256,21 @@ impl Space {
             .ready_writers
             .pop_front()
             .map_or(Progress::Little, |job| self.step_job(cx, engine, job))
+    }
+
+    /// Without room for a run, only those go on that hold a sandbox.
+    fn step_long_run<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Option<Progress> {
+        let job = if self.scheduler.long.ready.is_empty() {
+            None
+        } else if self.has_room_for_a_run() {
+            self.scheduler.pop_long_run()
+        } else {
+            let at = self.scheduler.long.ready.iter().position(|id| self.scheduler.is_preempted(*id))?;
+            self.scheduler.long.ready.remove(at)
+        }?;
+        self.scheduler.pace.batch_since.get_or_insert(cx.now);
+        self.scheduler.pace.is_long_run = true;
+        Some(self.step_job(cx, engine, job))
     }
 
     fn rerun_next<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Progress {
@@ -287,6 +328,7 @@ impl Space {
     fn must_use_turn(&self) -> bool {
         let has_served = self.queries.has_parked() && !self.is_favourite_busy();
         self.committer.holds_turn()
+            && !self.turn_awaits_long_run()
             && !has_served
             && self.scheduler.next_read() <= self.scheduler.pace.closes_after
             && !self.scheduler.has_only_background_work()
@@ -303,7 +345,8 @@ impl Space {
                 (2 * self.committer.contention().round_trip).clamp(LEAST_BATCH_IN_TURN, MOST_BATCH_IN_TURN);
             let least = if self.committer.holds_turn() { in_turn } else { LEAST_BATCH };
             let least = least.max(self.scheduler.pace.last_closing);
-            if !self.can_run_handler(cx)
+            let has_handler = self.has_short_handler(cx) || self.scheduler.long.is_due();
+            if !(has_handler && self.has_room_for_a_run())
                 || self.scheduler.pace.batch_since.is_some_and(|since| cx.now >= since + least)
             {
                 (self.scheduler.pace.closing_since, self.scheduler.pace.closes_after) =
@@ -348,10 +391,12 @@ impl Space {
     }
 
     fn can_run_handler(&self, cx: &Context) -> bool {
+        (self.has_short_handler(cx) || !self.scheduler.long.ready.is_empty()) && self.has_room_for_a_run()
+    }
+
+    fn has_short_handler(&self, cx: &Context) -> bool {
         let may_start = cx.may_add_a_job(self.scheduler.queue.busy - self.scheduler.set_aside.handlers.len());
-        let has_work =
-            !self.scheduler.ready_writers.is_empty() || (self.scheduler.queue.has_turns() && may_start);
-        has_work && self.has_room_for_a_run()
+        !self.scheduler.ready_writers.is_empty() || (self.scheduler.queue.has_turns() && may_start)
     }
 
     fn has_room_for_a_run(&self) -> bool {
@@ -385,7 +430,7 @@ impl Space {
                 let job = self.remove_job(later);
                 let Task::Handle(event) = job.task else { unreachable!("a line's job is a handler's") };
                 self.scheduler.queue.put_back(event, cx.now);
-                self.scheduler.queue.on_finished(&run.event.program, None);
+                self.scheduler.queue.on_finished(&run.event.program, None, Duration::ZERO);
                 self.wake_all(job.waiters);
             }
             self.scheduler.queue.put_back(run.event.clone(), cx.now);
