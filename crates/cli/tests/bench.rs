@@ -110,6 +110,15 @@ fn every_fault_is_done_and_measured() {
 }
 
 #[test]
+fn a_programs_backlog_and_loops_leave_its_neighbours_answers_right() {
+    for (fault, stages) in [("backlog", 1), ("loops", 5)] {
+        let report = bench(&format!("hot --scale 0.02 --rate 100 --fault {fault}"), &[]);
+        let findings = report.stages.iter().flat_map(|stage| &stage.findings);
+        assert_eq!(findings.filter(|it| it.name == "their p99" && it.value.is_some()).count(), stages);
+    }
+}
+
+#[test]
 fn every_shape_answers_rightly_at_both_sizes() {
     let words = ["bench", "shapes", "--scale", "0.005", "--each", "0s", "--binary", BINARY];
     let table = Command::parse_from(words).args.time_shapes().unwrap();

@@ -66,6 +66,16 @@ fn a_confined_program_sees_and_changes_nothing_beyond_the_rights_that_it_has_now
 }
 
 #[test]
+fn programs_that_crowd_a_space_get_no_other_refused_or_failed() {
+    let summary = run_all(0..20, tidewell_lab::sim::run_crowded);
+    for what in
+        ["refusals of the flood", "failures of the flood", "long runs", "short runs", "missed changes"]
+    {
+        assert!(summary.counts[what] > 50, "{summary}");
+    }
+}
+
+#[test]
 fn seeds_with_imports_keep_every_promise() {
     let seeds = (120..).filter(|seed| seed % 12 == 1 && seed % 11 != 0);
     assert!(run_all(seeds.take(20), run_seed).counts.contains_key("commits that skipped triggers"));

@@ -7,6 +7,7 @@
 
 mod batch;
 mod confined;
+mod crowded;
 mod faults;
 mod fleet;
 mod last_word;
@@ -32,6 +33,7 @@ use tracing_subscriber::EnvFilter;
 
 pub use self::batch::Batch;
 pub use self::confined::run_confined;
+pub use self::crowded::run_crowded;
 pub use self::faults::lost_source::run_lost_source;
 pub use self::fleet::{FleetShape, run_fleet};
 pub use self::last_word::{
@@ -77,6 +79,9 @@ pub struct Args {
     /// Has clocks jump and miss suspends in every seed
     #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring"])]
     wrong_clocks: bool,
+    /// Has the programs of one space crowd each other, with backlogs, long runs and triggers
+    #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring", "wrong_clocks"])]
+    crowded: bool,
     /// Starts no more seeds once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -119,6 +124,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         (true, _) => run_strained_seed,
         (_, true) => run_restoring_seed,
         _ if args.wrong_clocks => run_seed_with_wrong_clocks,
+        _ if args.crowded => run_crowded,
         _ => run_seed,
     };
     Ok(Batch { threads, timeout: args.timeout, fail_fast: args.fail_fast }

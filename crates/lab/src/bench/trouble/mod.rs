@@ -3,6 +3,7 @@
 mod hosts;
 mod outage;
 mod overload;
+mod programs;
 mod runaways;
 mod waiters;
 
@@ -31,6 +32,10 @@ pub enum Fault {
     Loads,
     /// Has hundreds of spaces call hosts that hang
     Hosts,
+    /// Gives one program of a space a backlog, and times the others
+    Backlog,
+    /// Has one program of a space loop in each of five ways, and times the others
+    Loops,
 }
 
 impl Fault {
@@ -48,6 +53,8 @@ impl Fault {
             Self::None => vec![Outage::None.measure(run, plan, cluster?).await?],
             Self::Overload => overload::measure(run, plan).await?.into(),
             Self::Hosts => vec![cluster.map(|_| hosts::measure(run, plan, scale))?.await?],
+            Self::Backlog => vec![programs::backlog(run, plan, scale).await?],
+            Self::Loops => programs::loops(run, plan).await?,
             Self::Loads => vec![waiters::measure(run, plan, scale).await?],
         })
     }

@@ -10,7 +10,7 @@ use tidewell_model::cluster::NodeInfo;
 use tidewell_model::feed::Beat;
 use tidewell_model::time::TICK;
 use tidewell_model::wire::LaneId;
-use tidewell_model::{Millis, mark};
+use tidewell_model::{Millis, limits, mark};
 use tidewell_node::cores::lane::{Lane, LaneInput};
 use tidewell_node::cores::leaders::{self, Leaders};
 use tidewell_node::cores::near::IfQuick;
@@ -53,6 +53,7 @@ impl SimLanes {
                 derived_bytes: knobs.derived_bytes,
                 least_delta_bytes: 0,
                 trigger_bytes: knobs.trigger_bytes,
+                backlog_events: knobs.backlog_events.map_or(limits::PENDING_EVENTS_FOR_EFFECTS, |it| 2 * it),
                 idle_after: knobs.idle_after,
                 ..Config::new(port.boot, lane.index as u16)
             };
@@ -63,6 +64,7 @@ impl SimLanes {
                 lane,
                 wave_bytes: knobs.wave_bytes,
                 delivery_deadline: knobs.delivery_deadline,
+                backlog_events: knobs.backlog_events.unwrap_or(limits::PENDING_EVENTS_FOR_POSTS),
                 own_sends: knobs.own_sends,
                 trigger_bytes: knobs.trigger_bytes,
                 // The documents of its programs are tiny.

@@ -55,6 +55,8 @@ pub struct Knobs {
     pub own_sends: usize,
     pub wave_bytes: usize,
     pub trigger_bytes: usize,
+    /// In place of the limit at which posts are refused. Sends that multiply then fail at twice as many.
+    pub backlog_events: Option<u64>,
     pub stints_loads: bool,
 
     pub lanes: usize,
@@ -109,6 +111,7 @@ impl Knobs {
             shard_cache_bytes: one_of(rng, [KIB, 64 * MIB]),
             wave_bytes: one_of(rng, [TINY_WAVE, 32 * MIB, 32 * MIB]),
             trigger_bytes: one_of(rng, [TINY_TRIGGERS, limits::TRIGGER_BYTES]),
+            backlog_events: None,
             stints_loads: rng.random_ratio(1, 3),
             lanes: one_of(rng, [1, 2]),
             executor_memory: one_of(rng, [TINY_CACHE, 256 * KIB, 256 * MIB]),
