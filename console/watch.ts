@@ -8,7 +8,7 @@ export type Update = { seq: number; reset: boolean; docs: Doc[] };
 type Subject = { space: string; prefixes: string[] };
 type Listener = (update: Update) => void;
 
-/** A quiet connection carries `{}` every 15 s. */
+/** A quiet connection carries `{}` every 3 s. */
 const SILENCE_MS = 20_000;
 const PROBE_PAUSE_MS = 1000;
 const PROBE_MS = 3000;

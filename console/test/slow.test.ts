@@ -1,14 +1,13 @@
 // A browser on a slow link.
 import assert from "node:assert/strict";
-import type { ServerResponse } from "node:http";
+import type { RequestListener, ServerResponse } from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { knownIssue } from "../../sdk/test/known-issue.js";
 import { pretendNode } from "../../sdk/test/pretend.js";
 import { eventually, PATIENCE_MS } from "../../sdk/test/support.js";
 import { browse, servePage } from "./browser.js";
 
-test("many large writes at once leave the browser a connection for their probes", async (t) => {
+test("many large writes at once leave the browser a connection for other requests", async (t) => {
   const held: ServerResponse[] = [];
   let heldAtProbe: number | undefined;
   const { url } = await pretendNode(t, async (request, response) => {
@@ -23,6 +22,7 @@ test("many large writes at once leave the browser a connection for their probes"
   const page = await (await browse(t))(url);
   await page.evaluate(`
     const client = new loaded.Client({ url: "${url}", space: "s", token: "t", timeoutMs: ${PATIENCE_MS} });
+    setTimeout(() => fetch("/healthz"), 3000);
     Promise.all(Array.from({ length: 9 }, (_, n) => client.put("d" + n, "x".repeat(1e6))))`);
   assert.ok((heldAtProbe ?? Infinity) < 6, `${heldAtProbe} writes came before the first probe`);
 });
@@ -117,50 +117,33 @@ test("a token function that waits keeps no place from another client", async (t)
   assert.match(JSON.stringify(seq), /1/);
 });
 
-test("an upload whose probes get no connection, as beside other tabs, asks by WebSocket", async (t) => {
-  const writes: ServerResponse[] = [];
-  const { url, sockets } = await pretendNode(t, async (request, response) => {
-    if (request.url === "/") return servePage(response, "sdk/src/index.ts");
-    await request.toArray();
-    if (request.method === "POST") writes.push(response);
-  });
-  let knocks = 0;
-  sockets.on("connection", () => knocks++);
-  const page = await (await browse(t))(url);
-  await page.evaluate(`
-    const client = new loaded.Client({ url: "${url}", space: "s", token: "t", timeoutMs: ${PATIENCE_MS} });
-    void client.put("d", "x".repeat(1e6)).catch(() => {})`);
-  await eventually("three probes, or a second attempt", () => knocks >= 3 || writes.length > 1);
-  assert.equal(writes.length, 1);
-});
-
-knownIssue(
-  "known_issue_tabs_without_a_websocket_starve_their_probes",
-  /cut off while 6 held all connections/,
-  async (t) => {
-    const writes = new Set<ServerResponse>();
-    let probes = 0;
-    let heldAtCut: number | undefined;
-    const { url, sockets } = await pretendNode(t, (request, response) => {
+for (const takesSockets of [true, false]) {
+  const proxy = takesSockets ? "passes WebSockets" : "passes no WebSocket";
+  test(`tabs whose uploads take all connections are not cut off behind a proxy that ${proxy}`, async (t) => {
+    let [writes, knocks, cuts] = [0, 0, 0];
+    const serve: RequestListener = (request, response) => {
       if (request.url === "/") return servePage(response, "sdk/src/index.ts");
-      if (request.url === "/healthz") probes++;
+      if (request.url === "/v1/connect") knocks++;
+      response.setHeader("access-control-allow-origin", "*");
       if (request.method !== "POST") return void response.end();
       request.resume();
-      writes.add(response);
-      response.on("close", () => {
-        heldAtCut ??= writes.size;
-      });
-    });
-    // The proxy now passes an upgrade on as a plain request.
-    sockets.close();
+      writes++;
+      response.on("close", () => cuts++);
+    };
+    const [{ url, sockets }, other] = [await pretendNode(t, serve), await pretendNode(t, serve)];
+    // Once it is closed, an upgrade is passed on as a plain request.
+    if (takesSockets) sockets.on("connection", () => knocks++);
+    else sockets.close();
     const open = await browse(t);
     const tabs = [await open(url), await open(url)];
-    // By their size and their timeout, these would be waited for over seven minutes.
+    // Both tabs start at the first node.
     const write = `
-    const client = new loaded.Client({ url: "${url}", space: "s", token: "t", timeoutMs: ${10 * PATIENCE_MS} });
-    for (let n = 0; n < 3; n++) void client.put("d" + n, "x".repeat(3e6)).catch(() => {})`;
+      Math.random = () => 0;
+      const url = ["${url}", "${other.url}"];
+      const client = new loaded.Client({ url, space: "s", token: "t", timeoutMs: ${10 * PATIENCE_MS} });
+      for (let n = 0; n < 3; n++) void client.put("d" + n, "x".repeat(3e6)).catch(() => {})`;
     await Promise.all(tabs.map((tab) => tab.evaluate(write)));
-    await eventually("a cut, or ten probes for each", () => heldAtCut !== undefined || probes >= 60);
-    assert.equal(heldAtCut, undefined, `an upload was cut off while ${heldAtCut} held all connections`);
-  },
-);
+    await eventually("a cut, or twelve knocks from each tab", () => cuts > 0 || knocks >= 24);
+    assert.deepEqual({ writes, cuts }, { writes: 6, cuts: 0 });
+  });
+}

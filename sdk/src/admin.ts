@@ -9,6 +9,7 @@ import { stringify } from "./json.js";
 import { checkedName } from "./names.js";
 import { Nodes } from "./nodes.js";
 import { defaults } from "./platform.js";
+import { Lookout } from "./silence.js";
 import { checkedTenant, statusOf, Tenants } from "./tenants.js";
 import { Tokens } from "./tokens.js";
 import { type CallOptions, Transport, type WriteOptions } from "./transport.js";
@@ -63,12 +64,13 @@ export class Admin {
   readonly #seen = new Map<string, string>();
 
   constructor(options: Pick<ClientOptions, "url" | "token" | "timeoutMs" | "fetch">) {
-    const carrier = new Carrier("", options.fetch ?? defaults.fetch(), undefined);
+    const [nodes, fetch] = [new Nodes(options.url), options.fetch ?? defaults.fetch()];
     this.#transport = new Transport(
-      new Nodes(options.url),
+      nodes,
       new Tokens(options.token),
-      carrier,
+      new Carrier("", fetch, undefined),
       this.#tenants,
+      new Lookout(nodes, { fetch, Socket: undefined }),
     );
     this.#timeoutMs = options.timeoutMs ?? 30_000;
   }

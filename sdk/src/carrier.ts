@@ -2,12 +2,13 @@
 //
 // A link costs a handshake and outlives its last request by a moment, so a client that makes a few
 // requests is better off without. Reads always use HTTP, where a large answer holds up no other.
-import { probeDuringUpload, readText } from "./body.js";
+import { readText } from "./body.js";
 import { parse } from "./json.js";
 import { type Answer, Link, REQUESTS_AT_ONCE } from "./link.js";
-import { hasFewConnections, headersOf, newAborter } from "./platform.js";
-import { knock, openSocket, type WebSocketClass } from "./socket.js";
+import { headersOf, newAborter } from "./platform.js";
+import { openSocket, type WebSocketClass } from "./socket.js";
 import { type Stop, within } from "./timing.js";
+import { Uploads } from "./uploads.js";
 
 export interface Request {
   /** Within the space, unless it starts with `/`. */
@@ -30,20 +31,24 @@ export interface Attempt {
   token: string;
   tenant: number | undefined;
   patienceMs: number;
-  /** Of its whole call. */
-  deadline: number;
-  /** From here on it may take effect. */
+  /** From here on it may take effect. A large body may be sent more than once. */
   onSent(): void;
+  /** Its answer, or a piece of that, has come. */
+  onLife(): void;
 }
 
 const FETCHES_BEFORE_SHARING = 4;
 const LINKS_TO_A_NODE = 4;
 export const LONGEST_SHARED_BODY = 32 * 1024;
+const LARGE_BODY = 16 * 1024;
+/** In characters a millisecond. */
+const SLOWEST_LINK = 7;
 /** Where HTTP gets through and a WebSocket does not, as behind some proxies, the next is tried after this long. */
 const RETRY_SHARING_MS = 30_000;
 
 export class Carrier {
   readonly #links = new Set<Link>();
+  readonly #uploads = new Uploads();
   #fetches = 0;
   /** The nodes to which a link has just failed. The next answer over HTTP tells whether they are only down. */
   readonly #unlinkable = new Set<string>();
@@ -66,7 +71,9 @@ export class Carrier {
     const more = (key ? `,"key":${JSON.stringify(key)}` : "") + (body ? `,"body":${body}` : "");
     const tenant = attempt.tenant === undefined ? "" : `,"tenant":${attempt.tenant}`;
     const fields = `"method":"${method}","path":${JSON.stringify(target)}${tenant}${more}`;
-    return link.ask({ fields, patienceMs: attempt.patienceMs, onSent: attempt.onSent }, stop);
+    const answer = link.ask({ fields, patienceMs: attempt.patienceMs, onSent: attempt.onSent }, stop);
+    answer.then(attempt.onLife, () => {});
+    return answer;
   }
 
   closeIdleLinks(): void {
@@ -97,14 +104,6 @@ export class Carrier {
     }
   }
 
-  /** Other tabs may hold all of a browser's connections to the node, but a WebSocket needs none of those. */
-  #probe(url: string, signal: AbortSignal | undefined): Promise<Response> {
-    const { send, Socket } = this;
-    const asked = send(`${url}/healthz`, { signal });
-    if (!Socket || !hasFewConnections()) return asked;
-    return Promise.any([asked, knock(Socket, url).then(() => new Response())]);
-  }
-
   async #fetch(method: string, target: string, { body, key }: Request, attempt: Attempt, stop: Stop) {
     const { send } = this;
     const headers = headersOf({
@@ -115,28 +114,15 @@ export class Carrier {
     const exchange = async (stop: Stop, renew: () => void): Promise<Answer> => {
       const controller = newAborter();
       const { signal } = controller;
-      const stopProbing = probeDuringUpload(
-        body,
-        () => this.#probe(attempt.url, signal),
-        renew,
-        attempt.deadline,
-      );
-      stop.listener = (reason) => {
-        stopProbing();
-        controller.abort(reason);
-      };
+      stop.listener = (reason) => controller.abort(reason);
       attempt.onSent();
-      let response: Response;
-      try {
-        response = await send(attempt.url + target, { method, headers, body, signal });
-      } finally {
-        stopProbing();
-      }
+      const response = await send(attempt.url + target, { method, headers, body, signal });
       let text = "";
       await readText(response, (piece) => {
         stop.throwIfStopped();
         text += piece;
         renew();
+        attempt.onLife();
       });
       const isJson = response.headers.get("content-type")?.startsWith("application/json");
       return {
@@ -149,7 +135,10 @@ export class Carrier {
     this.#fetches++;
     let isUp = false;
     try {
-      const answer = await within(attempt.patienceMs, stop, exchange);
+      const { length } = body ?? "";
+      const answer = await (length < LARGE_BODY
+        ? within(attempt.patienceMs, stop, exchange)
+        : this.#uploads.carry(attempt.patienceMs + length / SLOWEST_LINK, stop, exchange, isConclusive));
       isUp = answer.status < 500;
       return answer;
     } finally {
@@ -157,4 +146,9 @@ export class Carrier {
       if (this.#unlinkable.delete(attempt.url) && isUp) this.#mayShareAt = Date.now() + RETRY_SHARING_MS;
     }
   }
+}
+
+/** The others can come at once, and say nothing of a copy that is still on its way. */
+function isConclusive({ status }: Answer): boolean {
+  return status < 500 && ![401, 408, 429].includes(status);
 }

@@ -17,8 +17,6 @@ import { after } from "./timing.js";
 export interface Channel {
   /** The node answers with a status. */
   present(id: number, token: string): void;
-  /** Makes the node show that it lives. */
-  probe(id: number, token: string): void;
   watch(id: number, subject: { fields: string }): void;
   reach(id: number, seq: number): void;
   cancel(id: number): void;
@@ -29,6 +27,8 @@ export interface Hearer {
   onOpen(channel: Channel): void;
   /** Without a message, it is only a sign of life. */
   onMessage(message?: Untyped): void;
+  /** Nothing is awaited of the node just now. */
+  onRest(): void;
   onFailure(error: unknown): void;
 }
 
@@ -65,7 +65,7 @@ export function connect(url: string, { fetch, Socket }: Network, hearer: Hearer)
     hasHttpFailed = !(await isUp().catch(() => false));
     if (isSettled || (hasHttpFailed && socket)) return;
     if (hasHttpFailed) return fail(`cannot reach ${url}`);
-    streams = new Streams(url, fetch, isUp, hearer);
+    streams = new Streams(url, fetch, hearer);
     hearer.onOpen(streams);
   }
 
@@ -123,7 +123,6 @@ function channelOver(socket: InstanceType<WebSocketClass>, hearer: Hearer): Chan
   };
   return {
     present: (id, token) => send({ id, token, parts: true }),
-    probe: (id, token) => send({ id, token }),
     watch: (id, subject) => socket.send(`{"id":${id},${subject.fields}}`),
     reach: (id, reach) => send({ id, reach }),
     cancel: (id) => send({ id, cancel: true }),

@@ -11,6 +11,7 @@ import { defaults, newKey } from "./platform.js";
 import type { Definition } from "./program.js";
 import { refusal } from "./refusal.js";
 import type { Accepted, EventOptions, Moment, RemoteProgram } from "./remote.js";
+import { Lookout } from "./silence.js";
 import { type Doc, type Snapshot, snapshotAt, valueIn } from "./snapshot.js";
 import type { WebSocketClass } from "./socket.js";
 import { Tenants } from "./tenants.js";
@@ -74,8 +75,9 @@ export class Client {
     this.#timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
     this.#carrier = new Carrier(this.space, fetch, options.fetch ? undefined : Socket);
     const tenants = new Tenants(this.space, options.tenant);
-    this.#transport = new Transport(nodes, tokens, this.#carrier, tenants);
-    this.#live = new Live(nodes, tokens, tenants, { fetch, Socket }, this.#timeoutMs);
+    const lookout = new Lookout(nodes, { fetch, Socket });
+    this.#transport = new Transport(nodes, tokens, this.#carrier, tenants, lookout);
+    this.#live = new Live(nodes, tokens, tenants, { fetch, Socket }, lookout, this.#timeoutMs);
     this.#optimism = new Optimism(this.#transport, this.#live);
   }
 

@@ -10,14 +10,15 @@ import { TidewellError } from "./errors.js";
 import type { Nodes } from "./nodes.js";
 import { Rebuffs } from "./rebuffs.js";
 import { refusal } from "./refusal.js";
+import type { Lookout } from "./silence.js";
 import type { Tenants } from "./tenants.js";
-import { after, backoffMs } from "./timing.js";
+import { after, backoffMs, LOST_MS } from "./timing.js";
 import { type Token, type Tokens, tenantOf } from "./tokens.js";
 import type { Watch } from "./watch.js";
 
-const CONNECT_MS = 7000;
-/** A node sends something every 15 s, and a long message in parts. */
-const SILENCE_MS = 35_000;
+/** A node sends something this often, and a long message in parts. */
+const HEARTBEAT_MS = 3000;
+const LONGEST_PATIENCE_MS = 8 * LOST_MS;
 /** A connection that lasted this long does not lengthen the pause before the next. */
 const STEADY_MS = 5000;
 const OVERLOAD_PAUSE_MS = 1000;
@@ -45,7 +46,6 @@ interface Link {
   token?: string;
   /** Whether the node has accepted a token. */
   isAdmitted?: boolean;
-  isProbed?: boolean;
   /** When a watch last got its first state. */
   progressedAt?: number;
   /** Whether the last link that answered had an older state than was shown. */
@@ -72,16 +72,17 @@ export class Live {
   /** The source's last error, which may come after its link was given up. */
   #tokenError: Error | undefined;
   #wasStale = false;
+  /** For a message that is due. As for a request, it doubles each time that it runs out. */
+  #patienceMs = LOST_MS;
 
   constructor(
     private readonly nodes: Nodes,
     private readonly tokens: Tokens,
     private readonly tenants: Tenants,
     private readonly network: Network,
+    private readonly lookout: Lookout,
     private readonly tokenPatienceMs: number,
-  ) {
-    nodes.onFailure = (url) => this.#probe(url);
-  }
+  ) {}
 
   get isEmpty(): boolean {
     return this.#watches.size === 0;
@@ -132,7 +133,7 @@ export class Live {
     const link: Link = { url: this.nodes.current, startedAt: Date.now(), sent: new Map() };
     this.#link = link;
     this.#stopPause = undefined;
-    this.#expectWithin(link, CONNECT_MS);
+    this.#expect(link, 0);
     Promise.resolve()
       .then(() => link === this.#link && this.#open(link))
       .catch((error) => this.#drop(link, error));
@@ -169,7 +170,7 @@ export class Live {
       link.stopRenewal?.();
       link.sent.clear();
       [link.channel, link.token] = [channel, undefined];
-      this.#expectWithin(link, CONNECT_MS);
+      this.#expect(link, 0);
       this.#withToken(link, (token) => {
         this.#present(link, token);
         for (const watch of this.#watches.keys()) this.#subscribe(link, watch);
@@ -178,6 +179,7 @@ export class Live {
     link.close = connect(link.url, this.network, {
       onOpen,
       onMessage: (message) => link === this.#link && this.#receive(link, message),
+      onRest: () => link === this.#link && this.#expect(link, HEARTBEAT_MS),
       onFailure: (error) => this.#drop(link, error),
     });
   }
@@ -201,8 +203,8 @@ export class Live {
   }
 
   #receive(link: Link, message: Untyped): void {
-    this.#expectWithin(link, SILENCE_MS);
-    link.isProbed = false;
+    this.lookout.hear(link.url);
+    this.#expect(link, HEARTBEAT_MS);
     link.takesOlder ??= this.#wasStale;
     this.#wasStale = false;
     if (!message) return;
@@ -257,23 +259,21 @@ export class Live {
     else this.#reconnect(link, error, next === "leave");
   }
 
-  /** A node that has failed a request must answer here too, without waiting for its heartbeat. */
-  #probe(url: string): void {
-    const link = this.#link;
-    if (link?.url !== url || !link.isAdmitted || !link.token || link.isProbed) return;
-    link.isProbed = true;
-    link.channel?.probe(++this.#lastId, link.token);
-    this.#expectWithin(link, CONNECT_MS);
-  }
-
-  #expectWithin(link: Link, ms: number): void {
+  /** The node's next word is due after `restMs`. */
+  #expect(link: Link, restMs: number): void {
     link.stopWatchdog?.();
-    link.stopWatchdog = after(ms, () => {
-      if (!link.channel || link.token)
-        this.#drop(link, new TidewellError("unavailable", `${link.url} is silent`));
+    const leave = (why: string) => this.#drop(link, new TidewellError("unavailable", `${link.url}: ${why}`));
+    const stopLooking = this.lookout.await(link.url, restMs, ({ message }) => leave(message));
+    const cancel = after(restMs ? restMs + this.#patienceMs : LOST_MS, () => {
+      if (restMs) this.#patienceMs = Math.min(2 * this.#patienceMs, LONGEST_PATIENCE_MS);
+      if (!link.channel || link.token) leave("the connection is silent");
       else if (this.#tokenError) this.#lacksToken(link, this.#tokenError);
       else this.#reconnect(link, new TidewellError("unavailable", "the token function has not answered"));
     });
+    link.stopWatchdog = () => {
+      stopLooking();
+      cancel();
+    };
   }
 
   /** Gives up a link whose node has failed. */

@@ -6,8 +6,6 @@ export class Nodes {
   readonly #urls: string[];
   readonly #failedAt = new Map<string, number>();
   #index: number;
-  /** Hears of each node that fails. */
-  onFailure: ((url: string) => void) | undefined;
 
   constructor(urls: string | readonly string[]) {
     this.#urls = [...new Set([urls].flat().flatMap((list) => list.split(",").map(nodeUrl)))];
@@ -26,15 +24,31 @@ export class Nodes {
   /** Only to a node that the client was given, so that its token goes nowhere else. */
   follow(leader: string): void {
     const index = this.#urls.indexOf(plainOrigin(leader));
-    const failedAt = this.#failedAt.get(this.#urls[index] ?? "") ?? 0;
-    if (index >= 0 && Date.now() > failedAt + DOUBTED_MS) this.#index = index;
+    if (index >= 0 && index !== this.#index && this.#isHopeful(index)) this.#index = index;
   }
 
   /** Moves on once, however many requests `url` has failed. */
   leave(url: string, isOnlyBusy = false): void {
-    if (url === this.current) this.#index = (this.#index + 1) % this.#urls.length;
     if (!isOnlyBusy) this.#failedAt.set(url, Date.now());
-    this.onFailure?.(url);
+    if (url !== this.current) return;
+    const later = this.#urls.slice(1).map((_, step) => (this.#index + 1 + step) % this.count);
+    this.#index = later.find((index) => this.#isHopeful(index)) ?? later[0] ?? 0;
+  }
+
+  /** Leaves a node for one that is known to answer. */
+  replace(url: string, other: string): void {
+    if (url === this.current) this.#index = this.#urls.indexOf(other);
+    this.leave(url);
+  }
+
+  /** A few, at random. */
+  others(url: string, count: number): string[] {
+    const rest = this.#urls.filter((other) => other !== url);
+    return Array.from({ length: count }, () => rest.splice(Math.random() * rest.length, 1)).flat();
+  }
+
+  #isHopeful(index: number): boolean {
+    return Date.now() > (this.#failedAt.get(this.#urls[index] ?? "") ?? 0) + DOUBTED_MS;
   }
 }
 

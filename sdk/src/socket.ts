@@ -1,7 +1,6 @@
 import { withTerminate } from "./built-in-socket.js";
 import type { Untyped } from "./context.js";
 import { parse } from "./json.js";
-import { after } from "./timing.js";
 
 /** The browsers' `WebSocket`, or the one in the `ws` package. */
 export type WebSocketClass = new (
@@ -19,7 +18,6 @@ export type WebSocketClass = new (
 /** Close codes. */
 export const BAD_TOKEN = 4401;
 export const DOUBTED_TOKEN = 4503;
-const KNOCK_MS = 4000;
 
 /** What HTTP would answer in place of one of those. */
 export function answerOfClose(code: number, message: string): { status: number; body: Untyped } {
@@ -31,19 +29,19 @@ export function openSocket(Socket: WebSocketClass, nodeUrl: string): InstanceTyp
   return withTerminate(() => new Socket(`${nodeUrl.replace("http", "ws")}/v1/connect`));
 }
 
-/** Resolves if the node takes a WebSocket. */
-export function knock(Socket: WebSocketClass, nodeUrl: string): Promise<void> {
-  return new Promise((resolve, reject) => {
+/** Asks for a WebSocket. A refusal is an answer too, since a silent node gives none. Returns a function that ends it. */
+export function knock(Socket: WebSocketClass, nodeUrl: string, onAnswer: () => void): () => void {
+  try {
     const socket = openSocket(Socket, nodeUrl);
-    const end = (settle: () => void) => () => {
-      cancel();
-      settle();
+    socket.onopen = socket.onerror = onAnswer;
+    return () => {
+      socket.onopen = socket.onerror = () => {};
       hangUp(socket);
     };
-    const cancel = after(KNOCK_MS, end(reject));
-    socket.onopen = end(resolve);
-    socket.onerror = end(reject);
-  });
+  } catch {
+    // A page's security policy may forbid WebSockets.
+    return () => {};
+  }
 }
 
 /** `close` keeps the process alive while the node is silent. */

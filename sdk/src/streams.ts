@@ -54,17 +54,12 @@ export class Streams implements Channel {
   constructor(
     private readonly url: string,
     private readonly send: typeof fetch,
-    private readonly isUp: () => Promise<boolean>,
     private readonly hearer: Hearer,
   ) {}
 
   present(_: number, token: string): void {
     this.#token = token;
     this.#restart();
-  }
-
-  probe(): void {
-    this.isUp().then((isUp) => isUp && this.hearer.onMessage(), this.hearer.onFailure);
   }
 
   watch(id: number, subject: { fields: string }): void {
@@ -120,6 +115,8 @@ export class Streams implements Channel {
     for (const entry of entries) {
       if (entry.seq !== undefined && now >= (entry.goal?.dueAt ?? Infinity)) entry.request = undefined;
     }
+    // Between two polls the node owes nothing.
+    if (this.#first?.isStopped && (this.#second?.isStopped ?? true)) this.hearer.onRest();
     const isDue = now >= this.#renewAt && entries.every(({ seq, request }) => seq !== undefined || !request);
     const isSecondOwing =
       now < this.#secondSentAt + FIRST_STATES_MS &&

@@ -1,3 +1,5 @@
+/** A node gives up by itself after about 5 s. So what is this much overdue was lost on its way. */
+export const LOST_MS = 7000;
 const FIRST_PAUSE_MS = 50;
 const LONGEST_PAUSE_MS = 2000;
 /** A timer that is set for longer fires at once. */

@@ -13,8 +13,9 @@ import { hasFewConnections } from "./platform.js";
 import { Rebuffs } from "./rebuffs.js";
 import { refusal } from "./refusal.js";
 import { RetryBudget } from "./retries.js";
+import { type Lookout, SilenceError } from "./silence.js";
 import { statusOf, type Tenants } from "./tenants.js";
-import { after, backoffMs, Stop, sleep, within } from "./timing.js";
+import { after, backoffMs, LOST_MS, Stop, sleep, within } from "./timing.js";
 import { type Tokens, tenantOf } from "./tokens.js";
 import { type Place, placeForUpload } from "./uploads.js";
 
@@ -30,8 +31,8 @@ export interface WriteOptions extends CallOptions {
   key?: string;
 }
 
-/** A node gives up by itself after about 5 s. Each attempt that times out doubles this. */
-const FIRST_ATTEMPT_MS = 7000;
+/** A call that is moved more often may itself be what keeps its node from being heard. */
+const MOST_MOVES = 2;
 /** Refusals that the key's record settles, so that an earlier attempt which arrives late gets them too. */
 const SETTLED_BY_KEY = ["version_mismatch", "key_reused"];
 /** What a node means by `Retry-After`, which a WebSocket does not carry. */
@@ -51,6 +52,7 @@ export class Transport {
     private readonly tokens: Tokens,
     private readonly carrier: Carrier,
     private readonly tenants: Tenants,
+    private readonly lookout: Lookout,
   ) {}
 
   /** The body of the final answer. */
@@ -68,9 +70,7 @@ export class Transport {
         const message = `this client has ${MOST_UNDER_WAY} requests under way; await some before making more`;
         throw refusal(429, { code: "overloaded", message });
       }
-      const body = await within(deadline - Date.now(), outer, (stop) =>
-        this.#repeat(request, trail, deadline, stop),
-      );
+      const body = await within(deadline - Date.now(), outer, (stop) => this.#repeat(request, trail, stop));
       trail.unanswered = false;
       return body;
     } catch (error) {
@@ -124,22 +124,19 @@ export class Transport {
     }
   }
 
-  async #learnTenant(space: string, trail: Trail, deadline: number, stop: Stop): Promise<void> {
-    const ask = async (stop: Stop) => (await this.#repeat(statusOf(space), trail, deadline, stop)).tenant;
+  async #learnTenant(space: string, trail: Trail, stop: Stop): Promise<void> {
+    const ask = async (stop: Stop) => (await this.#repeat(statusOf(space), trail, stop)).tenant;
     if (tenantOf((await this.tokens.get()).text) === undefined) await this.tenants.learn(space, stop, ask);
     else this.tenants.keep(space, 0);
   }
 
-  async #repeat(request: Request, trail: Trail, deadline: number, stop: Stop): Promise<Untyped> {
+  async #repeat(request: Request, trail: Trail, stop: Stop): Promise<Untyped> {
     const space = this.tenants.unknownFor(request);
-    if (space) await this.#learnTenant(space, trail, deadline, stop);
+    if (space) await this.#learnTenant(space, trail, stop);
     const named = this.tenants.of(request);
     if (request.after) await request.after;
-    let attemptMs = FIRST_ATTEMPT_MS;
+    let [attemptMs, moves] = [LOST_MS, 0];
     let rebuffs: Rebuffs | undefined;
-    const onSent = () => {
-      trail.unanswered = !request.asksForTenant;
-    };
     const needsPlace = (request.body ?? "").length > LONGEST_SHARED_BODY && hasFewConnections();
     for (let failures = 0; ; failures++) {
       const { place, token, renewAt } = await (needsPlace ? this.#placeAndToken(stop) : this.#token(stop));
@@ -152,11 +149,21 @@ export class Transport {
       // A renewed token may be the next tenant's.
       const tenant =
         named ?? (trail.token && trail.token !== token ? changedTenant(trail.token, token) : undefined);
-      const attempt = { url, token, tenant, patienceMs, deadline, onSent };
-      const answer = await this.carrier.attempt(request, attempt, stop).catch((error) => {
-        if (isTimeout(error)) attemptMs *= 2;
-        trail.failure = new Error(`${url}: ${error?.cause?.message ?? error?.message}`, { cause: error });
-      });
+      let copies = 0;
+      const onSent = () => {
+        copies++;
+        trail.unanswered = !request.asksForTenant;
+      };
+      const attempt = { url, token, tenant, patienceMs, onSent, onLife: () => this.lookout.hear(url) };
+      const carry = (stop: Stop) => this.carrier.attempt(request, attempt, stop);
+      const earlierMoves = moves;
+      const answer = await (moves < MOST_MOVES ? this.lookout.during(url, stop, carry) : carry(stop)).catch(
+        (error) => {
+          if (isTimeout(error)) attemptMs *= 2;
+          if (error instanceof SilenceError) moves++;
+          trail.failure = new Error(`${url}: ${error?.cause?.message ?? error?.message}`, { cause: error });
+        },
+      );
       place?.leave();
       if (answer?.leader) this.nodes.follow(answer.leader);
       if (answer?.body && (answer.status < 300 || answer.body.status === "failed")) {
@@ -165,7 +172,7 @@ export class Transport {
       }
       if (answer && !leavesOpen(answer)) {
         this.#retries.onAnswer();
-        [trail.unanswered, trail.token] = [wasUnanswered, firstToken];
+        if (copies < 2) [trail.unanswered, trail.token] = [wasUnanswered, firstToken];
         if (answer.status !== 401) throw refusal(answer.status, answer.body?.error);
         rebuffs ??= new Rebuffs(this.nodes, this.tokens);
         // A token that grew old in a queue or on a slow link says nothing of the next.
@@ -176,7 +183,8 @@ export class Transport {
       } else {
         rebuffs?.allowRenewal();
         this.tokens.discardIfDoubted(token, answer?.body?.error?.message);
-        this.#retries.onFailure();
+        // Another node has just answered, so silence is no sign of an overload.
+        if (moves === earlierMoves) this.#retries.onFailure();
       }
       if (answer) trail.failure = refusal(answer.status, answer.body?.error);
       this.nodes.leave(url, answer?.status === 429);

@@ -1,7 +1,8 @@
-// A browser has six connections to a node. If uploads took them all, no probe could show that the node lives.
+// Requests with large bodies.
 import type { Nodes } from "./nodes.js";
-import type { Stop } from "./timing.js";
+import { after, Stop, within } from "./timing.js";
 
+/** A browser has six connections to a node. If uploads took them all, every other request would wait. */
 const UPLOADS_TO_A_NODE = 4;
 
 /** By node. All of a page's clients share its connections. */
@@ -40,4 +41,58 @@ export function placeForUpload(nodes: Nodes, stop: Stop): Promise<Place> {
 
 function admit(): void {
   for (const enter of waiting) if (enter()) waiting.delete(enter);
+}
+
+/**
+ * `fetch` does not tell how far an upload has got, so a slow link looks like a connection that has died beside a
+ * healthy node. An upload that is overdue is therefore never cut off. It is sent a second time, and the first
+ * answer counts. Only one has such a double at a time, until one is overtaken by its own.
+ */
+export class Uploads {
+  /** For each, what begins its double. */
+  readonly #overdue = new Set<() => void>();
+
+  /** A double's answer is passed over unless it `counts`. */
+  carry<Result>(
+    patienceMs: number,
+    outer: Stop,
+    send: (stop: Stop, renew: () => void) => Promise<Result>,
+    counts: (result: Result) => boolean,
+  ): Promise<Result> {
+    const [first, second] = [new Stop(), new Stop()];
+    let [cancel, double, hasDouble] = [() => {}, () => {}, false];
+    return new Promise<Result>((resolve, reject) => {
+      outer.throwIfStopped();
+      outer.listener = reject;
+      const overtake = async (stop: Stop, renew: () => void) => {
+        const result = await send(stop, renew).catch(() => undefined);
+        if (!result || !counts(result)) return new Promise<void>(() => {});
+        resolve(result);
+        second.stop(undefined);
+        for (const other of this.#overdue) other();
+      };
+      double = async () => {
+        if (hasDouble) return;
+        hasDouble = true;
+        for (let ms = patienceMs; !second.isStopped; ms *= 2)
+          await within(ms, second, overtake).catch(() => {});
+      };
+      const renew = () => {
+        cancel();
+        cancel = after(patienceMs, () => this.#overdue.add(double) && this.#doubleOldest());
+      };
+      renew();
+      send(first, renew).then(resolve, reject);
+    }).finally(() => {
+      cancel();
+      for (const copy of [first, second]) copy.stop(undefined);
+      // Those that end with it have done so by then.
+      if (this.#overdue.delete(double)) setTimeout(() => this.#doubleOldest());
+    });
+  }
+
+  #doubleOldest(): void {
+    const [double] = this.#overdue;
+    double?.();
+  }
 }

@@ -6,11 +6,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { UnsecuredJWT } from "jose";
 import { Client, type RequestError } from "tidewell";
 import WebSocket from "ws";
-import { probeDuringUpload } from "../src/body.js";
 import { Link } from "../src/link.js";
 import type { WebSocketClass } from "../src/socket.js";
 import { after, Stop } from "../src/timing.js";
-import { knownIssue } from "./known-issue.js";
 import { pretendNode } from "./pretend.js";
 import { eventually, PATIENCE_MS, ROOT, Service } from "./support.js";
 
@@ -105,19 +103,6 @@ describe("slowness", { concurrency: true }, () => {
     assert.equal((errors[0] as RequestError).code, "limit_exceeded");
   });
 
-  test("probes go on after one has failed, and a proxy's error is no sign of life", async () => {
-    const answers = [() => Promise.reject(new Error("reset")), 502, 200].values();
-    let [asked, lifeAt] = [0, 0];
-    const probe = async () => {
-      const { value } = answers.next();
-      asked++;
-      return typeof value === "function" ? value() : new Response("", { status: value });
-    };
-    const stop = probeDuringUpload("x".repeat(1_000_000), probe, () => (lifeAt ||= asked));
-    await eventually("a sign of life", () => lifeAt).finally(stop);
-    assert.equal(lifeAt, 3);
-  });
-
   test("the WebSocket of Node.js keeps no script alive beside a silent node", async (t) => {
     const { url, sockets } = await pretendNode(t);
     sockets.on("connection", (socket) =>
@@ -148,33 +133,10 @@ test("a timer that is overdue is not set below zero, of which Node.js 24 warns",
   assert.equal(set.mock.calls[0]?.arguments[1], 0);
 });
 
-test("many bodies at once get the time that their share of a link needs", async (t) => {
-  let [posts, probes] = [0, 0];
-  const fetch = async (url: unknown) => {
-    if (`${url}`.endsWith("/healthz")) return new Response(`${++probes}`);
-    posts++;
-    await eventually("a second round of probes", () => probes > 20 || posts > 20);
-    return Response.json({ seq: 1 });
-  };
-  const client = new Client({
-    url: "http://127.0.0.1:1",
-    space: "s",
-    token: "t",
-    fetch,
-    timeoutMs: PATIENCE_MS,
-  });
-  t.after(() => client.close());
-  await Promise.all(Array.from({ length: 20 }, (_, n) => client.put(`d${n}`, "x".repeat(40_000))));
-  assert.equal(posts, 20);
-});
-
-test("many bodies whose connections are dead are repeated in time, and small ones are not probed", async (t) => {
-  const probesBy = async (length: number) => {
-    let [posts, probes] = [0, 0];
-    const fetch = async (url: unknown) => {
-      if (`${url}`.endsWith("/healthz")) return new Response(`${++probes}`);
-      return ++posts > 20 ? Response.json({ seq: 1 }) : new Promise<Response>(() => {});
-    };
+test("many bodies whose connections are dead are repeated in time, and a lone node is not probed", async (t) => {
+  const requestsFor = async (length: number) => {
+    let requests = 0;
+    const fetch = async () => (++requests > 20 ? Response.json({ seq: 1 }) : new Promise<Response>(() => {}));
     const client = new Client({
       url: "http://127.0.0.1:1",
       space: "s",
@@ -184,10 +146,9 @@ test("many bodies whose connections are dead are repeated in time, and small one
     });
     t.after(() => client.close());
     await Promise.all(Array.from({ length: 20 }, (_, n) => client.put(`d${n}`, "x".repeat(length))));
-    return probes;
+    return requests;
   };
-  const [large, small] = await Promise.all([probesBy(40_000), probesBy(4000)]);
-  assert.ok(large > 0 && small === 0, `${large}, ${small}`);
+  assert.deepEqual(await Promise.all([requestsFor(40_000), requestsFor(4000)]), [40, 40]);
 });
 
 test("a shared socket's messages are short, and its silence is a timeout", async () => {
@@ -202,32 +163,17 @@ test("a shared socket's messages are short, and its silence is a timeout", async
   assert.ok(lengths.length > 0 && Math.max(...lengths) < 21_000, `${lengths}`);
 });
 
-knownIssue(
-  "known_issue_uploads_that_need_most_of_their_timeout_are_cut_off",
-  /a steady upload was cut off/,
-  async (t) => {
-    // Twenty bodies of 40 kB share 30 kB/s, so each is through after 27 s of its 30.
-    const sentAt = Date.now();
-    let [probes, cutAfterMs] = [0, Infinity];
-    const fetch = async (url: unknown, init?: RequestInit) => {
-      if (`${url}`.endsWith("/healthz")) return new Response(`${++probes}`);
-      const signal = init?.signal ?? undefined;
-      signal?.addEventListener("abort", () => (cutAfterMs = Math.min(cutAfterMs, Date.now() - sentAt)));
-      return sleep(27_000, Response.json({ seq: 1 }), { signal });
-    };
-    const client = new Client({
-      url: "http://127.0.0.1:1",
-      space: "s",
-      token: "t",
-      fetch,
-      timeoutMs: 30_000,
-    });
-    t.after(() => client.close());
-    await Promise.all(Array.from({ length: 20 }, (_, n) => client.put(`d${n}`, "x".repeat(40_000)))).catch(
-      (error) => {
-        const isThisIssue = error.name === "UnavailableError" && probes > 0 && cutAfterMs < Infinity;
-        throw isThisIssue ? new Error(`a steady upload was cut off after ${cutAfterMs} ms`) : error;
-      },
-    );
-  },
-);
+test("uploads that need most of their timeout are not cut off, and only one has a double", async (t) => {
+  // Twenty bodies of 40 kB share 30 kB/s, so each is through after 27 s of its 30.
+  const signals: (AbortSignal | null | undefined)[] = [];
+  const fetch = (_: unknown, init?: RequestInit) => {
+    signals.push(init?.signal);
+    return sleep(27_000, Response.json({ seq: 1 }), { signal: init?.signal ?? undefined });
+  };
+  const client = new Client({ url: "http://127.0.0.1:1", space: "s", token: "t", fetch, timeoutMs: 30_000 });
+  t.after(() => client.close());
+  const writes = Array.from({ length: 20 }, (_, n) => client.put(`d${n}`, "x".repeat(40_000)));
+  await sleep(20_000);
+  assert.equal(signals.filter((signal) => !signal?.aborted).length, 21);
+  await Promise.all(writes);
+});

@@ -13,6 +13,7 @@ use tidewell_lab::local::{LocalCluster, Options};
 const BINARY: &str = env!("CARGO_BIN_EXE_tidewell");
 
 #[derive(Parser)]
+#[command(args_override_self = true)]
 struct Command {
     #[command(flatten)]
     args: Args,
@@ -115,6 +116,20 @@ fn a_programs_backlog_and_loops_leave_its_neighbours_answers_right() {
         let report = bench(&format!("hot --scale 0.02 --rate 100 --fault {fault}"), &[]);
         let findings = report.stages.iter().flat_map(|stage| &stage.findings);
         assert_eq!(findings.filter(|it| it.name == "their p99" && it.value.is_some()).count(), stages);
+    }
+}
+
+#[test]
+fn calls_and_watchers_outlast_a_silent_machine_and_a_silent_zone() {
+    for (fault, victims) in
+        [("silent --client http --stores 3", 1.0), ("zone --client shared --stores 6", 2.0)]
+    {
+        let words = format!("tidewell --scale 0.001 --rate 100 --watchers 30 --executors 0 --fault {fault}");
+        let report = bench(&words, &["--duration", "8s"]);
+        let found =
+            |name| report.stages[0].findings.iter().find(|it| it.name == name).and_then(|it| it.value);
+        assert_eq!(found("silent nodes"), Some(victims));
+        assert!(found("longest wait") > Some(0.5) && found("slowest update") > Some(0.5));
     }
 }
 

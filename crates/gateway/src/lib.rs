@@ -17,6 +17,7 @@ mod rest;
 mod roll_call;
 mod server;
 mod shown_doc;
+pub mod silence;
 mod socket;
 mod turns;
 
@@ -42,6 +43,7 @@ use tokio_rustls::TlsAcceptor;
 pub use auth::{Claims, Rights, TokenKey};
 pub use backend::{Backend, CompileError};
 pub use http::{AllowedOrigin, Pairs, present};
+pub use live::HEARTBEAT;
 pub use rest::rest_after_refusals;
 
 /// Callers from this lane up are the gateway's. Replies to them go to [`Gateway::on_reply`].

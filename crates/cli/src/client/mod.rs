@@ -1,6 +1,7 @@
 //! The commands' client of the HTTP API. It never turns a user's JSON into numbers, so none is rounded.
 
 pub mod cluster;
+mod lookout;
 mod proxy;
 mod reply;
 mod request;
@@ -8,15 +9,17 @@ mod tenants;
 mod uploads;
 
 use std::cell::Cell;
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
+use tidewell_gateway::HEARTBEAT;
 use ureq::Agent;
-use ureq::http::Uri;
+use ureq::http::{Method, Uri};
 use ureq::tls::{RootCerts, TlsConfig};
 
+use self::lookout::{Lookout, Silent};
 pub use self::reply::{NoAnswer, Refusal, Reply, is_refusal};
 pub use self::request::{Request, encode, fresh_key};
 use self::tenants::Tenants;
@@ -26,10 +29,10 @@ use crate::output;
 const PATIENCE: Duration = Duration::from_secs(30);
 const SHORT_PATIENCE: Duration = Duration::from_secs(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-/// Longer than a node holds any request that the commands make.
-const SILENCE: Duration = Duration::from_secs(20);
-/// Three of a node's heartbeats.
-const SILENCE_OF_A_STREAM: Duration = Duration::from_secs(45);
+/// Longer than a node holds any request that the commands make. What is so late was lost on its way.
+const LOST_AFTER: Duration = Duration::from_secs(20);
+/// A request that is moved more often may itself be what keeps its node from being heard.
+const MOST_MOVES: usize = 2;
 /// A body that has been written may still wait in buffers on its way. It is allowed for at this many bytes a second...
 const SLOWEST_LINK: u64 = 20_000;
 /// ...up to the time that a node gives it.
@@ -84,7 +87,7 @@ impl Client {
             .http_status_as_error(false)
             .max_redirects(0)
             .timeout_connect(Some(CONNECT_TIMEOUT))
-            .timeout_resolve(Some(SILENCE));
+            .timeout_resolve(Some(LOST_AFTER));
         let authorization = format!("Bearer {token}");
         Ok(Self {
             agent: config.build().into(),
@@ -122,11 +125,15 @@ impl Client {
     /// Tries node after node until one gives a final answer, but only while that is safe.
     pub fn send(&self, request: &Request) -> Result<Reply> {
         self.learn_tenant(request)?;
+        if !request.may_repeat() && self.urls.len() > 1 {
+            // It cannot be moved once it is sent.
+            drop(self.send(&Request::new(Method::GET, "/healthz").impatient()));
+        }
         let patience = if request.is_impatient { SHORT_PATIENCE } else { PATIENCE };
         let (mut unasked, mut deadline) = (self.urls.len(), None);
         // The last two are of nodes that never got the request, and of those that may have.
         let (mut refusals, mut obstacle, mut last_failure) = (0, None, None);
-        let mut first_to_refuse_token = None;
+        let (mut first_to_refuse_token, mut moves) = (None, 0);
         loop {
             // One attempt can outlast all patience, so that starts only with the last node's turn.
             unasked = unasked.saturating_sub(1);
@@ -134,7 +141,9 @@ impl Client {
                 deadline.get_or_insert(Instant::now() + patience);
             }
             let url = &self.urls[self.current.get()];
-            let failure = match self.attempt(url, request) {
+            let outcome = self.carry(url, request, request.may_repeat() && moves < MOST_MOVES);
+            let witness = outcome.as_ref().err().and_then(Silent::in_error).map(|silent| silent.witness);
+            let failure = match outcome {
                 // A node whose clock is wrong refuses good tokens, so it takes another to agree.
                 Ok(reply @ Reply { status: 401, .. })
                     if self.urls.iter().any(|other| other != url)
@@ -173,6 +182,10 @@ impl Client {
                 Err(error) => Some(anyhow!(error).context(url.clone())),
             };
             self.try_another_node();
+            if let Some(witness) = witness {
+                self.current.set(witness);
+                moves += 1;
+            }
             // One node's silence must not hide another's reason.
             let has_reason =
                 request.is_impatient && last_failure.as_ref().is_some_and(anyhow::Error::is::<Refusal>);
@@ -184,7 +197,7 @@ impl Client {
                 }
                 return Err(if request.is_impatient { failure } else { failure.context(NoAnswer) });
             } else if last_failure.is_some() {
-                std::thread::sleep(RETRY_PAUSE);
+                std::thread::sleep(if witness.is_some() { Duration::ZERO } else { RETRY_PAUSE });
             } else {
                 refusals += 1;
                 if refusals == self.urls.len() {
@@ -212,6 +225,7 @@ impl Client {
         url: &str,
         request: &Request,
         upload: Option<blake3::Hash>,
+        may_move: bool,
     ) -> Result<Reply, ureq::Error> {
         let mut head = ureq::http::Request::builder()
             .method(&request.method)
@@ -231,15 +245,16 @@ impl Client {
             (head, body) = (head.header("tidewell-upload", hash.to_string()), &[]);
         }
         let upload = (request.body.len() as u64 / SLOWEST_LINK).min(LONGEST_UPLOAD_SECONDS);
-        let silence = Some(SILENCE + Duration::from_secs(upload));
+        let limit = Some(LOST_AFTER + Duration::from_secs(upload));
         let config = self
             .agent
-            .configure_request(head.body(body)?)
+            .configure_request(head.body(body.to_vec())?)
             .proxy(proxy::for_node(url).map_err(|_| ureq::Error::InvalidProxyUrl)?);
-        let config = config.timeout_per_write(silence).timeout_recv_response(silence);
         let sent =
-            config.timeout_per_read(silence.max(request.is_endless.then_some(SILENCE_OF_A_STREAM))).build();
-        let (head, mut body) = self.agent.run(sent)?.into_parts();
+            config.timeout_per_write(limit).timeout_recv_response(limit).timeout_per_read(limit).build();
+        let (agent, suspect) = (self.agent.clone(), may_move.then(|| self.current.get()));
+        let lookout = Lookout { agent: agent.clone(), urls: self.urls.clone(), suspect };
+        let (head, mut body) = lookout.run(move || agent.run(sent))?;
         let status = head.status.as_u16();
         let version = head
             .headers
@@ -248,9 +263,13 @@ impl Client {
         let mut reply =
             Reply { status, version, text: String::new(), bytes: Vec::new(), stream: None, is_open: false };
         match status {
-            200 if request.is_endless => reply.stream = Some(body.into_reader()),
-            200 if request.is_binary => reply.bytes = body.with_config().read_to_vec()?,
-            _ => reply.text = body.with_config().read_to_string()?,
+            200 if request.is_endless => reply.stream.insert(body).rest = HEARTBEAT,
+            200 if request.is_binary => _ = body.read_to_end(&mut reply.bytes)?,
+            _ => {
+                let mut text = Vec::new();
+                body.read_to_end(&mut text)?;
+                reply.text = String::from_utf8_lossy(&text).into_owned();
+            }
         }
         Ok(reply)
     }

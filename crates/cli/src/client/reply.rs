@@ -7,6 +7,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tidewell_model::Seq;
 
+use super::lookout::Arriving;
+
 /// A node's answer that is not to be retried.
 pub struct Reply {
     pub status: u16,
@@ -16,7 +18,7 @@ pub struct Reply {
     /// Its `ETag`.
     pub version: Option<Seq>,
     /// In place of the text, if an endless request succeeds.
-    pub stream: Option<ureq::BodyReader<'static>>,
+    pub stream: Option<Arriving>,
     /// It refuses a write, but an attempt that got no answer may take effect all the same.
     pub is_open: bool,
 }

@@ -1,6 +1,7 @@
 //! Which nodes a local cluster has, and the command that starts each.
 
 use std::net::{Ipv4Addr, TcpListener};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -23,6 +24,9 @@ pub struct Layout {
     /// ...and how many stores.
     pub stores: u16,
     pub executors: u16,
+    /// How many zones the nodes are dealt out to.
+    #[serde(default)]
+    pub zones: Option<NonZeroUsize>,
     pub port: u16,
     /// Once a cluster has served, empty stores mean that their data is missing.
     #[serde(default)]
@@ -39,6 +43,7 @@ impl Default for Layout {
             nodes: 3,
             stores: 0,
             executors: 0,
+            zones: None,
             port: 7400,
             awaits_founding: true,
             added: Vec::new(),
@@ -128,7 +133,12 @@ impl Layout {
                 ("--http", address(*port)),
                 ("--listen", address(port + 1)),
             ];
-            let flags = own.into_iter().chain(seeds.clone().map(|(_, port)| ("--seed", address(port + 1))));
+            let number = usize::from(port - self.port) / PORTS_PER_NODE;
+            let zone = self.zones.map(|zones| ("--zone", format!("zone-{}", number % zones + 1)));
+            let flags = own
+                .into_iter()
+                .chain(zone)
+                .chain(seeds.clone().map(|(_, port)| ("--seed", address(port + 1))));
             let mut command = vec![utf8(std::env::current_exe()?)?, "node".into()];
             command.extend(flags.flat_map(|(flag, value)| [flag.into(), value]).chain(self.flags.clone()));
             Ok(Node {

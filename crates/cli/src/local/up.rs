@@ -1,6 +1,7 @@
 //! `tidewell cluster up`.
 
 use std::num::NonZeroU16;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -39,6 +40,9 @@ pub struct Up {
     /// How many nodes that only run programs [default: 2 with --stores]
     #[arg(long, value_parser = value_parser!(u16).range(1..=1000))]
     executors: Option<u16>,
+    /// Deals the nodes out to this many zones, in turn [default: none]
+    #[arg(long)]
+    zones: Option<NonZeroUsize>,
     /// The first port. Each node takes two [default: 7400]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     port: Option<u16>,
@@ -123,6 +127,7 @@ impl Up {
             nodes,
             stores,
             executors,
+            zones: self.zones.or(usual.zones),
             port: self.port.unwrap_or(usual.port),
             flags: self.node_flags(cores_of_a_node(nodes, stores + executors), &usual.flags),
             ..usual

@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use crate::connections::{over_tls, read_head};
@@ -103,6 +104,56 @@ fn an_answer_that_keeps_coming_is_waited_for() {
         }
     });
     assert_eq!(stdout(&get_from(&format!("http://{node}")).output().unwrap()).trim(), "0");
+}
+
+/// Serves its connections side by side, and tells `answer` each request's first line.
+fn node_that(answer: fn(&str) -> Option<Vec<u8>>) -> (String, mpsc::Receiver<String>) {
+    let (note, heads) = mpsc::channel();
+    let address = address_of(move |mut stream, _| {
+        let note = note.clone();
+        std::thread::spawn(move || {
+            let mut head = String::new();
+            let _ = BufReader::new(&stream).read_line(&mut head);
+            let _ = note.send(head.clone());
+            if let Some(answer) = answer(&head) {
+                let _ = stream.write_all(&answer);
+                let _ = (!head.contains("/watch")).then(|| stream.shutdown(Shutdown::Write));
+            }
+            let _ = std::io::copy(&mut stream, &mut std::io::sink());
+        });
+    });
+    (format!("http://{address}"), heads)
+}
+
+fn is_probe(head: &str) -> bool {
+    head.contains("/healthz")
+}
+
+#[test]
+fn a_silent_node_is_left_for_one_that_has_answered_a_probe() {
+    let ((silent, _), (good, heads)) = (node_that(|_| None), node_that(|_| Some(response("200 OK", "2"))));
+    assert_eq!(stdout(&get_from(&format!("{silent},{silent},{good}")).output().unwrap()), "2\n");
+    assert_eq!(Vec::from_iter(heads.try_iter().map(|head| is_probe(&head))), [true, false]);
+}
+
+#[test]
+fn a_slow_answer_of_a_node_that_answers_probes_is_waited_for() {
+    let (slow, _) = node_that(|head| {
+        std::thread::sleep(Duration::from_secs(if is_probe(head) { 0 } else { 3 }));
+        Some(response("200 OK", "1"))
+    });
+    let (other, _) = node_that(|_| Some(response("200 OK", "2")));
+    assert_eq!(stdout(&get_from(&format!("{slow},{other}")).output().unwrap()), "1\n");
+}
+
+#[test]
+fn a_watch_leaves_a_node_that_falls_silent() {
+    let (silent, _) = node_that(|head| (!is_probe(head)).then(|| response("200 OK", r#"{"tenant":0}"#)));
+    let (good, heads) = node_that(|_| Some(response("200 OK", "")));
+    let mut watch = command_at(&format!("{silent},{good}"), &["watch", "--space", "s"]).spawn().unwrap();
+    let heads = [(); 2].map(|()| heads.recv_timeout(Duration::from_secs(60)).map(|head| is_probe(&head)));
+    watch.kill().and_then(|()| watch.wait()).unwrap();
+    assert_eq!(heads, [Ok(true), Ok(false)]);
 }
 
 #[test]

@@ -16,7 +16,7 @@ use super::{PATIENCE, Reach};
 use crate::Gateway;
 
 /// How long a stream or a WebSocket stays silent at most, so that both ends and any proxy know that it lives.
-pub const HEARTBEAT: Duration = Duration::from_secs(15);
+pub const HEARTBEAT: Duration = Duration::from_secs(3);
 /// How often an update asks for the memory that slow clients hold.
 pub(super) const ROOM_RETRY: Duration = Duration::from_millis(100);
 const FRAMING_BYTES: usize = 128;

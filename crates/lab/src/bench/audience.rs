@@ -16,9 +16,10 @@ use tidewell_model::Seq;
 use tokio::task::JoinSet;
 
 use super::progress::Progress;
+use super::stage::Passage;
 use super::workload::{Chain, Kind, Record, View};
-use super::{Latency, Run};
-use crate::client::Socket;
+use super::{Run, Stage};
+use crate::client::{Client, Socket};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(100);
@@ -63,17 +64,20 @@ impl Run {
         };
         let watchers = (0..count).map(watcher).collect::<Result<Vec<_>>>()?;
         let mut tasks = JoinSet::new();
+        // Watchers that make no calls must notice a silent node by themselves.
+        let client = self.client.apart();
         let share = count.div_ceil(connections) as usize;
         for (index, group) in watchers.chunks(share).enumerate() {
             let group: Vec<_> =
                 group.iter().map(|watcher| (spaces.name(watcher.space), watcher.clone())).collect();
-            let client = self.client.clone();
+            let client = client.clone();
             tasks.spawn(async move {
                 tokio::time::sleep(Duration::from_secs_f64((index * share) as f64 / ARRIVALS_PER_SECOND))
                     .await;
                 loop {
-                    if let Ok(socket) = client.connect(client.next_node()).await
-                        && let Err(wrong) = follow(socket, &group).await
+                    let node = client.next_node();
+                    if let Ok(socket) = client.unless_silent(node, client.connect(node)).await
+                        && let Err(wrong) = follow(&client, node, socket, &group).await
                     {
                         return wrong;
                     }
@@ -89,7 +93,12 @@ impl Run {
 }
 
 /// Ends well if the connection should be made anew, and with an error after a wrong update.
-async fn follow(mut socket: Socket, group: &[(String, Arc<Watcher>)]) -> Result<()> {
+async fn follow(
+    client: &Client,
+    node: usize,
+    mut socket: Socket,
+    group: &[(String, Arc<Watcher>)],
+) -> Result<()> {
     #[derive(Deserialize)]
     struct Message<'a> {
         id: usize,
@@ -105,7 +114,7 @@ async fn follow(mut socket: Socket, group: &[(String, Arc<Watcher>)]) -> Result<
             return Ok(());
         }
     }
-    while let Ok(text) = socket.receive_text().await {
+    while let Ok(text) = client.receive_text(node, &mut socket).await {
         let (Message { id, status, seq, docs }, now) = (serde_json::from_slice(&text)?, Instant::now());
         let wrong = || format!("a watcher got {}", String::from_utf8_lossy(&text));
         match status {
@@ -166,9 +175,9 @@ impl Audience {
         }
     }
 
-    /// Waits until the posts noted since the last call have reached all their watchers. Gives those
-    /// waits, and how many updates have come since then.
-    pub async fn collect(&self) -> Result<(Latency, u64)> {
+    /// Waits until the posts noted since the last call have reached all their watchers. Tells the stage
+    /// those waits, and how many updates have come since then.
+    pub async fn collect(&self, stage: &mut Stage, is_traced: bool) -> Result<()> {
         let posts = std::mem::take(&mut *self.posts.lock());
         let has_seen_all = |watcher: &Watcher| {
             let mut all = true;
@@ -176,20 +185,26 @@ impl Audience {
             all
         };
         self.wait_for_all("last updates", has_seen_all).await?;
-        let (mut waits, mut updates, mut differing) = (Latency::default(), 0, None);
+        let mut differing = None;
         for watcher in &self.watchers {
             watcher.sightings(&posts, |&(result, due), update| {
                 let &(shown, came) = update.expect("all have been waited for");
-                waits.record(came.saturating_duration_since(due));
+                let wait = came.saturating_duration_since(due);
+                stage.update.record(wait);
+                stage.update_passages.extend(is_traced.then_some(Passage {
+                    space: watcher.space,
+                    due,
+                    wait: Some(wait),
+                }));
                 if shown.count == result.count && shown != result {
                     differing = Some(format!("an event returned {result:?}, but a watcher saw {shown:?}"));
                 }
             });
             let seen = &mut *watcher.seen.lock();
-            updates += std::mem::take(&mut seen.updates);
+            stage.updates += std::mem::take(&mut seen.updates);
             seen.chains.iter_mut().for_each(|chains| drop(chains.drain(..chains.len() - 1)));
         }
-        differing.map_or(Ok((waits, updates)), |problem| bail!(problem))
+        differing.map_or(Ok(()), |problem| bail!(problem))
     }
 
     async fn wait_for_all(&self, what: &str, is_done: impl Fn(&Watcher) -> bool) -> Result<()> {

@@ -40,8 +40,6 @@ pub struct Plan {
     pub traced: bool,
     /// Times effects less often than the default, which would add much to a small load.
     pub probe_interval: Duration,
-    /// How soon a silent node is given up, so that the operation is a miss and goes to another.
-    pub patience: Option<Duration>,
     /// An operation that is due while this many are under way is a miss, and is never sent.
     pub most_under_way: Option<u32>,
     /// Ends the stage early.
@@ -109,7 +107,7 @@ impl Run {
         let drained = if any_refused { Instant::now() } else { tally.last_answer.unwrap_or(start) };
         let drained_seconds = drained.saturating_duration_since(flight.window_start).as_secs_f64();
         if let Some(audience) = self.audience.get() {
-            (tally.stage.update, tally.stage.updates) = audience.collect().await?;
+            audience.collect(&mut tally.stage, flight.plan.traced).await?;
         }
         Ok(Stage {
             name: flight.plan.name.clone(),

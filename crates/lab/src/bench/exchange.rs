@@ -9,7 +9,7 @@ use tidewell_model::Seq;
 use super::driver::Flight;
 use super::stage::Passage;
 use super::workload::{Chain, Kind, Op, Record, Timing};
-use super::{Latency, Plan, Run, Stage};
+use super::{Latency, Run, Stage};
 use crate::client::{Method, Request, Response};
 
 const WAIT: Duration = Duration::from_secs(10);
@@ -31,7 +31,7 @@ impl Run {
     pub(super) async fn perform(&self, flight: &Flight, op: Op, due: Instant, stands_for: u64) -> Result<()> {
         flight.started(&op, due);
         let request = self.request(&op);
-        let (response, repeated) = match self.attempt(&flight.plan, &request).await {
+        let (response, repeated) = match self.attempt(&request).await {
             FirstAttempt::Answered(response) => (response, false),
             FirstAttempt::Overloaded => {
                 flight.refused(op, due);
@@ -51,8 +51,8 @@ impl Run {
 
         if op.probed && !repeated {
             flight.tally.lock().probed += stands_for;
-            let wait = self.probe(&flight.plan, &op, due).await?;
-            flight.probed(due, wait, stands_for);
+            let wait = self.probe(&op, due).await?;
+            flight.probed(&op, due, wait, stands_for);
         }
         Ok(())
     }
@@ -70,14 +70,7 @@ impl Run {
     }
 
     /// Like any client, it passes over nodes that cannot be reached.
-    async fn attempt(&self, plan: &Plan, request: &Request) -> FirstAttempt {
-        // A node that lives answers, if only with an acceptance, well before the client gives it up.
-        let hurried = plan.patience.map(|patience| Request {
-            wait: request.wait.min(patience / 2),
-            patience: Some(patience),
-            ..request.clone()
-        });
-        let request = hurried.as_ref().unwrap_or(request);
+    async fn attempt(&self, request: &Request) -> FirstAttempt {
         for node in (0..self.sender.node_count().min(NODES_TRIED)).map(self.sender.itinerary(request)) {
             match self.sender.send(node, request).await {
                 Ok(response) if response.status == 429 => return FirstAttempt::Overloaded,
@@ -131,11 +124,11 @@ impl Run {
     }
 
     /// Reads an effect's receipt until it exists. The wait is too long, if anything: never too short.
-    async fn probe(&self, plan: &Plan, op: &Op, due: Instant) -> Result<Option<Duration>> {
+    async fn probe(&self, op: &Op, due: Instant) -> Result<Option<Duration>> {
         let (space, id) = self.workload.receipt(op).context("an event with effects has no receipt")?;
         let request = Request::doc(Method::GET, &self.space_name(space), &id);
         while due.elapsed() < PROBE_PATIENCE {
-            match self.attempt(plan, &request).await {
+            match self.attempt(&request).await {
                 FirstAttempt::Answered(response) if response.status != 404 => {
                     return response
                         .success()
@@ -201,9 +194,12 @@ impl Flight {
         }
     }
 
-    fn probed(&self, due: Instant, wait: Option<Duration>, stands_for: u64) {
+    fn probed(&self, op: &Op, due: Instant, wait: Option<Duration>, stands_for: u64) {
         let mut tally = self.tally.lock();
         tally.probed -= stands_for;
+        if self.plan.traced && self.is_measured(due) {
+            tally.stage.effect_passages.push(Passage { space: op.space, due, wait });
+        }
         match wait {
             _ if !self.is_measured(due) => {}
             Some(wait) => tally.stage.effect.record(wait),
@@ -233,6 +229,7 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
+    use crate::bench::Plan;
     use crate::bench::workload::{Cold, Shape};
     use crate::client::Client;
 

@@ -26,6 +26,13 @@ impl Latency {
         self.record_micros(wait.as_micros() as u64, 1);
     }
 
+    pub fn record_or_miss(&mut self, wait: Option<Duration>) {
+        match wait {
+            Some(wait) => self.record(wait),
+            None => self.misses += 1,
+        }
+    }
+
     fn record_micros(&mut self, micros: u64, count: u64) {
         self.micros.record_n(micros, count).expect("the histogram grows as needed");
     }

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::{Costs, Finding, Latency};
 
 pub(super) const COMMIT_P99_MS: f64 = 50.0;
-const EFFECT_P99_MS: f64 = 100.0;
-const UPDATE_P99_MS: f64 = 100.0;
+pub(super) const EFFECT_P99_MS: f64 = 100.0;
+pub(super) const UPDATE_P99_MS: f64 = 100.0;
 /// A backlog that grows by less than this share of the rate is noise.
 const STEADY_GROWTH: f64 = 0.01;
 
@@ -56,6 +56,11 @@ pub struct Stage {
     /// Every event of the window, if the plan is traced.
     #[serde(skip)]
     pub passages: Vec<Passage>,
+    /// Likewise what `effect` and `update` sum up.
+    #[serde(skip)]
+    pub effect_passages: Vec<Passage>,
+    #[serde(skip)]
+    pub update_passages: Vec<Passage>,
     #[serde(skip_deserializing)]
     pub findings: Vec<Finding>,
 }

@@ -9,6 +9,7 @@ mod cluster;
 mod homes;
 mod leaders;
 mod link;
+mod lookout;
 mod pool;
 mod request;
 mod socket;
@@ -21,7 +22,7 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::header::{AUTHORIZATION, HOST, HeaderValue};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 pub use api::{Doc, Docs, EventReply, EventState, SpaceStatus};
 pub use cluster::{ClusterView, NodeView};
@@ -36,6 +37,8 @@ pub use socket::{Mirror, Received, Socket};
 
 /// Under [`Carrier::Both`], so many attempts in a row take the same way, so that some share a message.
 const STINT: usize = 7;
+/// Most attempts end sooner, and need no more than one timer.
+const UNWATCHED: Duration = Duration::from_millis(100);
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
 
@@ -165,7 +168,8 @@ impl Client {
     pub fn next_node(&self) -> usize {
         let next = || self.next_node.fetch_add(1, Ordering::Relaxed) % self.pools.len();
         let is_hopeful = |&node: &usize| {
-            self.homes.as_ref().is_none_or(|homes| !homes.is_shunned(node))
+            !self.is_silent(node)
+                && self.homes.as_ref().is_none_or(|homes| !homes.is_shunned(node))
                 && self.leaders.as_ref().is_none_or(|leaders| !leaders.is_doubted(node))
         };
         std::iter::repeat_with(next).take(self.pools.len()).find(is_hopeful).unwrap_or_else(next)
@@ -175,21 +179,35 @@ impl Client {
     pub fn itinerary<'a>(&'a self, request: &'a Request) -> impl Fn(usize) -> usize + 'a {
         let leader = self.leaders.as_ref().and_then(|leaders| leaders.of(request.space()?));
         let first = leader.unwrap_or_else(|| self.next_node());
-        move |attempt| match &self.homes {
+        let planned = move |attempt: usize| match &self.homes {
             Some(homes) => homes.choose(request.space(), attempt),
             None => (first + attempt) % self.pools.len(),
+        };
+        move |attempt| {
+            let mut nodes = (attempt..).take(self.pools.len()).map(planned);
+            nodes.find(|&node| !self.is_silent(node)).unwrap_or_else(|| planned(attempt))
         }
+    }
+
+    fn is_silent(&self, node: usize) -> bool {
+        self.pools[node].vigil.is_silent()
     }
 
     /// One attempt at one node. Any status is a `Response`.
     pub async fn send(&self, node: usize, request: &Request) -> Result<Response, TransportError> {
         let pool = &self.pools[node];
-        let deadline = Instant::now() + self.limits.attempt_timeout + request.wait;
+        let began = Instant::now();
+        let cut_off = async {
+            let deadline = began + self.limits.attempt_timeout + request.wait;
+            sleep_until(deadline.min(began + UNWATCHED)).await;
+            let silence = Box::pin(timeout_at(deadline, self.silence_of(node, began)));
+            silence.await.map_or("timed out", |()| "the node has fallen silent")
+        };
         let outcome = match self.is_shared(request) {
-            false => pool.exchange(self.http_message(pool, request)?, deadline, request.patience).await,
+            false => pool.exchange(self.http_message(pool, request)?, cut_off).await,
             true => {
                 let fields = Fields::of(request).map_err(TransportError::unsent)?;
-                pool.exchange_shared(fields, &self.token, deadline, request.patience).await
+                pool.exchange_shared(fields, &self.token, cut_off).await
             }
         };
         if let (Err(_), Some(homes)) = (&outcome, &self.homes) {
@@ -277,58 +295,83 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
-    /// A client of a node that answers `/N` after N seconds, and the count of its connections.
-    fn client_of_a_slow_node() -> (Client, Arc<AtomicUsize>) {
-        let answer = |request: hyper::Request<Incoming>| async move {
-            sleep(SECOND * request.uri().path()[1..].parse().unwrap()).await;
-            hyper::Response::builder().body(Full::new(Bytes::new()))
+    #[derive(Default)]
+    struct Node {
+        connections: AtomicUsize,
+        probes: AtomicUsize,
+        pause: tokio::sync::RwLock<()>,
+    }
+
+    /// A client of nodes that answer `/N` after N seconds, unless they are paused.
+    fn client_of_slow_nodes<const COUNT: usize>() -> (Client, [Arc<Node>; COUNT]) {
+        let nodes = [(); COUNT].map(|()| Arc::new(Node::default()));
+        let connector = |node: Arc<Node>| {
+            Arc::new(move || {
+                node.connections.fetch_add(1, Ordering::Relaxed);
+                let (node, (near, far)) = (node.clone(), tokio::io::duplex(1024));
+                let answer = move |request: hyper::Request<Incoming>| {
+                    let (node, seconds) = (node.clone(), request.uri().path()[1..].parse::<u32>());
+                    node.probes.fetch_add(seconds.is_err().into(), Ordering::Relaxed);
+                    async move {
+                        sleep(SECOND * seconds.unwrap_or(0)).await;
+                        drop(node.pause.read().await);
+                        hyper::Response::builder().body(Full::new(Bytes::new()))
+                    }
+                };
+                tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(far), service_fn(answer)));
+                Ok(near)
+            }) as Connector
         };
-        let connections = Arc::new(AtomicUsize::new(0));
-        let count = connections.clone();
-        let connect = move || {
-            count.fetch_add(1, Ordering::Relaxed);
-            let (near, far) = tokio::io::duplex(1024);
-            tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(far), service_fn(answer)));
-            Ok(near)
-        };
-        (Client::through(vec![Arc::new(connect)], "token").unwrap(), connections)
+        (Client::through(nodes.clone().map(connector).into(), "token").unwrap(), nodes)
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_node_is_given_up_when_it_is_silent_and_not_while_it_answers_others() {
-        let (client, _) = client_of_a_slow_node();
-        let slow = Request { patience: Some(2 * SECOND), ..Request::get("/6") };
-        for (others, is_answered, seconds) in [(0, false, 2), (3, false, 5), (5, true, 6)] {
-            let began = Instant::now();
-            let first = async { (client.send(0, &slow).await.is_ok(), began.elapsed().as_secs()) };
-            let rest = async {
-                for _ in 0..others {
-                    client.send(0, &Request::get("/1")).await.unwrap();
-                }
-            };
-            assert_eq!(tokio::join!(first, rest).0, (is_answered, seconds));
-        }
+    async fn slow_answers_are_waited_for_and_share_their_probes() {
+        let (client, nodes) = client_of_slow_nodes::<2>();
+        let (client, slow) = (client.following_leaders(), Request::get("/6"));
+        let answers = futures_util::future::join_all((0..256).map(|_| client.send(0, &slow))).await;
+        assert!(answers.iter().all(Result::is_ok));
+        assert!(matches!(nodes.map(|node| node.probes.load(Ordering::Relaxed)), [1..=12, 0]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_node_is_left_by_all_requests_at_once_and_avoided_until_it_answers() {
+        let (client, nodes) = client_of_slow_nodes::<2>();
+        let (client, request, began) = (client.following_leaders(), Request::get("/0"), Instant::now());
+        let pause = nodes[0].pause.write().await;
+        let after = async |delay| {
+            sleep(delay).await;
+            client.send(0, &request).await.unwrap_err().may_have_been_sent
+        };
+        assert_eq!(tokio::join!(after(Duration::ZERO), after(SECOND * 3 / 4)), (true, true));
+        assert!(began.elapsed() <= SECOND);
+
+        let first_choices = || [(); 2].map(|()| client.itinerary(&request)(0));
+        sleep(60 * SECOND).await;
+        assert_eq!((first_choices(), client.itinerary(&request)(1)), ([1, 1], 1));
+        drop(pause);
+        sleep(SECOND).await;
+        assert!(first_choices().contains(&0));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_connection_is_not_used_again_after_a_long_rest() {
-        let (client, connections) = client_of_a_slow_node();
+        let (client, [node]) = client_of_slow_nodes();
         for (rest, expected) in [(0, 1), (80, 1), (80, 1), (95, 2)] {
             sleep(rest * SECOND).await;
             client.send(0, &Request::get("/0")).await.unwrap();
-            assert_eq!(connections.load(Ordering::Relaxed), expected);
+            assert_eq!(node.connections.load(Ordering::Relaxed), expected);
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_other_connections_to_a_node_that_is_shunned_are_not_used_again() {
-        let (client, connections) = client_of_a_slow_node();
+        let (client, [node]) = client_of_slow_nodes();
         let client = client.with_homes(Arc::new(Homes::new(vec![0])));
-        let (quick, slow) =
-            (Request::get("/1"), Request { patience: Some(2 * SECOND), ..Request::get("/9") });
+        let (quick, slow) = (Request::get("/1"), Request::get("/30"));
         assert!(tokio::join!(client.send(0, &quick), client.send(0, &slow)).1.is_err());
         client.send(0, &quick).await.unwrap();
-        assert_eq!(connections.load(Ordering::Relaxed), 3);
+        assert_eq!(node.connections.load(Ordering::Relaxed), 3);
     }
 
     /// A listener whose queue is full ignores new connections, as a destroyed machine does.

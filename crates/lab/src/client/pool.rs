@@ -4,12 +4,12 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::Uri;
 use hyper::client::conn::http1::{self, SendRequest};
-use hyper::header::HeaderValue;
+use hyper::header::{HOST, HeaderValue};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use socket2::SockRef;
@@ -17,9 +17,10 @@ use tokio::io::{AsyncRead, AsyncWrite, DuplexStream};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::link::{Fields, Link};
+use super::lookout::Vigil;
 use super::{Limits, Response, TransportError};
 
 /// As in common clients. A node closes an idle connection a little later, and a request must not meet that.
@@ -43,7 +44,7 @@ pub(super) struct Pool {
     /// Each with the time of its last answer. The most recent is last, and is taken first.
     idle: Mutex<Vec<(Instant, Connection)>>,
     links: Mutex<Vec<Link>>,
-    answered_at: Mutex<Option<Instant>>,
+    pub(super) vigil: Vigil,
 }
 
 impl Pool {
@@ -60,7 +61,7 @@ impl Pool {
             permits: Semaphore::new(Limits::default().connections_per_node),
             idle: Mutex::default(),
             links: Mutex::default(),
-            answered_at: Mutex::default(),
+            vigil: Vigil::default(),
         })
     }
 
@@ -74,7 +75,7 @@ impl Pool {
             permits: Semaphore::new(limits.connections_per_node),
             idle: Mutex::default(),
             links: Mutex::default(),
-            answered_at: Mutex::default(),
+            vigil: Vigil::default(),
         }
     }
 
@@ -91,28 +92,18 @@ impl Pool {
         &self.host
     }
 
+    /// `cut_off` ends the attempt, with the reason.
     pub(super) async fn exchange(
         &self,
         request: hyper::Request<Full<Bytes>>,
-        deadline: Instant,
-        patience: Option<Duration>,
+        cut_off: impl Future<Output = &'static str>,
     ) -> Result<Response, TransportError> {
         let mut may_have_been_sent = false;
         let attempt = async {
             let _permit = self.permits.acquire().await?;
-            let mut connection = self.connection().await?;
-            may_have_been_sent = true;
-            let response = connection.try_send_request(request).await.map_err(|mut error| {
-                may_have_been_sent = error.take_message().is_none();
-                error.into_error()
-            })?;
-            let (head, body) = response.into_parts();
-            let body = body.collect().await?.to_bytes();
-            self.idle.lock().push((Instant::now(), connection));
-            *self.answered_at.lock() = Some(Instant::now());
-            anyhow::Ok(Response { status: head.status.as_u16(), headers: head.headers, body })
+            self.ask(request, &mut may_have_been_sent).await
         };
-        let outcome = self.within(attempt, deadline, patience).await.flatten();
+        let outcome = unless(cut_off, attempt).await.flatten();
         outcome.map_err(|error| self.failure(may_have_been_sent, error))
     }
 
@@ -121,8 +112,7 @@ impl Pool {
         &self,
         fields: Fields,
         token: &str,
-        deadline: Instant,
-        patience: Option<Duration>,
+        cut_off: impl Future<Output = &'static str>,
     ) -> Result<Response, TransportError> {
         let mut used = None;
         let attempt = async {
@@ -137,41 +127,43 @@ impl Pool {
                 used = Some(links[place].task.clone());
                 links[place].ask(fields)
             };
-            answer.await.inspect(|_| *self.answered_at.lock() = Some(Instant::now()))
+            answer.await.inspect(|_| self.vigil.hear())
         };
-        match self.within(attempt, deadline, patience).await {
+        match unless(cut_off, attempt).await {
             Ok(answer) => answer.map_err(|error| self.failure(error.may_have_been_sent, error)),
             // As over HTTP, a connection that brought no answer is not used again.
             Err(error) => Err(self.failure(used.inspect(AbortHandle::abort).is_some(), error)),
         }
     }
 
-    async fn within<T>(
+    async fn ask(
         &self,
-        attempt: impl Future<Output = T>,
-        deadline: Instant,
-        patience: Option<Duration>,
-    ) -> anyhow::Result<T> {
-        tokio::select! {
-            biased;
-            outcome = attempt => Ok(outcome),
-            () = self.falls_silent(patience) => bail!("the node has fallen silent"),
-            () = sleep_until(deadline) => bail!("timed out"),
-        }
+        request: hyper::Request<Full<Bytes>>,
+        may_have_been_sent: &mut bool,
+    ) -> anyhow::Result<Response> {
+        let mut connection = self.connection().await?;
+        *may_have_been_sent = true;
+        let response = connection.try_send_request(request).await.map_err(|mut error| {
+            *may_have_been_sent = error.take_message().is_none();
+            error.into_error()
+        })?;
+        let (head, body) = response.into_parts();
+        let body = body.collect().await?.to_bytes();
+        self.idle.lock().push((Instant::now(), connection));
+        self.vigil.hear();
+        Ok(Response { status: head.status.as_u16(), headers: head.headers, body })
+    }
+
+    /// Asks for `/healthz`, without waiting for a free connection.
+    pub(super) async fn answers(&self) -> bool {
+        let question = hyper::Request::get("/healthz").header(HOST, &self.host).body(Full::default());
+        self.ask(question.expect("its parts are valid"), &mut false)
+            .await
+            .is_ok_and(|answer| answer.status < 500)
     }
 
     fn failure(&self, may_have_been_sent: bool, problem: impl Display) -> TransportError {
         TransportError { may_have_been_sent, message: format!("{}: {problem:#}", self.address) }
-    }
-
-    /// Giving up on a node that is only slow would cost it a new connection and a repeat on top.
-    async fn falls_silent(&self, patience: Option<Duration>) {
-        let Some(patience) = patience else { return std::future::pending().await };
-        let mut since = Some(Instant::now());
-        while let Some(heard) = since {
-            sleep_until(heard + patience).await;
-            since = self.answered_at.lock().filter(|&at| at > heard);
-        }
     }
 
     async fn connection(&self) -> anyhow::Result<Connection> {
@@ -198,5 +190,16 @@ impl Pool {
             stream.set_nodelay(true)?;
             Ok(Box::new(stream))
         }
+    }
+}
+
+async fn unless<T>(
+    cut_off: impl Future<Output = &'static str>,
+    attempt: impl Future<Output = T>,
+) -> anyhow::Result<T> {
+    tokio::select! {
+        biased;
+        outcome = attempt => Ok(outcome),
+        reason = cut_off => Err(anyhow!(reason)),
     }
 }

@@ -21,20 +21,11 @@ pub struct Request {
     pub body: Bytes,
     /// How long the node may hold the request on purpose; sent as `wait=SECONDS`.
     pub wait: Duration,
-    /// Ends the attempt early, once the node has answered none of this client's requests for so long.
-    pub patience: Option<Duration>,
 }
 
 impl Request {
     pub fn new(method: Method, path: impl Into<String>) -> Self {
-        Self {
-            method,
-            path: path.into(),
-            headers: Vec::new(),
-            body: Bytes::new(),
-            wait: Duration::ZERO,
-            patience: None,
-        }
+        Self { method, path: path.into(), headers: Vec::new(), body: Bytes::new(), wait: Duration::ZERO }
     }
 
     pub fn get(path: impl Into<String>) -> Self {

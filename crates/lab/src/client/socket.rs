@@ -8,14 +8,15 @@ use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tidewell_gateway::HEARTBEAT;
 use tidewell_model::Seq;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_websockets::{ClientBuilder, Message, WebSocketStream};
 
 use super::pool::{Pool, Stream};
 use super::{Client, Doc};
 
-/// Three of a node's heartbeats.
+/// A connection that has missed all heartbeats for so long is dead, whatever became of its node.
 pub(super) const SILENCE: Duration = Duration::from_secs(45);
 
 pub struct Socket(pub(super) WebSocketStream<Box<dyn Stream>>);
@@ -66,6 +67,35 @@ impl Client {
         ensure!(answer.status == Some(200), "the token got {answer:?}");
         Ok(socket)
     }
+
+    /// Fails early if the node, which owes an answer now, is silent.
+    pub async fn unless_silent<T>(&self, node: usize, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.unless_silent_from(Instant::now(), node, work).await
+    }
+
+    /// As [`Socket::receive_text`], but fails early if the socket's node is silent.
+    pub async fn receive_text(&self, node: usize, socket: &mut Socket) -> Result<Bytes> {
+        loop {
+            if let Some(text) =
+                self.unless_silent_from(Instant::now() + HEARTBEAT, node, socket.next()).await?
+            {
+                return Ok(text);
+            }
+        }
+    }
+
+    async fn unless_silent_from<T>(
+        &self,
+        due: Instant,
+        node: usize,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        tokio::select! {
+            biased;
+            done = work => done,
+            () = self.silence_of(node, due) => bail!("the node has fallen silent"),
+        }
+    }
 }
 
 impl Socket {
@@ -76,11 +106,14 @@ impl Socket {
     /// The next message but for heartbeats. Dropping the future loses nothing.
     pub async fn receive_text(&mut self) -> Result<Bytes> {
         loop {
-            let message = timeout(SILENCE, self.0.next()).await.context("the node has fallen silent")?;
-            if let Some(text) = text_of(message)? {
+            if let Some(text) = self.next().await? {
                 return Ok(text);
             }
         }
+    }
+
+    async fn next(&mut self) -> Result<Option<Bytes>> {
+        text_of(timeout(SILENCE, self.0.next()).await.context("the node has fallen silent")?)
     }
 
     pub async fn receive(&mut self) -> Result<Received> {

@@ -9,7 +9,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::stream::FuturesOrdered;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use humantime::parse_duration;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -73,9 +72,6 @@ pub struct Conduct {
     /// Recorded requests a second for each server machine, on top of the rate; 0 for none
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(..=1_000))]
     pub trial_rate: u32,
-    /// How soon a client gives up on a silent node
-    #[arg(long, default_value = "2s", value_parser = parse_duration)]
-    pub patience: Duration,
     /// The most requests under way for each server machine. One that is due beyond it is a miss
     #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub under_way: u32,
@@ -300,7 +296,6 @@ impl Load {
                 warm_up,
                 duration: time_until(to).saturating_sub(warm_up),
                 probe_interval: PROBE_INTERVAL.div_f64(self.generator.weight()),
-                patience: Some(self.conduct.patience),
                 most_under_way: Some(
                     (f64::from(self.conduct.under_way) * self.generator.weight()).ceil() as u32
                 ),

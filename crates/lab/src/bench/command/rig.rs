@@ -70,6 +70,7 @@ impl Args {
         let memory = self.memory.iter().map(|size| format!("--memory={size}"));
         let memory = memory.chain(self.code_memory.iter().map(|size| format!("--code-memory={size}")));
         let hosts = (self.fault == Some(Fault::Hosts)).then(|| "--allow-host=127.0.0.1".to_owned());
+        let memory = memory.chain((self.fault == Some(Fault::Zone)).then(|| "--zones=3".to_owned()));
         LocalCluster::start(local::Options {
             binary: self.binary.clone(),
             dir: self.dir.clone(),

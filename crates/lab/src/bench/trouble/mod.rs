@@ -5,6 +5,7 @@ mod outage;
 mod overload;
 mod programs;
 mod runaways;
+mod silence;
 mod waiters;
 
 use std::fmt;
@@ -15,6 +16,7 @@ use serde::Serialize;
 
 use self::outage::Outage;
 pub use self::runaways::{Runaway, beside_runaways};
+use self::silence::Loss;
 use super::{Plan, Run, Stage};
 use crate::local::LocalCluster;
 
@@ -22,6 +24,10 @@ use crate::local::LocalCluster;
 pub enum Fault {
     /// Kills a store and an executor
     Machine,
+    /// Makes a machine fall silent for good
+    Silent,
+    /// Makes one of three zones fall silent for good
+    Zone,
     /// Stops an executor for 2 s
     Pause,
     /// Does nothing, and gives the figures of `machine` to compare with
@@ -49,6 +55,8 @@ impl Fault {
         let cluster = cluster.context("this fault needs a cluster that the benchmark has started");
         Ok(match self {
             Self::Machine => vec![Outage::Death.measure(run, plan, cluster?).await?],
+            Self::Silent => vec![Loss::Machine.measure(run, plan, cluster?).await?],
+            Self::Zone => vec![Loss::Zone.measure(run, plan, cluster?).await?],
             Self::Pause => vec![Outage::Pause.measure(run, plan, cluster?).await?],
             Self::None => vec![Outage::None.measure(run, plan, cluster?).await?],
             Self::Overload => overload::measure(run, plan).await?.into(),

@@ -18,7 +18,7 @@ const PAUSE: Duration = Duration::from_secs(2);
 const WITNESS_WINDOW: Duration = Duration::from_millis(250);
 
 /// The longest measured time before the fault.
-const MAX_LEAD: Duration = Duration::from_secs(15);
+pub const MAX_LEAD: Duration = Duration::from_secs(15);
 const NORMAL_WITHIN_S: usize = 10;
 const COPIES_POLL: Duration = Duration::from_millis(500);
 
@@ -45,7 +45,10 @@ impl Outage {
                 Self::Death => {
                     cluster.pause(&executor);
                     cluster.kill(&before.leader).and_then(|()| cluster.kill(&executor))?;
-                    restored = timeout_at(end.into(), copies_restored(run, &before.leader)).await.ok();
+                    restored =
+                        timeout_at(end.into(), copies_restored(run, std::slice::from_ref(&before.leader)))
+                            .await
+                            .ok();
                 }
                 Self::Pause => {
                     cluster.pause(&executor);
@@ -90,9 +93,9 @@ impl Outage {
     }
 }
 
-async fn copies_restored(run: &Run, dead: &str) -> Instant {
+pub async fn copies_restored(run: &Run, dead: &[String]) -> Instant {
     let is_restored = |view: ClusterView| {
-        view.under_replicated == 0 && view.nodes.iter().any(|node| node.name == dead && !node.up)
+        view.under_replicated == 0 && !view.nodes.iter().any(|node| node.up && dead.contains(&node.name))
     };
     // The controller may have died too.
     while !run.client.cluster().await.is_ok_and(is_restored) {
@@ -114,13 +117,13 @@ fn commits_again(passages: &[Passage], fault: Instant) -> Option<f64> {
 }
 
 /// The p99 in ms of the events answered before the fault, and of those due in each second from it on. `None` is a refusal.
-struct Tail {
-    before: Option<f64>,
+pub struct Tail {
+    pub before: Option<f64>,
     seconds: Vec<Option<f64>>,
 }
 
 impl Tail {
-    fn of(passages: &[Passage], fault: Instant) -> Self {
+    pub fn of(passages: &[Passage], fault: Instant) -> Self {
         let (mut before, mut seconds) = (Latency::default(), Vec::<Latency>::new());
         for passage in passages {
             let latency =
@@ -133,10 +136,7 @@ impl Tail {
                         &mut seconds[second]
                     }
                 };
-            match passage.wait {
-                Some(wait) => latency.record(wait),
-                None => latency.misses += 1,
-            }
+            latency.record_or_miss(passage.wait);
         }
         let p99 = |latency: &Latency| if latency.count() == 0 { Some(0.0) } else { latency.quantile(0.99) };
         Self { before: before.quantile(0.99), seconds: seconds.iter().map(p99).collect() }
@@ -157,7 +157,11 @@ impl Tail {
     }
 
     fn worst_late_second(&self) -> Option<f64> {
-        let late: Option<Vec<f64>> = self.seconds.iter().skip(NORMAL_WITHIN_S).copied().collect();
+        self.worst_second_from(NORMAL_WITHIN_S)
+    }
+
+    pub fn worst_second_from(&self, first: usize) -> Option<f64> {
+        let late: Option<Vec<f64>> = self.seconds.iter().skip(first).copied().collect();
         late?.into_iter().reduce(f64::max)
     }
 }

@@ -1,0 +1,118 @@
+// Tells a silent node from a slow link or a slow handler. The command and the benchmarks follow the same rule.
+//
+// No clock can tell them apart, so nodes are compared. One that is awaited and has been quiet is asked for
+// `/healthz`. If that takes long too, it is asked again together with a few others, and is silent if they answer
+// and it does not. A slow handler's node answers, and a slow link delays all of them.
+import type { Network } from "./channel.js";
+import type { Nodes } from "./nodes.js";
+import { hasFewConnections, newAborter } from "./platform.js";
+import { knock } from "./socket.js";
+import { after, LOST_MS, Stop } from "./timing.js";
+
+const QUIET_MS = 500;
+/** For the first question, and after another node has answered the second. */
+const GRACE_MS = 200;
+/** A zone may have fallen silent with it. */
+const WITNESSES = 3;
+
+export class SilenceError extends Error {}
+
+interface Waiter {
+  onSilence(error: Error): void;
+}
+
+/** All that a client awaits of one node. */
+interface Vigil {
+  waiters: Set<Waiter>;
+  heardAt: number;
+  endInquiry?: (() => void) | undefined;
+}
+
+export class Lookout {
+  readonly #vigils = new Map<string, Vigil>();
+
+  constructor(
+    private readonly nodes: Nodes,
+    private readonly network: Network,
+  ) {}
+
+  /** Anything has come from the node. */
+  hear(url: string): void {
+    const vigil = this.#vigils.get(url);
+    if (!vigil) return;
+    vigil.heardAt = Date.now();
+    vigil.endInquiry?.();
+  }
+
+  /** Awaits a node that may rest for `restMs` between its messages. Returns a function that ends that. */
+  await(url: string, restMs: number, onSilence: (error: Error) => void): () => void {
+    if (this.nodes.count === 1) return () => {};
+    const vigil: Vigil = this.#vigils.get(url) ?? { waiters: new Set(), heardAt: 0 };
+    const [waiter, limitMs] = [{ onSilence }, restMs + QUIET_MS];
+    const look = () => {
+      // The clock may have been set back.
+      const leftMs = limitMs - Math.abs(Date.now() - vigil.heardAt);
+      if (leftMs <= 0 && !vigil.endInquiry) this.#inquire(url, vigil);
+      cancel = after(leftMs > 0 ? leftMs : QUIET_MS, look);
+    };
+    let cancel = after(limitMs, look);
+    this.#vigils.set(url, vigil);
+    vigil.waiters.add(waiter);
+    return () => {
+      cancel();
+      vigil.waiters.delete(waiter);
+      if (vigil.waiters.size === 0) vigil.endInquiry?.();
+    };
+  }
+
+  /** Runs `work`, which is stopped when `outer` is, or with a `SilenceError`. */
+  async during<Result>(url: string, outer: Stop, work: (stop: Stop) => Promise<Result>): Promise<Result> {
+    const inner = new Stop();
+    outer.listener = (reason) => inner.stop(reason);
+    const end = this.await(url, 0, outer.listener);
+    try {
+      return await work(inner);
+    } finally {
+      end();
+    }
+  }
+
+  #inquire(url: string, vigil: Vigil): void {
+    const [{ fetch, Socket }, aborter] = [this.network, newAborter()];
+    const endings = [() => aborter.abort()];
+    const end = () => {
+      vigil.endInquiry = undefined;
+      for (const ending of endings.splice(0)) ending();
+    };
+    const ask = async (url: string, onAnswer: () => void) => {
+      try {
+        const response = await fetch(`${url}/healthz`, { signal: aborter.signal });
+        await response.text();
+        // A proxy answers for a node that is gone.
+        if (response.status < 500 && vigil.endInquiry === end) onAnswer();
+      } catch {
+        // That is no answer.
+      }
+    };
+    const onLife = () => this.hear(url);
+    const condemn = (witness: string) => {
+      end();
+      this.nodes.replace(url, witness);
+      const error = new SilenceError(`the node is silent, and ${witness} is not`);
+      for (const { onSilence } of [...vigil.waiters]) onSilence(error);
+    };
+    const compare = () => {
+      const askedAt = Date.now();
+      void ask(url, onLife);
+      // Other tabs may hold all of a browser's connections to the node, but a WebSocket needs none of those.
+      if (Socket && hasFewConnections()) endings.push(knock(Socket, url, onLife));
+      for (const witness of this.nodes.others(url, WITNESSES)) {
+        const graceMs = () => GRACE_MS + 2 * (Date.now() - askedAt);
+        void ask(witness, () => endings.push(after(graceMs(), () => condemn(witness))));
+      }
+    };
+    vigil.endInquiry = end;
+    endings.push(after(GRACE_MS, compare), after(LOST_MS, end));
+    void ask(url, onLife);
+  }
+}

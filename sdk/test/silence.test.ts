@@ -1,0 +1,114 @@
+// Nodes that fall silent, and those that only seem to.
+import assert from "node:assert/strict";
+import { describe, type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, UnavailableError } from "tidewell";
+import WebSocket from "ws";
+import { pretendNode } from "./pretend.js";
+import { eventually, PATIENCE_MS } from "./support.js";
+
+const never = () => new Promise<Response>(() => {});
+const done = async () => Response.json({ seq: 1 });
+
+/** Nodes are numbered in the order in which the client first turns to them. */
+function clientOf(
+  t: TestContext,
+  count: number,
+  answer: (node: number, isProbe: boolean) => Promise<Response>,
+) {
+  const hosts: string[] = [];
+  const writes: { node: number; signal: AbortSignal }[] = [];
+  const probes: number[] = [];
+  const fetch = (url: unknown, init?: RequestInit) => {
+    const { host, pathname } = new URL(`${url}`);
+    if (!hosts.includes(host)) hosts.push(host);
+    const node = hosts.indexOf(host);
+    if (pathname === "/healthz") probes.push(node);
+    else writes.push({ node, signal: init?.signal ?? assert.fail() });
+    return answer(node, pathname === "/healthz");
+  };
+  const url = Array.from({ length: count }, (_, node) => `http://127.0.0.1:${node + 1}`);
+  const client = new Client({ url, space: "s", token: "t", fetch, timeoutMs: PATIENCE_MS });
+  t.after(() => client.close());
+  const put = (count: number, value = "") =>
+    Promise.all(Array.from({ length: count }, (_, n) => client.put(`d${n}`, value)));
+  return { put, writes, probes };
+}
+
+describe("silence", { concurrency: true }, () => {
+  test("all calls leave a silent node together, for one that has answered", async (t) => {
+    // Of the three that it is compared with, one is silent too, and for one a proxy answers.
+    const { put, writes, probes } = clientOf(t, 9, async (node) =>
+      node < 2 ? never() : node === 2 ? new Response("", { status: 502 }) : done(),
+    );
+    await Promise.all([put(50), put(1, "x".repeat(3e6))]);
+    assert.deepEqual(
+      writes.map(({ node }) => node),
+      [...Array(51).fill(0), ...Array(51).fill(3)],
+    );
+    for (const { signal } of writes.slice(0, 50)) assert.match(signal.reason.message, /silent/);
+    assert.deepEqual(probes, [0, 0, 1, 2, 3]);
+  });
+
+  test("slow handlers are waited for, and share their probes", async (t) => {
+    const { put, writes, probes } = clientOf(t, 3, (_, isProbe) => sleep(isProbe ? 0 : 3000).then(done));
+    await put(200);
+    assert.equal(writes.length, 200);
+    assert.ok(probes.length <= 6 && probes.every((node) => node === 0), `${probes}`);
+  });
+
+  test("a link that delays every node cuts nothing off", async (t) => {
+    const { put, writes } = clientOf(t, 3, (node, isProbe) =>
+      sleep(isProbe ? 2500 - 500 * node : 6000).then(done),
+    );
+    await put(5);
+    assert.equal(writes.length, 5);
+  });
+
+  test("one failed probe cuts nothing off", async (t) => {
+    const { put, writes, probes } = clientOf(t, 3, (_, isProbe): Promise<Response> => {
+      if (!isProbe) return sleep(2000).then(done);
+      return probes.length === 1 ? Promise.reject(new Error("reset")) : done();
+    });
+    await put(1);
+    assert.equal(writes.length, 1);
+  });
+
+  test("a call that keeps its own node's probes out is moved only twice", async (t) => {
+    const { put, writes } = clientOf(t, 3, (node, isProbe): Promise<Response> => {
+      if (!isProbe) return writes.length < 3 ? never() : sleep(3000).then(done);
+      return node === writes.at(-1)?.node ? never() : done();
+    });
+    await put(1);
+    assert.equal(writes.length, 3);
+  });
+
+  test("a refusal of an upload that was sent twice leaves its outcome open", async (t) => {
+    const error = { code: "forbidden", message: "no", retryable: false };
+    const { put, writes } = clientOf(t, 1, async (): Promise<Response> => {
+      return writes.length === 1 ? never() : Response.json({ error }, { status: 403 });
+    });
+    await assert.rejects(put(1, "x".repeat(17_000)), UnavailableError);
+    assert.ok(writes.length === 2 && writes[0]?.signal.aborted);
+  });
+
+  test("a watch leaves a silent node before its connection counts as lost", async (t) => {
+    const watched: string[] = [];
+    const node = async () => {
+      const { url, sockets } = await pretendNode(t, (_, response) => url === watched[0] || response.end());
+      sockets.on("connection", (socket) =>
+        socket.on("message", (text) => {
+          const { id, watch } = JSON.parse(`${text}`);
+          if (watch) socket.send(JSON.stringify({ id, seq: watched.push(url), reset: true, docs: [] }));
+        }),
+      );
+      return url;
+    };
+    const client = new Client({ url: [await node(), await node()], space: "s", token: "t", WebSocket });
+    t.after(() => client.close());
+    let cause: unknown;
+    client.watch({ ids: ["a"] }, () => {}, { onStatus: (_, why) => (cause ??= why) });
+    await eventually("the other node", () => new Set(watched).size === 2);
+    assert.match(`${cause}`, /silent, and .* is not/);
+  });
+});
