@@ -64,6 +64,6 @@ For the failed `stat`, the start lists the names itself, and lets raft-engine re
 
 ## Not covered
 
-The note speaks of the log's end. An older file that is deleted, or cut exactly between two records, is noticed only if that leaves a hole in a group's entries or brings a replaced one back.
+The note speaks of the log's end and of [its first files](bugs/a-missing-log-file-passed-for-a-purged-one.md). An older file that is cut exactly between two records is noticed only if that leaves a hole in a group's entries or brings a replaced one back.
 
 The tests are in `disk_faults/tails.rs`, and on real processes in `api/scrub.rs`.

@@ -305,3 +305,71 @@ fn states_that_all_stores_have_set_aside_can_be_moved_back() {
     assert_has_all_documents(&space);
     space.put("after", 1);
 }
+
+/// Stopped, with three files of entries in each log, and a rewritten one.
+fn with_older_log_files(stores: usize) -> (LocalCluster, Vec<[PathBuf; 3]>) {
+    let space = Space::once_ready(LocalCluster::start(Options { stores, ..options("") }).unwrap(), "cold");
+    space.put("doc", value(1));
+    let mut cluster = space.into_cluster();
+    cluster.kill_all().unwrap();
+    let orders = Vec::from_iter(cluster.nodes[..stores].iter().map(|node| node.data.join("UNWIPED")));
+    orders.iter().for_each(|order| fs::write(order, "").unwrap());
+    cluster.restart_killed().unwrap();
+    let space = Space::once_ready(cluster, "cold");
+    eventually("the rewrites", || orders.iter().all(|order| !order.exists()).then_some(()));
+    space.put("doc", value(2));
+    for number in 0..76 {
+        let (line, body) = (format!("PUT docs/{number}"), json!(noise(number)));
+        eventually("room", || (space.send(&line, &body).status == 200).then_some(()));
+    }
+    let files = |node: usize, extension: &str| {
+        let paths =
+            fs::read_dir(space.cluster.nodes[node].data.join("log")).unwrap().map(|it| it.unwrap().path());
+        let mut paths =
+            Vec::from_iter(paths.filter(|path| path.extension().is_some_and(|it| it == extension)));
+        paths.sort();
+        paths
+    };
+    let older = |node| match (&files(node, "raftlog")[..], &files(node, "rewrite")[..]) {
+        ([.., first, middle, _], [.., rewritten]) => Some([first, middle, rewritten].map(PathBuf::clone)),
+        _ => None,
+    };
+    let older = Vec::from_iter((0..stores).map(|node| eventually("three log files", || older(node))));
+    let mut cluster = space.into_cluster();
+    cluster.kill_all().unwrap();
+    (cluster, older)
+}
+
+/// The log cannot pack it.
+fn noise(number: u8) -> String {
+    let mut bytes = vec![0; 950_000];
+    blake3::Hasher::new().update(&[number]).finalize_xof().fill(&mut bytes);
+    bytes.iter_mut().for_each(|byte| *byte = b'#' + *byte % 56);
+    String::from_utf8(bytes).unwrap()
+}
+
+#[test]
+fn an_only_store_that_lacks_an_older_log_file_refuses_to_start_until_it_is_back() {
+    let (mut cluster, older) = with_older_log_files(1);
+    let aside = cluster.nodes[0].data.with_extension("aside");
+    for file in &older[0] {
+        fs::rename(file, &aside).unwrap();
+        cluster.restart_killed().unwrap();
+        let name = file.file_name().unwrap().to_str().unwrap();
+        let is_refusal = |line: &str| line.contains(name) && line.contains("no other store has its data");
+        eventually("the refusal", || cluster.logs().lines().any(is_refusal).then_some(()));
+        cluster.kill_all().unwrap();
+        fs::rename(&aside, file).unwrap();
+    }
+    cluster.restart_killed().unwrap();
+    assert!(Space::once_ready(cluster, "cold").get("docs/doc").text == value(2));
+}
+
+#[test]
+fn a_store_that_lacks_an_older_log_file_sets_its_log_aside_and_catches_up() {
+    let (mut cluster, older) = with_older_log_files(3);
+    fs::remove_file(&older[1][0]).unwrap();
+    cluster.restart_killed().unwrap();
+    let space = Space::once_ready(cluster, "cold");
+    assert!(metric(&space, 1, FOLDERS) == 1 && space.get("docs/doc").text == value(2));
+}

@@ -14,12 +14,13 @@ use std::{fs, io};
 
 use parking_lot::Mutex;
 use raft::eraftpb;
+use raft_engine::internals::FileId;
 use raft_engine::{Command, Config, Error, ReadableSize, RecoveryMode};
 use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
 
 use self::patient::PatientFiles;
-use self::synced::Note;
+use self::synced::{Note, QUEUES};
 use super::entries::Entries;
 use super::folder::{Damage, LOG};
 use super::outline::Outline;
@@ -47,6 +48,7 @@ pub struct DiskLog {
 
 struct Files {
     engine: raft_engine::Engine<PatientFiles>,
+    system: PatientFiles,
     failure: OnceLock<WriteError>,
     /// Held while purging copies entries forward, so that their group is not cleared and refilled meanwhile.
     purges: Mutex<Purges>,
@@ -71,6 +73,7 @@ impl DiskLog {
 
     fn replay(folder: &Arc<DataFolder>, system: &PatientFiles) -> Result<DiskLog, OpenError> {
         let path = folder.log_path();
+        system.check_none_is_missing(&path)?;
         let config = Config {
             dir: path.to_str().ok_or_else(|| io::Error::other("its path is not UTF-8"))?.to_owned(),
             recovery_mode: RecoveryMode::TolerateTailCorruption,
@@ -86,9 +89,10 @@ impl DiskLog {
         });
         let engine = engine.map_err(open_panic)?.map_err(open_error)?;
         check_replacements(&engine)?;
-        system.end_replay(&path)?;
+        system.end_replay(&path, &first_files(&engine))?;
         let files = Files {
             engine,
+            system: system.clone(),
             failure: OnceLock::new(),
             purges: Mutex::default(),
             record: Mutex::default(),
@@ -197,8 +201,13 @@ impl Files {
 
     fn purge(self: &Arc<Self>) {
         let mut purges = self.purges.lock();
+        let purge = || {
+            purges.run_if_due(&self.engine)?;
+            // Or the write that uses a purged file again would wait for the note.
+            Ok(first_files(&self.engine).into_iter().try_for_each(|file| self.system.begin_at(file))?)
+        };
         // The next write reports a failure.
-        self.guard(|| purges.run_if_due(&self.engine)).ok();
+        self.guard(purge).ok();
     }
 
     /// Changes the files, unless an earlier change has failed.
@@ -234,6 +243,10 @@ impl Files {
         }
         self.engine.write(&mut record, true).map(drop)
     }
+}
+
+fn first_files(engine: &raft_engine::Engine<PatientFiles>) -> [FileId; 2] {
+    QUEUES.map(|queue| FileId { queue, seq: engine.file_span(queue).0 })
 }
 
 fn outline(engine: &raft_engine::Engine<PatientFiles>, group: ShardId) -> Outline {

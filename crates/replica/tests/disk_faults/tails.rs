@@ -196,3 +196,31 @@ fn a_file_whose_stat_fails_is_still_synced_before_its_replay() {
     kernel::without_stat(&file, || lock(folder.path()));
     assert!(kernel::syncs_of(&file) > before);
 }
+
+#[test]
+fn a_log_that_lacks_any_of_its_older_files_is_corrupt() {
+    let folder = logged(&[32 << 20, 32 << 20, 1]).0;
+    assert_each_is_missed(folder.path(), "raftlog", 3);
+
+    fs::write(folder.path().join("UNWIPED"), "").unwrap();
+    let disk = open(folder.path());
+    let mut wiper = Wiper::of(&disk, |_, _, _| false).unwrap().unwrap();
+    while folder.path().join("UNWIPED").exists() {
+        wiper.step(|| u64::MAX).unwrap();
+    }
+    drop((wiper, disk));
+    assert_each_is_missed(folder.path(), "rewrite", 2);
+}
+
+fn assert_each_is_missed(folder: &Path, extension: &str, least: usize) {
+    let files = fs::read_dir(folder.join("log")).unwrap().map(|it| it.unwrap().path());
+    let mut files = Vec::from_iter(files.filter(|file| file.extension().is_some_and(|it| it == extension)));
+    files.sort();
+    assert!(files.len() >= least, "{files:?}");
+    for file in &files[..files.len() - 1] {
+        fs::rename(file, folder.join("aside")).unwrap();
+        assert_corrupt_and_kept(folder, file.to_str().unwrap());
+        fs::rename(folder.join("aside"), file).unwrap();
+    }
+    assert_eq!(last_index(folder).unwrap(), Some(3));
+}

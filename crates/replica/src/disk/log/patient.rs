@@ -3,6 +3,7 @@
 //! It takes any failed read or wrong byte in the newest file for a torn write, and cuts the log off there. These files
 //! refuse that cut once a read has failed for good, or if it takes [what was synced](super::synced). It also overlooks a
 //! file whose `stat` fails. So nothing is read or created until it has opened all that the folder lists.
+//! And it takes a missing file, with all before it, for purged. So none goes unless the note says that it may.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -63,9 +64,25 @@ impl PatientFiles {
         Ok(Self(Shared { synced_before: Ends::read(folder)?, unopened, ..Shared::default() }.into()))
     }
 
+    pub fn check_none_is_missing(&self, folder: &Path) -> io::Result<()> {
+        let Some(file) = self.0.synced_before.missing_among(&list(folder)?) else { return Ok(()) };
+        let describe = || format!("{} is missing", file.build_file_path(folder).display());
+        Err(io::Error::other(self.0.damage.get_or_init(describe).clone()))
+    }
+
+    /// The files before this one are not needed any more.
+    pub fn begin_at(&self, file: FileId) -> io::Result<()> {
+        self.0.note.get().map_or(Ok(()), |note| note.begin_at(file))
+    }
+
+    fn release(&self, path: &Path) -> io::Result<()> {
+        id_of(path).map_or(Ok(()), |file| self.begin_at(FileId { seq: file.seq + 1, ..file }))
+    }
+
     /// What the replay has kept is durable, since locking the folder has synced it.
-    pub fn end_replay(&self, folder: &Path) -> io::Result<()> {
+    pub fn end_replay(&self, folder: &Path, first_files: &[FileId]) -> io::Result<()> {
         let mut found = Ends::default();
+        first_files.iter().for_each(|&file| _ = found.begin_at(file));
         for file in list(folder)? {
             let bytes = fs::metadata(file.build_file_path(folder))?.len();
             found.raise(file, if bytes > HEADER_BYTES as u64 { bytes } else { 0 });
@@ -246,10 +263,12 @@ impl FileSystem for PatientFiles {
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        self.release(path.as_ref())?;
         DefaultFileSystem.delete(path)
     }
 
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
+        self.release(from.as_ref())?;
         DefaultFileSystem.rename(from, to)
     }
 
@@ -272,13 +291,13 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = FileId { queue: LogQueue::Append, seq: 2 }.build_file_path(folder.path());
         let files = PatientFiles::for_replay_of(folder.path()).unwrap();
-        files.end_replay(folder.path()).unwrap();
+        files.end_replay(folder.path(), &[]).unwrap();
         let file = Arc::new(files.create(&path).unwrap());
         files.new_writer(file.clone()).unwrap().write_all(&[7; HEADER_BYTES]).unwrap();
         file.sync().unwrap();
 
         fs::remove_file(path).unwrap();
-        assert!(PatientFiles::for_replay_of(folder.path()).unwrap().end_replay(folder.path()).is_ok());
+        assert!(PatientFiles::for_replay_of(folder.path()).unwrap().end_replay(folder.path(), &[]).is_ok());
     }
 
     #[test]
@@ -286,7 +305,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = FileId { queue: LogQueue::Rewrite, seq: 1 }.build_file_path(folder.path());
         let files = PatientFiles::for_replay_of(folder.path()).unwrap();
-        files.end_replay(folder.path()).unwrap();
+        files.end_replay(folder.path(), &[]).unwrap();
         files.new_writer(files.create(&path).unwrap().into()).unwrap().write_all(&[7; 100]).unwrap();
 
         let files = PatientFiles::for_replay_of(folder.path()).unwrap();

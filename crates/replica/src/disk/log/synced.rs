@@ -1,7 +1,8 @@
-//! Notes how far the log has been synced, so that a start can tell damage from a torn write.
+//! Notes where the log begins and how far it has been synced, so that a start can tell damage from a torn write, and a
+//! lost file from a purged one.
 //!
 //! The note is written after each sync of the log, before anyone hears of that sync. So it never claims too much,
-//! whichever version of it the disk has, and no write needs to wait for the note's own sync.
+//! whichever version of it the disk has, and no write needs to wait for the note's own sync. Only a file's removal does.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -23,9 +24,16 @@ const WAIT_FACTOR: u32 = 20;
 const SHORTEST_WAIT: Duration = Duration::from_millis(10);
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 
-/// For each of raft-engine's two series of files: the number of the last, and where its synced records end, or 0.
+pub const QUEUES: [LogQueue; 2] = [LogQueue::Append, LogQueue::Rewrite];
+
+/// Of each of raft-engine's two series of files.
 #[derive(Clone, Copy, Default)]
-pub struct Ends([[u64; 2]; 2]);
+pub struct Ends {
+    /// The number of the first file, or 0.
+    first: [u64; 2],
+    /// That of the last, and where its synced records end, or 0.
+    last: [[u64; 2]; 2],
+}
 
 impl Ends {
     /// A note that is missing, as in an earlier release's log, claims nothing. Nor does a damaged one, which is removed.
@@ -44,37 +52,59 @@ impl Ends {
 
     /// Whether anything was synced from that place on.
     pub fn are_beyond(&self, file: FileId, offset: u64) -> bool {
-        self.0[file.queue as usize] > [file.seq, offset]
+        self.last[file.queue as usize] > [file.seq, offset]
     }
 
     /// The file that should hold more than was `found`.
     pub fn lacking_in(&self, found: &Self) -> Option<FileId> {
-        let mut queues = [LogQueue::Append, LogQueue::Rewrite].into_iter();
-        let queue = queues.find(|&queue| self.0[queue as usize] > found.0[queue as usize])?;
-        Some(FileId { queue, seq: self.0[queue as usize][0] })
+        let queue =
+            QUEUES.into_iter().find(|&queue| self.last[queue as usize] > found.last[queue as usize])?;
+        Some(FileId { queue, seq: self.last[queue as usize][0] })
+    }
+
+    /// A file that should come before one of the `listed`, or be the last.
+    pub fn missing_among(&self, listed: &[FileId]) -> Option<FileId> {
+        let later = listed.iter().filter(|file| (1..file.seq).contains(&self.first[file.queue as usize]));
+        let last = QUEUES.into_iter().filter_map(|queue| {
+            let [seq, end] = self.last[queue as usize];
+            (end > 0 && seq >= self.first[queue as usize]).then_some(FileId { queue, seq })
+        });
+        later
+            .map(|file| FileId { seq: file.seq - 1, ..*file })
+            .chain(last)
+            .find(|file| !listed.contains(file))
+    }
+
+    /// Says whether that is news.
+    pub fn begin_at(&mut self, file: FileId) -> bool {
+        let known = &mut self.first[file.queue as usize];
+        std::mem::replace(known, file.seq.max(*known)) < file.seq
     }
 
     pub fn raise(&mut self, file: FileId, end: u64) {
-        let known = &mut self.0[file.queue as usize];
+        let known = &mut self.last[file.queue as usize];
         *known = [file.seq, end].max(*known);
     }
 
     fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::from_iter(self.0.as_flattened().iter().flat_map(|number| number.to_le_bytes()));
+        let numbers = self.last.as_flattened().iter().chain(&self.first);
+        let mut bytes = Vec::from_iter(numbers.flat_map(|number| number.to_le_bytes()));
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let mut numbers = bytes.as_chunks().0.iter().map(|&number| u64::from_le_bytes(number));
-        let mut end = || Some([numbers.next()?, numbers.next()?]);
-        Some(Self([end()?, end()?])).filter(|ends| ends.encode() == bytes)
+        let mut pair = || Some([numbers.next()?, numbers.next()?]);
+        Some(Self { last: [pair()?, pair()?], first: pair()? }).filter(|ends| ends.encode() == bytes)
     }
 }
 
 pub struct Note {
     file: File,
     ends: Mutex<Ends>,
+    /// Has the first files as the disk is known to have them. Writes do not wait for its lock.
+    durable: Mutex<Ends>,
     /// Dropped before the syncer, whose wait it ends.
     _hurry: Sender<()>,
     syncer: Worker<()>,
@@ -95,7 +125,7 @@ impl Note {
             sync(&same_file);
             took = began.elapsed();
         })?;
-        Ok(Self { file, ends: ends.into(), _hurry, syncer })
+        Ok(Self { file, ends: ends.into(), durable: ends.into(), _hurry, syncer })
     }
 
     pub fn raise(&self, file: FileId, end: u64) -> io::Result<()> {
@@ -104,6 +134,21 @@ impl Note {
         self.file.write_all_at(&ends.encode(), 0)?;
         if !self.syncer.has_backlog() {
             self.syncer.give(());
+        }
+        Ok(())
+    }
+
+    /// Once it has returned, the files before this one may go.
+    pub fn begin_at(&self, file: FileId) -> io::Result<()> {
+        let mut durable = self.durable.lock();
+        let mut raised = *durable;
+        if raised.begin_at(file) {
+            let mut ends = self.ends.lock();
+            ends.begin_at(file);
+            self.file.write_all_at(&ends.encode(), 0)?;
+            drop(ends);
+            self.file.sync_data()?;
+            *durable = raised;
         }
         Ok(())
     }
