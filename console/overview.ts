@@ -18,6 +18,7 @@ type Queue = {
   targets: (Backlog & { space: string })[];
   delayedSends: number;
   httpRequests: number;
+  unreadable?: string[];
 };
 
 function state({ deleting, restoring, stuck, overloaded, executor, seq }: Status) {
@@ -49,7 +50,7 @@ function drawStatus(status: Status) {
   );
 }
 
-function drawQueue({ programs, targets, delayedSends, httpRequests }: Queue) {
+function drawQueue({ programs, targets, delayedSends, httpRequests, unreadable = [] }: Queue) {
   const rows = [
     ...programs.map(({ program, pending, oldest, waitingFor }) =>
       row(
@@ -61,6 +62,9 @@ function drawQueue({ programs, targets, delayedSends, httpRequests }: Queue) {
     ),
     ...targets.map(({ space, pending, waitingFor }) =>
       row(group("Effects for ", code(space)), count(pending), muted("–"), waitingFor),
+    ),
+    ...unreadable.map((records) =>
+      row(`No copy can read ${records}`, muted("–"), muted("–"), "a disk to be mended"),
     ),
   ];
   return group(

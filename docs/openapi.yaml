@@ -436,6 +436,8 @@ paths:
                     items: { type: object, properties: { space: *text, pending: *count, delivered: *count, waitingFor: *text } }
                   delayedSends: *count
                   httpRequests: *count
+                  stuck: { type: boolean }
+                  unreadable: { type: array, items: *text }
         default: *error
 
   /v1/spaces/{space}/timers:

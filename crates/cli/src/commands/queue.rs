@@ -70,6 +70,9 @@ impl Queue {
             };
             rows.extend(queue[list].as_array().into_iter().flatten().map(row));
         }
+        let stuck =
+            |records| [cell(records), "?".into(), "a disk to be mended: no copy can read this".into()];
+        rows.extend(queue["unreadable"].as_array().into_iter().flatten().map(stuck));
         rows.push(["timers".into(), cell(&queue["delayedSends"]), String::new()]);
         rows.push(["requests".into(), cell(&queue["httpRequests"]), String::new()]);
         output::table(rows)

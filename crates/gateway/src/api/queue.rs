@@ -45,12 +45,17 @@ pub async fn queue(scope: &Scope<'_>) -> Answer {
             "waitingFor": wait_of(&of_outbox.targets, target, "its turn"),
         })
     };
-    Ok(ok(&json!({
+    let mut queue = json!({
         "programs": backlog.programs.iter().map(program).collect::<Vec<_>>(),
         "targets": backlog.targets.iter().map(target).collect::<Vec<_>>(),
         "delayedSends": backlog.delayed_sends,
         "httpRequests": backlog.http_requests,
-    })))
+    });
+    if !backlog.unreadable.is_empty() {
+        queue["stuck"] = json!(true);
+        queue["unreadable"] = json!(backlog.unreadable);
+    }
+    Ok(ok(&queue))
 }
 
 /// The store's part is worth showing without the executor's, most of all when that one is stuck.

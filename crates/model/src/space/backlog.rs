@@ -22,6 +22,8 @@ pub struct Backlog {
     pub targets: Vec<OutboxSpan>,
     pub delayed_sends: u64,
     pub http_requests: u64,
+    /// What the lists lack because no copy can read it, in words.
+    pub unreadable: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

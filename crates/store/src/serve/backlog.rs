@@ -2,14 +2,14 @@
 
 use std::cmp::Reverse;
 
-use tidewell_model::HashMap;
 use tidewell_model::backlog::{Backlog, ProgramBacklog};
 use tidewell_model::outbox::OutboxSpan;
+use tidewell_model::{HashMap, Name};
 
-use super::Snapshot;
+use super::{Notes, Snapshot};
 use crate::format::rows::{EVENTS, OUTBOX_ENDS};
 use crate::format::{Span, number_in};
-use crate::problem::{Result, absent_if_malformed};
+use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::decode_event;
 
 const EVENTS_READ: usize = 10_000;
@@ -18,26 +18,58 @@ const BYTES_READ: usize = 64 << 20;
 const ENTRIES: usize = 100;
 
 impl Snapshot<'_> {
-    pub(super) fn backlog(&self) -> Result<Backlog> {
-        let mut targets = self.outbox_spans()?;
+    pub(super) fn backlog(&self, notes: &mut Notes) -> Result<Backlog> {
+        let (mut targets, mut programs, mut unreadable) = (Vec::new(), Vec::new(), Vec::new());
+        // An earlier copy passes the whole request on.
+        let mut do_without = |problem: Problem, records: String| {
+            notes.note(&problem);
+            unreadable.push(records);
+            if self.is_last_copy { Ok(()) } else { Err(problem) }
+        };
+        let mut after = None;
+        for _ in 0..if self.header.outbox_rows == 0 { 0 } else { TARGETS_READ } {
+            let next = self.rows.next_target(after);
+            after = next.or_else(|it| do_without(it, "the space's outbox".into()).map(|()| None))?;
+            let Some(target) = &after else { break };
+            match self.outbox_span(target) {
+                Ok(span) => targets.extend(span),
+                Err(problem) => do_without(problem, format!("the effects for {target:?}"))?,
+            }
+        }
         targets.sort_by_key(|span| Reverse(span.rows));
         targets.truncate(ENTRIES);
-        let programs = if self.header.pending_events == 0 { Vec::new() } else { self.oldest_programs()? };
+        if self.header.pending_events > 0 {
+            match self.oldest_programs() {
+                Ok(oldest) => programs = oldest,
+                Err(problem) => do_without(problem, "the space's queued events".into())?,
+            }
+        }
+        unreadable.truncate(ENTRIES);
         let (delayed_sends, http_requests) =
             (self.header.cold.schedule.timers, self.header.cold.http.requests);
-        Ok(Backlog { holder: self.header.holder(), programs, targets, delayed_sends, http_requests })
+        Ok(Backlog {
+            holder: self.header.holder(),
+            programs,
+            targets,
+            delayed_sends,
+            http_requests,
+            unreadable,
+        })
     }
 
-    fn outbox_spans(&self) -> Result<Vec<OutboxSpan>> {
-        let most = if self.header.outbox_rows == 0 { 0 } else { TARGETS_READ };
-        let spans = self.rows.outbox_heads(None).take(most).map(|head| {
-            let (target, first) = head?;
-            let ends = absent_if_malformed(self.rows.get(&OUTBOX_ENDS, &target))?;
-            let (delivered, last) = (first - 1, ends.map_or(first, |ends| ends.last.number));
-            let numbers = self.rows.outbox_numbers(&target, first..last + 1)?;
-            Ok(OutboxSpan { rows: numbers.iter().map(|it| it.end - it.start).sum(), target, delivered, last })
-        });
-        spans.collect()
+    fn outbox_span(&self, target: &Name) -> Result<Option<OutboxSpan>> {
+        let Some((target, first)) = self.rows.first_outbox_row(&Span::under(target))? else {
+            return Ok(None);
+        };
+        let ends = absent_if_malformed(self.rows.get(&OUTBOX_ENDS, &target))?;
+        let (delivered, last) = (first - 1, ends.map_or(first, |ends| ends.last.number));
+        let numbers = self.rows.outbox_numbers(&target, first..last + 1)?;
+        Ok(Some(OutboxSpan {
+            rows: numbers.iter().map(|it| it.end - it.start).sum(),
+            target,
+            delivered,
+            last,
+        }))
     }
 
     fn oldest_programs(&self) -> Result<Vec<ProgramBacklog>> {

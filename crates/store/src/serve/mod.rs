@@ -104,7 +104,7 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
         Request::Figures => snapshot.figures().map(Some),
         Request::Load(batch) => snapshot.load_batch(batch, notes),
         _ if is_overtaken(job, snapshot.header) => Err(being_deleted(&job.space)),
-        Request::Backlog => snapshot.backlog().map(|backlog| Some(Response::Backlog(backlog))),
+        Request::Backlog => snapshot.backlog(notes).map(|backlog| Some(Response::Backlog(backlog))),
         _ if snapshot.header.cold.life.restoring.is_some() => {
             Err(Problem::Refused(being_restored(&job.space)))
         }

@@ -207,3 +207,21 @@ fn an_inspection_for_a_restore_finds_an_unreadable_document_and_leaves_the_space
     assert!(world.call("a", inspect).is_err());
     assert_eq!(world.get("a", "doc-x").as_deref(), Some("1"));
 }
+
+#[test]
+fn the_backlog_names_the_effects_that_no_copy_can_read_and_lists_the_rest() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.emit("a", vec![send("broken", letter("p", "1")), send("c", letter("p", "1"))]);
+    world.post("a");
+    let healthy = world.disk.clone();
+    world.disk.unreadable = Some("obroken");
+    set_followers(world, &healthy, [Some("obroken"), None]);
+    let backlog = expect!(Response::Backlog, world.ok("a", Request::Backlog));
+    assert_eq!((backlog.targets.len(), backlog.unreadable.len()), (2, 0));
+
+    world.followers.clear();
+    let backlog = expect!(Response::Backlog, world.ok("a", Request::Backlog));
+    assert_eq!(backlog.unreadable, ["the effects for \"broken\""]);
+    assert_eq!((backlog.programs.len(), backlog.targets[0].target.as_str()), (1, "c"));
+}
