@@ -665,6 +665,21 @@ paths:
               properties: { lost: *texts, acceptDataLoss: { type: boolean } }
       responses: { "200": *object, default: *error }
 
+  /v1/cluster/give-up:
+    post:
+      operationId: giveUpShards
+      summary: List those of the shards that have no copy left, or let them begin again empty
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [shards, lost]
+              additionalProperties: false
+              properties: { shards: *texts, lost: *texts, acceptDataLoss: { type: boolean } }
+      responses: { "200": *object, default: *error }
+
   /v1/backup:
     description: For `tidewell backup` of the same version, like the next four paths. Their encoding may change.
     post:
@@ -704,6 +719,7 @@ paths:
     post:
       operationId: beginRestore
       summary: Make the seqs of all new spaces leap, and then count the spaces in the way
+      requestBody: { description: The manifest's `givenUp`, content: { application/json: { schema: { type: array } } } }
       responses: { "200": *object, default: *error }
 
   /v1/uploads/{hash}:

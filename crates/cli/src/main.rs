@@ -105,6 +105,8 @@ enum Cluster {
     Recover(members::Recover),
     /// Let a fenced store back in, with only the shards that have no other copy
     Salvage(members::Salvage),
+    /// Let shards that have no copy left begin again empty. This loses all their spaces
+    GiveUp(commands::give_up::GiveUp),
 }
 
 fn main() -> ExitCode {
@@ -180,6 +182,7 @@ fn run(command: Command) -> Result<()> {
         Command::Cluster(Cluster::Resume(command)) => command.run(),
         Command::Cluster(Cluster::Recover(command)) => command.run(),
         Command::Cluster(Cluster::Salvage(command)) => command.run(),
+        Command::Cluster(Cluster::GiveUp(command)) => command.run(),
         Command::Node(options) => {
             start_log();
             tidewell_node::run(*options)

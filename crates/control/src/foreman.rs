@@ -7,8 +7,10 @@
 use std::collections::BTreeMap;
 
 use tidewell_model::cluster::CONTROL_GROUP;
+use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{BootId, Message, Millis, NodeId, ShardId, SpaceHash};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::census::Census;
 use crate::fence::Ground;
@@ -50,6 +52,7 @@ pub enum Errand {
         without: Vec<NodeId>,
     },
     Superseded(ShardId),
+    BeginAgain(Route),
 }
 
 #[derive(Debug, Default)]
@@ -100,6 +103,15 @@ impl Foreman {
                 self.unsaved.take_if(|it| it.0 == stamp).map(|it| Errand::Fenced(it.1))
             }
             ToForeman::Superseded(group) => Some(Errand::Superseded(group)),
+            ToForeman::Inherit { route, lost } => {
+                let lost =
+                    lost.into_iter().map(|store| (store, Ground::of(route.shard, route.range))).collect();
+                // An order that is repeated must not fence a store that has started empty since.
+                let stamp = xxh3_64_with_seed(&route.shard.to_le_bytes(), route.generation);
+                let once_saved = ToForeman::BeginAgain(route);
+                Some(Errand::Tell(Box::new(ToMember::Fence { stamp, lost, once_saved }.into())))
+            }
+            ToForeman::BeginAgain(route) => Some(Errand::BeginAgain(route)),
         }
     }
 

@@ -161,7 +161,18 @@ pub(crate) struct Letter {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToController {
     Beat(Tidings),
-    Ask { number: u64, question: Question },
+    Ask {
+        number: u64,
+        question: Question,
+    },
+    /// A survey that began at this version of the map has found no copy of the shard.
+    GiveUp {
+        shard: ShardId,
+        range: HashRange,
+        surveyed_at: u64,
+        heir: NodeId,
+        lost: Vec<NodeId>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -187,6 +198,13 @@ pub(crate) enum ToForeman {
     Fenced(u64),
     /// Each hash in the range of the store's copy has a leader.
     Superseded(ShardId),
+    /// The map has given a shard up, and names this store as its only member.
+    Inherit {
+        route: Route,
+        lost: Vec<NodeId>,
+    },
+    /// The same, once the fences for it are saved.
+    BeginAgain(Route),
 }
 
 /// What one survivor is to take over.

@@ -158,6 +158,16 @@ fn a_shard_with_no_copy_left_comes_back_from_a_running_store_that_missed_its_spl
 }
 
 #[test]
+fn a_shard_that_is_given_up_serves_new_tenants_and_fences_its_old_copies() {
+    run_all(0..4, tidewell_lab::sim::run_giving_up);
+}
+
+#[test]
+fn an_old_copy_of_a_shard_that_was_given_up_never_serves_even_without_a_fence() {
+    run_all(0..4, tidewell_lab::sim::run_giving_up_beside_emptied_stores);
+}
+
+#[test]
 fn a_named_store_whose_copies_nobody_took_over_brings_a_shard_back_without_a_salvage() {
     run_all(0..6, tidewell_lab::sim::run_return_of_a_named_store);
 }

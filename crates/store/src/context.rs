@@ -1,5 +1,6 @@
 //! What the node hands a shard, and what it gets back.
 
+use tidewell_model::era::Era;
 use tidewell_model::message::{CallId, ReadJob};
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
@@ -97,8 +98,8 @@ pub enum Action {
     Http(Box<HttpJob>),
     /// The operator is to be told that a space has lost commits, and what shows it.
     ReportRollback(Name, String),
-    /// The shard's group is to begin an era, unless it has had one. Its route will show that.
-    LeaveFirstEra(ShardId),
+    /// The shard's group is to begin this era, unless it has got so far. Its route will show that.
+    ReachEra(ShardId, Era),
 }
 
 impl Action {
@@ -108,7 +109,7 @@ impl Action {
             Self::Send(to, Message::Reply { id, .. }) | Self::Read(ReadJob { asker: to, id, .. }) => {
                 Some((to, Message::Reply { id, result: Err(Refusal::Unsure) }))
             }
-            Self::Send(..) | Self::Http(_) | Self::ReportRollback(..) | Self::LeaveFirstEra(_) => None,
+            Self::Send(..) | Self::Http(_) | Self::ReportRollback(..) | Self::ReachEra(..) => None,
         }
     }
 }

@@ -116,7 +116,7 @@ pub(super) struct Survey {
 
 #[derive(Deserialize)]
 pub(super) struct Stranded {
-    group: String,
+    pub group: String,
     survivors: Vec<String>,
     silent: Vec<String>,
 }
@@ -157,7 +157,7 @@ impl Recover {
         if !silent.is_empty() {
             format!("waits for {}: start them, or name them with --lost", silent.join(", "))
         } else if survivors.is_empty() {
-            "has no usable copy left: start a lost store whose disk turns up, and if it exits, see `tidewell cluster salvage --help`"
+            "has no usable copy left: start a lost store whose disk turns up, and if it exits, see `tidewell cluster salvage --help`; if none does, see `tidewell cluster give-up --help`"
                 .into()
         } else {
             format!(

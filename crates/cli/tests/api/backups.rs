@@ -347,7 +347,10 @@ fn a_backup_starts_again_however_many_stores_fail() {
     let node = Server::answering(move |requests| {
         let (status, body) = match requests.len() - 1 {
             0 => ("200 OK", Ok(json!({ "version": env!("CARGO_PKG_VERSION") }).to_string().into())),
-            odd if odd % 2 == 1 => ("200 OK", postcard::to_stdvec(&vec![Cursor { pin, range, after: None }])),
+            odd if odd % 2 == 1 => (
+                "200 OK",
+                postcard::to_stdvec(&vec![Cursor { pin, range, era: Default::default(), after: None }]),
+            ),
             2 => ("500 Bad", Ok(br#"{"error":{"code":"load_failed","message":"a bad block"}}"#.into())),
             3..20 => ("404 Not Found", Ok(br#"{"error":{"code":"not_found","message":"gone"}}"#.into())),
             _ => ("200 OK", postcard::to_stdvec(&RowPage::default())),

@@ -10,7 +10,7 @@ use tidewell_lab::local::LocalCluster;
 
 use crate::{await_exit, await_ready, client_of, start};
 
-async fn put(client: &Client, space: &str, text: &str) -> Result<()> {
+pub async fn put(client: &Client, space: &str, text: &str) -> Result<()> {
     client
         .send_retrying(&Request::doc(Method::PUT, space, "note").json(&json!(text)))
         .await?
@@ -43,7 +43,7 @@ fn salvage(cluster: &LocalCluster, store: &str, shards: &str) -> Result<String> 
 }
 
 /// A space with a copy on `node-1`, or one without.
-async fn find_space(client: &Client, is_on_first: bool) -> Result<String> {
+pub async fn find_space(client: &Client, is_on_first: bool) -> Result<String> {
     for space in (0..500).map(|number| format!("space-{number}")) {
         if client.status(&space).await?.replicas.contains(&"node-1".into()) == is_on_first {
             return Ok(space);
@@ -181,21 +181,4 @@ async fn the_command_sees_what_a_survivor_waits_for_after_a_restart_just_after_i
     recover(&client, &lost).await?;
     ensure!(client.get("shop", "note").await? == "after");
     cluster.check_health()
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a shard with no copy left keeps the others from being backed up")]
-async fn known_issue_a_shard_with_no_copy_left_cannot_be_given_up() {
-    let mut cluster = start(4, &[]).await.unwrap();
-    let (client, lost) = (client_of(&cluster, "node-1").unwrap(), ["node-2", "node-3", "node-4"]);
-    until("the shards to spread", async || Ok(client.cluster().await?.is_settled())).await.unwrap();
-    let survived = find_space(&client, true).await.unwrap();
-    lost.iter().try_for_each(|store| cluster.kill(store)).unwrap();
-    assert!(!recover(&client, &lost).await.unwrap().is_empty());
-    put(&client, &survived, "after").await.unwrap();
-    let cut = client.send(0, &Request::new(Method::POST, "/v1/backup")).await;
-    assert!(
-        cut.is_ok_and(|it| it.status == 200),
-        "known issue: a shard with no copy left keeps the others from being backed up"
-    );
 }

@@ -2,6 +2,7 @@
 
 mod doubles;
 mod fenced;
+mod given_up;
 mod lost_files;
 mod moves;
 mod status;

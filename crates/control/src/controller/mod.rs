@@ -6,6 +6,7 @@
 //! once, so that the group of an idle cluster can go quiet.
 
 mod absences;
+mod give_up;
 mod retire;
 
 use tidewell_model::cluster::{
@@ -131,10 +132,17 @@ impl Controller {
                 let answer = match question {
                     Question::Status => Ok(Answer::Status(self.status(now))),
                     // The node that is asked sees to this itself.
-                    Question::Found | Question::Recover { .. } | Question::Resume { .. } => return None,
+                    Question::Found
+                    | Question::Recover { .. }
+                    | Question::Resume { .. }
+                    | Question::GiveUp { .. } => return None,
                     Question::Retire(name) => self.drain(now, txn, &name),
                 };
                 ToMember::Answer { number, answer }
+            }
+            ToController::GiveUp { shard, range, surveyed_at, heir, lost } => {
+                self.give_up(txn, (shard, range), surveyed_at, heir, lost);
+                return None;
             }
             ToController::Beat(Tidings { map_version, map_digest, reports, silent }) => {
                 reports.into_iter().for_each(|report| self.hear(now, txn, report));

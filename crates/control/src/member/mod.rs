@@ -173,6 +173,9 @@ impl Member {
             self.survey(Salvage::new(now, number, lost, Remedy::TakeOver, *accepts_loss), lost);
         } else if let Question::Resume { without, is_attested } = &question {
             self.survey(Salvage::new(now, number, without, Remedy::Resume, *is_attested), without);
+        } else if let Question::GiveUp { shards, lost, accepts_loss } = &question {
+            let remedy = Remedy::GiveUp(shards.iter().copied().collect());
+            self.survey(Salvage::new(now, number, lost, remedy, *accepts_loss), lost);
         } else if self.is_beat_unanswered() {
             // Any of them may know what the group is waiting for.
             for member in self.atlas.control().to_vec() {

@@ -14,11 +14,12 @@ use crate::salvage::{Remedy, Salvage};
 
 impl Member {
     /// A question that is asked again joins the survey under way, and repeats its requests.
-    pub(super) fn survey(&mut self, new: Salvage, lost: &[Name]) {
+    pub(super) fn survey(&mut self, mut new: Salvage, lost: &[Name]) {
         if let Some(name) = lost.iter().find(|name| self.atlas.node(NodeId::of(name)).is_none()) {
             let error = ApiError::new(ErrorCode::NotFound, format!("the cluster has no node {name}"));
             return self.answer_all(&new, &Err(error));
         }
+        new.first_version = self.atlas.version();
         let salvage = match self.salvage.take().filter(|old| old.is_same(&new)) {
             Some(mut old) => {
                 old.numbers.extend(new.numbers);
@@ -58,14 +59,16 @@ impl Member {
         if let Err(error) = salvage.check_is_fresh(now) {
             return self.answer_all(&salvage, &Err(error));
         }
-        let (mut heirs, mut resuming) = (Vec::new(), BTreeMap::new());
+        let (mut heirs, mut resuming, mut given_up) = (Vec::new(), BTreeMap::new(), Vec::new());
         let map = if salvage.map.version() > 0 { &salvage.map } else { &self.atlas };
-        let groups = match salvage.remedy {
+        let groups = match &salvage.remedy {
             Remedy::TakeOver => salvage.plan_take_over(map, &mut heirs),
             Remedy::Resume => salvage.plan_resumption(map, &mut resuming),
+            Remedy::GiveUp(shards) => salvage.plan_giving_up(&self.atlas, shards, &mut given_up),
         };
         let mut fenced = Vec::new();
-        if !heirs.is_empty() || !resuming.is_empty() || groups.is_ok() && salvage.ends_roll_call() {
+        let goes_on = !heirs.is_empty() || !resuming.is_empty() || !given_up.is_empty();
+        if goes_on || groups.is_ok() && salvage.ends_roll_call() {
             let named = salvage.lost.iter().filter_map(|&node| self.atlas.node(node));
             fenced.extend(named.filter(|info| info.role.stores()).map(|info| info.name.clone()));
             for store in salvage.control_copies() {
@@ -81,6 +84,7 @@ impl Member {
         for (store, group) in salvage.superseded_copies() {
             self.send(store, ToForeman::Superseded(group));
         }
+        given_up.into_iter().for_each(|(controller, order)| self.send(controller, order));
         for (store, bequest) in heirs {
             self.send(store, ToForeman::TakeOver(bequest));
         }

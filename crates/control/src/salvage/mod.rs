@@ -4,6 +4,7 @@
 //! A group is taken over only if it has no leader and each of its members has either answered or been
 //! named as lost. So no copy that still runs is left out, and the choice of survivor is the same each time.
 
+mod give_up;
 mod resume;
 mod splits;
 
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::cluster::{CONTROL_GROUP, Stranded};
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, NodeId, ShardId};
 
+pub(crate) use self::give_up::named_heir;
 pub use self::resume::name_the_awaited;
 pub(crate) use self::resume::{awaiting, why_awaited};
 use self::splits::bequeath_part;
@@ -25,10 +27,11 @@ const SURVEY_TIME: Millis = 2_000;
 /// How long after its end a survey may be acted on. No other can begin and end in less.
 const FRESH_FOR: Millis = SURVEY_TIME;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Remedy {
     TakeOver,
     Resume,
+    GiveUp(BTreeSet<ShardId>),
 }
 
 #[derive(Debug)]
@@ -43,6 +46,8 @@ pub(crate) struct Salvage {
     holdings: BTreeMap<NodeId, Vec<Holding>>,
     /// For an executor: the newest map among the stores whose copies are recovering.
     pub map: Atlas,
+    /// That of this node's map when it began.
+    pub first_version: u64,
 }
 
 impl Salvage {
@@ -56,11 +61,12 @@ impl Salvage {
             deadline: now + SURVEY_TIME,
             holdings: BTreeMap::new(),
             map: Atlas::default(),
+            first_version: 0,
         }
     }
 
     pub fn is_same(&self, other: &Self) -> bool {
-        (&self.lost, self.remedy, self.acts) == (&other.lost, other.remedy, other.acts)
+        (&self.lost, &self.remedy, self.acts) == (&other.lost, &other.remedy, other.acts)
     }
 
     /// The stores that have yet to answer. Lost ones are asked too, in case they are not. So are the control

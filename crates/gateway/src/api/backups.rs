@@ -9,10 +9,11 @@ use hyper::StatusCode;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_model::backup::{
-    Cursor, CutStep, LONGEST_HOLD, Occupancy, Part, PinnedRead, PutBack, RestoreBatch, RestoreStep,
+    Cursor, CutStep, GivenUp, LONGEST_HOLD, Occupancy, Part, PinnedRead, PutBack, RestoreBatch, RestoreStep,
     being_restored,
 };
 use tidewell_model::caller::Call;
+use tidewell_model::era::Era;
 use tidewell_model::message::Issued;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::HashRange;
@@ -46,7 +47,7 @@ pub async fn cut(gateway: &Gateway, claims: &Claims) -> Answer {
     let id = RandomState::new().hash_one(());
     let held = on_all_lanes(gateway, &shards, CutStep::Hold).await;
     let cursors = match &held {
-        Ok(_) => try_join_all(Vec::from_iter(shards.iter().map(|shard| pin(gateway, shard.range, id)))).await,
+        Ok(_) => try_join_all(Vec::from_iter(shards.iter().map(|shard| pin(gateway, shard, id)))).await,
         Err(error) => Err(error.clone()),
     };
     let released = on_all_lanes(gateway, &shards, CutStep::Release).await;
@@ -61,9 +62,9 @@ fn too_slow() -> ApiError {
     unavailable("the shards could not be cut at one moment, since some were too slow")
 }
 
-async fn pin(gateway: &Gateway, range: HashRange, id: u64) -> Result<Cursor, ApiError> {
+async fn pin(gateway: &Gateway, &Part { range, era, .. }: &Part, id: u64) -> Result<Cursor, ApiError> {
     match step(gateway, range.first, CutStep::Pin(id)).await? {
-        Response::Pinned(pin) => Ok(Cursor { pin, range, after: None }),
+        Response::Pinned(pin) => Ok(Cursor { pin, range, era, after: None }),
         _ => Err(wrong_response()),
     }
 }
@@ -85,12 +86,37 @@ pub async fn at_cursor(
     }
 }
 
-/// What stands in the way of a restore, once every lane has taken the step.
-pub async fn occupancy(gateway: &Gateway, claims: &Claims, step: CutStep) -> Answer {
+/// What stands in the way of a restore.
+pub async fn occupancy(gateway: &Gateway, claims: &Claims) -> Answer {
     claims.require_admin()?;
-    let parts = on_all_lanes(gateway, &survey(gateway).await?, step).await?;
+    let parts = on_all_lanes(gateway, &survey(gateway).await?, CutStep::Survey).await?;
+    Ok(ok(&occupancy_of(&parts)))
+}
+
+/// The same, once no new space can have a seq or a tenant of the backup's cluster.
+pub async fn begin_restore(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
+    claims.require_admin()?;
+    let given_up: Vec<GivenUp> = match &body.read_bytes("the request", BATCH_BYTES).await?[..] {
+        [] => Vec::new(),
+        json => serde_json::from_slice(json).map_err(|error| bad_request(error.to_string()))?,
+    };
+    if !given_up.iter().all(|it| it.era.is_valid()) {
+        return Err(bad_request("no shard can have got to such an era"));
+    }
+    let era_of = |range: HashRange| {
+        let within =
+            given_up.iter().filter(|it| range.overlaps(HashRange { first: it.first, last: it.last }));
+        within.map(|it| it.era).fold(Era::SECOND, Era::max)
+    };
+    let shards = survey(gateway).await?;
+    let steps = shards.chunks(1).map(|it| on_all_lanes(gateway, it, CutStep::ReachEra(era_of(it[0].range))));
+    let steps = Vec::from_iter(steps);
+    Ok(ok(&occupancy_of(&try_join_all(steps).await?.concat())))
+}
+
+fn occupancy_of(parts: &[Part]) -> Occupancy {
     let restoring = parts.iter().filter_map(|part| Some(part.restoring.as_ref()?.0)).max();
-    Ok(ok(&Occupancy { spaces: parts.iter().map(|part| part.spaces).sum(), restoring }))
+    Occupancy { spaces: parts.iter().map(|part| part.spaces).sum(), restoring }
 }
 
 pub async fn restore(

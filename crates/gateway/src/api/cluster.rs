@@ -12,7 +12,7 @@ use super::{Answer, ok};
 use crate::Gateway;
 use crate::auth::Claims;
 use crate::calls::{PATIENCE, unavailable, wrong_response};
-use crate::http::{Upload, parse_object};
+use crate::http::{Upload, bad_request, parse_object};
 
 const BODY_BYTES: usize = 1 << 20;
 
@@ -30,6 +30,16 @@ struct Resumption {
     without: Vec<String>,
     #[serde(default)]
     no_disk_was_restored: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase", expecting = "an object")]
+struct GivingUp {
+    /// As texts, since their numbers are not exact in JavaScript.
+    shards: Vec<String>,
+    lost: Vec<String>,
+    #[serde(default)]
+    accept_data_loss: bool,
 }
 
 async fn ask(gateway: &Gateway, question: Question) -> Result<cluster::Answer, ApiError> {
@@ -110,6 +120,16 @@ pub async fn resume(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -
     let Resumption { without, no_disk_was_restored } =
         parse_object(&body.read("the request", BODY_BYTES).await?)?;
     survey(gateway, Question::Resume { without: names(&without)?, is_attested: no_disk_was_restored }).await
+}
+
+pub async fn give_up(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
+    claims.require_admin()?;
+    let GivingUp { shards, lost, accept_data_loss } =
+        parse_object(&body.read("the request", BODY_BYTES).await?)?;
+    let number =
+        |text: &String| text.parse().map_err(|_| bad_request(format!("{text:?} is not a shard's number")));
+    let shards = shards.iter().map(number).collect::<Result<_, _>>()?;
+    survey(gateway, Question::GiveUp { shards, lost: names(&lost)?, accepts_loss: accept_data_loss }).await
 }
 
 fn names(texts: &[String]) -> Result<Vec<Name>, ApiError> {

@@ -201,6 +201,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Cluster => Box::pin(cluster::status(gateway, &*admit()?)).await,
         Route::Spaces => Box::pin(spaces::list(gateway, &*admit()?, query)).await,
         Route::Found => Box::pin(cluster::found(gateway, &*admit()?)).await,
+        Route::GiveUp => Box::pin(cluster::give_up(gateway, &*admit()?, body)).await,
         Route::Resume => Box::pin(cluster::resume(gateway, &*admit()?, body)).await,
         Route::Recover => Box::pin(cluster::recover(gateway, &*admit()?, body)).await,
         Route::Retire(name) => Box::pin(cluster::retire(gateway, &*admit()?, name)).await,
@@ -209,7 +210,8 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::BackupRenewal => {
             Box::pin(backups::at_cursor(gateway, &*admit()?, body, PinnedRead::Renew)).await
         }
-        Route::Occupancy(step) => Box::pin(backups::occupancy(gateway, &*admit()?, step)).await,
+        Route::Occupancy => Box::pin(backups::occupancy(gateway, &*admit()?)).await,
+        Route::BeginRestore => Box::pin(backups::begin_restore(gateway, &*admit()?, body)).await,
         Route::Restore => Box::pin(backups::restore(gateway, &*admit()?, &head.headers, body)).await,
         Route::UploadPart(hash) => Box::pin(uploads::add(gateway, &*admit()?, hash, query, body)).await,
         Route::InjectFault => Box::pin(faults::inject(gateway, &*admit()?, body)).await,

@@ -2,7 +2,6 @@
 
 use hyper::Method;
 use smallvec::SmallVec;
-use tidewell_model::backup::CutStep;
 use tidewell_model::ids::excerpt;
 use tidewell_model::{ApiError, ErrorCode};
 
@@ -19,10 +18,12 @@ pub enum Route<'a> {
     Retire(&'a str),
     Recover,
     Resume,
+    GiveUp,
     Cut,
     BackupRows,
     BackupRenewal,
-    Occupancy(CutStep),
+    Occupancy,
+    BeginRestore,
     Restore,
     UploadPart(&'a str),
     InjectFault,
@@ -107,11 +108,12 @@ impl<'a> Route<'a> {
             ("POST", "/v1/cluster/init") => Self::Found,
             ("POST", "/v1/cluster/recover") => Self::Recover,
             ("POST", "/v1/cluster/resume") => Self::Resume,
+            ("POST", "/v1/cluster/give-up") => Self::GiveUp,
             ("POST", "/v1/backup") => Self::Cut,
             ("POST", "/v1/backup/rows") => Self::BackupRows,
             ("POST", "/v1/backup/renew") => Self::BackupRenewal,
-            ("GET", "/v1/restore") => Self::Occupancy(CutStep::Survey),
-            ("POST", "/v1/restore/begin") => Self::Occupancy(CutStep::LeaveFirstEra),
+            ("GET", "/v1/restore") => Self::Occupancy,
+            ("POST", "/v1/restore/begin") => Self::BeginRestore,
             ("POST", "/v1/restore") => Self::Restore,
             ("GET", "/v1/spaces") => Self::Spaces,
             ("GET", "/v1/connect") => Self::Connect,
@@ -132,11 +134,16 @@ impl<'a> Route<'a> {
             Self::Health | Self::Readiness => "health",
             Self::Metrics => "metrics",
             Self::Console(_) => "console",
-            Self::Cluster | Self::Found | Self::Retire(_) | Self::Recover | Self::Resume => "cluster",
-            Self::InjectFault | Self::ClearFaults => "faults",
-            Self::Cut | Self::BackupRows | Self::BackupRenewal | Self::Occupancy(_) | Self::Restore => {
-                "backup"
+            Self::Cluster | Self::Found | Self::Retire(_) | Self::Recover | Self::Resume | Self::GiveUp => {
+                "cluster"
             }
+            Self::InjectFault | Self::ClearFaults => "faults",
+            Self::Cut
+            | Self::BackupRows
+            | Self::BackupRenewal
+            | Self::Occupancy
+            | Self::BeginRestore
+            | Self::Restore => "backup",
             Self::UploadPart(_) => "upload",
             Self::Connect => "connect",
             Self::Spaces => "spaces",

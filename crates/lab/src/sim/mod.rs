@@ -10,6 +10,7 @@ mod confined;
 mod crowded;
 mod faults;
 mod fleet;
+mod given_up;
 mod last_word;
 mod lost_majority;
 mod machine;
@@ -36,6 +37,7 @@ pub use self::confined::run_confined;
 pub use self::crowded::run_crowded;
 pub use self::faults::lost_source::run_lost_source;
 pub use self::fleet::{FleetShape, run_fleet};
+pub use self::given_up::{run_giving_up, run_giving_up_beside_emptied_stores};
 pub use self::last_word::{
     run_disk_loss_at_a_retirement, run_power_loss_at_a_retirement, run_restore_of_a_retired_store,
 };

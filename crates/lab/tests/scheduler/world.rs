@@ -399,7 +399,7 @@ impl World {
                 }
                 Action::ReportRollback(space, _) => self.rollbacks.push(space),
                 Action::Http(_) => unreachable!("no program makes a request"),
-                Action::LeaveFirstEra(_) => unreachable!("no backup is restored"),
+                Action::ReachEra(..) => unreachable!("no backup is restored"),
             }
         }
     }

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::Bounds;
+use crate::era::Era;
 use crate::program::Code;
 use crate::request::Selection;
 use crate::storage::{HashRange, Table};
@@ -30,8 +31,8 @@ pub enum CutStep {
     Pin(u64),
     /// `Part`, as it was before those went on.
     Release,
-    /// For a restore. `Part`, once the shard has left its first era, so that no new space's seq starts at 1.
-    LeaveFirstEra,
+    /// For a restore. `Part`, once the shard has got so far, so that no new space repeats a seq or a tenant.
+    ReachEra(Era),
 }
 
 /// One lane's part of a shard.
@@ -39,6 +40,7 @@ pub enum CutStep {
 pub struct Part {
     pub range: HashRange,
     pub leadership: Leadership,
+    pub era: Era,
     /// A hash of the shard for each of its lanes.
     pub lanes: Vec<SpaceHash>,
     /// Not counting those that a whole restore has yet to open.
@@ -111,6 +113,7 @@ impl PinnedRead {
 pub struct Cursor {
     pub pin: Pin,
     pub range: HashRange,
+    pub era: Era,
     /// The last row that has been read, without its value.
     pub after: Option<(Name, Table, Bytes)>,
 }
@@ -230,6 +233,14 @@ pub struct SavedProgram {
 pub struct Occupancy {
     pub spaces: u64,
     pub restoring: Option<Restoring>,
+}
+
+/// Hashes whose names may have had tenants that no row tells of. `POST /v1/restore/begin` takes a list of them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GivenUp {
+    pub first: SpaceHash,
+    pub last: SpaceHash,
+    pub era: Era,
 }
 
 /// The body of `POST /v1/restore`.

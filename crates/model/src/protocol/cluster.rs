@@ -179,6 +179,12 @@ pub enum Question {
         /// The operator says that no other store's disk was restored.
         is_attested: bool,
     },
+    /// Finds those of the shards that have no copy left, and may have them begin again empty.
+    GiveUp {
+        shards: Vec<ShardId>,
+        lost: Vec<Name>,
+        accepts_loss: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

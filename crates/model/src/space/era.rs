@@ -4,10 +4,13 @@
 //! restore from snapshots, or a takeover. Its term and then its generation leap into that era, so it outranks whatever
 //! was lost. Clients may still know seqs and versions that no copy has, so each space's seq leaps too.
 //! The restore of a backup begins one as well, for the sake of the spaces that the backup lacks.
+//!
+//! A shard that is given up forgets its names' tenants. Its generation's highest bits say which tenant they all go on
+//! with, so each later era, and each shard that splits off, knows that too.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Leadership, Seq};
+use crate::{Leadership, Seq, Tenant};
 
 /// A takeover adds this to a group's generation, term and index, to pass whatever a lost copy reached.
 pub const FORCED_LEAP: u64 = 1 << 32;
@@ -23,10 +26,18 @@ const SEQS_PER_TAKEOVER: Seq = 1 << 44;
 /// Seqs have to stay exact in JavaScript.
 const LAST_LEAP: Seq = (1 << f64::MANTISSA_DIGITS) - SEQS_PER_TAKEOVER;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// A generation has this once for each takeover that its shard had counted when it was last given up.
+const GIVEN_UP: u64 = 1 << 48;
+/// Giving up counts as so many takeovers, since nobody can tell how far the lost seqs had got.
+const TAKEOVERS_IN_GIVING_UP: u64 = 4;
+const LEAST_FIRST_TENANT: Tenant = 16 * SEQS_PER_TAKEOVER;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Era(u64);
 
 impl Era {
+    pub const SECOND: Self = Self(1);
+
     /// That of a term or a generation.
     pub fn of(count: u64) -> Self {
         Self(count / SPAN)
@@ -37,13 +48,33 @@ impl Era {
         Self((count + LOST_TERMS) / SPAN + 1)
     }
 
+    pub fn is_valid(self) -> bool {
+        self < Self::of(LAST_LEAP / SEQS_PER_TAKEOVER * GIVEN_UP)
+    }
+
     /// Its first term and generation.
     pub fn start(self) -> u64 {
         self.0 * SPAN
     }
 
     fn takeovers(self) -> u64 {
-        self.start() / FORCED_LEAP
+        self.start() % GIVEN_UP / FORCED_LEAP
+    }
+
+    /// The one in which a shard that is given up begins again. `None` once the seqs are used up.
+    pub fn after_giving_up(self) -> Option<Self> {
+        let count = (self.takeovers() + TAKEOVERS_IN_GIVING_UP).max(LEAST_FIRST_TENANT / SEQS_PER_TAKEOVER);
+        (count * SEQS_PER_TAKEOVER < LAST_LEAP).then(|| Self::of(count * (GIVEN_UP + FORCED_LEAP)))
+    }
+
+    /// The tenant of a name that has never been written. The effects for a new target are numbered on from it too.
+    pub fn first_tenant(self) -> Tenant {
+        self.start() / GIVEN_UP * SEQS_PER_TAKEOVER
+    }
+
+    /// The [`Self::first_tenant`] from which an effect with this number was counted.
+    pub fn origin_of_effect(number: u64) -> u64 {
+        if number < LEAST_FIRST_TENANT { 0 } else { number - number % SEQS_PER_TAKEOVER }
     }
 
     /// Where a space goes on in this era that had reached `seq` in `last`. The leap has a random part, or two
@@ -55,5 +86,24 @@ impl Era {
             (seq / SEQS_PER_TAKEOVER + 1).max(self.takeovers()).saturating_mul(SEQS_PER_TAKEOVER)
         };
         least.saturating_add(leadership.bits()).min(LAST_LEAP).max(seq)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_giving_up_brings_a_tenant_beyond_all_seqs_which_later_eras_keep() {
+        let (mut era, mut seq, mut times, leadership) = (Era::default(), 1, 0, Leadership::draw(&[1]));
+        while let Some(next) = era.after_giving_up() {
+            assert!(next > era && next.first_tenant() > seq);
+            era = Era::after(next.start() + FORCED_LEAP + 7);
+            assert_eq!(era.first_tenant(), next.first_tenant());
+            seq = next.leap(0, Era::default(), leadership);
+            assert!(seq > next.first_tenant());
+            (seq, times) = (era.leap(seq, next, leadership), times + 1);
+        }
+        assert!(times > 90 && seq < 1 << f64::MANTISSA_DIGITS);
     }
 }

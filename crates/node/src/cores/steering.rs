@@ -169,6 +169,7 @@ impl Steering {
             }
             Some(Errand::Resume { boot, without }) => groups.do_without(boot, &without),
             Some(Errand::Superseded(group)) => groups.end_salvage(group),
+            Some(Errand::BeginAgain(route)) => groups.begin_again(&route),
             None => {}
         }
     }

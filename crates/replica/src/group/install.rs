@@ -8,6 +8,7 @@
 //! without the copy, or the group has lost the copy's history (`rollback.rs`). Always, only rows in a range that it claims.
 
 use tidewell_model::cluster::CONTROL_GROUP;
+use tidewell_model::storage::HashRange;
 use tidewell_model::{Millis, NodeId, mark};
 
 use super::fetch::Goal;
@@ -15,7 +16,7 @@ use super::recover::{Recovery, Step};
 use super::{Group, Phase};
 use crate::command::{Rows, Territory};
 use crate::context::{Context, Offspring};
-use crate::layout::{Contents, Layout, Position, Record};
+use crate::layout::{Contents, Layout, Position, Record, Standing};
 use crate::window::Window;
 use crate::wire::{Chunk, Cursor, Message, Pull};
 
@@ -60,6 +61,23 @@ impl<T> Group<T> {
         (self.record.layout, self.record.contents) = (layout, Contents::Partial);
         let record = Record { applied: Position::BIRTH, contents: Contents::Whole, ..self.record.clone() };
         self.rewrite(context, record, Then::Probe);
+    }
+
+    /// The generation passes all terms and indexes of the lost copies too.
+    pub fn begin_again(&mut self, context: &mut Context<T>, range: HashRange, generation: u64) {
+        if self.record.layout.generation >= generation || self.record.has_state() || self.is_rewriting() {
+            return;
+        }
+        tracing::warn!(group = self.id, "this shard was given up, and begins again empty");
+        mark!("a shard that was given up begins again");
+        self.forfeit_ticket(context);
+        self.start_recovery(context);
+        self.clear_claim(context);
+        let layout = Layout { generation, range, members: vec![(context.me(), Standing::Voter)] };
+        (self.record.layout, self.record.contents, self.lost) = (layout.clone(), Contents::Partial, false);
+        let applied = Position { term: generation, index: generation };
+        let record = Record { layout, applied, splits: Vec::new(), contents: Contents::Whole };
+        self.rewrite(context, record, Then::Finish);
     }
 
     pub(super) fn can_install(&self, theirs: &Record) -> bool {

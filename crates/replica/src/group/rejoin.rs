@@ -131,7 +131,7 @@ impl<T> Group<T> {
     }
 }
 
-/// At most this many. The leap of `leave_first_era` is none, and no other leaves the term in the first era.
+/// At most this many. The leap of `reach_era` is none, and no other leaves the term in the first era.
 fn changes_between(own: &Record, newer: &Record) -> u64 {
     let gap = newer.layout.generation.saturating_sub(own.layout.generation);
     let are_of_first_era = [own.layout.generation, newer.applied.term].map(Era::of) == [Era::default(); 2];

@@ -52,12 +52,14 @@ impl<T> Group<T> {
         Ok(())
     }
 
-    pub fn leave_first_era(&mut self, context: &mut Context<T>) -> Result<(), Refused> {
+    pub fn reach_era(&mut self, context: &mut Context<T>, era: Era) -> Result<(), Refused> {
         self.check_ready()?;
         let layout = &self.record.layout;
-        if Era::of(layout.generation) == Era::default() {
+        let present = Era::of(layout.generation);
+        if present < era {
             // The count of changes goes on, so that a copy which misses the leap can tell how many it has missed.
-            let generation = Era::after(layout.generation).start() + layout.generation;
+            let generation =
+                era.max(Era::after(layout.generation)).start() + (layout.generation - present.start());
             self.propose_layout(context, Layout { generation, ..layout.clone() }, None);
         }
         Ok(())

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use tidewell_model::cluster::CONTROL_GROUP;
+use tidewell_model::era::Era;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{BootId, NodeId, ShardId, SpaceHash};
@@ -158,9 +159,9 @@ impl<E: Engine, T> Replicas<E, T> {
         self.led(group).and_then(|(group, context)| group.split(context, at, new_group))
     }
 
-    /// Raises the generation into a new era, unless the group has had one. The term and the leader stay.
-    pub fn leave_first_era(&mut self, group: ShardId) -> Result<(), Refused> {
-        self.led(group).and_then(|(group, context)| group.leave_first_era(context))
+    /// Raises the generation into this era, unless the group has got so far. The term and the leader stay.
+    pub fn reach_era(&mut self, group: ShardId, era: Era) -> Result<(), Refused> {
+        self.led(group).and_then(|(group, context)| group.reach_era(context, era))
     }
 
     /// Before a shutdown: from now on, every group that can find another leader does.
@@ -217,6 +218,18 @@ impl<E: Engine, T> Replicas<E, T> {
                 group.force(&mut self.context, &Vec::from_iter(nodes), parts, running, lost);
                 Ok(())
             }
+        }
+    }
+
+    /// Makes an empty copy, and the only voter, of a shard that the map has given up. An order that is repeated or
+    /// outdated does nothing, and no order drops a whole copy.
+    pub fn begin_again(&mut self, route: &Route) {
+        if self.context.rumour(route.shard).generation <= route.generation
+            && !self.is_taken(route.shard, route.range)
+        {
+            let (group, context) = self.group_or_blank(route.shard);
+            group.begin_again(context, route.range, route.generation);
+            self.reindex();
         }
     }
 

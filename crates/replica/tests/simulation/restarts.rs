@@ -393,7 +393,7 @@ fn a_former_learner_proves_no_disk_current_after_a_restart_either() {
 fn a_copy_that_missed_the_restore_of_a_backup_restarts_beside_a_dead_voter() {
     let mut cluster = with_power(1);
     cluster.crash(1);
-    cluster.core(0).leave_first_era(1).unwrap();
+    cluster.core(0).reach_era(1, tidewell_model::era::Era::SECOND).unwrap();
     cluster.write(0);
     cluster.crash(2);
     cluster.core(0).want_engine_flush();

@@ -265,7 +265,7 @@ fn an_era_that_was_asked_for_passes_to_both_halves_of_a_split_and_a_loss_of_powe
     cluster.write_everywhere();
     cluster.crash(2);
     for _ in 0..2 {
-        cluster.core(0).leave_first_era(1).unwrap();
+        cluster.core(0).reach_era(1, tidewell_model::era::Era::SECOND).unwrap();
         cluster.run(500);
     }
     cluster.core(0).split(1, 1 << 63, 2).unwrap();

@@ -240,7 +240,7 @@ impl Barrier {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deletion {
     pub stage: Stage,
-    /// The seq at which it began.
+    /// The seq at which it began, or 0 if the former tenants were lost with their shard.
     pub seq: Seq,
     /// A keyed hash of the idempotency key of the last deletion in format 2. Later ones have rows.
     pub key: Option<u64>,
@@ -305,8 +305,10 @@ impl Header {
         self.cold.life.leapt.into_iter().flatten().any(|(from, to)| from < seq && seq < to)
     }
 
-    pub fn tenant(&self) -> Tenant {
-        self.cold.life.deletion.map_or(0, |it| it.tenant)
+    /// `era` is that of its shard.
+    pub fn tenant(&self, era: Era) -> Tenant {
+        let first = if self.seq == 0 { era.first_tenant() } else { 0 };
+        self.cold.life.deletion.map_or(first, |it| it.tenant)
     }
 
     pub fn is_erasing(&self) -> bool {

@@ -52,7 +52,7 @@ impl Edit<'_> {
             }
         }
         let LifePart { is_in_use, vacant_until, deletion, .. } = self.header.cold.life;
-        let (seq, present) = (self.header.seq, self.header.tenant());
+        let (seq, present) = (self.header.seq, self.tenant());
         // Whoever names a former tenant may just have left the number out, and must not hear that data is gone which is not.
         let is_done = !is_in_use && named.is_some_and(|named| named < present);
         if !is_done && deletion.is_none_or(|last| last.seq <= seen && last.stage == Stage::Complete) {
@@ -65,7 +65,7 @@ impl Edit<'_> {
             }
             self.begin_deletion();
         }
-        let next = self.header.tenant();
+        let next = self.tenant();
         claim.inspect(|claim| self.put(&DELETION_KEYS, &claim.digest, &NextTenant(next)));
         Ok(next)
     }
@@ -134,7 +134,7 @@ impl Edit<'_> {
         }
         let has_hashed_key = self.header.cold.life.deletion.is_some_and(|it| it.key.is_some());
         if is(DELETION_KEYS.table, DELETION_KEYS.tag)
-            || (is(EARLY_TOKENS.table, EARLY_TOKENS.tag) && self.header.tenant() == 0)
+            || (is(EARLY_TOKENS.table, EARLY_TOKENS.tag) && self.tenant() == 0)
             || (is(FINGERPRINT_KEYS.table, FINGERPRINT_KEYS.tag) && has_hashed_key)
         {
             return Ok(());
@@ -194,7 +194,7 @@ impl Edit<'_> {
 
     /// Whether a parcel from `source` is meant for a tenant that has been deleted, and nobody is left to tell.
     pub(super) fn is_for_former_tenant(&mut self, source: &Name, parcel: &Parcel) -> Result<bool> {
-        if self.header.cold.life.deletion.is_none() {
+        if self.header.cold.life.deletion.is_none() && self.tenant() == 0 {
             return Ok(false);
         }
         let number = match parcel {
@@ -206,7 +206,7 @@ impl Edit<'_> {
             Parcel::Missed { last, .. } => *last,
             Parcel::Inquiry => return Ok(false),
         };
-        let disowned = self.outbox_ends(source)?.map_or(0, |ends| ends.disowned);
+        let disowned = self.outbox_ends(source)?.unwrap_or(self.first_outbox_ends()).disowned;
         Ok(self.header.is_being_deleted() || (disowned > 0 && number <= disowned))
     }
 }

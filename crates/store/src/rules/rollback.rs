@@ -20,6 +20,7 @@ impl Edit<'_> {
         let last = self.header.cold.life.era;
         if last != self.setting.era {
             mark!("a seq leaps into a new era");
+            self.keep_first_tenant();
             self.header.cold.life.era = self.setting.era;
             let from = self.header.seq;
             self.header.seq = self.setting.era.leap(from, last, self.setting.leadership);

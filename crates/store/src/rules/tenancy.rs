@@ -1,11 +1,12 @@
 //! Keeping the calls of a name's tenants apart. Each call names its tenant, so no clock takes part.
 
+use tidewell_model::era::Era;
 use tidewell_model::message::Issued;
 use tidewell_model::{ErrorCode, Millis, Now, Tenant, UnixMs};
 
 use super::Edit;
 use crate::format::rows::EARLY_TOKENS;
-use crate::format::{Header, Reader};
+use crate::format::{Deletion, Header, Reader, Stage};
 use crate::problem::{Problem, Result};
 
 /// A signer may be this far ahead just after a deletion...
@@ -29,7 +30,7 @@ pub fn check_tenant(issued: Issued, present: Tenant) -> Result<()> {
     };
     let message = format!(
         "the space has the tenant {present}, but the {what} is for the tenant {named}; each deletion gives the name a \
-         new tenant, and if the present one is meant, {how}: {present}`"
+         new tenant, as does giving up its shard, and if the present one is meant, {how}: {present}`"
     );
     Err(Problem::refused(code, message))
 }
@@ -39,10 +40,11 @@ pub fn check_tenant(issued: Issued, present: Tenant) -> Result<()> {
 pub fn check_issued(
     issued: Issued,
     header: &Header,
+    era: Era,
     stored: Reader<'_>,
     now: Now,
 ) -> Result<Option<TooEarly>> {
-    check_tenant(issued, header.tenant())?;
+    check_tenant(issued, header.tenant(era))?;
     let (Issued::Token(0, at), Some(last)) = (issued, header.cold.life.deletion) else { return Ok(None) };
     let shown_at = stored.get(&EARLY_TOKENS, &(at / 1_000))?;
     if at < last.tokens_from || shown_at.is_some_and(|seq| seq < last.seq) {
@@ -62,6 +64,19 @@ pub fn may_be_former() -> Problem {
 }
 
 impl Edit<'_> {
+    pub fn tenant(&self) -> Tenant {
+        self.header.tenant(self.setting.era)
+    }
+
+    /// Before a first write. In a shard that was given up, any name counts as deleted.
+    pub(super) fn keep_first_tenant(&mut self) {
+        let tenant = self.tenant();
+        if tenant > 0 && self.header.cold.life.deletion.is_none() {
+            self.header.cold.life.deletion =
+                Some(Deletion { stage: Stage::Complete, seq: 0, key: None, tenant, tokens_from: 0 });
+        }
+    }
+
     /// Once its time has come, it would look like a token from after the deletion.
     pub fn bar_token(&mut self, TooEarly(at): TooEarly) {
         self.put(&EARLY_TOKENS, &(at / 1_000), &0);

@@ -49,27 +49,31 @@ impl Shard {
             let read = PinnedRead::KeepShard(Pin { node: self.config.node, id }, self.range);
             return context.out.held.push(Action::Read(ReadJob::pinned(asker.node, asker.id, None, read)));
         }
-        if step == CutStep::LeaveFirstEra && Era::of(context.route.generation) == Era::default() {
+        let era = Era::of(context.route.generation);
+        if let CutStep::ReachEra(wanted) = step
+            && era < wanted
+        {
             // The caller asks again, until this lane has been told of the new generation.
-            let ask = Action::LeaveFirstEra(context.route.shard);
+            let ask = Action::ReachEra(context.route.shard, wanted);
             return context.out.held.extend([ask, asker.reply(Err(Refusal::Unsure))]);
         }
         if step == CutStep::Hold && !self.holds.is_on() {
             self.holds.count += 1;
             self.holds.lapses_at = Some(context.now.mono + LONGEST_HOLD);
         }
-        context.out.held.push(asker.reply(Ok(Response::Part(self.part()))));
+        context.out.held.push(asker.reply(Ok(Response::Part(self.part(era)))));
         if step == CutStep::Release {
             self.end_hold(context);
         }
     }
 
-    fn part(&self) -> Part {
+    fn part(&self, era: Era) -> Part {
         let (count, mut met) = (self.config.lane.count, HashSet::default());
         let hashes = (self.range.first..=self.range.last).take(2 * count);
         Part {
             range: self.range,
             leadership: self.leadership,
+            era,
             lanes: hashes.filter(|&hash| met.insert(LaneId::of(hash, count).index)).collect(),
             spaces: self.totals.spaces,
             restoring: self.restores.furthest(),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewell_model::backup::RestoreStep;
+use tidewell_model::era::Era;
 use tidewell_model::message::Issued;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::{HashSet, Name, Seq, SpaceHash, Tenant, Text};
@@ -76,14 +77,15 @@ impl Shard {
             return Err(being_deleted(space));
         }
         self.restores.check(space, request, context.now.mono)?;
-        let ever = &self.deletions.ever;
+        let (ever, era) = (&self.deletions.ever, Era::of(context.route.generation));
+        let is_first = || era.first_tenant() == 0 && (ever.is_empty() || !ever.contains(&space.space_hash()));
         match issued {
             None => Ok(()),
-            Some(issued) if ever.is_empty() || !ever.contains(&space.space_hash()) => check_tenant(issued, 0),
+            Some(issued) if is_first() => check_tenant(issued, 0),
             Some(issued) => {
                 let resident = self.residents.load(context.txn, space)?;
                 let stored = Reader { view: context.txn, space, prefix: &resident.prefix };
-                let checked = check_issued(issued, &resident.header, stored, context.now);
+                let checked = check_issued(issued, &resident.header, era, stored, context.now);
                 self.residents.evict();
                 let Some(token) = checked? else { return Ok(()) };
                 self.edit_in_any_state(context, space, |edit| {
@@ -106,7 +108,7 @@ impl Shard {
         let was_under_way = self.deletions.under_way.contains_key(space);
         let (next, is_complete) = self.edit_in_any_state(context, space, |edit| {
             let next = edit.ask_for_deletion(tenant, seen, key.as_ref())?;
-            Ok((next, !edit.header.is_being_deleted() || edit.header.tenant() != next))
+            Ok((next, !edit.header.is_being_deleted() || edit.tenant() != next))
         })?;
         if !was_under_way && !is_complete {
             tracing::info!(%space, "deleting a space, as the admin asked");

@@ -101,7 +101,12 @@ fn a_restore_waits_for_a_hold_and_a_snapshot_with_a_half_restored_space_is_refus
 fn first_page(world: &mut World) -> Answer {
     let (pins, pin, range) = (Pins::new(STORE), Pin { node: STORE, id: 1 }, HashRange::ALL);
     pins::ask(world, &pins, None, PinnedRead::KeepShard(pin, range)).unwrap();
-    pins::ask(world, &pins, None, PinnedRead::Rows(Cursor { pin, range, after: None }))
+    pins::ask(
+        world,
+        &pins,
+        None,
+        PinnedRead::Rows(Cursor { pin, range, era: Default::default(), after: None }),
+    )
 }
 
 /// Those of the world's only space.
@@ -358,8 +363,8 @@ fn a_space_that_the_backup_lacks_or_has_unwritten_gives_out_no_version_of_the_ol
     assert_eq!(code_of(old.call("unwritten", Request::Commit(refused))), ErrorCode::VersionMismatch);
     assert_eq!(old.status("unwritten").seq, 0);
     let steps = steps_for(rows_of(old));
-    assert_eq!(take(new, CutStep::LeaveFirstEra), Err(Refusal::Unsure));
-    take(new, CutStep::LeaveFirstEra).unwrap();
+    assert_eq!(take(new, CutStep::ReachEra(tidewell_model::era::Era::SECOND)), Err(Refusal::Unsure));
+    take(new, CutStep::ReachEra(tidewell_model::era::Era::SECOND)).unwrap();
     steps.into_iter().for_each(|step| _ = new.ok("unwritten", Request::Restore(7, step)));
     new.change_leader();
     for space in ["unwritten", "later"] {

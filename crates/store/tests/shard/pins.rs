@@ -40,7 +40,13 @@ fn cuts_that_fail_leave_two_snapshots_and_spare_a_backup_that_is_being_read() {
     // More than a page, so that no reader gets to the end.
     (0..2).for_each(|doc| _ = world.put("a", &doc.to_string(), &format!("{:?}", "x".repeat(900_000))));
     let reads = |world: &mut World, id| {
-        ask(world, pins, None, PinnedRead::Rows(Cursor { pin: pin(id), range, after: None })).is_ok()
+        ask(
+            world,
+            pins,
+            None,
+            PinnedRead::Rows(Cursor { pin: pin(id), range, era: Default::default(), after: None }),
+        )
+        .is_ok()
     };
     for id in 0..5 {
         ask(world, pins, None, PinnedRead::KeepShard(pin(id), range)).unwrap();
@@ -53,7 +59,7 @@ fn cuts_that_fail_leave_two_snapshots_and_spare_a_backup_that_is_being_read() {
 fn a_snapshot_that_has_been_read_to_its_end_repeats_its_last_page_only_until_the_next_backup() {
     let (world, pins, range) = (&mut World::new(Mode::Warm), &Pins::new(STORE), HashRange::ALL);
     let pin = |id| Pin { node: STORE, id };
-    let read = |id| PinnedRead::Rows(Cursor { pin: pin(id), range, after: None });
+    let read = |id| PinnedRead::Rows(Cursor { pin: pin(id), range, era: Default::default(), after: None });
     let views = [0, 1, 2].map(|id| {
         let (view, keep) = (Arc::new(world.disk.tables.clone()), PinnedRead::KeepShard(pin(id), range));
         pins.serve(

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewell_model::cluster::{MapChange, NodeInfo, Role};
-use tidewell_model::era::Era;
 use tidewell_model::feed::{Beat, Feed, FeedItem};
 use tidewell_model::message::CallId;
 use tidewell_model::outbox::Delivery;
@@ -252,7 +251,7 @@ impl World {
                 Action::Read(job) => self.route_message(STORE, Message::Reread(Box::new(job))),
                 Action::Http(job) => self.http.push(*job),
                 Action::ReportRollback(space, _) => self.rollbacks.push(space),
-                Action::LeaveFirstEra(_) => self.route.generation = Era::after(self.route.generation).start(),
+                Action::ReachEra(_, era) => self.route.generation = era.start(),
             }
         }
     }

@@ -12,7 +12,7 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use rustix::fs::Mode;
 use serde::{Deserialize, Serialize};
 use tidewell_model::Json;
-use tidewell_model::backup::Piece;
+use tidewell_model::backup::{GivenUp, Piece};
 use tokio::runtime::Runtime;
 
 /// It rises with the format of the rows. Format 1 has those of stored formats 1 and 2, and format 2 those of 3.
@@ -27,6 +27,8 @@ pub struct Manifest {
     pub spaces: u64,
     pub documents: u64,
     pub files: Vec<RowFile>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub given_up: Vec<GivenUp>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -192,8 +194,14 @@ mod tests {
     fn of_two_backups_that_share_a_place_the_second_to_finish_fails() {
         let place = tempfile::tempdir().unwrap();
         let archive = Archive::open(place.path().to_str().unwrap()).unwrap();
-        let backup =
-            |id| Manifest { id, taken_at: String::new(), spaces: 0, documents: 0, files: Vec::new() };
+        let backup = |id| Manifest {
+            id,
+            taken_at: String::new(),
+            spaces: 0,
+            documents: 0,
+            files: Vec::new(),
+            given_up: Vec::new(),
+        };
         assert_eq!([1, 2, 1].map(|id| archive.finish(&backup(id)).is_ok()), [true, false, true]);
         assert_eq!(archive.manifest().unwrap().id, 1);
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
-use tidewell_model::backup::{Cursor, RowPage};
+use tidewell_model::backup::{Cursor, GivenUp, RowPage};
 use tidewell_store::Kind;
 use ureq::http::Method;
 
@@ -71,11 +71,14 @@ fn take(client: &Client, archive: &Archive, renew_every: Duration) -> Result<Man
     check_version(client)?;
     let (mut attempts, began) = (1, Instant::now());
     loop {
-        let cursors = fetch(client, post("/v1/backup", &())?)?;
+        let cursors: VecDeque<Cursor> = fetch(client, post("/v1/backup", &())?)?;
         let taken_at = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
         // It stays exact in any reader of JSON.
         let id = rand::random::<u64>() >> 12;
-        let mut manifest = Manifest { id, taken_at, spaces: 0, documents: 0, files: Vec::new() };
+        let given_up = cursors.iter().filter(|it| it.era.first_tenant() > 0);
+        let given_up =
+            given_up.map(|it| GivenUp { first: it.range.first, last: it.range.last, era: it.era }).collect();
+        let mut manifest = Manifest { id, taken_at, spaces: 0, documents: 0, files: Vec::new(), given_up };
         let Err(error) = copy(client, archive, cursors, &mut manifest, renew_every) else {
             return archive.finish(&manifest).map(|()| manifest);
         };

@@ -101,7 +101,9 @@ impl Run<'_> {
         let firsts = pieces.iter().map(|piece| (piece.space.clone(), piece.rows[0].clone()));
         let headers = Vec::from_iter(firsts.filter(|(_, row)| is_header(row)));
         // A space that a client has begun by now may have versions of the old cluster. A later one cannot.
-        let restoring = self.check_has_room(Request::new(Method::POST, "/v1/restore/begin").repeatable())?;
+        let given_up = serde_json::to_string(&self.manifest.given_up)?;
+        let restoring =
+            self.check_has_room(Request::new(Method::POST, "/v1/restore/begin").body(given_up).repeatable())?;
         let is_written = match restoring {
             Some(Restoring::Sealed(_)) => true,
             Some(Restoring::Begun(_)) => self.is_half_opened(&headers)?,

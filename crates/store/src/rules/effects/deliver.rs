@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use serde::Serialize;
+use tidewell_model::era::Era;
 use tidewell_model::event::{EventId, Outcome, ReplyTo, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, Mark, OutboxRow, Parcel, RowPlace};
@@ -44,8 +45,9 @@ impl Edit<'_> {
                 mark!("an effect comes ahead of its turn");
                 break;
             }
-            if row.follows().number > after.number {
-                self.report_gap(source, after.number + 1, row.follows().number)?;
+            let last_taken = after.number.max(Era::origin_of_effect(row.place.number));
+            if row.follows().number > last_taken {
+                self.report_gap(source, last_taken + 1, row.follows().number)?;
             }
             after = row.place;
             if let Some(RowPlace { number, leadership }) = mark.advance_to(row.place) {

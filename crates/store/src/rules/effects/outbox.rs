@@ -112,7 +112,7 @@ impl Edit<'_> {
         if !self.outgoing.contains_key(target) {
             let ends = match self.outbox_ends(target) {
                 Err(Problem::Malformed(kind)) => return self.report_loss(kind).map(|()| None),
-                ends => ends?.unwrap_or_default(),
+                ends => ends?.unwrap_or(self.first_outbox_ends()),
             };
             if self.header.cold.life.inquired.is_none() {
                 self.header.cold.life.inquired = Some(self.setting.era);
@@ -187,6 +187,12 @@ impl Edit<'_> {
         }
         let row = || absent_if_malformed(self.stored.get(&OUTBOX, &(target.clone(), place.number)));
         Ok(place.leadership == last.leadership || row()?.is_none_or(|row| row.place == place))
+    }
+
+    /// Those for a new target. They pass the numbers of a lost shard, whose tenants' replies may still come.
+    pub(in crate::rules) fn first_outbox_ends(&self) -> OutboxEnds {
+        let number = self.setting.era.first_tenant();
+        OutboxEnds { last: RowPlace { number, ..RowPlace::default() }, disowned: number }
     }
 
     pub(in crate::rules) fn outbox_ends(&mut self, target: &Name) -> Result<Option<OutboxEnds>> {

@@ -2,6 +2,7 @@
 
 mod holder;
 
+use tidewell_model::era::Era;
 use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::message::{Issued, ReadJob};
 use tidewell_model::request::{Guard, InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
@@ -116,8 +117,9 @@ impl Shard {
                 self.delete(call.context, call.space, tenant, seen, key).map(Some)
             }
             Request::CheckIssued => {
-                let deletion = self.header(call.context, call.space)?.cold.life.deletion;
-                let (tenant, since) = deletion.map_or((0, 0), |it| (it.tenant, it.seq));
+                let header = self.header(call.context, call.space)?;
+                let tenant = header.tenant(Era::of(call.context.route.generation));
+                let since = header.cold.life.deletion.map_or(0, |it| it.seq);
                 Ok(Some(Response::Tenancy { tenant, since }))
             }
             Request::Status => self.status(call),
@@ -137,7 +139,7 @@ impl Shard {
                         let evidence = format!("a watcher has seen seq {seen}, which it never had");
                         edit.notice_rollback(seen, evidence);
                     }
-                    Ok(Response::Watching(position, edit.header.tenant()))
+                    Ok(Response::Watching(position, edit.tenant()))
                 })
             }
             Request::Unwatch { targets, stamp } => {
@@ -258,7 +260,7 @@ impl Shard {
                 edit.oldest_pending_ms().or_else(|problem| unreadable.as_ref().map(|_| 0).ok_or(problem))?;
             Ok(Some(Response::Status(SpaceStatus {
                 seq: edit.header.seq,
-                tenant: edit.header.tenant(),
+                tenant: edit.tenant(),
                 executor: edit.header.lease.map(|lessee| lessee.node),
                 epoch: edit.header.epoch,
                 leader,

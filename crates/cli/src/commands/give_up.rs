@@ -1,0 +1,66 @@
+//! `tidewell cluster give-up`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidewell_model::{Name, ShardId};
+use ureq::http::Method;
+
+use super::connection::Connection;
+use super::members::Survey;
+use crate::client::Request;
+use crate::output;
+
+const TIME_TO_BEGIN: Duration = Duration::from_secs(60);
+const UNFINISHED: &str = "some of the shards may not have begun again: run the command again";
+
+const WHAT_IS_LOST: &str = "\
+Every space of such a shard is lost for good, with its documents, programs, secrets and pending work. A disk that
+turns up later cannot bring it back, so try `tidewell cluster recover` first, and make sure that the lost stores are off.
+
+Each name in the shard, used before or not, gets a new tenant, so no earlier token or request is accepted for it.
+Afterwards retire the lost stores with `tidewell cluster remove`, and put spaces back with `tidewell restore --space`.";
+
+#[derive(clap::Args)]
+#[command(after_help = WHAT_IS_LOST)]
+pub struct GiveUp {
+    /// The shards that `cluster recover` lists as having no usable copy left, separated by commas
+    #[arg(long, value_name = "IDS", value_delimiter = ',', required = true)]
+    shards: Vec<ShardId>,
+    /// The stores that are gone for good, separated by commas. All others must be running
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    lost: Vec<Name>,
+    /// Give the shards up. Without it, the command only shows what it would do
+    #[arg(long)]
+    accept_data_loss: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl GiveUp {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.open()?;
+        let shards = Vec::from_iter(self.shards.iter().map(ShardId::to_string));
+        let body = json!({ "shards": shards, "lost": self.lost, "acceptDataLoss": self.accept_data_loss });
+        let request = Request::new(Method::POST, "/v1/cluster/give-up").body(body.to_string()).repeatable();
+        let (reply, deadline) = (client.call(&request)?, Instant::now() + TIME_TO_BEGIN);
+        let mut left = reply.parse::<Survey>()?.groups;
+        let names = Vec::from_iter(left.iter().map(|it| it.group.as_str())).join(", ");
+        while self.accept_data_loss && !left.is_empty() {
+            ensure!(Instant::now() < deadline, UNFINISHED);
+            left = client.call(&request).context(UNFINISHED)?.parse::<Survey>()?.groups;
+        }
+        output::line(if self.connection.json {
+            reply.text
+        } else if names.is_empty() {
+            "Each of those shards has a copy. Nothing was changed.".into()
+        } else if self.accept_data_loss {
+            format!("Given up, and empty now: {names}.\n\n{WHAT_IS_LOST}")
+        } else {
+            format!(
+                "This would give up {names}.\n\n{WHAT_IS_LOST}\n\nNothing was changed. To go on, add --accept-data-loss."
+            )
+        })
+    }
+}

@@ -1,0 +1,136 @@
+//! A shard that has lost all its copies is given up.
+
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+use tidewell_lab::chaos::until;
+use tidewell_lab::client::{Client, Request};
+use tidewell_lab::local::{LocalCluster, Options};
+use tidewell_model::cluster::Role;
+
+use crate::fenced::{find_space, put, recover};
+use crate::{await_exit, client_of, start};
+
+fn command(cluster: &LocalCluster, line: &str) -> Result<String> {
+    let mut command = Command::new(&cluster.binary);
+    command.args(line.split(' ')).arg("--dir").arg(&cluster.dir);
+    let output = command.env_remove("TIDEWELL_URL").env_remove("TIDEWELL_TOKEN").output()?;
+    ensure!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?.trim().to_owned())
+}
+
+async fn status_for_user(cluster: &LocalCluster, space: &str, tenant: &Value) -> Result<u16> {
+    let token = command(cluster, &format!("token --space {space} --user ada --can read --tenant {tenant}"))?;
+    let client = client_of(cluster, "node-1")?.with_token(&token)?;
+    Ok(client.send_retrying(&Request::get(format!("/v1/spaces/{space}/docs"))).await?.status)
+}
+
+async fn tenant_of(client: &Client, space: &str) -> Result<Value> {
+    Ok(client.call::<Value>(&Request::get(format!("/v1/spaces/{space}"))).await?["tenant"].take())
+}
+
+async fn four_stores() -> Result<(LocalCluster, Client, String, String)> {
+    let cluster = start(4, &[]).await?;
+    let client = client_of(&cluster, "node-1")?;
+    until("the shards to spread", async || Ok(client.cluster().await?.is_settled())).await?;
+    let (survived, stranded) = (find_space(&client, true).await?, find_space(&client, false).await?);
+    put(&client, &stranded, "before").await?;
+    Ok((cluster, client, survived, stranded))
+}
+
+const LOST: [&str; 3] = ["node-2", "node-3", "node-4"];
+
+/// Returns the command that shows what giving up would do.
+async fn lose_three(cluster: &mut LocalCluster, client: &Client) -> Result<String> {
+    LOST.iter().try_for_each(|store| cluster.kill(store))?;
+    Ok(format!(
+        "cluster give-up --lost {} --shards {}",
+        LOST.join(","),
+        recover(client, &LOST).await?.join(",")
+    ))
+}
+
+#[tokio::test]
+async fn a_shard_that_is_given_up_takes_a_space_back_and_its_stores_can_be_removed() -> Result<()> {
+    let (mut cluster, client, _, stranded) = four_stores().await?;
+    let backup = cluster.dir.join("backup").display().to_string();
+    command(&cluster, &format!("backup --to {backup}"))?;
+    let give_up = lose_three(&mut cluster, &client).await?;
+    ensure!(command(&cluster, &format!("{give_up} --accept-data-loss"))?.starts_with("Given up"));
+    ensure!(
+        !command(&cluster, "spaces")?.contains(&stranded) && client.get(&stranded, "note").await?.is_null()
+    );
+
+    command(&cluster, &format!("restore --from {backup} --space {stranded}"))?;
+    ensure!(client.get(&stranded, "note").await? == "before");
+    ensure!(status_for_user(&cluster, &stranded, &json!(0)).await? == 401);
+    command(&cluster, &format!("put --space {stranded} note 2"))?;
+    for store in LOST {
+        cluster.restart(store)?;
+        await_exit(&mut cluster, store).await?;
+    }
+    (0..2).try_for_each(|_| cluster.add(Role::Both).map(drop))?;
+    LOST.iter().try_for_each(|store| cluster.operate(&["remove", store]).map(drop))?;
+    let tenant = tenant_of(&client, &stranded).await?;
+    ensure!(
+        client.get(&stranded, "note").await? == 2
+            && status_for_user(&cluster, &stranded, &tenant).await? == 200
+    );
+    command(&cluster, &format!("spaces delete {stranded} --yes"))?;
+    ensure!(status_for_user(&cluster, &stranded, &tenant).await? == 401);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_backup_from_after_giving_up_keeps_the_former_tenants_out_of_another_cluster() -> Result<()> {
+    let (mut cluster, client, survived, stranded) = four_stores().await?;
+    let give_up = lose_three(&mut cluster, &client).await?;
+    put(&client, &survived, "after").await?;
+    command(&cluster, &format!("{give_up} --accept-data-loss"))?;
+    let backup = cluster.dir.join("backup").display().to_string();
+    command(&cluster, &format!("backup --to {backup}"))?;
+
+    let new = LocalCluster::start(Options {
+        binary: Some(cluster.binary.clone()),
+        stores: 1,
+        ..Options::default()
+    })?;
+    command(&new, &format!("restore --from {backup}"))?;
+    ensure!(client_of(&new, "node-1")?.get(&survived, "note").await? == "after");
+    ensure!(status_for_user(&new, &survived, &json!(0)).await? == 200);
+    ensure!(status_for_user(&new, &stranded, &json!(0)).await? == 401);
+    ensure!(status_for_user(&new, &stranded, &tenant_of(&client, &stranded).await?).await? == 200);
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_shard_is_given_up_without_consent_or_while_a_store_may_have_a_copy() -> Result<()> {
+    let (mut cluster, client, _, stranded) = four_stores().await?;
+    let refusal = |cluster: &LocalCluster, line: &str| {
+        command(cluster, &format!("{line} --accept-data-loss")).unwrap_err().to_string()
+    };
+    ensure!(
+        command(&cluster, "cluster give-up --shards 1,2 --accept-data-loss")?.contains("Nothing was changed")
+    );
+    ensure!(refusal(&cluster, "cluster give-up --shards 0").contains("has no shard 0"));
+    LOST.iter().try_for_each(|store| cluster.kill(store))?;
+    let (mut empty, mut held) = (Vec::new(), Vec::new());
+    until("a survivor to lose its leader", async || {
+        let survey: Value = serde_json::from_str(&command(&cluster, "cluster recover --json")?)?;
+        for group in survey["groups"].as_array().into_iter().flatten() {
+            let list = if group["survivors"] == json!([]) { &mut empty } else { &mut held };
+            list.extend(group["group"].as_str().and_then(|it| it.strip_prefix("shard ")).map(String::from));
+        }
+        Ok(!held.is_empty())
+    })
+    .await?;
+    let line =
+        |shard: &str, lost: &[&str]| format!("cluster give-up --shards {shard} --lost {}", lost.join(","));
+    ensure!(refusal(&cluster, &line(&held[0], &LOST)).contains("node-1 has a copy"));
+    ensure!(refusal(&cluster, &line(&empty[0], &LOST[1..])).contains("node-2 did not answer"));
+    recover(&client, &LOST).await?;
+    ensure!(command(&cluster, &line(&empty[0], &LOST))?.contains("add --accept-data-loss"));
+    ensure!(recover(&client, &LOST).await?.contains(&empty[0]), "{stranded} may have been given up");
+    Ok(())
+}

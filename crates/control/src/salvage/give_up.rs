@@ -1,0 +1,76 @@
+//! The last remedy, for shards of which no store has a copy: they begin again empty.
+
+use std::collections::BTreeSet;
+
+use tidewell_model::cluster::{CONTROL_GROUP, Stranded};
+use tidewell_model::era::Era;
+use tidewell_model::routing::Route;
+use tidewell_model::{ApiError, ErrorCode, NodeId, ShardId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Salvage, names};
+use crate::atlas::Atlas;
+use crate::protocol::{Holding, ToController};
+
+/// The store that is to begin the shard again, until that has reported.
+pub(crate) fn named_heir(route: &Route) -> Option<NodeId> {
+    let era = Era::of(route.generation);
+    let is_waiting = era.first_tenant() > 0 && route.generation == era.start() && route.leader.is_none();
+    route.replicas.first().copied().filter(|_| is_waiting)
+}
+
+impl Salvage {
+    /// Lists those of the `shards` that have no copy. `orders` gets what the controller is to be sent.
+    pub fn plan_giving_up(
+        &self,
+        atlas: &Atlas,
+        shards: &BTreeSet<ShardId>,
+        orders: &mut Vec<(NodeId, ToController)>,
+    ) -> Result<Vec<Stranded>, ApiError> {
+        let mut stranded = self.plan_take_over(atlas, &mut Vec::new())?;
+        stranded.retain(|it| shards.contains(&it.group));
+        let atlas = &self.with_later_routes(atlas);
+        if let Some(shard) = shards.iter().find(|&&shard| atlas.route(shard).is_none()) {
+            return Err(ApiError::new(ErrorCode::NotFound, format!("the cluster has no shard {shard}")));
+        }
+        if stranded.is_empty() {
+            return Ok(stranded);
+        }
+        let refuse = |reason: String| Err(ApiError::new(ErrorCode::NodeNeeded, reason));
+        if let Some(Stranded { group, survivors, .. }) = stranded.iter().find(|it| !it.survivors.is_empty()) {
+            return refuse(format!(
+                "{} has a copy of shard {group}: run `tidewell cluster recover`",
+                survivors[0]
+            ));
+        }
+        let is_silent = |store: &NodeId| !self.lost.contains(store) && !self.holdings.contains_key(store);
+        let silent = names(atlas, &Vec::from_iter(atlas.stores().filter(is_silent)));
+        if !silent.is_empty() {
+            let silent = Vec::from_iter(silent.iter().map(|it| it.as_str())).join(", ");
+            return refuse(format!(
+                "{silent} did not answer, and may have a copy: start them, or name them as lost"
+            ));
+        }
+        let is_controller = |copy: &Holding| copy.route.shard == CONTROL_GROUP && copy.leads;
+        let Some((&controller, _)) = self.holdings.iter().find(|(_, all)| all.iter().any(is_controller))
+        else {
+            return refuse(
+                "the control group has no leader: if that lasts, run `tidewell cluster recover`".into(),
+            );
+        };
+        for route in stranded.iter().filter(|_| self.acts).filter_map(|it| atlas.route(it.group)) {
+            // A store that an earlier command has named may have begun since it answered.
+            let rank = |&store: &NodeId| {
+                let lot = xxh3_64_with_seed(&store.0.to_le_bytes(), route.shard);
+                (named_heir(route) != Some(store), atlas.is_draining(store), lot)
+            };
+            let heir = self.holdings.keys().copied().min_by_key(rank).unwrap_or(controller);
+            let (&Route { shard, range, .. }, lost) = (route, self.lost.iter().copied().collect());
+            orders.push((
+                controller,
+                ToController::GiveUp { shard, range, surveyed_at: self.first_version, heir, lost },
+            ));
+        }
+        Ok(stranded)
+    }
+}
