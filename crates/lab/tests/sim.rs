@@ -229,6 +229,12 @@ fn clocks_that_missed_a_suspend_fire_no_timer_early_and_misjudge_no_cancel() {
     run_all(0..72, tidewell_lab::sim::run_missed_suspend);
 }
 
+/// Each of these seeds has a late cancel and a crash. Relayed readings take seconds, which a needless election would cut short.
+#[test]
+fn no_cancel_is_left_to_an_operator_among_14_machines() {
+    run_all(0..16, |seed| tidewell_lab::sim::run_missed_suspend(53 + 72 * (11 + seed)));
+}
+
 #[test]
 fn timers_fire_and_can_be_cancelled_after_a_restart_while_most_machines_are_down() {
     run_all(0..6, tidewell_lab::sim::run_restart_among_few);

@@ -18,7 +18,7 @@ use super::trial::{Passed, connect, run_alone};
 use super::world::World;
 use super::world::knobs::Knobs;
 use crate::chaos::until;
-use crate::client::{Client, Method, Request};
+use crate::client::{Client, EventReply, Method, Request};
 
 const SPACE: &str = "alarm";
 const PROGRAM: &str = "export default { on: {
@@ -65,9 +65,9 @@ async fn found(seed: u64, stores: usize, executors: usize) -> Result<(Arc<World>
     Ok((world, machines, client))
 }
 
-async fn post(client: &Client, stream: &str, payload: Value) -> Result<()> {
+async fn post(client: &Client, stream: &str, payload: Value) -> Result<EventReply> {
     let key = format!("{stream}-{}", payload.get(0).unwrap_or(&payload).as_str().unwrap_or_default());
-    client.post_and_wait(&Request::event(SPACE, "p", stream).json(&payload).key(key)).await.map(drop)
+    client.post_and_wait(&Request::event(SPACE, "p", stream).json(&payload).key(key)).await
 }
 
 async fn rang(client: &Client) -> Result<Vec<String>> {
@@ -115,16 +115,19 @@ pub fn run_missed_suspend(seed: u64) -> Result<Passed> {
                 machines[0].start();
             }
         };
-        tokio::join!(biased; first, crash).0?;
+        let first = tokio::join!(biased; first, crash).0?;
         if stays_in_doubt {
             sleep_until(world.instant(woke_at + DELAY / 2)).await;
             machines[2].start();
         }
-        // Where readings are relayed, a doubt also outlasts an election. It may lose the only clock that could judge the cancel.
-        if (stays_in_doubt || stores > 9) && case == 2 && seed % 2 == 1 {
+        // A change of leader in a lasting doubt loses the only clock that could judge the cancel.
+        if stays_in_doubt && case == 2 && seed % 2 == 1 {
             sleep(Duration::from_secs(8)).await;
             for failure in client.failures(SPACE).await? {
-                let path = format!("failures/{}/retry", failure["id"].as_str().unwrap_or_default());
+                let id = failure["id"].as_str().unwrap_or_default();
+                let [lister, acceptor] = [id, &first.id].map(|id| id.rsplit('-').next());
+                ensure!(lister != acceptor, "the leader that accepted the cancel has listed it: {failure}");
+                let path = format!("failures/{id}/retry");
                 client.call::<Value>(&Request::in_space(Method::POST, SPACE, path)).await?;
             }
         }

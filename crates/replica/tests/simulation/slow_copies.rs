@@ -82,6 +82,21 @@ fn the_time_for_which_a_group_was_quiet_does_not_count_against_its_leaders_disk(
     }
 }
 
+/// The write wakes the followers that had just agreed to do without heartbeats.
+#[test]
+fn a_write_just_as_its_group_goes_quiet_causes_no_election() {
+    for gap in (0..500).step_by(20) {
+        let mut cluster = Cluster::new(1, 3, 1, usual);
+        cluster.write(0);
+        let term = |cluster: &Cluster| cluster.status(1, 1).unwrap().route.unwrap().term;
+        let before = term(&cluster);
+        cluster.run(gap);
+        cluster.write(0);
+        cluster.run(5_000);
+        assert_eq!(term(&cluster), before, "after {gap} ms");
+    }
+}
+
 #[test]
 fn a_leaders_unsynced_entry_does_not_count_towards_the_quorum() {
     let mut cluster = Cluster::new(1, 3, 1, usual);

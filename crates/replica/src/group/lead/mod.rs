@@ -304,6 +304,7 @@ impl<T> Group<T> {
 
     pub(super) fn propose(&mut self, context: &mut Context<T>, data: Bytes) {
         self.wake(context);
+        self.led().forget_quiet_round();
         let is_appended = self.raft.append_entry(&mut [eraftpb::Entry { data, ..Default::default() }]);
         assert!(is_appended, "raft-rs has no limit on uncommitted entries here");
         self.raft.bcast_append();
