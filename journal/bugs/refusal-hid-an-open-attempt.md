@@ -4,7 +4,7 @@
 
 **Cause.** Within one call the SDK already reported this as an unknown outcome. But it forgot the open attempt when the call ended, so the repeat that `UnavailableError` asks for could give a `RequestError`.
 
-**Fix.** A client remembers the keys of up to 100,000 calls whose outcome it does not know, until an answer settles them. Having the key keep the 404 was rejected: a post that came just before its program's deploy would then be refused for a whole retention. Another client cannot know of the attempt, and its error is true of its own call only, as the class and the manual say. To call every refusal under a caller's own key unknown was rejected: programs that catch a `RequestError` there would get an `UnavailableError` for each plain 404 or 403, and repeat it for ever.
+**Fix.** A client remembers the keys of up to 100,000 calls whose outcome it does not know, until an answer settles them. Having the key keep the 404 was rejected: a post that came just before its program's deploy would then be refused for a whole retention. That was [reversed later](../a-posts-404-is-final.md). Another client cannot know of the attempt, and its error is true of its own call only, as the class and the manual say. To call every refusal under a caller's own key unknown was rejected: programs that catch a `RequestError` there would get an `UnavailableError` for each plain 404 or 403, and repeat it for ever.
 
 A later reading found that a call looked at the open keys only when it began. One that overlapped another under its key gave a `RequestError`, and made the client forget the open attempt. It now looks when it ends.
 

@@ -336,6 +336,8 @@ pub enum FirstAnswer {
     Deployed(CodeHash, Seq),
     Retried(EventId, Seq),
     Posted(Seq, Leadership),
+    /// A post found no such program or stream.
+    NotFound,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -36,14 +36,35 @@ fn a_repeated_post_gets_the_first_answer_and_another_request_a_conflict() {
     });
 }
 
+/// The store cannot tell the repeat from a first attempt that was held up on its way.
+#[test]
+fn a_post_that_was_not_found_never_runs_under_its_key() {
+    in_every_mode(|world| {
+        world.install("a");
+        world.ok("a", Request::RemoveProgram(name("p")));
+        let refusal = |world: &mut World| match world.call("a", post("1", Some("k"), 0)) {
+            Err(Refusal::Error(error)) if error.code == ErrorCode::NotFound => error.message,
+            other => panic!("{other:?}"),
+        };
+        assert_eq!(refusal(world), refusal(world));
+        world.install("a");
+        world.change_leader();
+        assert!(refusal(world).contains("new key"));
+        assert_eq!(world.status("a").pending_events, 0);
+        world.ok("a", post("1", Some("new"), 0));
+    });
+}
+
 #[test]
 fn a_post_to_nowhere_changes_nothing() {
     in_every_mode(|world| {
         world.install("a");
         let before = world.disk.tables.clone();
         assert_eq!(code_of(world.call("b", post("1", Some("k"), 0))), ErrorCode::NotFound);
-        for (to, code) in [("other", ErrorCode::NotFound), ("_reply", ErrorCode::Forbidden)] {
-            let mut request = post("1", Some("k"), 0);
+        for (to, key, code) in
+            [("other", None, ErrorCode::NotFound), ("_reply", Some("k"), ErrorCode::Forbidden)]
+        {
+            let mut request = post("1", key, 0);
             if let Request::Post { stream, .. } = &mut request {
                 *stream = name(to);
             }

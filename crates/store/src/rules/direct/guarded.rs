@@ -94,6 +94,7 @@ fn response_of(answer: FirstAnswer) -> std::result::Result<Response, ApiError> {
     match answer {
         FirstAnswer::Seq(seq) | FirstAnswer::Posted(seq, _) => Ok(Response::Committed(seq)),
         FirstAnswer::Mismatch(message) => Err(ApiError::new(ErrorCode::VersionMismatch, message)),
+        FirstAnswer::NotFound => Err(ApiError::new(ErrorCode::NotFound, "there was no such stream")),
         FirstAnswer::Deployed(code, seq) => Ok(Response::Deployed { code, seq }),
         FirstAnswer::Retried(id, seq) => Ok(Response::Event(EventStatus { id, seq, finished: None })),
     }

@@ -2,7 +2,7 @@
 
 use tidewell_model::event::{EventId, EventStatus, Source};
 use tidewell_model::program::check_open_to_clients;
-use tidewell_model::{ErrorCode, Json, Leadership, Name, Text, mark};
+use tidewell_model::{ApiError, ErrorCode, Json, Leadership, Name, Text, mark};
 
 use super::idempotency::Claim;
 use crate::format::rows::{FirstAnswer, STAMPED_KEYS};
@@ -18,13 +18,23 @@ pub struct Post {
 }
 
 impl Edit<'_> {
-    pub fn post(&mut self, Post { program, stream, payload, user, key }: Post) -> Result<EventStatus> {
+    /// The inner error is one that the key keeps, so that an earlier attempt cannot run after it.
+    pub fn post(
+        &mut self,
+        Post { program, stream, payload, user, key }: Post,
+    ) -> Result<std::result::Result<EventStatus, ApiError>> {
         let claim = key.as_ref().map(|key| Claim::new(&user, key, &("post", &program, &stream, &payload)));
         if let Some(first) = self.first_answer(claim.as_ref())? {
             mark!("a post is repeated under its key");
             let (seq, leadership) = match first {
                 FirstAnswer::Posted(seq, leadership) => (seq, leadership),
                 FirstAnswer::Seq(seq) => (seq, Leadership::NONE),
+                FirstAnswer::NotFound => {
+                    self.check_stream(&program, &stream)?;
+                    return Err(Problem::not_found(
+                        "the stream did not exist when this idempotency key was first used, so post under a new key",
+                    ));
+                }
                 _ => return Err(STAMPED_KEYS.malformed()),
             };
             let id = EventId::Local { space: self.space().clone(), seq, leadership };
@@ -33,9 +43,20 @@ impl Edit<'_> {
                 let message = format!("this key's event \"{id}\" has finished, and its outcome has expired");
                 Problem::refused(ErrorCode::KeyExpired, message)
             };
-            return self.find_event(&id, None)?.ok_or_else(expired);
+            return self.find_event(&id, None)?.map(Ok).ok_or_else(expired);
         }
-        self.check_stream(&program, &stream)?;
+        match self.check_stream(&program, &stream) {
+            Err(Problem::Refused(error))
+                if error.code == ErrorCode::NotFound
+                    && claim.is_some()
+                    && self.header.cold.life.is_in_use =>
+            {
+                self.check_room()?;
+                self.keep_first_answer(claim, FirstAnswer::NotFound);
+                return Ok(Err(error));
+            }
+            checked => checked?,
+        }
         self.check_backlog(std::slice::from_ref(&program), &user, key.as_ref())?;
         self.check_room()?;
         let mut event = self.new_event(program, stream.as_str().into(), payload, Source::User { user });
@@ -44,7 +65,7 @@ impl Edit<'_> {
         self.keep_first_answer(claim, FirstAnswer::Posted(event.seq, self.setting.leadership));
         self.accept(event)?;
         self.counters.events_posted += 1;
-        Ok(status)
+        Ok(Ok(status))
     }
 
     fn check_stream(&mut self, program: &Name, stream: &Name) -> Result<()> {

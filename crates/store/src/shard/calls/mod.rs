@@ -89,7 +89,7 @@ impl Shard {
             Request::Post { program, stream, payload, user, key, wait } => {
                 let post = Post { program, stream, payload, user, key };
                 let status = self.edit_and_stay_open(call.context, call.space, |edit| edit.post(post))?;
-                Ok(self.answer_or_wait(call, status, wait))
+                Ok(self.answer_or_wait(call, status.map_err(Problem::Refused)?, wait))
             }
             Request::Event { id, only_for, wait } => self.event(call, id, only_for, wait),
 
