@@ -62,7 +62,19 @@ A next leader needs the vote of one of the two copies that agreed, so it hears a
 | A delay may have passed in true time | Stays. A held timer goes by a monotonic clock, and stamps by a wall clock that may be set back. |
 | A reading that no clock has shown is placed by one that jumped just before | Stays. In a doubt a node stamps by the time on which clocks last agreed. |
 
-In 288 seeds of the simulator's missed suspend, no cancel was misjudged. Three of the four with 14 machines, a late cancel and a crash left it to an operator.
+In 288 seeds of the simulator's missed suspend, no cancel was misjudged. Three of the four with 14 machines, a late cancel and a crash left it to an operator,
+which turned out to be [a needless election](bugs/a-write-as-its-group-went-quiet-caused-an-election.md).
+
+All three rules guessed a stamp's true time from the clocks that could have shown it. That went wrong in [one seed](#a-false-alarm-of-the-checker), and after a patch in
+[another](bugs/a-woken-leader-stamped-by-a-refuted-time.md): a stale stamp is also what right clocks showed earlier, so no guess can place it. Now a store shows each seq to a
+witness that only the simulator sets, and the checker looks the true time up.
+
+| With true times | Before |
+|---|---|
+| A cancel that seems late must have been in time | If any clock could have shown it in time |
+| A delay must have passed to the millisecond, in truth or by some clock | 250 ms less |
+| A clock that has been set right excuses only an event that was stamped by it within 5 s | Any reading that no other clock had shown |
+| A listing needs clocks over a second apart. The cancel must be as near its due time as the two stamps can be off: each by that distance, 3 s of a slow answer, and its wait for its run | Any distance, and any cancel |
 
 ## Wrong guesses
 

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use tidewell_model::{Seq, UnixMs};
 
-use super::clocks::Clocks;
+use super::clocks::{Clocks, Stamp};
 use super::events::Failures;
 use super::index::{Index, Plan, Run};
-use super::script::{Cause, Receipt, Send, Tag, room_of, run_digest};
+use super::script::{Cause, Send, Tag, room_of, run_digest};
 use super::verdict::{Verdict, Violation};
 
 /// An effect of a committed run.
@@ -19,8 +19,12 @@ struct Sent<'a> {
     stamp: u32,
     /// The first run to cancel its key, or to use that for another, unless its event came after the due time.
     cancelled_by: Option<Run<'a>>,
-    /// When that event was accepted, if it came after the due time.
-    cancelled_late_at: Option<UnixMs>,
+    /// That run, if its event came after the due time.
+    cancelled_late_by: Option<Run<'a>>,
+}
+
+fn acceptance(run: Run, clocks: &Clocks) -> Stamp {
+    clocks.stamp(run.space, run.receipt.seq, run.receipt.accepted_at)
 }
 
 impl Sent<'_> {
@@ -28,27 +32,37 @@ impl Sent<'_> {
         self.by.receipt.accepted_at + self.send.delay_ms
     }
 
-    fn may_be_due_before(&self, event: &Receipt, clocks: &Clocks) -> bool {
-        clocks.may_have_passed(self.send.delay_ms, (self.by.receipt.accepted_at, event.accepted_at))
+    fn truly_due(&self, clocks: &Clocks) -> UnixMs {
+        acceptance(self.by, clocks).truly + self.send.delay_ms
+    }
+
+    fn may_be_due_before(&self, run: Run, clocks: &Clocks) -> bool {
+        clocks.may_have_passed(self.send.delay_ms, acceptance(self.by, clocks), acceptance(run, clocks))
     }
 
     /// A store corrects the times that wrong clocks have given to events. No other fault excuses a late cancellation.
     fn only_seems_cancelled_late(&self, clocks: &Clocks) -> bool {
-        let set_at = self.by.receipt.accepted_at;
-        self.cancelled_late_at.is_some_and(|at| clocks.may_be_within(self.send.delay_ms, (set_at, at)))
+        self.cancelled_late_by.is_some_and(|run| acceptance(run, clocks).truly <= self.truly_due(clocks))
     }
 
-    /// Whether it had a cancellation, and clocks were apart before the listing.
+    /// Whether clocks disagreed before the listing, by enough to leave its cancellation open.
     fn may_be_undecided(&self, listed_at: UnixMs, clocks: &Clocks) -> bool {
-        (self.cancelled_by.is_some() || self.cancelled_late_at.is_some())
-            && clocks.spread((self.by.receipt.accepted_at, listed_at)) > 0
+        let doubt = clocks.doubt_between(acceptance(self.by, clocks).truly, listed_at);
+        let Some((cancel, doubt)) = self.cancelled_by.or(self.cancelled_late_by).zip(doubt) else {
+            return false;
+        };
+        // For all that a next leader knows, an event came just before its run.
+        let leeway = |run: Run| {
+            let ran_at = clocks.true_time_of(run.space, run.committed).unwrap_or(0);
+            doubt + ran_at.saturating_sub(acceptance(run, clocks).truly)
+        };
+        acceptance(cancel, clocks).truly.abs_diff(self.truly_due(clocks)) <= leeway(self.by) + leeway(cancel)
     }
 
     /// Otherwise a clock that was ahead may have let it fall due first.
     fn is_cancelled_in_time(&self, clocks: &Clocks) -> bool {
-        self.cancelled_by.is_some_and(|run| {
-            run.committed == self.by.committed || !self.may_be_due_before(run.receipt, clocks)
-        })
+        self.cancelled_by
+            .is_some_and(|run| run.committed == self.by.committed || !self.may_be_due_before(run, clocks))
     }
 }
 
@@ -66,7 +80,7 @@ impl<'a> Sends<'a> {
             self.cancel(by, key);
             self.keys.insert((by.space, &by.receipt.program, key), self.all.len());
         }
-        self.all.push(Sent { by, send, stamp, cancelled_by: None, cancelled_late_at: None });
+        self.all.push(Sent { by, send, stamp, cancelled_by: None, cancelled_late_by: None });
     }
 
     pub fn cancel(&mut self, by: Run<'a>, key: &'a str) {
@@ -75,7 +89,7 @@ impl<'a> Sends<'a> {
             if by.receipt.accepted_at <= sent.due() {
                 sent.cancelled_by = Some(by);
             } else {
-                sent.cancelled_late_at = Some(by.receipt.accepted_at);
+                sent.cancelled_late_by = Some(by);
             }
         }
     }
@@ -124,7 +138,7 @@ pub fn check(index: &Index, Sends { all: sent, .. }: &Sends, failures: &Failures
 fn check_arrival(index: &Index, plan: &Plan, sent: &Sent, failures: &Failures, verdict: &mut Verdict) {
     verdict.count(if sent.send.delay_ms > 0 { "delayed effects" } else { "effects" });
     let tag = plan.script.tag;
-    let Some(Run { receipt, .. }) = index.runs(tag).first() else {
+    let Some(&run @ Run { receipt, .. }) = index.runs(tag).first() else {
         if !failures.excuses(plan) {
             verdict.flag(Violation::EffectLost, plan.space, format_args!("{sent:?} never arrived"));
         }
@@ -135,7 +149,7 @@ fn check_arrival(index: &Index, plan: &Plan, sent: &Sent, failures: &Failures, v
         verdict.flag(Violation::PhantomEffect, plan.space, format_args!("{receipt:?} is not {sent:?}"));
     }
     let due = sent.due();
-    if sent.send.delay_ms > 0 && !sent.may_be_due_before(receipt, &index.clocks) {
+    if sent.send.delay_ms > 0 && !sent.may_be_due_before(run, &index.clocks) {
         verdict.flag(Violation::EffectEarly, plan.space, format_args!("{receipt:?} was due at {due}"));
     }
 }

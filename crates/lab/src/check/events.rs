@@ -87,9 +87,10 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
             continue;
         }
         if failure.is_undecided() {
+            let listed_at = index.clocks.true_time_by(&record.space, failure.failed_at);
             failures
                 .undecided
-                .extend(failure.tag.filter(|_| !is_undone(&backups, record)).zip(Some(failure.failed_at)));
+                .extend(failure.tag.filter(|_| !is_undone(&backups, record)).zip(Some(listed_at)));
             continue;
         }
         let code = failure.code.as_str();

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tidewell_model::{Seq, Text};
 
-use super::clocks::WallClock;
+use super::clocks::{Stamp, WallClock};
 use super::query::{Question, Report};
 use super::script::{Cell, Range, Receipt, Script, Tag, Upgrade};
 
@@ -107,6 +107,12 @@ pub enum Entry {
     },
     /// If there is one of these, they describe every node's clock at all times. Otherwise all clocks were right.
     WallClock(WallClock),
+    /// When a seq was given out.
+    Stamp {
+        space: Text,
+        seq: Seq,
+        stamp: Stamp,
+    },
     /// Any fault, for people to read.
     Fault(String),
     /// The bytes of a node's `memory`, and of each of its folders.

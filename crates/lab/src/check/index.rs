@@ -32,7 +32,7 @@ pub struct Plan<'a> {
 pub struct Index<'a> {
     pub spaces: BTreeMap<&'a str, Vec<&'a Record>>,
     pub plans: BTreeMap<Tag, Plan<'a>>,
-    pub clocks: Clocks,
+    pub clocks: Clocks<'a>,
     runs: BTreeMap<Tag, Vec<Run<'a>>>,
     replies: BTreeMap<Tag, Vec<Run<'a>>>,
     /// The spans in which each space's loads were made to fail.
@@ -69,6 +69,7 @@ impl<'a> Index<'a> {
                 }
                 Entry::SizesLimited => index.size_limits.push((record.sent, record.answered)),
                 Entry::WallClock(clock) => index.clocks.add(*clock),
+                Entry::Stamp { space, seq, stamp } => index.clocks.add_stamp(space, *seq, *stamp),
                 Entry::TriggersLimited => index.are_triggers_limited = true,
                 Entry::NothingFollowed => index.is_nothing_followed = true,
                 Entry::Secret { value, seq } => index.secrets.entry(space).or_default().push((value, *seq)),

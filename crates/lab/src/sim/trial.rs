@@ -18,7 +18,7 @@ use super::faults::Injector;
 use super::machine::{EPOCH_MS, Machine, token_key};
 use super::world::fault_kinds::Kind;
 use super::world::knobs::Knobs;
-use super::world::{World, clock};
+use super::world::{World, clock, stamps};
 use crate::chaos::{Load, Outside, Recorder, Trial, Users};
 use crate::check::check;
 use crate::check::history::{Entry, Record};
@@ -136,6 +136,7 @@ fn collect_panics() {
 
 async fn simulate(seed: u64, world: Arc<World>) -> Result<Passed> {
     tracing::info!(knobs = ?world.knobs);
+    stamps::take();
     tokio::task::spawn_local(world.clone().carry_packets());
     let mut machines = Machine::all(&world);
     machines.iter_mut().for_each(Machine::start);
@@ -168,8 +169,9 @@ async fn simulate(seed: u64, world: Arc<World>) -> Result<Passed> {
     }
 
     let mut history = trial.finish_by(world.knobs.deadline()).await?;
-    let record = |clock| Record { space: "".into(), sent: 0, answered: 0, entry: Entry::WallClock(clock) };
-    history.extend(injector.wall_clocks().into_iter().map(record));
+    let record = |entry| Record { space: "".into(), sent: 0, answered: 0, entry };
+    history
+        .extend(injector.wall_clocks().into_iter().map(Entry::WallClock).chain(stamps::take()).map(record));
     let checked = check(&history).into_result()?.checked;
     injector.demand_equal_copies().await?;
     injector.demand_expiry().await?;

@@ -1,10 +1,12 @@
 //! Marks on rare branches, so that the simulator can tell which of them no seed has reached, and can aim
 //! faults at them. Outside it, passing a mark costs one read of a thread-local.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 #[doc(hidden)]
 pub use linkme;
+
+use crate::{Name, Seq, UnixMs};
 
 /// Notes that a rare branch was taken. The text says what has happened.
 #[macro_export]
@@ -21,7 +23,11 @@ macro_rules! mark {
 #[linkme::distributed_slice]
 pub static ALL: [Mark];
 
+/// Is told of each seq that a space gives out, and of what time its store takes it to be.
+type Witness = fn(&Name, Seq, UnixMs);
+
 thread_local! {
+    static WITNESS: Cell<Option<Witness>> = const { Cell::new(None) };
     static TRAIL: RefCell<Option<Vec<&'static Mark>>> = const { RefCell::new(None) };
 }
 
@@ -48,6 +54,16 @@ impl std::fmt::Display for Mark {
 /// The marks that this thread has passed since the last call. Nothing is kept before the first.
 pub fn take_trail() -> Vec<&'static Mark> {
     TRAIL.replace(Some(Vec::new())).unwrap_or_default()
+}
+
+/// For this thread.
+pub fn witness_seqs(witness: Witness) {
+    WITNESS.set(Some(witness));
+}
+
+#[inline]
+pub fn show_seq(space: &Name, seq: Seq, time: UnixMs) {
+    WITNESS.get().into_iter().for_each(|witness| witness(space, seq, time));
 }
 
 #[cfg(test)]

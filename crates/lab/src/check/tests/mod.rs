@@ -331,27 +331,32 @@ fn a_delayed_effect_must_not_arrive_if_it_was_cancelled_or_replaced_in_time() {
 
 /// The send is from 0 and due at 900.
 #[test]
-fn a_late_cancellation_is_excused_only_by_a_clock_that_was_as_wrong() {
-    let is_flagged = |steps: &[Step], cancelled_at, (error_ms, from)| {
+fn a_cancellation_that_seems_late_may_count_only_if_it_was_truly_in_time() {
+    let is_flagged = |steps: &[Step], set_at, cancelled_at| {
         let mut story = Story::sound();
         story.set("second post", post(script(20, steps.to_vec(), End::Return), 8, Outcome::Pending));
-        story.receipt("second run").accepted_at = cancelled_at;
-        for (error_ms, from, until) in [(0, 0, 9_000), (error_ms, from, from + 10)] {
-            story.add("clock", "", Entry::WallClock(super::clocks::WallClock { error_ms, from, until }));
+        story.receipt("second run").accepted_at = 2_900;
+        for (seq, shown, truly) in [(4, 0, set_at), (8, 2_900, cancelled_at)] {
+            let stamp = super::clocks::Stamp { shown, truly };
+            story.add("stamp", "", Entry::Stamp { space: "one".into(), seq, stamp });
         }
+        story.add(
+            "clock",
+            "",
+            Entry::WallClock(super::clocks::WallClock { error_ms: 2_000, from: 0, until: 9_000 }),
+        );
         story.remove("delayed effect");
         story.violations().contains(&Violation::EffectLost)
     };
     let cancel = [Step::Cancel("k".into())];
-    assert!(!is_flagged(&cancel, 2_900, (2_000, 895)));
-    assert!(is_flagged(&cancel, 2_900, (2_000, 0)) && is_flagged(&cancel, 2_901, (2_000, 895)));
-    assert!(is_flagged(&cancel, 901, (0, 0)) && is_flagged(&cancel, 2_901, (2_000, 0)));
-    assert!(is_flagged(&cancel, 1_000, (2_000, 1_100)) && is_flagged(&[], 1_000, (2_000, 0)));
+    assert!(!is_flagged(&cancel, 0, 900) && !is_flagged(&cancel, 2_000, 2_900));
+    assert!(is_flagged(&cancel, 0, 901) && is_flagged(&cancel, 1_999, 2_900));
+    assert!(is_flagged(&cancel, 0, 2_900) && is_flagged(&[], 0, 900));
 }
 
 /// The send is from 0 and due at 900.
 #[test]
-fn a_cancellation_may_be_left_to_an_operator_only_if_clocks_were_apart() {
+fn a_cancellation_may_be_left_to_an_operator_only_if_clocks_were_far_enough_apart() {
     let violations = |steps: &[Step], cancelled_at, error_ms| {
         let mut story = Story::sound();
         story.set("second post", post(script(20, steps.to_vec(), End::Return), 8, Outcome::Pending));
@@ -374,7 +379,13 @@ fn a_cancellation_may_be_left_to_an_operator_only_if_clocks_were_apart() {
     };
     let cancel = [Step::Cancel("k".into())];
     assert_eq!([violations(&cancel, 100, 2_000), violations(&cancel, 2_000, -2_000)], [[], []]);
-    for (steps, at, error_ms) in [(&cancel[..], 900, 0), (&cancel, 3_000, 0), (&[], 100, 2_000)] {
+    for (steps, at, error_ms) in [
+        (&cancel[..], 900, 0),
+        (&cancel, 3_000, 0),
+        (&[], 100, 2_000),
+        (&cancel, 900, 1_000),
+        (&cancel, 10_901, 2_000),
+    ] {
         assert_eq!(violations(steps, at, error_ms), [Violation::NeedlessFailure]);
     }
 }
