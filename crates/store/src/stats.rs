@@ -32,6 +32,7 @@ counters! {
     events_done: "Events that their handlers completed or rejected",
     events_failed: "Events and effects that were listed as failures",
     effects_accepted: "Outbox rows taken in by their target space",
+    effects_repeated: "Outbox rows that came again, and that their target space ignored",
     effects_delivered: "Outbox rows that their target acknowledged",
     key_reads: "Idempotency keys that had to be looked for among the stored ones",
     direct_commits: "Direct writes by clients",

@@ -55,15 +55,19 @@ impl Heard {
     }
 }
 
-fn client_of(cluster: &LocalCluster, node: &str) -> Result<Client> {
+pub fn client_of(cluster: &LocalCluster, node: &str) -> Result<Client> {
     Client::new(&[&cluster.node(node).url], &cluster.token)
 }
 
-async fn runs_on(executor: &Client) -> Result<u64> {
-    let page = executor.send(0, &Request::get("/metrics")).await?.success()?.body;
+pub async fn metric(node: &Client, name: &str) -> Result<u64> {
+    let page = node.send(0, &Request::get("/metrics")).await?.success()?.body;
     let page = String::from_utf8_lossy(&page);
-    let count = page.lines().find_map(|line| line.strip_prefix("tidewell_executor_runs_total "));
-    Ok(count.context("the node counts no runs")?.parse()?)
+    let count = page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    Ok(count.with_context(|| format!("the node has no {name}"))?.parse()?)
+}
+
+async fn runs_on(executor: &Client) -> Result<u64> {
+    metric(executor, "tidewell_executor_runs_total").await
 }
 
 /// Cuts the leader off from the other copies, asks it for all that could tell of a new event, and kills it. Returns

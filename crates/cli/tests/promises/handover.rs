@@ -5,17 +5,65 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use serde_json::json;
-use tidewell_lab::chaos::{Links, disturb_loads, end_load_faults, evict, until};
+use tidewell_lab::chaos::{Links, disturb_loads, end_load_faults, evict, until, wait_until_whole};
 use tidewell_lab::client::Client;
 use tidewell_lab::local::LocalCluster;
 use tokio::time::sleep;
 
 use crate::Layout::{Apart, Together};
+use crate::gate::{client_of, metric};
 use crate::ledger::Ledger;
 use crate::loads::OUTAGE;
 use crate::with_cluster;
 
 const PAUSE: Duration = Duration::from_secs(2);
+
+/// A space that sends numbers to one with another leader. Its client talks to the third store.
+struct Pair {
+    source: Ledger,
+    target: Ledger,
+    /// The leaders of those two, at first.
+    first: String,
+    receiver: String,
+    sent: usize,
+}
+
+impl Pair {
+    async fn install(cluster: &LocalCluster, space: &str) -> Result<Self> {
+        let source = Ledger::install(&client_of_stores(cluster)?, space).await?;
+        let target = target_with_another_leader(&source).await?;
+        target.write(json!({ "log/main": [] })).await?;
+        let (first, receiver) = (source.status().await?.leader, target.status().await?.leader);
+        let third =
+            cluster.nodes.iter().find(|it| it.role.stores() && it.name != first && it.name != receiver);
+        let client = Client::new(&[&third.unwrap().url], &cluster.token)?;
+        let [source, target] = [source, target].map(|it| Ledger { client: client.clone(), ..it });
+        let mut pair = Self { source, target, first, receiver, sent: 0 };
+        pair.send().await?;
+        pair.check().await.map(|()| pair)
+    }
+
+    async fn send(&mut self) -> Result<()> {
+        let payload = json!({ "to": self.target.space, "items": Vec::from_iter(self.sent..self.sent + 100) });
+        self.sent += 100;
+        self.source.outcome(&self.source.post("main", "send", payload).await?).await.map(drop)
+    }
+
+    async fn until_all_are_taken(&self) -> Result<()> {
+        let log = async || self.target.client.get(&self.target.space, "log/main").await;
+        until("the effects", async || Ok(log().await?.as_array().map_or(0, Vec::len) >= self.sent)).await
+    }
+
+    async fn repeats(&self, cluster: &LocalCluster) -> Result<u64> {
+        metric(&client_of(cluster, &self.receiver)?, "tidewell_store_effects_repeated_total").await
+    }
+
+    async fn check(&self) -> Result<()> {
+        self.source.log("main").await?;
+        assert_eq!(self.target.log("main").await?, json!(Vec::from_iter(0..self.sent)));
+        Ok(())
+    }
+}
 
 /// The target's answers are kept from the source's leader, so its rows stay in the outbox although the
 /// target has them. It is paused, and its successor empties that same outbox. Then it wakes.
@@ -23,50 +71,58 @@ const PAUSE: Duration = Duration::from_secs(2);
 fn two_leaders_drain_one_outbox_and_each_effect_is_applied_once_and_in_order() {
     with_cluster(Apart, async |cluster| {
         let links = Links::interpose(cluster).await?;
-        let source = Ledger::install(&client_of_stores(cluster)?, "source").await?;
-        let target = target_with_another_leader(&source).await?;
-        let (first, leader) = (source.status().await?.leader, target.status().await?.leader);
-        let third = cluster.nodes.iter().find(|it| it.role.stores() && it.name != first && it.name != leader);
-        let client = Client::new(&[&third.unwrap().url], &cluster.token)?;
-        let [source, target] = [source, target].map(|it| Ledger { client: client.clone(), ..it });
-        let mut next_item = 0;
-        let mut send = async |target: &Ledger| -> Result<usize> {
-            let items: Vec<_> = (next_item..next_item + 100).collect();
-            next_item += items.len();
-            source
-                .outcome(&source.post("main", "send", json!({ "to": target.space, "items": items })).await?)
-                .await?;
-            Ok(next_item)
-        };
+        let mut pair = Pair::install(cluster, "source").await?;
+        let (first, receiver) = (pair.first.clone(), pair.receiver.clone());
 
-        let taken = async || -> Result<usize> {
-            Ok(client.get(&target.space, "log/main").await?.as_array().map_or(0, Vec::len))
-        };
-        let sent = send(&target).await?;
-        source.log("main").await?;
-        until("the first effects", async || Ok(taken().await? == sent)).await?;
-
-        links.cut(&[(leader.clone(), first.clone())]);
-        send(&target).await?;
-        until("the first leader to deliver", async || Ok(taken().await? > sent)).await?;
-        let undrained = source.status().await?;
+        links.cut(&[(receiver.clone(), first.clone())]);
+        pair.send().await?;
+        pair.until_all_are_taken().await?;
+        let undrained = pair.source.status().await?;
         assert_eq!((&undrained.leader, undrained.pending_effects), (&first, 100));
 
-        // What it sends from now on arrives after its successor's.
-        links.cut(&[(first.clone(), leader)]);
-        send(&target).await?;
+        links.cut(&[(first.clone(), receiver)]);
+        pair.send().await?;
         cluster.pause(&first);
-        send(&target).await?;
-        tokio::join!(source.log("main"), sleep(PAUSE)).0?;
-        assert_ne!(source.status().await?.leader, first);
+        pair.send().await?;
+        pair.check().await?;
+        assert_ne!(pair.source.status().await?.leader, first);
 
         links.heal();
         cluster.resume(&first);
-        tokio::join!(send(&target), sleep(PAUSE)).0?;
-        let sent = send(&target).await?;
-        source.log("main").await?;
-        assert_eq!(target.log("main").await?, json!((0..sent).collect::<Vec<_>>()));
-        Ok(())
+        pair.send().await?;
+        // Its own calls follow whatever else it still sends to the target's leader.
+        pair.target.client = client_of(cluster, &first)?;
+        pair.check().await?;
+        pair.send().await?;
+        pair.check().await
+    });
+}
+
+/// A leader's delivery is held up until its successor has made the same. A silent link is closed after a second, with
+/// all that it holds, so the leader has to hand over. That is repeated until the target has counted the late rows.
+#[test]
+fn a_former_leaders_delivery_that_arrives_after_its_successors_changes_nothing() {
+    with_cluster(Apart, async |cluster| {
+        let links = Links::interpose(cluster).await?;
+        let mut round = 0;
+        until("a delivery to arrive late", async || {
+            round += 1;
+            let mut pair = Pair::install(cluster, &format!("source-{round}")).await?;
+            links.cut(&[(pair.first.clone(), pair.receiver.clone())]);
+            pair.send().await?;
+            cluster.ask_to_stop(&pair.first);
+            pair.send().await?;
+            pair.check().await?;
+            let before = pair.repeats(cluster).await?;
+            links.heal();
+
+            cluster.restart(&pair.first)?;
+            wait_until_whole(&pair.source.client, || cluster.check_health()).await?;
+            let has_arrived = pair.repeats(cluster).await? >= before + 100;
+            pair.send().await?;
+            pair.check().await.map(|()| has_arrived)
+        })
+        .await
     });
 }
 

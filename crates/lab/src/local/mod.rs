@@ -196,6 +196,11 @@ impl LocalCluster {
         self.signal(name, Signal::CONT);
     }
 
+    /// `kill`. The node goes on until it has handed over.
+    pub fn ask_to_stop(&self, name: &str) {
+        self.signal(name, Signal::TERM);
+    }
+
     fn signal(&self, name: &str, signal: Signal) {
         if let Some(pid) = self.node(name).pid {
             self.group.signal(pid, signal);

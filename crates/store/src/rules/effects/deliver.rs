@@ -30,6 +30,7 @@ impl Edit<'_> {
             let is_in_turn = row.follows() == mark.head();
             if mark.covers(row.place) || !is_in_turn && self.took_long_ago(source, row.place, &mut earlier)? {
                 mark!("an effect is delivered again");
+                self.counters.effects_repeated += 1;
                 if after != mark.head() {
                     after = row.place;
                 }
