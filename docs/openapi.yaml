@@ -533,15 +533,65 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [name, bytes, failures, pendingEvents, eventsPerSecond, deleting]
+                      required: [name, bytes, failures, failedQueries, pendingEvents, eventsPerSecond, deleting]
                       properties:
                         name: *text
                         bytes: *count
                         failures: *count
+                        failedQueries: *count
                         pendingEvents: *count
                         eventsPerSecond: { type: number }
                         deleting: { type: boolean }
         default: *error
+
+  /v1/usage:
+    get:
+      operationId: listUsage
+      summary: A page of all spaces' usage, former tenants' too, for the admin. It may be empty though more follow
+      parameters:
+        - { name: prefix, in: query, schema: *text }
+        - &usageFrom { name: from, in: query, description: "Begins with the hour of this time, in milliseconds since 1970", schema: *count }
+        - &usageTo { name: to, in: query, description: Ends before the hour of this time, schema: *count }
+        - &usageOf { name: programPrefix, in: query, schema: *text }
+        - &usageBy { name: by, in: query, description: "`program` sums the hours up, and `space` the programs too", schema: { enum: [hour, program, space] } }
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses: &usage
+        "200":
+          description: The page. It is at most 15 s old
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [usage, next]
+                properties:
+                  next: *next
+                  usage:
+                    type: array
+                    items:
+                      type: object
+                      required: [space, tenant, runs, failed, queries, failedQueries, cpuMs, requests, bytesWritten]
+                      properties:
+                        space: *text
+                        tenant: *count
+                        program: *text
+                        hour: { type: integer, description: "Its start, in milliseconds since 1970" }
+                        runs: *count
+                        failed: *count
+                        queries: *count
+                        failedQueries: *count
+                        cpuMs: { type: number }
+                        requests: *count
+                        bytesWritten: *count
+        default: *error
+
+  /v1/spaces/{space}/usage:
+    parameters: [$ref: "#/components/parameters/space"]
+    get:
+      operationId: getUsage
+      summary: A page of what the space's programs have used in the last 35 days
+      parameters: [*usageFrom, *usageTo, *usageOf, *usageBy, $ref: "#/components/parameters/after", $ref: "#/components/parameters/limit"]
+      responses: *usage
 
   /v1/connect:
     get:

@@ -13,6 +13,7 @@ import { Lookout } from "./silence.js";
 import { checkedTenant, statusOf, Tenants } from "./tenants.js";
 import { Tokens } from "./tokens.js";
 import { type CallOptions, Transport, type WriteOptions } from "./transport.js";
+import type { UsageBy, UsageOptions } from "./usage.js";
 
 /** The figures may be seconds old. */
 export interface ListedSpace {
@@ -20,6 +21,8 @@ export interface ListedSpace {
   bytes: number;
   /** Listed failures, and derived values that hold an error. */
   failures: number;
+  /** Of programs that have had one in the last hour, and since their last deploy. */
+  failedQueries: number;
   pendingEvents: number;
   eventsPerSecond: number;
   deleting: boolean;
@@ -79,6 +82,16 @@ export class Admin {
   spaces(options: CallOptions & { prefix?: string; failing?: boolean } = {}): AsyncGenerator<ListedSpace> {
     const query = { prefix: options.prefix ?? "", failing: `${options.failing ?? false}` };
     return this.#pages("/v1/spaces", "spaces", query, options);
+  }
+
+  /** That of one `space`, for which `operate` will do, or of all under a `prefix`, deleted ones too. */
+  usage<By extends keyof UsageBy = "hour">(options: UsageOptions<By> = {}): AsyncGenerator<UsageBy[By]> {
+    const { space, prefix = "", programPrefix = "", by = "hour", from, to } = options;
+    const time = (given?: Date | number) => (given === undefined ? "" : `${Math.floor(Number(given))}`);
+    const query = { by, programPrefix, from: time(from), to: time(to) };
+    return space === undefined
+      ? this.#pages("/v1/usage", "usage", { ...query, prefix }, options)
+      : this.#pages(`${pathOf(space)}/usage`, "usage", query, options);
   }
 
   /** The number of whoever has the name now, for `signToken`. */

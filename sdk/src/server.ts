@@ -4,6 +4,7 @@ import { checkedTenant } from "./tenants.js";
 
 export * from "./admin.js";
 export type * from "./deployment.js";
+export type * from "./usage.js";
 
 export type Right =
   | "read"

@@ -67,6 +67,8 @@ enum Command {
     Secrets(secrets::Secrets),
     /// List the cluster's spaces, or delete one
     Spaces(spaces::Spaces),
+    /// Show the runs, failures and CPU time of programs or spaces
+    Usage(commands::usage::Usage),
     /// Write documents from JSON Lines of { id, value }
     Import(transfer::Import),
     /// Print a space's documents as JSON Lines of { id, value }
@@ -169,6 +171,7 @@ fn run(command: Command) -> Result<()> {
         Command::Queue(command) => command.run(),
         Command::Secrets(command) => command.run(),
         Command::Spaces(command) => command.run(),
+        Command::Usage(command) => command.run(),
         Command::Import(command) => command.run(),
         Command::Export(command) => command.run(),
         Command::Backup(command) => command.run(),

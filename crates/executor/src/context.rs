@@ -28,6 +28,8 @@ const JOBS_WHEN_SHORT_OF_MEMORY: usize = 16;
 
 /// One opening of one space. Never reused, so a late answer cannot reach a later lease.
 pub type SpaceId = u64;
+/// For a call that goes on after its space has closed.
+pub const NO_SPACE: SpaceId = 0;
 
 /// Why a space called the store.
 #[derive(Debug)]
@@ -63,6 +65,8 @@ pub struct Context {
     pub errands: Vec<Errand>,
     pub errands_away: usize,
     pub stats: Stats,
+    /// Of all its spaces, since one may be opened twice in an epoch.
+    pub usage_reports: u64,
     pub waits: WaitMeter,
     pub window: Window,
     pub readers: Readers,
@@ -85,6 +89,7 @@ impl Context {
             errands: Vec::new(),
             errands_away: 0,
             stats: Stats::default(),
+            usage_reports: 0,
             waits: WaitMeter::default(),
             window: Window::default(),
             readers: Readers::default(),

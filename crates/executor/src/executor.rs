@@ -13,7 +13,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::run::Runner;
 use tidewell_model::{BootId, Epoch, HashMap, Message, Millis, Name, NodeId, Now, mark};
 
-use crate::context::{Context, SpaceId};
+use crate::context::{Context, NO_SPACE, SpaceId};
 use crate::engine::Engine;
 use crate::rota::{Appetite, Rota};
 use crate::space::{Asker, Ending, Levels, Query, Space, Start};
@@ -92,7 +92,7 @@ impl<R: Runner> Executor<R> {
 
     /// Takes a `Feed`, a `Reply`, a `Query`, an `Order` or an `Inspect`.
     pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
-        self.cx.now = now.mono;
+        (self.cx.now, self.cx.wall) = (now.mono, now.wall);
         match message {
             Message::Feed(feed) => {
                 let Some(id) = self.leased(&feed.space, feed.holder, feed.epoch) else { return };
@@ -140,7 +140,17 @@ impl<R: Runner> Executor<R> {
         self.cx.now = now.mono;
         self.cx.errands_away -= 1;
         self.cx.stats.recomputes += 1;
-        self.wake(done.sender.space, |space, _| space.on_errand(done));
+        self.wake(done.sender.space, |space, cx| {
+            space.count_cpu(cx, done.program.clone(), done.cpu);
+            space.on_errand(done)
+        });
+    }
+
+    /// For a node that is about to stop.
+    pub fn report_usage(&mut self) {
+        for &id in &self.round {
+            self.slots.entry(id).and_modify(|slot| slot.space.report_usage(&mut self.cx));
+        }
     }
 
     pub fn on_map(&mut self, change: &MapChange) {
@@ -163,7 +173,7 @@ impl<R: Runner> Executor<R> {
     pub fn tick(&mut self, now: Now) {
         self.cx.now = now.mono;
         if std::mem::take(&mut self.has_orphans) {
-            self.cx.caller.retain(|(id, _)| self.slots.contains_key(id));
+            self.cx.caller.retain(|(id, _)| *id == NO_SPACE || self.slots.contains_key(id));
         }
         self.cx.caller.tick(now.mono);
         self.hand_out_answers();

@@ -76,6 +76,12 @@ fn programs_that_crowd_a_space_get_no_other_refused_or_failed() {
 }
 
 #[test]
+fn usage_is_never_too_high_and_is_lost_only_with_its_node() {
+    let summary = run_all(0..12, tidewell_lab::sim::run_usage);
+    assert!(summary.counts["runs counted"] > 1_000, "{summary}");
+}
+
+#[test]
 fn seeds_with_imports_keep_every_promise() {
     let seeds = (120..).filter(|seed| seed % 12 == 1 && seed % 11 != 0);
     assert!(run_all(seeds.take(20), run_seed).counts.contains_key("commits that skipped triggers"));

@@ -20,4 +20,5 @@ pub mod spaces;
 pub mod status;
 pub mod token;
 pub mod transfer;
+pub mod usage;
 pub mod watch;

@@ -19,7 +19,7 @@ pub struct Spaces {
     /// List only those whose names start with this
     #[arg(long, default_value = "", hide_default_value = true)]
     prefix: String,
-    /// List only those with failures, or with derived values that hold an error
+    /// List only those with failures, failed queries, or derived values that hold an error
     #[arg(long)]
     failing: bool,
     #[command(flatten)]
@@ -45,7 +45,7 @@ impl Spaces {
             return self.delete(&client, name);
         }
         let path = format!("/v1/spaces?prefix={}&failing={}&limit=1000&", encode(&self.prefix), self.failing);
-        let headings = ["SPACE", "SIZE", "EVENTS/S", "PENDING", "FAILURES"];
+        let headings = ["SPACE", "SIZE", "EVENTS/S", "PENDING", "FAILURES", "FAILED QUERIES"];
         pages::print(&client, (&path, "spaces"), self.connection.json, headings, |space| {
             [
                 cell(&space["name"]) + if space["deleting"] == true { " (being deleted)" } else { "" },
@@ -53,6 +53,7 @@ impl Spaces {
                 format!("{:.1}", space["eventsPerSecond"].as_f64().unwrap_or_default()),
                 cell(&space["pendingEvents"]),
                 cell(&space["failures"]),
+                cell(&space["failedQueries"]),
             ]
         })
     }

@@ -55,5 +55,6 @@ mod tenants;
 mod timers;
 mod trigger_limits;
 mod triggers;
+mod usage;
 mod watched_queries;
 mod watches;

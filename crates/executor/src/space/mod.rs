@@ -24,6 +24,7 @@ mod graph;
 mod queries;
 mod scheduler;
 mod timers;
+mod usage;
 mod view;
 
 use tidewell_model::caller::FOREVER;
@@ -101,6 +102,7 @@ pub struct Space {
     graph: Graph,
     queries: Queries,
     committer: Committer,
+    tally: usage::Tally,
 }
 
 impl Space {
@@ -119,6 +121,7 @@ impl Space {
             graph: Graph::default(),
             queries: Queries::default(),
             committer: Committer::default(),
+            tally: usage::Tally::default(),
         };
         space.start_opening(start);
         space
@@ -140,7 +143,7 @@ impl Space {
         let parts = self.view.bytes() + self.scheduler.bytes() + self.graph.bytes() + self.committer.bytes();
         Levels {
             watched_bytes: self.queries.watched_bytes(),
-            bytes: size_of::<Self>() + parts,
+            bytes: size_of::<Self>() + parts + self.tally.bytes(),
             loads: self.view.loader().in_flight,
             parked: self.scheduler.queue.busy.saturating_sub(self.scheduler.ready_writers()),
             is_yielding: self.scheduler.is_yielding(),
@@ -213,6 +216,7 @@ impl Space {
 
     /// Ends the space, and gives its paused runs.
     pub fn close(mut self, cx: &mut Context) -> Vec<RunKey> {
+        self.report_usage(cx);
         self.refuse_queries(cx);
         self.committer.close_gate(cx);
         let mut runs = Vec::from_iter(self.take_dropped_runs());

@@ -16,13 +16,14 @@ enum Wakeup {
     Stuck,
     Load,
     Rerun,
+    Usage,
     Idle,
 }
 
 /// When any is due, all act in this order, each on what is due of its own.
-const WAKEUPS: [Wakeup; 10] = {
+const WAKEUPS: [Wakeup; 11] = {
     use Wakeup::*;
-    [Repair, Wave, Contention, Rest, Query, Watches, Stuck, Load, Rerun, Idle]
+    [Repair, Wave, Contention, Rest, Query, Watches, Stuck, Load, Rerun, Usage, Idle]
 };
 
 impl Space {
@@ -42,6 +43,7 @@ impl Space {
             Wakeup::Stuck => self.graph.retry_at(),
             Wakeup::Load => self.view.loader().next_retry_at(),
             Wakeup::Rerun => self.scheduler.next_rerun_at(),
+            Wakeup::Usage => self.tally.due_at(),
             Wakeup::Idle => Some(self.last_active.saturating_add(self.idle_after(cx))),
         }
     }
@@ -61,12 +63,13 @@ impl Space {
                 Wakeup::Query => self.drop_abandoned_queries(cx),
                 Wakeup::Watches => self.on_timer_of_watches(cx),
                 Wakeup::Stuck if is_due => self.graph.probe_stuck_nodes(&mut self.view),
+                Wakeup::Usage if is_due => self.report_usage(cx),
                 Wakeup::Idle if is_due => {
                     self.last_active = cx.now;
                     self.release_if_idle(cx);
                 }
                 // The flush that follows retries loads, and the work reruns queries.
-                Wakeup::Load | Wakeup::Rerun | Wakeup::Stuck | Wakeup::Idle => {}
+                Wakeup::Load | Wakeup::Rerun | Wakeup::Stuck | Wakeup::Usage | Wakeup::Idle => {}
             }
         }
     }

@@ -21,6 +21,7 @@ mod snapshots;
 mod spaces;
 mod status;
 mod uploads;
+mod usage;
 mod versions;
 mod watches;
 
@@ -200,6 +201,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Metrics => status::metrics(gateway, &*admit()?),
         Route::Cluster => Box::pin(cluster::status(gateway, &*admit()?)).await,
         Route::Spaces => Box::pin(spaces::list(gateway, &*admit()?, query)).await,
+        Route::AllUsage => Box::pin(usage::of_all(gateway, &*admit()?, query)).await,
         Route::Found => Box::pin(cluster::found(gateway, &*admit()?)).await,
         Route::GiveUp => Box::pin(cluster::give_up(gateway, &*admit()?, body)).await,
         Route::Resume => Box::pin(cluster::resume(gateway, &*admit()?, body)).await,
@@ -257,6 +259,7 @@ async fn follow_in_space(scope: &Scope<'_>, route: SpaceRoute<'_>, body: &mut Up
         SpaceRoute::RetryFailure(id) => operations::retry(scope, id).await,
         SpaceRoute::DismissFailure(id) => operations::dismiss(scope, id).await,
         SpaceRoute::Logs => operations::logs(scope).await,
+        SpaceRoute::Usage => usage::of_space(scope).await,
         SpaceRoute::Queue => queue::queue(scope).await,
         SpaceRoute::Timers => pending::timers(scope).await,
         SpaceRoute::CancelTimer(id) => pending::cancel_timer(scope, id).await,

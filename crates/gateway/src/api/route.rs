@@ -31,6 +31,7 @@ pub enum Route<'a> {
     Connect,
     Watches,
     Spaces,
+    AllUsage,
     Watch(&'a str),
     Space(&'a str, SpaceRoute<'a>),
 }
@@ -57,6 +58,7 @@ pub enum SpaceRoute<'a> {
     RetryFailure(&'a str),
     DismissFailure(&'a str),
     Logs,
+    Usage,
     Queue,
     Timers,
     CancelTimer(&'a str),
@@ -116,6 +118,7 @@ impl<'a> Route<'a> {
             ("POST", "/v1/restore/begin") => Self::BeginRestore,
             ("POST", "/v1/restore") => Self::Restore,
             ("GET", "/v1/spaces") => Self::Spaces,
+            ("GET", "/v1/usage") => Self::AllUsage,
             ("GET", "/v1/connect") => Self::Connect,
             ("POST", "/v1/watch") => Self::Watches,
             ("POST", "/v1/faults") => Self::InjectFault,
@@ -147,6 +150,7 @@ impl<'a> Route<'a> {
             Self::UploadPart(_) => "upload",
             Self::Connect => "connect",
             Self::Spaces => "spaces",
+            Self::AllUsage => "usage",
             Self::Watch(_) | Self::Watches => "watch",
             Self::Space(_, route) => route.label(),
         }
@@ -170,6 +174,7 @@ impl<'a> Route<'a> {
         matches!(
             self,
             Self::Spaces
+                | Self::AllUsage
                 | Self::UploadPart(_)
                 | Self::Space(
                     _,
@@ -183,6 +188,7 @@ impl<'a> Route<'a> {
                         | Failures
                         | RetryFailure(_)
                         | Logs
+                        | Usage
                         | List
                         | Get(None)
                         | Put(None)
@@ -220,6 +226,7 @@ impl<'a> SpaceRoute<'a> {
             ("POST", ["failures", id, "retry"]) => Self::RetryFailure(id),
             ("DELETE", ["failures", id]) => Self::DismissFailure(id),
             ("GET", ["logs"]) => Self::Logs,
+            ("GET", ["usage"]) => Self::Usage,
             ("GET", ["queue"]) => Self::Queue,
             ("GET", ["timers"]) => Self::Timers,
             ("DELETE", ["timers", id]) => Self::CancelTimer(id),
@@ -248,6 +255,7 @@ impl<'a> SpaceRoute<'a> {
             Self::Deploy(_) | Self::RemoveProgram(_) | Self::Upgrade => "deploy",
             Self::Failures | Self::RetryFailure(_) | Self::DismissFailure(_) => "failures",
             Self::Logs => "logs",
+            Self::Usage => "usage",
             Self::List => "list",
             Self::Get(_) | Self::Read | Self::Triggers => "read",
             Self::Put(_) | Self::Delete(_) | Self::Commit => "write",

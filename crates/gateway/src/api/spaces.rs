@@ -32,12 +32,13 @@ pub async fn list(gateway: &Gateway, claims: &Claims, query: &str) -> Answer {
     let next = listed.last().filter(|_| has_more && !filter.by_attention).map(|last| last.name.clone());
     let measured = stream::iter(listed).map(|space| measure(calls, space)).buffered(MEASURED_AT_ONCE);
     let mut spaces: Vec<_> = measured.try_collect().await?;
-    spaces.retain(|(_, figures)| !filter.only_failing || figures.failures > 0);
+    spaces.retain(|(_, figures)| !filter.only_failing || figures.failures + figures.failed_queries > 0);
     let shown = |(space, figures): &(Listed, Figures)| {
         json!({
             "name": space.name,
             "bytes": figures.bytes,
             "failures": figures.failures,
+            "failedQueries": figures.failed_queries,
             "pendingEvents": figures.pending_events,
             "eventsPerSecond": space.events_in_1000_s as f64 / 1000.0,
             "deleting": figures.is_being_deleted,
@@ -61,13 +62,14 @@ fn filter_of(query: &str) -> Result<Filter, ApiError> {
         prefix: prefix.unwrap_or_default().into(),
         after: after.as_deref().map(Name::new).transpose()?,
         only_failing: parse_param("failing", failing, "`true` or `false`")?.unwrap_or(false),
+        with_usage: false,
         by_attention,
         limit: page_limit(limit)?,
     })
 }
 
 /// Walks the shards by what each says of its own end, so a split on the way cannot hide a space.
-async fn survey_all(calls: &Calls, filter: &Filter) -> Result<Vec<Listed>, ApiError> {
+pub async fn survey_all(calls: &Calls, filter: &Filter) -> Result<Vec<Listed>, ApiError> {
     let (mut best, mut next) = (Vec::new(), Some(0));
     while let Some(first) = next {
         let Surveyed { spaces, layout: layout @ (last, lanes) } = survey(calls, first, filter).await?;

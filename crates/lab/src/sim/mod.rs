@@ -22,6 +22,7 @@ mod tenants;
 mod timing;
 mod trial;
 mod troubled_recovery;
+mod usage;
 mod world;
 
 use std::io::{IsTerminal, stdout};
@@ -52,6 +53,7 @@ pub use self::tenants::run_tenants;
 pub use self::timing::{run_missed_suspend, run_restart_among_few};
 pub use self::trial::{Passed, run_restoring_seed, run_seed, run_seed_with_wrong_clocks, run_strained_seed};
 pub use self::troubled_recovery::run_troubled_recovery;
+pub use self::usage::run_usage;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

@@ -15,6 +15,7 @@ use crate::program::{Code, Program};
 use crate::roster::{Figures, Surveyed};
 use crate::routing::Route;
 use crate::subscription::Pushed;
+use crate::usage;
 use crate::watch::{Position, Target};
 use crate::wave::{GraphNode, IdRange, Wave};
 use crate::{ApiError, CodeHash, DocId, Epoch, Json, Millis, Name, NodeId, Seq, Tenant, Text, UnixMs};
@@ -67,6 +68,8 @@ pub enum Request {
     Backlog,
     /// `Figures`.
     Figures,
+    /// `Usage`.
+    Usage(Box<usage::Question>),
     /// `Pending`, soonest first.
     Pending { kind: PendingKind, after: Option<(UnixMs, u64)>, limit: u32 },
     /// `Committed`. By when it is due, and its number.
@@ -108,6 +111,8 @@ pub enum Request {
     ProlongTurn { epoch: Epoch, seq: Seq },
     /// `Released`, `Superseded`, or `Done` if the space has work and keeps its holder.
     Release { epoch: Epoch, seen: Seq },
+    /// `Done`. A holder may send it also after its lease has ended.
+    ReportUsage(Arc<usage::Report>),
     /// `Delivered`. From a leader to the first target, whose shard and lane are likely to have the others too.
     Deliver(Arc<Vec<Delivery>>),
     /// `Waits`, for the targets that take nothing from the space's outbox.
@@ -301,6 +306,7 @@ pub enum Response {
     Waits(Waits),
     Spaces(Surveyed),
     Figures(Figures),
+    Usage(Page<(usage::Line, usage::Counts)>),
     Pending(Page<Pending>),
     Deleted {
         next: Tenant,

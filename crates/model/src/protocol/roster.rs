@@ -11,6 +11,8 @@ pub struct Filter {
     pub prefix: Text,
     pub after: Option<Name>,
     pub only_failing: bool,
+    /// In place of the spaces in use, those with a record of usage, though they may have been deleted.
+    pub with_usage: bool,
     /// Failing spaces come first, and then the busiest. Otherwise all go by name.
     pub by_attention: bool,
     pub limit: u32,
@@ -49,6 +51,7 @@ pub struct Figures {
     pub bytes: u64,
     /// Those that are listed, and the derived values that hold an error.
     pub failures: u64,
+    pub failed_queries: u64,
     pub pending_events: u64,
     pub is_being_deleted: bool,
 }

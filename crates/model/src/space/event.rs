@@ -111,6 +111,14 @@ pub struct Event {
     pub reply_to: Option<ReplyTo>,
 }
 
+impl Event {
+    /// A rejection is an answer like any other, if there is someone to hear it.
+    pub fn is_failed_by(&self, error: &EventError) -> bool {
+        let is_heard = self.reply_to.is_some() || matches!(self.source, Source::User { .. });
+        error.code != crate::EventErrorCode::Rejected || !is_heard
+    }
+}
+
 /// What a handler returned, or why the event failed. `undefined` is returned as `null`.
 pub type Outcome = Result<Json, Box<EventError>>;
 

@@ -89,6 +89,7 @@ fn drive(
         let now = fake_time.map_or(now, |time| time.replace(now));
         let (woke, slice) = (clock.elapsed(), (WORK_SLICE + SLICE_PER_INPUT * batch.len() as u32).min(TICK));
         lane.take_in(now, batch.drain(..).filter_map(|input| input.open(index)));
+        lane.executor.iter_mut().filter(|_| lanes.is_stopping()).for_each(Executor::report_usage);
         let began = clock.elapsed();
         // A tick that is due already waits for this round's handlers, or their waves would need another.
         let end = |seals_at: Option<Duration>| {

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::header::{ExpiryPart, Header, HotPart, HttpPart, LifePart, SchedulePart, SetupPart, TroublePart};
+use super::usage::UsagePart;
 use super::{Row, VERSION, decode, encode};
 use crate::problem::{Problem, Result};
 
@@ -54,7 +55,7 @@ macro_rules! cold_parts {
     };
 }
 
-cold_parts!(1 life: LifePart, 2 setup: SetupPart, 3 expiry: ExpiryPart, 4 schedule: SchedulePart, 5 http: HttpPart, 6 trouble: TroublePart);
+cold_parts!(1 life: LifePart, 2 setup: SetupPart, 3 expiry: ExpiryPart, 4 schedule: SchedulePart, 5 http: HttpPart, 6 trouble: TroublePart, 7 usage: UsagePart);
 
 impl Row for HotPart {}
 

@@ -16,6 +16,7 @@ mod reader;
 #[cfg(test)]
 mod released;
 pub mod rows;
+pub mod usage;
 
 use bytes::Bytes;
 use serde::Serialize;

@@ -54,6 +54,7 @@ impl From<HeaderStart> for Header {
             ..Default::default()
         };
         let cold = ColdParts {
+            usage: Default::default(),
             life: Default::default(),
             setup: SetupPart { deriving_programs, triggering_programs, has_faults, ..Default::default() },
             expiry: ExpiryPart { periods, oldest_stamp, ..Default::default() },

@@ -3,7 +3,7 @@
 //! One write shuts clients out, ends the lease and empties the header. The leader then erases the rows in steps,
 //! which any successor can begin again, and delivers what is left in the outbox. What stays is a tombstone:
 //! the header's counters, the marks and the outbox counters, so that no id recurs and no effect is taken twice, and
-//! the number of the name's next tenant.
+//! the number of the name's next tenant. Its usage stays until that expires, since it may have yet to be billed.
 
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::message::Issued;
@@ -17,6 +17,7 @@ use crate::format::rows::{
     DELETION_KEYS, EARLY_TOKENS, EVENTS, FINGERPRINT_KEYS, FORMER_KEYS, KEYS, MARKS, NextTenant, OLD_MARKS,
     OUTBOX, OUTBOX_ENDS, OutboxEnds, PERIODS,
 };
+use crate::format::usage::{UsagePart, is_usage};
 use crate::format::{
     ColdParts, Deletion, Header, HotPart, LifePart, Secrets, Stage, decode, name_in, successor, tables_of,
 };
@@ -72,10 +73,12 @@ impl Edit<'_> {
 
     fn begin_deletion(&mut self) {
         mark!("a deletion begins");
+        self.close_account();
         let (seq, old, mut cold) = (self.next_seq(), &self.header.cold, ColdParts::default());
         let key = old.life.deletion.and_then(|last| last.key);
         cold.life.deletion = Some(Deletion { stage: Stage::Erasing, seq, key, tenant: seq, tokens_from: 0 });
         cold.life.era = old.life.era;
+        cold.usage = UsagePart { failing: Vec::new(), ..old.usage };
         cold.setup.secrets = if key.is_some() { old.setup.secrets } else { Secrets::None };
         cold.expiry.periods = old.expiry.periods;
         cold.schedule.last_timer = old.schedule.last_timer;
@@ -130,6 +133,9 @@ impl Edit<'_> {
         }
         let is_mark = is(MARKS.table, MARKS.tag) || is(OLD_MARKS.table, OLD_MARKS.tag);
         if is_mark || is(OUTBOX.table, OUTBOX.tag) || is(PERIODS.table, PERIODS.tag) {
+            return Ok(());
+        }
+        if is_usage(table, &key[self.stored.prefix.bytes().len()..]) {
             return Ok(());
         }
         let has_hashed_key = self.header.cold.life.deletion.is_some_and(|it| it.key.is_some());

@@ -14,6 +14,7 @@ mod restore;
 mod rollback;
 mod room;
 mod tenancy;
+mod usage;
 mod writes;
 
 pub use cache::Cache;

@@ -9,6 +9,7 @@ use tidewell_model::{ErrorCode, limits, mark};
 
 use super::Edit;
 use crate::format::rows::{CHANGES, OUTBOX, SIZE, Size};
+use crate::format::usage::is_usage;
 use crate::format::{successor, tables_of};
 use crate::problem::{Problem, Result, absent_if_malformed};
 
@@ -137,7 +138,11 @@ impl Edit<'_> {
                     let own_key = &key[prefix.len()..];
                     // A change row repeats documents until an executor has seen it, and no user can delete it.
                     let is_change = CHANGES.own_key(table, own_key).is_some();
-                    let bytes = if is_change { 0 } else { (key.len() + row.len()) as u64 };
+                    let bytes = if is_change || is_usage(table, own_key) {
+                        0
+                    } else {
+                        (key.len() + row.len()) as u64
+                    };
                     count.bytes += bytes;
                     count.outbox += OUTBOX.own_key(table, own_key).map_or(0, |_| bytes);
                     budget = budget.saturating_sub(row.len().max(COST_OF_A_ROW));

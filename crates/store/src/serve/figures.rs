@@ -18,6 +18,7 @@ impl Snapshot<'_> {
         Ok(Response::Figures(Figures {
             bytes: self.bytes()?,
             failures: self.header.failures(),
+            failed_queries: self.header.cold.usage.failed_queries(),
             pending_events: self.header.pending_events,
             is_being_deleted: self.header.is_being_deleted(),
         }))

@@ -13,6 +13,7 @@ mod pending;
 mod pins;
 mod rows;
 mod uploads;
+mod usage;
 
 use tidewell_model::backup::being_restored;
 use tidewell_model::message::ReadJob;
@@ -103,7 +104,9 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
     match &job.request {
         Request::Figures => snapshot.figures().map(Some),
         Request::Load(batch) => snapshot.load_batch(batch, notes),
+        Request::Usage(question) if question.with_former_tenants => snapshot.usage(question).map(Some),
         _ if is_overtaken(job, snapshot.header) => Err(being_deleted(&job.space)),
+        Request::Usage(question) => snapshot.usage(question).map(Some),
         Request::Backlog => snapshot.backlog(notes).map(|backlog| Some(Response::Backlog(backlog))),
         _ if snapshot.header.cold.life.restoring.is_some() => {
             Err(Problem::Refused(being_restored(&job.space)))

@@ -41,6 +41,7 @@ impl Shard {
         self.inquire(context);
         self.trim_overdue(context);
         self.sweep(context);
+        self.expire_usage(context);
         self.tend_known_keys(context);
         self.count_rows(context);
         self.go_on_deleting(context);

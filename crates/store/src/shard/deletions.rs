@@ -59,6 +59,8 @@ fn goes_on_during_a_deletion(request: &Request) -> bool {
                 | Status
                 | Backlog
                 | Figures
+                | Usage(_)
+                | ReportUsage(_)
                 | Unwatch { .. }
                 | RenewChannel
         )

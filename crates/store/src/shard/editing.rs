@@ -228,6 +228,9 @@ impl Shard {
         if old.schedule.next_timer != new.schedule.next_timer {
             self.timers.set(space, new.schedule.next_timer);
         }
+        if old.usage.next_expiry() != new.usage.next_expiry() {
+            self.usage_expiries.set(space, new.usage.next_expiry());
+        }
         if old.schedule.stopwatch != new.schedule.stopwatch {
             self.held_timers.track(space, new.schedule.stopwatch);
         }

@@ -28,6 +28,7 @@ mod restores;
 mod roster;
 mod turns;
 mod unreadable;
+mod usage;
 mod waiters;
 mod write_barrier;
 
@@ -94,6 +95,7 @@ pub struct Shard {
     channels: Channels,
     /// By the wall clock.
     timers: Agenda,
+    usage_expiries: Agenda,
     held_timers: HeldTimers,
     /// By the age clock.
     sweeps: Agenda,
@@ -185,6 +187,7 @@ impl Shard {
                 now.wall,
             )),
             timers: Agenda::default(),
+            usage_expiries: Agenda::default(),
             held_timers: HeldTimers::new(now),
             sweeps: Agenda::default(),
             sweeping: None,

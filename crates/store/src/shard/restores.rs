@@ -53,6 +53,7 @@ impl Restores {
             }
             (None, _)
             | (_, Restore(..) | Status | Figures | Unwatch { .. } | RenewChannel | Deliver(_))
+            | (_, Usage(_) | ReportUsage(_))
             | (Some(Restoring::PutBack(_)), Delete { .. }) => Ok(()),
             _ if request.lease().is_some() => Ok(()),
             _ => Err(Problem::Refused(being_restored(space))),

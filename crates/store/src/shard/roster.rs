@@ -13,6 +13,7 @@ use crate::format::Header;
 #[derive(Debug, Default)]
 pub struct Roster {
     all: BTreeSet<Name>,
+    with_usage: BTreeSet<Name>,
     pub(super) failing: BTreeSet<Name>,
 }
 
@@ -25,7 +26,12 @@ impl Roster {
                 _ => {}
             };
         follow(&mut self.all, |header| header.cold.life.is_in_use || header.is_being_deleted());
-        follow(&mut self.failing, |header| header.failures() > 0 || header.cold.trouble.failures_uncounted);
+        follow(&mut self.failing, |header| {
+            header.failures() > 0
+                || header.cold.trouble.failures_uncounted
+                || !header.cold.usage.failing.is_empty()
+        });
+        follow(&mut self.with_usage, |header| header.cold.usage.oldest_hour.is_some());
     }
 }
 
@@ -43,8 +49,14 @@ fn first_of<'a>(list: &'a BTreeSet<Name>, filter: &'a Filter) -> impl Iterator<I
 
 impl Shard {
     pub(super) fn survey(&self, filter: &Filter, now: Millis) -> Response {
-        let Roster { all, failing } = &self.roster;
-        let list = if filter.only_failing { failing } else { all };
+        let Roster { all, failing, with_usage } = &self.roster;
+        let list = if filter.only_failing {
+            failing
+        } else if filter.with_usage {
+            with_usage
+        } else {
+            all
+        };
         let mut names = Vec::from_iter(first_of(list, filter));
         if filter.by_attention {
             // Only a space with a lease can be busy.

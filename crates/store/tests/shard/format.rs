@@ -126,12 +126,13 @@ fn the_stored_format_has_not_changed() {
     follow_a_value_behind_an_import(world);
     list_a_gap(world);
     confine(world);
+    crate::usage::fold_once(world, "c");
     // Starts the request that has a secret.
     world.pass(10);
 
     let rows = &world.disk.tables.0;
     let families: BTreeSet<_> = rows.keys().map(|(table, key)| (table, key.get(10))).collect();
-    assert_eq!(families.len(), 39, "the header's rows and every family of rows");
+    assert_eq!(families.len(), 42, "the header's rows and every family of rows");
     let mut dump = String::new();
     for ((table, key), row) in rows {
         writeln!(dump, "{table:?} {} {}", key.escape_ascii(), row.escape_ascii()).unwrap();

@@ -35,6 +35,7 @@ mod timers;
 mod tokens;
 mod triggers;
 mod unknown_time;
+mod usage;
 mod watches;
 mod waves;
 mod world;

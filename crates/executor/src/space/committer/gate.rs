@@ -35,6 +35,10 @@ impl Gate {
 }
 
 impl Committer {
+    pub fn committed(&self) -> Seq {
+        self.gate.committed
+    }
+
     /// Sends those who wait back to the store.
     pub fn close_gate(&mut self, cx: &mut Context) {
         for (_, output) in self.gate.waiting.drain(..) {

@@ -33,6 +33,7 @@ pub struct Run {
     pub handled: Handled,
     pub hops: Hops,
     pub losses: Losses,
+    pub cpu: std::time::Duration,
     size: usize,
 }
 
@@ -179,6 +180,7 @@ impl Space {
             handled,
             hops,
             losses: job.losses,
+            cpu: job.run_cpu,
             size,
         });
         self.wake_all(job.waiters);

@@ -250,6 +250,7 @@ impl Space {
         match fate.verdict {
             Verdict::Committed if !flight.doomed => {
                 cx.stats.waves_committed += 1;
+                self.count_wave(cx, fate.seq);
                 self.committer.commit_runs(&mut self.view, cx, fate.seq);
                 self.graph.commit_derived(&mut self.view, &flight.wave.derived, &flight.undo, fate.seq);
                 self.wake_builds();

@@ -67,6 +67,10 @@ impl Query {
         }
     }
 
+    pub fn program(&self) -> Option<&tidewell_model::Name> {
+        if let Selection::Query(call) = &self.selection { Some(&call.program) } else { None }
+    }
+
     fn watch(&self) -> Option<&Watch> {
         if let Asker::Topic(watch) = &self.asker { Some(watch) } else { None }
     }
@@ -355,6 +359,9 @@ impl Space {
 
     fn answer(&mut self, cx: &mut Context, query: &Query, docs: Result<Docs, ApiError>, has_read_user: bool) {
         let seq = docs.as_ref().map_or(self.view.seq(), |docs| docs.seq);
+        if let Some(program) = query.program() {
+            self.count_query(cx, program, &docs, seq);
+        }
         let output = match query.asker {
             Asker::Client(asker, call) => Output::Answer { asker, call, docs },
             Asker::Topic(Watch { topic, .. }) => {

@@ -333,6 +333,7 @@ impl Space {
                     self.notice_long_run(id);
                 }
                 self.scheduler[id].run_cpu = engine.runner.last_run_cpu();
+                self.count_cpu_of(cx, id);
                 self.finish(cx, id, output);
             }
             Step::Preempted(paused) => {

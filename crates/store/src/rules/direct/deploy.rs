@@ -204,6 +204,7 @@ impl Edit<'_> {
         let seq = self.next_seq();
         let had_derived_values = self.header.cold.setup.deriving_programs > 0;
         let (programs, skips_triggers) = (write(self, seq)?, self.header.cold.life.restoring.is_some());
+        programs.iter().for_each(|(name, _)| self.forget_failed_queries(name));
         self.record_change(
             Change { seq, docs: Vec::new(), programs, skips_triggers, is_upgrade },
             had_derived_values,

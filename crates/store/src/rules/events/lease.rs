@@ -73,6 +73,7 @@ impl Edit<'_> {
 
     fn grant(&mut self, lessee: Lessee, reason: &str) {
         tracing::debug!(space = %self.space(), holder = ?lessee.node, reason, "granting a lease");
+        self.close_account();
         self.header.epoch =
             Epoch { number: self.header.epoch.number + 1, leadership: self.setting.leadership };
         self.header.lease = Some(lessee);
@@ -82,6 +83,7 @@ impl Edit<'_> {
 
     pub(in crate::rules) fn end_lease(&mut self, reason: &str) -> Result<()> {
         tracing::debug!(space = %self.space(), reason, "ending a lease");
+        self.close_account();
         self.header.lease = None;
         self.header.last_wave = None;
         if self.header.derived_change > 0 {

@@ -3,7 +3,7 @@
 use tidewell_model::event::{Event, EventId, EventStatus, Outcome, Source};
 use tidewell_model::outbox::Parcel;
 use tidewell_model::storage::Period;
-use tidewell_model::{EventError, EventErrorCode, Name, Seq, Text};
+use tidewell_model::{EventError, Name, Seq, Text};
 
 use super::queue::{malformed_row_error, stand_in};
 use crate::format::rows::{Conclusion, EVENTS, OLD_OUTCOMES, OUTCOMES, RECEIPTS, Receipt};
@@ -76,12 +76,8 @@ impl Edit<'_> {
                 Parcel::Reply { answers, program: program.clone(), reply_to, outcome: outcome.clone() };
             self.send(space, event.hops.through_send(), reply)?;
         }
-        // A rejection is an answer like any other, if there is someone to hear it.
-        let is_heard = event.reply_to.is_some() || matches!(event.source, Source::User { .. });
         match &outcome {
-            Err(error) if error.code != EventErrorCode::Rejected || !is_heard => {
-                self.list_failed_event(&event, error)
-            }
+            Err(error) if event.is_failed_by(error) => self.list_failed_event(&event, error),
             _ => {
                 self.counters.events_done += 1;
                 if let Source::Gap(value) = &event.source {

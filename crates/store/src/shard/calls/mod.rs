@@ -105,6 +105,7 @@ impl Shard {
             | Request::Logs { .. }
             | Request::Pinned(_)
             | Request::Pending { .. }
+            | Request::Usage(_)
             | Request::Backlog => self.pass_to_reader(call, request),
             Request::Restore(backup, step) => {
                 self.restore(call.context, call.space, backup, step).map(|it| Some(Response::Restored(it)))
@@ -168,6 +169,9 @@ impl Shard {
                 Ok(Some(Response::Done))
             }
             Request::Release { epoch, seen } => self.release(call, epoch, seen),
+            Request::ReportUsage(report) => {
+                self.take_usage(call.context, call.space, &report).map(|()| Some(Response::Done))
+            }
             Request::Deliver(deliveries) => Ok(Some(self.take_deliveries(call.context, deliveries))),
             Request::OutboxWaits => Ok(Some(Response::Waits(self.drain.waits_of(call.space)))),
             Request::CheckLease { epoch, .. } => self.under_lease(call, epoch, |_| Ok(Response::Done)),

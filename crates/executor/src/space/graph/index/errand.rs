@@ -1,6 +1,7 @@
 //! The part of a build that any thread can do: one run of an index's functions, and the rows that follow from it.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use tidewell_model::index::IndexQuery;
 use tidewell_model::program::{Code, Program};
@@ -48,6 +49,8 @@ pub struct Errand {
 
 pub struct DoneErrand {
     pub(crate) sender: Sender,
+    pub(crate) program: Name,
+    pub(crate) cpu: Duration,
     /// For the first of the items. `None` if their run has failed.
     pub(super) made: Option<Made>,
     pub(super) left: Vec<Item>,
@@ -66,9 +69,13 @@ impl Errand {
     }
 
     pub fn run(self, runner: &mut impl Runner) -> DoneErrand {
-        let entries = if self.sender.claim.strong_count() > 0 { self.entries(runner) } else { None };
+        let mut cpu = Duration::ZERO;
+        let entries =
+            if self.sender.claim.strong_count() > 0 { self.entries(runner, &mut cpu) } else { None };
         let Self { sender, mut items, names: (program, name), .. } = self;
-        let Some(entries) = entries else { return DoneErrand { sender, made: None, left: items } };
+        let Some(entries) = entries else {
+            return DoneErrand { sender, program, cpu, made: None, left: items };
+        };
         let (rows, mut entries) = (Rows::of(&DocId::index(&program, &name)), entries.into_iter());
         let (mut changes, mut count) = (Changes::default(), 0);
         // Documents with many keys have far more bytes of rows than of their own.
@@ -80,12 +87,14 @@ impl Errand {
         let (left, last) = (items.split_off(count), items[count - 1].id.clone());
         DoneErrand {
             sender,
+            program,
+            cpu,
             made: Some(Made { changes, last, items: count, item_bytes: items.size() }),
             left,
         }
     }
 
-    fn entries(&self, runner: &mut impl Runner) -> Option<Vec<Option<Json>>> {
+    fn entries(&self, runner: &mut impl Runner, cpu: &mut Duration) -> Option<Vec<Option<Json>>> {
         let ids = Vec::from_iter(self.items.iter().filter(|it| it.value.is_some()).map(|it| it.id.clone()));
         let Some((Program { config, bounds, .. }, code)) = self.maker.as_ref().filter(|_| !ids.is_empty())
         else {
@@ -106,6 +115,7 @@ impl Errand {
                 }
             }
         };
+        *cpu = runner.last_run_cpu();
         entries_in(outcome, ids.len())
     }
 }

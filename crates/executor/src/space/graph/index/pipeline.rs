@@ -203,7 +203,7 @@ impl Pipeline {
         Some((weak, taken))
     }
 
-    pub fn take_back(&mut self, DoneErrand { sender, made, left }: DoneErrand) {
+    pub fn take_back(&mut self, DoneErrand { sender, made, left, .. }: DoneErrand) {
         let is_it = |part: &Part| matches!(part, Part::Away { claim, .. } if is_for(claim, &sender.claim));
         let Some(at) = self.parts.iter().position(is_it) else { return };
         if self.parts.iter().take(at).any(|part| matches!(part, Part::Away { .. })) {

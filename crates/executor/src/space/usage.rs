@@ -1,0 +1,167 @@
+//! Counts what a space's programs use, and reports it every few seconds.
+//!
+//! Each count leaves in exactly one numbered report, which the store takes at most once. A report outlives its lease.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_model::event::Source;
+use tidewell_model::outbox::Effect;
+use tidewell_model::request::{Docs, Request};
+use tidewell_model::usage::{Counts, HOUR, Hour, Item, Report};
+use tidewell_model::{ApiError, ErrorCode, EventErrorCode, Json, Millis, Name, Seq, mark};
+
+use super::Space;
+use super::scheduler::job::Task;
+use crate::cache::JobId;
+use crate::context::{Context, NO_SPACE, Purpose};
+
+/// A report that leaves with a wave shares its edit of the space, and so costs less than one that leaves alone.
+const WITH_A_WAVE_AFTER: Millis = 11_000;
+const ALONE_AFTER: Millis = 13_000;
+const FIRST_WITH_A_WAVE_AFTER: Millis = 2_000;
+const GIVE_UP_AFTER: Millis = 60_000;
+const MERGED_FROM: usize = 32;
+
+#[derive(Default)]
+pub struct Tally {
+    /// A list, since nearly every event may be of another program, whose place in a map no processor's cache would hold.
+    items: Vec<Item>,
+    hour: Hour,
+    with_a_wave_at: Millis,
+    due_at: Option<Millis>,
+}
+
+impl Tally {
+    pub fn bytes(&self) -> usize {
+        self.items.capacity() * size_of::<Item>()
+    }
+
+    pub fn due_at(&self) -> Option<Millis> {
+        self.due_at
+    }
+
+    fn begin(&mut self, cx: &Context, space: &Name) {
+        // Spaces that wake together must not report together.
+        let spread = || space.space_hash() % (WITH_A_WAVE_AFTER - FIRST_WITH_A_WAVE_AFTER);
+        self.with_a_wave_at =
+            cx.now + WITH_A_WAVE_AFTER - if self.with_a_wave_at == 0 { spread() } else { 0 };
+        self.hour = cx.wall / HOUR;
+        self.due_at = Some(cx.now + ALONE_AFTER.min(HOUR - cx.wall % HOUR));
+    }
+
+    fn add(&mut self, item: Item, committed: Seq) {
+        if self.items.last_mut().is_some_and(|last| merge(&item, last, committed)) {
+            return;
+        }
+        if self.items.len() == self.items.capacity() && self.items.len() >= MERGED_FROM {
+            self.merge_all(committed);
+            self.items.reserve(self.items.len() / 2);
+        }
+        self.items.push(item);
+    }
+
+    fn merge_all(&mut self, committed: Seq) {
+        self.items.sort_unstable_by(|one, other| {
+            (&one.program, one.rests_on).cmp(&(&other.program, other.rests_on))
+        });
+        self.items.dedup_by(|item, earlier| merge(item, earlier, committed));
+    }
+}
+
+/// Runs and queries must not come to depend on a later commit than their own.
+fn merge(item: &Item, earlier: &mut Item, committed: Seq) -> bool {
+    let is_alike = item.rests_on == earlier.rests_on || item.rests_on.max(earlier.rests_on) <= committed;
+    let fits = item.program == earlier.program && (is_alike || earlier.rests_on == 0);
+    if fits {
+        earlier.counts += item.counts;
+        earlier.rests_on = earlier.rests_on.max(item.rests_on);
+        earlier.query_failed_at = earlier.query_failed_at.max(item.query_failed_at);
+    }
+    fits
+}
+
+impl Space {
+    fn count(&mut self, cx: &Context, program: Name, counts: Counts, rests_on: Seq) {
+        if self.tally.due_at.is_none() {
+            self.tally.begin(cx, &self.name);
+        }
+        let query_failed_at = if counts.failed_queries > 0 { rests_on } else { 0 };
+        self.tally.add(Item { program, counts, rests_on, query_failed_at }, self.committer.committed());
+    }
+
+    pub fn count_cpu(&mut self, cx: &Context, program: Name, cpu: Duration) {
+        if !cpu.is_zero() {
+            self.count(cx, program, Counts { cpu_micros: cpu.as_micros() as u64, ..Counts::default() }, 0);
+        }
+    }
+
+    /// For a run that has ended. A handler's time counts only once it commits, so not at all if it must run again.
+    pub(super) fn count_cpu_of(&mut self, cx: &Context, id: JobId) {
+        let program = match &self.scheduler[id].task {
+            Task::Handle(_) => return,
+            Task::Derive(cell) | Task::Private { cell, .. } => Some(self.view.names_of(*cell).0),
+            Task::Answer(query) => query.program().cloned(),
+        };
+        program.into_iter().for_each(|program| self.count_cpu(cx, program, self.scheduler[id].run_cpu));
+    }
+
+    /// For the wave in flight, which the leader has taken at `seq`.
+    pub(super) fn count_wave(&mut self, cx: &mut Context, seq: Seq) {
+        for at in 0..self.committer.journal().sent.len() {
+            let run = &self.committer.journal().sent[at];
+            if run.event.source == Source::Timers {
+                continue;
+            }
+            let sizes = run
+                .writes
+                .iter()
+                .map(|(ix, value)| self.view.cache[*ix].id.len() + value.as_ref().map_or(0, Json::byte_len));
+            let counts = Counts {
+                runs: 1,
+                failed: run.handled.outcome.as_ref().is_err_and(|error| run.event.is_failed_by(error)).into(),
+                cpu_micros: run.cpu.as_micros() as u64,
+                requests: run.handled.effects.iter().filter(|it| matches!(it, Effect::Request(_))).count()
+                    as u64,
+                bytes_written: sizes.sum::<usize>() as u64,
+                ..Counts::default()
+            };
+            self.count(cx, run.event.program.clone(), counts, seq);
+        }
+        if cx.now >= self.tally.with_a_wave_at {
+            self.report_usage(cx);
+        }
+    }
+
+    pub(super) fn count_query(
+        &mut self,
+        cx: &Context,
+        program: &Name,
+        answer: &Result<Docs, ApiError>,
+        seq: Seq,
+    ) {
+        let has_failed = match answer {
+            Err(error) if error.code == ErrorCode::NotFound || error.code.is_retryable() => return,
+            Err(_) => true,
+            Ok(Docs { docs, .. }) => docs
+                .iter()
+                .filter_map(|(_, found)| found.as_ref()?.value.as_ref().err())
+                .any(|error| error.code != EventErrorCode::Rejected),
+        };
+        let counts = Counts { queries: 1, failed_queries: has_failed.into(), ..Counts::default() };
+        self.count(cx, program.clone(), counts, seq);
+    }
+
+    pub fn report_usage(&mut self, cx: &mut Context) {
+        if self.tally.due_at.take().is_none() {
+            return;
+        }
+        mark!("a holder reports usage");
+        self.tally.merge_all(self.committer.committed());
+        cx.usage_reports += 1;
+        let items = std::mem::take(&mut self.tally.items);
+        let report = Report { epoch: self.epoch, number: cx.usage_reports, hour: self.tally.hour, items };
+        let request = Request::ReportUsage(Arc::new(report));
+        cx.call(self.name.clone(), request, cx.now + GIVE_UP_AFTER, (NO_SPACE, Purpose::Report));
+    }
+}

@@ -1,0 +1,90 @@
+//! A space's usage: its holders' latest reports, and the sums for each hour that earlier ones were folded into.
+
+use serde::{Deserialize, Serialize};
+use tidewell_model::storage::Table;
+use tidewell_model::usage::{Counts, HOUR, Hour};
+use tidewell_model::{Epoch, Name, Seq, Tenant, UnixMs};
+
+use super::{Family, Reader, Row, Span, decode};
+use crate::problem::Result;
+
+/// By their place, from 0. Those beyond the header's count have been folded, and wait to be overwritten.
+pub const REPORTS: Family<u64, (SheetKey, Sheet)> = Family::new(Table::History, b'R', "report of usage");
+pub const HOURS: Family<SheetKey, Sheet> = Family::new(Table::History, b'U', "hour of usage");
+
+const HOURS_KEPT: Hour = 35 * 24;
+/// So that a space is not written to each hour, long after its last use.
+const HOURS_SWEPT_AT_ONCE: Hour = 24;
+
+pub type SheetKey = (Hour, Tenant);
+/// By program, in order.
+pub type Sheet = Vec<(Name, Counts)>;
+
+impl Row for Sheet {}
+
+impl Row for (SheetKey, Sheet) {}
+
+pub fn first_hour_kept(now: UnixMs) -> Hour {
+    (now / HOUR).saturating_sub(HOURS_KEPT)
+}
+
+/// `key` is what follows the space's name.
+pub fn is_usage(table: Table, key: &[u8]) -> bool {
+    REPORTS.own_key(table, key).or(HOURS.own_key(table, key)).is_some()
+}
+
+/// Its part of the header.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UsagePart {
+    /// Of its last leases, the newest first.
+    pub accounts: [Option<Account>; 3],
+    /// Those that have yet to be folded, and their programs.
+    pub reports: u64,
+    pub entries: u64,
+    pub oldest_hour: Option<Hour>,
+    pub failing: Vec<FailingQueries>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    pub epoch: Epoch,
+    pub tenant: Tenant,
+    /// The last seq under that lease, once it has ended.
+    pub ended_at: Option<Seq>,
+    /// The two highest numbers of the reports that were taken, in order. A holder's last may overtake the one before.
+    pub taken: [u64; 2],
+}
+
+/// Those of one program, since its last deploy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailingQueries {
+    pub program: Name,
+    pub count: u64,
+    pub shown_until: UnixMs,
+}
+
+impl UsagePart {
+    pub fn failed_queries(&self) -> u64 {
+        self.failing.iter().map(|it| it.count).sum()
+    }
+
+    pub fn sweep_at(&self) -> Option<UnixMs> {
+        self.oldest_hour.map(|hour| (hour + HOURS_KEPT + HOURS_SWEPT_AT_ONCE).saturating_mul(HOUR))
+    }
+
+    pub fn next_expiry(&self) -> Option<UnixMs> {
+        self.failing.iter().map(|it| it.shown_until).chain(self.sweep_at()).min()
+    }
+}
+
+impl Reader<'_> {
+    /// Leaves out those that are malformed.
+    pub fn unfolded_reports(&self, usage: &UsagePart) -> Result<Vec<(SheetKey, Sheet)>> {
+        let mut reports = Vec::new();
+        self.scan(&REPORTS, &Span::all().before(Some(&usage.reports)), |_, row| {
+            reports.extend(decode::<(SheetKey, Sheet)>(row));
+            Ok(true)
+        })?;
+        Ok(reports)
+    }
+}

@@ -1,0 +1,38 @@
+//! Takes reports of usage in, and lets them expire.
+
+use tidewell_model::Name;
+use tidewell_model::usage::Report;
+
+use super::chores::RETRY_AFTER;
+use super::{Shard, report};
+use crate::Context;
+use crate::problem::Result;
+use crate::rules::Edit;
+
+const EXPIRIES_PER_TICK: usize = 4;
+
+impl Shard {
+    pub(super) fn take_usage(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        usage: &Report,
+    ) -> Result<()> {
+        let take = |edit: &mut Edit<'_>| edit.take_usage(usage);
+        match self.restores.has_closed(space) {
+            true => self.edit_in_any_state(context, space, take),
+            false => self.edit_and_stay_open(context, space, take),
+        }
+    }
+
+    pub(super) fn expire_usage(&mut self, context: &mut Context<'_>) {
+        let now = context.now.floor();
+        for _ in 0..EXPIRIES_PER_TICK {
+            let Some(space) = self.usage_expiries.first_due(now) else { return };
+            if let Err(problem) = self.edit_in_any_state(context, &space, |edit| edit.expire_usage()) {
+                report(context, &space, problem);
+                self.usage_expiries.set(&space, Some(now + RETRY_AFTER));
+            }
+        }
+    }
+}
