@@ -63,7 +63,7 @@ paths:
     post:
       operationId: postEvent
       summary: Post an event
-      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/tenant", $ref: "#/components/parameters/wait"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/tenant", $ref: "#/components/parameters/wait", $ref: "#/components/parameters/traceparent"]
       requestBody: { description: The payload; none means null, content: &any { application/json: { schema: {} } } }
       responses:
         "200": &event { $ref: "#/components/responses/Event" }
@@ -308,7 +308,7 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [id, program, stream, payload, attempt, failedAt, error, replied]
+                      required: [id, program, stream, payload, attempt, failedAt, error, replied, cause]
                       properties:
                         id: *text
                         target: *text
@@ -320,6 +320,7 @@ paths:
                         replied:
                           type: boolean
                           description: Its sender has had the error as its reply, so a retry gets 409 `already_replied`
+                        cause: { $ref: "#/components/schemas/Cause" }
                         error: &cause { $ref: "#/components/schemas/Error" }
         default: *error
 
@@ -847,6 +848,7 @@ components:
       in: header
       description: With the admin token, the tenant that the request is for. Any other answers 409 `wrong_tenant`
       schema: { type: integer, minimum: 0 }
+    traceparent: { name: traceparent, in: header, description: W3C Trace Context. One that is not valid is ignored, schema: *text }
     ifMatch: { name: If-Match, in: header, schema: *text }
     ifNoneMatch: { name: If-None-Match, in: header, schema: *text }
     wait: { name: wait, in: query, description: Seconds to wait for the outcome, schema: { type: number, minimum: 0 } }
@@ -855,6 +857,11 @@ components:
 
   schemas:
     Name: { type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$" }
+    Cause:
+      description: What has led to an event, as far as that is known
+      type: object
+      required: [root]
+      properties: { parent: *text, root: *text, user: *text, traceparent: *text }
     Error:
       type: object
       required: [code, message, retryable]
@@ -914,6 +921,7 @@ components:
               result: {}
               commitSeq: *count
               error: *cause
+              cause: { $ref: "#/components/schemas/Cause", description: Only in a look-up by id of an event that has one }
     Documents:
       description: Documents at one seq. An absent one has version 0 and no value
       content:

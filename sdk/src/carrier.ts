@@ -17,6 +17,7 @@ export interface Request {
   /** Makes it a POST, unless it has a method. */
   body?: string;
   key?: string;
+  traceparent?: string;
   /** How long the node may hold it until an event has finished. */
   waitMs?: number;
   /** In place of the one that the client keeps. */
@@ -70,7 +71,8 @@ export class Carrier {
     if (!link) return this.#fetch(method, target, request, attempt, stop);
     const more = (key ? `,"key":${JSON.stringify(key)}` : "") + (body ? `,"body":${body}` : "");
     const tenant = attempt.tenant === undefined ? "" : `,"tenant":${attempt.tenant}`;
-    const fields = `"method":"${method}","path":${JSON.stringify(target)}${tenant}${more}`;
+    const trace = request.traceparent ? `,"traceparent":${JSON.stringify(request.traceparent)}` : "";
+    const fields = `"method":"${method}","path":${JSON.stringify(target)}${tenant}${trace}${more}`;
     const answer = link.ask({ fields, patienceMs: attempt.patienceMs, onSent: attempt.onSent }, stop);
     answer.then(attempt.onLife, () => {});
     return answer;
@@ -104,11 +106,18 @@ export class Carrier {
     }
   }
 
-  async #fetch(method: string, target: string, { body, key }: Request, attempt: Attempt, stop: Stop) {
+  async #fetch(
+    method: string,
+    target: string,
+    { body, key, traceparent }: Request,
+    attempt: Attempt,
+    stop: Stop,
+  ) {
     const { send } = this;
     const headers = headersOf({
       authorization: `Bearer ${attempt.token}`,
       ...(key && { "idempotency-key": key }),
+      ...(traceparent && { traceparent }),
       ...(attempt.tenant !== undefined && { "tidewell-tenant": `${attempt.tenant}` }),
     });
     const exchange = async (stop: Stop, renew: () => void): Promise<Answer> => {

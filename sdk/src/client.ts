@@ -10,7 +10,7 @@ import { PagedList, type Source } from "./pages.js";
 import { defaults, newKey } from "./platform.js";
 import type { Definition } from "./program.js";
 import { refusal } from "./refusal.js";
-import type { Accepted, EventOptions, Moment, RemoteProgram } from "./remote.js";
+import type { Accepted, EventOptions, Moment, PostOptions, RemoteProgram } from "./remote.js";
 import { Lookout } from "./silence.js";
 import { type Doc, type Snapshot, snapshotAt, valueIn } from "./snapshot.js";
 import type { WebSocketClass } from "./socket.js";
@@ -242,9 +242,9 @@ export class Client {
     program: string,
     stream: string,
     payload: unknown,
-    options: WriteOptions = {},
+    options: PostOptions = {},
   ): Promise<Accepted> {
-    const request = eventRequest(program, stream, payload, options.key);
+    const request = eventRequest(program, stream, payload, options);
     const { id, seq } = await this.#request(request, options);
     const result = async (options: CallOptions = {}) =>
       (await follow(this.#transport, id, { id, status: "accepted" }, this.#waiting(options))).result;
@@ -257,7 +257,7 @@ export class Client {
     payload: unknown,
     options: EventOptions = {},
   ): Promise<Untyped> {
-    const [request, waiting] = [eventRequest(program, stream, payload, options.key), this.#waiting(options)];
+    const [request, waiting] = [eventRequest(program, stream, payload, options), this.#waiting(options)];
     if (options.optimistic) this.#optimism.begin(program, request, options.optimistic);
     const { result, commitSeq } = await (this.#optimism.has(request)
       ? this.#optimism.call(request, waiting)

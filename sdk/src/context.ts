@@ -93,6 +93,19 @@ export interface EventInfo {
   /** 1, and one more for each retry of a failure. */
   readonly attempt: number;
   readonly source: EventSource;
+  readonly cause: EventCause;
+}
+
+/** What has led to an event, as far as that is known. It is for tracing: check rights against `source`. */
+export interface EventCause {
+  /** The id of the event whose run sent this one, or wrote what fired it. */
+  readonly parent?: string;
+  /** The id of the first event of the chain, which may be this one. */
+  readonly root?: string;
+  /** Whose post or write began the chain, unless that has left their space. */
+  readonly user?: string;
+  /** The W3C header that came with that post. */
+  readonly traceparent?: string;
 }
 
 /** Set by the cluster, so it cannot be forged. */

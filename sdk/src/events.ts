@@ -5,6 +5,7 @@ import { EventFailedError, PendingError, RejectedError } from "./errors.js";
 import { stringify } from "./json.js";
 import { checkedName } from "./names.js";
 import { newKey } from "./platform.js";
+import type { PostOptions } from "./remote.js";
 import type { Transport } from "./transport.js";
 
 export type EventRequest = Request & { key: string };
@@ -29,11 +30,18 @@ export interface Waiting {
 /** A longer wait is made of several requests, so that a node that hangs is noticed. */
 export const WAIT_SLICE_MS = 3000;
 
-export function eventRequest(program: string, stream: string, payload: unknown, key?: string): EventRequest {
+export function eventRequest(
+  program: string,
+  stream: string,
+  payload: unknown,
+  { key, traceparent }: PostOptions,
+): EventRequest {
   return {
     path: `programs/${program}/streams/${checkedName(stream)}`,
     body: stringify(payload),
     key: key ?? newKey(),
+    // The node would ignore it, but no header could carry it there.
+    traceparent: traceparent && /^[!-~]+$/.test(traceparent) ? traceparent : undefined,
   };
 }
 

@@ -46,7 +46,7 @@ export type QueryName<Program> = keyof Section<Program, "query"> & string;
 export type Answer<Program, Name extends QueryName<Program>> = Returned<Section<Program, "query">[Name]>;
 
 /** A handler that takes no payload, or an optional one, may be given none. */
-type Arguments<Handler, Options = WriteOptions> = Handler extends (
+type Arguments<Handler, Options = PostOptions> = Handler extends (
   ctx: never,
   ...payload: infer Rest
 ) => unknown
@@ -92,7 +92,12 @@ export interface Optimistic<Program = Definition> {
   };
 }
 
-export interface EventOptions<Program = Definition> extends WriteOptions {
+export interface PostOptions extends WriteOptions {
+  /** A W3C trace context, for `ctx.event.cause` and the HTTP requests that the event leads to. */
+  traceparent?: string;
+}
+
+export interface EventOptions<Program = Definition> extends PostOptions {
   /** Shows in this client's watches at once, until each has the event's own writes. A failure takes it back. */
   optimistic?: Optimistic<Program>;
 }

@@ -161,7 +161,12 @@ fn main() {
     }
     let id = EventId::Local { space: SPACE.parse().unwrap(), seq: 123_456, leadership: Default::default() };
     let result = Json::from_compact(r#"{"count":12345,"digest":1234567890}"#);
-    let done = Response::Event(EventStatus { id, seq: 123_456, finished: Some((Ok(result), 123_457)) });
+    let done = Response::Event(EventStatus {
+        id,
+        seq: 123_456,
+        finished: Some((Ok(result), 123_457)),
+        cause: Default::default(),
+    });
 
     let before = gateways_time();
     for _ in 0..posts / at_once {

@@ -142,7 +142,12 @@ impl Rig {
 
 fn event(result: Option<u32>) -> Result<Response, Refusal> {
     let id = EventId::Local { space: "s".parse().unwrap(), seq: 4, leadership: Default::default() };
-    Ok(Response::Event(EventStatus { id, seq: 4, finished: result.map(|result| (Ok(Json::of(&result)), 5)) }))
+    Ok(Response::Event(EventStatus {
+        id,
+        seq: 4,
+        finished: result.map(|result| (Ok(Json::of(&result)), 5)),
+        cause: Default::default(),
+    }))
 }
 
 #[track_caller]

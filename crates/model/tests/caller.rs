@@ -15,7 +15,15 @@ fn posting(key: Option<&str>, deadline: Millis) -> Caller<()> {
     caller.learn(&route(1, 1));
     let name = || "a".parse().unwrap();
     let (user, key) = ("u".into(), key.map(Into::into));
-    let post = Request::Post { program: name(), stream: name(), payload: Json::NULL, user, key, wait: 0 };
+    let post = Request::Post {
+        program: name(),
+        stream: name(),
+        payload: Json::NULL,
+        user,
+        key,
+        wait: 0,
+        cause: Default::default(),
+    };
     caller.call(0, Call::Space(name(), post), deadline, ());
     caller
 }
@@ -191,7 +199,15 @@ fn copies_that_disagree_on_a_former_leader_do_not_hurry_the_retries() {
 fn post(caller: &mut Caller<()>, now: Millis) {
     let name = || "a".parse().unwrap();
     let (user, key) = ("u".into(), Some("k".into()));
-    let post = Request::Post { program: name(), stream: name(), payload: Json::NULL, user, key, wait: 0 };
+    let post = Request::Post {
+        program: name(),
+        stream: name(),
+        payload: Json::NULL,
+        user,
+        key,
+        wait: 0,
+        cause: Default::default(),
+    };
     caller.call(now, Call::Space(name(), post), FOREVER, ());
 }
 
@@ -305,8 +321,15 @@ fn a_lone_call_that_has_waited_long_still_reaches_the_new_leader() {
 fn lone_post_through_an_election(mut caller: Caller<()>, key: Option<&str>) -> Option<Millis> {
     let name = || "a".parse().unwrap();
     let (user, key) = ("u".into(), key.map(Into::into));
-    let post =
-        Request::Post { program: name(), stream: name(), payload: Json::NULL, user, key, wait: 10_000 };
+    let post = Request::Post {
+        program: name(),
+        stream: name(),
+        payload: Json::NULL,
+        user,
+        key,
+        wait: 10_000,
+        cause: Default::default(),
+    };
     caller.call(0, Call::Space(name(), post), FOREVER, ());
     (0..5_000).find(|&now| {
         caller.tick(now);

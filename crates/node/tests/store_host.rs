@@ -241,7 +241,18 @@ fn a_split_answers_those_who_wait_and_each_space_is_then_served_and_counted_once
         let (program, stream) = (Name::new("p").unwrap(), Name::new("add").unwrap());
         store.call(space, deploy("p", manifest.clone())).unwrap();
         let (payload, user) = (Json::NULL, "user".into());
-        store.send(space, Request::Post { program, stream, payload, user, key: None, wait: 90_000 });
+        store.send(
+            space,
+            Request::Post {
+                program,
+                stream,
+                payload,
+                user,
+                key: None,
+                wait: 90_000,
+                cause: Default::default(),
+            },
+        );
     }
     assert_eq!(store.run(), []);
 

@@ -136,6 +136,7 @@ fn event(name: &Name) -> Event {
         attempt: 1,
         hops: Hops::NONE,
         reply_to: None,
+        cause: Default::default(),
     }
 }
 

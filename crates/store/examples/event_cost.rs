@@ -88,7 +88,12 @@ fn event(round: u64) -> [Request; 2] {
         number: round,
         seen: seq,
         reads: ReadSet { docs: vec![id.clone()], programs: vec![program.clone()], ..ReadSet::default() },
-        writes: vec![Write { id, value: Some(Json::from_compact("1".repeat(500))), hops: Hops::NONE }],
+        writes: vec![Write {
+            id,
+            value: Some(Json::from_compact("1".repeat(500))),
+            hops: Hops::NONE,
+            run: 0,
+        }],
         derived: Vec::new(),
         stale_count: 0,
         followed_are_current: true,
@@ -111,7 +116,15 @@ fn event(round: u64) -> [Request; 2] {
         asks_to_write: false,
     };
     [
-        Request::Post { program, stream, payload, user: "user-1".into(), key, wait: 1_000 },
+        Request::Post {
+            program,
+            stream,
+            payload,
+            user: "user-1".into(),
+            key,
+            wait: 1_000,
+            cause: Default::default(),
+        },
         Request::Wave(wave.into()),
     ]
 }

@@ -240,6 +240,9 @@ impl Client {
         if let Some(version) = request.if_match {
             head = head.header("if-match", format!("\"{version}\""));
         }
+        if let Some(traceparent) = &request.traceparent {
+            head = head.header("traceparent", traceparent);
+        }
         let mut body = &request.body[..];
         if let Some(hash) = upload {
             (head, body) = (head.header("tidewell-upload", hash.to_string()), &[]);

@@ -51,6 +51,13 @@ struct Failure {
     attempt: u32,
     failed_at: UnixMs,
     error: Refusal,
+    cause: Cause,
+}
+
+#[derive(Deserialize)]
+struct Cause {
+    parent: Option<String>,
+    user: Option<String>,
 }
 
 impl Failures {
@@ -94,10 +101,21 @@ fn read_page(client: &Client, space: &Name, after: u64) -> Result<Page> {
     client.call(&Request::new(Method::GET, format!("/v1/spaces/{space}/failures?after={after}")))?.parse()
 }
 
-fn row(failure: &RawValue) -> Result<[String; 5]> {
+fn row(failure: &RawValue) -> Result<[String; 6]> {
     let failure: Failure = serde_json::from_str(failure.get())?;
     let address = failure.address();
-    Ok([failure.id, output::time(failure.failed_at), address, failure.error.code, failure.error.message])
+    let Cause { parent, user } = failure.cause;
+    let cause = Vec::from_iter(
+        parent.map(|id| format!("after {id}")).into_iter().chain(user.map(|user| format!("by {user}"))),
+    );
+    Ok([
+        failure.id,
+        output::time(failure.failed_at),
+        address,
+        failure.error.code,
+        failure.error.message,
+        cause.join(", "),
+    ])
 }
 
 impl Failure {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tidewell_model::{Name, limits};
+use tidewell_model::{Cause, Name, limits};
 use ureq::http::Method;
 
 use super::connection::Connection;
@@ -29,11 +29,22 @@ pub struct Post {
     /// An idempotency key: posting again under it runs nothing twice [default: a fresh one]
     #[arg(long)]
     key: Option<String>,
+    /// A W3C trace context, for the HTTP requests that the event leads to
+    #[arg(long, value_parser = traceparent)]
+    traceparent: Option<String>,
     /// How long to wait for the result; 0 returns once the event is accepted
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     wait: u32,
     #[command(flatten)]
     connection: Connection,
+}
+
+fn traceparent(text: &str) -> Result<String> {
+    anyhow::ensure!(
+        Cause::traced(text) != Cause::NONE,
+        "it is `00`, and then 32, 16 and 2 digits in lower-case hex, each after a `-`"
+    );
+    Ok(text.into())
 }
 
 #[derive(Deserialize)]
@@ -70,7 +81,8 @@ impl Post {
         let mut accepted = None;
         loop {
             let wait = until.saturating_duration_since(Instant::now()).min(WAIT_SLICE);
-            let request = Request::new(Method::POST, format!("{path}?wait={:.3}", wait.as_secs_f64()));
+            let mut request = Request::new(Method::POST, format!("{path}?wait={:.3}", wait.as_secs_f64()));
+            request.traceparent.clone_from(&self.traceparent);
             match client.send(&request.body(payload.as_bytes()).key(key.into())) {
                 Ok(reply) if reply.status == 202 && wait == WAIT_SLICE => accepted = Some(reply),
                 Ok(reply) if matches!(reply.status, 200 | 202 | 422) => return Ok(reply),

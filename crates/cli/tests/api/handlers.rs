@@ -20,6 +20,7 @@ fn a_handler_knows_its_place_and_its_event() {
     let event = json!({
         "id": done["id"], "key": "k", "stream": "go", "seq": done["seq"], "acceptedAt": result["now"],
         "attempt": 1, "source": { "kind": "user", "user": "@admin" },
+        "cause": { "root": done["id"], "user": "@admin" },
     });
     assert_eq!(result["event"], event);
 }

@@ -12,7 +12,7 @@ use hyper::StatusCode;
 use tidewell_model::event::EventStatus;
 use tidewell_model::program::check_open_to_clients;
 use tidewell_model::request::{Request, Response};
-use tidewell_model::{ApiError, Json, Millis, Text, limits};
+use tidewell_model::{ApiError, Cause, Json, Millis, ShownCause, Text, limits};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Answer, Scope, name};
@@ -42,7 +42,8 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
     let until = wait.map(|wait| Instant::now() + wait);
     let user = scope.claims.user_name().clone();
     let wait = millis(wait.unwrap_or_default().min(FIRST_SLICE));
-    let request = Request::Post { program, stream, payload, user, key, wait };
+    let cause = scope.headers.traceparent.get().ok().flatten().map_or(Cause::NONE, Cause::traced);
+    let request = Request::Post { program, stream, payload, user, key, wait, cause };
     let mut status = event_status(scope.ask(request).await.inspect_err(crate::rest::note_error)?)?;
     match until {
         // A repeat is answered like the first post, though the event may be finished by now.
@@ -55,7 +56,7 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
         Some((Ok(_), _)) => StatusCode::OK,
         Some((Err(_), _)) => StatusCode::UNPROCESSABLE_ENTITY,
     };
-    Ok(status_reply(code, &status))
+    Ok(status_reply(code, &status, None))
 }
 
 pub async fn get(scope: &Scope<'_>, id: &str) -> Answer {
@@ -66,7 +67,8 @@ pub async fn get(scope: &Scope<'_>, id: &str) -> Answer {
     let until = Instant::now() + parse_wait(wait)?.unwrap_or_default();
     let request = Request::Event { id: decode(id)?.parse()?, only_for: only_for(scope), wait: 0 };
     let status = event_status(scope.ask(request).await?)?;
-    Ok(status_reply(StatusCode::OK, &wait_for(scope, status, until).await))
+    let cause = (status.cause != Cause::NONE).then(|| status.cause.shown(&status.id));
+    Ok(status_reply(StatusCode::OK, &wait_for(scope, status, until).await, cause.as_ref()))
 }
 
 /// An empty body is the payload `null`.
@@ -112,7 +114,7 @@ pub fn event_status(response: Response) -> Result<EventStatus, ApiError> {
 }
 
 /// Written by hand, which takes half the instructions of a serializer. An id has nothing to escape.
-pub fn status_reply(code: StatusCode, status: &EventStatus) -> Reply {
+pub fn status_reply(code: StatusCode, status: &EventStatus, cause: Option<&ShownCause>) -> Reply {
     let (mut text, mut digits) = (Vec::with_capacity(USUAL_REPLY_BYTES), itoa::Buffer::new());
     write!(text, r#"{{"id":"{}","seq":"#, status.id).expect("it goes into memory");
     text.extend_from_slice(digits.format(status.seq).as_bytes());
@@ -128,6 +130,10 @@ pub fn status_reply(code: StatusCode, status: &EventStatus) -> Reply {
             text.extend_from_slice(br#","status":"failed","error":"#);
             serde_json::to_writer(&mut text, &error.to_json()).expect("it goes into memory");
         }
+    }
+    if let Some(cause) = cause {
+        text.extend_from_slice(br#","cause":"#);
+        serde_json::to_writer(&mut text, cause).expect("it goes into memory");
     }
     text.push(b'}');
     reply_of(code, JSON, text)

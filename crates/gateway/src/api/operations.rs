@@ -4,7 +4,7 @@ use hyper::StatusCode;
 use serde::Serialize;
 use tidewell_model::event::{ListedFailure, LogLevel};
 use tidewell_model::request::{LogEntry, Request, Response};
-use tidewell_model::{ApiError, Json, Name, Text, UnixMs};
+use tidewell_model::{ApiError, Json, Name, ShownCause, Text, UnixMs};
 
 use super::events::{event_status, status_reply};
 use super::{Answer, Scope, page_reply};
@@ -25,10 +25,11 @@ struct ShownFailure<'a> {
     failed_at: UnixMs,
     error: Json,
     replied: bool,
+    cause: ShownCause,
 }
 
 impl<'a> From<&'a ListedFailure> for ShownFailure<'a> {
-    fn from(ListedFailure { failure, replied, .. }: &'a ListedFailure) -> Self {
+    fn from(ListedFailure { failure, replied, cause, .. }: &'a ListedFailure) -> Self {
         Self {
             id: failure.id.to_string(),
             target: failure.target.as_ref(),
@@ -39,6 +40,7 @@ impl<'a> From<&'a ListedFailure> for ShownFailure<'a> {
             failed_at: failure.failed_at,
             error: failure.error.to_json(),
             replied: *replied,
+            cause: cause.shown(&failure.id),
         }
     }
 }
@@ -75,7 +77,7 @@ pub async fn retry(scope: &Scope<'_>, id: &str) -> Answer {
     let is_forced = parse_param("force", force, "true or false")?.unwrap_or(false);
     let retry = if is_forced { Request::ForceRetry } else { Request::RetryFailure };
     let status = event_status(scope.write(retry(id.parse()?), None).await?)?;
-    Ok(status_reply(StatusCode::ACCEPTED, &status))
+    Ok(status_reply(StatusCode::ACCEPTED, &status, None))
 }
 
 pub async fn dismiss(scope: &Scope<'_>, id: &str) -> Answer {

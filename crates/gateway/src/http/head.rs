@@ -30,6 +30,7 @@ pub struct Headers<'a> {
     pub if_match: Header<'a>,
     pub if_none_match: Header<'a>,
     pub tenant: Header<'a>,
+    pub traceparent: Header<'a>,
 }
 
 impl Headers<'_> {
@@ -79,6 +80,7 @@ impl<'a> Head<'a> {
                 IF_NONE_MATCH => headers.if_none_match.add("if-none-match", value),
                 _ if name.as_str() == "idempotency-key" => headers.key.add("idempotency-key", value),
                 _ if name.as_str() == "tidewell-tenant" => headers.tenant.add("tidewell-tenant", value),
+                _ if name.as_str() == "traceparent" => headers.traceparent.add("traceparent", value),
                 _ => {}
             }
         }

@@ -60,7 +60,7 @@ impl Origins {
             set(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, HEAD, POST, PUT, DELETE");
             set(
                 header::ACCESS_CONTROL_ALLOW_HEADERS,
-                "Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID, Tidewell-Tenant",
+                "Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID, Tidewell-Tenant, Traceparent",
             );
             set(header::ACCESS_CONTROL_MAX_AGE, "7200");
         } else {

@@ -47,12 +47,12 @@ pub type Parsed = (u64, Result<Wish, ApiError>);
 pub struct OwnedHead {
     method: Method,
     target: Box<str>,
-    /// The key, `If-Match`, `If-None-Match` and the tenant.
-    headers: [Option<Box<str>>; 4],
+    /// The key, `If-Match`, `If-None-Match`, the tenant and `traceparent`.
+    headers: [Option<Box<str>>; 5],
 }
 
 impl OwnedHead {
-    fn new(method: &str, target: Box<str>, headers: [Option<Box<str>>; 4]) -> Result<Self, ApiError> {
+    fn new(method: &str, target: Box<str>, headers: [Option<Box<str>>; 5]) -> Result<Self, ApiError> {
         // Without an early exit, these are vectorized.
         let has = |text: &str, is_bad: fn(u8) -> bool| {
             text.len() > HEAD_BYTES || text.bytes().fold(false, |any, byte| any | is_bad(byte))
@@ -67,7 +67,7 @@ impl OwnedHead {
         if headers.iter().flatten().any(|value| has(value, |byte| byte.is_ascii_control() & (byte != b'\t')))
         {
             return Err(bad_request(
-                "`key`, `ifMatch` and `ifNoneMatch` must each be one short line of text",
+                "`key`, `ifMatch`, `ifNoneMatch` and `traceparent` must each be one short line of text",
             ));
         }
         let method = method.parse().map_err(|_| bad_request("`method` must be one such as GET or POST"))?;
@@ -76,9 +76,9 @@ impl OwnedHead {
 
     pub fn with<'a>(&'a self, claims: &'a Arc<Claims>) -> Head<'a> {
         let (path, query) = self.target.split_once('?').unwrap_or((&self.target, ""));
-        let [key, if_match, if_none_match, tenant] =
+        let [key, if_match, if_none_match, tenant, traceparent] =
             self.headers.each_ref().map(|it| it.as_deref().map_or(Header::Absent, Header::Given));
-        let headers = Headers { key, if_match, if_none_match, tenant };
+        let headers = Headers { key, if_match, if_none_match, tenant, traceparent };
         Head { method: &self.method, path, query, credentials: Credentials::Checked(claims), headers }
     }
 }
@@ -96,6 +96,7 @@ struct Fields<'a> {
     if_match: Option<Box<str>>,
     if_none_match: Option<Box<str>>,
     tenant: Option<Tenant>,
+    traceparent: Option<Box<str>>,
     #[serde(default, borrow, deserialize_with = "present")]
     body: Option<&'a RawValue>,
     watch: Option<Box<Watch>>,
@@ -190,7 +191,8 @@ fn wish(fields: Fields<'_>, keep: impl FnOnce(&[u8]) -> Bytes) -> Result<Wish, A
         }
         (None, Some((method, path)), None, None, None) => {
             let tenant = fields.tenant.map(|tenant| tenant.to_string().into());
-            let head = OwnedHead::new(&method, path, [key, if_match, if_none_match, tenant])?;
+            let head =
+                OwnedHead::new(&method, path, [key, if_match, if_none_match, tenant, fields.traceparent])?;
             Ok(Wish::Request(head, body.map(|body| keep(body.get().as_bytes())).unwrap_or_default()))
         }
         (None, None, Some(watch), None, None) => {

@@ -86,6 +86,9 @@ pub struct Args {
     /// Has the programs of one space crowd each other, with backlogs, long runs and triggers
     #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring", "wrong_clocks"])]
     crowded: bool,
+    /// Checks only that usage is never too high, with programs that each run once
+    #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring", "wrong_clocks"])]
+    usage: bool,
     /// Starts no more seeds once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -129,6 +132,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         (_, true) => run_restoring_seed,
         _ if args.wrong_clocks => run_seed_with_wrong_clocks,
         _ if args.crowded => run_crowded,
+        _ if args.usage => run_usage,
         _ => run_seed,
     };
     Ok(Batch { threads, timeout: args.timeout, fail_fast: args.fail_fast }

@@ -157,9 +157,18 @@ impl World {
     pub fn try_post(&mut self, program: &str, ops: Vec<Op>) -> Option<EventId> {
         let (space, program) = split(program);
         let (program, stream, payload) = (name(program), name("run"), self.library.steps(ops));
-        match self
-            .ask(space, Request::Post { program, stream, payload, user: "test".into(), key: None, wait: 0 })
-        {
+        match self.ask(
+            space,
+            Request::Post {
+                program,
+                stream,
+                payload,
+                user: "test".into(),
+                key: None,
+                wait: 0,
+                cause: Default::default(),
+            },
+        ) {
             Ok(Response::Event(status)) => Some(status.id),
             _ => None,
         }

@@ -18,13 +18,21 @@ use crate::subscription::Pushed;
 use crate::usage;
 use crate::watch::{Position, Target};
 use crate::wave::{GraphNode, IdRange, Wave};
-use crate::{ApiError, CodeHash, DocId, Epoch, Json, Millis, Name, NodeId, Seq, Tenant, Text, UnixMs};
+use crate::{ApiError, Cause, CodeHash, DocId, Epoch, Json, Millis, Name, NodeId, Seq, Tenant, Text, UnixMs};
 
 /// A request to the leader of a space's shard. Each says which [`Response`] it gets.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// `Event`: once accepted, or with `wait`, once finished or after that long.
-    Post { program: Name, stream: Name, payload: Json, user: Text, key: Option<Text>, wait: Millis },
+    Post {
+        program: Name,
+        stream: Name,
+        payload: Json,
+        user: Text,
+        key: Option<Text>,
+        wait: Millis,
+        cause: Cause,
+    },
     /// `Event`. With `only_for`, another's event is not found.
     Event { id: EventId, only_for: Option<Text>, wait: Millis },
     /// `Committed`.

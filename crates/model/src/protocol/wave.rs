@@ -75,6 +75,8 @@ pub struct Write {
     pub value: Option<Json>,
     /// The fewest of the runs that wrote it, for the triggers that it fires.
     pub hops: Hops,
+    /// The last of those, by its place among the wave's.
+    pub run: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use crate::error::{ApiError, ErrorCode};
 use crate::hops::Hops;
 use crate::ids::excerpt;
 use crate::outbox::RowPlace;
-use crate::{DocId, Doubt, EventError, Json, Leadership, Name, Seq, Text, UnixMs};
+use crate::{Cause, DocId, Doubt, EventError, Json, Leadership, Name, Seq, Text, UnixMs};
 
 /// Names an event for good, through retries and rollbacks. It also seeds the event's random numbers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -109,6 +109,7 @@ pub struct Event {
     pub attempt: u32,
     pub hops: Hops,
     pub reply_to: Option<ReplyTo>,
+    pub cause: Cause,
 }
 
 impl Event {
@@ -129,6 +130,8 @@ pub struct EventStatus {
     pub seq: Seq,
     /// The outcome and the seq that committed it; `None` while the event is pending.
     pub finished: Option<(Outcome, Seq)>,
+    /// Only a look-up by its id gives it.
+    pub cause: Cause,
 }
 
 /// A failed event or an undeliverable effect, kept until it is retried or dismissed.
@@ -152,6 +155,7 @@ pub struct ListedFailure {
     pub failure: Failure,
     /// Its sender's one reply was this error, so it cannot be retried.
     pub replied: bool,
+    pub cause: Cause,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

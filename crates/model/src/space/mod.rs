@@ -2,6 +2,7 @@
 
 pub mod backlog;
 pub mod bounds;
+pub mod cause;
 pub mod era;
 pub mod event;
 pub mod hops;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::event::{Outcome, ReplyTo};
 use crate::hops::Hops;
-use crate::{Json, Leadership, Millis, Name, Text};
+use crate::{Cause, Json, Leadership, Millis, Name, Text};
 
 /// Something that a handler asked for, to happen once its run commits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +44,18 @@ pub struct HttpRequest {
     pub timeout: Millis,
     /// A confined program made it, so it does not outlive that program's rights.
     pub is_confined: bool,
+}
+
+impl HttpRequest {
+    /// With that `traceparent` header, unless its program has given it one.
+    pub fn traced(&self, traceparent: Option<&Text>) -> Self {
+        const HEADER: &str = "traceparent";
+        let has_own = || self.headers.iter().any(|(name, _)| name.eq_ignore_ascii_case(HEADER));
+        let mut request = self.clone();
+        let added = traceparent.filter(|_| !has_own());
+        request.headers.extend(added.map(|value| (HEADER.into(), MaybeSecret::Plain(value.to_string()))));
+        request
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +130,7 @@ pub struct OutboxRow {
     /// Those of the event that this row becomes.
     pub hops: Hops,
     pub parcel: Parcel,
+    pub cause: Cause,
 }
 
 impl OutboxRow {

@@ -57,6 +57,7 @@ impl Store {
         let calls = (0..).zip(posts).map(|(number, &(space, doc, wait))| {
             let (program, stream) = (Name::new("p").unwrap(), Name::new("add").unwrap());
             let request = Request::Post {
+                cause: Default::default(),
                 program,
                 stream,
                 payload: Json::of(&doc),
@@ -168,7 +169,15 @@ fn a_layer_that_fills_up_within_an_open_edit_holds_each_event_that_it_confirms()
     let writes = ["w", "x", "y", "z"].map(|id| write_of(id, Some(filler.clone())));
     let posts = (0..90).map(|number| {
         let (payload, key) = (Json::of(&PAYLOAD), Some(format!("key-{number}").into()));
-        Request::Post { program: name(), stream: name(), payload, user: "ann".into(), key, wait: 0 }
+        Request::Post {
+            program: name(),
+            stream: name(),
+            payload,
+            user: "ann".into(),
+            key,
+            wait: 0,
+            cause: Default::default(),
+        }
     });
     let mut calls = (0..).zip(writes.into_iter().chain(posts)).map(|(number, request)| {
         let id = CallId { boot: 1, lane: 0, number };

@@ -31,7 +31,7 @@ impl Ambient {
 }
 
 /// `ctx.event`.
-pub fn describe(event: &Event) -> Json {
+pub fn describe(event: &Event, confined_in: Option<&tidewell_model::Name>) -> Json {
     #[derive(Serialize)]
     #[serde(rename_all = "camelCase")]
     struct Shown<'a> {
@@ -43,6 +43,7 @@ pub fn describe(event: &Event) -> Json {
         accepted_at: u64,
         attempt: u32,
         source: ShownSource<'a>,
+        cause: tidewell_model::ShownCause,
     }
     #[derive(Serialize)]
     #[serde(tag = "kind", rename_all = "lowercase")]
@@ -59,6 +60,7 @@ pub fn describe(event: &Event) -> Json {
         seq: event.seq,
         accepted_at: event.accepted_at,
         attempt: event.attempt,
+        cause: event.cause_as_seen(confined_in),
         source: match &event.source {
             Source::User { user } => ShownSource::User { user },
             Source::Effect { space, program } => ShownSource::Effect { space, program },

@@ -167,7 +167,12 @@ impl Run {
             Call::Program => reply.string(&self.job.program),
             Call::Config => put_json(reply, &self.job.config, &mut self.views)?,
             Call::Event => {
-                put_json(reply, &ambient::describe(self.job.event("ctx.event")?), &mut self.views)?
+                let confined_in = self.job.bounds.can.as_ref().map(|_| &self.job.space);
+                put_json(
+                    reply,
+                    &ambient::describe(self.job.event("ctx.event")?, confined_in),
+                    &mut self.views,
+                )?
             }
             Call::User => {
                 if let Task::Query(call) = &self.job.task {

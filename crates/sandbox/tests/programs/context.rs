@@ -70,7 +70,7 @@ fn a_handler_knows_where_and_why_it_runs() {
     assert_eq!(
         Space::new()
             .result("const { space, program, config, event } = ctx; return [space, program, config, event]"),
-        r#"["acme","main",{"doc":"count"},{"id":"acme~5","key":"k1","stream":"go","seq":5,"acceptedAt":1700000000123,"attempt":1,"source":{"kind":"user","user":"ann"}}]"#
+        r#"["acme","main",{"doc":"count"},{"id":"acme~5","key":"k1","stream":"go","seq":5,"acceptedAt":1700000000123,"attempt":1,"source":{"kind":"user","user":"ann"},"cause":{"root":"acme~5","user":"ann"}}]"#
     );
 }
 

@@ -121,6 +121,7 @@ impl Space {
             attempt: 1,
             hops: Hops::NONE,
             reply_to: None,
+            cause: Default::default(),
         };
         Self { name: name("acme"), runner: SANDBOX.runner(), docs: Documents::default(), event }
     }

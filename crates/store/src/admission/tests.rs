@@ -64,7 +64,15 @@ impl Lane {
     fn call(&self, space: usize, key: u64, payload: Json) -> Arrival {
         let (name, id) = (&self.names[space], CallId { boot: self.now, lane: space as u16, number: key });
         let (program, stream, key) = (name.clone(), name.clone(), Some(key.to_string().into()));
-        let request = Request::Post { program, stream, payload, user: "user".into(), key, wait: 0 };
+        let request = Request::Post {
+            program,
+            stream,
+            payload,
+            user: "user".into(),
+            key,
+            wait: 0,
+            cause: Default::default(),
+        };
         Arrival { from: NodeId(1), id, space: name.clone(), request, issued: None }
     }
 

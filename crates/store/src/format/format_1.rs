@@ -13,9 +13,10 @@ use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::{LogEntry, Secret};
 use tidewell_model::wave::GraphNode;
 use tidewell_model::{
-    CodeHash, DocId, Doubt, Epoch, EventError, Json, Leadership, Millis, Name, Seq, Text, UnixMs,
+    Cause, CodeHash, DocId, Doubt, Epoch, EventError, Json, Leadership, Millis, Name, Seq, Text, UnixMs,
 };
 
+use super::format_3::OldTimer;
 use super::old_header::HeaderStart;
 use super::old_programs::{self, OldChange};
 use super::old_requests::{self, OldAgain, OldRequest};
@@ -186,11 +187,15 @@ impl Row for FailureRow {
             }
             again => Again::IfForced(Box::new(again)),
         };
-        Some(Self { failure, again })
+        Some(Self { failure, again, cause: Cause::NONE })
     }
 
     fn from_format_3(bytes: &[u8]) -> Option<Self> {
-        whole::<(Failure, OldAgain)>(bytes).map(|(failure, again)| Self { failure, again: again.into() })
+        whole::<(Failure, OldAgain)>(bytes).map(|(failure, again)| Self {
+            failure,
+            again: again.into(),
+            cause: Cause::NONE,
+        })
     }
 }
 
@@ -250,6 +255,7 @@ impl Row for Event {
             attempt,
             hops,
             reply_to,
+            cause: Cause::NONE,
         })
     }
 
@@ -271,6 +277,7 @@ impl Row for Event {
             attempt,
             hops,
             reply_to,
+            cause: Cause::NONE,
         })
     }
 }
@@ -294,6 +301,16 @@ impl Row for Change {
 }
 
 impl Row for OutboxRow {
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        whole(bytes).map(|(place, previous, hops, parcel)| Self {
+            place,
+            previous,
+            hops,
+            parcel,
+            cause: Cause::NONE,
+        })
+    }
+
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
         let (number, hops, parcel) = whole::<(u64, u8, OldParcel)>(bytes)?;
         Some(Self {
@@ -301,19 +318,28 @@ impl Row for OutboxRow {
             previous: Leadership::NONE,
             hops: hops_of(hops),
             parcel: parcel.into(),
+            cause: Cause::NONE,
         })
     }
 }
 
 impl Row for Timer {
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        whole::<OldTimer>(bytes).map(Into::into)
+    }
+
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
         let (set_at, sender, key, target, _hops, letter) =
             whole::<(Seq, Name, Option<Text>, Name, u8, Letter)>(bytes)?;
-        Some(Self { set_at, sender, key, target, letter })
+        Some(Self { set_at, sender, key, target, letter, cause: Cause::NONE })
     }
 }
 
-impl Row for DueTimer {}
+impl Row for DueTimer {
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        whole::<(_, OldTimer)>(bytes).map(|(timer_key, timer)| Self { timer_key, timer: timer.into() })
+    }
+}
 
 impl Row for PendingRequest {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
@@ -330,6 +356,7 @@ impl Row for PendingRequest {
             tries,
             wait: 0,
             queued_at: 0,
+            cause: Cause::NONE,
         })
     }
 
@@ -348,10 +375,23 @@ impl Row for KeyUse {}
 
 impl Row for (Millis, KeyUse) {}
 
-impl Row for Conclusion {}
+/// For a row that has only gained a cause at its end.
+fn without_a_cause<T: Row>(bytes: &[u8]) -> Option<T> {
+    whole(&postcard::to_extend(&Cause::NONE, bytes.to_vec()).ok()?)
+}
+
+impl Row for Conclusion {
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        without_a_cause(bytes)
+    }
+}
 
 impl Row for () {}
 
-impl Row for Receipt {}
+impl Row for Receipt {
+    fn from_format_3(bytes: &[u8]) -> Option<Self> {
+        without_a_cause(bytes)
+    }
+}
 
 impl Row for LogEntry {}

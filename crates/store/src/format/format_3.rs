@@ -4,12 +4,13 @@ use serde::Deserialize;
 use tidewell_model::backup::Restoring;
 use tidewell_model::era::Era;
 use tidewell_model::event::Event;
+use tidewell_model::outbox::Letter;
 use tidewell_model::time::{Doubt, Moment, Proven};
-use tidewell_model::{Leadership, Millis, Seq, UnixMs};
+use tidewell_model::{Cause, Leadership, Millis, Name, Seq, Text, UnixMs};
 
 use super::header::LifePart;
 use super::old_header::HeaderStart;
-use super::rows::GraphRow;
+use super::rows::{GraphRow, Timer};
 use super::{Barrier, Batch, ColdParts, Deletion, Header, Notes, Secrets, Side, Stage, Stopwatch, whole};
 
 type OldStopwatch = (Leadership, Millis, UnixMs, Millis, Millis);
@@ -39,7 +40,17 @@ pub fn event(bytes: &[u8]) -> Option<Event> {
         attempt,
         hops,
         reply_to,
+        cause: Cause::NONE,
     })
+}
+
+#[derive(Deserialize)]
+pub struct OldTimer(Seq, Name, Option<Text>, Name, Letter);
+
+impl From<OldTimer> for Timer {
+    fn from(OldTimer(set_at, sender, key, target, letter): OldTimer) -> Self {
+        Self { set_at, sender, key, target, letter, cause: Cause::NONE }
+    }
 }
 
 #[derive(Deserialize)]

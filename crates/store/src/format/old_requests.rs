@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use tidewell_model::event::{ReplyTo, Source};
 use tidewell_model::outbox::{HttpRequest, MaybeSecret};
-use tidewell_model::{Name, Seq, Text, limits};
+use tidewell_model::{Cause, Name, Seq, Text, limits};
 
 use super::rows::{Again, PendingRequest};
 use super::whole;
@@ -47,5 +47,16 @@ impl From<OldAgain> for Again {
 pub fn pending(bytes: &[u8]) -> Option<PendingRequest> {
     let (leadership, program, request, hops, attempt, since, tries, wait, queued_at) = whole(bytes)?;
     let request = OldRequest::into(request);
-    Some(PendingRequest { leadership, program, request, hops, attempt, since, tries, wait, queued_at })
+    Some(PendingRequest {
+        leadership,
+        program,
+        request,
+        hops,
+        attempt,
+        since,
+        tries,
+        wait,
+        queued_at,
+        cause: Cause::NONE,
+    })
 }

@@ -14,7 +14,7 @@ use tidewell_model::storage::Period;
 use tidewell_model::storage::Table::{Data, History, Queues};
 use tidewell_model::time::{Doubt, Moment};
 use tidewell_model::wave::GraphNode;
-use tidewell_model::{CodeHash, DocId, Leadership, Millis, Name, Seq, Text, UnixMs};
+use tidewell_model::{Cause, CodeHash, DocId, Leadership, Millis, Name, Seq, Text, UnixMs};
 
 use super::{Aging, Family};
 use crate::keyring::KeyId;
@@ -186,11 +186,17 @@ pub struct Size {
 pub struct FailureRow {
     pub failure: Failure,
     pub again: Again,
+    pub cause: Cause,
 }
 
 impl FailureRow {
     pub fn listed(self, number: u64) -> ListedFailure {
-        ListedFailure { number, failure: self.failure, replied: matches!(self.again, Again::Never) }
+        ListedFailure {
+            number,
+            failure: self.failure,
+            replied: matches!(self.again, Again::Never),
+            cause: self.cause,
+        }
     }
 }
 
@@ -247,6 +253,7 @@ pub struct PendingRequest {
     pub wait: Millis,
     /// The space's seq when it was made, or its failure retried. A program deployed later is another.
     pub queued_at: Seq,
+    pub cause: Cause,
 }
 
 /// When a timer is due, and its number.
@@ -290,6 +297,7 @@ pub struct Timer {
     pub key: Option<Text>,
     pub target: Name,
     pub letter: Letter,
+    pub cause: Cause,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -348,6 +356,7 @@ pub struct Conclusion {
     commit_offset: u64,
     user: Option<Text>,
     outcome: Outcome,
+    cause: Cause,
 }
 
 fn seq_in(id: &EventId) -> Seq {
@@ -355,19 +364,26 @@ fn seq_in(id: &EventId) -> Seq {
 }
 
 impl Conclusion {
-    pub fn new(id: &EventId, seq: Seq, user: Option<Text>, (outcome, commit): (Outcome, Seq)) -> Self {
+    pub fn new(
+        id: &EventId,
+        seq: Seq,
+        user: Option<Text>,
+        cause: Cause,
+        (outcome, commit): (Outcome, Seq),
+    ) -> Self {
         Self {
             seq_offset: seq.wrapping_sub(seq_in(id)),
             commit_offset: commit.wrapping_sub(seq),
             user,
             outcome,
+            cause,
         }
     }
 
     pub fn into_receipt(self, id: &EventId) -> Receipt {
         let seq = seq_in(id).wrapping_add(self.seq_offset);
         let finished = Some((self.outcome, seq.wrapping_add(self.commit_offset)));
-        Receipt { stamp: Millis::MAX, seq, user: self.user, finished }
+        Receipt { stamp: Millis::MAX, seq, user: self.user, finished, cause: self.cause }
     }
 }
 
@@ -379,6 +395,7 @@ pub struct Receipt {
     pub user: Option<Text>,
     /// `None` while a retry is pending.
     pub finished: Option<(Outcome, Seq)>,
+    pub cause: Cause,
 }
 
 /// The tenant that followed a deletion.

@@ -165,7 +165,7 @@ impl Edit<'_> {
 
     /// Another space's effect must not vanish unhandled, least of all one that awaits a reply.
     fn return_to_sender(&mut self, event: Event) -> Result<()> {
-        let Event { id, source, program, stream, payload, reply_to, attempt, hops, .. } = event;
+        let Event { id, source, program, stream, payload, reply_to, attempt, hops, cause, .. } = event;
         let (EventId::Effect { place, .. }, Source::Effect { space, program: sender }, Ok(stream)) =
             (id, source, Name::new(&stream))
         else {
@@ -176,8 +176,13 @@ impl Edit<'_> {
         }
         let letter = Letter { program, stream, payload, reply_to };
         let reason = format!("the space {:?} was deleted before it handled the effect", self.space());
-        self.send(&space, hops.through_send(), Parcel::Bounce { place, sender, attempt, letter, reason })
-            .map(drop)
+        self.send(
+            &space,
+            hops.through_send(),
+            cause,
+            Parcel::Bounce { place, sender, attempt, letter, reason },
+        )
+        .map(drop)
     }
 
     /// Bounces that were made later are not waited for, since a sender may never stop.

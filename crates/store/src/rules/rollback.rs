@@ -6,7 +6,7 @@
 use tidewell_model::era::SEQ_LEAP;
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Parcel;
-use tidewell_model::{Name, Seq, mark};
+use tidewell_model::{Cause, Name, Seq, mark};
 
 use super::Edit;
 use crate::format::rows::{OUTBOX_ENDS, OutboxEnds};
@@ -41,7 +41,7 @@ impl Edit<'_> {
             let has_row =
                 self.header.outbox_rows > 0 && self.stored.first_outbox_row(&Span::under(target))?.is_some();
             if target != self.space() && !has_row && last.number > *disowned {
-                self.send(target, Hops::NONE, Parcel::Inquiry)?;
+                self.send(target, Hops::NONE, Cause::NONE, Parcel::Inquiry)?;
             }
         }
         if targets.len() == TARGETS_PER_STEP {

@@ -108,7 +108,12 @@ impl Snapshot<'_> {
             found = EVENTS.decode(row).ok().filter(|event| event.id == *id);
             Ok(found.is_none())
         })?;
-        Ok(found.map(|event| EventStatus { id: event.id, seq: event.seq, finished: None }))
+        Ok(found.map(|event| EventStatus {
+            id: event.id,
+            seq: event.seq,
+            finished: None,
+            cause: event.cause,
+        }))
     }
 
     pub(super) fn program(&self, name: &Name) -> Result<Response> {

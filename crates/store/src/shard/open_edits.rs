@@ -108,7 +108,8 @@ impl Shard {
                 encode_into(row, &event);
                 context.txn.insert(EVENTS.table, &row[..key_end], &row[key_end..]);
                 if let Some((seq, asker, deadline)) = open.asker_of(event.seq) {
-                    let status = EventStatus { id: event.id.clone(), seq, finished: None };
+                    let status =
+                        EventStatus { id: event.id.clone(), seq, finished: None, cause: Default::default() };
                     self.waiters.add(&space, asker, status, deadline);
                 }
                 resident.cache.keep_event(event, self.config.cache_bytes / 2);

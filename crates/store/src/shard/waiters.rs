@@ -132,7 +132,8 @@ mod tests {
                 place: RowPlace { number: 7, ..RowPlace::default() },
             },
         ];
-        let status = |id: &EventId| EventStatus { id: id.clone(), seq: 7, finished: None };
+        let status =
+            |id: &EventId| EventStatus { id: id.clone(), seq: 7, finished: None, cause: Default::default() };
         let mut waiters = Waiters::default();
         for (node, id) in (0..).zip(&ids) {
             let asker = Asker { node: NodeId(node), id: CallId { boot: 0, lane: 0, number: 0 } };

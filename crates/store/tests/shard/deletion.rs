@@ -35,8 +35,8 @@ fn a_deletion_waits_for_the_outbox_and_leaves_only_a_tombstone_through_any_chang
 
         let own = world.disk.tables.0.keys().filter(|(_, key)| key[8..].starts_with(b"gone\0"));
         let left = Vec::from_iter(own.map(|(table, key)| (*table, key.get(13).copied())));
-        // The hot row, the deletion, the periods and the last timer's number.
-        let header = [None, Some(1), Some(3), Some(4)].map(|tag| (Table::Spaces, tag));
+        // The hot row, the deletion, the periods, the last timer's number, and the account for its last holder's usage.
+        let header = [None, Some(1), Some(3), Some(4), Some(7)].map(|tag| (Table::Spaces, tag));
         let of_key = (world.aging_keys("gone", 'f')[0].0, Some(b'f'));
         assert_eq!(
             left,

@@ -114,7 +114,8 @@ fn an_outcome_of_format_3_is_found_until_its_event_is_retried() {
     let (table, key) = world.aging_keys("a", 'o').remove(0);
     let row = world.disk.tables.0.remove(&(table, key.clone())).unwrap();
     let old_key = [&key[..10], b"r\0", &seq.to_be_bytes(), leadership(1).bytes()].concat();
-    world.disk.put(table, &old_key, &[&[3], &row[1..]].concat());
+    // The last byte is the cause, which format 3 lacks.
+    world.disk.put(table, &old_key, &[&[3], &row[1..row.len() - 1]].concat());
     assert_eq!(world.outcome("a", &id), Some(failed(EventErrorCode::HandlerThrew)));
     world.ok("a", Request::RetryFailure(id.clone()));
     assert_eq!(world.outcome("a", &id), None);

@@ -70,7 +70,15 @@ pub fn deploy(program: &str, code: Arc<Code>) -> Request {
 
 pub fn post(payload: &str, key: Option<&str>, wait: u64) -> Request {
     let (program, stream, key) = (name("p"), name("add"), key.map(Into::into));
-    Request::Post { program, stream, payload: json(payload), user: "ann".into(), key, wait }
+    Request::Post {
+        program,
+        stream,
+        payload: json(payload),
+        user: "ann".into(),
+        key,
+        wait,
+        cause: Default::default(),
+    }
 }
 
 pub fn commit(writes: &[(&str, Option<&str>)]) -> Commit {
@@ -83,7 +91,7 @@ pub fn read(ids: &[&str]) -> Request {
 }
 
 pub fn write(doc: &str, value: &str) -> Write {
-    Write { id: id(doc), value: Some(json(value)), hops: Hops::NONE }
+    Write { id: id(doc), value: Some(json(value)), hops: Hops::NONE, run: 0 }
 }
 
 pub fn derived(doc: &str, value: &str) -> DerivedUpdate {

@@ -102,12 +102,12 @@ impl Committer {
     fn last_writes(&self, view: &SpaceView) -> Vec<Write> {
         let mut writes: Vec<Write> = Vec::new();
         let mut places = BTreeMap::new();
-        for run in &self.journal.sent {
+        for (place, run) in (0..).zip(&self.journal.sent) {
             for (ix, value) in &run.writes {
                 let cell = &view.cache[*ix];
                 let at =
                     if cell.writers == 1 { writes.len() } else { *places.entry(*ix).or_insert(writes.len()) };
-                let write = Write { id: cell.id.clone(), value: value.clone(), hops: run.hops };
+                let write = Write { id: cell.id.clone(), value: value.clone(), hops: run.hops, run: place };
                 match writes.get_mut(at) {
                     Some(earlier) => *earlier = Write { hops: write.hops.min(earlier.hops), ..write },
                     None => writes.push(write),

@@ -4,7 +4,7 @@ use tidewell_model::feed::Change;
 use tidewell_model::load::Versioned;
 use tidewell_model::request::{Commit, Expect};
 use tidewell_model::wave::DerivedValue;
-use tidewell_model::{ApiError, DocId, ErrorCode, Seq};
+use tidewell_model::{ApiError, Cause, DocId, ErrorCode, Seq};
 
 use super::guarded::miss;
 use super::triggers::Firings;
@@ -40,11 +40,12 @@ impl Edit<'_> {
         }
         self.begin_change(skips_triggers)?;
         let seq = self.next_seq();
-        let firings = if skips_triggers { Firings::default() } else { self.firings_of_commit(&writes)? };
+        let mut firings = if skips_triggers { Firings::default() } else { self.firings_of_commit(&writes)? };
         self.check_backlogs_of(&firings, &user, key.as_ref())?;
         for (id, value) in &writes {
             self.write_value(id, value.clone().map(Ok), seq);
         }
+        firings.attribute(|_| Some(Cause::NONE.by(Some(user.clone()))));
         self.record_change(
             Change { seq, docs: writes, programs: Vec::new(), skips_triggers, is_upgrade: false },
             false,

@@ -96,6 +96,8 @@ fn response_of(answer: FirstAnswer) -> std::result::Result<Response, ApiError> {
         FirstAnswer::Mismatch(message) => Err(ApiError::new(ErrorCode::VersionMismatch, message)),
         FirstAnswer::NotFound => Err(ApiError::new(ErrorCode::NotFound, "there was no such stream")),
         FirstAnswer::Deployed(code, seq) => Ok(Response::Deployed { code, seq }),
-        FirstAnswer::Retried(id, seq) => Ok(Response::Event(EventStatus { id, seq, finished: None })),
+        FirstAnswer::Retried(id, seq) => {
+            Ok(Response::Event(EventStatus { id, seq, finished: None, cause: Default::default() }))
+        }
     }
 }

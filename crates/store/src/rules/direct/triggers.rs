@@ -10,7 +10,7 @@ use tidewell_model::hops::Hops;
 use tidewell_model::triggers::Audience;
 use tidewell_model::watch::{Target, TargetMap};
 use tidewell_model::wave::{DerivedUpdate, ReadSet, Verdict, Wave};
-use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text};
+use tidewell_model::{Cause, DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text};
 
 use super::barrier::Telling;
 use crate::format::Span;
@@ -76,6 +76,9 @@ struct Firing {
     triggers: Vec<(Text, Name)>,
     payload: Json,
     hops: Hops,
+    /// The place of its writer among those of its commit. A derived value has none.
+    writer: Option<u32>,
+    cause: Cause,
     /// Why its events are listed as failures, and not queued.
     failure: Option<EventError>,
     is_gap: bool,
@@ -99,6 +102,10 @@ pub(in crate::rules) struct Firings {
 }
 
 impl Firings {
+    pub fn attribute(&mut self, cause_of: impl Fn(u32) -> Option<Cause>) {
+        self.fired.iter_mut().for_each(|it| it.cause = it.writer.and_then(&cause_of).unwrap_or_default());
+    }
+
     /// The program and the weight of each.
     pub(super) fn events<'a>(&'a self, space: &'a Name) -> impl Iterator<Item = (&'a Name, usize)> {
         self.fired.iter().flat_map(move |firing| {
@@ -131,6 +138,7 @@ impl Edit<'_> {
         let mut firings = Firings::default();
         for (id, value) in writes {
             let firing = self.firing(id, value.as_ref(), Hops::NONE, false, &firings)?;
+            let firing = firing.map(|firing| Firing { writer: Some(0), ..firing });
             if !self.fits(firing, &mut firings) && !self.shed(&mut firings, None)? {
                 let limit = self.setting.trigger_bytes >> 20;
                 let message = format!("one commit's onChange events exceed the limit of {limit} MiB");
@@ -148,6 +156,7 @@ impl Edit<'_> {
         for write in &wave.writes {
             let firing =
                 self.firing(&write.id, write.value.as_ref(), write.hops.through_change(), false, &firings)?;
+            let firing = firing.map(|firing| Firing { writer: Some(write.run), ..firing });
             if !self.fits(firing, &mut firings) && !self.shed_for_run(wave, &mut firings)? {
                 return Ok(Err(Verdict::TooLarge));
             }
@@ -261,6 +270,8 @@ impl Edit<'_> {
             triggers,
             payload: Json::of(&Payload { id, before, after }),
             hops,
+            writer: None,
+            cause: Cause::NONE,
             failure: hops.excess(false).map(|why| EventError::new(EventErrorCode::LimitExceeded, why)),
             is_gap: false,
         }))
@@ -268,13 +279,16 @@ impl Edit<'_> {
 
     pub(in crate::rules) fn fire(&mut self, firings: Firings) -> Result<()> {
         firings.left_out.into_iter().for_each(|program| self.list_missed_changes(program));
-        for Firing { id, triggers, payload, hops, failure, is_gap } in firings.fired {
+        for Firing { id, triggers, payload, hops, cause, failure, is_gap, .. } in firings.fired {
             for (prefix, program) in triggers {
                 if !is_gap {
                     self.outdate_gaps(&program, &prefix, &id)?;
                 }
-                let event =
-                    Event { hops, ..self.new_event(program, prefix, payload.clone(), Source::Change) };
+                let event = Event {
+                    hops,
+                    cause: cause.clone(),
+                    ..self.new_event(program, prefix, payload.clone(), Source::Change)
+                };
                 match &failure {
                     Some(error) if is_gap => self.list_gap(event, &id, error.clone())?,
                     Some(error) => self.fail_unqueued(event, error.clone())?,

@@ -12,7 +12,7 @@ use tidewell_model::era::Era;
 use tidewell_model::event::{EventId, Outcome, ReplyTo, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, Mark, OutboxRow, Parcel, RowPlace};
-use tidewell_model::{EventError, EventErrorCode, Json, Name, limits, mark};
+use tidewell_model::{Cause, EventError, EventErrorCode, Json, Name, limits, mark};
 
 use super::outbox::GAP;
 use crate::format::rows::{Installed, MARKS, OLD_MARKS};
@@ -90,12 +90,16 @@ impl Edit<'_> {
     fn report_gap(&mut self, source: &Name, first: u64, last: u64) -> Result<()> {
         self.notice_rollback(0, format!("it lacks the effects {first} to {last} from {source:?}"));
         if last - first < GAP / 2 {
-            self.send(source, Hops::NONE, Parcel::Missed { first, last })?;
+            self.send(source, Hops::NONE, Cause::NONE, Parcel::Missed { first, last })?;
         }
         Ok(())
     }
 
-    fn receive(&mut self, source: &Name, OutboxRow { place, hops, parcel, .. }: OutboxRow) -> Result<()> {
+    fn receive(
+        &mut self,
+        source: &Name,
+        OutboxRow { place, hops, parcel, cause, .. }: OutboxRow,
+    ) -> Result<()> {
         if self.is_for_former_tenant(source, &parcel)? {
             return Ok(());
         }
@@ -106,24 +110,32 @@ impl Edit<'_> {
                 if let Some(reason) = self.reason_to_refuse(source, &sender, &letter)? {
                     mark!("an effect bounces");
                     let bounce = Parcel::Bounce { place, sender, attempt, letter, reason };
-                    return self.send(source, hops.through_send(), bounce).map(drop);
+                    return self.send(source, hops.through_send(), cause, bounce).map(drop);
                 }
                 let from = Source::Effect { space: source.clone(), program: sender };
                 let mut event =
                     self.new_event(letter.program, letter.stream.as_str().into(), letter.payload, from);
                 (event.id, event.attempt, event.hops, event.reply_to) = (id, attempt, hops, letter.reply_to);
+                event.cause = cause;
                 self.accept(event)
             }
             Parcel::Reply { program, reply_to, outcome, .. } => {
                 let outcome = self.as_shown_to(&program, outcome)?;
-                self.accept_reply(Some(id), hops, program, reply_to, &outcome)
+                self.accept_reply(Some(id), hops, cause, program, reply_to, &outcome)
             }
             Parcel::Bounce { place, sender, attempt, letter, reason } => {
                 let error = EventError::new(EventErrorCode::Undeliverable, reason);
                 let reply_to = letter.reply_to.clone();
-                self.list_undeliverable(source, place, &sender, attempt, letter, error.clone());
+                self.list_undeliverable(
+                    source,
+                    place,
+                    (&sender, attempt),
+                    cause.clone(),
+                    letter,
+                    error.clone(),
+                );
                 let Some(reply_to) = reply_to else { return Ok(()) };
-                self.accept_reply(Some(id), hops, sender, reply_to, &Err(Box::new(error)))
+                self.accept_reply(Some(id), hops, cause, sender, reply_to, &Err(Box::new(error)))
             }
             Parcel::Inquiry => Ok(()),
             Parcel::Missed { first, last } => {
@@ -172,6 +184,7 @@ impl Edit<'_> {
         &mut self,
         id: Option<EventId>,
         hops: Hops,
+        cause: Cause,
         program: Name,
         reply_to: ReplyTo,
         outcome: &Outcome,
@@ -188,7 +201,7 @@ impl Edit<'_> {
         let error = outcome.as_ref().err().map(|error| error.to_json());
         let payload = Json::of(&Payload { context: reply_to.context, result: outcome.as_ref().ok(), error });
         let mut event = self.new_event(program, reply_to.stream.as_str().into(), payload, Source::Reply);
-        (event.id, event.hops) = (id.unwrap_or(event.id), hops);
+        (event.id, event.hops, event.cause) = (id.unwrap_or(event.id), hops, cause);
         self.accept(event)
     }
 }

@@ -11,7 +11,7 @@ use tidewell_model::event::EventId;
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{HttpRequest, MaybeSecret};
 use tidewell_model::request::Secret;
-use tidewell_model::{ErrorCode, EventError, EventErrorCode, Leadership, Millis, Name, Seq, limits};
+use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Leadership, Millis, Name, Seq, limits};
 
 use crate::format::rows::{PendingRequest, REQUESTS, RequestKey};
 use crate::format::{Span, pair_in};
@@ -48,6 +48,7 @@ impl Edit<'_> {
         program: Name,
         request: HttpRequest,
         hops: Hops,
+        cause: Cause,
         attempt: u32,
     ) {
         let (now, queued_at) = (self.setting.now.wall, self.header.seq);
@@ -64,6 +65,7 @@ impl Edit<'_> {
                 tries: 0,
                 wait: 0,
                 queued_at,
+                cause,
             },
         );
     }
@@ -106,7 +108,7 @@ impl Edit<'_> {
         if let Some(reply_to) = pending.request.reply_to.clone()
             && !self.is_orphan(key, &pending)?
         {
-            self.accept_reply(None, pending.hops, pending.program, reply_to, &Err(error))?;
+            self.accept_reply(None, pending.hops, pending.cause, pending.program, reply_to, &Err(error))?;
         }
         Ok(self.next_seq())
     }
@@ -327,12 +329,12 @@ impl Edit<'_> {
         if self.is_orphan(key, &pending)? {
             pending.request.reply_to = None;
         }
-        let (reply_to, program, hops) =
-            (pending.request.reply_to.clone(), pending.program.clone(), pending.hops);
+        let (reply_to, program, hops, cause) =
+            (pending.request.reply_to.clone(), pending.program.clone(), pending.hops, pending.cause.clone());
         self.remove_request(key, Some(&pending.request));
         self.list_failed_request(key.1, pending, error.clone());
         let Some(reply_to) = reply_to else { return Ok(()) };
-        self.accept_reply(None, hops, program, reply_to, &Err(Box::new(error)))
+        self.accept_reply(None, hops, cause, program, reply_to, &Err(Box::new(error)))
     }
 }
 

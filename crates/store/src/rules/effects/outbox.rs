@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use tidewell_model::Name;
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Mark, OutboxRow, Parcel, RowPlace};
+use tidewell_model::{Cause, Name};
 
 use crate::format::rows::{OUTBOX, OUTBOX_ENDS, OutboxEnds};
 use crate::format::{Reader, Span, encoded_size, name_in};
@@ -107,8 +107,12 @@ impl Edit<'_> {
         &mut self,
         target: &Name,
         hops: Hops,
+        mut cause: Cause,
         parcel: Parcel,
     ) -> Result<Option<RowPlace>> {
+        if target != self.space() {
+            cause.leave_space();
+        }
         if !self.outgoing.contains_key(target) {
             let ends = match self.outbox_ends(target) {
                 Err(Problem::Malformed(kind)) => return self.report_loss(kind).map(|()| None),
@@ -122,8 +126,8 @@ impl Edit<'_> {
         let Outgoing { ends, rows } = self.outgoing.get_mut(target).expect("it was just added");
         let previous = ends.last.leadership;
         ends.last = RowPlace { number: ends.last.number + 1, leadership: self.setting.leadership };
-        self.outgoing_bytes += encoded_size(&parcel);
-        rows.push(OutboxRow { place: ends.last, previous, hops, parcel });
+        self.outgoing_bytes += encoded_size(&(&parcel, &cause));
+        rows.push(OutboxRow { place: ends.last, previous, hops, parcel, cause });
         Ok(Some(ends.last))
     }
 

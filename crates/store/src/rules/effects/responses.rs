@@ -92,7 +92,7 @@ impl Edit<'_> {
         let payload = Json::of(&Reply { context: reply_to.context.as_ref(), ..reply });
         let mut event =
             self.new_event(pending.program.clone(), reply_to.stream.as_str().into(), payload, Source::Reply);
-        event.hops = pending.hops;
+        (event.hops, event.cause) = (pending.hops, pending.cause.clone());
         if self.is_orphan(key, pending)? {
             let message =
                 format!("the program {:?} was removed before its request was answered", pending.program);

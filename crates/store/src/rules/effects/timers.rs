@@ -247,7 +247,7 @@ impl Edit<'_> {
 
     pub(in crate::rules) fn fire_timer(
         &mut self,
-        Timer { set_at, sender, target, letter, .. }: Timer,
+        Timer { set_at, sender, target, letter, cause, .. }: Timer,
     ) -> Result<()> {
         let can = match self.program(&sender) {
             Err(Problem::Malformed(_)) => None,
@@ -259,10 +259,10 @@ impl Edit<'_> {
         if let Some(Err(lack)) =
             can.map(|can| can.check(self.space(), &sender, Access::Send(&target, &letter)))
         {
-            return self.fail_timer(sender, target, letter, lack.into());
+            return self.fail_timer(sender, target, letter, cause, lack.into());
         }
         mark!("a timer fires");
-        self.send(&target, Hops::AFTER_A_DELAY, Parcel::Letter { sender, attempt: 1, letter })?;
+        self.send(&target, Hops::AFTER_A_DELAY, cause, Parcel::Letter { sender, attempt: 1, letter })?;
         Ok(())
     }
 }

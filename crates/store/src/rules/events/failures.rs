@@ -7,9 +7,9 @@ use tidewell_model::bounds::Access;
 use tidewell_model::event::{Event, EventId, EventStatus, Failure, Outcome, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, Parcel, RowPlace};
-use tidewell_model::{ErrorCode, EventError, EventErrorCode, Json, Millis, Name, Seq, Text};
+use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Json, Millis, Name, Seq, Text};
 
-use super::outcomes::{is_foreign, user_of};
+use super::outcomes::is_foreign;
 use crate::format::rows::{
     Again, FAILURE_NUMBERS, FAILURES, FailureRow, OUTBOX_ENDS, PendingRequest, RECEIPTS, Receipt, Timer,
 };
@@ -29,7 +29,7 @@ impl Edit<'_> {
             (event.clone(), self.setting.now.wall);
         let failure =
             Failure { id, target: None, program, stream, payload, attempt, failed_at, error: error.clone() };
-        self.list(&FailureRow { failure, again });
+        self.list(&FailureRow { failure, again, cause: event.cause.clone().by(event.poster()) });
     }
 
     /// Lists the letter that was at `place` in the outbox for `target`, and came back.
@@ -37,8 +37,8 @@ impl Edit<'_> {
         &mut self,
         target: &Name,
         place: RowPlace,
-        sender: &Name,
-        attempt: u32,
+        (sender, attempt): (&Name, u32),
+        cause: Cause,
         Letter { program, stream, payload, reply_to }: Letter,
         error: EventError,
     ) {
@@ -49,7 +49,11 @@ impl Edit<'_> {
         };
         let (target, stream, failed_at) =
             (Some(target.clone()), stream.as_str().into(), self.setting.now.wall);
-        self.list_effect(Failure { id, target, program, stream, payload, attempt, failed_at, error }, again);
+        self.list_effect(
+            Failure { id, target, program, stream, payload, attempt, failed_at, error },
+            again,
+            cause,
+        );
     }
 
     /// Lists a delayed send that its program no longer has the right to make.
@@ -58,21 +62,24 @@ impl Edit<'_> {
         sender: Name,
         target: Name,
         letter: Letter,
+        cause: Cause,
         error: EventError,
     ) -> Result<()> {
         let (reply_to, outcome) = (letter.reply_to.clone(), Err(Box::new(error.clone())));
-        self.list_timer(target, letter, error, Again::Never);
-        reply_to.map_or(Ok(()), |to| self.accept_reply(None, Hops::AFTER_A_DELAY, sender, to, &outcome))
+        self.list_timer(target, letter, error, Again::Never, cause.clone());
+        reply_to
+            .map_or(Ok(()), |to| self.accept_reply(None, Hops::AFTER_A_DELAY, cause, sender, to, &outcome))
     }
 
     /// Leaves it to an operator whether a delayed send was cancelled. Its sender gets no reply before it is sent.
     pub(in crate::rules) fn list_undecided(&mut self, timer: Timer) {
         let message = "no clock can tell whether this delayed send was cancelled in time: retry it to send it, or dismiss it";
         let error = EventError::new(EventErrorCode::Undeliverable, message);
-        self.list_timer(timer.target.clone(), timer.letter.clone(), error, Again::Timer(Box::new(timer)));
+        let Timer { target, letter, cause, .. } = timer.clone();
+        self.list_timer(target, letter, error, Again::Timer(Box::new(timer)), cause);
     }
 
-    fn list_timer(&mut self, target: Name, letter: Letter, error: EventError, again: Again) {
+    fn list_timer(&mut self, target: Name, letter: Letter, error: EventError, again: Again, cause: Cause) {
         let Letter { program, stream, payload, .. } = letter;
         let (seq, leadership) = (self.next_seq(), self.setting.leadership);
         let id = EventId::Local { space: self.space().clone(), seq, leadership };
@@ -80,6 +87,7 @@ impl Edit<'_> {
         self.list_effect(
             Failure { id, target, program, stream, payload, attempt: 1, failed_at, error },
             again,
+            cause,
         );
     }
 
@@ -104,7 +112,7 @@ impl Edit<'_> {
             failed_at: self.setting.now.wall,
             error: EventError::new(EventErrorCode::Undeliverable, message),
         };
-        self.list_effect(failure, Again::Never);
+        self.list_effect(failure, Again::Never, Cause::NONE);
     }
 
     /// Stands for all the `onChange` events of a confined program that a commit had no room for.
@@ -128,7 +136,7 @@ impl Edit<'_> {
             method: &'a str,
             url: &'a str,
         }
-        let PendingRequest { leadership, program, request, attempt, .. } = pending;
+        let PendingRequest { leadership, program, request, attempt, cause, .. } = pending;
         let payload = Json::of(&Shown { method: &request.method, url: request.url.shown() });
         let id = EventId::Local { space: self.space().clone(), seq, leadership };
         if attempt > 1 {
@@ -140,13 +148,19 @@ impl Edit<'_> {
             Some(_) => Again::Never,
             None => Again::Request { seq, request: Box::new(request) },
         };
-        self.list_effect(failure, again);
+        self.list_effect(failure, again, cause);
     }
 
-    fn list_effect(&mut self, failure: Failure, again: Again) {
+    fn list_effect(&mut self, failure: Failure, again: Again, cause: Cause) {
         let seq = self.next_seq();
-        self.write_receipt(failure.id.clone(), seq, None, (Err(Box::new(failure.error.clone())), seq));
-        self.list(&FailureRow { failure, again });
+        self.write_receipt(
+            failure.id.clone(),
+            seq,
+            None,
+            cause.clone(),
+            (Err(Box::new(failure.error.clone())), seq),
+        );
+        self.list(&FailureRow { failure, again, cause });
     }
 
     fn list(&mut self, row: &FailureRow) {
@@ -172,8 +186,9 @@ impl Edit<'_> {
     pub fn dismiss_failure(&mut self, id: &EventId) -> Result<Seq> {
         let number = self.unlist(id)?;
         // One that cannot be read can still be dismissed.
-        if let Ok(Some(FailureRow { failure, again: Again::Event { source: Source::Gap(value), .. } })) =
-            self.stored.get(&FAILURES, &number)
+        if let Ok(Some(FailureRow {
+            failure, again: Again::Event { source: Source::Gap(value), .. }, ..
+        })) = self.stored.get(&FAILURES, &number)
         {
             self.end_gap(&failure.program, &failure.stream, &value, id)?;
         }
@@ -182,7 +197,7 @@ impl Edit<'_> {
 
     pub fn retry_failure(&mut self, id: &EventId, is_forced: bool) -> Result<EventStatus> {
         let number = self.unlist(id)?;
-        let FailureRow { failure, again } =
+        let FailureRow { failure, again, cause } =
             self.stored.get(&FAILURES, &number)?.ok_or_else(|| FAILURES.malformed())?;
         let Failure { id, program, stream, payload, attempt, .. } = failure;
         let attempt = attempt.saturating_add(1);
@@ -224,14 +239,14 @@ impl Edit<'_> {
                     self.retry_gap(&program, &stream, value, &id)?;
                 }
                 let event = self.new_event(program, stream, payload, source);
-                self.requeue(Event { id: id.clone(), key, attempt, ..event })?
+                self.requeue(Event { id: id.clone(), key, attempt, cause, ..event })?
             }
             Again::Letter { sender, target, stream } => {
                 let letter = Letter { program, stream, payload, reply_to: None };
                 self.check_may_send_again(&sender, Access::Send(&target, &letter))?;
                 let EventId::Effect { place: first, .. } = id else { return Err(FAILURES.malformed()) };
                 let sent =
-                    self.send(&target, Hops::NONE, Parcel::Retry { first, sender, attempt, letter })?;
+                    self.send(&target, Hops::NONE, cause, Parcel::Retry { first, sender, attempt, letter })?;
                 sent.ok_or_else(|| OUTBOX_ENDS.malformed())?;
                 self.forget_outcome(&id)?;
                 self.next_seq()
@@ -240,19 +255,23 @@ impl Edit<'_> {
                 self.forget_outcome(&id)?;
                 self.fire_timer(*timer)?;
                 let seq = self.next_seq();
-                self.write_receipt(id.clone(), seq, None, (Ok(Json::NULL), seq));
+                self.write_receipt(id.clone(), seq, None, cause, (Ok(Json::NULL), seq));
                 seq
             }
             Again::Request { seq, request } => {
                 self.forget_outcome(&id)?;
                 let EventId::Local { leadership, .. } = id else { return Err(FAILURES.malformed()) };
-                self.add_request((seq, leadership), program, *request, Hops::NONE, attempt);
+                self.add_request((seq, leadership), program, *request, Hops::NONE, cause.clone(), attempt);
                 let seq = self.next_seq();
-                self.put(&RECEIPTS, &id, &Receipt { stamp: Millis::MAX, seq, user: None, finished: None });
+                self.put(
+                    &RECEIPTS,
+                    &id,
+                    &Receipt { stamp: Millis::MAX, seq, user: None, finished: None, cause },
+                );
                 seq
             }
         };
-        Ok(EventStatus { id, seq, finished: None })
+        Ok(EventStatus { id, seq, finished: None, cause: Cause::NONE })
     }
 
     fn check_may_send_again(&mut self, sender: &Name, send: Access<'_>) -> Result<()> {
@@ -273,16 +292,16 @@ impl Edit<'_> {
             let now = self.next_seq();
             let retried_at = self.stored.get(&RECEIPTS, &id)?.map_or(now, |receipt| receipt.seq);
             self.delete(&RECEIPTS, &id);
-            self.write_receipt(id, retried_at, None, (outcome, now));
+            self.write_receipt(id, retried_at, None, request.cause.clone(), (outcome, now));
         }
         Ok(())
     }
 
     /// Its id no longer tells where it is in the queue, so a receipt does until it has an outcome.
     fn requeue(&mut self, event: Event) -> Result<Seq> {
-        let (seq, user) = (event.seq, user_of(&event.source));
+        let (seq, user, cause) = (event.seq, event.poster(), event.cause.clone());
         self.forget_outcome(&event.id)?;
-        self.put(&RECEIPTS, &event.id, &Receipt { stamp: Millis::MAX, seq, user, finished: None });
+        self.put(&RECEIPTS, &event.id, &Receipt { stamp: Millis::MAX, seq, user, finished: None, cause });
         self.accept(event).map(|()| seq)
     }
 }

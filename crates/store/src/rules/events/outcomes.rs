@@ -3,7 +3,7 @@
 use tidewell_model::event::{Event, EventId, EventStatus, Outcome, Source};
 use tidewell_model::outbox::Parcel;
 use tidewell_model::storage::Period;
-use tidewell_model::{EventError, Name, Seq, Text};
+use tidewell_model::{Cause, EventError, Name, Seq, Text};
 
 use super::queue::{malformed_row_error, stand_in};
 use crate::format::rows::{Conclusion, EVENTS, OLD_OUTCOMES, OUTCOMES, RECEIPTS, Receipt};
@@ -13,13 +13,6 @@ use crate::rules::Edit;
 
 pub fn no_such_event(id: &EventId) -> Problem {
     Problem::not_found(format!("the space has no event \"{id}\", or its outcome has expired"))
-}
-
-pub(super) fn user_of(source: &Source) -> Option<Text> {
-    match source {
-        Source::User { user } => Some(user.clone()),
-        _ => None,
-    }
 }
 
 pub(super) fn is_foreign(id: &EventId, own: &Name) -> bool {
@@ -48,17 +41,24 @@ fn find_in(
         }
     };
     let found = match (receipt_of(id)?, id) {
-        (Some(receipt), _) => Some((receipt.seq, receipt.user, receipt.finished)),
+        (Some(receipt), _) => Some((receipt.seq, receipt.user, receipt.finished, receipt.cause)),
         (None, EventId::Local { seq, .. }) => match stored.get(&EVENTS, seq)?.filter(|event| event.id == *id)
         {
-            Some(event) => Some((event.seq, user_of(&event.source), None)),
+            Some(event) => Some((event.seq, event.poster(), None, event.cause)),
             // A malformed event has lost the leadership in its id.
-            None => receipt_of(&stand_in(stored.space, *seq).id)?.map(|it| (it.seq, it.user, it.finished)),
+            None => receipt_of(&stand_in(stored.space, *seq).id)?
+                .map(|it| (it.seq, it.user, it.finished, it.cause)),
         },
         (None, EventId::Effect { .. }) => None,
     };
-    let visible = found.filter(|(_, user, _)| only_for.is_none() || only_for == user.as_ref());
-    Ok(visible.map(|(seq, _, finished)| EventStatus { id: id.clone(), seq, finished }))
+    let visible = found.filter(|(_, user, ..)| only_for.is_none() || only_for == user.as_ref());
+    Ok(visible.map(|(seq, user, finished, cause)| EventStatus {
+        id: id.clone(),
+        seq,
+        finished,
+        // A post without a trace has no cause, and is shown just as it was answered.
+        cause: if cause == Cause::NONE { cause } else { cause.by(user) },
+    }))
 }
 
 impl Edit<'_> {
@@ -74,7 +74,7 @@ impl Edit<'_> {
             let answers = if let EventId::Effect { place, .. } = &event.id { place.number } else { 0 };
             let reply =
                 Parcel::Reply { answers, program: program.clone(), reply_to, outcome: outcome.clone() };
-            self.send(space, event.hops.through_send(), reply)?;
+            self.send(space, event.hops.through_send(), event.as_cause(), reply)?;
         }
         match &outcome {
             Err(error) if event.is_failed_by(error) => self.list_failed_event(&event, error),
@@ -88,7 +88,8 @@ impl Edit<'_> {
         if event.attempt > 1 {
             self.delete(&RECEIPTS, &event.id);
         }
-        self.write_receipt(event.id, event.seq, user_of(&event.source), (outcome, commit_seq));
+        let poster = event.poster();
+        self.write_receipt(event.id, event.seq, poster, event.cause, (outcome, commit_seq));
         Ok(())
     }
 
@@ -109,12 +110,13 @@ impl Edit<'_> {
         id: EventId,
         seq: Seq,
         user: Option<Text>,
+        cause: Cause,
         finished: (Outcome, Seq),
     ) {
-        let (period, conclusion) = (self.enter_period(0), Conclusion::new(&id, seq, user, finished));
+        let (period, conclusion) = (self.enter_period(0), Conclusion::new(&id, seq, user, cause, finished));
         self.put(&OUTCOMES.of(period), &ShortId::new(&id, self.space()), &conclusion);
         let finished = conclusion.into_receipt(&id).finished;
-        self.finished.push(EventStatus { id, seq, finished });
+        self.finished.push(EventStatus { id, seq, finished, cause: Cause::NONE });
     }
 
     /// For a retry, so that no id has more than one outcome.

@@ -2,7 +2,7 @@
 
 use tidewell_model::event::{EventId, EventStatus, Source};
 use tidewell_model::program::check_open_to_clients;
-use tidewell_model::{ApiError, ErrorCode, Json, Leadership, Name, Text, mark};
+use tidewell_model::{ApiError, Cause, ErrorCode, Json, Leadership, Name, Text, mark};
 
 use super::idempotency::Claim;
 use crate::format::rows::{FirstAnswer, STAMPED_KEYS};
@@ -15,13 +15,14 @@ pub struct Post {
     pub payload: Json,
     pub user: Text,
     pub key: Option<Text>,
+    pub cause: Cause,
 }
 
 impl Edit<'_> {
     /// The inner error is one that the key keeps, so that an earlier attempt cannot run after it.
     pub fn post(
         &mut self,
-        Post { program, stream, payload, user, key }: Post,
+        Post { program, stream, payload, user, key, cause }: Post,
     ) -> Result<std::result::Result<EventStatus, ApiError>> {
         let claim = key.as_ref().map(|key| Claim::new(&user, key, &("post", &program, &stream, &payload)));
         if let Some(first) = self.first_answer(claim.as_ref())? {
@@ -60,8 +61,8 @@ impl Edit<'_> {
         self.check_backlog(std::slice::from_ref(&program), &user, key.as_ref())?;
         self.check_room()?;
         let mut event = self.new_event(program, stream.as_str().into(), payload, Source::User { user });
-        event.key = key;
-        let status = EventStatus { id: event.id.clone(), seq: event.seq, finished: None };
+        (event.key, event.cause) = (key, cause);
+        let status = EventStatus { id: event.id.clone(), seq: event.seq, finished: None, cause: Cause::NONE };
         self.keep_first_answer(claim, FirstAnswer::Posted(event.seq, self.setting.leadership));
         self.accept(event)?;
         self.counters.events_posted += 1;

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::hops::Hops;
-use tidewell_model::{Doubt, EventError, EventErrorCode, Json, Leadership, Millis, Name, Seq, Text};
+use tidewell_model::{Cause, Doubt, EventError, EventErrorCode, Json, Leadership, Millis, Name, Seq, Text};
 
 use crate::format::rows::EVENTS;
 use crate::format::{Span, decode, encoded_size, number_in};
@@ -41,6 +41,7 @@ pub(super) fn stand_in(space: &Name, seq: Seq) -> Event {
         attempt: 0,
         hops: Hops::NONE,
         reply_to: None,
+        cause: Cause::NONE,
     }
 }
 
@@ -76,6 +77,7 @@ impl Edit<'_> {
             attempt: 1,
             hops: Hops::NONE,
             reply_to: None,
+            cause: Cause::NONE,
         }
     }
 

@@ -108,7 +108,8 @@ impl Edit<'_> {
             && self.conflicts(wave.seen, &programs)?)
     }
 
-    fn commit_wave(&mut self, wave: &Wave, events: Vec<Event>, firings: Firings) -> Result<()> {
+    fn commit_wave(&mut self, wave: &Wave, events: Vec<Event>, mut firings: Firings) -> Result<()> {
+        firings.attribute(|run| events.get(run as usize).map(Event::as_cause));
         let barrier = self.barrier_of(wave);
         let seq = self.record_fate(wave, Verdict::Committed);
         self.start_or_stop_notes(wave);
@@ -218,12 +219,17 @@ impl Edit<'_> {
                         .send(
                             target,
                             cause.hops.through_send(),
+                            cause.as_cause(),
                             Parcel::Letter { sender, attempt: 1, letter },
                         )
                         .map(drop);
                 }
                 let (set_at, key, target) = (self.header.seq, key.clone(), target.clone());
-                self.set_timer(cause, *delay_ms, &Timer { set_at, sender, key, target, letter });
+                self.set_timer(
+                    cause,
+                    *delay_ms,
+                    &Timer { set_at, sender, key, target, letter, cause: cause.as_cause() },
+                );
                 Ok(())
             }
             Effect::Cancel { key } => self.cancel_timer(cause, key),
@@ -232,8 +238,9 @@ impl Edit<'_> {
                 self.add_request(
                     (seq, self.setting.leadership),
                     sender.clone(),
-                    (**request).clone(),
+                    request.traced(cause.traceparent(request.is_confined)),
                     cause.hops.through_send(),
+                    cause.as_cause(),
                     1,
                 );
                 Ok(())

@@ -86,8 +86,8 @@ impl Shard {
             | Request::ForceRetry(_)
             | Request::DismissFailure(_) => self.write_guarded(call, request, Guard::default()),
 
-            Request::Post { program, stream, payload, user, key, wait } => {
-                let post = Post { program, stream, payload, user, key };
+            Request::Post { program, stream, payload, user, key, wait, cause } => {
+                let post = Post { program, stream, payload, user, key, cause };
                 let status = self.edit_and_stay_open(call.context, call.space, |edit| edit.post(post))?;
                 Ok(self.answer_or_wait(call, status.map_err(Problem::Refused)?, wait))
             }

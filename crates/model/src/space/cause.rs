@@ -1,0 +1,149 @@
+//! What has led to an event.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::event::{Event, EventId, Source};
+use crate::{Name, Text};
+
+/// A post without a trace has nothing to record here, and pays one byte for it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cause(Option<Arc<Known>>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Known {
+    parent: Option<EventId>,
+    /// `None` if it is the parent.
+    root: Option<EventId>,
+    user: Option<Text>,
+    traceparent: Option<Text>,
+}
+
+/// As programs and clients see it.
+#[derive(Serialize)]
+pub struct ShownCause {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    parent: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    root: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    user: Option<Text>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    traceparent: Option<Text>,
+}
+
+impl Cause {
+    pub const NONE: Self = Self(None);
+
+    /// As W3C Trace Context says, a header that is not valid is ignored, and a later version is read as version 00.
+    pub fn traced(header: &str) -> Self {
+        let is_hex = |part: &str, length| {
+            part.len() == length && part.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'))
+        };
+        let is_id = |part: &str, length| is_hex(part, length) && part.bytes().any(|it| it != b'0');
+        match header.splitn(5, '-').collect::<Vec<_>>()[..] {
+            ["ff", ..] | ["00", _, _, _, _] => Self::NONE,
+            [version, trace, span, flags, ..]
+                if is_hex(version, 2) && is_id(trace, 32) && is_id(span, 16) && is_hex(flags, 2) =>
+            {
+                Self::of(Known {
+                    traceparent: Some(format!("00-{trace}-{span}-{flags}").into()),
+                    ..Known::default()
+                })
+            }
+            _ => Self::NONE,
+        }
+    }
+
+    fn of(known: Known) -> Self {
+        Self(Some(Arc::new(known)))
+    }
+
+    fn known(&self) -> Known {
+        self.0.as_deref().cloned().unwrap_or_default()
+    }
+
+    /// `None` leaves it as it is.
+    pub fn by(self, user: Option<Text>) -> Self {
+        if user.is_some() { Self::of(Known { user, ..self.known() }) } else { self }
+    }
+
+    /// A user's name means nothing in another space, and is none of its business.
+    pub fn leave_space(&mut self) {
+        if let Some(known) = self.0.as_mut().filter(|known| known.user.is_some()) {
+            Arc::make_mut(known).user = None;
+        }
+    }
+
+    /// `id` is that of the event which it has led to.
+    pub fn shown(&self, id: &EventId) -> ShownCause {
+        self.shown_if(id, |_| true)
+    }
+
+    fn shown_if(&self, id: &EventId, is_visible: impl Fn(&&EventId) -> bool) -> ShownCause {
+        let Known { parent, root, user, traceparent } = self.known();
+        let text = |id: Option<&EventId>| id.filter(&is_visible).map(EventId::to_string);
+        let root = text(root.as_ref().or(parent.as_ref()).or(Some(id)));
+        ShownCause { parent: text(parent.as_ref()), root, user, traceparent }
+    }
+}
+
+impl Event {
+    pub fn poster(&self) -> Option<Text> {
+        if let Source::User { user } = &self.source { Some(user.clone()) } else { None }
+    }
+
+    /// That of all which its run leads to.
+    pub fn as_cause(&self) -> Cause {
+        let Known { parent, root, user, traceparent } = self.cause.known();
+        Cause::of(Known {
+            parent: Some(self.id.clone()),
+            root: root.or(parent),
+            user: self.poster().or(user),
+            traceparent,
+        })
+    }
+
+    /// A confined program learns only of the clients that post to it, and of no other space.
+    pub fn cause_as_seen(&self, confined_in: Option<&Name>) -> ShownCause {
+        let is_visible = |id: &&EventId| match (confined_in, id) {
+            (None, _) => true,
+            (Some(own), EventId::Local { space, .. }) => space == own,
+            (Some(own), EventId::Effect { source, target, .. }) => source == own && target == own,
+        };
+        let shown = self.cause.shown_if(&self.id, is_visible);
+        let user = self.poster().or(shown.user.filter(|_| confined_in.is_none()));
+        ShownCause { user, traceparent: self.traceparent(confined_in.is_some()).cloned(), ..shown }
+    }
+
+    pub fn traceparent(&self, is_confined: bool) -> Option<&Text> {
+        let is_visible = !is_confined || matches!(self.source, Source::User { .. });
+        self.cause.0.as_ref()?.traceparent.as_ref().filter(|_| is_visible)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_valid_traceparent_is_kept() {
+        let good = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01";
+        for header in [good.to_owned(), format!("cc{}-more", &good[2..])] {
+            assert_eq!(Cause::traced(&header).known().traceparent.as_deref(), Some(good));
+        }
+        let no_span = good.replace("00f067aa0ba902b7", &"0".repeat(16));
+        for header in [
+            "",
+            "é",
+            &good[1..],
+            &good.to_uppercase(),
+            &format!("{good}-more"),
+            &format!("ff{}", &good[2..]),
+            &no_span,
+        ] {
+            assert_eq!(Cause::traced(header), Cause::NONE, "{header}");
+        }
+    }
+}
