@@ -2,6 +2,7 @@
 import { type Api, ApiError, type Doc } from "./api.js";
 import { badge, code, count, form, group, h, muted, note, row, table } from "./dom.js";
 import { json } from "./json.js";
+import { Pager } from "./pager.js";
 import { Panel, type View } from "./view.js";
 import { NeverOpened, type Update, watch } from "./watch.js";
 
@@ -33,14 +34,28 @@ function docRow({ id, version, value, error }: Doc, isFresh: boolean) {
   return element;
 }
 
-const firstOf = (docs: Iterable<Doc>) => [...docs].sort((a, b) => (a.id < b.id ? -1 : 1)).slice(0, MOST_ROWS);
+/** In the API's order, which is that of code points. In UTF-16, surrogates come before some smaller ones. */
+const sortable = (id: string) => id.replace(/[\u{10000}-\u{10ffff}]/gu, "\uffff\uffff$&");
 
-function follow(api: Api, space: string, name: string, prefix: string, panel: Panel) {
+/** One more than a page, if there are more. */
+function firstOf(docs: Iterable<Doc>, after: string) {
+  const start = sortable(after);
+  const later = [...docs].map((doc) => ({ doc, key: sortable(doc.id) })).filter(({ key }) => key > start);
+  return later
+    .sort((a, b) => (a.key < b.key ? -1 : 1))
+    .slice(0, MOST_ROWS + 1)
+    .map(({ doc }) => doc);
+}
+
+function follow(api: Api, space: string, name: string, prefix: string, panel: Panel, pager: Pager<string>) {
+  const after = pager.place ?? "";
   const rows = new Rows();
   let shown: Doc[] | undefined;
-  const show = (docs: Doc[], remark: string) => {
+  const show = (docs: Doc[], remark: string, cutAt?: string) => {
     shown = docs;
-    panel.show({ docs, remark }, () => group(rows.draw(docs), note(remark)));
+    const page = docs.slice(0, MOST_ROWS);
+    const next = docs.length > MOST_ROWS ? page.at(-1)?.id : cutAt;
+    panel.show({ page, next, remark }, () => group(rows.draw(page), pager.draw(next), note(remark)));
   };
 
   const state = new Map<string, Doc>();
@@ -49,8 +64,8 @@ function follow(api: Api, space: string, name: string, prefix: string, panel: Pa
     // A browser drops the click on a row that is moved while it is pressed.
     nextDraw = panel.element.matches(":active") ? setTimeout(draw, DRAW_PAUSE_MS) : undefined;
     if (nextDraw !== undefined) return;
-    const first = firstOf(state.values());
-    show(first, `Live. Showing ${first.length} of ${count(state.size)}.`);
+    const first = firstOf(state.values(), after);
+    show(first, `Live. Showing ${Math.min(first.length, MOST_ROWS)} of ${count(state.size)}.`);
   };
   const apply = ({ reset, docs }: Update) => {
     if (reset) state.clear();
@@ -60,12 +75,20 @@ function follow(api: Api, space: string, name: string, prefix: string, panel: Pa
 
   const prefixes = prefix ? [prefix] : ["", "@"];
   const list = async (prefix: string) => {
-    const query = new URLSearchParams({ prefix, limit: `${MOST_ROWS}` });
-    return (await api.get<{ docs: Doc[] }>(`${space}/docs?${query}`)).docs;
+    const query = new URLSearchParams({ prefix, after, limit: `${MOST_ROWS + 1}` });
+    return api.get<{ docs: Doc[]; next: string | null }>(`${space}/docs?${query}`);
   };
   const poll = async (why: string, advice: string) => {
-    const docs = firstOf((await Promise.all(prefixes.map(list))).flat());
-    show(docs, `${why}, so the first ${docs.length} are polled. ${advice}`);
+    const pages = await Promise.all(prefixes.map(list));
+    const docs = firstOf(
+      pages.flatMap((page) => page.docs),
+      after,
+    );
+    // Large values end a page of the API early.
+    const cut = docs.find(({ id }) => pages.some((page) => page.next === id));
+    if (cut) docs.length = docs.indexOf(cut) + 1;
+    const which = `${after ? "these" : "the first"} ${Math.min(docs.length, MOST_ROWS)}`;
+    show(docs, `${why}, so ${which} are polled. ${advice}`, cut?.id);
   };
   const watchOrPoll = () =>
     watch(api, { space: name, prefixes }, apply).catch((error) => {
@@ -95,11 +118,16 @@ export const documents: View = (api, space, name) => {
     spellcheck: "false",
   });
   let leaving = new AbortController();
-  const start = () => {
+  let prefix = "";
+  const pager: Pager<string> = new Pager(() => {
     leaving.abort();
     leaving = new AbortController();
     panel.clear();
-    follow(api.until(leaving.signal), space, name, input.value, panel);
+    follow(api.until(leaving.signal), space, name, prefix, panel, pager);
+  });
+  const start = () => {
+    prefix = input.value;
+    pager.restart();
   };
   const panel = new Panel("Documents", form(start, input));
   start();

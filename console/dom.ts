@@ -61,6 +61,18 @@ export function duration(ms: number): string {
   return ms < 120_000 ? `${Number((ms / 1000).toPrecision(3))} s` : `${count(Math.round(ms / 60_000))} min`;
 }
 
+const UNITS = ["B", "KiB", "MiB", "GiB", "TiB"];
+
+export function size(bytes: number): string {
+  const power = Math.min(Math.floor(Math.log2(Math.max(bytes, 1)) / 10), UNITS.length - 1);
+  return `${Number((bytes / 1024 ** power).toFixed(1))} ${UNITS[power]}`;
+}
+
+export function choice(label: string, options: string[], onchange: () => void) {
+  const items = options.map((option) => h("option", {}, option));
+  return Object.assign(h("select", { "aria-label": label }, ...items), { onchange });
+}
+
 export function shorten(text: string, length: number): string {
   return text.length > length ? `${text.slice(0, length - 1)}…` : text;
 }

@@ -1,8 +1,10 @@
 // Failed events and undeliverable effects, to retry or dismiss, and derived values that hold an error.
 import { type Api, ApiError, type Doc, type Problem } from "./api.js";
 import { badge, button, code, count, empty, folded, group, h, muted, note, time } from "./dom.js";
+import { type Cause, drawCause } from "./events.js";
 import { json } from "./json.js";
-import { describe, Panel, type View } from "./view.js";
+import { ListPanel } from "./pager.js";
+import { describe, type View } from "./view.js";
 
 type Failure = Record<"id" | "program" | "stream", string> & {
   target?: string;
@@ -11,8 +13,8 @@ type Failure = Record<"id" | "program" | "stream", string> & {
   failedAt: number;
   error: Problem;
   replied: boolean;
+  cause: Cause;
 };
-type Page = { failures: Failure[]; next: number | null };
 
 const MOST_FAILURES = 100;
 
@@ -20,7 +22,7 @@ const drawError = ({ message, stack }: Problem) =>
   stack ? folded(code(message), stack) : group(code(message));
 
 function drawFailure(
-  { id, target, program, stream, payload, attempt, failedAt, error }: Failure,
+  { id, target, program, stream, payload, attempt, failedAt, error, cause }: Failure,
   actions: Node,
 ) {
   const address = h("b", {}, [target, program, stream].filter(Boolean).join("/"));
@@ -31,6 +33,7 @@ function drawFailure(
     h("header", {}, address, badge(error.code, "bad"), ...facts, actions),
     drawError(error),
     h("div", { class: "payload" }, muted("Payload"), json(payload)),
+    drawCause(cause),
   );
 }
 
@@ -73,7 +76,21 @@ async function failingValues(api: Api, space: string) {
 
 export const failures: View = (api, space) => {
   const outcome = h("span", { class: "muted", role: "status" });
-  const panel = new Panel("Failures", outcome);
+  const textOf = ({ id, target, program, stream, payload, error, cause }: Failure) =>
+    [
+      id,
+      [target, program, stream].join("/"),
+      error.code,
+      error.message,
+      JSON.stringify(payload),
+      Object.values(cause),
+    ].join("\n");
+  const list = new ListPanel(
+    api,
+    { title: "Failures", path: `${space}/failures`, field: "failures", size: MOST_FAILURES, textOf },
+    outcome,
+  );
+  const { panel } = list;
 
   function actions({ id, replied }: Failure) {
     const path = `${space}/failures/${encodeURIComponent(id)}`;
@@ -95,17 +112,16 @@ export const failures: View = (api, space) => {
     return buttons;
   }
 
-  const draw = ([{ failures, next }, { total, found, brokenIndexes }]: Awaited<ReturnType<typeof load>>) =>
+  const draw = ([page, { total, found, brokenIndexes }]: Awaited<ReturnType<typeof load>>) =>
     group(
-      failures.length + total + brokenIndexes.length === 0 && empty("No failures."),
-      ...failures.map((failure) => drawFailure(failure, actions(failure))),
-      next !== null && note(`The oldest ${failures.length} are shown.`),
+      page.items.length + total + brokenIndexes.length === 0 && empty(list.nothing(page, "No failures.")),
+      ...page.items.map((failure) => drawFailure(failure, actions(failure))),
+      list.pager.draw(page.next),
       ...brokenIndexes.map(drawIndex),
       ...found.map(drawDerived),
       total > found.length && note(`Derived values that hold an error: ${count(total)}.`),
     );
-  const load = () =>
-    Promise.all([api.get<Page>(`${space}/failures?limit=${MOST_FAILURES}`), failingValues(api, space)]);
+  const load = () => Promise.all([list.load(), failingValues(api, space)]);
   const follow = async () => panel.showUnlessInUse(await load(), draw);
   return [panel.repeat(api.signal, follow)];
 };

@@ -1,5 +1,7 @@
 // The dependency graph, in columns: each derived value stands to the right of all that it read.
+import type { Api } from "./api.js";
 import { code, count, empty, folded, group, h, note, shorten, svg } from "./dom.js";
+import { ListPanel } from "./pager.js";
 
 type Listing = { prefix: string; above: string | null; below: string | null };
 type Input = { id: string } | Listing;
@@ -33,7 +35,7 @@ function drawnInputs({ inputs }: Derived): Input[] {
 }
 
 /** Boxes come in the order in which a walk finishes them, which keeps inputs level with their readers. */
-function layOut(nodes: Derived[], next: string | null): Box[] {
+function layOut(shown: Derived[], nodes: Derived[], isWhole: boolean): Box[] {
   const derived = new Map(nodes.map((node) => [node.id, node]));
   const boxes = new Map<string, Box>();
   const nextRow: number[] = [];
@@ -56,7 +58,7 @@ function layOut(nodes: Derived[], next: string | null): Box[] {
     const { id } = input;
     const node = derived.get(id);
     const kind = node?.stale ? "derived stale" : id.startsWith("@") ? "derived" : "doc";
-    const isPastPage = !node && kind === "derived" && next !== null && id > next;
+    const isPastPage = !node && kind === "derived" && !isWhole;
     return place(`id ${id}`, isPastPage ? [id, "its inputs are not shown"] : [id], kind, () => {
       if (!node) return [];
       const shown = drawnInputs(node).map(visit);
@@ -67,7 +69,7 @@ function layOut(nodes: Derived[], next: string | null): Box[] {
     });
   }
 
-  for (const { id } of nodes.slice(0, MOST_DERIVED)) visit({ id });
+  for (const { id } of shown) visit({ id });
   return [...boxes.values()];
 }
 
@@ -113,23 +115,39 @@ function listInputs({ id, inputs }: Derived) {
   );
 }
 
-export function drawGraph({ nodes, next }: { nodes: Derived[]; next: string | null }) {
-  if (nodes.length === 0) return empty("No derived values.");
-  const boxes = layOut(nodes, next);
+function drawGraph(shown: Derived[], nodes: Derived[], isWhole: boolean) {
+  const boxes = layOut(shown, nodes, isWhole);
   const width = Math.max(...boxes.map((box) => corner(box).x)) + WIDTH + 1;
   const height = Math.max(...boxes.map((box) => corner(box).y)) + ROW_STEP;
   const edges = boxes.flatMap((box) => box.inputs.map((input) => edge(input, box)));
-  const isWhole = next === null && nodes.length <= MOST_DERIVED;
-  const more = isWhole
-    ? ""
-    : ` The first ${Math.min(nodes.length, MOST_DERIVED)} derived values are shown, with what they read.`;
   const drawn = new Set(boxes.map((box) => box.lines[0]));
   const crowded = nodes.filter((node) => drawn.has(node.id) && drawnInputs(node).length < node.inputs.length);
   return group(
     h("div", { class: "scroll graph" }, svg("svg", { width, height }, ...edges, ...boxes.map(drawBox))),
     ...crowded.map(listInputs),
     note(
-      `Arrows lead from what was read to the derived value. A dashed box is a listing; an amber one is stale.${more}`,
+      "Arrows lead from what was read to the derived value. A dashed box is a listing; an amber one is stale.",
     ),
   );
+}
+
+export function dependencyGraph(api: Api, space: string) {
+  const list = new ListPanel<Derived>(api, {
+    title: "Dependency graph",
+    path: `${space}/graph`,
+    field: "nodes",
+    size: MOST_DERIVED,
+    readsAhead: true,
+    textOf: ({ id, inputs }) => [id, ...inputs.flatMap(linesOf)].join("\n"),
+  });
+  const follow = async () =>
+    list.panel.show(await list.load(), (found) =>
+      group(
+        found.items.length === 0
+          ? empty(list.nothing(found, "No derived values."))
+          : drawGraph(found.items, found.read, found.hasReadAll),
+        list.pager.draw(found.next),
+      ),
+    );
+  return list.panel.repeat(api.signal, follow);
 }

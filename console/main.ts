@@ -4,11 +4,13 @@ import { Api } from "./api.js";
 import { cluster } from "./cluster.js";
 import { documents } from "./documents.js";
 import { button, code, empty, form, h } from "./dom.js";
+import { causes } from "./events.js";
 import { failures } from "./failures.js";
 import { logs } from "./logs.js";
 import { overview } from "./overview.js";
 import { programs } from "./programs.js";
 import { spaces } from "./spaces.js";
+import { topSpaces, usage } from "./usage.js";
 import type { View } from "./view.js";
 
 const SPACE_VIEWS = {
@@ -17,8 +19,15 @@ const SPACE_VIEWS = {
   Programs: programs,
   Logs: logs,
   Failures: failures,
+  Causes: causes,
+  Usage: usage,
 };
-const VIEWS: [string, View][] = Object.entries({ Spaces: spaces, Cluster: cluster, ...SPACE_VIEWS });
+const VIEWS: [string, View][] = Object.entries({
+  Spaces: spaces,
+  Ranking: topSpaces,
+  Cluster: cluster,
+  ...SPACE_VIEWS,
+});
 /** Names go into paths, where `.` or `..` would lead somewhere else. */
 const NAME = /^\w[\w.-]*$/;
 const TOKEN_KEY = "tidewell-token";
@@ -82,6 +91,7 @@ function navigation(current: string, space: string) {
     {},
     brand(),
     link("Spaces"),
+    link("Ranking"),
     link("Cluster"),
     chooser,
     ...links,

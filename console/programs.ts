@@ -1,8 +1,9 @@
 // A space's programs, and what their derived values depend on.
-import { badge, code, group, h, muted, note, row, table } from "./dom.js";
-import { drawGraph } from "./graph.js";
+import { badge, code, group, h, muted, row, table } from "./dom.js";
+import { dependencyGraph } from "./graph.js";
 import { json } from "./json.js";
-import { polled, type View } from "./view.js";
+import { ListPanel } from "./pager.js";
+import type { View } from "./view.js";
 
 type Program = Record<"streams" | "derived" | "onChange" | "acceptFrom", string[]> & {
   name: string;
@@ -20,7 +21,7 @@ function names(list: string[]) {
   return list.length > 0 ? h("div", { class: "chips" }, ...chips) : muted("–");
 }
 
-function drawPrograms({ programs, next }: { programs: Program[]; next: string | null }) {
+function drawPrograms(programs: Program[], otherwise: string) {
   const rows = programs.map((program) =>
     row(
       group(
@@ -36,13 +37,21 @@ function drawPrograms({ programs, next }: { programs: Program[]; next: string | 
       json(program.config),
     ),
   );
-  return group(
-    table(["Program", "Streams", "Derived", "On change", "Accepts", "Can", "Config"], rows, "No programs."),
-    next !== null && note(`The first ${programs.length} are shown.`),
-  );
+  return table(["Program", "Streams", "Derived", "On change", "Accepts", "Can", "Config"], rows, otherwise);
 }
 
-export const programs: View = (api, space) => [
-  polled(api, "Programs", `${space}/programs?limit=${MOST_PROGRAMS}`, drawPrograms),
-  polled(api, "Dependency graph", `${space}/graph`, drawGraph),
-];
+export const programs: View = (api, space) => {
+  const list = new ListPanel<Program>(api, {
+    title: "Programs",
+    path: `${space}/programs`,
+    field: "programs",
+    size: MOST_PROGRAMS,
+    textOf: (it) =>
+      [it.name, it.code, it.streams, it.derived, it.onChange, it.can, it.paused && "paused"].join("\n"),
+  });
+  const follow = async () =>
+    list.panel.show(await list.load(), (found) =>
+      group(drawPrograms(found.items, list.nothing(found, "No programs.")), list.pager.draw(found.next)),
+    );
+  return [list.panel.repeat(api.signal, follow), dependencyGraph(api, space)];
+};

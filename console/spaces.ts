@@ -1,56 +1,58 @@
-// The cluster's spaces: the failing ones first, and then the busiest.
+// The cluster's spaces: the failing ones first and then the busiest, or all by name.
 import { address } from "./address.js";
-import { badge, count, form, group, h, note, row, table } from "./dom.js";
+import { badge, choice, count, group, h, note, row, size, table } from "./dom.js";
+import { Pager, searchBox } from "./pager.js";
 import { Panel, type View } from "./view.js";
 
-type Space = Record<"bytes" | "failures" | "pendingEvents" | "eventsPerSecond", number> & {
+type Space = Record<"bytes" | "failures" | "failedQueries" | "pendingEvents" | "eventsPerSecond", number> & {
   name: string;
   deleting: boolean;
 };
+type Page = { spaces: Space[]; next: string | null };
 
 const MOST_SPACES = 100;
-const UNITS = ["B", "KiB", "MiB", "GiB", "TiB"];
+const HEADINGS = ["Space", "Failures", "Failed queries", "Events a second", "Pending", "Size"];
 
-function size(bytes: number): string {
-  const power = Math.min(Math.floor(Math.log2(Math.max(bytes, 1)) / 10), UNITS.length - 1);
-  return `${Number((bytes / 1024 ** power).toFixed(1))} ${UNITS[power]}`;
-}
-
-function cells({ name, bytes, failures, pendingEvents, eventsPerSecond, deleting }: Space) {
+function cells({ name, bytes, failures, failedQueries, pendingEvents, eventsPerSecond, deleting }: Space) {
   const link = h("a", { href: address("Overview", name) }, name);
+  const trouble = (number: number, view: string) =>
+    number > 0 ? h("a", { href: address(view, name) }, badge(count(number), "bad")) : "0";
   return row(
     group(link, " ", deleting && badge("being deleted", "warn")),
-    failures > 0 ? h("a", { href: address("Failures", name) }, badge(count(failures), "bad")) : "0",
+    trouble(failures, "Failures"),
+    trouble(failedQueries, "Usage"),
     count(Number(eventsPerSecond.toFixed(1))),
     count(pendingEvents),
     size(bytes),
   );
 }
 
-const draw = (spaces: Space[]) =>
-  group(
-    table(["Space", "Failures", "Events a second", "Pending", "Size"], spaces.map(cells), "No spaces."),
-    spaces.length === MOST_SPACES &&
-      note(`The first ${MOST_SPACES} are shown. Type a prefix to find others.`),
-  );
-
 export const spaces: View = (api) => {
-  const prefix = h("input", {
-    "aria-label": "Name prefix",
-    placeholder: "Prefix, then Enter",
-    spellcheck: "false",
+  let prefix = "";
+  const pager = new Pager<string>(() => panel.restart());
+  const order = choice("Order", ["Failing and busy first", "By name"], () => pager.restart());
+  const box = searchBox("Name prefix", "Prefix", (text) => {
+    prefix = text;
+    pager.restart();
   });
-  let chosen = "";
-  const choose = () => {
-    chosen = prefix.value.trim();
-    panel.refresh();
-  };
-  const panel = new Panel("Spaces", form(choose, prefix));
+  const panel: Panel = new Panel("Spaces", order, box);
+  const draw = ({ spaces, next }: Page) =>
+    group(
+      table(HEADINGS, spaces.map(cells), "No spaces."),
+      order.selectedIndex === 0 &&
+        spaces.length === MOST_SPACES &&
+        note(`The first ${MOST_SPACES} are shown. For the others, type a prefix or order them by name.`),
+      pager.draw(next ?? undefined),
+    );
   const follow = async () => {
-    const query = new URLSearchParams({ order: "attention", prefix: chosen, limit: `${MOST_SPACES}` });
+    const query = new URLSearchParams({
+      order: order.selectedIndex === 0 ? "attention" : "name",
+      prefix,
+      after: pager.place ?? "",
+      limit: `${MOST_SPACES}`,
+    });
     // `api.get` would keep a rate such as 0.0 as it was written.
-    const page: { spaces: Space[] } = JSON.parse(await api.send("GET", `/v1/spaces?${query}`));
-    panel.showUnlessInUse(page.spaces, draw);
+    panel.showUnlessInUse<Page>(JSON.parse(await api.send("GET", `/v1/spaces?${query}`)), draw);
   };
   return [panel.repeat(api.signal, follow)];
 };

@@ -15,15 +15,18 @@ export class Panel {
   readonly #pause = h("span", { class: "muted", role: "status" });
   #shown: string | undefined;
   #wake = () => {};
+  /** The work under way is for a page or a search that has been left. */
+  #isOutdated = false;
 
-  constructor(title: string, tools?: Child) {
-    const header = h("header", {}, h("h2", {}, title), this.#pause, tools);
+  constructor(title: string, ...tools: Child[]) {
+    const header = h("header", {}, h("h2", {}, title), this.#pause, ...tools);
     // The problem comes last, so that it moves no row.
     this.element = h("section", { "aria-label": title }, header, this.#body, this.#problem);
   }
 
   /** Redraws only if the data differs, so that selected text and opened details stay. */
   show<Data>(data: Data, draw: (data: Data) => Node): void {
+    if (this.#isOutdated) return;
     const text = JSON.stringify(data);
     if (text !== this.#shown) redraw(this.#body, () => draw(data));
     this.#shown = text;
@@ -45,13 +48,21 @@ export class Panel {
     this.#problem.textContent = "";
   }
 
+  /** Asks such another question at once. */
+  restart(): void {
+    this.#isOutdated = true;
+    this.clear();
+    this.refresh();
+  }
+
   /** Does `work` again after each pause, until the view is left or the token is refused. */
-  repeat(signal: AbortSignal, work: () => Promise<void>): HTMLElement {
+  repeat(signal: AbortSignal, work: () => Promise<void>, pauseMs = POLL_MS): HTMLElement {
     const loop = async () => {
       while (!signal.aborted) {
         const woken = new Promise<void>((resolve) => {
           this.#wake = resolve;
         });
+        this.#isOutdated = false;
         try {
           await work();
         } catch (error) {
@@ -60,7 +71,7 @@ export class Panel {
           if (this.#shown === undefined) this.#body.replaceChildren();
           if (error instanceof ApiError && ["unauthorized", "forbidden"].includes(error.code)) return;
         }
-        await Promise.race([woken, pause(POLL_MS)]);
+        await Promise.race([woken, pause(pauseMs)]);
       }
     };
     void loop();

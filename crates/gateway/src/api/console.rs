@@ -43,6 +43,7 @@ static SCRIPTS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
         "cluster",
         "documents",
         "dom",
+        "events",
         "failures",
         "focus",
         "graph",
@@ -51,9 +52,11 @@ static SCRIPTS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
         "main",
         "metrics",
         "overview",
+        "pager",
         "plot",
         "programs",
         "spaces",
+        "usage",
         "view",
         "watch"
     )
