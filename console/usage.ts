@@ -84,7 +84,7 @@ function ranking(api: Api, title: string, path: string, heading: string, pauseMs
         ),
         pager.draw(next),
         note(
-          `From the full hour before. Runs take up to 15 s to count, and this is read every ${duration(pauseMs)}.`,
+          `The period is extended to whole hours. Runs take up to 15 s to count, and this is read every ${duration(pauseMs)}.`,
         ),
       ),
     );

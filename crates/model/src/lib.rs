@@ -20,7 +20,7 @@ pub use error::{ApiError, ErrorCode};
 pub use ids::{BootId, CodeHash, DocId, Name, NodeId, Seq, ShardId, SpaceHash, Tenant, Text};
 pub use json::Json;
 pub use message::Message;
-pub use space::cause::{Cause, ShownCause};
+pub use space::cause::{Cause, ShortCause, ShownCause};
 pub use space::leadership::{Epoch, Leadership};
 pub use time::{Doubt, Millis, Now, Proven, UnixMs};
 

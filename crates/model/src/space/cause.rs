@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::event::{Event, EventId, Source};
-use crate::{Name, Text};
+use crate::{Leadership, Name, Seq, Text};
 
 /// A post without a trace has nothing to record here, and pays one byte for it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,50 @@ struct Known {
     root: Option<EventId>,
     user: Option<Text>,
     traceparent: Option<Text>,
+}
+
+/// A cause as a row has it. Most are an effect's, whose own id tells all but a number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShortCause {
+    None,
+    /// Only a parent, which has this seq in the effect's source and leadership.
+    Sender(Seq),
+    Whole(Cause),
+}
+
+/// An effect's source, and the leadership that numbered it.
+pub type Origin<'a> = Option<(&'a Name, Leadership)>;
+
+impl EventId {
+    pub fn origin(&self) -> Origin<'_> {
+        if let Self::Effect { source, place, .. } = self { Some((source, place.leadership)) } else { None }
+    }
+}
+
+impl ShortCause {
+    pub fn new(cause: Cause, origin: Origin<'_>) -> Self {
+        match cause.0.as_deref() {
+            None => Self::None,
+            Some(Known {
+                parent: Some(EventId::Local { space, seq, leadership }),
+                root: None,
+                user: None,
+                traceparent: None,
+            }) if origin == Some((space, *leadership)) => Self::Sender(*seq),
+            Some(_) => Self::Whole(cause),
+        }
+    }
+
+    pub fn whole(self, origin: Origin<'_>) -> Cause {
+        match (self, origin) {
+            (Self::Whole(cause), _) => cause,
+            (Self::Sender(seq), Some((space, leadership))) => {
+                let parent = Some(EventId::Local { space: space.clone(), seq, leadership });
+                Cause::of(Known { parent, ..Known::default() })
+            }
+            _ => Cause::NONE,
+        }
+    }
 }
 
 /// As programs and clients see it.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::event::{Outcome, ReplyTo};
 use crate::hops::Hops;
-use crate::{Cause, Json, Leadership, Millis, Name, Text};
+use crate::{Json, Leadership, Millis, Name, ShortCause, Text};
 
 /// Something that a handler asked for, to happen once its run commits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,7 +130,7 @@ pub struct OutboxRow {
     /// Those of the event that this row becomes.
     pub hops: Hops,
     pub parcel: Parcel,
-    pub cause: Cause,
+    pub cause: ShortCause,
 }
 
 impl OutboxRow {

@@ -13,7 +13,8 @@ use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::{LogEntry, Secret};
 use tidewell_model::wave::GraphNode;
 use tidewell_model::{
-    Cause, CodeHash, DocId, Doubt, Epoch, EventError, Json, Leadership, Millis, Name, Seq, Text, UnixMs,
+    Cause, CodeHash, DocId, Doubt, Epoch, EventError, Json, Leadership, Millis, Name, Seq, ShortCause, Text,
+    UnixMs,
 };
 
 use super::format_3::OldTimer;
@@ -307,7 +308,7 @@ impl Row for OutboxRow {
             previous,
             hops,
             parcel,
-            cause: Cause::NONE,
+            cause: ShortCause::None,
         })
     }
 
@@ -318,7 +319,7 @@ impl Row for OutboxRow {
             previous: Leadership::NONE,
             hops: hops_of(hops),
             parcel: parcel.into(),
-            cause: Cause::NONE,
+            cause: ShortCause::None,
         })
     }
 }

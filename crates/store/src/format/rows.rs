@@ -14,7 +14,7 @@ use tidewell_model::storage::Period;
 use tidewell_model::storage::Table::{Data, History, Queues};
 use tidewell_model::time::{Doubt, Moment};
 use tidewell_model::wave::GraphNode;
-use tidewell_model::{Cause, CodeHash, DocId, Leadership, Millis, Name, Seq, Text, UnixMs};
+use tidewell_model::{Cause, CodeHash, DocId, Leadership, Millis, Name, Seq, ShortCause, Text, UnixMs};
 
 use super::{Aging, Family};
 use crate::keyring::KeyId;
@@ -356,7 +356,7 @@ pub struct Conclusion {
     commit_offset: u64,
     user: Option<Text>,
     outcome: Outcome,
-    cause: Cause,
+    cause: ShortCause,
 }
 
 fn seq_in(id: &EventId) -> Seq {
@@ -376,14 +376,18 @@ impl Conclusion {
             commit_offset: commit.wrapping_sub(seq),
             user,
             outcome,
-            cause,
+            cause: ShortCause::new(cause, id.origin()),
         }
+    }
+
+    pub fn into_outcome(self) -> Outcome {
+        self.outcome
     }
 
     pub fn into_receipt(self, id: &EventId) -> Receipt {
         let seq = seq_in(id).wrapping_add(self.seq_offset);
         let finished = Some((self.outcome, seq.wrapping_add(self.commit_offset)));
-        Receipt { stamp: Millis::MAX, seq, user: self.user, finished, cause: self.cause }
+        Receipt { stamp: Millis::MAX, seq, user: self.user, finished, cause: self.cause.whole(id.origin()) }
     }
 }
 

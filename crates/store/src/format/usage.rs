@@ -3,14 +3,14 @@
 use serde::{Deserialize, Serialize};
 use tidewell_model::storage::Table;
 use tidewell_model::usage::{Counts, HOUR, Hour};
-use tidewell_model::{Epoch, Name, Seq, Tenant, UnixMs};
+use tidewell_model::{ApiError, Epoch, Name, Seq, Tenant, Text, UnixMs};
 
 use super::{Family, Reader, Row, Span, decode};
 use crate::problem::Result;
 
 /// By their place, from 0. Those beyond the header's count have been folded, and wait to be overwritten.
-pub const REPORTS: Family<u64, (SheetKey, Sheet)> = Family::new(Table::History, b'R', "report of usage");
-pub const HOURS: Family<SheetKey, Sheet> = Family::new(Table::History, b'U', "hour of usage");
+pub const REPORTS: Family<u64, (SheetKey, Sheet)> = Family::new(Table::Data, b'R', "report of usage");
+pub const HOURS: Family<SheetKey, Sheet> = Family::new(Table::Data, b'U', "hour of usage");
 
 const HOURS_KEPT: Hour = 35 * 24;
 /// So that a space is not written to each hour, long after its last use.
@@ -18,7 +18,56 @@ const HOURS_SWEPT_AT_ONCE: Hour = 24;
 
 pub type SheetKey = (Hour, Tenant);
 /// By program, in order.
-pub type Sheet = Vec<(Name, Counts)>;
+#[derive(Debug, Default, Deserialize)]
+#[serde(try_from = "Vec<Entry<Text>>")]
+pub struct Sheet(pub Vec<(Name, Counts)>);
+
+/// Half the size of a name with its counts.
+#[derive(Serialize, Deserialize)]
+struct Entry<Rest> {
+    /// How much of its name is that of the one before.
+    shared: u8,
+    rest: Rest,
+    usual: [u64; 3],
+    rare: Option<[u64; 4]>,
+}
+
+impl Serialize for Sheet {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
+        let mut last = "";
+        serializer.collect_seq(self.0.iter().map(|(program, counts)| {
+            let Counts { runs, failed, queries, failed_queries, cpu_micros, requests, bytes_written } =
+                *counts;
+            let shared = program.bytes().zip(last.bytes()).take_while(|(one, other)| one == other).count();
+            last = program;
+            let rare = Some([failed, queries, failed_queries, requests]).filter(|rare| *rare != [0; 4]);
+            Entry {
+                shared: shared as u8,
+                rest: &program[shared..],
+                usual: [runs, cpu_micros, bytes_written],
+                rare,
+            }
+        }))
+    }
+}
+
+impl TryFrom<Vec<Entry<Text>>> for Sheet {
+    type Error = ApiError;
+
+    fn try_from(entries: Vec<Entry<Text>>) -> std::result::Result<Self, ApiError> {
+        let mut name = String::new();
+        let read = |Entry { shared, rest, usual: [runs, cpu_micros, bytes_written], rare }: Entry<Text>| {
+            let [failed, queries, failed_queries, requests] = rare.unwrap_or_default();
+            name.truncate(shared.into());
+            name.push_str(&rest);
+            Ok((
+                Name::new(&name)?,
+                Counts { runs, failed, queries, failed_queries, cpu_micros, requests, bytes_written },
+            ))
+        };
+        entries.into_iter().map(read).collect::<std::result::Result<_, _>>().map(Self)
+    }
+}
 
 impl Row for Sheet {}
 

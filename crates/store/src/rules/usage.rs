@@ -22,7 +22,7 @@ const OTHER_PROGRAMS: &str = "_others";
 const FAILING_PROGRAMS: usize = 16;
 const FAILED_QUERIES_SHOW_FOR: Millis = HOUR;
 
-fn add_up(sheet: &mut Sheet) {
+fn add_up(Sheet(sheet): &mut Sheet) {
     sheet.sort_by(|one, other| one.0.cmp(&other.0));
     sheet.dedup_by(|next, kept| {
         let is_same = next.0 == kept.0;
@@ -38,7 +38,7 @@ fn add_up(sheet: &mut Sheet) {
 
 impl Edit<'_> {
     fn open_account(&mut self) -> &mut Account {
-        let (epoch, tenant) = (self.header.epoch, self.header.tenant());
+        let (epoch, tenant) = (self.header.epoch, self.tenant());
         let accounts = &mut self.header.cold.usage.accounts;
         if accounts[0].is_some_and(|newest| newest.epoch != epoch) {
             accounts.rotate_right(1);
@@ -68,13 +68,13 @@ impl Edit<'_> {
         account.taken[0] = report.number;
         account.taken.sort_unstable();
         let Account { tenant, ended_at, .. } = *account;
-        let mut sheet = Sheet::with_capacity(report.items.len());
+        let mut sheet = Vec::with_capacity(report.items.len());
         for item in &report.items {
             if ended_at.is_some_and(|end| item.rests_on > end) {
                 mark!("usage is reported for a wave that was lost");
                 continue;
             }
-            if item.counts.failed_queries > 0 && tenant == self.header.tenant() {
+            if item.counts.failed_queries > 0 && tenant == self.tenant() {
                 self.note_failed_queries(item)?;
             }
             sheet.push((item.program.clone(), item.counts));
@@ -85,7 +85,7 @@ impl Edit<'_> {
         usage.oldest_hour = Some(usage.oldest_hour.map_or(hour, |oldest| oldest.min(hour)));
         (usage.reports, usage.entries) = (usage.reports + 1, usage.entries + sheet.len() as u64);
         let (reports, entries) = (usage.reports, usage.entries);
-        let new = ((hour, tenant), sheet);
+        let new = ((hour, tenant), Sheet(sheet));
         if reports < REPORTS_IN_A_FOLD + self.space().space_hash() % REPORTS_IN_A_FOLD
             && entries < ENTRIES_IN_A_FOLD
         {
@@ -98,11 +98,11 @@ impl Edit<'_> {
     /// Adds the stored reports to `sheets`, and all to their hours. Returns the first hour that it has written.
     fn fold_usage(&mut self, mut sheets: BTreeMap<SheetKey, Sheet>) -> Result<Option<Hour>> {
         for (key, sheet) in self.stored.unfolded_reports(&self.before.cold.usage)? {
-            sheets.entry(key).or_default().extend(sheet);
+            sheets.entry(key).or_default().0.extend(sheet.0);
         }
         let mut sheets = sheets.split_off(&(first_hour_kept(self.setting.now.floor()), 0));
         for (key, sheet) in &mut sheets {
-            sheet.extend(absent_if_malformed(self.stored.get(&HOURS, key))?.unwrap_or_default());
+            sheet.0.extend(absent_if_malformed(self.stored.get(&HOURS, key))?.unwrap_or_default().0);
             add_up(sheet);
             self.put(&HOURS, key, sheet);
         }

@@ -17,9 +17,11 @@ impl Snapshot<'_> {
         let resumed_at = after.as_ref().and_then(|line| line.hour).unwrap_or(0);
         let hours = hours.start.max(first_hour_kept(self.now.floor())).max(resumed_at)..hours.end;
         let (mut lines, limit) = (BTreeMap::<Line, Counts>::new(), *limit as usize);
+        // The era matters only to a space that has never been written, and so has no usage.
+        let present = self.header.tenant(Default::default());
         // It keeps one line beyond the page, and is false if no later hour can add to those.
-        let mut add = |(hour, tenant): SheetKey, sheet: Sheet| {
-            let is_asked = hours.contains(&hour) && (*with_former_tenants || tenant == self.header.tenant());
+        let mut add = |(hour, tenant): SheetKey, Sheet(sheet)| {
+            let is_asked = hours.contains(&hour) && (*with_former_tenants || tenant == present);
             let hour = (*by == By::Hour).then_some(hour);
             for (program, counts) in
                 sheet.into_iter().filter(|it| is_asked && it.0.starts_with(programs.as_str()))

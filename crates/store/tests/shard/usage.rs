@@ -72,7 +72,7 @@ fn folding_keeps_every_count_and_hours_expire_after_35_days() {
                 world.jump(48 * HOUR);
             }
         }
-        assert!(world.keys(Table::History, "a", 'R').len() < 48);
+        assert!(world.keys(Table::Data, "a", 'R').len() < 48);
         (1..8).for_each(|limit| assert_eq!(runs(world, By::Hour, limit), [70, 140].repeat(3)));
         assert_eq!(runs(world, By::Program, 1), [210, 420]);
         crate::keys::delete(world, "a", "key");
@@ -80,9 +80,9 @@ fn folding_keeps_every_count_and_hours_expire_after_35_days() {
             world.jump(days * 24 * HOUR);
             world.pass(100);
             assert_eq!(runs(world, By::Hour, 9), [70, 140].repeat(hours_left));
-            assert_eq!(world.keys(Table::History, "a", 'U').len(), hours_left);
+            assert_eq!(world.keys(Table::Data, "a", 'U').len(), hours_left);
         }
-        assert_eq!(world.keys(Table::History, "a", 'R'), []);
+        assert_eq!(world.keys(Table::Data, "a", 'R'), []);
     });
 }
 

@@ -103,6 +103,7 @@ impl Edit<'_> {
         if self.is_for_former_tenant(source, &parcel)? {
             return Ok(());
         }
+        let cause = cause.whole(Some((source, place.leadership)));
         let place = if let Parcel::Retry { first, .. } = parcel { first } else { place };
         let id = EventId::Effect { source: source.clone(), target: self.space().clone(), place };
         match parcel {

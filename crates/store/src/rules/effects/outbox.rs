@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Mark, OutboxRow, Parcel, RowPlace};
-use tidewell_model::{Cause, Name};
+use tidewell_model::{Cause, Name, ShortCause};
 
 use crate::format::rows::{OUTBOX, OUTBOX_ENDS, OutboxEnds};
 use crate::format::{Reader, Span, encoded_size, name_in};
@@ -113,6 +113,7 @@ impl Edit<'_> {
         if target != self.space() {
             cause.leave_space();
         }
+        let cause = ShortCause::new(cause, Some((self.space(), self.setting.leadership)));
         if !self.outgoing.contains_key(target) {
             let ends = match self.outbox_ends(target) {
                 Err(Problem::Malformed(kind)) => return self.report_loss(kind).map(|()| None),

@@ -122,7 +122,7 @@ impl Edit<'_> {
         let error = EventError::new(EventErrorCode::LimitExceeded, MISSED_CHANGES);
         let (stream, payload, failed_at) = (Text::default(), Json::NULL, self.setting.now.wall);
         let failure = Failure { id, target: None, program, stream, payload, attempt: 1, failed_at, error };
-        self.list_effect(failure, Again::Never);
+        self.list_effect(failure, Again::Never, Cause::NONE);
     }
 
     pub(in crate::rules) fn list_failed_request(

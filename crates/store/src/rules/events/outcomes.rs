@@ -113,9 +113,10 @@ impl Edit<'_> {
         cause: Cause,
         finished: (Outcome, Seq),
     ) {
+        let commit_seq = finished.1;
         let (period, conclusion) = (self.enter_period(0), Conclusion::new(&id, seq, user, cause, finished));
         self.put(&OUTCOMES.of(period), &ShortId::new(&id, self.space()), &conclusion);
-        let finished = conclusion.into_receipt(&id).finished;
+        let finished = Some((conclusion.into_outcome(), commit_seq));
         self.finished.push(EventStatus { id, seq, finished, cause: Cause::NONE });
     }
 
