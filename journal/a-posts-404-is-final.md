@@ -26,6 +26,9 @@ Nothing in the cluster differs. So either both run, or neither does.
 
 We had once rejected the last because of that repeat. But a refusal that says what to do is better than a run that nobody expects.
 
+At first the 404 also took the key, as a 412 does. A test of the npm package corrects a program's name and posts under the same key, as a user would. So a kept 404 refuses only that very post,
+until another request takes the key.
+
 ## What is left
 
 A space that does not exist keeps no key for a post. Otherwise each stray post to a deleted or mistyped name would leave rows, and a client could no longer post, create the space on a 404, and repeat.
