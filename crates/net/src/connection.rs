@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::frame::Frames;
 use crate::handshake::Session;
+use crate::leeway::LEEWAY_WHILE_ALL_ARRIVES;
 use crate::peer::Peer;
 use crate::pulse::{Pulse, SILENCE_LIMIT, TICK, Verdict};
 use crate::stream::Stream;
@@ -20,6 +21,8 @@ use crate::transport::{Shared, Timing};
 use crate::{Admission, Error, frame};
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Linux holds an acknowledgement back for up to 200 ms.
+const TIME_TO_ACKNOWLEDGE: Duration = TICK.saturating_mul(3);
 
 pub struct Connection {
     shared: Arc<Shared>,
@@ -125,7 +128,10 @@ impl Connection {
                 return Ok(self.stream.shut_down(&self.shared.counters).await?);
             }
             let take = || match self.take_queue() {
-                frames if frames.is_empty() && self.pulse.take_debt() => Frames::sign_of_life(),
+                frames if frames.is_empty() && self.pulse.take_debt() => {
+                    self.shared.counters.writes.add(1);
+                    Frames::sign_of_life()
+                }
                 frames => frames,
             };
             self.stream.write(take, &self.shared.counters).await?;
@@ -157,10 +163,19 @@ impl Connection {
 
     async fn watch(&self, round_trip: Duration) -> Error {
         let on_clogged = || self.shared.handler.on_clogged(self.peer.id);
+        let mut all_arrives = false;
         let bears_with = |overdue: Duration| {
-            let bears = overdue + TICK <= self.peer.leeway(&self.shared);
-            if bears && overdue.as_millis().is_multiple_of(SILENCE_LIMIT.as_millis()) {
+            let since_sign = overdue.as_millis() % SILENCE_LIMIT.as_millis();
+            if since_sign == TIME_TO_ACKNOWLEDGE.as_millis() {
+                all_arrives = overdue < LEEWAY_WHILE_ALL_ARRIVES && self.stream.has_all_arrived();
+            }
+            let bears = overdue < TIME_TO_ACKNOWLEDGE
+                || all_arrives
+                || overdue + TICK <= self.peer.leeway(&self.shared);
+            if bears && since_sign == 0 {
                 self.peer.lapse(&self.shared, Some(self));
+                // The next look finds it unacknowledged, if the machine has gone meanwhile.
+                self.pulse.show_life();
             }
             bears
         };

@@ -29,7 +29,7 @@ pub struct Counters {
     pub messages_sent: Counter,
     /// Over a limit, or queued for a peer that could not be reached.
     pub messages_dropped: Counter,
-    /// Each carries all the messages that had gathered for a peer.
+    /// Each carries all the messages that had gathered for a peer, or a sign of life.
     pub writes: Counter,
     /// The time that the writes took, less what encrypting and copying their bytes must have taken.
     pub write_nanos: Counter,

@@ -6,6 +6,10 @@
 
 use std::time::Duration;
 
+/// While a silent peer's machine acknowledges all that it is sent, the process is busy or paused, and a new connection would
+/// only add to its work. There is a limit all the same, since a proxy may acknowledge what it never passes on.
+pub const LEEWAY_WHILE_ALL_ARRIVES: Duration = Duration::from_secs(10);
+
 const PER_LINK: Duration = Duration::from_millis(20);
 const MOST: Duration = Duration::from_secs(30);
 const MOST_FOR_A_MATE: Duration = Duration::from_secs(2);

@@ -22,6 +22,7 @@ mod turnstile;
 use std::net::SocketAddr;
 
 pub use counters::{Counter, Counters};
+pub use leeway::LEEWAY_WHILE_ALL_ARRIVES;
 pub use transport::{Batch, Timing, Transport};
 pub use turnstile::Turnstile;
 

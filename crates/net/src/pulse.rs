@@ -82,6 +82,11 @@ impl Pulse {
         self.awaits_answer.fetch_or(!as_answer, Relaxed);
     }
 
+    pub fn show_life(&self) {
+        self.owes_answer.store(true, Relaxed);
+        self.wake_writer.notify_one();
+    }
+
     /// Whether the other side waits for the next write.
     pub fn take_debt(&self) -> bool {
         self.ticks_in_debt.store(0, Relaxed);
@@ -96,7 +101,7 @@ impl Pulse {
         round_trip: Duration,
         origin: Instant,
         on_clogged: impl Fn(),
-        bears_with: impl Fn(Duration) -> bool,
+        mut bears_with: impl FnMut(Duration) -> bool,
     ) -> Verdict {
         let (mut ticks_heard, mut slowest_answer) = (0, Duration::ZERO);
         while timeout(IDLE_LIMIT, self.wake_watchdog.notified()).await.is_ok() {

@@ -5,6 +5,7 @@
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
@@ -26,6 +27,14 @@ pub struct Socket {
 impl Socket {
     pub fn new(tcp: TcpStream) -> Self {
         Self { tcp, ahead: Bytes::new(), delayed_acks_at: Instant::now() }
+    }
+
+    /// Whether the peer's machine has acknowledged all that was written. Only Linux tells.
+    pub fn has_all_arrived(&self) -> bool {
+        let mut unacknowledged: libc::c_int = 0;
+        // SAFETY: the descriptor is open, and this request writes one `int` to the pointer.
+        let result = unsafe { libc::ioctl(self.tcp.as_raw_fd(), libc::TIOCOUTQ, &raw mut unacknowledged) };
+        result == 0 && unacknowledged == 0
     }
 
     /// Most messages are soon followed by one the other way, which can carry the ACK. Linux stops waiting for

@@ -81,6 +81,10 @@ impl Stream {
         std::future::poll_fn(|context| Pin::new(&mut self.state.lock().tls).poll_shutdown(context)).await
     }
 
+    pub fn has_all_arrived(&self) -> bool {
+        self.state.lock().tls.get_ref().0.has_all_arrived()
+    }
+
     /// Makes closing discard what the kernel holds, which it would otherwise deliver whenever the peer returns.
     pub fn reset_on_close(&self) {
         self.state.lock().tls.get_ref().0.tcp.set_zero_linger().ok();

@@ -67,8 +67,18 @@ async fn a_saturated_node_regains_all_its_peers_although_they_keep_dialling() {
 
 #[tokio::test]
 async fn peers_that_stand_still_are_reported_and_their_links_are_not_made_again() {
+    stand_still_until_reported(PEERS).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_node_with_few_links_keeps_those_to_peers_that_stand_still_too() {
+    stand_still_until_reported(2).await;
+}
+
+async fn stand_still_until_reported(count: PeerId) {
     let (core, hub) = (Core::new(), Node::start(HUB));
-    let peers = Vec::from_iter((0..PEERS).map(|id| core.start(id)));
+    let peers = Vec::from_iter((0..count).map(|id| core.start(id)));
     for peer in &peers {
         hub.net.set_address(peer.id, &peer.address());
         hub.reach(peer, 1).await;

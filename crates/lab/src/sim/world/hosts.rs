@@ -1,12 +1,12 @@
 //! What work costs in a fleet. Each host is one core that does it in the order of arrival, and a link needs a
-//! handshake, so a host that is asked too much answers late, loses its links and is asked even more.
+//! handshake, so a host that is asked too much answers late, loses messages and is asked even more.
 //!
 //! The costs are those of one-core virtual machines whose network is a tunnel on the same core.
 
 use std::time::Duration;
 
 use tidewell_model::{HashMap, HashSet, Message, Millis, NodeId};
-use tidewell_net::Turnstile;
+use tidewell_net::{LEEWAY_WHILE_ALL_ARRIVES, Turnstile};
 
 type Micros = u64;
 
@@ -49,6 +49,8 @@ struct Link {
     /// When its handshake ends, or is given up.
     settles_at: Millis,
     is_up: bool,
+    /// Until one end has caught up, all that is sent is lost.
+    silent_until: Millis,
     used_at: Millis,
     last_sender: Option<NodeId>,
 }
@@ -127,6 +129,7 @@ impl Hosts {
         let link = Link {
             settles_at: ends_at.min(deadline),
             is_up: ends_at < deadline,
+            silent_until: 0,
             used_at: now,
             last_sender: None,
         };
@@ -143,7 +146,7 @@ impl Hosts {
         bytes: u64,
     ) -> Option<Millis> {
         let up_at = self.connect(now, from, to).ok()?;
-        let link = self.links.get_mut(&pair(from, to))?;
+        let link = self.links.get_mut(&pair(from, to)).filter(|link| now >= link.silent_until)?;
         let shares_packet = (link.used_at, link.last_sender) == (now, Some(from)) || now < up_at;
         (link.used_at, link.last_sender) = (now, Some(from));
         // Within a host there is no tunnel.
@@ -152,10 +155,12 @@ impl Hosts {
             if matches!(message, Message::Cluster(_)) { MEMBERSHIP_BYTES_PER_MICRO } else { BYTES_PER_MICRO };
         let cost = if shares_packet { 0 } else { packet } + bytes / pace;
         let done_at = self.charge(now, from, cost).max(self.charge(now, to, cost)).max(up_at);
-        if done_at > now.max(up_at) + SILENCE_LIMIT {
-            self.links.remove(&pair(from, to));
-            return None;
+        let silent_at = now.max(up_at) + SILENCE_LIMIT;
+        if done_at > silent_at + LEEWAY_WHILE_ALL_ARRIVES.as_millis() as Millis {
+            self.hang_up(from, to);
+        } else if done_at > silent_at {
+            self.links.get_mut(&pair(from, to))?.silent_until = done_at;
         }
-        Some(done_at)
+        (done_at <= silent_at).then_some(done_at)
     }
 }
