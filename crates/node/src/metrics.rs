@@ -45,6 +45,7 @@ fn network(out: &mut DescriptorEncoder, net: &Counters) -> fmt::Result {
         ("writes", "Writes to other nodes' sockets", net.writes.get()),
         ("sent_bytes", "Bytes sent to other nodes", net.bytes_sent.get()),
         ("received_bytes", "Bytes received from other nodes", net.bytes_received.get()),
+        ("connections_made", "Connections made with other nodes", net.connections_made.get()),
         ("link_failures", "Connections that broke or could not be made", net.link_failures.get()),
         ("connections_refused", "Incoming connections turned away", net.connections_refused.get()),
     ];

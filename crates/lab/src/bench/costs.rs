@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::row;
-use crate::client::{Client, Request};
+use crate::client::Client;
 use crate::local::Node;
 use crate::local::process::{self, Thread};
 
@@ -56,14 +56,9 @@ impl Spent {
             disk_bytes: nodes.iter().map(|node| process::written_bytes(node.pid?)).sum::<Option<_>>()?,
             traffic: [0; 3],
         };
-        let request = Request::get("/metrics");
-        let scrapes = join_all((0..nodes.len()).map(|node| client.send(node, &request)));
-        for response in tokio::time::timeout(SCRAPE_PATIENCE, scrapes).await.ok()? {
-            let text = String::from_utf8(response.ok()?.body.into()).ok()?;
-            let values: HashMap<_, _> = text.lines().filter_map(|line| line.split_once(' ')).collect();
-            for (sum, name) in spent.traffic.iter_mut().zip(TRAFFIC_METRICS) {
-                *sum += values.get(name)?.parse::<u64>().ok()?;
-            }
+        let scrapes = join_all((0..nodes.len()).map(|node| client.metrics(node, TRAFFIC_METRICS)));
+        for values in tokio::time::timeout(SCRAPE_PATIENCE, scrapes).await.ok()? {
+            spent.traffic.iter_mut().zip(values?).for_each(|(sum, value)| *sum += value);
         }
         Some(spent)
     }

@@ -43,7 +43,11 @@ pub struct Usage(pub u64, pub u64, pub Vec<NodeUsage>);
 
 /// CPU milliseconds, resident MiB, and open files, most of which are connections.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct NodeUsage(pub u64, pub u64, pub u64);
+pub struct NodeUsage(pub u64, pub u64, pub u64, pub Traffic);
+
+/// Writes to other nodes' sockets, the connections with them that were made, and those that are open.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Traffic(pub u64, pub u64, pub u64);
 
 pub struct Logbook(File);
 

@@ -12,6 +12,7 @@ mod rehearsal;
 mod report;
 mod share;
 mod status;
+mod traffic;
 
 use std::time::{Duration, SystemTime};
 

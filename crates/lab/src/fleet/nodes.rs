@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::layout::{Layout, Seat, machine_name};
 use super::logbook::{Logbook, NodeUsage, Note, Usage};
 use super::millis;
+use super::traffic::TrafficMeter;
 use crate::local::process::{self, Group};
 use crate::local::{find_binary, tail};
 
@@ -99,6 +100,7 @@ struct Keeper<'a> {
     logbook: Logbook,
     group: Group,
     nodes: Vec<Kept>,
+    traffic: TrafficMeter,
     endings: u32,
     sampled_at: Instant,
     busy_noted: Duration,
@@ -168,7 +170,17 @@ impl<'a> Keeper<'a> {
         let logbook = Logbook::open(&machine.out, machine.index)?;
         logbook.write(Note::Started { cores: machine.settings.cores })?;
         let (sampled_at, busy_noted) = (Instant::now(), machine_busy_time()?);
-        Ok(Self { machine, logbook, group: Group::new()?, nodes, endings: 0, sampled_at, busy_noted })
+        let traffic = TrafficMeter::new(&machine.layout, machine.index)?;
+        Ok(Self {
+            machine,
+            logbook,
+            group: Group::new()?,
+            nodes,
+            traffic,
+            endings: 0,
+            sampled_at,
+            busy_noted,
+        })
     }
 
     fn look(&mut self) -> Result<()> {
@@ -192,6 +204,7 @@ impl<'a> Keeper<'a> {
         command.args(&node.process.command[1..]).stdout(log.try_clone()?).stderr(log);
         (node.process.pid, node.starts_at, node.cpu_noted) =
             (self.group.spawn(&mut command)?, None, Duration::ZERO);
+        self.traffic.note_start(index);
 
         let nodes = self.nodes.iter().map(|node| node.process.clone()).collect();
         let roster = Roster { machine: machine.index, out: std::path::absolute(&machine.out)?, nodes };
@@ -214,14 +227,14 @@ impl<'a> Keeper<'a> {
     }
 
     fn sample(&mut self) -> Result<()> {
-        let usage = |node: &mut Kept| {
+        let usage = |(node, traffic): (&mut Kept, _)| {
             let pid = node.process.pid;
             let cpu = process::cpu_time(pid).unwrap_or(node.cpu_noted);
             let spent = cpu.saturating_sub(std::mem::replace(&mut node.cpu_noted, cpu));
             let files = fs::read_dir(format!("/proc/{pid}/fd")).map_or(0, Iterator::count);
-            NodeUsage(millis(spent), process::resident_bytes(pid).unwrap_or(0) >> 20, files as u64)
+            NodeUsage(millis(spent), process::resident_bytes(pid).unwrap_or(0) >> 20, files as u64, traffic)
         };
-        let nodes = self.nodes.iter_mut().map(usage).collect();
+        let nodes = self.nodes.iter_mut().zip(self.traffic.read()).map(usage).collect();
         let (time, busy) = (Instant::now(), machine_busy_time()?);
         let usage =
             Usage(millis(time - self.sampled_at), millis(busy.saturating_sub(self.busy_noted)), nodes);

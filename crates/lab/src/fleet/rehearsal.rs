@@ -1,4 +1,4 @@
-//! `fleet rehearse`: every command of a run, with a range of loopback ports for each "machine".
+//! `fleet rehearse`: every command of a run, with a loopback address for each "machine".
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -83,8 +83,10 @@ impl Rehearsal {
     fn layout(&self, dir: &Path, first_port: u16) -> Result<Layout> {
         let secret_file = dir.join("secret");
         fs::write(&secret_file, format!("{:032x}", rand::random::<u128>()))?;
-        let host =
-            |index| Host { name: "127.0.0.1".into(), first_port: first_port + index * self.crew.ports() };
+        let host = |index| Host {
+            name: format!("127.0.0.{}", index + 1),
+            first_port: first_port + index * self.crew.ports(),
+        };
         Ok(Layout { hosts: (0..self.machines).map(host).collect(), crew: self.crew, secret_file })
     }
 

@@ -7,8 +7,9 @@ use super::Logbooks;
 use crate::bench::row;
 use crate::fleet::UnixMs;
 use crate::fleet::layout::machine_name;
-use crate::fleet::logbook::{NodeUsage, Note, Usage};
+use crate::fleet::logbook::{NodeUsage, Note, Traffic, Usage};
 
+#[derive(Default)]
 struct MachineUsage {
     index: usize,
     cores: u16,
@@ -20,12 +21,16 @@ struct MachineUsage {
     /// The most of one node.
     mib: u64,
     files: u64,
+    links: u64,
+    /// Of its nodes together, in a second.
+    writes: f64,
+    new_links: f64,
 }
 
 impl MachineUsage {
     /// From the samples that lie wholly within the span.
     fn within(index: usize, notes: &[(UnixMs, Note)], (from, to): (UnixMs, UnixMs)) -> Option<Self> {
-        let mut sum = Self { index, cores: 1, nodes: 0.0, whole: 0.0, each: Vec::new(), mib: 0, files: 0 };
+        let mut sum = Self { index, cores: 1, ..Self::default() };
         let mut covered = 0.0;
         for (time, note) in notes.iter().filter(|(time, _)| *time <= to) {
             match note {
@@ -34,7 +39,11 @@ impl MachineUsage {
                     covered += *ms as f64;
                     sum.whole += *busy as f64;
                     sum.each.resize(nodes.len(), 0.0);
-                    for (each, NodeUsage(cpu, mib, files)) in sum.each.iter_mut().zip(nodes) {
+                    for (each, NodeUsage(cpu, mib, files, traffic)) in sum.each.iter_mut().zip(nodes) {
+                        let &Traffic(writes, made, open) = traffic;
+                        sum.writes += writes as f64;
+                        sum.new_links += made as f64;
+                        sum.links = sum.links.max(open);
                         *each += *cpu as f64;
                         (sum.mib, sum.files) = (sum.mib.max(*mib), sum.files.max(*files));
                     }
@@ -43,6 +52,7 @@ impl MachineUsage {
             }
         }
         sum.each.iter_mut().chain([&mut sum.whole]).for_each(|cpu| *cpu /= covered);
+        [&mut sum.writes, &mut sum.new_links].into_iter().for_each(|count| *count *= 1e3 / covered);
         (covered > 0.0).then(|| Self { nodes: sum.each.iter().sum(), ..sum })
     }
 }
@@ -93,6 +103,17 @@ impl FleetUsage {
         let each = |slot| format!("{:.3}", self.mean(|it| it.each.get(slot).copied().unwrap_or(0.0)));
         let each: Vec<_> = (0..self.0[0].each.len()).map(each).collect();
         row(f, "CPU of each node", format_args!("mean {} cores, stores first", each.join(", ")))?;
+        let (writes, (most, name)) = (self.mean(|it| it.writes), self.most(|it| it.writes));
+        let each = per(|it| it.writes).recip();
+        let text = format!("{each:.1} for an event; mean {writes:.0} a second, most {most:.0} ({name})");
+        row(f, "socket writes", text)?;
+        let (links, (most, name)) = (self.mean(|it| it.links as f64), self.most(|it| it.links as f64));
+        let new = self.mean(|it| it.new_links);
+        row(
+            f,
+            "links of a node",
+            format_args!("mean {links:.0}, most {most} ({name}); {new:.1} new a second"),
+        )?;
         let ((mib, largest), (files, widest)) =
             (self.most(|it| it.mib as f64), self.most(|it| it.files as f64));
         row(f, "largest node", format_args!("{mib} MiB (on {largest}), {files} open files (on {widest})"))
