@@ -11,7 +11,7 @@ use crate::group_log::StoredEntries;
 use crate::layout::{Contents, Layout, Record, Rumour};
 use crate::marker::Stamper;
 use crate::pace::Pace;
-use crate::peers::Peers;
+use crate::peers::{AT_ONCE, Peers};
 use crate::starts::{STARTS, Start, Starts};
 use crate::tickets::{TICKETS, Ticket, Tickets};
 use crate::window::Window;
@@ -209,10 +209,15 @@ impl<T> Context<T> {
 
     /// Sends a message once the log batch `token` is synced.
     pub fn send_after(&mut self, token: u64, to: NodeId, group: ShardId, message: Message) {
+        self.send_after_by(token, AT_ONCE, to, group, message);
+    }
+
+    /// It may then wait until `due`, as in [`Peers::send_by`].
+    pub fn send_after_by(&mut self, token: u64, due: Millis, to: NodeId, group: ShardId, message: Message) {
         if self.log.is_synced(token) {
-            self.peers.send(to, group, &message);
+            self.peers.send_by(due, to, group, &message);
         } else {
-            self.peers.defer(token, to, group, message);
+            self.peers.defer(token, due, to, group, message);
         }
     }
 }

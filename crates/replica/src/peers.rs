@@ -14,7 +14,9 @@ use crate::wire::{self, Header, Message, Vouch};
 const FULL_ENVELOPE_BYTES: usize = 2 << 20;
 /// One of this size has had company enough.
 const WORTHWHILE_BYTES: usize = 32 << 10;
-const AT_ONCE: Millis = 0;
+pub(crate) const AT_ONCE: Millis = 0;
+/// With the next message to that node, or else with this node's next heartbeat.
+pub(crate) const IN_COMPANY: Millis = Millis::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PeerChange {
@@ -42,7 +44,7 @@ impl Envelope {
     fn new(own: Header, to: Option<&Peer>) -> Self {
         let (mut bytes, heard) = (Vec::with_capacity(256), to.and_then(|peer| peer.reached));
         wire::start_envelope(Header { heard: heard.unwrap_or_default(), ..own }, &mut bytes);
-        Self { bytes, due: Millis::MAX }
+        Self { bytes, due: IN_COMPANY }
     }
 
     fn is_due(&self, now: Millis) -> bool {
@@ -58,8 +60,8 @@ pub(crate) struct Peers {
     with_bad_files: BTreeMap<NodeId, Option<Vouch>>,
     open: BTreeMap<NodeId, Envelope>,
     full: Vec<(NodeId, Bytes)>,
-    /// In the order of the log batches that they wait for.
-    deferred: VecDeque<(u64, NodeId, ShardId, Message)>,
+    /// In the order of the log batches that they wait for. Each may then wait until the time that it has.
+    deferred: VecDeque<(u64, Millis, NodeId, ShardId, Message)>,
 }
 
 impl Peers {
@@ -163,8 +165,9 @@ impl Peers {
         falling.map(mark).collect()
     }
 
-    /// Sends an empty envelope to each node that got nothing since the last beat.
+    /// Sends all that waits, and an empty envelope to each node that got nothing since the last beat.
     pub fn beat(&mut self) {
+        self.open.values_mut().for_each(|envelope| envelope.due = AT_ONCE);
         for (&node, peer) in &mut self.peers {
             if !std::mem::take(&mut peer.sent_since_beat) {
                 self.open.entry(node).or_insert_with(|| Envelope::new(self.own, Some(peer))).due = AT_ONCE;
@@ -189,15 +192,25 @@ impl Peers {
         }
     }
 
-    pub fn defer(&mut self, token: u64, to: NodeId, group: ShardId, message: Message) {
+    pub fn send_what_waits(&mut self, to: NodeId) {
+        self.open.entry(to).and_modify(|envelope| envelope.due = AT_ONCE);
+        self.deferred
+            .iter_mut()
+            .filter(|(_, _, node, ..)| *node == to)
+            .for_each(|(_, due, ..)| *due = AT_ONCE);
+    }
+
+    pub fn defer(&mut self, token: u64, due: Millis, to: NodeId, group: ShardId, message: Message) {
         let at = self.deferred.partition_point(|(earlier, ..)| *earlier <= token);
-        self.deferred.insert(at, (token, to, group, message));
+        self.deferred.insert(at, (token, due, to, group, message));
     }
 
     pub fn send_deferred(&mut self, synced: u64) {
         self.own.synced = self.own.synced.max(synced);
-        while let Some((_, to, group, message)) = self.deferred.pop_front_if(|(token, ..)| *token <= synced) {
-            self.send(to, group, &message);
+        while let Some((_, due, to, group, message)) =
+            self.deferred.pop_front_if(|(token, ..)| *token <= synced)
+        {
+            self.send_by(due, to, group, &message);
         }
     }
 

@@ -73,7 +73,13 @@ pub(crate) fn from_raft(message: &eraftpb::Message) -> Option<RaftMessage> {
     Some(match message.msg_type {
         MessageType::MsgAppend => {
             let entries = message.entries.iter().map(Entry::from_raft).collect();
-            RaftMessage::Append(Append { prev: at, commit: message.commit, entries, check: None })
+            RaftMessage::Append(Append {
+                prev: at,
+                commit: message.commit,
+                entries,
+                check: None,
+                is_spare: false,
+            })
         }
         MessageType::MsgAppendResponse if granted => RaftMessage::Appended { index },
         MessageType::MsgAppendResponse => RaftMessage::Rejected {

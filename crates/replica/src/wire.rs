@@ -101,6 +101,8 @@ pub(crate) enum Message {
         range: HashRange,
     },
     LaterCopies(Box<LaterCopies>),
+    /// The leader needs a spare follower's answers after all.
+    CallIn,
 }
 
 /// What a store knows of the shards that have split off from a range.
@@ -166,6 +168,8 @@ pub(crate) struct Append {
     pub entries: Vec<Entry>,
     /// `None` once the time in them is agreed.
     pub check: Option<Check>,
+    /// No commit needs the answer, so it may wait for company.
+    pub is_spare: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -9,6 +9,7 @@
 //!
 //! Where two copies' clocks prove too little, the leader also asks [`Referees`], and its followers wait for its word.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -21,6 +22,7 @@ use super::lead::{Follower, Leadership};
 use crate::LogWrite;
 use crate::context::Context;
 use crate::layout::Position;
+use crate::peers::IN_COMPANY;
 use crate::wire::{Append, Check, Echo, Message, RaftMessage};
 
 /// A follower that is further behind is not waited for.
@@ -79,6 +81,10 @@ fn agrees(clock: UnixMs, claimed: UnixMs) -> bool {
     clock <= claimed.saturating_add(Doubt::TOLERANCE)
 }
 
+fn echo(clocks: Clocks, term: u64, append: &Append, waits: bool) -> Message {
+    Message::Echo(Echo { term, index: append.last_index(), clock: clocks.time(), waits })
+}
+
 /// What a leader has heard of another store's clock, by the indexes of entries.
 #[derive(Default)]
 pub(super) struct Echoes {
@@ -101,6 +107,7 @@ pub(super) struct Agreement {
     /// The appends that a follower keeps until their leader's word, and their term.
     kept: VecDeque<Append>,
     kept_term: u64,
+    asked_all_at: Millis,
 }
 
 impl<T> Group<T> {
@@ -113,15 +120,45 @@ impl<T> Group<T> {
             let index = self.log().last().index + 1;
             self.agreement.unagreed.push_back(Unagreed { index, claim, proposed_at: context.now });
             if claim.needs_referees {
-                self.ask_referees(context);
+                self.ask_enough_referees(context, index);
             }
         }
     }
 
-    pub(super) fn ask_referees(&self, context: &mut Context<T>) {
-        let Some(last) = self.agreement.unagreed.iter().rfind(|it| it.claim.needs_referees) else { return };
-        for &node in context.referees.at_hand.iter() {
-            context.peers.send(node, self.id, &Message::AskClock { term: self.raft.term, index: last.index });
+    /// The followers echo the entry anyway. Of the others, those that answered last are asked first.
+    fn ask_enough_referees(&self, context: &mut Context<T>, index: u64) {
+        let Some(Leadership { echoes, followers, .. }) = &self.leadership else { return };
+        let Referees { machines, at_hand, needed } = &context.referees;
+        let mut asked = BTreeSet::from_iter(
+            followers.iter().filter(|it| it.keeps_up).filter_map(|it| machines.get(&it.node)),
+        );
+        let mut referees = at_hand.to_vec();
+        referees.sort_by_key(|node| Reverse(echoes.get(node).map(|it| it.agreed)));
+        for node in referees {
+            if asked.len() < *needed && machines.get(&node).is_some_and(|machine| asked.insert(machine)) {
+                context.peers.send(node, self.id, &Message::AskClock { term: self.raft.term, index });
+            }
+        }
+    }
+
+    /// At a beat, once an entry has waited for one. The pauses double, since a saturated machine hears all answers late.
+    pub(super) fn ask_all_referees(&mut self, context: &mut Context<T>) {
+        let Some(Leadership { echoes, .. }) = &self.leadership else { return };
+        let mut waiting = self.agreement.unagreed.iter().filter(|it| it.claim.needs_referees);
+        let Some(first) = waiting.next() else { return };
+        let waited = self.agreement.asked_all_at.saturating_sub(first.proposed_at);
+        if context.now
+            < first.proposed_at
+                + (2 * waited).max(context.config.heartbeat_ms).min(waited + context.config.election_ms)
+        {
+            return;
+        }
+        self.agreement.asked_all_at = context.now;
+        let index = waiting.next_back().unwrap_or(first).index;
+        for node in
+            context.referees.at_hand.iter().filter(|node| echoes.get(node).is_none_or(|it| it.agreed < index))
+        {
+            context.peers.send(*node, self.id, &Message::AskClock { term: self.raft.term, index });
         }
     }
 
@@ -147,14 +184,9 @@ impl<T> Group<T> {
         let Some(Check { time, awaits_word, wants_echo }) = append.check else { return true };
         let may_store = !awaits_word && agrees(context.clocks.time(), time);
         if wants_echo || !may_store {
-            self.echo(context, leader, term, append, !may_store);
+            context.peers.send(leader, self.id, &echo(context.clocks, term, append, !may_store));
         }
         may_store
-    }
-
-    fn echo(&self, context: &mut Context<T>, leader: NodeId, term: u64, append: &Append, waits: bool) {
-        let echo = Echo { term, index: append.last_index(), clock: context.clocks.time(), waits };
-        context.peers.send(leader, self.id, &Message::Echo(echo));
     }
 
     /// Returns the message, unless it is an append that must wait.
@@ -188,7 +220,8 @@ impl<T> Group<T> {
             RaftMessage::Append(ref append) => self.on_agreed(context, from, term, append.last_index()),
             // The echo or its answer may have been lost, or this node's clock may have been set.
             _ => {
-                self.agreement.kept.back().into_iter().for_each(|it| self.echo(context, from, term, it, true))
+                let again = self.agreement.kept.back().map(|it| echo(context.clocks, term, it, true));
+                again.iter().for_each(|echo| context.peers.send_by(IN_COMPANY, from, self.id, echo));
             }
         }
         self.is_active().then_some(message)
@@ -270,11 +303,20 @@ impl<T> Group<T> {
 
     fn give_word(&mut self, context: &mut Context<T>) {
         let (term, index) = (self.raft.term, self.agreed_index());
+        let mut waiting = Vec::new();
         for (node, echoes) in self.leadership.iter_mut().flat_map(|it| &mut it.echoes) {
             if echoes.awaited.is_some() {
                 echoes.awaited = echoes.awaited.filter(|&awaited| awaited > index);
-                context.peers.send(*node, self.id, &Message::Agreed { term, index });
+                waiting.push(*node);
             }
+        }
+        for node in waiting {
+            context.peers.send_by(
+                self.due_at(context, node),
+                node,
+                self.id,
+                &Message::Agreed { term, index },
+            );
         }
     }
 

@@ -8,6 +8,7 @@ use tidewell_model::{Millis, NodeId, mark};
 use super::Group;
 use crate::context::Context;
 use crate::layout::{Contents, Position, raft_id};
+use crate::peers::IN_COMPANY;
 use crate::raft_codec;
 use crate::wire::{Append, Beat, Message, RaftMessage};
 
@@ -103,7 +104,9 @@ impl<T> Group<T> {
         if is_from_leader {
             self.wake(context);
         }
+        self.written.is_spare = matches!(message, RaftMessage::Append(Append { is_spare: true, .. }));
         self.step(context, raft_codec::to_raft(raft_id(from), term, message));
+        self.written.is_spare = false;
         if before != (self.raft.term, self.raft.vote) && self.raft.state == StateRole::Follower {
             self.quiet_until = None;
             self.election.campaign_at = context.now + self.election.patience;
@@ -135,11 +138,15 @@ impl<T> Group<T> {
 
     fn answer_heartbeat(&mut self, context: &mut Context<T>, leader: NodeId, round: u64, beat: Beat) {
         let damaged = self.record.contents == Contents::Damaged;
-        let reply = RaftMessage::HeartbeatReply { round, beat, damaged, reluctant: context.is_reluctant() };
-        if self.record.layout.is_voter(context.me()) {
-            self.send_raft(context, leader, reply);
+        let reluctant = context.is_reluctant();
+        let message = RaftMessage::HeartbeatReply { round, beat, damaged, reluctant };
+        let reply = Message::Raft { term: self.raft.term, message };
+        if !self.record.layout.is_voter(context.me()) {
+            self.send_with_tickets(context, leader, reply);
+        } else if beat == Beat::Confirm || damaged || reluctant {
+            self.send(context, leader, reply);
         } else {
-            self.send_with_tickets(context, leader, Message::Raft { term: self.raft.term, message: reply });
+            self.send_by(context, IN_COMPANY, leader, reply);
         }
         if beat == Beat::Quiet {
             self.quiet_until = Some(context.now + 2 * context.config.quiet_ms);

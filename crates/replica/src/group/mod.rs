@@ -188,6 +188,7 @@ impl<T> Group<T> {
             Message::Repair { term } if term == self.raft.term && self.leader() == Some(from) => {
                 self.begin_repair(context, from)
             }
+            Message::CallIn => context.peers.send_what_waits(from),
             Message::Hurry => context.pace.hurry(&context.config),
             Message::LaterCopies(copies) => self.on_later_copies(context, from, *copies),
             Message::Pull(_)
@@ -206,6 +207,7 @@ impl<T> Group<T> {
             }
             _ => self.wake(context),
         }
+        self.call_in_spares_if_late(context);
         match &self.phase {
             Phase::Dormant => {}
             Phase::Recovering(_) => self.tick_recovery(context),

@@ -4,12 +4,13 @@
 //! Every other waits only for the term, so a leader's appends travel before it has synced them itself.
 
 use raft::{Raft, eraftpb};
-use tidewell_model::NodeId;
+use tidewell_model::{Millis, NodeId};
 
 use super::Group;
 use crate::context::Context;
 use crate::group_log::{GroupLog, LogState};
 use crate::layout::{Position, encode_stored, node_id};
+use crate::peers::{AT_ONCE, IN_COMPANY};
 use crate::wire::{Message, RaftMessage};
 use crate::{Entry, LogWrite, raft_codec};
 
@@ -20,6 +21,8 @@ pub(super) struct Written {
     term_and_vote: (u64, u64),
     vote_token: u64,
     state_is_due: bool,
+    /// While it takes in an append whose answer no commit needs.
+    pub is_spare: bool,
 }
 
 impl Written {
@@ -60,6 +63,10 @@ impl<T> Group<T> {
             match message {
                 RaftMessage::Append(_) => self.send_to_follower(context, to, term, message),
                 RaftMessage::TakeOver => self.send(context, to, Message::Raft { term, message }),
+                RaftMessage::Appended { .. } if self.written.is_spare => {
+                    let message = Message::Raft { term, message };
+                    context.send_after_by(self.written.last_token, IN_COMPANY, to, self.id, message)
+                }
                 _ => {
                     context.send_after(self.written.last_token, to, self.id, Message::Raft { term, message })
                 }
@@ -69,7 +76,11 @@ impl<T> Group<T> {
 
     /// Sends a message that does not vouch for the log.
     pub(super) fn send(&self, context: &mut Context<T>, to: NodeId, message: Message) {
-        context.send_after(self.written.vote_token, to, self.id, message);
+        self.send_by(context, AT_ONCE, to, message);
+    }
+
+    pub(super) fn send_by(&self, context: &mut Context<T>, due: Millis, to: NodeId, message: Message) {
+        context.send_after_by(self.written.vote_token, due, to, self.id, message);
     }
 
     /// The asker relies on its ticket being synced here.
@@ -90,10 +101,6 @@ impl<T> Group<T> {
 
     pub(super) fn is_synced(&self, context: &Context<T>) -> bool {
         context.log.is_synced(self.written.last_token)
-    }
-
-    pub(super) fn is_vote_synced(&self, context: &Context<T>) -> bool {
-        context.log.is_synced(self.written.vote_token)
     }
 
     pub(super) fn write_state(&mut self, context: &mut Context<T>) {

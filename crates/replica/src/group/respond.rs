@@ -108,7 +108,7 @@ impl<T> Group<T> {
             if prev.index < self.agreed_index() {
                 entries.retain(|entry| entry.index <= self.agreed_index());
             }
-            let mut append = Append { prev, commit, entries, check: None };
+            let mut append = Append { prev, commit, entries, check: None, is_spare: false };
             append.check = self.check_of(context, &append, true);
             Fetched { term: self.raft.term, last: log.last(), append }
         });

@@ -262,7 +262,7 @@ impl<E: Engine, T> Replicas<E, T> {
 
     /// How long the next tick can wait: until the next heartbeat if no group needs one sooner, or else not at all.
     pub fn quiet_for(&self) -> Millis {
-        let has_mail = self.context.peers.has_envelopes(Millis::MAX);
+        let has_mail = self.context.peers.has_envelopes(self.next_beat);
         let can_rest = self.groups.values().all(|group| group.can_rest_until(self.next_beat, has_mail));
         if can_rest { self.next_beat.saturating_sub(self.context.now) } else { 0 }
     }

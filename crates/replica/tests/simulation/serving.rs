@@ -52,7 +52,8 @@ fn a_follower_that_lags_does_not_delay_the_election() {
     let mean_failover = |is_lagging: bool| {
         let failover = |seed| {
             let mut cluster = Cluster::new(seed, 3, 1, usual);
-            cluster.run(100);
+            // At every moment between two heartbeats.
+            cluster.run(100 + seed % 10 * 10);
             cluster.cuts.extend(is_lagging.then_some((0, 2)));
             cluster.write(0);
             cluster.run(if is_lagging { 0 } else { 30 });

@@ -6,6 +6,7 @@ use tidewell_replica::{Refused, Role};
 use crate::chaos::tiny;
 use crate::cluster::{Cluster, id};
 use crate::serving::usual;
+use crate::spare::time_a_write;
 
 /// Node 2 runs, but is behind the oldest entry of the others.
 fn with_a_follower_left_behind(seed: u64) -> Cluster {
@@ -60,10 +61,9 @@ fn a_follower_that_restarts_while_it_catches_up_waits_for_all_voters() {
 #[test]
 fn a_leader_with_a_stuck_disk_commits_on_its_followers_syncs_and_then_gives_way() {
     let mut cluster = Cluster::new(1, 3, 1, usual);
+    let usual_time = time_a_write(&mut cluster);
     cluster.nodes[0].disk_is_stuck = true;
-    assert!(cluster.begin(0, 0, true));
-    cluster.run(50);
-    assert_eq!(cluster.history.released, 1);
+    assert!(time_a_write(&mut cluster) <= usual_time + 20);
     cluster.run(1_500);
     assert!(cluster.leader(1).is_some_and(|leader| leader != 0));
 }

@@ -5,7 +5,7 @@ use tidewell_model::Millis;
 use crate::cluster::Cluster;
 use crate::serving::usual;
 
-fn time_a_write(cluster: &mut Cluster) -> Millis {
+pub fn time_a_write(cluster: &mut Cluster) -> Millis {
     let before = cluster.history.released;
     assert!(cluster.begin(0, 0, true));
     cluster.await_that("the write", |cluster| cluster.history.released > before)
@@ -26,6 +26,33 @@ fn one_follower_gets_several_entries_at_a_time() {
     let syncs = cluster.log_batches - before;
     assert!(syncs < 260, "{syncs} syncs for 100 entries");
     cluster.check();
+}
+
+#[test]
+fn a_write_or_a_read_adds_only_two_packets_to_those_of_an_idle_group() {
+    // A commit takes 30 ms here, and must not count as late.
+    let mut cluster = Cluster::new(1, 3, 1, |config| config.heartbeat_ms = 200);
+    let mut packets = |is_write: Option<bool>| {
+        let before = cluster.messages_sent;
+        for _ in 0..100 {
+            assert!(is_write.is_none_or(|is_write| cluster.begin(0, 0, is_write)));
+            cluster.run(70);
+        }
+        cluster.messages_sent - before
+    };
+    let [idle, writing, reading] = [None, Some(true), Some(false)].map(&mut packets);
+    assert!(writing.max(reading) <= idle + 200, "{idle}, {writing}, {reading}");
+}
+
+#[test]
+fn whichever_follower_is_cut_off_a_read_waits_only_a_moment_for_the_other() {
+    for (cut, moment) in [1, 2].into_iter().flat_map(|cut| (0..10).map(move |moment| (cut, moment))) {
+        let mut cluster = Cluster::new(1, 3, 1, usual);
+        cluster.run(10 * moment);
+        cluster.isolate(cut);
+        assert!(cluster.begin(0, 0, false));
+        assert!(cluster.await_that("the read", |cluster| cluster.history.released == 1) <= 50);
+    }
 }
 
 #[test]

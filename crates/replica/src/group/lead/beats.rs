@@ -23,7 +23,7 @@ impl<T> Group<T> {
         }
         // A store that was waited for may have fallen behind, or have missed the question.
         self.store_agreed(context, 0);
-        self.ask_referees(context);
+        self.ask_all_referees(context);
         if self.is_time_refuted(context) {
             tracing::warn!(group = self.id, why = "another store's clock is ahead", "stepping down");
             mark!("a leader steps down because its time is refuted");
@@ -47,12 +47,14 @@ impl<T> Group<T> {
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
             return self.collect(context);
         }
-        let due = std::mem::replace(&mut leadership.commit_at_last_beat, committed);
+        let dues = leadership.commits_at_beats;
+        leadership.commits_at_beats = [committed, dues[0]];
+        leadership.end_at_last_beat = self.raft.raft_log.last_index();
         leadership.beats.retain(|(at, ..)| context.now - at < 2 * context.config.election_ms);
         for follower in &mut leadership.followers {
             let matched = self.raft.prs().get(raft_id(follower.node)).map_or(0, |progress| progress.matched);
             let answers = follower.round > 0 && context.now - follower.heard < context.config.election_ms;
-            follower.keeps_up = answers && matched >= due;
+            follower.keeps_up = answers && matched >= dues[usize::from(follower.was_spared.get())];
             let is_owed = |&&(_, commit, round): &&_| commit > matched || round > follower.round;
             follower.lag = leadership.beats.iter().find(is_owed).map_or(0, |(at, ..)| context.now - at);
             let is_near = leadership.beats.front().is_some_and(|&(_, commit, _)| matched >= commit);

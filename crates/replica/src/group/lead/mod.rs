@@ -2,6 +2,7 @@
 
 mod beats;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use tidewell_model::{Millis, NodeId, mark};
 
 use super::agreement::{Claim, Echoes};
 use super::slow_disk::DiskWatch;
+use super::spare::Deadline;
 use super::{Election, Group, MAX_APPENDS_IN_FLIGHT};
 use crate::command::Reshape;
 use crate::context::Context;
@@ -43,8 +45,10 @@ pub(super) struct Follower {
     /// It has been told to replace its damaged rows.
     pub is_in_repair: bool,
     pub reluctant: bool,
-    /// Whether it held, at the last beat, all that was committed at the beat before.
+    /// Whether it held, at the last beat, all that was committed at the beat before. A spare one has a beat more.
     pub keeps_up: bool,
+    /// Messages to it, or its answers, have been left to wait for company since it was last called in.
+    pub was_spared: Cell<bool>,
     /// How much it held then, and how far it was behind, up to two election timeouts.
     pub matched: u64,
     pub lag: Millis,
@@ -79,6 +83,7 @@ pub(crate) struct Leadership<T> {
     pub brake: Brake,
     pub(super) followers: Vec<Follower>,
     pub(super) echoes: BTreeMap<NodeId, Echoes>,
+    pub(super) deadlines: VecDeque<Deadline>,
     pub(super) handover: Option<Handover>,
     /// The index of the last change of layout that was proposed.
     pub(super) reshape_index: u64,
@@ -88,7 +93,10 @@ pub(crate) struct Leadership<T> {
     pub(super) briefing_round: u64,
     /// The first round of the present attempt to go quiet.
     quiet_round: Option<u64>,
-    commit_at_last_beat: u64,
+    /// The commit index at the last beat, and at the one before.
+    commits_at_beats: [u64; 2],
+    /// Where the log ended at the last beat.
+    end_at_last_beat: u64,
     /// The time, commit index and round of each beat in the last two election timeouts, oldest first.
     beats: VecDeque<(Millis, u64, u64)>,
     pub(super) disk: DiskWatch,
@@ -118,6 +126,7 @@ impl<T> Leadership<T> {
                     is_in_repair: false,
                     reluctant: false,
                     keeps_up: false,
+                    was_spared: Cell::new(false),
                     matched: 0,
                     lag: 0,
                     kept_up_at: 0,
@@ -158,9 +167,14 @@ impl<T> Leadership<T> {
         self.serving.is_some() && self.holds.len() == 0 && self.pending.bytes() == 0
     }
 
-    /// A follower's consent to go quiet does not outlive the start that gave it.
+    /// A follower's consent to go quiet outlives neither the start that gave it, nor the next entry.
     pub(super) fn forget_quiet_round(&mut self) {
         self.quiet_round = None;
+    }
+
+    /// The last round of heartbeats that a quorum has answered.
+    pub(super) fn confirmed(&self, layout: &Layout) -> u64 {
+        self.reached_by_quorum(layout, |follower| follower.round)
     }
 
     /// The greatest value that a quorum of voters has reached. The leader has reached any.
@@ -208,12 +222,14 @@ impl<T> Group<T> {
                 brake: Brake::default(),
                 followers: Vec::new(),
                 echoes: BTreeMap::new(),
+                deadlines: VecDeque::new(),
                 handover: None,
                 reshape_index: 0,
                 round: 0,
                 briefing_round: 0,
                 quiet_round: None,
-                commit_at_last_beat: self.raft.raft_log.committed,
+                commits_at_beats: [self.raft.raft_log.committed; 2],
+                end_at_last_beat: u64::MAX,
                 beats: VecDeque::new(),
                 disk: DiskWatch::new(context.now),
             });
@@ -296,9 +312,11 @@ impl<T> Group<T> {
             }
             self.propose(context, data);
         } else if holds.has_ungated() {
-            holds.gate(last, Some(*round + 1));
+            let round = *round + 1;
+            holds.gate(last, Some(round));
             self.wake(context);
             self.send_heartbeats(context, Beat::Confirm);
+            self.set_deadline(context, round);
         }
     }
 
@@ -309,6 +327,7 @@ impl<T> Group<T> {
         assert!(is_appended, "raft-rs has no limit on uncommitted entries here");
         self.raft.bcast_append();
         self.collect(context);
+        self.set_deadline(context, 0);
     }
 
     pub(super) fn advance_leadership(&mut self, context: &mut Context<T>) {
@@ -317,7 +336,7 @@ impl<T> Group<T> {
         let Some(leadership) = &mut self.leadership else { return };
         leadership.pending.drop_applied(applied.index);
         if leadership.holds.len() > 0 {
-            let confirmed = leadership.reached_by_quorum(&self.record.layout, |follower| follower.round);
+            let confirmed = leadership.confirmed(&self.record.layout);
             let released = leadership.holds.release(applied.index, confirmed);
             context.events.extend(released.map(|item| Event::Released { group, item }));
         }
@@ -361,9 +380,9 @@ impl<T> Group<T> {
 
     /// Notes a reply of the current term. True if raft-rs should see it too.
     pub(super) fn hear_follower(&mut self, context: &Context<T>, from: NodeId, reply: &RaftMessage) -> bool {
-        let last = self.log().last().index;
+        let (last, matched) = (self.log().last().index, self.matched(from));
         let Some(leadership) = &mut self.leadership else { return false };
-        let last_round = leadership.round;
+        let (last_round, is_overdue) = (leadership.round, matched < leadership.end_at_last_beat);
         let Some(follower) = leadership.follower_mut(from) else { return false };
         follower.heard = context.now;
         match *reply {
@@ -371,7 +390,8 @@ impl<T> Group<T> {
                 if round > follower.round {
                     (follower.round, follower.damaged, follower.reluctant) = (round, damaged, reluctant);
                 }
-                beat != Beat::Confirm
+                // raft-rs would ask after every entry that is merely under way.
+                beat != Beat::Confirm && (is_overdue || !follower.keeps_up)
             }
             RaftMessage::Appended { index } | RaftMessage::Rejected { index, .. } => index <= last,
             _ => false,
