@@ -3,7 +3,7 @@
 //! The opinion may be wrong at no cost but time, because only epochs keep a space safe. A store
 //! probes a bounded set, so its traffic does not grow with the fleet: its own machine's executors, those
 //! that hold its leases, and a few more in an order of its own. A store of a large cluster leaves those few alone
-//! until its own machine's are saturated.
+//! until its own machine's are saturated, and have a standing queue.
 //!
 //! A node that is an executor too keeps its leases, since they then need no message, unless it is saturated.
 
@@ -211,8 +211,7 @@ impl Executors {
             let peer = &self.peers[id];
             if peer.local {
                 // Probes and leases far away cost packets, which a busy machine can least afford.
-                let full = if peer.is_own { SHEDDING_BUSY.into() } else { SATURATED };
-                has_room |= peer.offer(now).is_some_and(|beat| peer.cost(beat, now) < full);
+                has_room |= peer.offer(now).is_some_and(|beat| !is_overloaded(beat));
             } else {
                 let is_large = self.peers.len() - (self.candidates.len() - probed) > REMOTE_CANDIDATES;
                 if has_room && (is_large || self.peers.contains_key(&self.node))

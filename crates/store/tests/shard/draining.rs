@@ -68,6 +68,20 @@ fn the_effects_of_many_spaces_share_a_call_and_are_sent_and_trimmed_without_a_re
 }
 
 #[test]
+fn rows_that_have_waited_a_while_are_trimmed_with_another_spaces_write() {
+    let (world, courier) = &mut with_spaces(&["a", "b"]);
+    emit(world, "a", &["b"]);
+    carry_all(world, courier);
+    world.dispatch(courier);
+    world.pass(600);
+    world.dispatch(courier);
+    assert_eq!(stored_rows(world, "a"), 1);
+    world.post("b");
+    world.dispatch(courier);
+    assert_eq!(stored_rows(world, "a"), 0);
+}
+
+#[test]
 fn a_delivery_waits_for_no_earlier_one_and_its_acknowledgement_counts_for_those_too() {
     let (world, courier) = &mut with_spaces(&["a", "b"]);
     emit(world, "a", &["b"]);

@@ -339,8 +339,10 @@ fn a_store_probes_few_of_a_large_fleet_and_others_when_those_fall_silent() {
     beat(world, 0).busy_permille = 800;
     assert_eq!(probed_during(world, 2_000), [executor(0)].into());
     beat(world, 0).busy_permille = 900;
+    assert_eq!(probed_during(world, 2_000), [executor(0)].into());
+    beat(world, 0).queue_wait = 100;
     assert_eq!(probed_during(world, 2_000), probed);
-    beat(world, 0).busy_permille = 0;
+    (beat(world, 0).busy_permille, beat(world, 0).queue_wait) = (0, 0);
     world.install("a");
     world.post("a");
     world.beats.retain(|node, _| !probed.contains(node));

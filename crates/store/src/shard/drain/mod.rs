@@ -174,6 +174,7 @@ impl Shard {
 
     /// Hands over the rows that have been written since the last time. It is best called just before they are sealed.
     pub fn dispatch(&mut self, context: &mut Context<'_>, courier: &mut Courier) {
+        self.trim_in_company(context);
         let (mut leaving, mut weights) = (std::mem::take(&mut self.drain.fresh), HashMap::default());
         leaving.retain(|delivery| {
             let destination = courier.destination(&delivery.target);

@@ -1,5 +1,6 @@
 //! The rows that have arrived, and are still stored. They go with their space's next write, so a busy space makes no edit
-//! for them. A new leader sends them again, which the marks absorb.
+//! for them. Failing that they go with any write of the shard, so they make no log entry of their own.
+//! A new leader sends them again, which the marks absorb.
 
 use std::collections::VecDeque;
 
@@ -13,6 +14,8 @@ use crate::shard::{Shard, report};
 /// How long they wait for such a write, unless they are this many.
 const DELAY: Millis = 1_000;
 const MOST_ROWS: u64 = 4_096;
+/// For the last part of that time, another space's write will do.
+const LAST_CALL: Millis = 500;
 const SPACES_PER_TICK: usize = 256;
 
 #[derive(Debug)]
@@ -28,6 +31,8 @@ pub struct Trims {
     /// Some have been trimmed since.
     due: VecDeque<(Millis, Name)>,
     rows: u64,
+    /// What the shard had written when they last had the chance to go along.
+    written_bytes: u64,
 }
 
 impl Trims {
@@ -62,9 +67,23 @@ impl Trims {
 
 impl Shard {
     pub(in crate::shard) fn trim_overdue(&mut self, context: &mut Context<'_>) {
-        let (now, mut budget) = (context.now.mono, SPACES_PER_TICK);
+        self.trim_those_due_by(context, context.now.mono);
+    }
+
+    /// Just before the shard's writes are sealed, if it has any.
+    pub(super) fn trim_in_company(&mut self, context: &mut Context<'_>) {
+        if self.drain.trims.rows > 0
+            && (self.has_open_edits() || self.drain.trims.written_bytes < self.written_bytes)
+        {
+            self.trim_those_due_by(context, context.now.mono + LAST_CALL);
+        }
+        self.drain.trims.written_bytes = self.written_bytes;
+    }
+
+    fn trim_those_due_by(&mut self, context: &mut Context<'_>, time: Millis) {
+        let mut budget = SPACES_PER_TICK;
         while budget > 0
-            && let Some((due, space)) = self.drain.trims.due.pop_front_if(|(due, _)| *due <= now)
+            && let Some((due, space)) = self.drain.trims.due.pop_front_if(|(due, _)| *due <= time)
         {
             if self.drain.trims.spaces.get(&space).is_some_and(|own| own.due <= due) {
                 budget -= 1;
