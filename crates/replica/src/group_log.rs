@@ -95,6 +95,11 @@ impl GroupLog {
         Ok(Some(log))
     }
 
+    /// All of it must be synced.
+    pub fn reloaded(&self, applied: Position) -> Result<Option<Self>, ReadError> {
+        Self::load(self.group, self.disk.clone(), self.base, applied, self.last().index)
+    }
+
     pub fn emptied(&self, base: Position) -> Self {
         Self::empty(self.group, self.disk.clone(), base)
     }

@@ -187,7 +187,7 @@ impl<T> Group<T> {
     }
 
     /// All of `log` must be synced.
-    fn rebuild_raft(&mut self, context: &mut Context<T>, log: GroupLog) {
+    pub(super) fn rebuild_raft(&mut self, context: &mut Context<T>, log: GroupLog) {
         let applied = self.record.applied;
         let mut raft = new_raft(&context.config, log);
         (raft.term, raft.vote) = (self.raft.term, self.raft.vote);

@@ -11,6 +11,7 @@ mod fetch;
 mod follow;
 mod install;
 mod lead;
+mod older_rows;
 mod persist;
 mod recover;
 mod rejoin;

@@ -68,8 +68,10 @@ impl Recovery {
         self.window
     }
 
-    fn can_do_without_the_rest(&self) -> bool {
-        let has_source = |term| self.answers.values().any(|answer| answer.last.term >= term);
+    /// `own` is the end of the copy's own log, if that is of use.
+    fn can_do_without_the_rest(&self, own: Option<Position>) -> bool {
+        let has_source =
+            |term| self.answers.values().map(|it| it.last).chain(own).any(|last| last.term >= term);
         self.probes_sent >= PROBES_WHEN_LAGGING && self.lagged_in.is_some_and(has_source)
     }
 }
@@ -378,7 +380,9 @@ impl<T> Group<T> {
                 return self.call_off_takeover(context);
             }
             Some(_) => return self.decide_takeover(context, &survey),
-            None if recovery.can_do_without_the_rest() => {
+            None if recovery
+                .can_do_without_the_rest(self.state_within_log(recovery).map(|_| self.log().last())) =>
+            {
                 mark!("a copy that only lags does without a voter's answer");
                 true
             }
@@ -461,11 +465,14 @@ impl<T> Group<T> {
         if source.is_some_and(|(_, it)| self.may_hold_orphans(context, &it.record.layout)) {
             return mark!("a copy keeps the rows of a shard that has no other");
         }
+        let older = self.state_within_log(recovery).filter(|_| source.is_none() && best.is_none());
         let trouble = match source {
             Some((_, it)) if it.record.contents == Contents::Damaged => {
                 Some("only a damaged copy is new enough to catch up from")
             }
-            None if needs_snapshot => Some("no copy has a state that leads up to the newest log"),
+            None if needs_snapshot && older.is_none() => {
+                Some("no copy has a state that leads up to the newest log")
+            }
             _ => None,
         };
         if let Some(trouble) = trouble.filter(|_| context.now >= self.alarm_at) {
@@ -483,6 +490,7 @@ impl<T> Group<T> {
         }
         match install {
             Some(install) => self.set_step(context, Step::Installing(goal, install)),
+            None if older.is_some_and(|it| self.go_back_to(context, it)) => self.pursue_best_log(context),
             None if needs_snapshot => self.retry_recovery(context),
             None => self.fetch_up_to(context, goal, self.raft.raft_log.committed),
         }

@@ -449,19 +449,30 @@ fn known_issue_a_store_without_its_state_waits_for_a_dead_voter_in_three_cases()
     });
     let after_a_reboot = goes_on_without_a_state(Cluster::new(1, 3, 1, usual), keeping_records);
 
-    let [beside_the_same_term, beside_an_older_term] = [0, 1].map(|leader| {
-        let mut cluster = with_power(1);
+    let mut cluster = with_power(1);
+    cluster.await_that("node 0 to lead", |cluster| cluster.is_whole() && cluster.leader(1) == Some(0));
+    cluster.isolate(2);
+    cluster.core(0).split(1, hash(8), 2).unwrap();
+    cluster.write_everywhere();
+    let beside_a_missed_split = goes_on_without_a_state(cluster, keeping_records);
+
+    let goes_on = [without_records, after_a_reboot, beside_a_missed_split];
+    assert!(goes_on != [false; 3], "known issue: the copy waits for the dead voter");
+    assert_eq!(goes_on, [true; 3]);
+}
+
+#[test]
+fn a_store_without_its_state_goes_on_from_older_rows_and_its_own_log_beside_a_dead_voter() {
+    for seed in 0..40 {
+        let (mut cluster, leader, writes) = (with_power(seed), seed as usize % 2, seed / 2 % 4);
         cluster.await_that("node 0 to lead", |cluster| cluster.is_whole() && cluster.leader(1) == Some(0));
+        cluster.write_everywhere();
         cluster.isolate(2);
         if leader == 1 {
             cluster.core(0).transfer(1, id(1)).unwrap();
         }
         cluster.await_that("a leader", |cluster| cluster.leader(1) == Some(leader));
-        goes_on_without_a_state(cluster, keeping_records)
-    });
-    assert!(beside_the_same_term);
-
-    let goes_on = [without_records, after_a_reboot, beside_an_older_term];
-    assert!(goes_on != [false; 3], "known issue: the copy waits for the dead voter");
-    assert_eq!(goes_on, [true; 3]);
+        (0..writes).for_each(|space| cluster.write(space));
+        assert!(goes_on_without_a_state(cluster, |cluster| cluster.restart_without_rows(1)), "seed {seed}");
+    }
 }
