@@ -36,7 +36,7 @@ pub async fn recover(client: &Client, lost: &[&str]) -> Result<Vec<String>> {
     groups.iter().map(id).collect::<Option<_>>().context("a group has no id")
 }
 
-fn salvage(cluster: &LocalCluster, store: &str, shards: &str) -> Result<String> {
+pub fn salvage(cluster: &LocalCluster, store: &str, shards: &str) -> Result<String> {
     let mut command = Command::new(&cluster.binary);
     command.args(["cluster", "salvage", "--name", store, "--keep", shards, "--data"]);
     Ok(String::from_utf8(command.arg(&cluster.node(store).data).output()?.stderr)?)

@@ -9,8 +9,8 @@ use tidewell_lab::client::{Client, Request};
 use tidewell_lab::local::{LocalCluster, Options};
 use tidewell_model::cluster::Role;
 
-use crate::fenced::{find_space, put, recover};
-use crate::{await_exit, client_of, start};
+use crate::fenced::{find_space, put, recover, salvage};
+use crate::{await_exit, await_ready, client_of, start};
 
 fn command(cluster: &LocalCluster, line: &str) -> Result<String> {
     let mut command = Command::new(&cluster.binary);
@@ -101,6 +101,29 @@ async fn a_backup_from_after_giving_up_keeps_the_former_tenants_out_of_another_c
     ensure!(status_for_user(&new, &survived, &json!(0)).await? == 200);
     ensure!(status_for_user(&new, &stranded, &json!(0)).await? == 401);
     ensure!(status_for_user(&new, &stranded, &tenant_of(&client, &stranded).await?).await? == 200);
+    Ok(())
+}
+
+#[tokio::test]
+async fn copies_that_are_salvaged_after_their_shard_was_given_up_never_serve() -> Result<()> {
+    let (mut cluster, client, _, stranded) = four_stores().await?;
+    let give_up = lose_three(&mut cluster, &client).await?;
+    command(&cluster, &format!("{give_up} --accept-data-loss"))?;
+    command(&cluster, &format!("put --space {stranded} note 2"))?;
+    for store in LOST {
+        cluster.restart(store)?;
+        await_exit(&mut cluster, store).await?;
+        let complaint = salvage(&cluster, store, give_up.rsplit(' ').next().unwrap())?;
+        ensure!(complaint.is_empty(), "{complaint}");
+    }
+    cluster.restart_killed()?;
+    for store in LOST {
+        ensure!(client_of(&cluster, store)?.get(&stranded, "note").await? == 2);
+        await_ready(&cluster, store).await?;
+    }
+    until("three copies of everything", async || Ok(client.cluster().await?.is_settled())).await?;
+    cluster.kill("node-1")?;
+    ensure!(client_of(&cluster, LOST[0])?.get(&stranded, "note").await? == 2);
     Ok(())
 }
 

@@ -46,3 +46,34 @@ impl Controller {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::storage::MemoryTables;
+
+    use super::*;
+    use crate::salvage::tests::store;
+
+    #[test]
+    fn a_shard_gets_another_generation_only_from_a_survey_that_began_after_its_last_change() {
+        let (stores, tables) = (["a", "b", "c"].map(store), &mut MemoryTables::default());
+        let cluster = tidewell_model::cluster::ClusterId::of_a_new_cluster(1);
+        let genesis = crate::genesis::lay_out(&stores, Some(cluster)).change_since(0);
+        let mut controller =
+            Controller::open(0, tables, 2, &genesis, None, Default::default()).unwrap().unwrap();
+        let (range, before) = (controller.atlas.route(1).unwrap().range, controller.atlas.version());
+        let mut give_up = |surveyed_at, heir: usize| {
+            controller.give_up(tables, (1, range), surveyed_at, stores[heir].id(), Vec::new());
+            let orders = controller.outgoing.drain(..).count();
+            (controller.atlas.route(1).unwrap().clone(), controller.atlas.version(), orders)
+        };
+        let (first, after, orders) = give_up(before, 0);
+        assert_eq!((named_heir(&first), orders), (Some(stores[0].id()), 1));
+        assert_eq!(give_up(before, 1), (first.clone(), after, 0));
+        assert_eq!(give_up(after, 0), (first.clone(), after, 1));
+
+        let (second, ..) = give_up(after, 1);
+        assert_eq!(named_heir(&second), Some(stores[1].id()));
+        assert!(Era::of(second.generation).first_tenant() > Era::of(first.generation).first_tenant());
+    }
+}

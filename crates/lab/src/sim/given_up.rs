@@ -7,7 +7,7 @@ use rand::Rng;
 use serde_json::{Value, json};
 use tidewell_control::Policy;
 use tidewell_gateway::Claims;
-use tidewell_model::Tenant;
+use tidewell_model::{Seq, Tenant};
 use tokio::time::sleep;
 
 use super::lost_majority::{await_three_copies, demand_fenced, found_with_data};
@@ -16,7 +16,7 @@ use super::trial::{Passed, connect, run_alone};
 use super::world::World;
 use super::world::knobs::Knobs;
 use crate::chaos::until;
-use crate::client::{Client, Method, Request};
+use crate::client::{Client, Method, Request, Socket};
 
 const NAMES: usize = 120;
 const AMPLE_TIME: Duration = Duration::from_secs(20);
@@ -54,6 +54,8 @@ fn run(seed: u64, are_named: bool) -> Result<Passed> {
 
         machines.sort_by_key(|it| (!stores.contains(&it.info.name.to_string()), !it.info.role.stores()));
         let (lost, rest) = machines.split_at_mut(stores.len());
+        let watcher = tokio::task::spawn_local(last_seq_seen(former.watch(&connect(&rest[..1])?).await?));
+        sleep(AMPLE_TIME / 4).await;
         let mut disks = Vec::new();
         for store in &mut *lost {
             store.kill().await;
@@ -76,6 +78,10 @@ fn run(seed: u64, are_named: bool) -> Result<Passed> {
         bring_back(&client, lost, disks, are_named).await?;
         next.await_notes("taken", &["new"]).await?;
         former.demand_shut_out().await?;
+        lose_all_power(&mut machines).await;
+        ensure!((1..next.tenant).contains(&watcher.await?), "the former tenant has watched the next");
+        next.ask(&next, "own").await?;
+        next.await_notes("replies", &["new: ok", "late: ok", "own: ok"]).await?;
         demand_splits_keep_tenants(&client, &doomed).await?;
         Ok(Passed::of(&world, Default::default()))
     })
@@ -208,6 +214,21 @@ async fn bring_back(client: &Client, lost: &mut [Machine], disks: Vec<Disk>, are
     Ok(())
 }
 
+async fn lose_all_power(machines: &mut [Machine]) {
+    for machine in &mut *machines {
+        machine.cut_power().await;
+    }
+    machines.iter_mut().filter(|it| !it.conditions().retired).for_each(Machine::start);
+}
+
+async fn last_seq_seen(mut socket: Socket) -> Seq {
+    let mut seq = 0;
+    while let Ok(update) = socket.receive().await {
+        seq = seq.max(update.seq);
+    }
+    seq
+}
+
 /// Half of the names are filled, and the others stay unwritten.
 async fn demand_splits_keep_tenants(client: &Client, names: &[String]) -> Result<()> {
     let shards = client.cluster().await?.shards;
@@ -263,7 +284,7 @@ impl Space<'_> {
         waited.await.with_context(|| format!("{} has {id} {notes}, and not {wanted:?}", self.name))
     }
 
-    async fn demand_shut_out(&self) -> Result<()> {
+    fn token(&self) -> Result<String> {
         let claims = Claims::user(
             self.name.parse()?,
             "ada",
@@ -271,7 +292,17 @@ impl Space<'_> {
             EPOCH_MS / 1_000 + 86_400,
         )
         .expect("they are well formed");
-        let token = token_key().sign(&claims.for_tenant(self.tenant));
+        Ok(token_key().sign(&claims.for_tenant(self.tenant)))
+    }
+
+    async fn watch(&self, client: &Client) -> Result<Socket> {
+        let mut socket = client.with_token(&self.token()?)?.connect(0).await?;
+        socket.send(json!({ "id": 1, "watch": { "space": self.name, "ids": ["taken"] } })).await?;
+        Ok(socket)
+    }
+
+    async fn demand_shut_out(&self) -> Result<()> {
+        let token = self.token()?;
         let write = || Request::doc(Method::PUT, self.name, "late").json(&json!(1));
         for (request, status) in
             [(write().header("authorization", format!("Bearer {token}")), 401), (write(), 409)]
