@@ -41,6 +41,10 @@ Leaving out the echo, and syncing on the acknowledgement, would save a message f
 Passing on a reading's age would be wrong, because monotonic clocks miss suspends too. A relayed reading counts as made after the last own question that the relay had answered by then.
 In the tests' fleet a timer got its date within 1 s among 5 machines, 3 s among 60 and 5.1 s among 1,000. Killing a third of 26, 80 or 240 raised no doubt.
 
+A node asks all stores among up to eight, and otherwise four that follow from its id. A silent one is replaced by one of the next three, or else by a store that it knows from other work.
+An answer has about 25 bytes for each machine. A reading counts for 3 s among up to nine machines, 9 s among 60 and 15 s among 1,000.
+A leader that needs referees goes on without them after about 3 s, unless one disagrees.
+
 ## Two dates for a timer
 
 A timer fires by the latest time that its event can have had, and is cancelled by the event's stamp. A stamp stands if no clock contradicted it, however few were heard.
