@@ -133,6 +133,21 @@ fn calls_and_watchers_outlast_a_silent_machine_and_a_silent_zone() {
     }
 }
 
+fn assert_measures(fault: &str) {
+    let report = bench(&format!("counter --scale 0.002 --rate 100 --executors 0 --fault {fault}"), &[]);
+    assert!(report.stages[0].findings.iter().any(|it| it.name == "longest wait" && it.value > Some(0.0)));
+}
+
+#[test]
+fn a_throttled_node_gives_no_wrong_answer() {
+    assert_measures("throttle");
+}
+
+#[test]
+fn a_rolling_restart_gives_no_wrong_answer() {
+    assert_measures("rolling");
+}
+
 #[test]
 fn every_shape_answers_rightly_at_both_sizes() {
     let words = ["bench", "shapes", "--scale", "0.005", "--each", "0s", "--binary", BINARY];

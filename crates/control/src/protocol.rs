@@ -277,9 +277,8 @@ pub struct Activity {
     pub awaited: BTreeSet<NodeId>,
     /// It is handing its work over, and wants no more.
     pub stopping: bool,
-    /// The thousandths of the last seconds in which its machine's cores were busy, plus those in which some
-    /// thread waited for one.
-    pub strain: u16,
+    /// How many shards a store is willing to lead, if it lags or has lately done so.
+    pub most_leads: Option<u64>,
 }
 
 impl Activity {

@@ -11,7 +11,8 @@ use tidewell_model::prefetch::prefetch;
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::run::Runner;
-use tidewell_model::{BootId, Epoch, HashMap, Message, Millis, Name, NodeId, Now, mark};
+use tidewell_model::succession::WorkingSet;
+use tidewell_model::{BootId, Epoch, HashMap, HashSet, Message, Millis, Name, NodeId, Now, mark};
 
 use crate::context::{Context, NO_SPACE, SpaceId};
 use crate::engine::Engine;
@@ -25,6 +26,8 @@ const EVICTION_VISITS: usize = 2_000;
 const EVICTION_ROUNDS: u32 = 10;
 /// How long it trusts a measure of what it cannot free.
 const FLOOR_HOLDS_FOR: Millis = 1_000;
+/// How many documents a working set names for each of its space's recent commits.
+const DOCS_PER_COMMIT: usize = 2;
 const QUICK_STINTS: usize = 16;
 const QUICK_RUNS: Duration = Duration::from_millis(1);
 
@@ -150,6 +153,18 @@ impl<R: Runner> Executor<R> {
     pub fn report_usage(&mut self) {
         for &id in &self.round {
             self.slots.entry(id).and_modify(|slot| slot.space.report_usage(&mut self.cx));
+        }
+    }
+
+    /// Adds the code that has run here, each once, and up to `most_docs` documents in all. Earlier spaces get theirs first.
+    pub fn describe(&self, sets: &mut [WorkingSet], mut most_docs: usize) {
+        let mut seen = HashSet::default();
+        for set in sets {
+            let Some(id) = self.ids.get(&set.space) else { continue };
+            let docs = (DOCS_PER_COMMIT * (set.activity as usize + 1)).min(most_docs / 4);
+            let is_news = |hash: &_| seen.insert(*hash) && self.engine.runner.known_code(hash).is_some();
+            self.slots[id].space.describe(set, docs, is_news);
+            most_docs -= set.docs.len();
         }
     }
 

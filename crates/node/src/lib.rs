@@ -23,7 +23,6 @@ mod run;
 mod salvage;
 mod stop;
 mod store;
-mod strain;
 mod switchboard;
 mod test_engine;
 mod time_slice;

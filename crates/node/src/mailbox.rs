@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
@@ -47,6 +47,8 @@ struct Contents<T> {
     /// The highest of the items', and the least that wakes the thread.
     urgency: Urgency,
     wakes_for: Urgency,
+    /// When the first item of each urgency came.
+    came_at: [Option<Instant>; 3],
 }
 
 pub(crate) struct Mailbox<T> {
@@ -63,8 +65,13 @@ impl<T> Default for Mailbox<T> {
 
 impl<T> Mailbox<T> {
     pub fn sharing(room: Room) -> Self {
-        let contents =
-            Contents { items: Vec::new(), bytes: 0, urgency: Urgency::Later, wakes_for: Urgency::Now };
+        let contents = Contents {
+            items: Vec::new(),
+            bytes: 0,
+            urgency: Urgency::Later,
+            wakes_for: Urgency::Now,
+            came_at: [None; 3],
+        };
         Self { contents: Mutex::new(contents), filled: Condvar::new(), room }
     }
 
@@ -91,6 +98,7 @@ impl<T> Mailbox<T> {
         contents.bytes += bytes;
         self.room.used.fetch_add(bytes, Relaxed);
         contents.items.extend(items);
+        contents.came_at[urgency as usize].get_or_insert_with(Instant::now);
         let wakes = contents.urgency < contents.wakes_for && contents.wakes_for <= urgency;
         contents.urgency = contents.urgency.max(urgency);
         if wakes {
@@ -105,32 +113,33 @@ impl<T> Mailbox<T> {
     }
 
     /// Moves everything into the empty `batch`, waiting up to `patience` for something urgent to come.
-    pub fn take(&self, batch: &mut Vec<T>, patience: Duration) {
-        self.take_when(Urgency::UnlessResting, batch, patience);
+    /// Returns how long ago the thread should have done so.
+    pub fn take(&self, batch: &mut Vec<T>, patience: Duration) -> Duration {
+        self.take_when(Urgency::UnlessResting, batch, patience)
     }
 
-    pub fn take_after_rest(&self, batch: &mut Vec<T>, rest: Duration) {
-        self.take_when(Urgency::Now, batch, rest);
+    pub fn take_after_rest(&self, batch: &mut Vec<T>, rest: Duration) -> Duration {
+        self.take_when(Urgency::Now, batch, rest)
     }
 
-    fn take_when(&self, urgency: Urgency, batch: &mut Vec<T>, patience: Duration) {
-        let mut contents = self.contents.lock();
+    fn take_when(&self, urgency: Urgency, batch: &mut Vec<T>, patience: Duration) -> Duration {
+        let (deadline, mut contents) = (Instant::now() + patience, self.contents.lock());
         if contents.urgency < urgency && !patience.is_zero() {
             contents.wakes_for = urgency;
-            self.filled.wait_while_for(&mut contents, |it| it.urgency < urgency, patience);
+            self.filled.wait_while_until(&mut contents, |it| it.urgency < urgency, deadline);
         }
         if contents.bytes > 0 {
             self.room.used.fetch_sub(contents.bytes, Relaxed);
         }
         (contents.bytes, contents.urgency) = (0, Urgency::Later);
         std::mem::swap(&mut contents.items, batch);
+        let came_at = std::mem::take(&mut contents.came_at);
+        came_at.into_iter().skip(urgency as usize).flatten().fold(deadline, Instant::min).elapsed()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Instant;
-
     use super::*;
 
     fn take(mailbox: &Mailbox<u8>, patience: Duration) -> Vec<u8> {

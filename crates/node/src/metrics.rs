@@ -65,6 +65,12 @@ fn store(out: &mut DescriptorEncoder, readings: &StoreReadings) -> fmt::Result {
         ("damaged_copies", "Copies in which a read has failed", readings.damaged),
         ("stored_bytes", "Estimated size of this node's copies", readings.stored_bytes),
         ("led_shards", "Shards that this node leads", readings.shards.len() as u64),
+        ("delay_milliseconds", "How long work waits in this node's queues", readings.delay),
+        (
+            "wary",
+            "1 while it limits the shards that it leads, because it lags or has lagged",
+            readings.activity.most_leads.is_some().into(),
+        ),
         ("spaces", "Spaces in the led shards", sum(|shard| shard.spaces)),
         ("leases", "Spaces in the led shards that have an executor", sum(|shard| shard.leases)),
         ("pending_events", "Accepted events without an outcome", sum(|shard| shard.pending_events)),

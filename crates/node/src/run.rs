@@ -167,9 +167,9 @@ impl Node {
 
     async fn hand_over(&self) {
         let duty = &self.switchboard.parts().duty;
-        let handover = Handover::begin(self.clock.now().mono);
+        let mut handover = Handover::begin(self.clock.now().mono);
         duty.begin_stopping();
-        while !handover.is_over(self.clock.now().mono, &duty.activity()) {
+        while !handover.is_over(self.clock.now().mono, &duty.activity(), duty.lanes.is_stopping()) {
             tokio::time::sleep(HANDOVER_POLL).await;
         }
     }
@@ -263,7 +263,7 @@ impl Node {
                 config,
                 disk,
                 (reserve, inbox_room),
-                (&self.options, self.fakes.clone()),
+                (&self.options, self.fakes.clone(), sandbox),
             )?);
         }
         lanes::start(self.info.id(), &lanes, &self.switchboard, stop, &jobs)?;

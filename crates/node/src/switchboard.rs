@@ -28,10 +28,12 @@ impl Duty {
         Activity::of_node(self.store.as_ref().map(|store| store.activity()), leases, self.lanes.is_stopping())
     }
 
-    /// Begins to hand leaderships and leases over to other nodes.
+    /// Begins to hand leaderships and leases over to other nodes. A store tells the lanes once it has let go.
     pub fn begin_stopping(&self) {
-        self.store.iter().for_each(|store| store.begin_stopping());
-        self.lanes.begin_stopping();
+        match &self.store {
+            Some(store) => store.begin_stopping(),
+            None => self.lanes.begin_stopping(),
+        }
     }
 }
 

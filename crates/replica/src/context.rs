@@ -99,6 +99,8 @@ pub(crate) struct Context<T> {
     pub draining: bool,
     /// One of the threads that write its groups has stopped.
     pub is_stalled: bool,
+    /// It wants no further leadership, and commits should not depend on it.
+    pub declines: bool,
     /// Its disk has no room for new copies.
     pub is_nearly_full: bool,
     /// How many more bytes of snapshots the disk takes.
@@ -139,6 +141,7 @@ impl<T> Context<T> {
             reshaped: true,
             draining: false,
             is_stalled: false,
+            declines: false,
             is_nearly_full: false,
             room_to_fetch: u64::MAX,
             readable_copies: BTreeSet::new(),
@@ -176,7 +179,7 @@ impl<T> Context<T> {
     pub fn is_reluctant(&self) -> bool {
         // In a bulk load the engines are full in turn, and must not pass the leaderships around.
         let was_full = self.engine_is_full || self.now < self.engine_changed_at + self.config.stall_ms();
-        self.draining || self.is_stalled || self.now < self.slow_until || was_full
+        self.draining || self.declines || self.is_stalled || self.now < self.slow_until || was_full
     }
 
     pub fn is_engine_stuck(&self) -> bool {

@@ -81,7 +81,10 @@ pub async fn run(pool: Arc<Pool>, job: Job, mailbox: Arc<Mailbox>) -> Ending {
         return Box::pin(index_each(&pool, &job, name, ids, mailbox)).await;
     }
     let (mut machine, _) = load(&pool, job, mailbox).await?;
-    perform(&mut machine).await
+    match machine.run().job.task {
+        Task::Prepare => Ok((Json::NULL, Vec::new())),
+        _ => perform(&mut machine).await,
+    }
 }
 
 /// Each document has a fresh module, so that its entry cannot depend on which others share its batch.

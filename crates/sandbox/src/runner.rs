@@ -12,7 +12,7 @@ use tidewell_model::program::Code;
 use tidewell_model::run::{Host, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::{CodeHash, HashSet};
 
-use crate::calls::{Ending, Job, exceeded};
+use crate::calls::{Ending, Job, Task, exceeded};
 use crate::cpu_meter::{CpuMeter, thread_cpu_time};
 use crate::machine::Pool;
 use crate::mailbox::{self, Mailbox, Size};
@@ -154,6 +154,11 @@ impl Runner for SandboxRunner {
 
     fn known_code(&self, hash: &CodeHash) -> Option<Arc<Code>> {
         self.shared.modules.code(hash)
+    }
+
+    fn prepare(&mut self, code: &Arc<Code>) {
+        // Its first run will fail in the same way, and tell its user.
+        crate::compile::run_alone(self, code.clone(), Task::Prepare).ok();
     }
 
     fn start(&mut self, spec: RunSpec<'_>, host: &mut dyn Host) -> Step<Paused> {

@@ -33,6 +33,6 @@ pub use format::contents::{Contents, Kind, holds_plain_secret};
 pub use http::{Host, HttpBody, HttpJob, HttpResult, HttpTicket};
 pub use keyring::Keyring;
 pub use places::{HttpSlot, HttpSlots};
-pub use serve::{Pins, Served, serve};
+pub use serve::{Pins, Served, rehearse, serve};
 pub use shard::{Outlook, Shard};
 pub use stats::{Counters, Stats};

@@ -8,7 +8,6 @@ use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
 
 use super::Plan;
 use super::fleet::{Fleet, Scale};
-use super::handicaps::{is_strained, is_worse_off};
 use super::policy::Policy;
 use super::teams::{Census, Team, Teams};
 use crate::protocol::{Order, ShardReport, divides};
@@ -17,7 +16,7 @@ use crate::{COPIES, SHARDS_PER_STORE};
 /// Weights are in requests a second. A shard weighs this much besides its load, so idle shards spread by number.
 const IDLE_WEIGHT: u64 = 100;
 /// A lower load weighs as much as this one. It shifts faster than a move pays off, and where it matters, the
-/// machine's strain shows it.
+/// store lags and hands shards over by itself.
 const LEAST_LOAD: u64 = 300;
 const BYTES_PER_WEIGHT: u64 = 1 << 20;
 /// Below these a group is light: it moves all its copies at once, and many at a time.
@@ -343,12 +342,9 @@ impl<'a> Subject<'a> {
         let is_better = |&to: &NodeId| {
             fleet.is_open(to)
                 && fleet.would_even_out(Scale::Leads, self.weight(Scale::Leads), &[from], &[to])
-                && !is_worse_off(fleet.strain(to), fleet.strain(from))
+                && !fleet.is_wary(to)
         };
-        let rank = |&to: &NodeId| {
-            (Some(fleet.strain(to)).filter(|&it| is_strained(it)), fleet.burden(Scale::Leads, to))
-        };
-        among.iter().copied().filter(is_better).min_by_key(rank)
+        among.iter().copied().filter(is_better).min_by_key(|&to| fleet.burden(Scale::Leads, to))
     }
 }
 
@@ -357,5 +353,5 @@ fn lightest_leader(fleet: &Fleet, among: &[NodeId]) -> Option<NodeId> {
         .iter()
         .copied()
         .filter(|&node| fleet.is_staying(node))
-        .min_by_key(|&node| fleet.burden(Scale::Leads, node))
+        .min_by_key(|&node| (fleet.is_wary(node), fleet.burden(Scale::Leads, node)))
 }

@@ -9,9 +9,6 @@ use crate::COPIES;
 use crate::atlas::Atlas;
 use crate::roll::Roll;
 
-/// Handicaps are in thousandths.
-pub(super) const NO_HANDICAP: u64 = 1_000;
-
 /// What one store may have under way, as a source or a target, in the units of `Subject::cost`.
 const BUDGET: u64 = 32;
 /// An outage is this many machines, and a fifth of all, without a running store.
@@ -44,8 +41,7 @@ struct Store {
     /// It may be given more.
     open: bool,
     room: u64,
-    strain: u64,
-    handicap: u64,
+    most_leads: u64,
     weights: [u64; 2],
     /// The shards that it leads.
     leads: u64,
@@ -54,13 +50,9 @@ struct Store {
 }
 
 impl Store {
-    /// With so much more on it. A handicap moves no copy: a group commits without its slowest follower.
+    /// With so much more on it.
     fn weight(&self, scale: Scale, more: u64) -> u64 {
-        let handicap = match scale {
-            Scale::Copies => NO_HANDICAP,
-            Scale::Leads => self.handicap,
-        };
-        (self.weights[scale as usize] + more) * handicap / NO_HANDICAP
+        self.weights[scale as usize] + more
     }
 }
 
@@ -102,8 +94,7 @@ impl Fleet {
                 dedicated: false,
                 open,
                 room: activity.and_then(|it| it.room).unwrap_or(u64::MAX),
-                strain: activity.map_or(0, |it| it.strain.into()),
-                handicap: NO_HANDICAP,
+                most_leads: activity.and_then(|it| it.most_leads).unwrap_or(u64::MAX),
                 weights: [0; 2],
                 leads: 0,
                 spent: 0,
@@ -140,17 +131,9 @@ impl Fleet {
         zones.into_iter().map(Vec::into_iter)
     }
 
-    /// Of each open store's machine.
-    pub fn strains(&self) -> impl Iterator<Item = (NodeId, u64)> {
-        self.open().map(|store| (store.id, store.strain))
-    }
-
-    pub fn strain(&self, node: NodeId) -> u64 {
-        self.store(node).map_or(0, |store| store.strain)
-    }
-
-    pub fn set_handicaps(&mut self, of: impl Fn(NodeId) -> u64) {
-        self.stores.iter_mut().for_each(|store| store.handicap = of(store.id));
+    /// Whether it has lagged, and is not yet willing to lead one more shard.
+    pub fn is_wary(&self, node: NodeId) -> bool {
+        self.store(node).is_some_and(|store| store.leads >= store.most_leads)
     }
 
     pub fn open_stores(&self) -> u64 {
@@ -244,31 +227,6 @@ impl Fleet {
     pub fn mean_weight(&self, scale: Scale, nodes: &[NodeId], more: u64) -> u64 {
         let stores = nodes.iter().filter_map(|&node| self.store(node));
         stores.map(|store| store.weight(scale, more)).sum::<u64>() / nodes.len().max(1) as u64
-    }
-
-    fn open_on_machine(&self, node: NodeId) -> impl Iterator<Item = &Store> {
-        let siblings = self.store(node).into_iter().flat_map(|store| &self.machines[store.machine]);
-        siblings.map(|&at| &self.stores[at]).filter(|store| store.open)
-    }
-
-    pub fn count_leads_on_machine(&self, node: NodeId) -> u64 {
-        self.open_on_machine(node).map(|store| store.leads).sum()
-    }
-
-    /// Of equals, only one does.
-    pub fn leads_most_on_machine(&self, node: NodeId) -> bool {
-        self.open_on_machine(node).max_by_key(|store| store.leads).is_some_and(|store| store.id == node)
-    }
-
-    pub fn plain_mean_of_leads(&self) -> u64 {
-        self.open().map(|store| store.weights[Scale::Leads as usize]).sum::<u64>() / self.open_stores()
-    }
-
-    /// By how many thousandths the leaderships on the node's machine weigh more than `mean` for each store.
-    pub fn excess_of_machine(&self, node: NodeId, mean: u64) -> u64 {
-        let weights = self.open_on_machine(node).map(|store| store.weights[Scale::Leads as usize]);
-        let (sum, due) = weights.fold((0, 0), |(sum, due), weight| (sum + weight, due + mean));
-        1_000 * sum.saturating_sub(due) / due.max(1)
     }
 
     /// Its own weight, and a little of its machine's, for stores on one machine share its cores.

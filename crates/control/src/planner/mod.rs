@@ -7,7 +7,6 @@
 
 mod decide;
 mod fleet;
-mod handicaps;
 mod policy;
 mod teams;
 
@@ -18,7 +17,6 @@ use tidewell_model::{Millis, NodeId, ShardId, mark};
 
 use self::decide::Subject;
 use self::fleet::Fleet;
-use self::handicaps::Handicaps;
 pub use self::policy::Policy;
 use self::teams::{Census, Teams};
 use crate::COPIES;
@@ -58,7 +56,6 @@ struct Group {
 pub(crate) struct Planner {
     policy: Policy,
     groups: BTreeMap<ShardId, Group>,
-    handicaps: Handicaps,
     outage_since: Option<Millis>,
     /// One that comes back before this is the same outage, so stores that come and go cannot put off repairs for ever.
     outage_until: Millis,
@@ -73,7 +70,6 @@ impl Planner {
         Self {
             policy,
             groups: BTreeMap::new(),
-            handicaps: Handicaps::default(),
             outage_since: None,
             outage_until: 0,
             waits_for_lost_until: 0,
@@ -172,7 +168,6 @@ impl Planner {
         }
         let waits_for_lost = sits_out || !has_outage && now < self.waits_for_lost_until;
         let (subjects, census) = tally(&self.groups, now, atlas, roll, &mut fleet);
-        self.handicaps.apply(now, &mut fleet);
         fleet.close_tally();
         let mut teams = Teams::new(&fleet, census);
 
@@ -255,7 +250,7 @@ fn tally<'a>(
             free.push(subject);
         }
     }
-    // A strained store sheds its quiet shards first. A busy one would take the strain along.
+    // Quiet shards are the cheapest to move.
     free.sort_by_key(Subject::load);
     (free, census)
 }

@@ -1,4 +1,4 @@
-//! Teams, strained machines, and what must not move.
+//! Teams, stores that lag, and what must not move.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -91,101 +91,42 @@ fn a_restart_moves_no_copy_out_of_any_team() {
     assert_eq!(cluster.copies_added, added);
 }
 
+/// As a store does by itself when it lags.
+fn shed_all(cluster: &mut Cluster, slow: NodeId) {
+    cluster.most_leads.insert(slow, 0);
+    cluster.run(3_000);
+    for route in Vec::from_iter(cluster.shards().filter(|it| it.leader == Some(slow)).cloned()) {
+        let to = route.replicas.iter().copied().filter(|it| !cluster.most_leads.contains_key(it));
+        if let Some(to) = to.min_by_key(|&to| led_by(cluster, to)) {
+            let route = &mut cluster.groups.get_mut(&route.shard).unwrap().route;
+            (route.leader, route.term) = (Some(to), route.term + 1);
+        }
+    }
+}
+
 #[test]
-fn a_slow_machine_gives_up_leaderships_until_it_keeps_pace_and_gets_them_back_when_all_is_calm() {
-    let mut cluster = grown_to(12);
-    fill(&mut cluster, 240, Space { load: 20, bytes: 0 });
+fn a_store_that_has_lagged_gets_back_only_as_many_shards_as_it_is_willing_to_lead() {
+    let mut cluster = grown_to(3);
+    fill(&mut cluster, 60, Space { load: 20, bytes: 0 });
     cluster.settle();
-    let (slow, even) = (store(5).id(), leaders(&cluster));
-    let run = |cluster: &mut Cluster, seconds| {
-        for _ in 0..seconds {
-            let strain = |node| (400 + 250 * led_by(cluster, node) as u16) * if node == slow { 2 } else { 1 };
-            cluster.strains = cluster.members.keys().map(|&node| (node, strain(node))).collect();
-            cluster.run(1_000);
-        }
-    };
-    run(&mut cluster, 60);
-    assert_eq!(led_by(&cluster, slow), 0);
+    let (slow, even) = (store(1).id(), leaders(&cluster));
+    shed_all(&mut cluster, slow);
     let before = moves(&cluster);
-    run(&mut cluster, 600);
-    assert_eq!(moves(&cluster), before);
-
-    cluster.strains.clear();
     cluster.run(600_000);
-    assert!(led_by(&cluster, slow) > 0 && leaders(&cluster).1 <= even.1 + 1);
-}
-
-#[test]
-fn bursts_of_strain_move_nothing_however_many_there_are() {
-    let mut cluster = grown_to(12);
-    let (before, nodes) = (moves(&cluster), Vec::from_iter(cluster.members.keys().copied()));
-    for (strain, length, turns) in [(1_600, 15_000, 2), (1_900, 4_000, 4)] {
-        for burst in 0..32 {
-            cluster.strains = nodes.iter().map(|&node| (node, 1_000)).collect();
-            cluster.strains.insert(nodes[turns + burst % turns], strain);
-            cluster.run(length);
-        }
-    }
-    assert_eq!(moves(&cluster), before);
-}
-
-/// The seconds until a store has shed a leadership, while its strain goes through these values, one each second.
-fn seconds_until_relief(strains: &[u16]) -> Option<usize> {
-    let mut cluster = grown_to(12);
-    let slow = store(5).id();
-    let led = led_by(&cluster, slow);
-    strains.iter().cycle().take(120).position(|&strain| {
-        cluster.strains = cluster.members.keys().map(|&node| (node, 1_000)).collect();
-        cluster.strains.insert(slow, strain);
-        cluster.run(1_000);
-        led_by(&cluster, slow) < led
-    })
-}
-
-#[test]
-fn a_saturated_machine_is_relieved_soon_and_a_short_break_does_not_put_that_off() {
-    assert!(matches!(seconds_until_relief(&[1_900]), Some(5..=10)));
-    assert!(matches!(seconds_until_relief(&[1_500]), Some(20..=25)));
-    let with_breaks = [[1_500; 9].as_slice(), &[1_000]].concat();
-    assert!(matches!(seconds_until_relief(&with_breaks), Some(25..=40)));
-}
-
-#[test]
-fn a_machine_that_has_recovered_soon_takes_work_from_the_busy_ones() {
-    let mut cluster = grown_to(12);
-    let slow = store(5).id();
-    cluster.strains = cluster.members.keys().map(|&node| (node, 1_400)).collect();
-    cluster.strains.insert(slow, 2_000);
+    assert_eq!((led_by(&cluster, slow), moves(&cluster)), (0, before));
+    cluster.most_leads.insert(slow, 1);
     cluster.run(60_000);
-    assert_eq!(led_by(&cluster, slow), 0);
-    cluster.strains.insert(slow, 700);
+    assert_eq!(led_by(&cluster, slow), 1);
+    cluster.most_leads.clear();
     cluster.run(30_000);
-    assert!(led_by(&cluster, slow) > 0);
+    assert_eq!(leaders(&cluster), even);
 }
 
 #[test]
-fn a_strained_machine_hands_over_to_the_copy_that_has_room() {
-    for spared in 0..2 {
-        let mut cluster = grown_to(12);
-        let slow = store(5).id();
-        let mut mates = cluster.shards().find(|it| it.leader == Some(slow)).unwrap().replicas.clone();
-        mates.retain(|&node| node != slow);
-        let (busy, led) = (mates[spared], led_by(&cluster, slow));
-        let led_by_busy = led_by(&cluster, busy);
-        cluster.strains = cluster.members.keys().map(|&node| (node, 1_000)).collect();
-        cluster.strains.extend([(slow, 1_900), (busy, 1_200)]);
-        while led_by(&cluster, slow) == led {
-            cluster.run(200);
-        }
-        assert_eq!(led_by(&cluster, busy), led_by_busy);
-    }
-}
-
-#[test]
-fn machines_that_are_all_saturated_move_nothing() {
+fn machines_that_all_lag_move_nothing() {
     let mut cluster = grown_to(12);
     let before = moves(&cluster);
-    cluster.strains = cluster.members.keys().zip(0..).map(|(&node, n)| (node, 1_800 + 15 * n)).collect();
+    cluster.most_leads = cluster.members.keys().map(|&node| (node, 0)).collect();
     cluster.run(120_000);
     assert_eq!(moves(&cluster), before);
 }
@@ -224,8 +165,7 @@ fn a_change_of_leader_is_no_missing_copy_but_a_dead_leader_is() {
 fn copies_come_to_rest_although_many_teams_have_a_weak_member() {
     for (stores, one_in) in [(47, 5), (61, 9), (80, 7)] {
         let mut cluster = grown_to(stores);
-        cluster.strains = cluster.members.keys().map(|&node| (node, 1_000)).collect();
-        cluster.strains.extend((3..stores).step_by(one_in).map(|number| (store(number).id(), 2_000)));
+        (3..stores).step_by(one_in).for_each(|number| shed_all(&mut cluster, store(number).id()));
         cluster.run(150_000);
         let before = moves(&cluster);
         cluster.run(30_000);

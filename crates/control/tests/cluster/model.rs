@@ -65,7 +65,7 @@ pub struct Cluster {
     /// How often the controller has sent anything.
     pub batches: u64,
     /// What each node reports of its machine.
-    pub strains: BTreeMap<NodeId, u16>,
+    pub most_leads: BTreeMap<NodeId, u64>,
     /// For each store that is short of disk.
     pub rooms: BTreeMap<NodeId, u64>,
     pub start_numbers: BTreeMap<NodeId, u64>,
@@ -249,7 +249,7 @@ impl Cluster {
         let state = |group| led.iter().find(|report| report.route.shard == group).cloned();
         let steps = self.foremen.get_mut(&node).unwrap().steps(self.now, state);
         let (member, stopping) = (self.members.get_mut(&node).unwrap(), self.draining.contains(&node));
-        let strain = self.strains.get(&node).copied().unwrap_or(0);
+        let most_leads = self.most_leads.get(&node).copied();
         let start_number = self.start_numbers.get(&node).copied().unwrap_or(0);
         let room = self.rooms.get(&node).copied();
         member.tick(self.now, || Activity {
@@ -257,7 +257,7 @@ impl Cluster {
             room,
             led,
             stopping,
-            strain,
+            most_leads,
             ..Activity::default()
         });
         member.take_actions().into_iter().for_each(|action| self.act(node, action));

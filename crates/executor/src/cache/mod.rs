@@ -78,6 +78,10 @@ impl Cache {
             + self.orders.iter().map(|order| order.complete.len() * SPAN_BYTES).sum::<usize>()
     }
 
+    pub fn cells(&self) -> impl Iterator<Item = &Cell> {
+        self.cells.iter().map(|(_, cell)| cell)
+    }
+
     pub fn find(&self, id: &str) -> Option<CellIx> {
         self.cells.find(id)
     }

@@ -5,6 +5,7 @@
 
 pub mod folder;
 mod members;
+mod own_cores;
 mod ports;
 pub(crate) mod process;
 

@@ -11,6 +11,7 @@ use crate::feed::{Beat, Feed, Holder};
 use crate::request::{Refusal, Request, Response, Selection};
 use crate::roster::Filter;
 use crate::subscription::{Order, Results};
+use crate::succession::SuccessionMessage;
 use crate::watch::Push;
 use crate::{BootId, Epoch, Millis, Name, NodeId, Seq, SpaceHash, Tenant, UnixMs};
 
@@ -91,6 +92,7 @@ pub enum Message {
 
     /// From a store to the leaders of its shards, again and again while its disk is nearly full.
     NearlyFull,
+    Succession(Box<SuccessionMessage>),
 
     /// Consensus, snapshots and recovery, in the replica crate's own encoding.
     Replica(Bytes),

@@ -13,6 +13,7 @@ pub mod roster;
 mod round_trip;
 pub mod routing;
 pub mod subscription;
+pub mod succession;
 pub mod usage;
 pub mod watch;
 pub mod wave;

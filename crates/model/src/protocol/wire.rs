@@ -81,9 +81,11 @@ impl Label {
             Message::Probe => Self::Probe,
             Message::Push(_) | Message::Results(_) => Self::Push,
             Message::Cluster(ClusterMessage::ToMember(_)) | Message::Time(_) => Self::Member,
-            Message::NearlyFull | Message::Reread(_) | Message::Pinned { .. } | Message::Cluster(_) => {
-                Self::Store
-            }
+            Message::NearlyFull
+            | Message::Succession(_)
+            | Message::Reread(_)
+            | Message::Pinned { .. }
+            | Message::Cluster(_) => Self::Store,
         }
     }
 

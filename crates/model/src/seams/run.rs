@@ -111,6 +111,9 @@ pub trait Runner {
         None
     }
 
+    /// Makes the code ready to run on any of the process's runners. It takes as long as a first run may.
+    fn prepare(&mut self, _code: &Arc<Code>) {}
+
     fn start(&mut self, spec: RunSpec<'_>, host: &mut dyn Host) -> Step<Self::Paused>;
     fn resume(&mut self, paused: Self::Paused, host: &mut dyn Host) -> Step<Self::Paused>;
 }

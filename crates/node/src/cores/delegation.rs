@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewell_model::message::CallId;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::ReadError;
+use tidewell_model::succession::WorkingSet;
 use tidewell_model::{Leadership, Millis, NodeId, ShardId, SpaceHash};
 use tidewell_replica::{Claim, Part};
 use tidewell_store::{Action, Counters, HttpResult, HttpTicket, Stats};
@@ -31,9 +32,12 @@ impl<S> News<S> {
         self.items.iter().any(|item| match item {
             Item::Applied { is_awaited, .. } => *is_awaited,
             Item::Route(_) | Item::Tick { .. } => false,
-            Item::Begin(..) | Item::End(_) | Item::Congested(..) | Item::NearlyFull(_) | Item::Http(_) => {
-                true
-            }
+            Item::Begin(..)
+            | Item::End(_)
+            | Item::Survey(_)
+            | Item::Congested(..)
+            | Item::NearlyFull(_)
+            | Item::Http(_) => true,
         })
     }
 }
@@ -43,6 +47,8 @@ pub enum Item {
     Begin(Session, Route),
     /// The lane is to hand in its last proposal.
     End(Session),
+    /// The lane is to name what the shard's busy spaces use.
+    Survey(Session),
     Route(Route),
     /// Whether the shard should take no new work, for the sake of its disks or a new copy.
     Congested(Session, bool),
@@ -71,6 +77,7 @@ pub enum Report {
     Stray(NodeId, CallId, SpaceHash),
     ReadError(SpaceHash, ReadError),
     Readings(usize, LaneReadings),
+    WorkingSets(Session, Vec<WorkingSet>),
 }
 
 /// What one lane has written in one shard since its last proposal, and what must wait until that has committed.

@@ -1,10 +1,14 @@
 //! How long a node that was told to stop goes on. Nothing needs saving: stopping is as safe as a crash,
 //! and handing over only spares clients a wait.
+//!
+//! Its store goes first. An executor that drained meanwhile would send the store's spaces to cold nodes.
 
 use tidewell_control::Activity;
 use tidewell_model::Millis;
 
-const PATIENCE: Millis = 1_500;
+/// A store lets go of its shards in time for the rest, unless its thread is stuck.
+const PATIENCE: Millis = 7_000;
+const PATIENCE_ONCE_DRAINING: Millis = 1_500;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Handover {
@@ -17,7 +21,10 @@ impl Handover {
     }
 
     /// Whether all leaderships or leases have moved, or the time for that is up.
-    pub fn is_over(self, now: Millis, activity: &Activity) -> bool {
+    pub fn is_over(&mut self, now: Millis, activity: &Activity, is_draining: bool) -> bool {
+        if is_draining {
+            self.ends_at = self.ends_at.min(now + PATIENCE_ONCE_DRAINING);
+        }
         // A node's leases in its own shards end with its leaderships.
         now >= self.ends_at || activity.led.is_empty() && (activity.copies > 0 || activity.leases == 0)
     }

@@ -22,6 +22,9 @@ use super::delegation::{News, Report};
 use super::leaders::{Leaders, Load};
 use super::near::{IfQuick, NearLeaders, Tap};
 
+/// Of a shard that moves.
+const WARMED_DOCS: usize = 8_192;
+
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum LaneInput<S> {
     Message(NodeId, Message),
@@ -252,6 +255,11 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
             };
         };
         leaders.end_round(at, !has_mail && !self.has_work);
+        for report in &mut leaders.reports {
+            if let (Report::WorkingSets(_, sets), Some(executor)) = (report, &self.executor) {
+                executor.describe(sets, WARMED_DOCS / self.id.count);
+            }
+        }
         LaneWork {
             messages,
             errands,

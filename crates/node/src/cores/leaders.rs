@@ -28,6 +28,8 @@ use super::led_shard::{LedShard, Surroundings};
 use super::tick::Cadence;
 
 const READINGS_INTERVAL: Millis = 200;
+/// Of a shard that moves.
+const WARMED_SPACES: usize = 2_048;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -129,6 +131,11 @@ impl<S: View> Leaders<S> {
             match item {
                 Item::Begin(session, route) => self.begin(session, route),
                 Item::End(session) => self.end(session),
+                Item::Survey(session) => {
+                    let (now, most) = (self.around.now.mono, WARMED_SPACES / self.config.lane.count);
+                    let sets = self.of(session).map(|led| led.rules.working_sets(now, most));
+                    self.reports.push(Report::WorkingSets(session, sets.unwrap_or_default()));
+                }
                 Item::Route(route) => {
                     let led = self.led.get_mut(&route.range.first).filter(|it| it.route.range == route.range);
                     led.into_iter().for_each(|led| led.route = route.clone());

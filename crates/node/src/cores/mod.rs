@@ -8,6 +8,7 @@
 mod arrivals;
 pub mod delegation;
 pub mod handover;
+mod health;
 pub mod lane;
 pub mod leaders;
 mod led_shard;
@@ -16,6 +17,7 @@ pub mod routing;
 mod steering;
 pub mod store_host;
 pub mod store_work;
+pub mod succession;
 pub mod tick;
 pub mod time;
 pub mod vitals;

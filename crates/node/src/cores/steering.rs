@@ -6,10 +6,11 @@ use tidewell_model::cluster::{CONTROL_GROUP, MapChange};
 use tidewell_model::routing::{Route, Router};
 use tidewell_model::storage::{HashRange, Txn};
 use tidewell_model::{Message, Millis, NodeId, SpaceHash};
-use tidewell_replica::{CopyStatus, Engine, GroupStatus, Replicas, Role};
+use tidewell_replica::{CopyStatus, Engine, GroupStatus, Refused, Replicas, Role};
 use tidewell_store::Action;
 
 use super::delegation::Held;
+use super::succession::Succession;
 
 type Groups<E> = Replicas<E, Held>;
 
@@ -174,7 +175,7 @@ impl Steering {
         }
     }
 
-    pub fn tick<E: Engine>(&mut self, groups: &mut Groups<E>, now: Millis) {
+    pub fn tick<E: Engine>(&mut self, groups: &mut Groups<E>, succession: &mut Succession, now: Millis) {
         self.check_rejoined(groups);
         self.tick_roll_call(groups, now);
         let news = self.foreman.news_for_member(now, groups.boot(), groups.held(), groups.wanted_fences());
@@ -189,6 +190,8 @@ impl Steering {
             let begun = match step {
                 Step::Add(node) => groups.add_copy(group, node),
                 Step::Remove(node) => groups.remove_copy(group, node),
+                Step::Split { .. } if !succession.is_ready(now, group, self.me) => Err(Refused::Busy),
+                Step::Transfer(to, _) if !succession.is_ready(now, group, to) => Err(Refused::Busy),
                 Step::Split { at, new_shard } => groups.split(group, at, new_shard),
                 Step::Transfer(to, order) => groups.transfer(group, to).inspect(|()| {
                     self.foreman.passed_on(group);

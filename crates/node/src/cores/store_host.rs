@@ -23,7 +23,9 @@ use tidewell_store::{Action, Counters, HttpResult, HttpTicket, Stats};
 use super::delegation::{Held, Item, LaneReadings, Layer, News, Proposal, Report, Session};
 use super::steering::Steering;
 use super::store_work::{StoreReadings, Work};
+use super::succession::Succession;
 use super::tick::Tick;
+use super::vitals::Vitals;
 
 /// How long a handover or split waits for the lanes' last proposals.
 const LAST_PROPOSALS: Millis = 300;
@@ -33,6 +35,13 @@ pub struct Config {
     pub replica: tidewell_replica::Config,
     pub placement: Policy,
     pub lanes: usize,
+}
+
+impl Config {
+    /// How many warmups run at once.
+    pub fn warmers(&self) -> usize {
+        self.lanes.div_ceil(2)
+    }
 }
 
 /// A shard that the lanes serve, and what they were last told of it.
@@ -48,6 +57,8 @@ struct Delegated {
 pub struct StoreHost<E: Engine> {
     replicas: Replicas<E, Held>,
     steering: Steering,
+    succession: Succession,
+    warmers: usize,
     delegated: BTreeMap<ShardId, Delegated>,
     boot: BootId,
     sessions: u64,
@@ -63,7 +74,7 @@ pub struct StoreHost<E: Engine> {
     /// Since the start of the process.
     now: Duration,
     timers_at: Millis,
-    stopping: bool,
+    has_let_go: bool,
     /// See [`Activity::room`].
     room: Option<u64>,
     reads: Vec<ReadJob>,
@@ -75,6 +86,8 @@ impl<E: Engine> StoreHost<E> {
         Ok(Self {
             boot: config.replica.boot,
             steering: Steering::new(config.replica.node, config.placement),
+            succession: Succession::new(config.lanes),
+            warmers: config.warmers(),
             replicas: Replicas::open(config.replica, log, engine, now.as_millis() as Millis)?,
             delegated: BTreeMap::new(),
             sessions: 0,
@@ -86,7 +99,7 @@ impl<E: Engine> StoreHost<E> {
             shown_writes: 0,
             now,
             timers_at: 0,
-            stopping: false,
+            has_let_go: false,
             room: None,
             reads: Vec::new(),
             work: Work::default(),
@@ -113,8 +126,24 @@ impl<E: Engine> StoreHost<E> {
 
     /// Before a shutdown: passes the leadership of every group to another copy.
     pub fn begin_stopping(&mut self) {
-        self.stopping = true;
-        self.replicas.hand_over_all();
+        self.succession.begin_stopping(self.millis());
+        self.timers_at = 0;
+    }
+
+    /// It stops, and no longer waits for warm successors.
+    pub fn has_let_go(&self) -> bool {
+        self.has_let_go
+    }
+
+    /// Several times a second. `own_delay` is as a lane's. True while the node rests after it has lagged.
+    pub fn note_vitals(&mut self, own_delay: Millis, lanes: &[Vitals]) -> bool {
+        let (now, copies) = (self.millis(), self.replicas.held().count() as u64);
+        self.succession.health.observe(now, own_delay, lanes, copies);
+        self.succession.health.is_resting()
+    }
+
+    pub fn on_warmed(&mut self, shard: ShardId) {
+        self.succession.warming.on_done(shard);
     }
 
     pub fn receive(&mut self, from: NodeId, message: Message) {
@@ -128,6 +157,7 @@ impl<E: Engine> StoreHost<E> {
                     tell_all(&mut self.news, || Item::NearlyFull(shard.session));
                 }
             }
+            Message::Succession(message) => self.succession.receive(now, from, *message),
             Message::Reread(job) => self.reads.push(*job),
             Message::Pinned { id, space, read } => self.reads.push(ReadJob::pinned(from, id, space, *read)),
             Message::Cluster(ClusterMessage::ToController(bytes)) => {
@@ -162,7 +192,13 @@ impl<E: Engine> StoreHost<E> {
                     self.replicas.report_corrupt(group);
                 }
             }
-            Report::Readings(lane, readings) => self.readings[lane] = readings,
+            Report::Readings(lane, readings) => {
+                self.readings[lane] = readings;
+                let parts = || self.readings.iter().flat_map(|lane| &lane.shards);
+                self.succession
+                    .set_loads(|shard| parts().filter(|it| it.0 == shard).map(|it| it.1.load).sum());
+            }
+            Report::WorkingSets(session, sets) => self.succession.on_working_sets(session, sets),
         }
     }
 
@@ -195,6 +231,7 @@ impl<E: Engine> StoreHost<E> {
             }
         }
         self.start_reads();
+        self.pass_on_succession();
         self.gather_news();
         self.work.messages.append(&mut self.steering.outgoing);
         Ok(std::mem::take(&mut self.work))
@@ -202,7 +239,8 @@ impl<E: Engine> StoreHost<E> {
 
     /// Follows a flush: how long the next batch may wait for an input.
     pub fn patience(&self, now: Duration) -> Duration {
-        let is_watchful = self.delegated.values().any(|shard| shard.is_congested || shard.ends_at.is_some());
+        let is_watchful = self.succession.is_under_way()
+            || self.delegated.values().any(|shard| shard.is_congested || shard.ends_at.is_some());
         let rest =
             if is_watchful { TICK } else { Duration::from_millis(self.replicas.quiet_for()).max(TICK) };
         self.tick_due_at().map_or(rest, |due| rest.min(due.saturating_sub(now)))
@@ -219,7 +257,8 @@ impl<E: Engine> StoreHost<E> {
         let shards: Vec<_> = stats.values().copied().collect();
         let report = |group: &GroupStatus| {
             let members = self.steering.report(group.route.clone()?, &group.copies)?;
-            let Stats { spaces, load, split_at, .. } = stats.get(&group.group).copied().unwrap_or_default();
+            let load = self.succession.load_of(group.group);
+            let Stats { spaces, split_at, .. } = stats.get(&group.group).copied().unwrap_or_default();
             Some(ShardReport { bytes: group.size_bytes, spaces, load, split_at, ..members })
         };
         let own = Counters { rollbacks_noticed: self.rollbacks_noticed, ..Counters::default() };
@@ -229,13 +268,15 @@ impl<E: Engine> StoreHost<E> {
                 spaces: shards.iter().map(|stats| stats.spaces).sum(),
                 led: groups.iter().filter(|group| group.role == Role::Leader).filter_map(report).collect(),
                 awaited: groups.iter().flat_map(|group| group.awaited.iter().copied()).collect(),
-                stopping: self.stopping,
+                stopping: self.succession.is_stopping(),
+                most_leads: self.succession.health.most_leads(),
                 room: self.room,
                 start_number: self.replicas.start_number(),
                 ..Activity::default()
             },
             counters: self.readings.iter().fold(own, |sum, lane| sum + lane.counters),
             shards,
+            delay: self.succession.health.delay(),
             is_disk_stuck: self.replicas.is_disk_stuck(),
             has_rejoined: self.steering.has_rejoined,
             recovering: count(|group| group.role == Role::Recovering),
@@ -266,7 +307,8 @@ impl<E: Engine> StoreHost<E> {
         self.timers_at = now + TICK.as_millis() as Millis;
         self.replicas.tick(now);
         self.tick.follow_lag(Duration::from_millis(self.replicas.least_lag()));
-        self.steering.tick(&mut self.replicas, now);
+        self.tick_succession();
+        self.steering.tick(&mut self.replicas, &mut self.succession, now);
         for (group, _) in self.delegated.extract_if(.., |_, shard| shard.ends_at.is_some_and(|at| at <= now))
         {
             mark!("a lane is too late with its last proposal");
@@ -282,6 +324,31 @@ impl<E: Engine> StoreHost<E> {
                 shard.route = route;
             }
         }
+    }
+
+    fn tick_succession(&mut self) {
+        let now = self.millis();
+        for (shard, to) in self.succession.tick(now, &|shard| self.replicas.successors(shard)) {
+            self.replicas.transfer(shard, to).ok();
+        }
+        let health = &self.succession.health;
+        self.replicas
+            .set_reluctant(self.succession.is_stopping() || health.is_resting() && !health.is_calm());
+        if !self.has_let_go && self.succession.must_let_go(now, &|shard| self.replicas.successors(shard)) {
+            self.has_let_go = true;
+            self.replicas.hand_over_all();
+        }
+    }
+
+    fn pass_on_succession(&mut self) {
+        for session in self.succession.surveys.drain(..) {
+            tell_all(&mut self.news, || Item::Survey(session));
+        }
+        while let Some(warmup) = self.succession.warming.next(self.warmers) {
+            self.work.warmups.push((self.replicas.snapshot(), warmup));
+        }
+        let messages = self.succession.take_outgoing().map(|(to, it)| (to, Message::Succession(it.into())));
+        self.work.messages.extend(messages);
     }
 
     fn tick_due_at(&self) -> Option<Duration> {
@@ -367,6 +434,7 @@ impl<E: Engine> StoreHost<E> {
         let leadership = Leadership::draw(&[self.boot, self.sessions]);
         tracing::info!(shard = group, term, %leadership, "leading");
         let (session, route) = (Session { group, leadership }, Route { range: leader.range(), ..route });
+        self.succession.on_begin(self.millis(), session);
         tell_all(&mut self.news, || Item::Begin(session, route.clone()));
         let shard =
             Delegated { session, route, is_congested: false, open_lanes: self.news.len(), ends_at: None };
@@ -380,6 +448,7 @@ impl<E: Engine> StoreHost<E> {
         };
         tracing::info!(shard = group, "no longer leading");
         shard.ends_at = Some(ends_at);
+        self.succession.on_end(group);
         tell_all(&mut self.news, || Item::End(shard.session));
     }
 

@@ -2,11 +2,12 @@
 
 use tidewell_control::Activity;
 use tidewell_model::message::ReadJob;
-use tidewell_model::{Message, NodeId};
+use tidewell_model::{Message, Millis, NodeId};
 use tidewell_replica::{LogBatch, SnapshotJob};
 use tidewell_store::{Counters, HttpJob, Stats};
 
 use super::delegation::News;
+use super::succession::Warmup;
 
 #[derive(Debug)]
 pub struct Work<Snapshot> {
@@ -21,6 +22,8 @@ pub struct Work<Snapshot> {
     pub reads: Vec<(Snapshot, Vec<ReadJob>)>,
     /// Each must be run, and its result reported.
     pub snapshot_jobs: Vec<SnapshotJob>,
+    /// Each to be run on the snapshot beside it.
+    pub warmups: Vec<(Snapshot, Warmup)>,
     /// Programs' HTTP requests. Each must be answered.
     pub requests: Vec<HttpJob>,
     /// Each for the lane beside it.
@@ -36,6 +39,7 @@ impl<Snapshot> Default for Work<Snapshot> {
             has_alarm: false,
             reads: Vec::new(),
             snapshot_jobs: Vec::new(),
+            warmups: Vec::new(),
             requests: Vec::new(),
             news: Vec::new(),
         }
@@ -51,6 +55,8 @@ pub struct StoreReadings {
     pub counters: Counters,
     /// Since its start, it has saved a current map and recovered every copy which that gives it.
     pub has_rejoined: bool,
+    /// How long work waits in its queues.
+    pub delay: Millis,
     pub is_disk_stuck: bool,
     pub recovering: u64,
     pub leaderless: u64,

@@ -1,4 +1,4 @@
-//! What an executor tells the stores about itself.
+//! What each lane says of itself, and what an executor tells the stores.
 //!
 //! Beats are answered off the lanes, so long runs cannot cost a lease. Each thread leaves
 //! its vitals several times a second, so a dead loop cannot keep one either.
@@ -21,14 +21,21 @@ pub struct Vitals {
     /// When the thread last came round.
     pub at: Millis,
     pub busy_permille: u16,
+    /// The longest that a round has lately taken, from when it was due until its end.
+    pub delay: Millis,
+    /// How long events have then waited for their runs.
     pub queue_wait: Millis,
 }
 
 impl Vitals {
     /// The next reading. `busy` is the share of the time since the last that the thread worked.
-    pub fn next(self, at: Millis, busy: f32, queue_wait: Millis) -> Self {
+    pub fn next(self, at: Millis, busy: f32, delay: Millis, queue_wait: Millis) -> Self {
         let smoothed = 0.8 * f32::from(self.busy_permille) + 200.0 * busy.min(1.0);
-        Self { at, busy_permille: smoothed as u16, queue_wait }
+        Self { at, busy_permille: smoothed as u16, delay, queue_wait }
+    }
+
+    pub fn mean_busy(threads: &[Self]) -> u16 {
+        (threads.iter().map(|it| usize::from(it.busy_permille)).sum::<usize>() / threads.len().max(1)) as u16
     }
 
     /// How long a thread that has just left these may sleep.
@@ -43,6 +50,8 @@ impl Vitals {
 
 #[derive(Debug, Default)]
 pub struct Watchdog {
+    /// The node is idle only because it has lagged, so it has no room for others' leases.
+    pub is_resting: bool,
     looked_at: Millis,
     awake_since: Millis,
 }
@@ -58,10 +67,9 @@ impl Watchdog {
     }
 
     pub fn beat(&mut self, now: Millis, boot: BootId, threads: &[Vitals], stopping: bool) -> Beat {
-        let busy: usize = threads.iter().map(|thread| usize::from(thread.busy_permille)).sum();
         Beat {
             boot,
-            busy_permille: (busy / threads.len().max(1)) as u16,
+            busy_permille: if self.is_resting { 1_000 } else { Vitals::mean_busy(threads) },
             queue_wait: threads.iter().map(|thread| thread.queue_wait).max().unwrap_or(0),
             draining: self.is_stuck(now, threads) || stopping,
         }
@@ -73,7 +81,7 @@ mod tests {
     use super::*;
 
     fn busy_at(at: Millis) -> Vitals {
-        Vitals { at, busy_permille: 1_000, queue_wait: 0 }
+        Vitals { at, busy_permille: 1_000, ..Vitals::default() }
     }
 
     /// Long runs must not cost every lease at once, and a dead loop must not go on renewing them.

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_executor::Executor;
-use tidewell_model::NodeId;
 use tidewell_model::run::Runner;
 use tidewell_model::time::TICK;
 use tidewell_model::wire::LaneId;
+use tidewell_model::{Millis, NodeId};
 use tidewell_replica::disk::DiskSnapshot;
 use tidewell_sandbox::Sandbox;
 
@@ -78,13 +78,13 @@ fn drive(
     fake_time: Option<&FakeTime>,
 ) -> ! {
     let (thread, clock, mut batch) = (&lanes.threads[index], lanes.clock, Vec::new());
-    let (mut measured_since, mut busy) = (clock.elapsed(), Duration::ZERO);
+    let (mut measured_since, mut busy, mut delay) = (clock.elapsed(), Duration::ZERO, Duration::ZERO);
     let (mut ended, mut longest_sleep) = (measured_since, vitals::INTERVAL);
     loop {
-        match lane.rest(ended) {
+        let overdue = match lane.rest(ended) {
             Some(rest) => thread.inbox.take_after_rest(&mut batch, rest),
             None => thread.inbox.take(&mut batch, lane.patience(ended, longest_sleep)),
-        }
+        };
         let now = switchboard.parts().timekeeper.await_time(switchboard);
         let now = fake_time.map_or(now, |time| time.replace(now));
         let (woke, slice) = (clock.elapsed(), (WORK_SLICE + SLICE_PER_INPUT * batch.len() as u32).min(TICK));
@@ -112,14 +112,16 @@ fn drive(
 
         ended = clock.elapsed();
         busy += ended - woke;
+        delay = delay.max(overdue + ended - woke);
         longest_sleep = vitals::INTERVAL;
         if ended - measured_since >= vitals::INTERVAL {
             let stats = lane.executor.as_ref().map(Executor::stats).unwrap_or_default();
             let mut readings = thread.readings.lock();
             let share = busy.div_duration_f32(ended - measured_since);
-            let vitals = readings.0.next(clock.now().mono, share, stats.queue_wait);
+            let vitals =
+                readings.0.next(clock.now().mono, share, delay.as_millis() as Millis, stats.queue_wait);
             (*readings, longest_sleep) = ((vitals, stats), vitals.good_for());
-            (measured_since, busy) = (ended, Duration::ZERO);
+            (measured_since, busy, delay) = (ended, Duration::ZERO, Duration::ZERO);
         }
     }
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tidewell_control::{Activity, Member, MemberAction};
+use tidewell_control::{Member, MemberAction};
 use tidewell_model::cluster::{MapChange, NodeInfo, Question};
 use tidewell_model::{BootId, Millis, NodeId, Now};
 use tokio::sync::mpsc;
@@ -18,7 +18,6 @@ use self::inbox::{Asker, Input, Membership};
 use self::saved::Saved;
 use self::seeds::Seeds;
 use crate::clock::Clock;
-use crate::strain::Strain;
 use crate::switchboard::Switchboard;
 
 /// Follows its name in the last words of such a node.
@@ -76,7 +75,6 @@ impl MembershipTask {
     /// Ends when the node has been retired, or must stop.
     pub async fn run(mut self, switchboard: Arc<Switchboard>, clock: Clock) -> anyhow::Result<()> {
         let mut ticks = switchboard.parts().transport.ticks();
-        let mut strain = Strain::default();
         loop {
             for action in self.member.take_actions() {
                 if self.act(&switchboard, action).await?.is_break() {
@@ -101,8 +99,7 @@ impl MembershipTask {
                 Some(Input::Ask(question, asker)) => self.ask(now, question, asker),
                 None => self.questions.retain(|_, asker| asker.is_waiting()),
             }
-            self.member
-                .tick(now, || Activity { strain: strain.at(now), ..switchboard.parts().duty.activity() });
+            self.member.tick(now, || switchboard.parts().duty.activity());
         }
     }
 

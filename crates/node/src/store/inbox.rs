@@ -32,6 +32,7 @@ pub(super) enum Input {
     WriteFailed(WriteError),
     HttpDone(Box<(HttpTicket, HttpResult)>),
     HandOver,
+    Warmed(ShardId),
     ListCopies(mpsc::Sender<Vec<GroupStatus>>),
     Damaged(ShardId),
     Intent(Intent),

@@ -8,6 +8,7 @@ mod reserve;
 mod resolver;
 mod responses;
 mod scrub;
+mod warmers;
 mod wipe;
 
 use std::sync::Arc;
@@ -17,15 +18,18 @@ use tidewell_model::Millis;
 use tidewell_model::time::TICK;
 use tidewell_replica::disk::{BadFiles, Disk, DiskEngine, DiskLog, Scrubber, Voucher, Wiper};
 use tidewell_replica::{LogBatch, SnapshotJob, WriteError};
+use tidewell_sandbox::Sandbox;
 
 use self::inbox::{Input, StoreInbox};
 pub use self::requests::AllowedHost;
 use self::requests::Requester;
 pub(crate) use self::reserve::Reserve;
+use self::warmers::Warmers;
 use crate::Options;
 use crate::clock::Clock;
 use crate::cores::store_host::{Config, StoreHost};
 use crate::cores::store_work::StoreReadings;
+use crate::cores::vitals;
 use crate::mailbox::{Mailbox, Room, Urgency};
 use crate::stop::Stop;
 use crate::switchboard::Switchboard;
@@ -42,9 +46,9 @@ pub(crate) fn start(
     config: Config,
     mut disk: Disk,
     (reserve, inbox_room): (Reserve, Room),
-    (options, fakes): (&Options, Option<Fakes>),
+    (options, fakes, sandbox): (&Options, Option<Fakes>, &Sandbox),
 ) -> anyhow::Result<Arc<StoreInbox>> {
-    let node = config.replica.node;
+    let (node, warmers) = (config.replica.node, config.warmers());
     let (scrub, folder) = (Arc::default(), Some(disk.log.folder()));
     let (scrubber, period) = (Scrubber::new(&disk, Arc::clone(&scrub)), options.scrub_every);
     let (bad_files, voucher) = (BadFiles::of(&disk), Voucher::of(&disk));
@@ -68,6 +72,7 @@ pub(crate) fn start(
         log_queue: log_queue.clone(),
         snapshot_queue: snapshot_queue.clone(),
         requester: Requester::new(options.allowed_hosts.clone(), fakes),
+        warmers: warmers::start(warmers, &inbox, options.role.executes().then_some(sandbox))?,
         reserve: reserve.clone(),
         bad_files: bad_files.clone(),
         has_map: false,
@@ -126,6 +131,7 @@ struct Driver {
     log_queue: Arc<Mailbox<LogBatch>>,
     snapshot_queue: Arc<Mailbox<SnapshotJob>>,
     requester: Arc<Requester>,
+    warmers: Warmers,
     reserve: Reserve,
     bad_files: BadFiles,
     has_map: bool,
@@ -136,8 +142,9 @@ impl Driver {
         time_slice::shorten();
         let (mut batch, mut readings_at, mut patience) = (Vec::new(), 0, TICK);
         let (mut measured_since, mut busy) = (self.clock.elapsed(), Duration::ZERO);
+        let (mut vitals_at, mut delay) = (Duration::ZERO, Duration::ZERO);
         loop {
-            self.inbox.mailbox.take(&mut batch, patience);
+            let overdue = self.inbox.mailbox.take(&mut batch, patience);
             let woke = self.clock.elapsed();
             self.host.set_time(woke, self.switchboard.parts().transport.period());
             self.host
@@ -149,6 +156,15 @@ impl Driver {
             let ended = self.clock.elapsed();
             patience = self.host.patience(ended);
             busy += ended - woke;
+            delay = delay.max(overdue + ended - woke);
+            if ended >= vitals_at {
+                vitals_at = ended + vitals::INTERVAL;
+                let (lanes, delay) = (&self.switchboard.parts().duty.lanes, std::mem::take(&mut delay));
+                lanes.set_resting(self.host.note_vitals(delay.as_millis() as Millis, &lanes.vitals()));
+                if self.host.has_let_go() {
+                    lanes.begin_stopping();
+                }
+            }
             let now = ended.as_millis() as Millis;
             if self.has_map && now >= readings_at {
                 readings_at = now + READINGS_INTERVAL;
@@ -204,6 +220,7 @@ impl Driver {
             Input::WriteFailed(error) => return Err(error),
             Input::HttpDone(done) => self.host.on_http(done.0, done.1),
             Input::HandOver => self.host.begin_stopping(),
+            Input::Warmed(shard) => self.host.on_warmed(shard),
             Input::ListCopies(answer) => drop(answer.send(self.host.replicas().status())),
             Input::FlushEngine => self.host.replicas().want_engine_flush(),
             Input::Intent(intent) => self.host.replicas().announce(intent),
@@ -225,6 +242,7 @@ impl Driver {
         self.switchboard.send_now(work.messages);
         work.reads.into_iter().for_each(|(snapshot, jobs)| self.inbox.readers.read(snapshot, jobs));
         work.snapshot_jobs.into_iter().for_each(|job| self.snapshot_queue.put(job));
+        work.warmups.into_iter().for_each(|job| self.warmers.send(job).expect("warmers never end"));
         work.requests.into_iter().for_each(|job| self.requester.start(job, &self.inbox));
         if work.flush_engine {
             let inbox = self.inbox.clone();

@@ -97,7 +97,7 @@ impl<T> Group<T> {
         if to == context.me() {
             return Ok(());
         }
-        if !self.successors(context).any(|voter| voter == to) {
+        if !self.successors(context, 0).any(|voter| voter == to) {
             return Err(Refused::TooFewVoters);
         }
         self.wake(context);
@@ -112,7 +112,7 @@ impl<T> Group<T> {
 
     /// Transfers to any fit successor. Groups choose differently, so that the load spreads.
     pub fn hand_over(&mut self, context: &mut Context<T>) {
-        let others: Vec<_> = self.successors(context).collect();
+        let others: Vec<_> = self.successors(context, 0).collect();
         if !others.is_empty() {
             let to = others[(self.id.wrapping_add(self.raft.term) % others.len() as u64) as usize];
             // A group that is busy tries again at its next beat.
@@ -264,14 +264,18 @@ impl<T> Group<T> {
         }
     }
 
-    fn successors(&self, context: &Context<T>) -> impl Iterator<Item = NodeId> {
+    pub fn successors(&self, context: &Context<T>, grace: Millis) -> impl Iterator<Item = NodeId> {
         let is_staying = |voter: &NodeId| self.follower(*voter).is_some_and(|follower| !follower.reluctant);
-        self.record.layout.voters().filter(is_staying).filter(move |&voter| self.is_sound(context, voter, 0))
+        self.record
+            .layout
+            .voters()
+            .filter(is_staying)
+            .filter(move |&voter| self.is_sound(context, voter, grace))
     }
 
     /// Whether this copy leads, and some other could.
     pub fn can_hand_over(&self, context: &Context<T>) -> bool {
-        self.successors(context).next().is_some()
+        self.successors(context, 0).next().is_some()
     }
 
     pub fn copies(&self, context: &Context<T>) -> Vec<CopyStatus> {

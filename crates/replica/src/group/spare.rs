@@ -92,7 +92,10 @@ impl<T> Group<T> {
         };
         let Some(own @ (matched, ..)) = leadership.follower(node).map(rank) else { return false };
         let (layout, log) = (&self.record.layout, &self.raft.raft_log);
-        let ahead = leadership.followers.iter().filter(|it| layout.is_voter(it.node) && rank(it) > own);
+        let ahead = leadership
+            .followers
+            .iter()
+            .filter(|it| layout.is_voter(it.node) && !it.reluctant && rank(it) > own);
         let has_room = log.last_index() < matched + MAX_APPENDS_IN_FLIGHT as u64 / 2;
         has_room && ahead.count() + usize::from(log.persisted >= matched) >= layout.quorum()
     }

@@ -150,6 +150,17 @@ impl<E: Engine, T> Replicas<E, T> {
         self.led(group).and_then(|(group, context)| group.remove_copy(context, node))
     }
 
+    /// The copies that could take over a group that this node leads, now or in a moment.
+    pub fn successors(&self, group: ShardId) -> Vec<NodeId> {
+        let grace = self.context.config.election_ms;
+        self.groups.get(&group).into_iter().flat_map(|group| group.successors(&self.context, grace)).collect()
+    }
+
+    /// The other copies then hand this node no group. It keeps those that it leads.
+    pub fn set_reluctant(&mut self, declines: bool) {
+        self.context.declines = declines;
+    }
+
     pub fn transfer(&mut self, group: ShardId, to: NodeId) -> Result<(), Refused> {
         self.led(group).and_then(|(group, context)| group.transfer(context, to))
     }

@@ -126,7 +126,7 @@ impl Run {
     /// and gives it stand-ins.
     fn event_or_deploy(&self, feature: &str) -> Result<Option<&Event>, Refusal> {
         match self.job.event(feature) {
-            _ if matches!(self.job.task, Task::Describe) => Ok(None),
+            _ if matches!(self.job.task, Task::Describe | Task::Prepare) => Ok(None),
             // A package could catch an exception and take it for something else, as luxon does for an unknown zone.
             Err(Refusal::Misuse(message)) => Err(Refusal::Forbidden(message)),
             event => event.map(Some),

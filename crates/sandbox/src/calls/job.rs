@@ -32,6 +32,8 @@ pub enum Task {
     Query(QueryCall),
     /// The result is the keys of the module's sections, and its indexes' prefixes and versions.
     Describe,
+    /// Only evaluates the module, for the cache.
+    Prepare,
 }
 
 impl Job {

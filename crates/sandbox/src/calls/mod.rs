@@ -253,7 +253,7 @@ impl Run {
                 put_json(reply, &call.args, &mut self.views)?;
                 reply.array(3);
             }
-            Task::IndexAll(..) | Task::Describe => {}
+            Task::IndexAll(..) | Task::Describe | Task::Prepare => {}
         }
         Ok(())
     }
@@ -275,7 +275,9 @@ impl Run {
             Task::Derive(_) => Bound { what: &"the derived value", max_bytes: DOC_BYTES },
             Task::Index(..) | Task::IndexAll(..) => Bound { what: &"the index's keys", max_bytes: DOC_BYTES },
             Task::Query(_) => Bound { what: &"the result", max_bytes: DOC_BYTES },
-            Task::Describe => Bound { what: &"the list of the program's names", max_bytes: PAYLOAD_BYTES },
+            Task::Describe | Task::Prepare => {
+                Bound { what: &"the list of the program's names", max_bytes: PAYLOAD_BYTES }
+            }
         };
         self.result = args.json(bound, &self.views)?;
         self.add_output(self.result.as_ref().map_or(0, Json::byte_len))
@@ -302,7 +304,7 @@ impl Run {
             Task::Derive(name) => ("derived value", name.as_str()),
             Task::Index(name, _) | Task::IndexAll(name, _) => ("index", name.as_str()),
             Task::Query(call) => ("query", call.name.as_str()),
-            Task::Describe => ("entry", ""),
+            Task::Describe | Task::Prepare => ("entry", ""),
         };
         let message = format!("the program {} has no {kind} {key:?}", self.job.program);
         Refusal::fail(EventErrorCode::NoHandler, message)

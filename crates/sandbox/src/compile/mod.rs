@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewell_model::bounds::Bounds;
+use tidewell_model::event::Outcome;
 use tidewell_model::index::{IndexQuery, IndexSpec};
 use tidewell_model::limits::{DOC_ID_BYTES, KEY_BYTES};
 use tidewell_model::program::{Code, Manifest, check_size};
@@ -26,7 +27,7 @@ pub use renewal::Renewals;
 pub use worker::Workers;
 
 use crate::calls::{Job, Task};
-use crate::{Sandbox, stack};
+use crate::{Sandbox, SandboxRunner, stack};
 
 /// Why a source was refused. Lines and columns count from 1; a fault of the whole source is at 1:1.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -58,7 +59,8 @@ pub fn compile(sandbox: &Sandbox, source: &str) -> Result<Code, CompileError> {
     Ok(Code { manifest, ..Arc::unwrap_or_clone(code) })
 }
 
-fn describe(sandbox: &Sandbox, code: Arc<Code>) -> Result<Json, CompileError> {
+/// For a task that needs no space.
+pub(crate) fn run_alone(runner: &mut SandboxRunner, code: Arc<Code>, task: Task) -> Outcome {
     let nobody = Name::new("_").expect("a valid name");
     let job = Job {
         code,
@@ -66,17 +68,19 @@ fn describe(sandbox: &Sandbox, code: Arc<Code>) -> Result<Json, CompileError> {
         program: nobody,
         config: Json::NULL,
         bounds: Bounds::default(),
-        task: Task::Describe,
+        task,
     };
-    let mut runner = sandbox.runner();
     let mut step = runner.start_job(job, &mut NoSpace);
-    let outcome = loop {
+    loop {
         match step {
             Step::Finished(output) => break output.outcome,
             Step::Blocked(run) | Step::Preempted(run) => step = runner.resume(run, &mut NoSpace),
         }
-    };
-    outcome.map_err(|error| {
+    }
+}
+
+fn describe(sandbox: &Sandbox, code: Arc<Code>) -> Result<Json, CompileError> {
+    run_alone(&mut sandbox.runner(), code, Task::Describe).map_err(|error| {
         let (file, line, column) = error.stack.as_deref().and_then(stack::position).unwrap_or((None, 1, 1));
         CompileError { file, line, column, ..CompileError::new(error.message) }
     })

@@ -295,3 +295,12 @@ fn code_that_one_runner_has_run_is_known_to_the_others_with_its_manifest() {
     let without_source = Code { source: String::new(), ..(*code).clone() };
     assert_eq!(other.known_code(&code.hash).as_deref(), Some(&without_source));
 }
+
+#[test]
+fn prepared_code_is_known_to_all_runners_and_its_top_level_still_sees_each_event() {
+    let code = compile("const at = Date.now(); export default { on: { go: () => at === Date.now() } }");
+    SANDBOX.runner().prepare(&code);
+    let mut space = Space::new();
+    assert!(space.runner.known_code(&code.hash).is_some());
+    assert_eq!(space.handle(&code).outcome, Ok(json("true")));
+}

@@ -11,6 +11,7 @@ mod loads;
 mod pages;
 mod pending;
 mod pins;
+mod rehearsal;
 mod rows;
 mod uploads;
 mod usage;
@@ -23,6 +24,7 @@ use tidewell_model::{Message, Millis, NodeId, Now, mark};
 
 pub(crate) use self::clients::involves_derived_values;
 pub use self::pins::Pins;
+pub use self::rehearsal::rehearse;
 use crate::format::{Header, Reader, SpacePrefix};
 use crate::problem::{Problem, Result};
 use crate::rules::being_deleted;

@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use tidewell_model::succession::WorkingSet;
 use tidewell_model::wave::Verdict;
 use tidewell_model::{Epoch, HashMap, Millis, Name};
 
@@ -255,6 +256,19 @@ impl Leases {
     pub fn events_in_1000_s(&self, space: &Name, now: Millis) -> u64 {
         let count = self.watches.get(space).map_or(0, |watch| watch.recent_events.at(now));
         count * 1_000 / (HALF_LIFE_OF_LOAD + now % HALF_LIFE_OF_LOAD)
+    }
+
+    /// The busiest come first.
+    pub fn working_sets(&self, now: Millis, most: usize) -> Vec<WorkingSet> {
+        let mut all = Vec::from_iter(self.watches.iter().map(|(space, it)| (Reverse(it.load(now)), space)));
+        all.sort_unstable();
+        let set = |(Reverse(activity), space): (_, &Name)| WorkingSet {
+            space: space.clone(),
+            activity,
+            codes: Vec::new(),
+            docs: Vec::new(),
+        };
+        all.into_iter().take(most).map(set).collect()
     }
 
     pub fn leased(&self) -> Vec<Name> {

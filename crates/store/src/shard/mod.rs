@@ -37,6 +37,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tidewell_model::request::Refusal;
 use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
+use tidewell_model::succession::WorkingSet;
 use tidewell_model::{HashMap, Leadership, Message, Millis, Name, NodeId, Now, Seq, mark};
 
 use self::agenda::Agenda;
@@ -286,6 +287,11 @@ impl Shard {
             cache_bytes: (self.residents.bytes() + self.known_keys.bytes()) as u64,
             ..self.totals
         }
+    }
+
+    /// Of its busiest spaces, for their holder to fill in.
+    pub fn working_sets(&self, now: Millis, most: usize) -> Vec<WorkingSet> {
+        self.leases.working_sets(now, most)
     }
 
     pub fn on_nearly_full_disk(&mut self, now: Millis) {

@@ -9,6 +9,7 @@ mod loads;
 mod neighbours;
 mod opening;
 mod unreadable;
+mod working_set;
 
 use tidewell_model::program::Program;
 use tidewell_model::{HashMap, Millis, Name, Seq};

@@ -71,14 +71,18 @@ impl Args {
         let memory = memory.chain(self.code_memory.iter().map(|size| format!("--code-memory={size}")));
         let hosts = (self.fault == Some(Fault::Hosts)).then(|| "--allow-host=127.0.0.1".to_owned());
         let memory = memory.chain((self.fault == Some(Fault::Zone)).then(|| "--zones=3".to_owned()));
-        LocalCluster::start(local::Options {
+        let mut cluster = LocalCluster::start(local::Options {
             binary: self.binary.clone(),
             dir: self.dir.clone(),
             stores: self.stores,
             executors: self.executors,
             flags: memory.chain(hosts).chain(injects.then(|| "--allow-faults".to_owned())).collect(),
             cores: self.server_cores.as_ref().map(Cores::list),
-        })
+        })?;
+        if matches!(self.fault, Some(Fault::Neighbours | Fault::Throttle | Fault::Rolling)) {
+            cluster.divide_cores()?;
+        }
+        Ok(cluster)
     }
 }
 

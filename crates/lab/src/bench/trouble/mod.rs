@@ -3,9 +3,11 @@
 mod hosts;
 mod outage;
 mod overload;
+mod planned;
 mod programs;
 mod runaways;
 mod silence;
+mod starved;
 mod waiters;
 
 use std::fmt;
@@ -15,8 +17,10 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 
 use self::outage::Outage;
+use self::planned::Operation;
 pub use self::runaways::{Runaway, beside_runaways};
 use self::silence::Loss;
+use self::starved::Starvation;
 use super::{Plan, Run, Stage};
 use crate::local::LocalCluster;
 
@@ -42,6 +46,14 @@ pub enum Fault {
     Backlog,
     /// Has one program of a space loop in each of five ways, and times the others
     Loops,
+    /// Leaves a node a fifth of its cores, by running endless loops on them
+    Neighbours,
+    /// Lets a node run for 20 ms in every 100, as a container's CPU limit does
+    Throttle,
+    /// Restarts one node after another
+    Rolling,
+    /// Adds a store and removes another, so that shards split and move
+    Move,
 }
 
 impl Fault {
@@ -63,6 +75,10 @@ impl Fault {
             Self::Hosts => vec![cluster.map(|_| hosts::measure(run, plan, scale))?.await?],
             Self::Backlog => vec![programs::backlog(run, plan, scale).await?],
             Self::Loops => programs::loops(run, plan).await?,
+            Self::Neighbours => vec![Starvation::Neighbours.measure(run, plan, cluster?).await?],
+            Self::Throttle => vec![Starvation::Quota.measure(run, plan, cluster?).await?],
+            Self::Rolling => vec![Operation::RollingRestart.measure(run, plan, cluster?).await?],
+            Self::Move => vec![Operation::Replacement.measure(run, plan, cluster?).await?],
             Self::Loads => vec![waiters::measure(run, plan, scale).await?],
         })
     }

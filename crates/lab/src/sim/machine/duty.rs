@@ -68,6 +68,8 @@ impl Duty {
         let after = |patience: Duration| self.port.world.elapsed() + (patience.as_millis() as Millis).max(1);
         let Some(store) = &mut self.store else { return Ok(after(patience)) };
         let (store_wakes_at, news) = store.work(self.lanes.is_stuck())?;
+        self.lanes.watchdog.is_resting = store.note_vitals(&self.lanes.vitals());
+        self.lanes.draining = store.has_let_go();
         let is_urgent = news.iter().any(|(_, news)| news.is_urgent());
         news.into_iter().for_each(|(lane, news)| self.lanes.tell(lane, LaneInput::News(news)));
         Ok(store_wakes_at.min(after(if is_urgent { Duration::ZERO } else { patience })))
@@ -75,13 +77,18 @@ impl Duty {
 
     pub fn activity(&self) -> Activity {
         let of_store = self.store.as_ref().map(SimStore::activity);
-        let strain = self.port.strain().unwrap_or(0);
-        Activity { strain, ..Activity::of_node(of_store, self.lanes.leases(), self.lanes.draining) }
+        Activity::of_node(of_store, self.lanes.leases(), self.lanes.draining)
     }
 
     /// Begins to hand leaderships and leases over to other nodes.
     pub fn begin_stopping(&mut self) {
-        self.store.iter_mut().for_each(SimStore::begin_stopping);
-        self.lanes.draining = true;
+        match &mut self.store {
+            Some(store) => store.begin_stopping(),
+            None => self.lanes.draining = true,
+        }
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.lanes.draining
     }
 }

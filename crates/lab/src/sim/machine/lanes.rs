@@ -39,7 +39,7 @@ struct Thread {
 pub struct SimLanes {
     port: Arc<Port>,
     threads: Vec<Thread>,
-    watchdog: Watchdog,
+    pub watchdog: Watchdog,
     pub draining: bool,
 }
 
@@ -138,7 +138,7 @@ impl SimLanes {
         self.watchdog.is_stuck(self.port.now().mono, &vitals)
     }
 
-    fn vitals(&self) -> Vec<Vitals> {
+    pub fn vitals(&self) -> Vec<Vitals> {
         self.threads.iter().map(|thread| thread.vitals).collect()
     }
 
@@ -157,7 +157,7 @@ impl SimLanes {
             return Duration::ZERO;
         }
         let at = Duration::from_millis(now.mono);
-        let busy = self.port.strain().map_or(world.knobs.executor_busy, |strain| f32::from(strain) / 2e3);
+        let busy = self.port.busy().unwrap_or(world.knobs.executor_busy);
         let mut patience = Vitals::default().good_for();
         for thread in self.threads.iter_mut().skip(self.port.conditions().thread_stalled.into()) {
             if world.rng().random_ratio(world.knobs.late_lanes_percent, 100) {
@@ -197,7 +197,7 @@ impl SimLanes {
             }
             let executor = thread.lane.executor.as_ref();
             let queue_wait = executor.map_or(0, |executor| executor.stats().queue_wait);
-            thread.vitals = thread.vitals.next(now.mono, busy, queue_wait);
+            thread.vitals = thread.vitals.next(now.mono, busy, self.port.delay(), queue_wait);
             let rest = thread.lane.rest(at);
             assert!(rest <= Some(TICK), "no rest holds up a lane's timeouts");
             thread.rests_until = at + rest.unwrap_or_default();

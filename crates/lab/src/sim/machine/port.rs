@@ -19,7 +19,7 @@ use crate::sim::world::World;
 /// The wall clock's reading when a run begins.
 pub const EPOCH_MS: u64 = 1_800_000_000_000;
 
-const STRAIN_WINDOW: Millis = 2_000;
+const BUSY_WINDOW: Millis = 2_000;
 
 pub type Asker = oneshot::Sender<Result<Answer, ApiError>>;
 
@@ -32,8 +32,8 @@ pub struct Port {
     started: Millis,
     /// The speed of the clock that timeouts go by.
     pace_percent: u64,
-    /// When the host's work was last read, how much it was, and the strain up to then.
-    gauge: Mutex<(Millis, Millis, u16)>,
+    /// When the host's work was last read, how much it was, and the busy share up to then.
+    gauge: Mutex<(Millis, Millis, f32)>,
     pub time: Mutex<Comparison>,
     pub names: Mutex<HashMap<NodeId, Name>>,
     pub questions: Mutex<Vec<(Question, Asker)>>,
@@ -71,19 +71,28 @@ impl Port {
         self.conditions().reading(self.world.elapsed(), self.boot, self.started)
     }
 
-    /// See [`tidewell_control::Activity::strain`]. `None` where it is not simulated.
-    pub fn strain(&self) -> Option<u16> {
+    fn is_weak(&self) -> bool {
+        self.world.knobs.has_weak_machines && self.boot.is_multiple_of(3)
+    }
+
+    /// How long its threads say that their rounds take.
+    pub fn delay(&self) -> Millis {
+        if self.is_weak() { 100 } else { 0 }
+    }
+
+    /// The share of the time in which its lanes work or wait for a core. `None` where it is not simulated.
+    pub fn busy(&self) -> Option<f32> {
         if self.world.knobs.has_weak_machines {
-            return Some(if self.boot.is_multiple_of(3) { 1_900 } else { 200 });
+            return Some(if self.is_weak() { 0.95 } else { 0.1 });
         }
         let (now, core) = (self.world.elapsed(), self.world.network().hosts.as_ref()?.core(self.me));
-        let (at, worked, strain) = &mut *self.gauge.lock();
-        if now >= *at + STRAIN_WINDOW {
+        let (at, worked, share) = &mut *self.gauge.lock();
+        if now >= *at + BUSY_WINDOW {
             let busy = 1_000 * (core.worked(now) - *worked) / (now - *at);
             // In a queue with random arrivals, something waits for the square of the busy share.
-            (*at, *worked, *strain) = (now, core.worked(now), (busy + busy * busy / 1_000) as u16);
+            (*at, *worked, *share) = (now, core.worked(now), (busy + busy * busy / 1_000) as f32 / 2e3);
         }
-        Some(*strain)
+        Some(*share)
     }
 
     pub fn conditions(&self) -> Conditions {

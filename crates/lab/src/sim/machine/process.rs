@@ -157,7 +157,7 @@ impl Process {
             self.duty.begin_stopping();
             Handover::begin(now)
         });
-        handover.is_over(now, &self.duty.activity())
+        handover.is_over(now, &self.duty.activity(), self.duty.is_draining())
     }
 
     fn end_dialling(&mut self) {

@@ -16,7 +16,9 @@ use tidewell_node::cores::delegation::{News, Report};
 use tidewell_node::cores::leaders::Load;
 use tidewell_node::cores::store_host::{Config, StoreHost};
 use tidewell_node::cores::store_work::Work;
+use tidewell_node::cores::succession::Warmup;
 use tidewell_node::cores::tick::{Period, Spent};
+use tidewell_node::cores::vitals::Vitals;
 use tidewell_replica::memory::{MemoryEngine, MemorySnapshot};
 use tidewell_replica::{SnapshotJob, WriteError};
 use tidewell_store::{HttpBody, HttpJob, HttpResult, HttpTicket};
@@ -25,6 +27,7 @@ use super::copies::Copies;
 use super::disk::Disk;
 use super::port::Port;
 use super::replies::stint;
+use super::runner::SeededRunner;
 
 const READINGS_INTERVAL: Millis = 200;
 pub const RETENTION: Millis = 24 * 3_600_000;
@@ -37,6 +40,7 @@ enum Operation {
     },
     Read(Arc<dyn View>, Box<ReadJob>),
     Snapshot(SnapshotJob),
+    Warmup(MemorySnapshot, Warmup),
     Send(NodeId, Box<Message>),
     Request(HttpTicket, HttpResult),
 }
@@ -139,6 +143,10 @@ impl SimStore {
             Operation::Snapshot(job) => {
                 job.run().into_iter().for_each(|read| self.host.replicas().chunk_read(read))
             }
+            Operation::Warmup(snapshot, warmup) => {
+                warmup.run(&snapshot, Some(&mut SeededRunner::new(self.port.world.clone())));
+                self.host.on_warmed(warmup.shard);
+            }
             Operation::Send(to, message) => self.port.send(to, *message),
             Operation::Request(ticket, result) => self.host.on_http(ticket, result),
         }
@@ -168,6 +176,9 @@ impl SimStore {
         }
         for job in work.snapshot_jobs {
             self.begin(self.disk_time(world.knobs.max_sync_delay), Operation::Snapshot(job));
+        }
+        for (snapshot, warmup) in work.warmups {
+            self.begin(self.disk_time(20 * world.knobs.max_read_delay), Operation::Warmup(snapshot, warmup));
         }
         work.requests.into_iter().for_each(|job| self.request(job));
         for (snapshot, jobs) in work.reads {
@@ -259,6 +270,14 @@ impl SimStore {
 
     pub fn begin_stopping(&mut self) {
         self.host.begin_stopping();
+    }
+
+    pub fn note_vitals(&mut self, lanes: &[Vitals]) -> bool {
+        self.host.note_vitals(0, lanes)
+    }
+
+    pub fn has_let_go(&self) -> bool {
+        self.host.has_let_go()
     }
 
     pub fn activity(&self) -> Activity {

@@ -1,0 +1,89 @@
+//! What an operator does on purpose under load. The stage lasts for as long as that takes, and at least as planned.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use super::Finding;
+use super::starved::{sleep_until, waits};
+use crate::bench::stage::COMMIT_P99_MS;
+use crate::bench::{Plan, Run, Stage};
+use crate::chaos::until;
+use crate::client::{Client, Request};
+use crate::local::{LocalCluster, Role};
+
+const LONGEST_WAIT_MS: f64 = 250.0;
+const LONGEST_STAGE: Duration = Duration::from_secs(3_600);
+/// The time in which the planner takes up what a change has left uneven.
+const AFTERMATH: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy)]
+pub enum Operation {
+    RollingRestart,
+    Replacement,
+}
+
+impl Operation {
+    pub async fn measure(self, run: &Arc<Run>, plan: Plan, cluster: &mut LocalCluster) -> Result<Stage> {
+        let story = match self {
+            Self::RollingRestart => "each node is restarted in turn",
+            Self::Replacement => "a new store takes the place of another",
+        };
+        let (start, stop) = (Instant::now() + plan.warm_up, plan.stop.clone());
+        let (at, end) = (start + plan.duration / 3, start + plan.duration);
+        let stage =
+            run.trace(Plan { name: format!("{}, and {story}", plan.name), duration: LONGEST_STAGE, ..plan });
+        sleep_until(at);
+        let took = self.perform(&run.client.apart(), cluster).await.map(|()| at.elapsed());
+        sleep_until(end);
+        stop.store(true, Ordering::Relaxed);
+
+        let (mut stage, took) = (stage.await??, took?);
+        let before = waits(&stage.passages, |it| it.due + it.wait.unwrap_or_default() < at);
+        let after = waits(&stage.passages, |it| it.wait.is_some_and(|wait| it.due + wait >= at));
+        stage.findings = vec![
+            Finding::new("p99 before", before.quantile(0.99), " ms").at_most(COMMIT_P99_MS),
+            Finding::new("longest before", before.quantile(1.0), " ms"),
+            Finding::new("settled in", took.as_secs_f64(), " s"),
+            Finding::new("p99 meanwhile", after.quantile(0.99), " ms"),
+            Finding::new("longest wait", after.quantile(1.0), " ms").at_most(LONGEST_WAIT_MS),
+            Finding::count("refused or cut", stage.commit.misses + stage.write.misses).at_most(0.0),
+        ];
+        Ok(stage)
+    }
+
+    async fn perform(self, client: &Client, cluster: &mut LocalCluster) -> Result<()> {
+        match self {
+            Self::RollingRestart => restart_each(client, cluster).await?,
+            // The first step splits shards and moves some, and the second moves the rest.
+            Self::Replacement => {
+                let old = cluster.names(Role::Store).remove(0);
+                cluster.add(cluster.node(&old).role)?;
+                settle(client).await?;
+                cluster.remove(&old)?;
+            }
+        }
+        settle(client).await
+    }
+}
+
+/// As the manual says.
+async fn restart_each(client: &Client, cluster: &mut LocalCluster) -> Result<()> {
+    for (index, node) in cluster.nodes.clone().into_iter().enumerate() {
+        until("three copies of all shards", async || Ok(client.cluster().await?.under_replicated == 0))
+            .await?;
+        cluster.stop(&node.name)?;
+        cluster.restart(&node.name)?;
+        let is_ready =
+            async || Ok(client.send(index, &Request::get("/readyz")).await.is_ok_and(|it| it.status == 200));
+        until("a node to be ready", is_ready).await?;
+    }
+    Ok(())
+}
+
+async fn settle(client: &Client) -> Result<()> {
+    tokio::time::sleep(AFTERMATH).await;
+    until("the cluster to settle", async || Ok(client.cluster().await?.is_settled())).await
+}

@@ -1,0 +1,41 @@
+//! Cores for each node alone, as on separate machines, and neighbours to take them away.
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal};
+use rustix::thread::{CpuSet, sched_getaffinity};
+
+use super::LocalCluster;
+
+impl LocalCluster {
+    fn cores_of(&self, name: &str) -> Result<Vec<String>> {
+        let pid = self.node(name).pid.with_context(|| format!("{name} does not run"))?;
+        let allowed = sched_getaffinity(Pid::from_raw(pid as i32))?;
+        Ok((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).map(|core| core.to_string()).collect())
+    }
+
+    /// Restarts each node on an equal share of the cluster's cores, if there is one for each.
+    pub fn divide_cores(&mut self) -> Result<()> {
+        let cores = self.cores_of(&self.nodes[0].name)?;
+        let each = cores.len() / self.nodes.len();
+        if each == 0 {
+            return Ok(());
+        }
+        for (node, own) in self.nodes.iter_mut().zip(cores.chunks(each)) {
+            node.command.splice(..0, ["taskset".into(), "--cpu-list".into(), own.join(",")]);
+        }
+        self.kill_all()?;
+        self.restart_killed()
+    }
+
+    /// Keeps so many endless loops on each of the node's cores while `wait` runs.
+    pub fn crowd(&mut self, name: &str, loops: usize, wait: impl FnOnce()) -> Result<()> {
+        let mut neighbours = Vec::new();
+        for core in self.cores_of(name)?.iter().flat_map(|core| std::iter::repeat_n(core, loops)) {
+            let words = ["taskset", "--cpu-list", core, "sh", "-c", "while :; do :; done"];
+            neighbours.push(self.spawn("neighbours", &words.map(String::from))?);
+        }
+        wait();
+        neighbours.into_iter().for_each(|pid| self.group.signal(pid, Signal::KILL));
+        Ok(())
+    }
+}

@@ -1,0 +1,50 @@
+//! What a shard's leader and its other copies tell each other before a planned move. It decides only where and when
+//! the leadership goes, so any of it may be lost, late or wrong.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CodeHash, DocId, Leadership, Name, ShardId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SuccessionMessage {
+    AskForRoom,
+    Room(Room),
+    /// The receiver is about to lead the shard. It answers once it has loaded what these spaces use.
+    Prepare {
+        shard: ShardId,
+        leadership: Leadership,
+        load: u64,
+        spaces: Vec<WorkingSet>,
+    },
+    Prepared {
+        shard: ShardId,
+        leadership: Leadership,
+    },
+}
+
+/// How much more a store could lead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// The thousandths of the time in which its lanes work, or wait for a core to go on.
+    pub busy: u64,
+    /// The requests a second that keep them so busy.
+    pub load: u64,
+    /// Those of the shards that it is about to lead, or has only just begun to.
+    pub coming_load: u64,
+    /// The shards of both kinds.
+    pub leads: u64,
+    /// Its queues have been short for seconds.
+    pub is_calm: bool,
+    /// It has lately lagged, and leads as many shards as it dares.
+    pub is_wary: bool,
+}
+
+/// The names of what a space has lately used. It holds no value, so it cannot be out of date.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkingSet {
+    pub space: Name,
+    /// About its commits in the last few seconds.
+    pub activity: u64,
+    pub codes: Vec<CodeHash>,
+    pub docs: Vec<DocId>,
+}

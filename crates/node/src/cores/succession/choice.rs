@@ -1,0 +1,118 @@
+//! Which shards go to which copies.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use tidewell_model::succession::Room;
+use tidewell_model::{NodeId, ShardId};
+
+/// In requests a second, so that idle shards spread by number.
+const IDLE_WEIGHT: u64 = 20;
+/// A node that lags with lanes less busy than this does not lag for its load.
+const UNHURRIED: u64 = 700;
+/// How busy a successor may become that relieves a node of too much load, and one that relieves a slow machine.
+const ROOMY: u64 = 800;
+const FULL: u64 = 1_100;
+
+pub struct Candidate {
+    pub shard: ShardId,
+    pub load: u64,
+    /// The copies that could lead it.
+    pub successors: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    Stopping,
+    Lagging { for_long: bool },
+}
+
+/// The heaviest shards choose first, and each takes the copy that is then left with the most room.
+pub fn choose(
+    need: Need,
+    own: Room,
+    mut shards: Vec<Candidate>,
+    rooms: &mut BTreeMap<NodeId, Room>,
+) -> Vec<(ShardId, NodeId)> {
+    shards.sort_by_key(|it| Reverse(it.load));
+    let (mut moves, mut load_left) = (Vec::new(), shards.iter().map(|it| it.load).sum::<u64>());
+    for Candidate { shard, load, successors } in shards {
+        // What a request costs a nearly idle node says little, and here it costs no more than on one that lags.
+        let busy_after = |room: &Room| {
+            let more = room.coming_load + load;
+            room.busy + cost(room, more).min(cost(&own, more))
+        };
+        let is_relief = |room: &Room| {
+            let Need::Lagging { for_long } = need else { return true };
+            let is_slow_machine = own.busy < UNHURRIED || cost(&own, own.load) > 2 * cost(room, own.load);
+            let most = if is_slow_machine && !room.is_wary { FULL } else { ROOMY.min(cost(&own, load_left)) };
+            room.is_calm && (for_long || !room.is_wary) && busy_after(room) < most
+        };
+        let rank = |room: &Room| (room.is_wary, busy_after(room), room.load + IDLE_WEIGHT * room.leads);
+        let offers = successors.into_iter().filter_map(|node| Some((node, rooms.get(&node)?)));
+        let Some((to, _)) = offers.filter(|it| is_relief(it.1)).min_by_key(|it| rank(it.1)) else { continue };
+        rooms.entry(to).and_modify(|it| (it.coming_load, it.leads) = (it.coming_load + load, it.leads + 1));
+        load_left -= load;
+        moves.push((shard, to));
+    }
+    moves
+}
+
+/// How busy so many requests a second keep that node.
+fn cost(room: &Room, load: u64) -> u64 {
+    room.busy.max(1) * load / room.load.max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LAGGING: Need = Need::Lagging { for_long: false };
+
+    fn room(busy: u64, load: u64) -> Room {
+        Room { busy, load, is_calm: true, ..Room::default() }
+    }
+
+    /// Where each shard goes, by the other node's place in the list.
+    fn moves<const N: usize>(need: Need, busy: u64, loads: [u64; N], others: [Room; 2]) -> [Option<u64>; N] {
+        let shard = |(shard, load)| Candidate { shard, load, successors: vec![NodeId(0), NodeId(1)] };
+        let (shards, rooms) = ((0..).zip(loads).map(shard).collect(), (0..).map(NodeId).zip(others));
+        let moves = choose(need, room(busy, loads.iter().sum()), shards, &mut rooms.collect());
+        std::array::from_fn(|shard| moves.iter().find(|it| it.0 == shard as u64).map(|it| it.1.0))
+    }
+
+    #[test]
+    fn a_slow_machine_gives_all_away_and_the_heaviest_to_the_copy_with_the_most_room() {
+        let others = [room(500, 2_200), room(400, 1_800)];
+        assert_eq!(moves(LAGGING, 1_000, [600, 1_200], others), [Some(0), Some(1)]);
+        assert_eq!(moves(LAGGING, 1_000, [300, 400], [room(700, 3_000), room(200, 900)]), [Some(1); 2]);
+    }
+
+    #[test]
+    fn a_node_with_too_much_load_gives_away_only_what_evens_it_out() {
+        let moved = moves(LAGGING, 1_000, [1_100, 1_000, 1_000, 1_000], [room(250, 1_000), room(600, 2_400)]);
+        assert_eq!(moved, [Some(0), None, None, None]);
+    }
+
+    #[test]
+    fn nothing_moves_if_all_lag_or_are_nearly_full_or_one_shard_is_the_load() {
+        let restless = Room { is_calm: false, ..room(300, 2_000) };
+        assert_eq!(moves(LAGGING, 1_000, [1_000; 2], [restless; 2]), [None; 2]);
+        assert_eq!(moves(LAGGING, 980, [2_000; 2], [room(700, 3_000); 2]), [None; 2]);
+        assert_eq!(moves(LAGGING, 1_000, [9_000, 100], [room(10, 20); 2]), [None, Some(0)]);
+    }
+
+    #[test]
+    fn a_node_that_has_lagged_itself_is_the_last_resort() {
+        let others = [Room { is_wary: true, ..room(30, 0) }, room(900, 4_000)];
+        assert_eq!(moves(LAGGING, 1_000, [2_100, 2_000], others), [None; 2]);
+        assert_eq!(moves(Need::Lagging { for_long: true }, 1_000, [2_100, 2_000], others), [Some(0), None]);
+        assert_eq!(moves(Need::Stopping, 100, [200, 100], others), [Some(1); 2]);
+    }
+
+    #[test]
+    fn a_node_that_stops_spreads_idle_shards_by_number() {
+        let moved = moves(Need::Stopping, 0, [0; 3], [Room { leads: 1, ..Room::default() }, Room::default()]);
+        assert_eq!(moved, [1, 0, 1].map(Some));
+    }
+}

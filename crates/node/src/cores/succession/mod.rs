@@ -1,0 +1,253 @@
+//! Planned changes of leader: for an order, before a stop, or because this node lags.
+//!
+//! A node that stops or lags asks the other copies for their room, and makes its `choice`. For any move, the lanes then name
+//! what the shard's busy spaces use, and the successor loads that (`warming`) while this node goes on leading. Each step has
+//! a deadline, after which the move goes ahead without it. See `journal/warm-moves.md`.
+
+mod choice;
+#[cfg(test)]
+mod tests;
+mod warming;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use tidewell_model::succession::{Room, SuccessionMessage, WorkingSet};
+use tidewell_model::{Leadership, Millis, NodeId, ShardId, mark};
+
+use self::choice::{Candidate, Need, choose};
+use self::warming::Warming;
+pub use self::warming::Warmup;
+use super::delegation::Session;
+use super::health::Health;
+
+const ASK_EVERY: Millis = 300;
+/// What a copy has said of its room counts for this long.
+const ROOM_LASTS: Millis = 1_000;
+/// How long a successor gets to warm up.
+const WARMING_FOR_AN_ORDER: Millis = 8_000;
+const WARMING_BEFORE_A_STOP: Millis = 5_000;
+const WARMING_WHILE_LAGGING: Millis = 400;
+/// A move that has not come about this long after that is given up.
+const MOVE_LAPSES: Millis = 2_000;
+/// Until then a new leader has not measured a shard's load, and goes by its predecessor's word.
+const MEASURED_AFTER: Millis = 2_500;
+
+/// The copies of a shard that could take it over now.
+pub(super) type Successors<'a> = &'a dyn Fn(ShardId) -> Vec<NodeId>;
+
+struct Led {
+    leadership: Leadership,
+    load: u64,
+    moving: Option<Move>,
+}
+
+struct Move {
+    /// This node itself before a split, which also ends the leadership.
+    to: NodeId,
+    /// Otherwise the foreman takes the last step.
+    is_own: bool,
+    ready_at: Millis,
+    lanes_to_hear: usize,
+    spaces: Vec<WorkingSet>,
+}
+
+pub(super) struct Succession {
+    lanes: usize,
+    pub health: Health,
+    led: BTreeMap<ShardId, Led>,
+    /// The loads of the shards that are coming here, and until when those count.
+    coming: BTreeMap<ShardId, (u64, Millis)>,
+    rooms: BTreeMap<NodeId, Room>,
+    heard_at: BTreeMap<NodeId, Millis>,
+    asks_at: Millis,
+    stopping_since: Option<Millis>,
+    pub warming: Warming,
+    /// The lanes are to name the working sets of these.
+    pub surveys: Vec<Session>,
+    pub outgoing: Vec<(NodeId, SuccessionMessage)>,
+}
+
+impl Succession {
+    pub fn new(lanes: usize) -> Self {
+        let (health, led, coming, rooms, heard_at, warming, surveys, outgoing) = Default::default();
+        let (asks_at, stopping_since) = (0, None);
+        Self {
+            lanes,
+            health,
+            led,
+            coming,
+            rooms,
+            heard_at,
+            asks_at,
+            stopping_since,
+            warming,
+            surveys,
+            outgoing,
+        }
+    }
+
+    pub fn on_begin(&mut self, now: Millis, Session { group, leadership }: Session) {
+        self.led.insert(group, Led { leadership, load: 0, moving: None });
+        self.coming.entry(group).and_modify(|(_, until)| *until = now + MEASURED_AFTER);
+        self.health.on_takeover();
+    }
+
+    pub fn on_end(&mut self, shard: ShardId) {
+        self.led.remove(&shard);
+        self.coming.remove(&shard);
+        self.warming.call_off(shard);
+    }
+
+    pub fn set_loads(&mut self, load_of: impl Fn(ShardId) -> u64) {
+        self.led.iter_mut().for_each(|(&shard, led)| led.load = load_of(shard));
+    }
+
+    pub fn load_of(&self, shard: ShardId) -> u64 {
+        self.coming.get(&shard).map(|it| it.0).or(self.led.get(&shard).map(|led| led.load)).unwrap_or(0)
+    }
+
+    fn room(&self) -> Room {
+        let measured = || self.led.iter().filter(|(shard, _)| !self.coming.contains_key(shard));
+        let leads = (measured().count() + self.coming.len()) as u64;
+        Room {
+            busy: self.health.busy(),
+            load: measured().map(|(_, led)| led.load).sum(),
+            coming_load: self.coming.values().map(|(load, _)| load).sum(),
+            leads,
+            is_calm: self.health.is_calm(),
+            is_wary: self.health.most_leads().is_some_and(|most| leads >= most),
+        }
+    }
+
+    pub fn receive(&mut self, now: Millis, from: NodeId, message: SuccessionMessage) {
+        match message {
+            SuccessionMessage::AskForRoom => self.outgoing.push((from, SuccessionMessage::Room(self.room()))),
+            SuccessionMessage::Room(room) => {
+                self.rooms.insert(from, room);
+                self.heard_at.insert(from, now);
+            }
+            SuccessionMessage::Prepare { shard, leadership, load, spaces } => {
+                self.coming.insert(shard, (load, now + WARMING_FOR_AN_ORDER));
+                self.warming.add(from, shard, leadership, spaces);
+            }
+            SuccessionMessage::Prepared { shard, leadership } => {
+                let led = self.led.get_mut(&shard).filter(|led| led.leadership == leadership);
+                if let Some(moving) = led.and_then(|led| led.moving.as_mut()).filter(|it| it.to == from) {
+                    mark!("a successor is warm");
+                    moving.ready_at = moving.ready_at.min(now);
+                }
+            }
+        }
+    }
+
+    pub fn on_working_sets(&mut self, Session { group: shard, leadership }: Session, sets: Vec<WorkingSet>) {
+        let led = self.led.get_mut(&shard).filter(|led| led.leadership == leadership);
+        let Some(moving) = led.and_then(|led| led.moving.as_mut()).filter(|it| it.lanes_to_hear > 0) else {
+            return;
+        };
+        moving.spaces.extend(sets);
+        moving.lanes_to_hear -= 1;
+        if moving.lanes_to_hear == 0 {
+            let (to, mut spaces) = (moving.to, std::mem::take(&mut moving.spaces));
+            spaces.sort_by_key(|set| Reverse(set.activity));
+            let load = self.load_of(shard);
+            self.outgoing.push((to, SuccessionMessage::Prepare { shard, leadership, load, spaces }));
+        }
+    }
+
+    fn begin_move(&mut self, shard: ShardId, to: NodeId, is_own: bool, ready_at: Millis) {
+        let led = self.led.get_mut(&shard).expect("only a led shard moves");
+        led.moving = Some(Move { to, is_own, ready_at, lanes_to_hear: self.lanes, spaces: Vec::new() });
+        self.surveys.push(Session { group: shard, leadership: led.leadership });
+    }
+
+    /// Whether the foreman may now have `to` lead the group afresh. The first call sets that node warming.
+    pub fn is_ready(&mut self, now: Millis, group: ShardId, to: NodeId) -> bool {
+        match self.led.get(&group).map(|led| &led.moving) {
+            Some(Some(moving)) if moving.is_own => false,
+            Some(Some(moving)) if moving.to == to => now >= moving.ready_at,
+            Some(_) if self.load_of(group) > 0 => {
+                self.begin_move(group, to, false, now + WARMING_FOR_AN_ORDER);
+                false
+            }
+            _ => true,
+        }
+    }
+
+    pub fn begin_stopping(&mut self, now: Millis) {
+        self.stopping_since.get_or_insert(now);
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stopping_since.is_some()
+    }
+
+    /// Whether a node that stops has nothing more to gain by waiting for warm successors.
+    pub fn must_let_go(&self, now: Millis, successors: Successors<'_>) -> bool {
+        self.stopping_since.is_some_and(|since| {
+            now >= since + WARMING_BEFORE_A_STOP || self.led.keys().all(|&shard| successors(shard).is_empty())
+        })
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.led.values().any(|led| led.moving.is_some() || self.is_stopping())
+    }
+
+    /// Gives the transfers that are due. One that is refused comes again.
+    pub fn tick(&mut self, now: Millis, successors: Successors<'_>) -> Vec<(ShardId, NodeId)> {
+        self.coming.retain(|_, (_, until)| now < *until);
+        for (node, _) in self.heard_at.extract_if(.., |_, at| now >= *at + ROOM_LASTS) {
+            self.rooms.remove(&node);
+        }
+        for (&shard, led) in &mut self.led {
+            let is_hopeless = |it: &Move| it.is_own && !successors(shard).contains(&it.to);
+            led.moving.take_if(|it| now >= it.ready_at + MOVE_LAPSES || is_hopeless(it));
+        }
+        let has_load = || self.led.keys().any(|&shard| self.load_of(shard) > 0);
+        if self.is_stopping() || self.health.may_come_to_lag() && has_load() {
+            self.find_successors(now, successors);
+        }
+        let moves = self.led.iter().filter_map(|(&shard, led)| Some((shard, led.moving.as_ref()?)));
+        moves.filter(|(_, it)| it.is_own && now >= it.ready_at).map(|(shard, it)| (shard, it.to)).collect()
+    }
+
+    fn find_successors(&mut self, now: Millis, successors: Successors<'_>) {
+        let staying = self.led.iter().filter(|(_, led)| led.moving.as_ref().is_none_or(|it| !it.is_own));
+        let candidate =
+            |(&shard, _)| Candidate { shard, load: self.load_of(shard), successors: successors(shard) };
+        let shards = Vec::from_iter(staying.map(candidate));
+        let mut others = Vec::from_iter(shards.iter().flat_map(|it| it.successors.iter().copied()));
+        others.sort_unstable();
+        others.dedup();
+        if now >= self.asks_at {
+            self.asks_at = now + ASK_EVERY;
+            self.outgoing.extend(others.iter().map(|&node| (node, SuccessionMessage::AskForRoom)));
+        }
+        let has_heard_all = others.iter().all(|node| self.rooms.contains_key(node));
+        let (need, ready_at) = match self.stopping_since {
+            Some(since) if has_heard_all || now >= since + ASK_EVERY => {
+                (Need::Stopping, since + WARMING_BEFORE_A_STOP)
+            }
+            None if self.health.lags() => {
+                (Need::Lagging { for_long: self.health.has_lagged_for_long() }, now + WARMING_WHILE_LAGGING)
+            }
+            _ => return,
+        };
+        let (own, count) = (self.room(), shards.len());
+        let moves = choose(need, own, shards, &mut self.rooms);
+        if need != Need::Stopping && !moves.is_empty() {
+            mark!("a store that lags hands shards over");
+            let (delay_ms, shards) = (self.health.delay(), moves.len());
+            tracing::warn!(delay_ms, shards, "this node lags, and hands shards to copies that have room");
+            self.health.on_shed((count - moves.len()) as u64);
+        }
+        moves.into_iter().for_each(|(shard, to)| self.begin_move(shard, to, true, ready_at));
+    }
+
+    pub fn take_outgoing(&mut self) -> impl Iterator<Item = (NodeId, SuccessionMessage)> {
+        let answer =
+            |(leader, shard, leadership)| (leader, SuccessionMessage::Prepared { shard, leadership });
+        self.outgoing.drain(..).chain(self.warming.take_finished().map(answer))
+    }
+}

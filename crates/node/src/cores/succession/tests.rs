@@ -1,0 +1,117 @@
+//! Three stores' successions, wired to each other.
+
+use tidewell_model::Name;
+
+use super::*;
+use crate::cores::vitals::Vitals;
+
+const STEP: Millis = 50;
+
+struct Trio {
+    now: Millis,
+    nodes: [Succession; 3],
+    delays: [Millis; 3],
+    is_disk_stuck: bool,
+    /// Each shard that was warmed, and where.
+    warmed: Vec<(ShardId, usize)>,
+    moved: Vec<(ShardId, usize)>,
+}
+
+impl Trio {
+    /// Node n leads the shards n and n + 3.
+    fn new() -> Self {
+        let (nodes, (delays, warmed, moved)) = ([(); 3].map(|()| Succession::new(1)), Default::default());
+        let mut trio = Self { now: 0, nodes, delays, is_disk_stuck: false, warmed, moved };
+        (0..6).for_each(|shard| trio.lead(shard, shard as usize % 3));
+        trio.run(10_000);
+        trio
+    }
+
+    fn lead(&mut self, group: ShardId, node: usize) {
+        self.nodes[node]
+            .on_begin(self.now, Session { group, leadership: Leadership::draw(&[self.now, group]) });
+    }
+
+    fn run(&mut self, length: Millis) -> [usize; 3] {
+        for _ in 0..length / STEP {
+            self.now += STEP;
+            (0..3).for_each(|me| self.step(me));
+        }
+        self.nodes.each_ref().map(|node| node.led.len())
+    }
+
+    fn step(&mut self, me: usize) {
+        let (now, node) = (self.now, &mut self.nodes[me]);
+        let busy_permille = if self.delays[me] > 0 { 1_000 } else { 200 * node.led.len() as u16 };
+        node.health.observe(
+            now,
+            0,
+            &[Vitals { delay: self.delays[me], busy_permille, ..Vitals::default() }],
+            6,
+        );
+        node.set_loads(|_| 1_000);
+        for session in std::mem::take(&mut node.surveys) {
+            let set = WorkingSet { space: Name::new("a").unwrap(), activity: 1, codes: vec![], docs: vec![] };
+            node.on_working_sets(session, vec![set]);
+        }
+        if let Some(Warmup { shard, .. }) = node.warming.next(usize::from(!self.is_disk_stuck)) {
+            node.warming.on_done(shard);
+            self.warmed.push((shard, me));
+        }
+        let transfers = node.tick(now, &|_| (0..3).filter(|&it| it != me as u64).map(NodeId).collect());
+        for (to, message) in Vec::from_iter(node.take_outgoing()) {
+            self.nodes[to.0 as usize].receive(now, NodeId(me as u64), message);
+        }
+        for (shard, to) in transfers {
+            self.nodes[me].on_end(shard);
+            self.lead(shard, to.0 as usize);
+            self.moved.push((shard, to.0 as usize));
+        }
+    }
+}
+
+#[test]
+fn a_node_that_lags_hands_its_shards_to_warm_copies() {
+    let mut trio = Trio::new();
+    trio.delays[0] = 80;
+    assert_eq!(trio.run(1_500), [0, 3, 3]);
+    assert_eq!(trio.moved, trio.warmed);
+}
+
+#[test]
+fn nodes_that_all_lag_or_take_turns_at_it_keep_their_shards() {
+    let mut trio = Trio::new();
+    trio.delays = [80; 3];
+    trio.run(60_000);
+    for quick in (0..3).cycle().take(30) {
+        trio.delays = std::array::from_fn(|node| if node == quick { 0 } else { 80 });
+        trio.run(4_000);
+    }
+    assert_eq!(trio.moved, []);
+}
+
+#[test]
+fn a_shard_that_makes_any_leader_lag_is_not_passed_around() {
+    let mut trio = Trio::new();
+    for _ in 0..1_000 {
+        trio.delays = trio.nodes.each_ref().map(|node| if node.led.contains_key(&0) { 80 } else { 0 });
+        trio.run(STEP);
+    }
+    assert!(trio.moved.iter().filter(|it| it.0 == 0).count() <= 2, "{:?}", trio.moved);
+}
+
+#[test]
+fn a_move_waits_until_its_successor_is_warm_but_not_for_ever() {
+    let mut trio = Trio { is_disk_stuck: true, ..Trio::new() };
+    let mut is_ready_after = |length, shard, is_disk_stuck| {
+        trio.is_disk_stuck = is_disk_stuck;
+        trio.run(length);
+        trio.nodes[0].is_ready(trio.now, shard, NodeId(1))
+    };
+    assert_eq!([0, 7_000, 1_000].map(|it| is_ready_after(it, 0, true)), [false, false, true]);
+    assert_eq!([0, 300].map(|it| is_ready_after(it, 3, false)), [false, true]);
+
+    let mut trio = Trio { is_disk_stuck: true, ..Trio::new() };
+    trio.nodes[0].begin_stopping(trio.now);
+    assert_eq!([4_000, 1_000].map(|it| trio.run(it)), [[2, 2, 2], [0, 3, 3]]);
+}

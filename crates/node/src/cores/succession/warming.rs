@@ -1,0 +1,75 @@
+//! The successor's side of a planned move: it loads what the shard's busy spaces use, a few at a time.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidewell_model::run::Runner;
+use tidewell_model::storage::View;
+use tidewell_model::succession::WorkingSet;
+use tidewell_model::{Leadership, NodeId, ShardId, mark};
+
+/// A snapshot keeps write buffers in memory, so each serves only so many.
+const SPACES_PER_WARMUP: usize = 8;
+
+/// Work for a thread that may wait for the disk. Its end must be reported, with its shard.
+#[derive(Debug)]
+pub struct Warmup {
+    pub shard: ShardId,
+    spaces: Vec<WorkingSet>,
+}
+
+impl Warmup {
+    /// A store that runs no programs has no runner.
+    pub fn run(&self, snapshot: &dyn View, mut runner: Option<&mut impl Runner>) {
+        for set in &self.spaces {
+            mark!("a space is warmed before its shard moves");
+            let lacks = |hash: &_| runner.as_ref().is_some_and(|runner| runner.known_code(hash).is_none());
+            for code in tidewell_store::rehearse(snapshot, set, lacks) {
+                runner.iter_mut().for_each(|runner| runner.prepare(&code));
+            }
+        }
+    }
+}
+
+struct Request {
+    shard: ShardId,
+    leader: NodeId,
+    leadership: Leadership,
+    spaces: VecDeque<WorkingSet>,
+}
+
+/// Shards are warmed in the order in which they came, so they also move one after another.
+#[derive(Default)]
+pub struct Warming {
+    requests: Vec<Request>,
+    under_way: BTreeMap<ShardId, usize>,
+}
+
+impl Warming {
+    pub fn add(&mut self, leader: NodeId, shard: ShardId, leadership: Leadership, spaces: Vec<WorkingSet>) {
+        self.call_off(shard);
+        self.requests.push(Request { shard, leader, leadership, spaces: spaces.into() });
+    }
+
+    pub fn call_off(&mut self, shard: ShardId) {
+        self.requests.retain(|it| it.shard != shard);
+    }
+
+    pub fn next(&mut self, threads: usize) -> Option<Warmup> {
+        let has_thread = self.under_way.values().sum::<usize>() < threads;
+        let Request { shard, spaces, .. } =
+            self.requests.iter_mut().find(|it| has_thread && !it.spaces.is_empty())?;
+        *self.under_way.entry(*shard).or_default() += 1;
+        Some(Warmup { shard: *shard, spaces: spaces.drain(..spaces.len().min(SPACES_PER_WARMUP)).collect() })
+    }
+
+    pub fn on_done(&mut self, shard: ShardId) {
+        self.under_way.entry(shard).and_modify(|count| *count -= 1);
+        self.under_way.retain(|_, count| *count > 0);
+    }
+
+    pub fn take_finished(&mut self) -> impl Iterator<Item = (NodeId, ShardId, Leadership)> {
+        self.requests
+            .extract_if(.., |it| it.spaces.is_empty() && !self.under_way.contains_key(&it.shard))
+            .map(|it| (it.leader, it.shard, it.leadership))
+    }
+}
