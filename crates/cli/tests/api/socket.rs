@@ -230,3 +230,29 @@ async fn a_connection_carries_only_so_many_watches() {
     socket.send(json!({ "id": 1, "cancel": true })).await.unwrap();
     assert!(ask(socket, watch(&space, 10_002, "a")).await.reset);
 }
+
+#[tokio::test]
+async fn a_node_that_stops_closes_with_a_code_that_says_the_unanswered_requests_were_not_read() {
+    let mut cluster = LocalCluster::start(options("")).unwrap();
+    let client = Client::new(&cluster.urls(), &cluster.token).unwrap();
+    client.deploy("s", "p", &json!({ "source": crate::support::source(COUNTER) })).await.unwrap();
+    let (mut socket, first) = (client.connect(0).await.unwrap(), cluster.nodes[0].name.clone());
+    let stopping = std::thread::spawn(move || cluster.stop(&first).map(|()| cluster));
+    let post =
+        |id| json!({ "id": id, "method": "POST", "path": "/v1/spaces/s/programs/p/streams/add", "body": 1 });
+    let mut answered = 0;
+    socket.send(post(1)).await.unwrap();
+    let end = loop {
+        socket.send(post(answered + 2)).await.unwrap();
+        match socket.receive().await {
+            Ok(answer) => assert_eq!(answer.status, Some(202)),
+            Err(end) => break end,
+        }
+        answered += 1;
+    };
+    assert!(end.to_string().contains("4410"), "{end:#}");
+    let _cluster = stopping.join().unwrap().unwrap();
+    let sum =
+        client.post_and_wait(&Request::event("s", "p", "add").json(&json!(0)).key("sum")).await.unwrap();
+    assert_eq!(sum.result, answered);
+}

@@ -37,6 +37,8 @@ const TURN: usize = 256;
 /// The library queues a pong for each ping, also while nothing can be written.
 const UNANSWERED_PINGS: usize = 1024;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node that stops leaves messages unread for this long at a time, so that a moment comes when all that it has read is answered.
+const LULL: Duration = Duration::from_millis(100);
 const REASON_BYTES: usize = 123;
 
 enum End {
@@ -45,6 +47,8 @@ enum End {
     /// This says nothing against the token, so it has a code of its own.
     TokenLate,
     MessageLate,
+    /// No request without an answer has been read.
+    Stopping,
     Refused(ApiError),
 }
 
@@ -63,6 +67,7 @@ impl End {
                 CloseCode::try_from(4408).ok(),
                 &format!("a message did not arrive within {READ_TIMEOUT:?}"),
             )),
+            Self::Stopping => Some(Message::close(CloseCode::try_from(4410).ok(), "the node is stopping")),
             Self::Refused(error) => {
                 let code = match error.code {
                     ErrorCode::Unauthorized => 4401,
@@ -99,6 +104,7 @@ struct Connection<'a, S> {
     unanswered_pings: usize,
     opened_at: Instant,
     sent_at: Instant,
+    lull: Option<Pin<Box<Sleep>>>,
 }
 
 pub async fn converse(gateway: &Arc<Gateway>, stream: impl AsyncRead + AsyncWrite + Unpin) {
@@ -108,8 +114,15 @@ pub async fn converse(gateway: &Arc<Gateway>, stream: impl AsyncRead + AsyncWrit
         .serve(Metered::new(stream, &gateway.memory));
     let now = Instant::now();
     let session = Session::new(gateway);
-    let mut connection =
-        Connection { socket, session, last_read: None, unanswered_pings: 0, opened_at: now, sent_at: now };
+    let mut connection = Connection {
+        socket,
+        session,
+        last_read: None,
+        unanswered_pings: 0,
+        opened_at: now,
+        sent_at: now,
+        lull: None,
+    };
     let mut alarm = pin!(sleep(TOKEN_TIMEOUT));
     let end = poll_fn(|context| match connection.advance(context, alarm.as_mut()) {
         Ok(()) => Poll::Pending,
@@ -132,17 +145,31 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     /// Does what can be done now, and arranges to be woken for the rest.
     fn advance(&mut self, context: &mut Context<'_>, mut alarm: Pin<&mut Sleep>) -> Result<(), End> {
         self.session.check_token()?;
-        if self.read(context)? {
+        let is_stopping = self.session.is_node_stopping();
+        if (!is_stopping || self.is_lull_over(context)) && self.read(context)? {
             alarm.as_mut().reset(Instant::now());
         }
         self.session.run_requests(context);
         self.write(context)?;
+        if is_stopping && self.session.has_answered_all() {
+            return Err(End::Stopping);
+        }
         while alarm.as_mut().poll(context).is_ready() {
             let next = self.on_alarm()?;
             alarm.as_mut().reset(next);
         }
         let _ = self.socket.poll_flush_unpin(context)?;
         Ok(())
+    }
+
+    fn is_lull_over(&mut self, context: &mut Context<'_>) -> bool {
+        let is_over =
+            self.lull.get_or_insert_with(|| Box::pin(sleep(LULL))).as_mut().poll(context).is_ready();
+        if is_over {
+            self.lull = None;
+            context.waker().wake_by_ref();
+        }
+        is_over
     }
 
     /// True if a token came.

@@ -29,6 +29,18 @@ const MESSAGE_BYTES: usize = 256 * 1024;
 /// Stands for a turn of an application's event loop. A request that follows a rest goes at once.
 const TURN: Duration = Duration::from_millis(1);
 
+const NODE_STOPS: u16 = 4410;
+
+/// It has read none of the requests that it has not answered.
+#[derive(Debug)]
+struct NodeStops;
+
+impl std::fmt::Display for NodeStops {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("the node is stopping")
+    }
+}
+
 /// A request without its id and braces.
 pub(super) struct Fields(Vec<u8>);
 
@@ -95,7 +107,8 @@ impl Link {
             }
             let mut sent = Vec::from_iter(sent.into_inner());
             sent.sort_by_key(|(id, _)| *id);
-            sent.into_iter().for_each(|(_, asker)| drop(asker.answer.send(Err(failure(true)))));
+            let were_read = !error.is::<NodeStops>();
+            sent.into_iter().for_each(|(_, asker)| drop(asker.answer.send(Err(failure(were_read)))));
         });
         Self { queue, places: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)), task: task.abort_handle() }
     }
@@ -162,6 +175,11 @@ async fn converse(
     let read = async {
         loop {
             let message = timeout(SILENCE, messages.next()).await.context("the node has fallen silent")?;
+            if let Some(Ok(message)) = &message
+                && message.as_close().is_some_and(|(code, _)| u16::from(code) == NODE_STOPS)
+            {
+                bail!(NodeStops);
+            }
             if let Some(text) = text_of(message)? {
                 hand_out(&text, sent)?;
             }
