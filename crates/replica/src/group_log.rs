@@ -16,6 +16,9 @@ use crate::command::Reshape;
 use crate::layout::{Layout, Position};
 use crate::{Entry, Log};
 
+/// A copy that returns is sent a whole window of these for each group at once, and all commits wait while they are read.
+const APPEND_FROM_DISK: usize = 48 << 10;
+
 /// Kept in the log beside a group's entries, and rewritten in every batch that changes them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LogState {
@@ -235,6 +238,8 @@ impl raft::Storage for GroupLog {
         _: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         let max_bytes = max_bytes.into().map_or(usize::MAX, |bytes| bytes as usize);
+        let max_bytes =
+            if start > self.before_cache.index { max_bytes } else { max_bytes.min(APPEND_FROM_DISK) };
         let entries = self.entries(start, end, max_bytes).ok_or(StorageError::Compacted)?;
         Ok(entries.into_iter().map(Entry::into_raft).collect())
     }

@@ -138,7 +138,10 @@ impl<E: Engine> StoreHost<E> {
     /// Several times a second. `own_delay` is as a lane's. True while the node rests after it has lagged.
     pub fn note_vitals(&mut self, own_delay: Millis, lanes: &[Vitals]) -> bool {
         let (now, copies) = (self.millis(), self.replicas.held().count() as u64);
-        self.succession.health.observe(now, own_delay, lanes, copies);
+        // Until then it is slow because it replays its log.
+        if self.steering.has_rejoined {
+            self.succession.health.observe(now, own_delay, lanes, copies);
+        }
         self.succession.health.is_resting()
     }
 
@@ -341,13 +344,15 @@ impl<E: Engine> StoreHost<E> {
     }
 
     fn pass_on_succession(&mut self) {
+        let now = self.millis();
         for session in self.succession.surveys.drain(..) {
             tell_all(&mut self.news, || Item::Survey(session));
         }
-        while let Some(warmup) = self.succession.warming.next(self.warmers) {
+        while let Some(warmup) = self.succession.warming.next(now, self.warmers) {
             self.work.warmups.push((self.replicas.snapshot(), warmup));
         }
-        let messages = self.succession.take_outgoing().map(|(to, it)| (to, Message::Succession(it.into())));
+        let messages =
+            self.succession.take_outgoing(now).map(|(to, it)| (to, Message::Succession(it.into())));
         self.work.messages.extend(messages);
     }
 

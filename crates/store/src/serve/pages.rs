@@ -7,8 +7,8 @@ use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, Name};
 
 use super::Snapshot;
-use crate::format::rows::PROGRAMS;
-use crate::format::{Family, Span, encoded_size};
+use crate::format::rows::{PROGRAMS, UPGRADES};
+use crate::format::{Family, Span, decode, encoded_size, name_in};
 use crate::problem::Result;
 
 /// For a page, or a reply of several.
@@ -72,8 +72,18 @@ impl Snapshot<'_> {
 
     /// A malformed program is left out, so its events fail and the other programs run.
     pub(super) fn programs(&self, after: Option<&Name>, limit: u32) -> Result<Page<(Name, Program)>> {
+        // Most spaces have none, and one scan costs less than a read for each program.
+        let mut has_upgrades = false;
+        let scanned = self.rows.scan(&UPGRADES, &Span::all(), |_, _| {
+            has_upgrades = true;
+            Ok(false)
+        });
         self.weighed_page(&PROGRAMS, &Span::all().after(after), limit, |key, row| {
-            Ok(self.rows.scanned_program(key, row)?.map(|(name, installed)| {
+            let program = match has_upgrades || scanned.is_err() {
+                true => self.rows.scanned_program(key, row)?,
+                false => name_in(key).zip(decode(row)),
+            };
+            Ok(program.map(|(name, installed)| {
                 // After an upgrade its manifest is not the row's.
                 let weight = encoded_size(&installed);
                 ((name, installed.program), weight)

@@ -13,6 +13,8 @@ const UNHURRIED: u64 = 700;
 /// How busy a successor may become that relieves a node of too much load, and one that relieves a slow machine.
 const ROOMY: u64 = 800;
 const FULL: u64 = 1_100;
+/// A node that has lagged counts as this much busier.
+const WARINESS: u64 = 500;
 
 pub struct Candidate {
     pub shard: ShardId,
@@ -48,7 +50,9 @@ pub fn choose(
             let most = if is_slow_machine && !room.is_wary { FULL } else { ROOMY.min(cost(&own, load_left)) };
             room.is_calm && (for_long || !room.is_wary) && busy_after(room) < most
         };
-        let rank = |room: &Room| (room.is_wary, busy_after(room), room.load + IDLE_WEIGHT * room.leads);
+        let rank = |room: &Room| {
+            (busy_after(room) + WARINESS * u64::from(room.is_wary), room.load + IDLE_WEIGHT * room.leads)
+        };
         let offers = successors.into_iter().filter_map(|node| Some((node, rooms.get(&node)?)));
         let Some((to, _)) = offers.filter(|it| is_relief(it.1)).min_by_key(|it| rank(it.1)) else { continue };
         rooms.entry(to).and_modify(|it| (it.coming_load, it.leads) = (it.coming_load + load, it.leads + 1));

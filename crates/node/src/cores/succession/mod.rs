@@ -191,7 +191,7 @@ impl Succession {
     }
 
     pub fn is_under_way(&self) -> bool {
-        self.led.values().any(|led| led.moving.is_some() || self.is_stopping())
+        self.led.values().any(|led| led.moving.is_some() || self.is_stopping()) || !self.warming.is_idle()
     }
 
     /// Gives the transfers that are due. One that is refused comes again.
@@ -245,9 +245,9 @@ impl Succession {
         moves.into_iter().for_each(|(shard, to)| self.begin_move(shard, to, true, ready_at));
     }
 
-    pub fn take_outgoing(&mut self) -> impl Iterator<Item = (NodeId, SuccessionMessage)> {
+    pub fn take_outgoing(&mut self, now: Millis) -> impl Iterator<Item = (NodeId, SuccessionMessage)> {
         let answer =
             |(leader, shard, leadership)| (leader, SuccessionMessage::Prepared { shard, leadership });
-        self.outgoing.drain(..).chain(self.warming.take_finished().map(answer))
+        self.outgoing.drain(..).chain(self.warming.take_finished(now, self.lanes).map(answer))
     }
 }

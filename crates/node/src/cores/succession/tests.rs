@@ -54,12 +54,12 @@ impl Trio {
             let set = WorkingSet { space: Name::new("a").unwrap(), activity: 1, codes: vec![], docs: vec![] };
             node.on_working_sets(session, vec![set]);
         }
-        if let Some(Warmup { shard, .. }) = node.warming.next(usize::from(!self.is_disk_stuck)) {
+        if let Some(Warmup { shard, .. }) = node.warming.next(now, usize::from(!self.is_disk_stuck)) {
             node.warming.on_done(shard);
             self.warmed.push((shard, me));
         }
         let transfers = node.tick(now, &|_| (0..3).filter(|&it| it != me as u64).map(NodeId).collect());
-        for (to, message) in Vec::from_iter(node.take_outgoing()) {
+        for (to, message) in Vec::from_iter(node.take_outgoing(now)) {
             self.nodes[to.0 as usize].receive(now, NodeId(me as u64), message);
         }
         for (shard, to) in transfers {

@@ -5,10 +5,13 @@ use std::collections::{BTreeMap, VecDeque};
 use tidewell_model::run::Runner;
 use tidewell_model::storage::View;
 use tidewell_model::succession::WorkingSet;
-use tidewell_model::{Leadership, NodeId, ShardId, mark};
+use tidewell_model::{Leadership, Millis, NodeId, ShardId, mark};
 
 /// A snapshot keeps write buffers in memory, so each serves only so many.
 const SPACES_PER_WARMUP: usize = 8;
+/// After a takeover, a lane has no time to spare for about this long for each of its busy spaces.
+const OPENING_PER_SPACE: Millis = 2;
+const LONGEST_OPENING: Millis = 1_200;
 
 /// Work for a thread that may wait for the disk. Its end must be reported, with its shard.
 #[derive(Debug)]
@@ -34,30 +37,32 @@ struct Request {
     shard: ShardId,
     leader: NodeId,
     leadership: Leadership,
+    count: usize,
     spaces: VecDeque<WorkingSet>,
 }
 
-/// Shards are warmed in the order in which they came, so they also move one after another.
+/// One shard at a time is warmed, taken over and opened.
 #[derive(Default)]
 pub struct Warming {
     requests: Vec<Request>,
     under_way: BTreeMap<ShardId, usize>,
+    opens_until: Millis,
 }
 
 impl Warming {
     pub fn add(&mut self, leader: NodeId, shard: ShardId, leadership: Leadership, spaces: Vec<WorkingSet>) {
         self.call_off(shard);
-        self.requests.push(Request { shard, leader, leadership, spaces: spaces.into() });
+        self.requests.push(Request { shard, leader, leadership, count: spaces.len(), spaces: spaces.into() });
     }
 
     pub fn call_off(&mut self, shard: ShardId) {
         self.requests.retain(|it| it.shard != shard);
     }
 
-    pub fn next(&mut self, threads: usize) -> Option<Warmup> {
-        let has_thread = self.under_way.values().sum::<usize>() < threads;
+    pub fn next(&mut self, now: Millis, threads: usize) -> Option<Warmup> {
+        let has_thread = self.under_way.values().sum::<usize>() < threads && now >= self.opens_until;
         let Request { shard, spaces, .. } =
-            self.requests.iter_mut().find(|it| has_thread && !it.spaces.is_empty())?;
+            self.requests.first_mut().filter(|it| has_thread && !it.spaces.is_empty())?;
         *self.under_way.entry(*shard).or_default() += 1;
         Some(Warmup { shard: *shard, spaces: spaces.drain(..spaces.len().min(SPACES_PER_WARMUP)).collect() })
     }
@@ -67,9 +72,15 @@ impl Warming {
         self.under_way.retain(|_, count| *count > 0);
     }
 
-    pub fn take_finished(&mut self) -> impl Iterator<Item = (NodeId, ShardId, Leadership)> {
-        self.requests
-            .extract_if(.., |it| it.spaces.is_empty() && !self.under_way.contains_key(&it.shard))
-            .map(|it| (it.leader, it.shard, it.leadership))
+    pub fn is_idle(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    pub fn take_finished(&mut self, now: Millis, lanes: usize) -> Option<(NodeId, ShardId, Leadership)> {
+        let is_warm = |it: &&Request| it.spaces.is_empty() && !self.under_way.contains_key(&it.shard);
+        self.requests.first().filter(is_warm).filter(|_| now >= self.opens_until)?;
+        let Request { leader, shard, leadership, count, .. } = self.requests.remove(0);
+        self.opens_until = now + LONGEST_OPENING.min(OPENING_PER_SPACE * (count / lanes) as Millis);
+        Some((leader, shard, leadership))
     }
 }
