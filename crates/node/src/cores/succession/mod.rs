@@ -30,6 +30,8 @@ const WARMING_BEFORE_A_STOP: Millis = 5_000;
 const WARMING_WHILE_LAGGING: Millis = 400;
 /// A move that has not come about this long after that is given up.
 const MOVE_LAPSES: Millis = 2_000;
+/// A shard that this node has agreed to take comes within this long, and then finds out as soon which copies keep up.
+const ARRIVAL: Millis = 500;
 /// Until then a new leader has not measured a shard's load, and goes by its predecessor's word.
 const MEASURED_AFTER: Millis = 2_500;
 
@@ -62,6 +64,7 @@ pub(super) struct Succession {
     heard_at: BTreeMap<NodeId, Millis>,
     asks_at: Millis,
     stopping_since: Option<Millis>,
+    arrives_until: Millis,
     pub warming: Warming,
     /// The lanes are to name the working sets of these.
     pub surveys: Vec<Session>,
@@ -81,6 +84,7 @@ impl Succession {
             heard_at,
             asks_at,
             stopping_since,
+            arrives_until: 0,
             warming,
             surveys,
             outgoing,
@@ -91,6 +95,7 @@ impl Succession {
         self.led.insert(group, Led { leadership, load: 0, moving: None });
         self.coming.entry(group).and_modify(|(_, until)| *until = now + MEASURED_AFTER);
         self.health.on_takeover();
+        self.arrives_until = now + ARRIVAL;
     }
 
     pub fn on_end(&mut self, shard: ShardId) {
@@ -122,6 +127,7 @@ impl Succession {
 
     pub fn receive(&mut self, now: Millis, from: NodeId, message: SuccessionMessage) {
         match message {
+            SuccessionMessage::AskForRoom | SuccessionMessage::Prepare { .. } if self.is_stopping() => {}
             SuccessionMessage::AskForRoom => self.outgoing.push((from, SuccessionMessage::Room(self.room()))),
             SuccessionMessage::Room(room) => {
                 self.rooms.insert(from, room);
@@ -177,6 +183,7 @@ impl Succession {
 
     pub fn begin_stopping(&mut self, now: Millis) {
         self.stopping_since.get_or_insert(now);
+        self.coming.keys().for_each(|&shard| self.warming.call_off(shard));
     }
 
     pub fn is_stopping(&self) -> bool {
@@ -185,9 +192,12 @@ impl Succession {
 
     /// Whether a node that stops has nothing more to gain by waiting for warm successors.
     pub fn must_let_go(&self, now: Millis, successors: Successors<'_>) -> bool {
-        self.stopping_since.is_some_and(|since| {
-            now >= since + WARMING_BEFORE_A_STOP || self.led.keys().all(|&shard| successors(shard).is_empty())
-        })
+        let Some(since) = self.stopping_since else { return false };
+        // One that stops too does not answer.
+        let may_take = |node: &NodeId| self.rooms.contains_key(node) || now < since + 2 * ASK_EVERY;
+        let has_hope =
+            || now < self.arrives_until || self.led.keys().any(|&it| successors(it).iter().any(may_take));
+        now >= since + WARMING_BEFORE_A_STOP || !has_hope()
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -246,8 +256,10 @@ impl Succession {
     }
 
     pub fn take_outgoing(&mut self, now: Millis) -> impl Iterator<Item = (NodeId, SuccessionMessage)> {
-        let answer =
-            |(leader, shard, leadership)| (leader, SuccessionMessage::Prepared { shard, leadership });
-        self.outgoing.drain(..).chain(self.warming.take_finished(now, self.lanes).map(answer))
+        if let Some((leader, shard, leadership)) = self.warming.take_finished(now, self.lanes) {
+            self.arrives_until = now + ARRIVAL;
+            self.outgoing.push((leader, SuccessionMessage::Prepared { shard, leadership }));
+        }
+        self.outgoing.drain(..)
     }
 }

@@ -115,3 +115,11 @@ fn a_move_waits_until_its_successor_is_warm_but_not_for_ever() {
     trio.nodes[0].begin_stopping(trio.now);
     assert_eq!([4_000, 1_000].map(|it| trio.run(it)), [[2, 2, 2], [0, 3, 3]]);
 }
+
+#[test]
+fn nodes_that_stop_together_do_not_wait_for_each_other() {
+    let mut trio = Trio::new();
+    trio.nodes.iter_mut().for_each(|node| node.begin_stopping(trio.now));
+    assert_eq!(trio.run(600), [2; 3]);
+    assert!(trio.nodes[0].must_let_go(trio.now, &|_| vec![NodeId(1), NodeId(2)]));
+}
