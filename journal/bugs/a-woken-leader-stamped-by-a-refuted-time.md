@@ -8,4 +8,4 @@
 
 **Fix.** During the wait the guess is kept within what half of the clocks show. A node that has heard fewer still cannot tell a suspend from a jump of its own clock, so the checker had to [learn the true times](../open-cancels.md#the-checker) as well.
 
-**Test.** `a_node_that_wakes_goes_by_half_of_the_clocks_…`.
+**Test.** `a_node_that_wakes_goes_by_half_of_the_clocks_…`. At that commit, the checker with true times accepts the same run. With the fix, the store's time is right by 15,105.
