@@ -156,7 +156,6 @@ export class Transport {
       };
       const attempt = { url, token, tenant, patienceMs, onSent, onLife: () => this.lookout.hear(url) };
       const carry = (stop: Stop) => this.carrier.attempt(request, attempt, stop);
-      const earlierMoves = moves;
       const answer = await (moves < MOST_MOVES ? this.lookout.during(url, stop, carry) : carry(stop)).catch(
         (error) => {
           if (isTimeout(error)) attemptMs *= 2;
@@ -183,8 +182,8 @@ export class Transport {
       } else {
         rebuffs?.allowRenewal();
         this.tokens.discardIfDoubted(token, answer?.body?.error?.message);
-        // Another node has just answered, so silence is no sign of an overload.
-        if (moves === earlierMoves) this.#retries.onFailure();
+        // A node that is lost fails all its calls at once, which is no sign of an overload.
+        if (answer || failures > 0) this.#retries.onFailure();
       }
       if (answer) trail.failure = refusal(answer.status, answer.body?.error);
       this.nodes.leave(url, answer?.status === 429);

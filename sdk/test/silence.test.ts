@@ -50,6 +50,18 @@ describe("silence", { concurrency: true }, () => {
     assert.deepEqual(probes, [0, 0, 1, 2, 3]);
   });
 
+  test("calls that one node has dropped together keep the budget that earlier answers earned", async (t) => {
+    const { put, writes } = clientOf(t, 2, async (node): Promise<Response> => {
+      if (node === 0 && writes.length > 2000) throw new Error("reset");
+      // Without an answer, the least budget would need longer for them all than an attempt may take.
+      if (node === 1) await eventually("all repeats", () => writes.length >= 4000);
+      return done();
+    });
+    await put(2000);
+    await put(1000);
+    assert.equal(writes.length, 4000);
+  });
+
   test("slow handlers are waited for, and share their probes", async (t) => {
     const { put, writes, probes } = clientOf(t, 3, (_, isProbe) => sleep(isProbe ? 0 : 3000).then(done));
     await put(200);

@@ -180,6 +180,9 @@ impl Calls {
     pub fn on_reply(&self, id: CallId, result: Result<Response, Refusal>) {
         if (id.boot, id.lane) == (self.boot, ROLL_CALL_LANE) {
             self.roll_call.lock().on_answer(NodeId(id.number));
+            if let Err(Refusal::Elsewhere(Some(route))) = result {
+                self.learn(&route);
+            }
         } else if let Some(lane) = self.lanes.get(usize::from(id.lane.wrapping_sub(FIRST_LANE))) {
             self.drive(lane, |caller, now| caller.on_reply(now, id, result));
         }

@@ -3,6 +3,8 @@
 //! Only a broken link counts, never a slow answer. A link breaks a second after something sent on it has gone
 //! unheard, so a call that is slow has every copy of its shard called at once, and their seconds pass together.
 //!
+//! The answers also tell of a new leader. So while one copy keeps its own back, the others are asked again and again.
+//!
 //! Overload makes all calls slow, so a copy that is merely late is not called again before it has answered.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,6 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::{Millis, NodeId};
 
 const CALL_AFTER: Millis = 200;
+/// For a copy that has answered, while another may be silent.
+const CALL_FOR_NEWS_AFTER: Millis = 100;
 /// For a copy that has already been called since the call began.
 const CALL_AGAIN_AFTER: Millis = 2_000;
 /// By then a copy whose link broke earlier has had time to answer.
@@ -47,10 +51,15 @@ impl RollCall {
         if now < since + CALL_AFTER {
             return false;
         }
+        let awaits_news =
+            copies.iter().any(|copy| self.awaited.contains(copy) && !self.broke_at.contains_key(copy));
         for &copy in copies {
             let is_news = |at| at < since || self.broke_at.contains_key(&copy);
-            let gap =
-                |at| if is_news(at) && !self.awaited.contains(&copy) { CALL_AFTER } else { CALL_AGAIN_AFTER };
+            let gap = |at| match self.awaited.contains(&copy) {
+                false if awaits_news => CALL_FOR_NEWS_AFTER,
+                false if is_news(at) => CALL_AFTER,
+                _ => CALL_AGAIN_AFTER,
+            };
             if self.called_at.get(&copy).is_none_or(|&at| now >= at + gap(at)) {
                 self.called_at.insert(copy, now);
                 self.awaited.insert(copy);

@@ -22,7 +22,7 @@ pub struct Config {
     /// The number of a start on an empty disk. If it is not above the store's earlier ones, all copies recover twice.
     pub first_start_number: u64,
     pub heartbeat_ms: Millis,
-    /// A follower campaigns after 1 to 1.5 times this much silence from its leader.
+    /// A follower campaigns after this much silence from its leader, and each further one a sixth later.
     pub election_ms: Millis,
     /// How long a leader lets an idle group go without heartbeats of its own.
     pub quiet_ms: Millis,

@@ -1,6 +1,7 @@
 //! Clients that are slow or many, on a clock that jumps ahead whenever nothing else can happen.
 
 mod parties;
+mod silent_leader;
 mod watches;
 mod writers;
 

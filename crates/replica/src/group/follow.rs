@@ -6,6 +6,7 @@ use rand::Rng;
 use tidewell_model::{Millis, NodeId, mark};
 
 use super::Group;
+use super::spare::favour;
 use crate::context::Context;
 use crate::layout::{Contents, Position, raft_id};
 use crate::peers::IN_COMPANY;
@@ -15,7 +16,7 @@ use crate::wire::{Append, Beat, Message, RaftMessage};
 /// The timers of a copy that does not lead.
 pub(super) struct Election {
     heard_leader: Millis,
-    /// How much silence this copy puts up with. Random, so that one copy gives up first.
+    /// How much silence this copy puts up with. Random until it has had a leader, and then by its turn.
     patience: Millis,
     pub campaign_at: Millis,
     /// The elections that it has stood in since it last had a leader, and the last one's term.
@@ -112,11 +113,20 @@ impl<T> Group<T> {
             self.election.campaign_at = context.now + self.election.patience;
         }
         if is_from_leader && is_current && self.leader() == Some(from) {
+            let election_ms = context.config.election_ms;
+            self.election.patience = election_ms + self.turn_after(from, context.me()) * election_ms / 6;
             self.election.hear_leader(context.now);
             if let Some((round, beat)) = heartbeat {
                 self.answer_heartbeat(context, from, round, beat);
             }
         }
+    }
+
+    /// Followers stand in turns, so the first loses no time and splits no vote. It is the one that was spare,
+    /// whose last news is the oldest. If its log is too short, it hurries the next.
+    fn turn_after(&self, leader: NodeId, me: NodeId) -> u64 {
+        let is_earlier = |voter| favour(raft_id(leader), voter) < favour(raft_id(leader), me);
+        self.record.layout.voters().filter(|&voter| voter != leader && is_earlier(voter)).count() as u64
     }
 
     /// Only the leader of another history sends this, and raft-rs would panic on it.

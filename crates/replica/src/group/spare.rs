@@ -24,6 +24,12 @@ pub(super) struct Deadline {
     round: u64,
 }
 
+/// A leader's groups break ties alike, so that they share packets and syncs. Leaders break them
+/// differently, so that no node is everybody's choice.
+pub(super) fn favour(leader: u64, follower: NodeId) -> u64 {
+    xxh3_64_with_seed(&follower.0.to_le_bytes(), leader)
+}
+
 impl<T> Group<T> {
     /// Follows a proposal, or a round of heartbeats that something waits for.
     pub(super) fn set_deadline(&mut self, context: &Context<T>, round: u64) {
@@ -85,11 +91,7 @@ impl<T> Group<T> {
         let Some(leadership) = self.leadership.as_ref().filter(|it| it.serving.is_some()) else {
             return false;
         };
-        // A leader's groups break ties alike, so that they share packets and syncs. Leaders break them
-        // differently, so that no node is everybody's choice.
-        let rank = |it: &Follower| {
-            (self.matched(it.node), it.round, xxh3_64_with_seed(&it.node.0.to_le_bytes(), self.raft.id))
-        };
+        let rank = |it: &Follower| (self.matched(it.node), it.round, favour(self.raft.id, it.node));
         let Some(own @ (matched, ..)) = leadership.follower(node).map(rank) else { return false };
         let (layout, log) = (&self.record.layout, &self.raft.raft_log);
         let ahead = leadership

@@ -21,6 +21,7 @@ mod serving;
 mod slow_copies;
 mod slow_links;
 mod spare;
+mod succession;
 mod turns;
 mod twins;
 
