@@ -10,7 +10,7 @@
 
 **Cost.** Direct writes wait for as long as one attempt's loads take.
 
-**Still open.** A derived value for which no handler waits still has at most 10 s for its loads in a turn. If each write sends it to more new loads than that, its trigger fires only once the writes pause, which `known_issue_a_followed_value_with_very_slow_loads_…` shows. Giving it a handler's turn has not been tried: the writers would then wait that long after every few writes, with no event to end it.
+A derived value for which no handler waits [was mended later](a-followed-value-starved-by-its-loads.md).
 
 **Tests.** `a_handler_gets_through_a_derived_values_slow_loads_and_through_one_very_slow_load` and `an_outage_in_a_starved_handlers_turn_lets_writers_go_on`.
 

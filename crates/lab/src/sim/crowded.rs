@@ -24,18 +24,20 @@ const BACKLOG: u64 = 40;
 /// From the run's start.
 const DEADLINE_MS: u64 = 600_000;
 const FLOOD: &str = "export default { on: { go(ctx, depth) {
+    ctx.get('none/0');
     if (depth && !ctx.get('stop')) for (const _ of [1, 2]) ctx.send('flood/go', depth - 1);
 } } };";
 /// The seed preempts a run at its reads.
 const COUNTER: &str = "export default { on: { go(ctx, { id, reads }) {
     const count = (ctx.get(id) ?? 0) + 1;
     for (let n = 0; n < reads; n++) ctx.get(`none/${n}`);
-    ctx.set(id, count);
+    ctx.set(id, ctx.program === 'vain' ? 'x'.repeat(1_100_000) : count);
     return count;
 } } };";
 const WATCHED: &str = "a-count-that-many-triggers-follow";
-/// Each program, what it counts, and how much else it reads.
-const COUNTERS: [(&str, &str, u32); 5] = [
+/// Each program, what it counts, and how much else it reads. The first always ends at a limit.
+const COUNTERS: [(&str, &str, u32); 6] = [
+    ("vain", "shared", 20),
     ("quiet", "shared", 0),
     ("long", "shared", 20),
     ("longer", "shared", 30),
@@ -136,7 +138,8 @@ impl Crowd<'_> {
                     answer => ensure!(answer != Err(true), "{program} was refused for another's backlog"),
                 }
             };
-            if reply.error["code"] != "load_failed" {
+            let is_in_vain = program == "vain" && reply.error["code"] == "limit_exceeded";
+            if !is_in_vain && reply.error["code"] != "load_failed" {
                 ensure!(
                     reply.status == EventState::Done,
                     "an event of {program} has failed: {}",

@@ -59,6 +59,8 @@ pub enum Op {
     User,
     Spin(u32),
     Throw,
+    /// Fails as at the limit of CPU time.
+    Exceed,
 }
 
 pub fn id(text: &str) -> DocId {
@@ -278,6 +280,7 @@ impl Machine<'_> {
             }
             Op::Spin(slices) => (0..*slices).try_for_each(|_| run.spin())?,
             Op::Throw => return Err(thrown()),
+            Op::Exceed => return Err(Box::new(EventError::new(EventErrorCode::LimitExceeded, "")).into()),
         }
         Ok(())
     }

@@ -176,6 +176,9 @@ fn a_parked_program_with_a_long_queue_holds_up_no_other_and_stays_in_the_store()
     (0..30_000).for_each(|_| drop(world.post("parked", [vec![Op::Times(3)], increment("count")].concat())));
     for _ in 0..2 {
         assert_eq!(world.run("other", vec![Op::Add(1)]), 1);
+        assert!(world.nodes.iter().all(|node| node.executor.stats().cache_bytes < 3 << 20));
+        // A former holder learns that it is one from its next load.
+        world.run_for(1_000);
         assert!(!world.is_done(&first) && world.total(|stats| stats.cache_bytes) < 3 << 20);
         world.evict();
     }

@@ -2,7 +2,8 @@
 
 use tidewell_executor::Config;
 use tidewell_model::event::EventId;
-use tidewell_model::{EventErrorCode, Millis};
+use tidewell_model::request::{Request, Response};
+use tidewell_model::{EventErrorCode, Message, Millis, limits};
 
 use crate::language::{Op, get, increment};
 use crate::user::SPACE;
@@ -154,4 +155,54 @@ fn sends_that_multiply_fail_at_the_limit_and_other_programs_sends_go_on() {
             .iter()
             .all(|it| it.program.as_str() == "flood" && it.error.code == EventErrorCode::LimitExceeded)
     );
+}
+
+#[test]
+fn a_loop_that_reads_what_others_write_seldom_holds_them_up_and_its_events_still_end() {
+    for is_derived in [false, true] {
+        let mut world = with_programs(&["loop"]);
+        let ops = vec![get("count"), Op::Spin(150), Op::Exceed];
+        if is_derived {
+            world.deploy_following("values", &["@values/"], vec![("spin", ops.clone())]);
+        }
+        let events = Vec::from_iter((0..20).filter(|_| !is_derived).map(|_| world.post("loop", ops.clone())));
+        let held = waits(&mut world, "count", |_| {}).iter().filter(|wait| **wait > 100).count();
+        assert!((1..=2).contains(&held), "{held} times");
+        world.run_for(5_000);
+        assert_eq!(done(&world, &events), events.len(), "they need no shield once the writes have ended");
+        world.finish();
+    }
+}
+
+#[test]
+fn a_program_that_fills_the_outbox_fails_no_others_sends() {
+    let mut world = with_programs(&["flood", "away:p"]);
+    world.filter = Box::new(|message| {
+        if let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = message {
+            reply.outbox_rows += limits::OUTBOX_ROWS;
+        }
+        Some(0)
+    });
+    let send = world.send_op("away:p", increment("got"));
+    let flood = world.post("flood", vec![send.clone(); 100]);
+    assert_eq!(world.error(&flood), EventErrorCode::LimitExceeded);
+    world.run("quiet", vec![send]);
+    world.settle();
+    assert_eq!(world.value("away:got"), 1);
+}
+
+#[test]
+fn sends_that_multiply_do_not_pile_up_ahead_of_other_programs_sends() {
+    let mut world = World::default();
+    world.deploy_plain(&["flood"]);
+    world.filter = Box::new(|message| {
+        Some(if matches!(message, Message::Call { request: Request::Deliver(_), .. }) { 100 } else { 0 })
+    });
+    let tree = (0..20).fold(Vec::new(), |below, _| vec![world.send_op("flood", below); 50]);
+    world.post("flood", tree);
+    world.run_until("there is a backlog", |world| {
+        let status = world.status(SPACE);
+        assert!(status.pending_effects < 30_000, "{status:?}");
+        status.pending_events > 60_000
+    });
 }

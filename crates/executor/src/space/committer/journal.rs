@@ -132,7 +132,8 @@ impl Space {
             self.scheduler.count_withdrawn(1);
             return;
         }
-        self.scheduler.repay_writers(id, cx.now);
+        self.scheduler.repay_writers(id, &output.outcome, cx.now);
+        let has_run_long = self.scheduler.runs_long(id);
         let cpu = self.scheduler[id].cpu();
         let mut job = self.remove_job(id);
         let Task::Handle(event) = job.task else { unreachable!("the job is a handler's") };
@@ -167,7 +168,12 @@ impl Space {
             writes.push((ix, write.1));
         }
         self.scheduler.charge_to_portion(&mut self.view, cx, &event, handled.effects.len() + writes.len());
-        self.scheduler.queue.on_finished(&event.program, job.has_waited.then_some(cx.now), cpu);
+        self.scheduler.note_own_sends(&self.name, &event, &handled.effects, cx.now);
+        self.scheduler.queue.on_finished(
+            &event.program,
+            (job.has_waited || has_run_long).then_some(cx.now),
+            cpu,
+        );
         self.committer.journal.open_bytes += size;
         self.committer.journal.effects += handled.effects.len() as u64;
         if job.has_waited {

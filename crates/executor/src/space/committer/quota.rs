@@ -1,11 +1,11 @@
 //! Keeps handlers from filling the space, its queue or its outbox beyond the limit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Effect;
 use tidewell_model::run::RunOutput;
-use tidewell_model::{EventError, EventErrorCode, Seq, limits, mark};
+use tidewell_model::{EventError, EventErrorCode, Name, Seq, limits, mark};
 
 use crate::cache::JobId;
 use crate::context::Context;
@@ -13,12 +13,17 @@ use crate::loader::Want;
 use crate::space::scheduler::job::Task;
 use crate::space::{Committer, Space};
 
+/// Room beyond the outbox's limit, for the programs that have asked for at most this share of what another has.
+const RESERVE_ONE_IN: u64 = 10;
+
 /// An upper estimate of the outbox's rows: the store's last count, and all sent since it was asked for.
 #[derive(Default)]
 pub struct Quota {
     pub effects_committed: u64,
     counted_rows: u64,
     counted_at: u64,
+    /// The rows that each program has asked for since the outbox was found half full.
+    asked: BTreeMap<Name, u64>,
     /// The store found the space full at this seq, so events up to it fail until it says otherwise.
     pub full_at: Seq,
 }
@@ -27,12 +32,20 @@ impl Quota {
     fn rows(&self) -> u64 {
         self.counted_rows + self.effects_committed - self.counted_at
     }
+
+    fn is_modest(&self, program: &Name) -> bool {
+        let own = self.asked.get(program).copied().unwrap_or(0);
+        self.asked.values().any(|other| *other > RESERVE_ONE_IN * own)
+    }
 }
 
 impl Committer {
     pub fn on_outbox_count(&mut self, rows: u64, effects_committed: u64) {
         if effects_committed >= self.quota.counted_at {
             (self.quota.counted_rows, self.quota.counted_at) = (rows, effects_committed);
+            if rows < limits::OUTBOX_ROWS_FOR_POSTS {
+                self.quota.asked.clear();
+            }
         }
     }
 
@@ -61,9 +74,7 @@ impl Space {
         }
         let rows =
             output.effects.iter().filter(|effect| !matches!(effect, Effect::Cancel { .. })).count() as u64;
-        if rows == 0
-            || self.committer.quota.rows() + self.committer.journal.effects + rows <= limits::OUTBOX_ROWS
-        {
+        if rows == 0 || self.fits_outbox(id, rows) {
             return true;
         }
         if !std::mem::replace(&mut self.scheduler[id].counted_outbox, true) {
@@ -73,6 +84,20 @@ impl Space {
         }
         fail(output, format!("the space's outbox would exceed the limit of {} rows", limits::OUTBOX_ROWS));
         true
+    }
+
+    fn fits_outbox(&mut self, id: JobId, rows: u64) -> bool {
+        let quota = &mut self.committer.quota;
+        let all = quota.rows() + self.committer.journal.effects + rows;
+        if quota.counted_rows >= limits::OUTBOX_ROWS_FOR_POSTS
+            && let Task::Handle(event) = &self.scheduler[id].task
+        {
+            *quota.asked.entry(event.program.clone()).or_default() += rows;
+            if all > limits::OUTBOX_ROWS && quota.is_modest(&event.program) {
+                return all <= limits::OUTBOX_ROWS + limits::OUTBOX_ROWS / RESERVE_ONE_IN;
+            }
+        }
+        all <= limits::OUTBOX_ROWS
     }
 
     /// No refusal of a client slows such runs. One that sends a single event only hands its own place on.

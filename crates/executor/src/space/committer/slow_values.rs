@@ -2,15 +2,19 @@
 //!
 //! Such a value gets a handler's turns, which grow until it is through. But each write makes it stale again, so it then
 //! goes without shields for several times as long as it took. It keeps trying, and ends if the writes pause.
+//! So does a value that has held writers only to run into a limit.
 
 use std::collections::BTreeMap;
 
-use tidewell_model::{Millis, mark};
+use tidewell_model::event::Outcome;
+use tidewell_model::{DocId, Millis, Name, mark};
 
 use super::turn::LOSSES_OF_A_WHOLE_CALL;
 use crate::cache::{CellIx, JobId};
 use crate::space::Space;
+use crate::space::scheduler::LONG_RUN_SLICES;
 use crate::space::scheduler::job::Task;
+use crate::space::scheduler::long::{MOST_PENALTY, has_met_a_limit};
 
 const PAUSES_PER_EFFORT: Millis = 4;
 /// Turns double, so all of them together took about so many times as long as the last.
@@ -18,14 +22,14 @@ const EFFORT_PER_LAST_TURN: Millis = 3;
 
 /// Until when each has no shield.
 #[derive(Default)]
-pub struct SlowValues(BTreeMap<CellIx, Millis>);
+pub struct SlowValues(BTreeMap<DocId, Millis>);
 
 impl Space {
     /// Whether the job has lost through the longest of a read's turns, and a followed value is, or waits for, its result.
     pub(super) fn starves_a_trigger(&self, id: JobId) -> bool {
         let job = &self.scheduler[id];
         if job.losses.count <= LOSSES_OF_A_WHOLE_CALL + 1
-            || !matches!(job.task, Task::Derive(ix) if !self.view.cache[ix].is_index())
+            || !matches!(job.task, Task::Derive(ix) if !self.view.cache[ix].is_index() && !self.has_had_its_turn(ix))
         {
             return false;
         }
@@ -42,21 +46,41 @@ impl Space {
         false
     }
 
-    pub(super) fn owes_writers(&self, id: JobId, now: Millis) -> bool {
-        let Task::Derive(ix) = self.scheduler[id].task else { return false };
-        self.committer.contention.slow_values.0.get(&ix).is_some_and(|until| now < *until)
-            && !self.scheduler.works_for_a_handler(id)
+    /// A read or a handler that waits for it still gets the turns that it always would.
+    pub(super) fn owes_writers(&mut self, id: JobId, now: Millis) -> bool {
+        self.committer.contention.slow_values.0.retain(|_, until| now < *until);
+        let job = &self.scheduler[id];
+        !job.demanded && matches!(job.task, Task::Derive(ix) if self.has_had_its_turn(ix))
     }
 
-    /// For a job that is about to end with a value.
-    pub(in crate::space) fn note_slow_value(&mut self, id: JobId, ix: CellIx, now: Millis) {
-        if let Some(since) = self.scheduler[id].shielded_since.filter(|_| self.scheduler[id].shield.is_some())
-            && self.starves_a_trigger(id)
-        {
+    fn has_had_its_turn(&self, ix: CellIx) -> bool {
+        self.committer.contention.slow_values.0.contains_key(&self.view.cache[ix].id)
+    }
+
+    /// For a job that is about to end.
+    pub(in crate::space) fn note_slow_value(
+        &mut self,
+        id: JobId,
+        ix: CellIx,
+        outcome: &Outcome,
+        now: Millis,
+    ) {
+        let job = &self.scheduler[id];
+        let Some(since) = job.shield.and(job.shielded_since) else { return };
+        let pause = if self.starves_a_trigger(id) {
             mark!("a followed value gets through in a very long turn");
-            let values = &mut self.committer.contention.slow_values.0;
-            values.retain(|_, until| now < *until);
-            values.insert(ix, now + PAUSES_PER_EFFORT * EFFORT_PER_LAST_TURN * (now - since));
-        }
+            PAUSES_PER_EFFORT * EFFORT_PER_LAST_TURN * (now - since)
+        } else if job.slices >= LONG_RUN_SLICES && has_met_a_limit(outcome) {
+            MOST_PENALTY * job.cpu().as_millis() as Millis
+        } else {
+            return;
+        };
+        self.committer.contention.slow_values.0.insert(self.view.cache[ix].id.clone(), now + pause);
+    }
+
+    /// For a program that has been deployed or removed.
+    pub(in crate::space) fn pardon_values_of(&mut self, program: &Name) {
+        let values = &mut self.committer.contention.slow_values.0;
+        values.retain(|id, _| id.derived_parts().is_none_or(|(owner, _)| owner != program.as_str()));
     }
 }

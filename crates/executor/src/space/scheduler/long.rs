@@ -3,11 +3,13 @@
 //! A handler has the thread to itself for a few slices, so most end before another can spoil them. Then it moves to a line of
 //! its own, with the evaluations that it needs. Those in that line take turns, and all else in the space gets as much time as they do together.
 //! One that others' writes keep spoiling gets a shield like any job (`committer/turn`), but those writers then get as long without one.
+//! If it ends at a limit, they have waited in vain, and its program goes without shields for much longer.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tidewell_model::{Millis, mark};
+use tidewell_model::event::Outcome;
+use tidewell_model::{EventErrorCode, Millis, Name, mark};
 
 use super::job::{Job, Task};
 use super::schedule::{LONG_RUN_SLICES, SLICE};
@@ -16,6 +18,15 @@ use crate::space::{Scheduler, Space};
 
 /// Each keeps a sandbox's memory. Any further one starts again when its turn comes.
 const AT_ONCE: usize = 16;
+/// One that may not have a shield yet tries again without, since the writes may have ended.
+const LONGEST_REST: Millis = 1_000;
+/// How many times as long as it has held writers in vain a program has no shield: the first time, and from then on.
+const FIRST_PENALTY: Millis = 16;
+pub const MOST_PENALTY: Millis = 128;
+
+pub fn has_met_a_limit(outcome: &Outcome) -> bool {
+    outcome.as_ref().is_err_and(|error| error.code == EventErrorCode::LimitExceeded)
+}
 
 #[derive(Default)]
 pub struct LongRuns {
@@ -27,6 +38,8 @@ pub struct LongRuns {
     /// What other jobs get before the next step.
     owed: Duration,
     next_shield_at: Millis,
+    /// Until when each has no shield, of the programs whose last shielded run has met a limit.
+    penalties: BTreeMap<Name, Millis>,
 }
 
 impl LongRuns {
@@ -86,24 +99,48 @@ impl Scheduler {
 
     /// True if the handler would now get a shield, and it is the other writers' time.
     pub(super) fn rests_before_shield(&mut self, id: JobId, now: Millis) -> bool {
-        let rests = now < self.long.next_shield_at
-            && self.long.handlers.contains(&id)
-            && self[id].losses.are_too_many()
-            && self[id].shielded_since.is_none();
-        if rests {
+        let job = &self[id];
+        let Task::Handle(event) = &job.task else { return false };
+        if !job.losses.are_too_many() || job.shielded_since.is_some() || !(job.is_long || self.runs_long(id))
+        {
+            return false;
+        }
+        let penalty = self.long.penalties.get(&event.program).copied().unwrap_or(0);
+        if now < penalty {
+            mark!("a program that has held writers in vain gets no shield");
+            self[id].losses = Default::default();
+            self.rest(id, penalty.min(now + LONGEST_REST));
+        } else if now < self.long.next_shield_at && self.runs_long(id) {
             mark!("a long handler waits for its shield");
             self.rest(id, self.long.next_shield_at);
+        } else {
+            return false;
         }
-        rests
+        true
     }
 
     /// For a handler that is about to end.
-    pub fn repay_writers(&mut self, id: JobId, now: Millis) {
-        if self.runs_long(id) && self[id].shield.is_some() {
-            // It has had about half of the thread, and its waits for loads have bounds of their own.
-            let ran_for = 2 * self[id].cpu().as_millis() as Millis;
-            self.long.next_shield_at = now + ran_for.min(now - self[id].shielded_since.unwrap_or(now));
+    pub fn repay_writers(&mut self, id: JobId, outcome: &Outcome, now: Millis) {
+        if !self.runs_long(id) {
+            return;
         }
+        let job = &self.jobs[&id];
+        let (Task::Handle(event), Some(since)) = (&job.task, job.shield.and(job.shielded_since)) else {
+            return;
+        };
+        // It has had about half of the thread, and its waits for loads have bounds of their own.
+        let held_for = (now - since).min(2 * job.cpu().as_millis() as Millis);
+        self.long.next_shield_at = now + held_for;
+        let last = self.long.penalties.remove(&event.program);
+        if has_met_a_limit(outcome) {
+            let factor = if last.is_some() { MOST_PENALTY } else { FIRST_PENALTY };
+            self.long.penalties.insert(event.program.clone(), now + factor * held_for);
+        }
+    }
+
+    /// For a program that has been deployed or removed.
+    pub fn pardon(&mut self, program: &Name) {
+        self.long.penalties.remove(program);
     }
 }
 

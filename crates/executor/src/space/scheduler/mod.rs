@@ -8,7 +8,7 @@ mod holdings;
 pub mod host;
 mod inspect;
 pub mod job;
-mod long;
+pub mod long;
 mod patron;
 pub mod queue;
 pub mod readers;

@@ -54,7 +54,7 @@ struct ProgramLine {
     /// It is in `Queue::turns`.
     listed: bool,
     turns_owed: u32,
-    /// When it last waited for a load, which is not waiting for the thread.
+    /// When it last waited for a load or for a long run of its own, which is not waiting for the thread.
     parked_until: Millis,
     /// How long it has waited for loads in all.
     parked_for: Millis,
@@ -289,7 +289,7 @@ impl Queue {
         2 * (parked_for - arrived.parked_for) > now - arrived.at
     }
 
-    /// `parked_until` is now, if the job had to wait for a load.
+    /// `parked_until` is now, if the job had to wait for a load, or ran long.
     pub fn on_finished(&mut self, program: &Name, parked_until: Option<Millis>, cpu: Duration) {
         let line = self.lines.get_mut(program).expect("a line outlives its job");
         line.job = None;

@@ -380,7 +380,7 @@ impl Space {
         match self.scheduler[id].task {
             Task::Handle(_) => self.finish_handler(cx, id, output),
             Task::Derive(cell) => {
-                self.note_slow_value(id, cell, cx.now);
+                self.note_slow_value(id, cell, &output.outcome, cx.now);
                 let mut job = self.remove_job(id);
                 let mut inputs = std::mem::take(&mut job.attempt.reads);
                 let value = self.judge(cx, cell, output.outcome, &mut inputs);

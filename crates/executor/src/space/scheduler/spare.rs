@@ -4,9 +4,11 @@
 //! runaway from a large job. So neither is held to a rate. Such a backlog earns its space no larger share of the thread, and
 //! after each portion of it waits for that to commit. The time that this takes shows every queue that it has caused,
 //! at any stage. The portions grow while it is about as short as it has lately been, and halve when it is not.
+//! Nor may its sends to its own space pile up in the outbox, where those of the space's other programs would wait behind them.
 
-use tidewell_model::event::Event;
-use tidewell_model::{Millis, Seq};
+use tidewell_model::event::{Event, Source};
+use tidewell_model::outbox::Effect;
+use tidewell_model::{Millis, Name, Seq, mark};
 
 use crate::context::Context;
 use crate::space::{Scheduler, Space, SpaceView};
@@ -20,6 +22,9 @@ const AGEING: Millis = 500;
 /// In runs, and their writes and effects.
 const LEAST_WINDOW: usize = 256;
 const MOST_WINDOW: usize = 8_192;
+/// With more of its own sends on their way than this, and than the last portion made, it waits for further commits, unless none has arrived for this long.
+const OWN_SENDS: usize = 256;
+const OWN_SENDS_PATIENCE: Millis = 250;
 
 /// The portions of all a thread's spaces together, so that more runaways do not get more.
 pub struct Window {
@@ -59,6 +64,13 @@ pub struct Portion {
     spent_at: Option<Seq>,
     /// The seq that it ends at, and since when its commit is awaited.
     awaited: Option<(Seq, Millis)>,
+    /// About how many of its sends to its own space have yet to arrive, and when that last changed.
+    own_sends: (usize, Millis),
+}
+
+/// Sends that are on their way may take a backlog past its limit, so they must be few beside that.
+fn largest_portion(cx: &Context) -> usize {
+    cx.config.backlog_events as usize / 8
 }
 
 impl Scheduler {
@@ -71,17 +83,45 @@ impl Scheduler {
         portion.is_in_use = self.queue.len() >= BACKLOG && (portion.is_in_use || event.hops.is_far());
         if portion.is_in_use && event.hops.is_far() {
             portion.spent += 1 + outputs;
-            if portion.spent >= cx.window.size / cx.stats.yielding_spaces.max(1) as usize {
+            if portion.spent
+                >= cx.window.size.min(largest_portion(cx)) / cx.stats.yielding_spaces.max(1) as usize
+            {
                 portion.spent_at.get_or_insert(view.seq());
                 self.queue.hold(&event.program);
             }
         }
     }
 
+    pub fn note_own_sends(&mut self, space: &Name, event: &Event, effects: &[Effect], now: Millis) {
+        if self.portion.is_in_use || event.hops.is_far() {
+            let is_own =
+                |it: &&Effect| matches!(it, Effect::Send { target, delay_ms: 0, .. } if target == space);
+            self.portion.own_sends = (self.portion.own_sends.0 + effects.iter().filter(is_own).count(), now);
+        }
+    }
+
+    pub fn note_arrival(&mut self, own_space: &Name, event: &Event, now: Millis) {
+        if self.portion.own_sends.0 > 0
+            && matches!(&event.source, Source::Effect { space, .. } if space == own_space)
+        {
+            self.portion.own_sends = (self.portion.own_sends.0 - 1, now);
+        }
+    }
+
     pub fn renew_portion(&mut self, cx: &mut Context, committed: Seq) {
         if let Some((_, asked_at)) = self.portion.awaited.take_if(|(seq, _)| *seq <= committed) {
-            cx.window.on_commit(asked_at, cx.now);
-            (self.portion.spent, self.portion.spent_at) = (0, None);
+            let spent = std::mem::take(&mut self.portion.spent);
+            if spent > 0 {
+                cx.window.on_commit(asked_at, cx.now);
+            }
+            let (sends, changed_at) = self.portion.own_sends;
+            if cx.now >= changed_at + OWN_SENDS_PATIENCE {
+                self.portion.own_sends.0 = 0;
+            } else if sends > OWN_SENDS.min(largest_portion(cx)).max(spent) {
+                mark!("a backlog waits for its own sends to arrive");
+                return;
+            }
+            self.portion.spent_at = None;
             self.queue.release_held();
         }
     }

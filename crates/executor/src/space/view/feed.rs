@@ -116,7 +116,10 @@ impl Space {
         }
         for item in items {
             match item {
-                FeedItem::Event(event) => self.scheduler.queue.on_feed(event, arrival(cx)),
+                FeedItem::Event(event) => {
+                    self.scheduler.note_arrival(&self.name, &event, cx.now);
+                    self.scheduler.queue.on_feed(event, arrival(cx));
+                }
                 FeedItem::Change(change) if change.seq > applied => self.apply_change(cx, change),
                 FeedItem::Wave(fate) if fate.seq > applied => self.on_fate(cx, fate),
                 FeedItem::Change(_) | FeedItem::Wave(_) => {}
@@ -159,6 +162,10 @@ impl Space {
         }
         for (name, new) in change.programs.iter_mut().filter(|_| change.is_upgrade) {
             *new = new.take().zip(self.view.programs.get(name)).map(|(new, old)| new.with_settings_of(old));
+        }
+        for (name, _) in &change.programs {
+            self.scheduler.pardon(name);
+            self.pardon_values_of(name);
         }
         self.note_deploys(&change.programs, change.seq);
         self.deploy(change.programs);

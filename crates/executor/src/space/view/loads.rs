@@ -20,7 +20,8 @@ use crate::space::{Ending, Space, SpaceView, Start, arrival};
 const BATCH_LOADS: usize = 64;
 /// What a space may have in flight however full the caps are.
 const LOADS_OF_ANY_SPACE: usize = 8;
-const BACKLOG_PAGE: u32 = 2048;
+/// No later event can start before the whole backlog is listed, and each page takes a round trip.
+const BACKLOG_PAGE: u32 = 16_384;
 
 impl SpaceView {
     pub fn promote(&mut self, wants: &[Want], priority: Priority) {
