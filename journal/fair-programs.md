@@ -47,6 +47,7 @@ A handler keeps the thread for three slices, so that ordinary runs never spoil e
 - A turn kept all waves back until its run was in. Others' waves now pass while that is long.
 
 **Writers of what a loop has read still wait for it,** since nothing tells it from an honest run that needs its shield. They get as long again afterwards. If the run ended at a limit, its program has no shield for 16 and then 128 times as long, so they are held for under 1% of the time in the end. An honest program with one such event may so wait half a minute with its next contested run.
+In the first 30 s beside such a loop, 185 of 3,000 posts waited over 100 ms, and at most 1.1 s. Beside a followed value that spun, 87 did. None was refused.
 The only way found to spare them wholly is to let a spoiled run go on, and keep its failure if it reaches the limit without another read. That is serializable, but the failure would rest on an older state than its commit follows, which the guarantees rule out. It was not built.
 
 ## Confined programs' triggers
