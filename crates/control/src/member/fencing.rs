@@ -115,6 +115,8 @@ impl Member {
             self.hear_of_fences(&theirs.fences.iter().filter(is_harmless).cloned().collect());
         } else if theirs.is_store {
             self.fencing.kept_out.remove(&peer);
+            // It is back, so a later roll call must ask it, and not fence it.
+            self.excused.remove(&peer);
             let own = theirs.fences.iter().filter(|fence| fence.store.id() == peer);
             self.fencing.harmless.extend(own.map(|fence| (peer, fence.stamp)));
             if !self.info.role.stores() && theirs.has_fences() {

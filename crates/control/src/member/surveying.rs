@@ -213,6 +213,21 @@ mod tests {
         assert_eq!(told(Question::Resume { without: Vec::new(), is_attested: true }), []);
     }
 
+    #[test]
+    fn a_roll_call_does_without_a_named_store_only_until_that_is_let_in_again() {
+        let does_without = |is_back: bool| {
+            let mut member = Member::new(store("a"), 0, map(), true, 1);
+            member.excused.extend(["a", "b", "c"].map(|name| (store(name).id(), 0)));
+            if is_back {
+                member
+                    .shown(store("b").id(), &Member::new(store("b"), 0, Atlas::default(), false, 2).badge());
+            }
+            member.call_roll(1);
+            member.roll_call.is_none()
+        };
+        assert!(does_without(false) && !does_without(true));
+    }
+
     /// The first recovery's node is cut off before it has told anyone, so the operator runs another.
     #[test]
     fn a_fence_that_spreads_late_stops_no_store_that_has_since_started_empty() {
