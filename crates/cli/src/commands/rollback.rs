@@ -11,6 +11,8 @@ use super::pages;
 use crate::client::{Client, Refusal, Request, encode, fresh_key, is_refusal};
 use crate::output;
 
+const SPACES_AT_ONCE: usize = 16;
+
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tidewell rollback --space demo tracker
@@ -75,15 +77,11 @@ impl Rollback {
         self.programs.sort();
         self.programs.dedup();
         let (client, mut tally) = (self.connection.open()?, Tally::default());
-        if let Some(prefix) = &self.prefix {
-            let path = format!("/v1/spaces?prefix={}&limit=1000&", encode(prefix));
-            pages::for_each(&client, (&path, "spaces"), |space| {
-                let Item { name, .. } = serde_json::from_str(space.get())?;
-                let result = self.in_space(&client, &name, &mut tally);
-                tally.go_on_after(&name, result)
-            })?;
-        } else {
-            self.in_space(&client, self.space.as_ref().context("give --space or --prefix")?, &mut tally)?;
+        match &self.prefix {
+            Some(prefix) => self.in_spaces(&client, prefix, &mut tally)?,
+            None => {
+                self.in_space(&client, self.space.as_ref().context("give --space or --prefix")?, &mut tally)?
+            }
         }
         let Tally { done, refused } = tally;
         ensure!(refused == 0, "{done} went back, and {refused} could not");
@@ -91,6 +89,30 @@ impl Rollback {
             eprintln!("no such program runs that code");
         }
         Ok(())
+    }
+
+    fn in_spaces(&self, client: &Client, prefix: &str, tally: &mut Tally) -> Result<()> {
+        let (path, mut spaces) = (format!("/v1/spaces?prefix={}&limit=1000&", encode(prefix)), Vec::new());
+        pages::for_each(client, (&path, "spaces"), |space| {
+            spaces.push(serde_json::from_str::<Item>(space.get())?.name);
+            Ok(())
+        })?;
+        let work = |spaces: &[String]| {
+            let (client, mut tally) = (self.connection.open()?, Tally::default());
+            for space in spaces {
+                let result = self.in_space(&client, space, &mut tally);
+                tally.go_on_after(space, result)?;
+            }
+            anyhow::Ok(tally)
+        };
+        std::thread::scope(|threads| {
+            let shares = spaces.chunks(spaces.len() / SPACES_AT_ONCE + 1);
+            for worker in Vec::from_iter(shares.map(|share| threads.spawn(move || work(share)))) {
+                let Tally { done, refused } = worker.join().expect("it does not panic")?;
+                (tally.done, tally.refused) = (tally.done + done, tally.refused + refused);
+            }
+            Ok(())
+        })
     }
 
     fn in_space(&self, client: &Client, space: &str, tally: &mut Tally) -> Result<()> {

@@ -58,7 +58,7 @@ fn time(text: &str) -> Result<UnixMs> {
     let time = ago
         .or(date(""))
         .or(date("T00:00:00Z"))
-        .context("write it as 2027-01-31, 2027-01-31T09:00:00Z or 7d")?;
+        .context("write it in UTC, as 2027-01-31, 2027-01-31T09:00:00Z or 7d")?;
     Ok(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as UnixMs)
 }
 
