@@ -183,13 +183,27 @@ impl<T> Group<T> {
                 let is_briefed = follower.round >= leadership.briefing_round;
                 let follows = follower.keeps_up || follower.kept_up_at == context.now;
                 let is_fit = follows && is_briefed && !needs_repair(follower);
-                (is_fit && self.is_in_map(context, follower)).then_some(Standing::Voter)
+                (is_fit && self.is_in_map(context, follower) && !self.awaits_learners(context))
+                    .then_some(Standing::Voter)
             };
             Some((follower.node, standing?))
         });
         if let Some((node, standing)) = change {
             self.set_standing(context, node, Some(standing));
         }
+    }
+
+    /// Of four voters two share a zone, whose loss would stop the group. So while three are sound, new copies
+    /// wait for each other, and get their votes in quick succession.
+    fn awaits_learners(&self, context: &Context<T>) -> bool {
+        let layout = &self.record.layout;
+        let is_sound = |node| self.is_sound(context, node, context.config.election_ms);
+        let is_alive = |it: &Follower| {
+            context.now - it.heard.max(context.peers.last_heard(it.node)) < context.config.demote_ms
+        };
+        layout.voters().count() == 3
+            && layout.voters().all(is_sound)
+            && layout.nodes().any(|node| !is_sound(node) && self.follower(node).is_some_and(is_alive))
     }
 
     /// A voter that is catching up keeps its vote, since promoting it again would take a quorum that may be gone by then.

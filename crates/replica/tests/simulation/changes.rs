@@ -53,6 +53,24 @@ fn a_group_moves_to_other_nodes_and_back() {
     }
 }
 
+/// Nodes 0 and 3 share a zone. Were they two of four voters, its loss would stop the group.
+#[test]
+fn a_group_that_moves_outlives_a_zone_while_only_one_new_copy_is_ready() {
+    let mut cluster = Cluster::new(1, 6, 1, usual);
+    cluster.write_everywhere();
+    (4..6).for_each(|node| cluster.nodes[node].least_disk_delay_ms = 3_000);
+    for node in [4, 5, 3] {
+        cluster.await_that("a learner", |cluster| {
+            cluster.core(0).add_copy(1, id(node)).ok();
+            cluster.core(0).route(1).unwrap().replicas.contains(&id(node))
+        });
+    }
+    cluster.run(2_000);
+    [0, 3].into_iter().for_each(|node| cluster.crash(node));
+    (4..6).for_each(|node| cluster.nodes[node].least_disk_delay_ms = 0);
+    cluster.write_everywhere();
+}
+
 #[test]
 fn a_learner_whose_promotion_never_committed_learns_that_it_was_removed_in_its_place() {
     let mut cluster = Cluster::new(1, 4, 1, usual);
