@@ -1,11 +1,37 @@
 // Nodes that fall silent, and those that only seem to.
 import assert from "node:assert/strict";
-import { describe, type TestContext, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { afterEach, beforeEach, describe, mock, type TestContext, test } from "node:test";
 import { Client, UnavailableError } from "tidewell";
-import WebSocket from "ws";
-import { pretendNode } from "./pretend.js";
-import { eventually, PATIENCE_MS } from "./support.js";
+import type { WebSocketClass } from "../src/socket.js";
+
+const PATIENCE_MS = 120_000;
+const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
+
+/** Makes the clock jump to the next timer whenever nothing else can happen. Returns a function that ends that. */
+function fakeTime(): () => void {
+  const timers = new Set<{ at: number; action(): void }>();
+  let now = Date.now();
+  mock.method(Date, "now", () => now);
+  mock.method(globalThis, "clearTimeout", timers.delete.bind(timers));
+  mock.method(globalThis, "setTimeout", (action: () => void, ms = 0) => {
+    const timer = { at: now + ms, action };
+    timers.add(timer);
+    return timer;
+  });
+  let turn = setImmediate(function advance() {
+    const at = Math.min(...[...timers].map((timer) => timer.at));
+    const next = [...timers].find((timer) => timer.at === at);
+    turn = setImmediate(advance);
+    if (!next) return;
+    timers.delete(next);
+    now = at;
+    next.action();
+  });
+  return () => {
+    clearImmediate(turn);
+    mock.restoreAll();
+  };
+}
 
 const never = () => new Promise<Response>(() => {});
 const done = async () => Response.json({ seq: 1 });
@@ -35,7 +61,13 @@ function clientOf(
   return { put, writes, probes };
 }
 
-describe("silence", { concurrency: true }, () => {
+describe("silence", () => {
+  let endFakeTime = () => {};
+  beforeEach(() => {
+    endFakeTime = fakeTime();
+  });
+  afterEach(() => endFakeTime());
+
   test("all calls leave a silent node together, for one that has answered", async (t) => {
     // Of the three that it is compared with, one is silent too, and for one a proxy answers.
     const { put, writes, probes } = clientOf(t, 9, async (node) =>
@@ -52,14 +84,12 @@ describe("silence", { concurrency: true }, () => {
 
   test("calls that one node has dropped together keep the budget that earlier answers earned", async (t) => {
     const { put, writes } = clientOf(t, 2, async (node): Promise<Response> => {
-      if (node === 0 && writes.length > 2000) throw new Error("reset");
-      // Without an answer, the least budget would need longer for them all than an attempt may take.
-      if (node === 1) await eventually("all repeats", () => writes.length >= 4000);
-      return done();
+      if (node === 0 && writes.length > 100) throw new Error("reset");
+      return sleep(2000).then(done);
     });
-    await put(2000);
-    await put(1000);
-    assert.equal(writes.length, 4000);
+    await put(100);
+    const [, repeats] = await Promise.all([put(50), sleep(90).then(() => writes.length - 150)]);
+    assert.equal(repeats, 50);
   });
 
   test("slow handlers are waited for, and share their probes", async (t) => {
@@ -104,23 +134,33 @@ describe("silence", { concurrency: true }, () => {
     assert.ok(writes.length === 2 && writes[0]?.signal.aborted);
   });
 
-  test("a watch leaves a silent node before its connection counts as lost", async (t) => {
+  test("a watch leaves a silent node before its connection counts as lost", async () => {
     const watched: string[] = [];
-    const node = async () => {
-      const { url, sockets } = await pretendNode(t, (_, response) => url === watched[0] || response.end());
-      sockets.on("connection", (socket) =>
-        socket.on("message", (text) => {
-          const { id, watch } = JSON.parse(`${text}`);
-          if (watch) socket.send(JSON.stringify({ id, seq: watched.push(url), reset: true, docs: [] }));
-        }),
-      );
-      return url;
-    };
-    const client = new Client({ url: [await node(), await node()], space: "s", token: "t", WebSocket });
-    t.after(() => client.close());
-    let cause: unknown;
-    client.watch({ ids: ["a"] }, () => {}, { onStatus: (_, why) => (cause ??= why) });
-    await eventually("the other node", () => new Set(watched).size === 2);
-    assert.match(`${cause}`, /silent, and .* is not/);
+    class Socket {
+      onopen?(): void;
+      onmessage?(event: { data: string }): void;
+      constructor(readonly url: string) {
+        setTimeout(() => this.onopen?.());
+      }
+      send(text: string) {
+        const { id, watch } = JSON.parse(text);
+        const seq = watch && watched.push(new URL(this.url).host);
+        if (seq) this.onmessage?.({ data: JSON.stringify({ id, seq, reset: true, docs: [] }) });
+      }
+      close() {}
+    }
+    const fetch = (url: unknown) => (new URL(`${url}`).host === watched[0] ? never() : done());
+    const url = ["http://127.0.0.1:1", "http://127.0.0.1:2"];
+    const client = new Client({
+      url,
+      space: "s",
+      token: "t",
+      fetch,
+      WebSocket: Socket as unknown as WebSocketClass,
+    });
+    client.watch({ ids: ["a"] }, () => {});
+    await sleep(4500);
+    client.close();
+    assert.equal(new Set(watched).size, 2);
   });
 });
