@@ -200,6 +200,15 @@ impl Channels {
         }
     }
 
+    /// Each tells of nothing, but skips a number. So its node starts again at once, and not at its next renewal.
+    pub fn last_pushes(self) -> impl Iterator<Item = (NodeId, Message)> {
+        self.open.into_iter().filter_map(|((node, _), channel)| {
+            let (space, number) = (channel.targets.into_keys().next()?, channel.pushed + 2);
+            let push = Push { channel: channel.id, number, space, seq: 0, docs: Vec::new(), settled: false };
+            Some((node, Message::Push(push)))
+        })
+    }
+
     pub fn close_lapsed(&mut self, now: Millis) {
         if now >= self.next_sweep {
             self.next_sweep = now + LAPSE / 10;

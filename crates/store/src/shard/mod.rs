@@ -265,7 +265,7 @@ impl Shard {
         let queued = self.barrier.into_askers().map(|asker| (asker, Refusal::Elsewhere(None)));
         let waiting = self.waiters.into_askers().map(|asker| (asker, Refusal::Unsure));
         let reply = |(Asker { node, id }, refusal)| (node, Message::Reply { id, result: Err(refusal) });
-        queued.chain(waiting).map(reply).collect()
+        queued.chain(waiting).map(reply).chain(self.channels.last_pushes()).collect()
     }
 
     /// Panics unless what it keeps in memory agrees with `view`, which has its pending writes.

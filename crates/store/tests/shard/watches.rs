@@ -26,6 +26,16 @@ fn take_pushes(world: &mut World) -> Vec<(String, bool)> {
 }
 
 #[test]
+fn a_leader_that_steps_down_breaks_its_channels_at_once() {
+    let world = &mut World::new(Mode::Warm);
+    let Position { channel, .. } = watch(world, &[Target::Prefix("t/".into())], 1);
+    world.put("s", "t/1", "1");
+    world.change_leader();
+    let pushes = Vec::from_iter(world.pushes.iter().map(|push| (push.channel, push.number, push.docs.len())));
+    assert_eq!(pushes, [(channel, 1, 1), (channel, 3, 0)]);
+}
+
+#[test]
 fn only_watched_writes_are_pushed_and_each_once() {
     let world = &mut World::new(Mode::Warm);
     watch(world, &[Target::Id(id("t/1")), Target::Prefix("t/".into())], 1);
