@@ -10,6 +10,6 @@
 
 **What failed.** A tester of the fix let all connections die silently beside a healthy node. The probes kept eight writes of 40 kB waiting until their timeout, so none was repeated. A share of the link now counts for only half of the time that a call has left. Small bodies had begun to send probes too, which filled a slow link. They send none again.
 
-**Cost.** A burst goes in more messages. If its connection dies silently while its node lives, one of many bodies is repeated only after half of its timeout. [Two cases stay open](uploads-are-cut-off-on-a-shared-link.md).
+**Cost.** A burst goes in more messages. [Two cases stayed open](uploads-are-cut-off-on-a-shared-link.md), and their fix replaced these probes.
 
-**Test.** The two of "many bodies" and "a shared socket's messages are short" in `sdk/test/slow.test.ts`, and "an upload whose probes get no connection" in `console/test/slow.test.ts`.
+**Test.** "many bodies" and "a shared socket's messages are short" in `sdk/test/slow.test.ts`.
