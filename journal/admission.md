@@ -1,5 +1,7 @@
 # One admission controller
 
+Its limit for a lane has since been [replaced](surges-and-timers.md).
+
 It replaces the three detectors of [the first design](overload.md). Real runs here are single ones of a development build, on three or four
 cores of a shared 32-core VM whose load average was 70 to 120. Its capacity swung threefold within a run, so they show shapes and no limits.
 "The model" is the lane in `store/src/admission/tests.rs`: 10,000 events a second, one of each space in turn, offered twice that.

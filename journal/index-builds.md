@@ -54,7 +54,7 @@ Prefetching a whole round's rows at once left the first touch of each as the lan
 ## What it costs
 
 - Even a tiny index takes one more wave to build.
-- A build may use all but one of a node's cores, and passes no admission. We did not measure other spaces' latency meanwhile.
+- A build may use all but one of a node's cores, and at first passed no [admission](surges-and-timers.md). We did not measure other spaces' latency meanwhile.
 - A handover loses the errands under way, and the filter.
 
 ## Planted faults

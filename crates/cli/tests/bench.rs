@@ -149,6 +149,17 @@ fn a_rolling_restart_gives_no_wrong_answer() {
 }
 
 #[test]
+fn a_surge_and_floods_of_timers_are_measured_and_checked() {
+    for (fault, name) in
+        [("surge", "of the peak"), ("timers", "all handled in"), ("timers-at-once", "all handled in")]
+    {
+        let report = bench(&format!("counter --scale 0.0005 --rate 25 --fault {fault}"), &[]);
+        let findings = &report.stages.last().unwrap().findings;
+        assert!(findings.iter().any(|finding| finding.name == name && finding.value > Some(0.0)), "{fault}");
+    }
+}
+
+#[test]
 fn every_shape_answers_rightly_at_both_sizes() {
     let words = ["bench", "shapes", "--scale", "0.005", "--each", "0s", "--binary", BINARY];
     let table = Command::parse_from(words).args.time_shapes().unwrap();

@@ -153,9 +153,16 @@ mod tests {
     }
 
     #[test]
-    fn backlogs_share_their_time_by_their_lengths() {
-        let (_, got) = contest(&[(EVENT, 31), (EVENT, 91)], 2 * EVENT);
-        assert_eq!((got[1] + got[0] / 2) / got[0], 3);
+    fn unequal_backlogs_share_their_time_by_their_lengths_whatever_their_stints() {
+        for (stints, backlogs) in
+            [([1, 1, 1], [30, 90, 180]), ([1, 3, 2], [60, 120, 240]), ([2, 1, 1], [256, 64, 128])]
+        {
+            let hungry = [0, 1, 2].map(|space| (stints[space] * EVENT, 1 + backlogs[space]));
+            let (_, got) = contest(&hungry, 2 * EVENT);
+            let for_each_event = [0, 1, 2].map(|space| got[space] / backlogs[space] as u64);
+            let (least, most) = (for_each_event.iter().min().unwrap(), for_each_event.iter().max().unwrap());
+            assert!(4 * most < 5 * least, "{backlogs:?} got {got:?}");
+        }
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod auth;
 mod backend;
 mod calls;
 mod compiler;
+mod floods;
 mod http;
 mod live;
 mod metrics;
@@ -62,6 +63,7 @@ pub struct Gateway {
     allow_faults: bool,
     tokens: auth::Verifier,
     calls: calls::Calls,
+    floods: floods::Floods,
     memory: http::BodyMemory,
     compiler: compiler::Compiler,
     metrics: metrics::Metrics,
@@ -79,6 +81,7 @@ impl Gateway {
             allow_faults: config.allow_faults,
             tokens: auth::Verifier::new(config.token_key),
             calls: calls::Calls::new(config.boot, backend.clone()),
+            floods: floods::Floods::default(),
             memory: http::BodyMemory::default(),
             compiler: compiler::Compiler::new(),
             metrics: metrics::Metrics::new(registry, watches.clone()),

@@ -4,16 +4,20 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use tidewell_model::{ApiError, ErrorCode};
+use tidewell_model::ApiError;
 
 const REST: Duration = Duration::from_millis(4);
 
 thread_local!(static HAS_REFUSED: Cell<bool> = const { Cell::new(false) });
 
 pub fn note_error(error: &ApiError) {
-    if error.code == ErrorCode::Overloaded {
-        HAS_REFUSED.set(true);
+    if error.code.http_status() == 429 {
+        note_refusal();
     }
+}
+
+pub fn note_refusal() {
+    HAS_REFUSED.set(true);
 }
 
 /// For such a thread to call when it runs out of work.

@@ -112,6 +112,7 @@ fn event(round: u64) -> [Request; 2] {
         spares_followed: false,
         needs_notes: false,
         first_values: Vec::new(),
+        effort: Default::default(),
         deltas: Vec::new(),
         asks_to_write: false,
     };

@@ -25,7 +25,7 @@ mod serve;
 mod shard;
 mod stats;
 
-pub use admission::{Admission, Arrival, Burden};
+pub use admission::{Admission, Arrival};
 pub use context::{Action, Config, Context, Layers, Output};
 pub use courier::Courier;
 pub use executors::Executors;

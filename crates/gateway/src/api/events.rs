@@ -12,7 +12,7 @@ use hyper::StatusCode;
 use tidewell_model::event::EventStatus;
 use tidewell_model::program::check_open_to_clients;
 use tidewell_model::request::{Request, Response};
-use tidewell_model::{ApiError, Cause, Json, Millis, ShownCause, Text, limits};
+use tidewell_model::{ApiError, Cause, ErrorCode, Json, Millis, ShownCause, Text, limits};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Answer, Scope, name};
@@ -44,7 +44,8 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
     let wait = millis(wait.unwrap_or_default().min(FIRST_SLICE));
     let cause = scope.headers.traceparent.get().ok().flatten().map_or(Cause::NONE, Cause::traced);
     let request = Request::Post { program, stream, payload, user, key, wait, cause };
-    let mut status = event_status(scope.ask(request).await.inspect_err(crate::rest::note_error)?)?;
+    let mut status =
+        event_status(ask_unless_flooding(scope, request).await.inspect_err(crate::rest::note_error)?)?;
     match until {
         // A repeat is answered like the first post, though the event may be finished by now.
         None => status.finished = None,
@@ -57,6 +58,23 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
         Some((Err(_), _)) => StatusCode::UNPROCESSABLE_ENTITY,
     };
     Ok(status_reply(code, &status, None))
+}
+
+async fn ask_unless_flooding(scope: &Scope<'_>, post: Request) -> Result<Response, ApiError> {
+    let (floods, clock) = (&scope.gateway.floods, || scope.gateway.backend.mono());
+    if let Some(now) = floods.now_if_any(clock) {
+        if floods.bars(now, &scope.space) {
+            return Err(ApiError::over_its_share());
+        }
+        floods.on_passed_on(now, &scope.space);
+    }
+    let answer = scope.ask(post).await;
+    if answer.as_ref().is_err_and(|error| error.code == ErrorCode::OverItsShare) {
+        floods.on_refused(clock(), &scope.space);
+    } else if let Some(now) = floods.now_if_any(clock) {
+        floods.on_taken(now, &scope.space);
+    }
+    answer
 }
 
 pub async fn get(scope: &Scope<'_>, id: &str) -> Answer {

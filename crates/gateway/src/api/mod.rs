@@ -85,6 +85,22 @@ pub async fn answer(gateway: &Arc<Gateway>, request: hyper::Request<Incoming>) -
     reply
 }
 
+/// Whether a request from a WebSocket is a post that is refused without a further look, as part of a flood.
+pub fn turns_away(gateway: &Gateway, claims: &Claims, head: &Head<'_>) -> bool {
+    let Some(now) = gateway.floods.now_if_any(|| gateway.backend.mono()) else { return false };
+    let Some(route @ Route::Space(space, SpaceRoute::Post { .. })) = Route::find(head.method, head.path)
+    else {
+        return false;
+    };
+    let is_barred =
+        name(space).is_ok_and(|it| claims.require_space(&it).is_ok() && gateway.floods.bars(now, &it));
+    if is_barred {
+        gateway.metrics.record(route.label(), StatusCode::TOO_MANY_REQUESTS, Default::default());
+        crate::rest::note_refusal();
+    }
+    is_barred
+}
+
 /// Answers a request from a WebSocket. `enclose` makes the message of the reply.
 pub async fn answer_whole(
     gateway: &Gateway,
@@ -233,7 +249,9 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
                 SpaceRoute::Post { program, stream } => events::post(&scope, program, stream, body).await,
                 // Boxed, so that a post does not pay for the size of the others' futures.
                 route => Box::pin(follow_in_space(&scope, route, body)).await,
-            }?;
+            }
+            // A client that is only ever refused must learn the leader too, or each refusal costs two nodes.
+            .or_else(|e| if e.code.http_status() == 429 { Ok(error_reply(&e)) } else { Err(e) })?;
             let leader = gateway.calls.leader_elsewhere(&scope.space);
             if let Some(url) = leader.and_then(|url| HeaderValue::from_str(&url).ok()) {
                 reply.headers_mut().insert(LEADER, url);

@@ -219,6 +219,10 @@ impl<'a> Session<'a> {
         head: OwnedHead,
         body: Bytes,
     ) -> Result<(), ApiError> {
+        if api::turns_away(self.gateway, &claims, &head.with(&claims)) {
+            self.answers.push_back(wire::refusal_in_a_flood(id));
+            return Ok(());
+        }
         self.requests.check_room(MAX_REQUESTS, "requests")?;
         let gateway = self.gateway;
         let enclose = move |reply: &mut _| wire::enclose(id, reply);

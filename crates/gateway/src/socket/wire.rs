@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::marker::PhantomData;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use hyper::Method;
@@ -279,6 +279,12 @@ pub fn message(id: u64, mut reply: Reply) -> Bytes {
 
 pub fn refusal(id: u64, error: &ApiError) -> Bytes {
     message(id, error_reply(error))
+}
+
+pub fn refusal_in_a_flood(id: u64) -> Bytes {
+    const START: &[u8] = br#"{"id":"#;
+    static FOR_ID_0: LazyLock<Bytes> = LazyLock::new(|| refusal(0, &ApiError::over_its_share()));
+    [START, itoa::Buffer::new().format(id).as_bytes(), &FOR_ID_0[START.len() + 1..]].concat().into()
 }
 
 #[cfg(test)]

@@ -197,6 +197,36 @@ async fn a_watched_query_outlives_an_outage_and_a_crowd_but_does_not_fall_silent
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn a_flood_that_its_leader_refuses_is_refused_alike_without_asking_and_bars_no_other_space() {
+    for (code, most_asked) in [(ErrorCode::OverItsShare, 301), (ErrorCode::Overloaded, 401)] {
+        let rig = Rig::new();
+        let gateway = std::sync::Arc::downgrade(&rig.gateway);
+        *rig.node.on_message.lock() = Some(Box::new(move |message| {
+            let Message::Call { id, .. } = message else { return };
+            gateway
+                .upgrade()
+                .unwrap()
+                .on_reply(id, Err(ApiError { code, ..ApiError::over_its_share() }.into()));
+        }));
+        let (mut client, path) =
+            (rig.socket().await, |space| format!("/v1/spaces/{space}/programs/p/streams/go"));
+        for id in 1..=400 {
+            let post = json!({ "id": id, "method": "POST", "path": path("s") });
+            send_frame(&mut client, LAST | TEXT, post.to_string().as_bytes()).await;
+            let error = json!({ "code": "overloaded", "message": ApiError::over_its_share().message, "retryable": true });
+            assert_eq!(
+                next_message(&mut client).await,
+                json!({ "id": id, "status": 429, "body": { "error": error } })
+            );
+        }
+        for (space, asked) in [("s", most_asked), ("other", most_asked + 1)] {
+            assert_eq!(status(&mut rig.request(&format!("POST {}", path(space)), 0, "").await).await, 429);
+            assert_eq!(rig.node.calls.lock().len(), asked);
+        }
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn a_large_message_for_which_there_is_no_room_gets_429_and_its_socket_goes_on() {
     let rig = Rig::reading(|_| (BRIEFLY, Ok(json!("x".repeat(32 << 20)))));
     let mut untaken = rig.request("GET /v1/spaces/s/docs/a", 0, "").await;

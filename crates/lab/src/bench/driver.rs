@@ -42,6 +42,8 @@ pub struct Plan {
     pub probe_interval: Duration,
     /// An operation that is due while this many are under way is a miss, and is never sent.
     pub most_under_way: Option<u32>,
+    /// What is refused at once is not repeated, so the check requires that it has had no effect.
+    pub gives_up: bool,
     /// Ends the stage early.
     pub stop: Arc<AtomicBool>,
     /// The processes whose CPU time and memory are measured.

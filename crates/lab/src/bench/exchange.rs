@@ -18,6 +18,8 @@ const PATIENCE: Duration = Duration::from_secs(300);
 const PROBE_PATIENCE: Duration = Duration::from_secs(20);
 /// A probe's pause between reads, as a share of the wait so far.
 const PROBE_PAUSE: f64 = 0.1;
+/// A node that has sent a call twice may pass on the refusal of one, while the other takes effect.
+const BEFORE_ANY_RESEND: Duration = Duration::from_millis(700);
 const NODES_TRIED: usize = 16;
 
 enum FirstAttempt {
@@ -30,11 +32,14 @@ impl Run {
     /// If the operation is probed, it stands for that many events with effects.
     pub(super) async fn perform(&self, flight: &Flight, op: Op, due: Instant, stands_for: u64) -> Result<()> {
         flight.started(&op, due);
-        let request = self.request(&op);
+        let (request, sent) = (self.request(&op), Instant::now());
         let (response, repeated) = match self.attempt(&request).await {
             FirstAttempt::Answered(response) => (response, false),
             FirstAttempt::Overloaded => {
                 flight.refused(op, due);
+                if !flight.plan.gives_up || sent.elapsed() >= BEFORE_ANY_RESEND {
+                    flight.tally.lock().refused.push(op);
+                }
                 return Ok(());
             }
             FirstAttempt::Failed => {
@@ -171,7 +176,6 @@ impl Flight {
         tally.unanswered -= u64::from(op.kind == Kind::Event);
         tally.stage.refused += u64::from(op.kind == Kind::Event && self.is_measured(due));
         self.trace(&mut tally.stage, &op, due, None);
-        tally.refused.push(op);
     }
 
     fn trace(&self, stage: &mut Stage, op: &Op, due: Instant, wait: Option<Duration>) {

@@ -108,6 +108,18 @@ impl Stage {
         self.completed as f64 / self.seconds
     }
 
+    /// Of a traced stage's events that were due in that time.
+    pub fn waits_due_in(&self, times: std::ops::Range<Instant>) -> Latency {
+        let mut waits = Latency::default();
+        for passage in self.passages.iter().filter(|it| times.contains(&it.due)) {
+            match passage.wait {
+                Some(wait) => waits.record(wait),
+                None => waits.misses += 1,
+            }
+        }
+        waits
+    }
+
     /// In events a second.
     pub fn backlog_growth(&self) -> f64 {
         self.growth(|second| second.backlog)

@@ -167,11 +167,23 @@ impl History {
                 }
             }
         }
-        assert!(sent == arrived, "seed {seed}: effects did not arrive once each and in order");
+        assert!(
+            sent.keys().eq(arrived.keys())
+                && sent.values().zip(arrived.values()).all(|(a, b)| have_arrived(a, b)),
+            "seed {seed}: effects did not arrive once each and in order"
+        );
     }
 }
 
-type Sent = BTreeMap<(Name, Name), Vec<Json>>;
+/// Each payload with whether it is delayed.
+type Sent = BTreeMap<(Name, Name), Vec<(Json, bool)>>;
+
+/// Delayed sends keep their order, and so do the others, but those may overtake them.
+fn have_arrived(sent: &[(Json, bool)], arrived: &[Json]) -> bool {
+    let mut kinds = [false, true].map(|kind| sent.iter().filter(move |it| it.1 == kind).peekable());
+    let is_next = |payload| kinds.iter_mut().any(|kind| kind.next_if(|it| &it.0 == payload).is_some());
+    sent.iter().map(|it| &it.0).eq(arrived) || sent.len() == arrived.len() && arrived.iter().all(is_next)
+}
 
 struct Replay<'a> {
     history: &'a History,
@@ -239,8 +251,10 @@ impl Replay<'_> {
             };
             assert_eq!((&handled.outcome, &handled.effects), (&output.outcome, &output.effects), "{place}");
             for effect in output.effects {
-                let Effect::Send { target, letter, .. } = effect else { unreachable!() };
-                sent.entry((self.state.space.clone(), target)).or_default().push(letter.payload);
+                let Effect::Send { target, letter, delay_ms, .. } = effect else { unreachable!() };
+                sent.entry((self.state.space.clone(), target))
+                    .or_default()
+                    .push((letter.payload, delay_ms > 0));
             }
         }
         let writes = wave.writes.iter().map(|write| (write.id.clone(), write.value.clone()));

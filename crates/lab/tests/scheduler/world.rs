@@ -375,7 +375,7 @@ impl World {
     fn with_courier(&mut self, act: impl FnOnce(&mut Shard, &mut Context<'_>, &mut Courier)) {
         let (mut out, route) = (Output::default(), Route { generation: self.generation, ..route() });
         let (now, executors) = (clock(self.now), &self.executors);
-        self.admission.update(now.mono, self.shard.burden());
+        self.admission.update(now.mono);
         let mut txn = Metered { tables: &mut self.tables, bytes: 0, read: 0.into() };
         let context = &mut Context {
             now,

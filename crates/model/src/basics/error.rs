@@ -14,6 +14,10 @@ impl ApiError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         Self { code, message: message.into() }
     }
+
+    pub fn over_its_share() -> Self {
+        Self::new(ErrorCode::OverItsShare, "the cluster gets more requests than it can handle")
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +54,9 @@ pub enum ErrorCode {
     AlreadyFounded,
     /// The request names another tenant than the space has.
     WrongTenant,
+    /// As `Overloaded`, which clients see, where the space as a whole asks for more than its share.
+    #[serde(rename(serialize = "overloaded"))]
+    OverItsShare,
 }
 
 impl ErrorCode {
@@ -65,13 +72,13 @@ impl ErrorCode {
             VersionMismatch => 412,
             LimitExceeded => 413,
             DerivedError => 422,
-            Overloaded => 429,
+            Overloaded | OverItsShare => 429,
             LoadFailed => 500,
             Unavailable => 503,
         }
     }
 
     pub fn is_retryable(self) -> bool {
-        matches!(self, Self::Overloaded | Self::Unavailable)
+        matches!(self, Self::Overloaded | Self::OverItsShare | Self::Unavailable)
     }
 }

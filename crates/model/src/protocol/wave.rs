@@ -199,6 +199,15 @@ pub struct Wave {
     /// The values that are initial only if the notes agree, each with its deploy's seq. Earlier waves have brought the
     /// inputs of all that they rest on.
     pub first_values: Vec<(DocId, Seq)>,
+    pub effort: Effort,
+}
+
+/// What a space's runs have taken since its last wave, for admission.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Effort {
+    pub micros: u32,
+    /// The longest that an event which could run has waited for the thread.
+    pub waited: crate::Millis,
 }
 
 /// Some indexes are more than a wave behind, so direct writes under their prefixes must slow down.

@@ -75,6 +75,8 @@ pub struct Lane<R: Runner, S> {
     outgoing: Vec<(NodeId, Message)>,
     /// Empty between exchanges, but it keeps its memory.
     passing: Vec<(NodeId, Message)>,
+    /// They wait for spare time.
+    errands: Vec<Errand>,
     tick_at: Millis,
     has_work: bool,
 }
@@ -105,6 +107,7 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
             arrivals: Arrivals::default(),
             outgoing: Vec::new(),
             passing: Vec::new(),
+            errands: Vec::new(),
             tick_at: 0,
             has_work: false,
         }
@@ -244,7 +247,10 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
     /// `at` is the time since the start of the process. `has_mail` says that inputs wait for the next round.
     pub fn end_round(&mut self, at: Duration, has_mail: bool) -> LaneWork<S> {
         let messages = std::mem::take(&mut self.outgoing);
-        let errands = self.executor.as_mut().map(Executor::take_errands).unwrap_or_default();
+        self.errands.extend(self.executor.iter_mut().flat_map(Executor::take_errands));
+        let may_go =
+            !self.errands.is_empty() && self.leaders().is_none_or(|mut it| it.admission().admit_errands());
+        let errands = if may_go { std::mem::take(&mut self.errands) } else { Vec::new() };
         let Some(mut leaders) = self.leaders() else {
             return LaneWork {
                 messages,
@@ -267,6 +273,11 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
             loads: std::mem::take(&mut leaders.loads),
             reports: std::mem::take(&mut leaders.reports),
         }
+    }
+
+    /// After each round: how long it has taken, and how much of that was CPU time.
+    pub fn time_round(&mut self, took: Duration, on_a_core: Duration) {
+        self.tell_leaders(|leaders| leaders.admission().time_round(took, on_a_core));
     }
 
     /// Between rounds, for a test's engine. The next round then starts what is due, however soon it comes.
@@ -292,6 +303,7 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
         if self.has_work {
             return Duration::ZERO;
         }
+        let longest = if self.errands.is_empty() { longest } else { TICK };
         let until = |tick: Millis| Duration::from_millis(tick).saturating_sub(at);
         let next_tick = self.executor.as_ref().and_then(Executor::next_tick);
         let patience = next_tick.map_or(longest, until).clamp(TICK, longest);

@@ -19,8 +19,7 @@ use tidewell_model::wave::Wave;
 use tidewell_model::{BootId, DocId, Message, Millis, Name, NodeId, Now, SpaceHash, Text};
 use tidewell_replica::{Frozen, Packer};
 use tidewell_store::{
-    Action, Admission, Arrival, Burden, Counters, Courier, Executors, HttpResult, HttpTicket, Outlook, Shard,
-    Stats,
+    Action, Admission, Arrival, Counters, Courier, Executors, HttpResult, HttpTicket, Outlook, Shard, Stats,
 };
 
 use super::delegation::{Item, LaneReadings, Layer, News, Proposal, Report, Session};
@@ -53,6 +52,7 @@ pub struct Leaders<S> {
     readings_at: Millis,
     past_counters: Counters,
     is_behind: bool,
+    first_to_tick: usize,
     pub(super) outgoing: Vec<(NodeId, Message)>,
     pub(super) addressees: Vec<NodeId>,
     pub(super) loads: Vec<Load<S>>,
@@ -91,6 +91,7 @@ impl<S: View> Leaders<S> {
             readings_at: 0,
             past_counters: Counters::default(),
             is_behind: false,
+            first_to_tick: 0,
             outgoing: Vec::new(),
             addressees: Vec::new(),
             loads: Vec::new(),
@@ -100,15 +101,7 @@ impl<S: View> Leaders<S> {
 
     pub(super) fn set_time(&mut self, now: Now) {
         self.around.now = now;
-        self.update_admission();
-    }
-
-    fn update_admission(&mut self) {
-        let burden = self.led.values().map(LedShard::burden).fold(Burden::default(), |sum, part| Burden {
-            under_way: sum.under_way + part.under_way,
-            pending_events: sum.pending_events + part.pending_events,
-        });
-        self.around.admission.update(self.around.now.mono, burden);
+        self.around.admission.update(now.mono);
     }
 
     pub(super) fn on_map(&mut self, change: &MapChange) {
@@ -152,7 +145,7 @@ impl<S: View> Leaders<S> {
                 }
                 Item::Tick { next_at, period, delay } => {
                     self.cadence.on_tick(next_at, period);
-                    self.around.admission.on_log_delay(delay);
+                    self.around.admission.on_log_delay(delay.saturating_sub(period.as_millis() as Millis));
                 }
                 Item::Http(done) => self.on_http(*done),
             }
@@ -174,6 +167,7 @@ impl<S: View> Leaders<S> {
         let applied = self.around.applied.as_deref().expect("it came with this news");
         match Shard::open(self.config, session.leadership, route.range, applied, self.around.now) {
             Ok(rules) => {
+                self.around.admission.on_new_shard();
                 let mut led = LedShard::new(session, rules, route);
                 led.run(&mut self.around, Shard::end_inherited_leases);
                 let earlier = self.led.insert(led.route.range.first, led);
@@ -230,9 +224,6 @@ impl<S: View> Leaders<S> {
 
     fn take_in(&mut self, call: Arrival) {
         let hash = call.space.space_hash();
-        if call.is_new_work() {
-            serving(&mut self.led, hash).into_iter().for_each(|led| led.taken_in += 1);
-        }
         let Arrival { from, id, space, request, issued } = call;
         self.pass_to_shard(hash, from, Message::Call { id, space, request, issued });
     }
@@ -289,7 +280,11 @@ impl<S: View> Leaders<S> {
         self.outgoing.extend(self.around.executors.tick(now).into_iter().map(|to| (to, Message::Probe)));
         self.courier.tick(now);
         let cache_bytes = self.config.cache_bytes / self.led.len().max(1);
-        for led in self.led.values_mut() {
+        // They share the lane's spare time, so each is first in its turn.
+        let mut shards = Vec::from_iter(self.led.values_mut());
+        self.first_to_tick = (self.first_to_tick + 1) % shards.len().max(1);
+        shards.rotate_left(self.first_to_tick);
+        for led in shards {
             led.rules.set_cache_bytes(cache_bytes);
             led.run(&mut self.around, Shard::tick);
         }
@@ -308,7 +303,6 @@ impl<S: View> Leaders<S> {
     /// Takes in what has waited, as far as this round has room, and gathers what need not wait for a commit.
     pub(super) fn flush(&mut self) {
         if !self.around.admission.is_empty() {
-            self.update_admission();
             let pending_bytes = self.around.pending_bytes;
             while let Some(call) =
                 self.around.admission.next(|hash| is_congested(&self.led, hash, pending_bytes))
@@ -393,6 +387,10 @@ impl<S: View> Leaders<S> {
         }
         self.reports.extend(self.around.proposals.drain(..).map(Report::Proposal));
         self.is_behind = self.around.admission.end_round();
+    }
+
+    pub(super) fn admission(&mut self) -> &mut Admission {
+        &mut self.around.admission
     }
 
     pub(super) fn look_ahead(&mut self) -> Outlook {

@@ -1,6 +1,5 @@
 //! One lane's part of a shard that this node leads: its rules, on top of what they have written ahead of the log.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidewell_model::load::Versioned;
@@ -10,7 +9,7 @@ use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
 use tidewell_model::{DocId, Millis, Now};
 use tidewell_replica::{Claim, Draft, FULL_ENTRY_BYTES, Packer, Pending};
-use tidewell_store::{Admission, Burden, Context, Executors, Layers, Output, Shard};
+use tidewell_store::{Admission, Context, Executors, Layers, Output, Shard};
 
 use super::delegation::{Layer, Proposal, Session};
 
@@ -46,9 +45,6 @@ pub(super) struct LedShard {
     written_at: Option<Millis>,
     /// What those writes assume about the time.
     claim: Option<Claim>,
-    /// The posts and writes that it has ever taken in, and how many that was at each uncommitted seal and the last committed one.
-    pub taken_in: u64,
-    taken_in_at_seals: VecDeque<u64>,
 }
 
 impl LedShard {
@@ -64,14 +60,7 @@ impl LedShard {
             layers: Layers { open: 1, committed: 0 },
             written_at: None,
             claim: None,
-            taken_in: 0,
-            taken_in_at_seals: [0].into(),
         }
-    }
-
-    pub fn burden(&self) -> Burden {
-        let burden = self.rules.burden();
-        Burden { under_way: burden.under_way + self.taken_in - self.taken_in_at_seals[0], ..burden }
     }
 
     pub fn run<S: View>(
@@ -143,7 +132,6 @@ impl LedShard {
         let number = self.layers.open;
         self.layers.open += 1;
         self.written_at = None;
-        self.taken_in_at_seals.push_back(self.taken_in);
         around.packer.set_time(around.now.mono);
         let rows = match around.applied.as_deref().filter(|_| self.route.replicas.len() > 1) {
             Some(applied) => self.pending.seal_and_pack(number, applied, &mut around.packer),
@@ -161,7 +149,6 @@ impl LedShard {
     pub fn on_applied(&mut self, layer: u64) {
         assert_eq!(layer, self.layers.committed + 1, "layers commit in order");
         self.layers.committed = layer;
-        self.taken_in_at_seals.pop_front();
         self.pending.drop_applied(layer);
     }
 

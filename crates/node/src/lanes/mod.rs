@@ -23,6 +23,7 @@ use crate::cores::vitals;
 use crate::stop::Stop;
 use crate::switchboard::Switchboard;
 use crate::test_engine::FakeTime;
+use crate::usage::thread_cpu_time;
 
 /// How long a thread runs handlers before it sends what they produced and looks at its inbox.
 const WORK_SLICE: Duration = Duration::from_micros(1_000);
@@ -80,6 +81,7 @@ fn drive(
     let (thread, clock, mut batch) = (&lanes.threads[index], lanes.clock, Vec::new());
     let (mut measured_since, mut busy, mut delay) = (clock.elapsed(), Duration::ZERO, Duration::ZERO);
     let (mut ended, mut longest_sleep) = (measured_since, vitals::INTERVAL);
+    let mut cpu_time = thread_cpu_time();
     loop {
         let overdue = match lane.rest(ended) {
             Some(rest) => thread.inbox.take_after_rest(&mut batch, rest),
@@ -113,6 +115,8 @@ fn drive(
         ended = clock.elapsed();
         busy += ended - woke;
         delay = delay.max(overdue + ended - woke);
+        let cpu_before = std::mem::replace(&mut cpu_time, thread_cpu_time());
+        lane.time_round(ended - woke, cpu_time.saturating_sub(cpu_before));
         longest_sleep = vitals::INTERVAL;
         if ended - measured_since >= vitals::INTERVAL {
             let stats = lane.executor.as_ref().map(Executor::stats).unwrap_or_default();

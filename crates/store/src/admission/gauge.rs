@@ -2,25 +2,18 @@
 
 use tidewell_model::Millis;
 
-use super::settings::SETTINGS;
+/// A delay of this length begins a spell, while a crowd waits. A few slow events cost nothing by waiting.
+const LONG_DELAY: Millis = 200;
+const LONG_DELAY_OF_FEW: Millis = 2_000;
+const CROWD: u64 = 256;
+/// How long the delay must stay long, without the backlog shrinking by a fifth or below this.
+const STANDING: Millis = 3_000;
+const LEAST_BACKLOG: u64 = 4;
+/// How long a limit lasts once it is not needed.
+pub const RELEASE: Millis = 1_000;
 
-/// A shifted geometric mean, which neither a few backlogs nor a few lucky events decide.
-#[derive(Debug, Default)]
-pub struct Mean {
-    log_sum: f32,
-    pub samples: u32,
-}
-
-impl Mean {
-    pub fn add(&mut self, delay: Millis) {
-        self.log_sum += ((delay + SETTINGS.target) as f32).ln();
-        self.samples += 1;
-    }
-
-    pub fn take(&mut self) -> Millis {
-        let Self { log_sum, samples } = std::mem::take(self);
-        ((log_sum / samples.max(1) as f32).exp().round() as Millis).saturating_sub(SETTINGS.target)
-    }
+pub fn long_delay(backlog: u64) -> Millis {
+    if backlog >= CROWD { LONG_DELAY } else { LONG_DELAY_OF_FEW }
 }
 
 /// A time in which the delay has been long.
@@ -34,29 +27,19 @@ struct Spell {
 
 #[derive(Debug, Default)]
 pub struct Gauge {
-    closed_at: Millis,
+    pub closed_at: Millis,
     /// The part of this interval that was without work.
     idle: Millis,
-    pub delays: Mean,
     spell: Option<Spell>,
     stands_until: Millis,
 }
 
 impl Gauge {
-    pub fn new(now: Millis) -> Self {
-        Self { closed_at: now, ..Self::default() }
-    }
-
-    /// The interval's delay, once it is over.
-    pub fn delay_if_due(&mut self, now: Millis) -> Option<Millis> {
-        (now >= self.closed_at + SETTINGS.interval).then(|| self.delays.take())
-    }
-
     /// Ends an interval. A queue goes on standing while its limit is needed in most of them.
-    pub fn close(&mut self, now: Millis, delay: Millis, long_delay: Millis, backlog: u64, needs_limit: bool) {
-        let passed = now - std::mem::replace(&mut self.closed_at, now);
+    pub fn close(&mut self, now: Millis, delay: Millis, backlog: u64, needs_limit: bool) {
+        let passed = now.saturating_sub(std::mem::replace(&mut self.closed_at, now));
         let length = passed.saturating_sub(std::mem::take(&mut self.idle));
-        let latest_release = now + SETTINGS.release.max(delay);
+        let (latest_release, long_delay) = (now + RELEASE.max(delay), long_delay(backlog));
         self.spell.take_if(|spell| now > spell.ends_at);
         if self.stands(now) {
             if needs_limit {
@@ -67,13 +50,18 @@ impl Gauge {
             let spell = self.spell.get_or_insert_with(fresh);
             spell.ends_at = if needs_limit { latest_release } else { now + delay + long_delay };
             spell.peak_backlog = spell.peak_backlog.max(backlog);
-            if now >= spell.began_at + SETTINGS.standing {
-                if backlog >= SETTINGS.least_backlog && 5 * backlog >= 4 * spell.peak_backlog {
+            if now >= spell.began_at + STANDING {
+                if backlog >= LEAST_BACKLOG && 5 * backlog >= 4 * spell.peak_backlog {
                     self.stands_until = latest_release;
                 }
                 *spell = Spell { ends_at: spell.ends_at, ..fresh() };
             }
         }
+    }
+
+    /// For a queue that is known to stand.
+    pub fn trip(&mut self, now: Millis) {
+        self.stands_until = now + RELEASE;
     }
 
     /// A queue that runs empty gets bursts, however long each of them waits.

@@ -1,12 +1,25 @@
-//! A fair queue of calls: round robin by space, so one that floods waits behind itself.
+//! A fair queue of calls, which keeps each space's in order.
+//!
+//! Spaces with usual calls go first, in turn. Of the others, the one goes next that has had the least CPU time for its
+//! excess, as in self-clocked fair queueing.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use tidewell_model::message::CallId;
 use tidewell_model::request::Request;
 use tidewell_model::{HashMap, Millis, Name, NodeId, SpaceHash};
 
-use super::settings::SETTINGS;
+use super::Micros;
+
+/// After this an excess call is refused in a surge, and after that it counts as usual in a burst.
+const SURGE_WAIT: f32 = 50.0;
+pub const BURST_WAIT: Millis = 1_500;
+/// Only a log that is behind keeps a call this long.
+pub const LONGEST_WAIT: Millis = 2_000;
+const MOST_WEIGHT: usize = 32_768;
+const ROUND_WEIGHT: usize = 256;
+/// How far a space that has had little is ahead of those that keep asking, in calls of the mean cost.
+const HEAD_START: u64 = 8;
 
 #[derive(Debug)]
 pub struct Arrival {
@@ -21,99 +34,177 @@ pub struct Arrival {
 pub struct Waiting {
     pub call: Arrival,
     pub weight: usize,
+    pub cost: Micros,
     pub since: Millis,
-    pub deadline: Millis,
+    /// From 1. It multiplies the wait in a surge, and brings the turn forward.
+    pub advantage: f32,
 }
+
+/// The CPU time that a space will have had with its next call, unless that is usual, and a rising number.
+type Turn = (Option<i64>, u64);
 
 #[derive(Debug, Default)]
 struct SpaceQueue {
     calls: VecDeque<Waiting>,
+    /// This many of the first count as usual.
+    usual: usize,
     weight: usize,
+    used: Micros,
+    turn: Turn,
+}
+
+impl SpaceQueue {
+    fn is_first_overdue(&self, now: Millis, is_surging: bool) -> bool {
+        self.calls.front().is_some_and(|first| match is_surging && self.usual == 0 {
+            true => (now - first.since) as f32 >= SURGE_WAIT * first.advantage,
+            false => now - first.since >= LONGEST_WAIT,
+        })
+    }
 }
 
 #[derive(Debug, Default)]
 pub struct Queue {
     lines: HashMap<Name, SpaceQueue>,
     /// Each space that has a line is in one of these two. Those that are parked wait for their shard.
-    turns: VecDeque<Name>,
-    parked: Vec<Name>,
+    turns: BTreeMap<Turn, Name>,
+    parked: BTreeMap<Turn, Name>,
+    last_turn: u64,
+    /// The most that a space has had.
+    clock: Micros,
+    mean_cost: Micros,
     pub weight: usize,
-    taken_this_turn: usize,
+    /// The calls that are not usual.
+    pub excess: usize,
+    pub is_surging: bool,
     taken_this_round: usize,
-    pub refused: Vec<Waiting>,
+    pub refused: Vec<Arrival>,
 }
 
 impl Queue {
     /// Whether a call may go on at once.
-    pub fn pass(&mut self, space: &Name, weight: usize) -> bool {
-        let may_pass = self.turns.is_empty()
+    pub fn pass(&mut self, space: &Name, weight: usize, is_usual: bool) -> bool {
+        let may_pass = self.turns.first_key_value().is_none_or(|((used, _), _)| is_usual && used.is_some())
             && !self.lines.contains_key(space)
-            && self.taken_this_round < SETTINGS.round_weight;
+            && self.taken_this_round < ROUND_WEIGHT;
         self.taken_this_round += if may_pass { weight } else { 0 };
         may_pass
     }
 
-    pub fn push(&mut self, waiting: Waiting) {
-        let space = &waiting.call.space;
+    /// A usual call leaves that right to the first of its space that lacks it. `used` is what `pop` last gave for the space.
+    pub fn push(&mut self, waiting: Waiting, is_usual: bool, used: Micros) {
+        let space = waiting.call.space.clone();
         // A space may hold no more than is still free, so there is always room for another.
-        if self.weight + self.lines.get(space).map_or(0, |line| line.weight) >= SETTINGS.queue_weight {
-            return self.refused.push(waiting);
+        let held = self.lines.get(&space).map_or(0, |line| line.weight);
+        if self.weight + held >= MOST_WEIGHT + if is_usual && held == 0 { MOST_WEIGHT / 8 } else { 0 } {
+            return self.refused.push(waiting.call);
         }
-        let line = self.lines.entry(space.clone()).or_insert_with(|| {
-            self.turns.push_back(space.clone());
-            SpaceQueue::default()
-        });
-        line.weight += waiting.weight;
-        self.weight += waiting.weight;
+        self.mean_cost = (15 * self.mean_cost + waiting.cost) / 16;
+        let used = used.max(self.clock.saturating_sub(HEAD_START * self.mean_cost));
+        let line =
+            self.lines.entry(space.clone()).or_insert_with(|| SpaceQueue { used, ..Default::default() });
+        (line.weight, self.weight) = (line.weight + waiting.weight, self.weight + waiting.weight);
+        let is_senior = line.calls.len() == 1 && waiting.advantage > line.calls[0].advantage;
         line.calls.push_back(waiting);
+        *if is_usual { &mut line.usual } else { &mut self.excess } += 1;
+        if line.calls.len() == 1 || is_senior || is_usual && line.usual == 1 {
+            self.renew_turn(space);
+        }
     }
 
-    /// The next in turn, if this round has room for it.
-    pub fn pop(&mut self, now: Millis, is_congested: impl Fn(SpaceHash) -> bool) -> Option<Waiting> {
-        while self.taken_this_round < SETTINGS.round_weight {
-            if is_congested(self.turns.front()?.space_hash()) {
-                self.parked.extend(self.turns.pop_front());
-                continue;
+    /// After a change to the front of its line.
+    fn renew_turn(&mut self, space: Name) {
+        let line = self.lines.get_mut(&space).expect("it has just changed");
+        self.turns.remove(&line.turn).or_else(|| self.parked.remove(&line.turn));
+        let Some(first) = line.calls.front() else { return drop(self.lines.remove(&space)) };
+        self.last_turn += 1;
+        let advantage = line.calls.iter().take(2).map(|it| it.advantage).fold(1.0, f32::max);
+        let forward = (HEAD_START as f32 * (advantage - 1.0) * self.mean_cost as f32) as i64;
+        line.turn = ((line.usual == 0).then_some((line.used + first.cost) as i64 - forward), self.last_turn);
+        self.turns.insert(line.turn, space);
+    }
+
+    fn take_first(&mut self, space: &Name) -> Waiting {
+        let line = self.lines.get_mut(space).expect("a space with a turn has a line");
+        let first = line.calls.pop_front().expect("an empty line is removed");
+        (line.weight, self.weight) = (line.weight - first.weight, self.weight - first.weight);
+        *if line.usual > 0 { &mut line.usual } else { &mut self.excess } -= 1;
+        first
+    }
+
+    /// The next in turn, if there is room for it. With an excess call comes what its space has then had.
+    pub fn pop(
+        &mut self,
+        now: Millis,
+        is_congested: impl Fn(SpaceHash) -> bool,
+        mut has_room: impl FnMut(&Waiting) -> bool,
+    ) -> Option<(Waiting, Option<Micros>)> {
+        while self.taken_this_round < ROUND_WEIGHT {
+            let (&(used, _), space) = self.turns.first_key_value()?;
+            let (line, space) = (self.lines.get_mut(space).expect("it has a turn"), space.clone());
+            if is_congested(space.space_hash()) {
+                self.parked.extend(self.turns.pop_first());
+            } else if line.is_first_overdue(now, self.is_surging) {
+                self.refuse_overdue(now, space);
+            } else if used.is_none() || has_room(&line.calls[0]) {
+                let used = used.map(|_| line.used + line.calls[0].cost);
+                line.used = used.unwrap_or(line.used);
+                self.clock = self.clock.max(line.used);
+                let first = self.take_first(&space);
+                self.taken_this_round += first.weight;
+                self.renew_turn(space);
+                return Some((first, used));
+            } else {
+                break;
             }
-            let line = self.lines.get_mut(&self.turns[0]).expect("a space with a turn has a line");
-            let first = line.calls.pop_front().expect("an empty line is removed");
-            let taken = if now < first.deadline { first.weight } else { 0 };
-            (line.weight, self.weight) = (line.weight - first.weight, self.weight - first.weight);
-            self.taken_this_turn += taken;
-            self.taken_this_round += taken;
-            if line.calls.is_empty() {
-                self.lines.remove(&first.call.space);
-                (_, self.taken_this_turn) = (self.turns.pop_front(), 0);
-            } else if self.taken_this_turn >= SETTINGS.turn_weight {
-                self.turns.rotate_left(1);
-                self.taken_this_turn = 0;
-            }
-            if taken > 0 {
-                return Some(first);
-            }
-            self.refused.push(first);
         }
         None
     }
 
     pub fn unpark(&mut self) {
-        self.turns.extend(self.parked.drain(..));
+        self.turns.extend(std::mem::take(&mut self.parked));
     }
 
-    pub fn refuse_overdue(&mut self, now: Millis) {
+    fn refuse_overdue(&mut self, now: Millis, space: Name) {
+        while self.lines[&space].is_first_overdue(now, self.is_surging) {
+            let first = self.take_first(&space);
+            self.refused.push(first.call);
+        }
+        self.renew_turn(space);
+    }
+
+    pub fn end_long_waits(&mut self, now: Millis) {
         self.unpark();
-        self.turns.retain(|space| {
-            let line = self.lines.get_mut(space).expect("a space with a turn has a line");
-            while let Some(first) = line.calls.pop_front_if(|first| now >= first.deadline) {
-                (line.weight, self.weight) = (line.weight - first.weight, self.weight - first.weight);
-                self.refused.push(first);
+        for space in Vec::from_iter(self.turns.values().cloned()) {
+            let line = self.lines.get_mut(&space).expect("a space with a turn has a line");
+            let of_a_burst = |it: &&Waiting| !self.is_surging && now - it.since >= BURST_WAIT;
+            let excused = line.calls.range(line.usual..).take_while(of_a_burst).count();
+            (line.usual, self.excess) = (line.usual + excused, self.excess - excused);
+            if excused > 0 || line.is_first_overdue(now, self.is_surging) {
+                self.refuse_overdue(now, space);
             }
-            !line.calls.is_empty() || self.lines.remove(space).is_none()
-        });
+        }
     }
 
-    /// True if some were left for the next round only for lack of room in this one.
+    pub fn spaces(&self) -> usize {
+        self.lines.len()
+    }
+
+    /// Of the excess calls.
+    pub fn longest_wait(&self, now: Millis) -> Millis {
+        self.lines
+            .values()
+            .filter_map(|line| Some(now - line.calls.get(line.usual)?.since))
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// In any order.
+    pub fn surging_spaces(&self) -> impl Iterator<Item = &Name> {
+        self.lines.iter().filter(|(_, line)| self.is_surging && line.usual < line.calls.len()).map(|it| it.0)
+    }
+
+    /// True if some may have been left for the next round only for lack of room in this one.
     pub fn end_round(&mut self) -> bool {
-        std::mem::take(&mut self.taken_this_round) >= SETTINGS.round_weight && !self.turns.is_empty()
+        std::mem::take(&mut self.taken_this_round) >= ROUND_WEIGHT && !self.turns.is_empty()
     }
 }

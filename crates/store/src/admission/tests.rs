@@ -1,5 +1,6 @@
 use std::collections::VecDeque;
 
+use tidewell_model::Json;
 use tidewell_model::message::CallId;
 
 use super::*;
@@ -24,15 +25,20 @@ impl Second {
     }
 }
 
-/// A lane whose executor runs one event of each space in turn.
+/// A lane whose executor runs one event of each space in turn, and for up to 2 ms if it has a backlog.
 struct Lane {
     admission: Admission,
     names: Vec<Name>,
     /// Each space's events, with when they were accepted.
     pending: Vec<VecDeque<(CallId, Millis)>>,
     turns: VecDeque<usize>,
-    commit_time: Millis,
-    uncommitted: VecDeque<Millis>,
+    /// How many times the usual CPU time each space's events take, and the time that is left in this step.
+    slowness: Vec<i64>,
+    time_left: i64,
+    /// How long the present space has had the thread.
+    stint: i64,
+    finished: Vec<usize>,
+    refused: Vec<usize>,
     /// How long each event takes to reach the executor, and the spaces that wait for that.
     distance: Millis,
     travelling: VecDeque<(Millis, usize)>,
@@ -43,14 +49,17 @@ struct Lane {
 }
 
 impl Lane {
-    fn new(spaces: usize, commit_time: Millis) -> Self {
+    fn new(spaces: usize) -> Self {
         Self {
             admission: Admission::default(),
             names: (0..=spaces).map(|number| Name::new(&format!("s{number}")).unwrap()).collect(),
             pending: vec![VecDeque::new(); spaces + 1],
             turns: VecDeque::new(),
-            commit_time,
-            uncommitted: VecDeque::new(),
+            slowness: vec![1; spaces + 1],
+            time_left: 0,
+            stint: 0,
+            finished: vec![0; spaces + 1],
+            refused: vec![0; spaces + 1],
             distance: 0,
             travelling: VecDeque::new(),
             finished_keys: Vec::new(),
@@ -94,20 +103,18 @@ impl Lane {
         }
         self.travelling.extend(self.pending[space].is_empty().then_some((self.now + self.distance, space)));
         self.pending[space].push_back((call.id, self.now));
-        self.uncommitted.push_back(self.now + self.commit_time);
+        let edit = Finished { of_clients: 1, ..Finished::default() };
+        self.admission.on_edit(&call.space, edit, self.pending[space].len() as u64);
     }
 
     fn refuse(&mut self, id: CallId) {
         let second = &mut self.seconds[self.now as usize / 1_000];
         *if usize::from(id.lane) == QUIET { &mut second.quiet_refused } else { &mut second.refused } += 1;
+        self.refused[usize::from(id.lane)] += 1;
         self.refused_keys.push(id.number);
     }
 
     fn take_in(&mut self) {
-        while self.uncommitted.pop_front_if(|at| *at <= self.now).is_some() {}
-        let under_way = (self.turns.len() + self.travelling.len() + self.uncommitted.len()) as u64;
-        let pending_events = self.pending.iter().map(VecDeque::len).sum::<usize>() as u64;
-        self.admission.update(self.now, Burden { under_way, pending_events });
         while let Some(call) = self.admission.next(|_| false) {
             self.accept(call);
         }
@@ -122,15 +129,37 @@ impl Lane {
         }
     }
 
-    fn step(&mut self, pace: usize) {
-        self.arrive();
-        for _ in 0..pace {
+    /// It has the time for `pace` usual events.
+    fn step(&mut self, pace: f32) {
+        self.time_left = self.time_left.min(0) + if pace > 0.0 { 1_000 * STEP as i64 } else { 0 };
+        while self.time_left > 0 {
+            if self.turns.is_empty() {
+                self.admission.end_round();
+                self.take_in();
+            }
+            self.arrive();
             let Some(space) = self.turns.pop_front() else { break };
             let (id, accepted_at) = self.pending[space].pop_front().unwrap();
-            let (wait, left) = (Some(self.now - accepted_at), self.pending[space].len());
-            let wave = Finished { events: 1, longest_wait: wait };
-            self.admission.on_wave(&self.names[space], wave, left as u64);
-            self.turns.extend((left > 0).then_some(space));
+            let (wait, left) = (self.now - accepted_at, self.pending[space].len());
+            let took = (1e3 * STEP as f32 / pace) as i64 * self.slowness[space];
+            self.time_left -= took;
+            let effort = Effort { micros: took as u32 / 2, waited: wait.saturating_sub(self.distance) };
+            let wave = Finished {
+                events: 1,
+                longest_wait: Some(wait),
+                effort,
+                of_clients: -1,
+                ..Finished::default()
+            };
+            self.admission.on_edit(&self.names[space], wave, left as u64);
+            self.finished[space] += 1;
+            self.stint += took;
+            if self.stint < 100 * left.min(20) as i64 {
+                self.turns.push_front(space);
+            } else {
+                self.stint = 0;
+                self.turns.extend((left > 0).then_some(space));
+            }
             let second = &mut self.seconds[self.now as usize / 1_000];
             second.finished += 1;
             second.waits.push(self.now - id.boot);
@@ -138,6 +167,7 @@ impl Lane {
             self.finished_keys.push(id.number);
         }
         self.now += STEP;
+        self.admission.update(self.now);
         self.take_in();
         while self.admission.end_round() {
             self.take_in();
@@ -155,7 +185,7 @@ impl Lane {
                 self.post(1 + xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes()) as usize % spaces, key);
             }
             self.post(QUIET, keys.next().unwrap());
-            self.step(pace(self.now));
+            self.step(pace(self.now) as f32);
         }
         self.seconds
     }
@@ -177,10 +207,145 @@ fn refusals(seconds: &[Second]) -> usize {
 #[test]
 fn a_lasting_flood_is_cut_to_what_the_lane_finishes_and_waits_are_held_short() {
     for spaces in [1, 30, 300, 2_000, 9_000] {
-        let seconds = Lane::new(spaces, 20).play(|now| if now < 30_000 { 200 } else { 50 }, |_| 100);
-        assert_held(&seconds[15..30], 100, spaces);
-        assert_eq!((refusals(&seconds[..3]), refusals(&seconds[32..])), (0, 0), "{spaces}");
+        let seconds = Lane::new(spaces).play(|now| if now < 30_000 { 200 } else { 50 }, |_| 100);
+        assert_held(&seconds[if spaces == 1 { 8 } else { 4 }..30], 100, spaces);
+        assert_eq!(refusals(&seconds[31..]), 0, "{spaces}");
     }
+}
+
+/// Draws by Zipf's law from 1 to `count`.
+fn popular(key: u64, count: usize) -> usize {
+    (count as f64 + 1.0).powf(xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes()) as f64 / u64::MAX as f64)
+        as usize
+}
+
+/// The first half of the spaces take three quarters of the lane, times `own` from 15 to 45 s, when the others add `others` times that.
+fn surge(mut lane: Lane, pace: f32, own: f32, others: f32) -> Lane {
+    let (half, mut due, mut keys) = (lane.names.len() / 2, [0.0; 2], 0u64..);
+    while lane.now < 50_000 {
+        let times = if (15_000..45_000).contains(&lane.now) { [own, others] } else { [1.0, 0.0] };
+        for side in 0..2 {
+            due[side] += 0.75 * pace * times[side];
+            for key in keys.by_ref().take(due[side] as usize) {
+                lane.post(side * half + popular(key, half), key);
+            }
+            due[side] %= 1.0;
+        }
+        lane.step(pace);
+    }
+    lane
+}
+
+fn together(seconds: &[Second]) -> Second {
+    let waits = seconds.iter().flat_map(|second| second.waits.clone()).collect();
+    Second { waits, finished: seconds.iter().map(|second| second.finished).sum(), ..Second::default() }
+}
+
+#[test]
+fn a_fivefold_surge_costs_steady_tenants_no_refusal_however_large_they_are_and_however_slow_the_lane() {
+    for (pace, spaces, distance) in [(100.0, 150, 0), (100.0, 3_000, 0), (1.5, 40, 0), (100.0, 150, 50)] {
+        let lane = surge(Lane { distance, ..Lane::new(spaces) }, pace, 1.0, 4.0);
+        let (during, after) = (together(&lane.seconds[15..45]), together(&lane.seconds[46..]));
+        let figures = (pace, spaces, distance, during.finished, during.p99(), after.p99());
+        // Among thousands, a few have hardly been seen before, and cannot be told from those that surge.
+        assert!(lane.refused[..=spaces / 2].iter().sum::<usize>() <= spaces / 500, "{figures:?}");
+        assert!(
+            during.finished as f32 >= 0.95 * 3_000.0 * pace && during.p99() <= 250 + 2 * distance,
+            "{figures:?}"
+        );
+        assert!(refusals(&lane.seconds[46..]) == 0 && after.p99() <= distance + STEP, "{figures:?}");
+    }
+}
+
+#[test]
+fn what_is_usual_counts_for_less_when_all_tenants_surge() {
+    for pace in [100.0, 1.5] {
+        let during = together(&surge(Lane::new(150), pace, 5.0, 0.0).seconds[25..45]);
+        assert!(
+            during.finished as f32 >= 0.95 * 2_000.0 * pace && during.p99() <= 500,
+            "{pace}: {}",
+            during.p99()
+        );
+    }
+}
+
+#[test]
+fn spaces_that_surge_get_equal_cpu_time_and_not_equal_numbers_of_events() {
+    let mut lane = Lane::new(30);
+    lane.slowness[1..=10].fill(10);
+    for key in 0..1_000_000 {
+        lane.post(1 + key as usize % 30, key);
+        (key % 1_000 == 0).then(|| lane.step(100.0));
+        (lane.now == 5_000).then(|| lane.finished.fill(0));
+    }
+    // The store's part of each is the same.
+    assert!((4..=10).contains(&(lane.finished[30] / lane.finished[1])), "{:?}", lane.finished);
+}
+
+/// How many timers of 100 µs fire in the second second, on a lane of which clients take that share.
+fn timers_fired(of_clients: f32, timers_set: u64) -> usize {
+    let (space, mut admission, mut fired) = (Name::new("a").unwrap(), Admission::default(), 0);
+    for now in (0..2_000).step_by(STEP as usize) {
+        admission.update(now);
+        let count = if admission.has_spare_time() { admission.timers_allowed(&space) } else { 0 };
+        (count > 0).then(|| admission.on_timers(&space, count));
+        let wave = Finished {
+            events: 1,
+            longest_wait: (of_clients > 0.0).then_some(0),
+            effort: Effort { micros: 60, waited: 0 },
+            timers: timers_set,
+            ..Finished::default()
+        };
+        admission.on_edit(&space, wave, 0);
+        let took =
+            Duration::from_millis(STEP).mul_f32(of_clients) + Duration::from_micros(100) * count as u32;
+        admission.time_round(took, took);
+        fired += if now >= 1_000 { count } else { 0 };
+    }
+    fired
+}
+
+#[test]
+fn timers_take_what_clients_leave_but_never_starve_and_keep_up_with_those_that_clients_set() {
+    let fired = [(0.0, 0), (0.3, 0), (1.0, 0), (1.0, 20)].map(|(busy, set)| timers_fired(busy, set));
+    let expected = [9_000..12_000, 2_000..5_000, 500..2_500, 2_000..6_000];
+    assert!(fired.iter().zip(expected).all(|(fired, range)| range.contains(fired)), "{fired:?}");
+}
+
+#[test]
+fn a_surge_gets_less_of_a_lane_that_has_to_wait_for_its_core() {
+    let finished = |on_a_core: f32| {
+        let mut lane = Lane::new(30);
+        for step in 0..500 {
+            (0..300).for_each(|number| lane.post(1 + number % 30, 300 * step + number as u64));
+            lane.step(100.0);
+            let took = Duration::from_micros(100) * std::mem::take(&mut lane.finished_keys).len() as u32;
+            lane.admission.time_round(took, took.mul_f32(on_a_core));
+        }
+        lane.seconds[4].finished
+    };
+    let (alone, crowded) = (finished(0.97), finished(0.6));
+    assert!(alone > 9_900 && (5_000..8_000).contains(&crowded), "{alone}, {crowded}");
+}
+
+#[test]
+fn errands_wait_while_clients_keep_the_lane_busy_but_not_for_long() {
+    let admitted = |took| {
+        let (space, mut admission) = (Name::new("a").unwrap(), Admission::default());
+        let round = |&now: &Millis| {
+            admission.update(now);
+            admission.on_edit(
+                &space,
+                Finished { events: 1, longest_wait: Some(0), ..Finished::default() },
+                0,
+            );
+            let took = Duration::from_millis(took);
+            admission.time_round(took, took);
+            admission.admit_errands() && now >= 1_000
+        };
+        (0..2_000).step_by(STEP as usize).filter(round).count()
+    };
+    assert_eq!([3, 10].map(admitted), [100, 10]);
 }
 
 #[test]
@@ -191,50 +356,66 @@ fn a_flood_is_cut_again_soon_after_the_lane_slows_down_or_stalls() {
             12_000..15_000 => slow,
             _ => pace_after,
         };
-        assert_held(&Lane::new(9_000, 20).play(|_| 200, pace)[20..40], pace_after, slow);
+        assert_held(&Lane::new(9_000).play(|_| 200, pace)[20..40], pace_after, slow);
     }
 }
 
 #[test]
 fn the_neighbour_of_a_flood_is_spared() {
-    for (spaces, wait) in [(1, 0), (30, STEP)] {
-        let seconds = Lane::new(spaces, 20).play(|_| 200, |_| 100);
+    for (spaces, wait) in [(1, 0), (30, 2 * STEP)] {
+        let seconds = Lane::new(spaces).play(|_| 200, |_| 100);
         assert_eq!(seconds.iter().map(|second| second.quiet_refused).sum::<usize>(), 0, "{spaces}");
-        assert!(seconds.iter().all(|second| second.quiet_wait <= wait), "{spaces}");
+        let waits = Vec::from_iter(seconds.iter().map(|second| second.quiet_wait));
+        assert!(waits.iter().all(|&it| it <= wait), "{spaces}: {waits:?}");
     }
 }
 
 #[test]
 fn a_space_whose_runs_go_first_is_spared_by_many_that_are_slow() {
-    let mut lane = Lane::new(100, 20);
+    let mut lane = Lane::new(100);
+    lane.slowness[1..].fill(100);
     for key in 1..4_000 {
         (0..10).for_each(|index| lane.post(1 + (10 * key + index) as usize % 100, key << 8 | index));
-        (key % 50 == 0).then(|| lane.post(QUIET, key << 8 | 255));
+        (key % 50 == 1).then(|| lane.post(QUIET, key << 8 | 255));
         lane.arrive();
         let quiet = lane.turns.iter().position(|&space| space == QUIET).and_then(|at| lane.turns.remove(at));
         quiet.inspect(|&quiet| lane.turns.push_front(quiet));
-        lane.step(1 + quiet.iter().count());
+        lane.step(100.0);
     }
-    assert!(lane.admission.is_overloaded());
-    assert_eq!(lane.seconds.iter().map(|second| second.quiet_refused).sum::<usize>(), 0);
+    assert!(lane.admission.surge.is_on(lane.now));
+    assert_eq!(Vec::from_iter(lane.seconds.iter().map(|second| second.quiet_refused)), [0; 60]);
 }
 
 #[test]
 fn bursts_hiccups_and_backlogs_that_shrink_are_not_refused() {
     for spaces in [1, 9_000] {
-        let bursts = |now| if now % 10_000 < 1_000 { 300 } else { 60 };
+        let bursts = |now| match now % 20_000 {
+            ..200 => 1_200,
+            10_000..11_000 => 125,
+            _ => 60,
+        };
         let hiccups = |now| if now % 1_000 < 100 { 0 } else { 100 };
         let outage = |now| if (5_000..7_000).contains(&now) { 0 } else { 100 };
         let runs = [
-            Lane::new(spaces, 20).play(bursts, |_| 100),
-            Lane::new(spaces, 20).play(|_| 88, hiccups),
-            Lane::new(spaces, 20).play(|_| 74, outage),
+            Lane::new(spaces).play(bursts, |_| 100),
+            Lane::new(spaces).play(|_| 88, hiccups),
+            Lane::new(spaces).play(|_| 74, outage),
         ];
         assert_eq!(
             runs.map(|seconds| seconds.iter().map(|second| second.refused).sum::<usize>()),
             [0; 3],
             "{spaces}"
         );
+    }
+}
+
+#[test]
+fn a_second_of_thrice_the_peak_is_refused_only_if_many_spaces_of_a_settled_leader_bring_it() {
+    for (spaces, is_new, is_refused) in [(1, false, false), (9_000, true, false), (9_000, false, true)] {
+        let mut lane = Lane::new(spaces);
+        is_new.then(|| lane.admission.on_new_shard());
+        let seconds = lane.play(|now| if now < 1_000 { 300 } else { 60 }, |_| 100);
+        assert_eq!(refusals(&seconds) > 0, is_refused, "{spaces}, {is_new}");
     }
 }
 
@@ -247,7 +428,7 @@ fn bursts_are_let_in_again_soon_after_a_flood() {
                 _ if now % 1_000 < 100 => burst,
                 _ => between,
             };
-            let seconds = Lane::new(spaces, 20).play(load, |_| 100);
+            let seconds = Lane::new(spaces).play(load, |_| 100);
             assert!(refusals(&seconds[..10]) > 0);
             assert_eq!(refusals(&seconds[13..]), 0, "{spaces}, {burst}");
         }
@@ -257,10 +438,11 @@ fn bursts_are_let_in_again_soon_after_a_flood() {
 #[test]
 fn spaces_far_from_their_executor_are_let_in_again_after_a_flood() {
     for (spaces, distance) in [(300, 80), (30, 150), (100, 150)] {
-        let far = || Lane { distance, ..Lane::new(spaces, 20) };
+        let far = || Lane { distance, ..Lane::new(spaces) };
         assert_eq!(refusals(&far().play(|_| 80, |_| 100)), 0, "the later load fits");
         let seconds = far().play(|now| if now < 20_000 { 200 } else { 80 }, |_| 100);
-        assert_held(&seconds[12..20], 100, spaces);
+        let held = together(&seconds[12..20]);
+        assert!(held.finished >= 8 * 9_500 && held.p99() < distance + 200, "{spaces}: {}", held.p99());
         assert_eq!(refusals(&seconds[23..]), 0, "{spaces}");
     }
 }
@@ -269,23 +451,15 @@ fn spaces_far_from_their_executor_are_let_in_again_after_a_flood() {
 fn a_lane_whose_pace_wavers_under_a_flood_is_not_taken_for_a_distant_one() {
     for (spaces, period) in [(1, 400), (300, 1_000), (9_000, 100), (9_000, 400)] {
         let pace = |now: Millis| 50 + xxhash_rust::xxh3::xxh3_64(&(now / period).to_le_bytes()) as usize % 60;
-        let seconds = Lane::new(spaces, 20).play(|_| 200, pace);
+        let seconds = Lane::new(spaces).play(|_| 200, pace);
         let waits = Vec::from_iter(seconds[15..40].iter().map(Second::p99));
         assert!(waits.iter().sum::<Millis>() < 25 * 250 && waits.iter().all(|&it| it < 500), "{waits:?}");
     }
 }
 
 #[test]
-fn a_slow_disk_is_no_overload_and_does_not_choke_a_lane_that_is_overloaded() {
-    assert_eq!(refusals(&Lane::new(9_000, 400).play(|_| 80, |_| 100)), 0);
-    let seconds = Lane::new(9_000, 400).play(|now| if now < 30_000 { 200 } else { 80 }, |_| 100);
-    assert!(seconds[15..30].iter().map(|second| second.finished).sum::<usize>() >= 15 * 9_000);
-    assert_eq!(refusals(&seconds[35..]), 0);
-}
-
-#[test]
 fn waits_that_no_limit_can_shorten_do_not_choke_the_lane() {
-    let far = |distance| Lane { distance, ..Lane::new(9_000, 20) };
+    let far = |distance| Lane { distance, ..Lane::new(9_000) };
     assert_eq!(refusals(&far(400).play(|_| 80, |_| 100)[12..]), 0);
     let seconds = far(80).play(|now| if now < 30_000 { 200 } else { 80 }, |_| 100);
     assert!(seconds[15..30].iter().map(|second| second.finished).sum::<usize>() >= 15 * 9_000);
@@ -295,14 +469,14 @@ fn waits_that_no_limit_can_shorten_do_not_choke_the_lane() {
 #[test]
 fn a_client_that_seldom_retries_is_not_kept_out_by_eager_ones() {
     for spaces in [1, 1_000] {
-        let (mut lane, mut asking) = (Lane::new(spaces, 0), Vec::from_iter(1..=1_000));
+        let (mut lane, mut asking) = (Lane::new(spaces), Vec::from_iter(1..=1_000));
         // One event finishes in a step, and a thousand clients ask again as soon as they have a result or a refusal.
         while !lane.finished_keys.contains(&0) {
             asking.extend(lane.finished_keys.drain(..).map(|key| key + 1_000));
             asking.extend(lane.refused_keys.drain(..).filter(|&key| key != 0));
             asking.extend((lane.now > 20_000 && lane.now.is_multiple_of(3_000)).then_some(0));
             asking.drain(..).for_each(|key| lane.post(1 + key as usize % spaces, key));
-            lane.step(1);
+            lane.step(1.0);
             // It first asks after 21 s, and equal turns would come every 10 s.
             assert!(lane.now <= 45_500, "{spaces}");
         }
@@ -311,20 +485,18 @@ fn a_client_that_seldom_retries_is_not_kept_out_by_eager_ones() {
 
 #[test]
 fn spaces_that_are_stuck_do_not_keep_the_room() {
-    let mut admission = Admission::default();
-    let lane = Lane::new(1, 0);
-    for now in (0..=4_000).step_by(50) {
-        admission.on_log_delay(300);
-        admission.update(now, Burden { under_way: 5_000, pending_events: 5_000 });
+    let mut lane = Lane::new(5_000);
+    for space in &lane.names[1..] {
+        lane.admission.on_edit(space, Finished { of_clients: 100, ..Finished::default() }, 100);
     }
-    assert!(admission.offer(lane.call(QUIET, 0, Json::NULL), false).is_none());
-    admission.update(4_050, Burden { under_way: 5_000, pending_events: 5_000 });
-    assert!(admission.is_overloaded() && admission.offer(lane.call(QUIET, 1, Json::NULL), false).is_some());
+    lane.names.truncate(31);
+    let seconds = lane.play(|_| 50, |_| 100);
+    assert_eq!((refusals(&seconds), together(&seconds[3..]).p99()), (0, 0));
 }
 
 #[test]
 fn what_waits_for_a_stalled_log_is_bounded_in_size_and_time_and_all_is_answered() {
-    let (lane, mut admission) = (Lane::new(1, 0), Admission::default());
+    let (lane, mut admission) = (Lane::new(1), Admission::default());
     let large = Json::of(&"x".repeat(1_023 * 1_024));
     for call in (0..100).map(|key| lane.call(1, key, large.clone())).chain([lane.call(QUIET, 0, Json::NULL)])
     {
@@ -335,18 +507,23 @@ fn what_waits_for_a_stalled_log_is_bounded_in_size_and_time_and_all_is_answered(
         (std::iter::from_fn(|| admission.next_refusal()).count(), admission.new_work.weight),
         (84, 16_385)
     );
-    admission.update(SETTINGS.burst_wait + 1, Burden::default());
+    admission.update(queue::LONGEST_WAIT);
     assert_eq!(std::iter::from_fn(|| admission.next_refusal()).count(), 17);
     assert!(admission.is_empty());
 }
 
 /// When a space with a wave every 10 ms is first and last overloaded, within a minute. It has a backlog while it waits.
-fn overloaded(pending_events: u64, wait_at: impl Fn(Millis) -> Millis) -> Option<(Millis, Millis)> {
+fn overloaded(crowd: u64, wait_at: impl Fn(Millis) -> Millis) -> Option<(Millis, Millis)> {
     let (space, mut admission) = (Name::new("a").unwrap(), Admission::default());
     let times = Vec::from_iter((1_000..61_000).step_by(10).filter_map(|now| {
         let wait = wait_at(now - 1_000);
-        admission.update(now, Burden { under_way: 1, pending_events });
-        admission.on_wave(&space, Finished { events: 1, longest_wait: Some(wait) }, wait / 4);
+        admission.update(now);
+        let wave = Finished { events: 1, longest_wait: Some(wait), ..Finished::default() };
+        admission.on_edit(
+            &space,
+            wave,
+            if crowd >= 256 { 2 * wait.saturating_sub(5) } else { 255.min(wait / 4) },
+        );
         admission.room_of(&space).map(|_| now - 1_000)
     }));
     Some((*times.first()?, *times.last()?))
@@ -375,8 +552,12 @@ fn a_spaces_room_is_what_it_finishes_in_a_short_time_or_else_a_few_waves() {
     let room = |gap| {
         let (space, mut admission) = (Name::new("a").unwrap(), Admission::default());
         for now in (1_000..9_000).step_by(gap) {
-            admission.update(now, Burden { under_way: 1, pending_events: 256 });
-            admission.on_wave(&space, Finished { events: 40, longest_wait: Some(400) }, 1_000);
+            admission.update(now);
+            admission.on_edit(
+                &space,
+                Finished { events: 40, longest_wait: Some(400), ..Finished::default() },
+                1_000,
+            );
         }
         admission.room_of(&space).unwrap().round()
     };

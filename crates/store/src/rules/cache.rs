@@ -30,6 +30,8 @@ pub struct Cache {
     pub(super) outbox_ends: Partners<OutboxEnds>,
     pub(super) own_sends: OwnSends,
     pub(super) tallies: Tallies,
+    /// It is known that no removed program has timers left.
+    pub(super) has_no_orphans: bool,
     /// All unconsumed changes, once they have been needed.
     pub(super) changes: Option<Changes>,
     pub(super) triggers: Option<Triggers>,

@@ -11,10 +11,10 @@ use crate::problem::Result;
 use crate::rules::{Edit, Sweep, due, next_expiry};
 
 const GRANTS_PER_TICK: usize = 512;
-pub(super) const TIMERS_PER_TICK: usize = 1_000;
+const TIMERS_AT_ONCE: usize = 1_000;
 const SWEPT_ROWS_PER_TICK: usize = 2_000;
-/// What starting on a space costs, counted in timers or rows.
-pub(super) const COST_OF_A_SPACE: usize = 8;
+/// What starting on a space costs, counted in rows.
+const COST_OF_A_SPACE: usize = 8;
 pub(super) const RETRY_AFTER: Millis = 1_000;
 /// While rows wait to expire, the age clock is written down this many times in each retention.
 const AGE_RECORDS: Millis = 16;
@@ -148,18 +148,38 @@ impl Shard {
     }
 
     fn fire_timers(&mut self, context: &mut Context<'_>) {
-        let (mut budget, now) = (TIMERS_PER_TICK, context.now.floor());
-        while budget > 0
-            && let Some(space) = self.timers.first_due(now)
-        {
-            let fire = |edit: &mut Edit<'_>| {
-                edit.fire_timers(now, &mut budget).map(|()| edit.header.cold.schedule.next_timer)
-            };
-            let next = self.bring_events(context, &space, fire).unwrap_or(Some(now + RETRY_AFTER));
-            // One that has more to fire goes behind the others that are due.
-            self.timers.set(&space, next.map(|next| next.max(now)));
-            budget = budget.saturating_sub(COST_OF_A_SPACE);
+        let now = context.now.floor();
+        // Each has one turn, since a second batch would have to wait behind a marker.
+        let mut unfinished = Vec::new();
+        while let Some(space) = self.timers.first_due(now) {
+            let fired = self.in_spare_time(context, &space, |edit, budget| {
+                edit.fire_timers(now, budget).map(|()| edit.header.cold.schedule.next_timer)
+            });
+            let Some(fired) = fired else { break };
+            let next = fired.unwrap_or(Some(now + RETRY_AFTER));
+            self.timers.set(&space, next.filter(|&next| next > now));
+            unfinished.extend(next.is_some_and(|next| next <= now).then_some(space));
         }
+        // They go behind the others that are due.
+        unfinished.iter().for_each(|space| self.timers.set(space, Some(now)));
+    }
+
+    /// Runs a rule that fires as many timers as its budget allows, unless admission has no time for any.
+    pub(super) fn in_spare_time<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        rule: impl FnOnce(&mut Edit<'_>, &mut usize) -> Result<T>,
+    ) -> Option<Option<T>> {
+        if !context.admission.has_spare_time() {
+            mark!("timers that are due wait for spare time");
+            return None;
+        }
+        let allowed = context.admission.timers_allowed(space).min(TIMERS_AT_ONCE);
+        let mut budget = allowed;
+        let result = self.bring_events(context, space, |edit| rule(edit, &mut budget));
+        context.admission.on_timers(space, allowed - budget);
+        Some(result)
     }
 
     fn tend_known_keys(&mut self, context: &mut Context<'_>) {

@@ -139,9 +139,7 @@ impl Shard {
         if let Some(ticket) = applicant {
             context.admission.on_verdict(space, ticket, true);
         }
-        if runs.events > 0 {
-            context.admission.on_wave(space, runs, edited.header.pending_events);
-        }
+        context.admission.on_edit(space, runs, edited.header.pending_events);
         if (resident.header.lease, resident.header.epoch) != (edited.header.lease, edited.header.epoch) {
             context.admission.on_lease_change(space);
         }
@@ -195,7 +193,6 @@ impl Shard {
         adjust(&mut self.totals.spaces, |header| u64::from(!header.is_blank() && !header.is_stand_in()));
         adjust(&mut self.totals.leases, |header| u64::from(header.lease.is_some()));
         adjust(&mut self.totals.pending_events, |header| header.pending_events);
-        adjust(&mut self.spaces_with_events, |header| u64::from(header.pending_events > 0));
         adjust(&mut self.totals.pending_effects, Header::pending_effects);
         self.age_recorded = self.age_recorded.max(new.age);
         if !new.shares_cold_with(old) {

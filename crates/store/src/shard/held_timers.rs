@@ -4,7 +4,7 @@ use tidewell_model::{Millis, Name, Now};
 
 use super::Shard;
 use super::agenda::Agenda;
-use super::chores::{COST_OF_A_SPACE, RETRY_AFTER, TIMERS_PER_TICK};
+use super::chores::RETRY_AFTER;
 use crate::Context;
 use crate::format::Stopwatch;
 
@@ -36,14 +36,13 @@ impl HeldTimers {
 
 impl Shard {
     pub(super) fn tend_held_timers(&mut self, context: &mut Context<'_>) {
-        let (mut budget, now) = (TIMERS_PER_TICK, context.now);
+        let now = context.now;
         self.held_timers.line = now.moment.line;
-        while budget > 0
-            && let Some(space) = self.held_timers.first_due(now, 0)
-        {
-            let tended = self.chore(context, &space, |edit| {
-                edit.tend_held_timers(&mut budget).map(|()| edit.header.cold.schedule.stopwatch)
+        while let Some(space) = self.held_timers.first_due(now, 0) {
+            let tended = self.in_spare_time(context, &space, |edit, budget| {
+                edit.tend_held_timers(budget).map(|()| edit.header.cold.schedule.stopwatch)
             });
+            let Some(tended) = tended else { break };
             let held = &mut self.held_timers;
             match tended {
                 Some(stopwatch) => held.track(&space, stopwatch),
@@ -51,7 +50,6 @@ impl Shard {
                     .into_iter()
                     .for_each(|agenda| agenda.set(&space, Some(now.moment.ms + RETRY_AFTER))),
             }
-            budget = budget.saturating_sub(COST_OF_A_SPACE);
         }
     }
 }

@@ -65,7 +65,7 @@ use crate::format::{Header, space_of_header_key};
 use crate::known_keys::KnownKeys;
 use crate::problem::{Problem, Result};
 use crate::rules::Sweep;
-use crate::{Burden, Config, Context, Output, Stats};
+use crate::{Config, Context, Output, Stats};
 
 /// A store repeats its warning several times in this while.
 const DISK_WARNING_LASTS: Millis = 3_000;
@@ -118,7 +118,6 @@ pub struct Shard {
     meter: Meter,
     /// The counters, and the sums over all headers.
     totals: Stats,
-    spaces_with_events: u64,
     /// By all edits of this leadership.
     written_bytes: u64,
 }
@@ -211,7 +210,6 @@ impl Shard {
             with_faults: BTreeSet::new(),
             meter: Meter::new(now.mono),
             totals: Stats::default(),
-            spaces_with_events: 0,
             written_bytes: 0,
         };
         shard.set_cache_bytes(config.cache_bytes);
@@ -303,10 +301,6 @@ impl Shard {
         self.config.cache_bytes = bytes;
         self.known_keys.set_max_bytes(bytes / 2);
         self.residents.set_max_bytes(bytes.saturating_sub(self.known_keys.bytes()));
-    }
-
-    pub fn burden(&self) -> Burden {
-        Burden { under_way: self.spaces_with_events, pending_events: self.totals.pending_events }
     }
 
     fn age(&self, now: Now) -> Millis {

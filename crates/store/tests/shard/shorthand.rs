@@ -200,6 +200,7 @@ impl World {
             spares_followed: false,
             needs_notes: false,
             first_values: Vec::new(),
+            effort: Default::default(),
             deltas: Vec::new(),
             asks_to_write: false,
             handled,

@@ -148,6 +148,33 @@ fn an_event_accepted_after_the_due_time_is_too_late_although_the_leader_has_not_
 }
 
 #[test]
+fn a_timer_that_waits_for_spare_time_cannot_be_cancelled_once_it_is_due() {
+    for (cancelled_after, fired) in [(100, 0), (150, 1)] {
+        let world = &mut World::new(Mode::Warm);
+        ["a", "flood"].iter().for_each(|space| world.install(space));
+        world.emit("flood", vec![send_later("0", 10, None); 5_000]);
+        world.emit(
+            "a",
+            [vec![send_later("0", 10, None); 5_000], vec![send_later("1", 100, Some("k"))]].concat(),
+        );
+        let pass_busily = |world: &mut World, length: u64| {
+            for _ in 0..length / 10 {
+                let took = std::time::Duration::from_millis(20);
+                world.admission.time_round(took, took);
+                world.pass(10);
+            }
+        };
+        pass_busily(world, cancelled_after);
+        world.emit("a", vec![cancel()]);
+        pass_busily(world, 200);
+        let counts = ["a", "flood"].map(|space| world.outbox(space, "b").len());
+        assert!(counts.iter().all(|count| (100..2_000).contains(count)), "both go on slowly: {counts:?}");
+        world.pass(2_000);
+        assert_eq!(sent(world).len(), 5_000 + fired);
+    }
+}
+
+#[test]
 fn all_timers_of_a_removed_program_are_deleted_before_they_are_due_and_none_of_its_successor() {
     let world = &mut World::new(Mode::Warm);
     world.install("a");
@@ -172,9 +199,10 @@ fn a_wave_of_markers_is_refused_before_all_their_timers_are_read() {
     world.pass(400);
     let handled = world.pending("a").iter().map(|event| handled(event.seq, vec![])).collect();
     let wave = Wave { handled, ..world.wave("a") };
+    let markers = wave.handled.len();
     world.disk.reads.set(0);
     assert_eq!(world.judge("a", wave), Verdict::TooLarge);
-    assert!(world.disk.reads.get() < 20 * 17 / 2, "{}", world.disk.reads.get());
+    assert!(world.disk.reads.get() - markers < 20 * 17 / 2, "{}", world.disk.reads.get());
 }
 
 #[test]

@@ -232,7 +232,7 @@ impl World {
     pub fn drive(&mut self, batch: impl FnOnce(&mut Shard, &mut Context<'_>)) {
         let mut out = Output::default();
         let (now, executors, route) = (self.now, &self.executors, &self.route);
-        self.admission.update(now.mono, self.shard.burden());
+        self.admission.update(now.mono);
         let context = &mut Context {
             now,
             txn: &mut self.disk,

@@ -190,6 +190,7 @@ impl Space {
             takes_turn,
             keeps_turn,
             index_lag,
+            effort: std::mem::take(&mut self.scheduler.effort),
         };
         if self.near.is_none() && !self.committer.waves.was_last_refused {
             let cache = &self.view.cache;

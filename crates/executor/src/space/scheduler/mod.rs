@@ -52,6 +52,8 @@ pub struct Scheduler {
     dropped_runs: Vec<RunKey>,
     withdrawn_runs: u64,
     uncounted_loads: u64,
+    /// The next wave takes it.
+    pub effort: tidewell_model::wave::Effort,
 }
 
 impl Index<JobId> for Scheduler {

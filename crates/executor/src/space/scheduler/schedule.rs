@@ -97,6 +97,7 @@ impl Scheduler {
             (&mut self.pace.spent_on_reruns, took)
         } else {
             self.reruns.credit(took);
+            self.effort.micros = self.effort.micros.saturating_add(took.as_micros() as u32);
             (&mut self.pace.spent, took)
         };
         if self.pace.closing_since.is_some() {
@@ -143,6 +144,7 @@ impl Scheduler {
             Some(Next::Run(event, waited)) => {
                 if !self.portion.is_in_use {
                     cx.waits.record(waited);
+                    self.effort.waited = self.effort.waited.max(waited);
                 }
                 // Programs take turns, and only some of them may be behind.
                 let arrears = cx.wall.saturating_sub(event.accepted_at).max(self.arrears * 15 / 16);

@@ -8,6 +8,8 @@ mod programs;
 mod runaways;
 mod silence;
 mod starved;
+mod surge;
+mod timers;
 mod waiters;
 
 use std::fmt;
@@ -38,6 +40,12 @@ pub enum Fault {
     None,
     /// Follows the rate with twice the rate
     Overload,
+    /// Has other tenants add four times the rate
+    Surge,
+    /// Has a million timers of other tenants fall due within the duration
+    Timers,
+    /// The same, all in one millisecond
+    TimersAtOnce,
     /// Makes the documents unreadable that thousands of events wait for
     Loads,
     /// Has hundreds of spaces call hosts that hang
@@ -72,6 +80,9 @@ impl Fault {
             Self::Pause => vec![Outage::Pause.measure(run, plan, cluster?).await?],
             Self::None => vec![Outage::None.measure(run, plan, cluster?).await?],
             Self::Overload => overload::measure(run, plan).await?.into(),
+            Self::Surge => surge::measure(run, plan, scale).await?.into(),
+            Self::Timers => vec![timers::measure(run, plan.clone(), plan.duration).await?],
+            Self::TimersAtOnce => vec![timers::measure(run, plan, Default::default()).await?],
             Self::Hosts => vec![cluster.map(|_| hosts::measure(run, plan, scale))?.await?],
             Self::Backlog => vec![programs::backlog(run, plan, scale).await?],
             Self::Loops => programs::loops(run, plan).await?,

@@ -180,6 +180,9 @@ impl SimLanes {
             thread.lane.take_in(now, thread.inbox.drain(..));
             thread.lane.work(now, |_| steps.next().is_some());
             let work = thread.lane.end_round(at, false);
+            // Its rounds take no time, so its lanes would always have some to spare.
+            let took = TICK.mul_f32(world.knobs.executor_busy);
+            thread.lane.time_round(2 * took, took);
             if now.mono >= thread.checks_at {
                 thread.checks_at = now.mono + CHECK_INTERVAL;
                 thread.lane.check_invariants();

@@ -99,6 +99,7 @@ impl Edit<'_> {
         }
         if orphans.cursor.is_some() {
             self.put(&ORPHANS, program, &orphans);
+            self.cache.has_no_orphans = false;
             self.look_at_timers_by(self.setting.now.floor());
         } else {
             self.delete(&ORPHANS, program);
@@ -155,11 +156,15 @@ impl Edit<'_> {
             self.header.cold.schedule.next_timer = next.filter(|&at| at < HELD);
             self.take_up(due)?;
         }
+        if self.cache.has_no_orphans {
+            return Ok(());
+        }
         let mut removed = Vec::new();
         self.stored.scan(&ORPHANS, &Span::all(), |key, row| {
             removed.extend(name_in(key).zip(decode(row)));
             Ok(true)
         })?;
+        self.cache.has_no_orphans = removed.is_empty();
         removed.into_iter().try_for_each(|(program, orphans)| self.delete_orphans(&program, orphans, budget))
     }
 

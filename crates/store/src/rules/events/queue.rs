@@ -45,6 +45,11 @@ pub(super) fn stand_in(space: &Name, seq: Seq) -> Event {
     }
 }
 
+/// A post, or a trigger that is no further from a client than that of a direct write.
+fn is_a_clients(event: &Event) -> bool {
+    event.hops.sends == 0 && !event.hops.is_far() && event.source != Source::Timers
+}
+
 pub(super) fn is_stand_in(event: &Event) -> bool {
     event.attempt == 0
 }
@@ -95,6 +100,8 @@ impl Edit<'_> {
             self.header.first_event = event.seq;
         }
         self.header.pending_events += 1;
+        self.runs.of_clients += i64::from(is_a_clients(&event));
+        self.runs.consequences += u64::from(event.hops.changes > 0);
         self.accepted_bytes +=
             self.stored.prefix.bytes().len() + 1 + size_of::<Seq>() + 1 + encoded_size(&event);
         self.tally_accepted(&event);
@@ -131,6 +138,7 @@ impl Edit<'_> {
         }
         self.taken = sorted;
         self.tally_taken(&events);
+        self.runs.of_clients -= events.iter().filter(|it| is_a_clients(it)).count() as i64;
         Ok(Some(events))
     }
 

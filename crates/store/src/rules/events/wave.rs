@@ -113,6 +113,7 @@ impl Edit<'_> {
         let barrier = self.barrier_of(wave);
         let seq = self.record_fate(wave, Verdict::Committed);
         self.start_or_stop_notes(wave);
+        self.runs.effort = wave.effort;
         for write in &wave.writes {
             self.write_value(&write.id, write.value.clone().map(Ok), seq);
         }
@@ -208,6 +209,7 @@ impl Edit<'_> {
 
     fn commit_effect(&mut self, cause: &Event, effect: &Effect) -> Result<()> {
         let sender = &cause.program;
+        self.runs.consequences += 1;
         match effect {
             Effect::Send { target, letter, delay_ms, key } => {
                 if let Some(key) = key {
@@ -225,6 +227,7 @@ impl Edit<'_> {
                         .map(drop);
                 }
                 let (set_at, key, target) = (self.header.seq, key.clone(), target.clone());
+                self.runs.timers += u64::from(!cause.hops.is_far());
                 self.set_timer(
                     cause,
                     *delay_ms,

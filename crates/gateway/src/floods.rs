@@ -1,0 +1,135 @@
+//! Refuses most of a flood where it arrives, at a fraction of what the leader's refusal costs.
+//!
+//! The leader alone decides how much a space gets. While it refuses most of a space's posts, this node passes on twice as many
+//! as it has lately taken, and a few more. So the leader never runs short, and what it takes doubles with each round trip.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use tidewell_model::{HashMap, Millis, Name};
+
+/// Counts fade over this time.
+const SPAN: Millis = 1_000;
+/// Fewer refusals in it cost little, and are all left to the leaders, who let the oldest repeats in first.
+const FEW_REFUSALS: f32 = 300.0;
+const SPARE_POSTS: f32 = 2.0;
+const MOST_SPACES: usize = 50_000;
+
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    at: Millis,
+    passed_on: f32,
+    taken: f32,
+    refused: f32,
+}
+
+impl Counts {
+    fn at(&mut self, now: Millis) -> &mut Self {
+        if now > self.at {
+            let kept = (-((now - self.at) as f32) / SPAN as f32).exp();
+            let [passed_on, taken, refused] = [self.passed_on, self.taken, self.refused].map(|it| kept * it);
+            *self = Self { at: now, passed_on, taken, refused };
+        }
+        self
+    }
+}
+
+#[derive(Default)]
+struct Tally {
+    all: Counts,
+    /// From each one's first refusal.
+    spaces: HashMap<Name, Counts>,
+    sweep_at: Millis,
+}
+
+#[derive(Default)]
+pub struct Floods {
+    /// After this, posts take no lock.
+    last_until: AtomicU64,
+    tally: Mutex<Tally>,
+}
+
+impl Floods {
+    /// Reads no clock on a node that has never had one.
+    pub fn now_if_any(&self, clock: impl FnOnce() -> Millis) -> Option<Millis> {
+        let until = self.last_until.load(Relaxed);
+        (until > 0).then(clock).filter(|&now| now < until)
+    }
+
+    /// If so, the post must be refused.
+    pub fn bars(&self, now: Millis, space: &Name) -> bool {
+        let Tally { all, spaces, .. } = &mut *self.tally.lock();
+        let Some(own) = spaces.get_mut(space).map(|it| it.at(now)) else { return false };
+        let is_barred = all.at(now).refused > FEW_REFUSALS
+            && own.refused > own.taken + SPARE_POSTS
+            && own.passed_on > 2.0 * own.taken + SPARE_POSTS;
+        (own.refused, all.refused) = (own.refused + f32::from(is_barred), all.refused + f32::from(is_barred));
+        is_barred
+    }
+
+    pub fn on_passed_on(&self, now: Millis, space: &Name) {
+        // What went before the flood was known is no debt.
+        self.count(now, space, |own| own.passed_on = own.passed_on.min(2.0 * own.taken + SPARE_POSTS) + 1.0);
+    }
+
+    pub fn on_taken(&self, now: Millis, space: &Name) {
+        self.count(now, space, |own| own.taken += 1.0);
+    }
+
+    fn count(&self, now: Millis, space: &Name, add: impl FnOnce(&mut Counts)) {
+        if let Some(own) = self.tally.lock().spaces.get_mut(space) {
+            add(own.at(now));
+        }
+    }
+
+    pub fn on_refused(&self, now: Millis, space: &Name) {
+        self.last_until.store(now + SPAN, Relaxed);
+        let Tally { all, spaces, sweep_at } = &mut *self.tally.lock();
+        if now >= *sweep_at {
+            *sweep_at = now + SPAN;
+            spaces.retain(|_, own| own.at(now).refused > 0.1);
+            spaces.shrink_to(2 * spaces.len());
+        }
+        all.at(now).refused += 1.0;
+        if spaces.len() < MOST_SPACES {
+            spaces.entry(space.clone()).or_default().at(now).refused += 1.0;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For each second, how many posts reach a leader that takes one in each `gap(now)`, and how many it takes.
+    fn play(every: usize, gap: impl Fn(Millis) -> Millis) -> [(usize, usize); 8] {
+        let (floods, space) = (Floods::default(), Name::new("a").unwrap());
+        let (mut seconds, mut free_at) = ([(0, 0); 8], 0);
+        for now in (0..8_000).step_by(every).filter(|&now| !floods.bars(now, &space)) {
+            assert!(!floods.bars(now, &Name::new("b").unwrap()));
+            floods.on_passed_on(now, &space);
+            let second = &mut seconds[now as usize / 1_000];
+            second.0 += 1;
+            // A post may wait there for 50 ms.
+            if free_at > now + 50 {
+                floods.on_refused(now, &space);
+            } else {
+                (free_at, second.1) = (free_at.max(now) + gap(now), second.1 + 1);
+                floods.on_taken(now, &space);
+            }
+        }
+        seconds
+    }
+
+    #[test]
+    fn a_flood_is_thinned_out_but_gets_all_that_its_leader_takes_and_soon_all_again() {
+        let seconds = play(1, |now| if now < 6_000 { 20 } else { 0 });
+        assert!(seconds[3..6].iter().all(|&(reached, taken)| reached < 120 && taken >= 49), "{seconds:?}");
+        assert!(seconds[6].1 > 900 && seconds[7].1 == 1_000, "{seconds:?}");
+    }
+
+    #[test]
+    fn a_few_refusals_are_all_left_to_the_leader() {
+        assert!(play(5, |_| 100).iter().all(|&(reached, _)| reached == 200));
+    }
+}

@@ -1,0 +1,97 @@
+//! Spaces whose events wait behind their own.
+//!
+//! They delay nobody else, so they get seconds to catch up. After that, a space has room for what it finishes in a short time
+//! (Little's law).
+
+use tidewell_model::{HashMap, Millis, Name};
+
+use super::Finished;
+use super::gauge::{Gauge, RELEASE, long_delay};
+
+const INTERVAL: Millis = 50;
+const LONG_IN_A_SURGE: Millis = 300;
+const TIME_OF_ROOM: f32 = 100.0;
+/// It also has room for this many of its waves, so that a slow network never starves it.
+const WAVES_OF_ROOM: f32 = 3.0;
+/// And for this many events, if it finishes them in the span over which its pace is taken.
+const LEAST_ROOM: f32 = 16.0;
+const PACE_SPAN: f32 = 1_000.0;
+
+#[derive(Debug, Default)]
+struct Backlog {
+    gauge: Gauge,
+    /// Finished lately: they fade over the span of its pace.
+    events: f32,
+    waves: f32,
+    last_wave_at: Millis,
+    /// When it last ran out of events.
+    emptied_at: Option<Millis>,
+    was_refused: bool,
+}
+
+impl Backlog {
+    fn room(&self, now: Millis) -> Option<f32> {
+        let (by_time, by_waves) =
+            (self.events * TIME_OF_ROOM / PACE_SPAN, WAVES_OF_ROOM * self.events / self.waves);
+        self.gauge.stands(now).then(|| by_time.max(by_waves).max(self.events.min(LEAST_ROOM)))
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Backlogs(HashMap<Name, Backlog>);
+
+impl Backlogs {
+    /// `pending` events are left in the space. Those that are parked on a load, or have no executor, give no sign.
+    pub fn on_wave(&mut self, now: Millis, space: &Name, wave: Finished, pending: u64, surges: bool) {
+        let is_hopeless = surges && wave.effort.waited >= LONG_IN_A_SURGE;
+        let backlog = match self.0.get_mut(space) {
+            Some(backlog) => backlog,
+            None if !is_hopeless && wave.longest_wait < Some(long_delay(pending)) => return,
+            None => self.0.entry(space.clone()).or_default(),
+        };
+        if is_hopeless {
+            backlog.gauge.trip(now);
+        }
+        let is_full = backlog.room(now).is_some_and(|room| pending as f32 >= room);
+        let gap = now - std::mem::replace(&mut backlog.last_wave_at, now);
+        let kept = (-(gap as f32) / PACE_SPAN).exp();
+        (backlog.events, backlog.waves) =
+            (kept * backlog.events + wave.events as f32, kept * backlog.waves + 1.0);
+        let Some(wait) = wave.longest_wait else { return };
+        if backlog.emptied_at == Some(now - gap) {
+            backlog.gauge.leave_out(gap.saturating_sub(wait));
+        }
+        if pending == 0 {
+            backlog.emptied_at = Some(now);
+            backlog.gauge.on_empty(now);
+        }
+        if now >= backlog.gauge.closed_at + INTERVAL {
+            let stays_full = is_full && backlog.emptied_at.is_none_or(|at| now > at + RELEASE);
+            backlog.gauge.close(now, wait, pending, std::mem::take(&mut backlog.was_refused) || stays_full);
+        }
+    }
+
+    pub fn room_of(&self, now: Millis, space: &Name) -> Option<f32> {
+        self.0.get(space)?.room(now)
+    }
+
+    pub fn on_refusal(&mut self, space: &Name) {
+        self.0.get_mut(space).into_iter().for_each(|backlog| backlog.was_refused = true);
+    }
+
+    /// The backlog that a move leaves is no sign, but a move cures no overload either.
+    pub fn on_lease_change(&mut self, now: Millis, space: &Name) {
+        if self.room_of(now, space).is_none() {
+            self.0.remove(space);
+        }
+    }
+
+    pub fn forget_calm(&mut self, now: Millis) {
+        self.0.retain(|_, backlog| !backlog.gauge.is_calm(now));
+    }
+
+    /// In any order.
+    pub fn limited(&self, now: Millis) -> impl Iterator<Item = &Name> {
+        self.0.iter().filter(move |(_, backlog)| backlog.gauge.stands(now)).map(|(space, _)| space)
+    }
+}

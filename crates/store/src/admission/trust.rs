@@ -1,0 +1,45 @@
+//! By what factor a space may exceed its usual rate, and still count as usual.
+//!
+//! It falls where usual work alone is too much: all tenants grow at once, or the machine has slowed down.
+
+const MOST: f32 = 1.5;
+const LONG_DELAY: f32 = 50.0;
+/// Excess work that gets more than this part of the lane shows that usual work fits.
+const LEAST_SLACK: f32 = 0.12;
+/// At each review: for each long delay beyond the first, for none at all, and for a whole lane of slack.
+const FALL: f32 = 0.02;
+const RISE: f32 = 0.005;
+const RISE_BY_SLACK: f32 = 0.05;
+
+#[derive(Debug, Default)]
+pub struct Trust {
+    lost: f32,
+    backlog: u64,
+    /// The CPU time that has lately been admitted.
+    excess: f32,
+    all: f32,
+}
+
+impl Trust {
+    pub fn factor(&self) -> f32 {
+        MOST - self.lost
+    }
+
+    pub fn on_admitted(&mut self, cost: super::Micros, is_usual: bool) {
+        self.all += cost as f32;
+        self.excess += if is_usual { 0.0 } else { cost as f32 };
+    }
+
+    /// Accepted work waits for `delay`. A backlog that shrinks was left by a pause, and needs no limit.
+    pub fn review(&mut self, delay: f32, backlog: u64) {
+        let shrinks = backlog < std::mem::replace(&mut self.backlog, backlog);
+        let (slack, lateness) = (self.excess / self.all.max(1.0) - LEAST_SLACK, delay / LONG_DELAY - 1.0);
+        (self.excess, self.all) = (0.75 * self.excess, 0.75 * self.all);
+        let step = match lateness > 0.0 {
+            true if shrinks || slack > 0.0 => 0.0,
+            true => FALL * lateness.min(3.0),
+            false => RISE * lateness - RISE_BY_SLACK * slack.max(0.0),
+        };
+        self.lost = (self.lost + step).clamp(0.0, MOST);
+    }
+}

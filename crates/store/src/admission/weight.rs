@@ -1,0 +1,32 @@
+//! What a request costs the store, in rows and kilobytes.
+
+use tidewell_model::Json;
+use tidewell_model::request::Request;
+
+pub fn weight_of(request: &Request) -> usize {
+    let size = |value: &Option<Json>| value.as_ref().map_or(0, Json::byte_len);
+    let (rows, bytes) = match request {
+        Request::Post { payload, .. } => (0, payload.byte_len()),
+        Request::Commit(commit) => (
+            commit.expect.len() + commit.writes.len(),
+            commit.writes.iter().map(|(_, value)| size(value)).sum(),
+        ),
+        Request::Wave(wave) => {
+            let runs: usize = wave.handled.iter().map(|run| 1 + run.effects.len()).sum();
+            (
+                runs + wave.writes.len() + wave.derived.len(),
+                wave.writes
+                    .iter()
+                    .map(|write| size(&write.value))
+                    .chain(wave.deltas.iter().map(|it| it.value_bytes))
+                    .sum(),
+            )
+        }
+        // A row's weight has the other half.
+        Request::Deliver(all) => {
+            (all.iter().map(|it| it.rows.len()).sum::<usize>() / 2, all.iter().map(|it| it.weight()).sum())
+        }
+        _ => (0, 0),
+    };
+    1 + rows + bytes / 1024
+}

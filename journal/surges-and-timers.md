@@ -1,0 +1,73 @@
+# Surges, and a million timers
+
+This replaces the lane's half of [the earlier controller](admission.md): its room, its base delay and its trials. "The model" is the lane in
+`store/src/admission/tests.rs`. Real runs are of `tidewell --scale 0.05 --doc-scale 0.05 --client shared`, with three nodes on three cores of a shared VM and data
+in memory. Its load average was about 200, and the same cores completed from 12,000 to 22,000 events a second from one run to the next. So they show shapes.
+
+## The problem
+
+- Timers fired outside admission, a thousand for each shard every 10 ms, ahead of all handlers. A million in a minute took other tenants from 6,000 events a second to under 600.
+- Under five times the load, accepted events had a p99 of 3.4 s, and tenants whose load never rose had a quarter refused. Everything was accepted for 3 s before a limit began.
+
+## Whom to refuse
+
+| Option | Verdict |
+|---|---|
+| Equal shares of CPU time | *Calculated.* With 450 steady spaces at 6,000 a second and 450 others at 24,000, both by Zipf, a share is about 15 events a second. The largest steady tenant has 870, and together they would lose half. |
+| Equal shares of what is left, after each space's usual rate | Built. A token bucket for each space, whose rate is learned only while no excess waits. |
+
+The buckets count rows and kilobytes, since a run takes longer on a crowded machine, and a steady tenant would seem to grow. Four mistakes on the way:
+
+- Learning from calls as they *arrived* made the first 150 ms of a surge usual. In the model, spaces whose events cost ten times as much then got 400 events to the others' 480. It learns from what is admitted.
+- Buckets that filled by time alone let all spaces that had lately been loaded with data pass as usual: 3,000 cold events on a lane at the onset. They now fill by their own rate, and a space that has stopped starts anew.
+- Buckets that were also spent in calm times were still empty after 12 s, and 0.1% of steady posts were refused. Calm calls are now free, and a space a little over its rate waits longer and goes first.
+- The factor by which a space may exceed its rate fell after any long delay, and took 10 s to recover, in which steady tenants were refused while the surge got 10,000 a second. It now falls only while excess gets next to nothing.
+
+## How much to let in
+
+| Option | Verdict |
+|---|---|
+| A rate, as a falling function of the delay | Reasoned about. It needs no state, but chokes a lane whose delay has other causes, and its constants fit only one speed. |
+| A window, steered by the whole wait above a base | The earlier design. Most of its code told distance from queues. |
+| A window of unfinished CPU time, steered by the executors' wait for their thread | Built. The least window keeps a lane's own executor busy at any speed, so the steering matters only for distant executors and for loads. |
+
+Steps of an eighth up and a quarter down swung at a distance of 80 ms, and the model completed 71 to 88%. Steps by Little's law, spread over two round trips, complete over 95%.
+A geometric mean of the waits would hide the one large steady space that falls behind, so it is the plain mean over events.
+
+**A lane must not take all that it can get.** With excess filling every lane, the kernel gave each the same, and the lane with the largest steady tenant needed more: 5,465 of their requests were refused in 10 s,
+and the accepted had a p99 of 2 s. In a surge, a lane's waits for a core now count against it several times. The next run had 131 and 150 ms, at 8,000 a second and not 9,000, with the cores 85% busy and not 98%.
+
+## When to begin
+
+The p99 counts from the first moment, so at most 0.3 s of a surge's events may be slow. With refusals from about a second on, the steady state had a p99 of 100 to 135 ms, and the whole run 890. So a surge over
+several spaces is now known after 250 ms. **The price:** a burst of three times the peak for one second, over many spaces, used to be accepted and is now refused in part.
+Serving the newest first would have kept both, but reorders a space's posts.
+
+## What a refusal costs
+
+About 12 µs on the threads that serve sockets, in a flat profile, which at five times the load is a fifth of all CPU time: nearly all that was spare. A gateway now passes on
+only twice what the leader takes of a flooding space, as clients do in adaptive throttling, and answers the rest from a prepared text. That made it about 7 µs. Both are estimates, from those threads' time less a guess for the accepted.
+A 429 also names the leader now, or a client that is always refused would cost two nodes each time.
+
+## Timers and builds
+
+They get what leaves the lane 60% busy by the clock, so a wait for a core counts, and at least 8% by estimated cost. When they fall behind, a space's timers fire in batches, which are cheaper.
+Each firing scanned for the timers of removed programs, which nearly never exist; the space's cache now remembers that. A cancel was already judged by the events' stamps, so a late timer gives it no more time.
+
+With a level of 70%, a million timers at once beside 15,000 events a second on six cores were all handled in 36 s. The others' p99 went from 28 to 50 ms, and nothing was refused. That left
+much time and little margin, hence 60%. An earlier run, on cores that compilers were using too, took 98 s, and 4% of the others' events were refused.
+
+## What the model caught
+
+- A turn's place saturated at zero, so that early in a surge all advantages were equal, and a client that seldom retries was kept out.
+- One admitted call counted as a rate. A thousand spaces with one event each then held most of a slow lane as usual.
+- The lane's busy share was read before it had faded, and so was a sixth too high.
+- A gateway counted what it had passed on before it knew of the flood, and then passed on nothing for four seconds.
+
+## What is left
+
+- A surge into one space alone passes the window, since one backlog counts for only 6 ms. It is limited after 3 s, as before, and its accepted events are slow.
+- Usual rates are not handed over with a shard.
+- Backlogs of effects and triggers are still paced by the executor (`scheduler/spare.rs`), and an executor without a store does not hold back its builds.
+- Nothing sees a queue in front of the threads that serve sockets. Over HTTP, a refusal still costs its whole exchange.
+- It is more code than what it replaces.
