@@ -62,9 +62,12 @@ In stages of 7 s, three nodes held about 18,000 events a second shared and 11,00
 | | 13,500 | 83 | **1.57** | 2.2 | **116** | 23 |
 | | 13,500 | 24 | 1.37 | 2.6 | 31 | 20 |
 | `zone`, three of nine | 6,000 | 23 | 1.32 | 1.7 | 20 | |
+| | 10,000 | 20 | 1.34 | 2.7 | 17 | |
+| | 10,000 | 20 | 1.33 | 3.2 | 20 | |
+| | 10,000 | 27 | **1.64** | 3.0 | 33 | |
 | | 13,500 | 50 | **1.67** | 2.9 | 31 | |
 | | 13,500 | 49 | **1.56** | 3.2 | 28 | |
 | | 13,500 | 111 | **1.88** | 2.9 | **57** | |
 
-**A zone's 1.5 s is missed at three quarters of the peak.** Those clusters were at or over the limit before the fault. All elections ended within 10 ms of each other in the run that we read, so the rest is probably a second's backlog on cold caches; it was not traced.
-A shorter election timeout would buy the difference, at the price of more needless elections, and was not tried. A zone's repair begins only after five minutes, so those runs have none.
+**A zone's 1.5 s is missed at three quarters of the peak,** and once at a lower rate. At 13,500 the clusters were at or over the limit before the fault. All elections ended within 10 ms of each other in the run that we read, so the rest is probably a second's backlog on cold caches; it was not traced.
+A shorter election timeout would buy the difference, at the price of more needless elections, and was not tried. A zone's repair begins only after five minutes, so those runs have none. In one of six minutes at 150 events a second, on crowded cores, there were three copies after 305 s.
