@@ -277,6 +277,8 @@ pub struct Activity {
     pub awaited: BTreeSet<NodeId>,
     /// It is handing its work over, and wants no more.
     pub stopping: bool,
+    /// The thousandths of the last second in which its cores were busy, whoever used them.
+    pub busy: u16,
     /// How many shards a store is willing to lead, if it lags or has lately done so.
     pub most_leads: Option<u64>,
 }

@@ -4,11 +4,8 @@ use std::time::Duration;
 
 use rustix::thread::{CpuSet, sched_getaffinity};
 
-/// The kernel counts in hundredths of a second.
-const WINDOW: Duration = Duration::from_millis(250);
-
-#[derive(Default)]
 pub(crate) struct Crowding {
+    window: Duration,
     share: f32,
     last: (Duration, Counts),
 }
@@ -20,10 +17,15 @@ struct Counts {
 }
 
 impl Crowding {
+    /// The kernel counts in hundredths of a second.
+    pub fn over(window: Duration) -> Self {
+        Self { window, share: 0.0, last: (Duration::ZERO, read_counts().unwrap_or_default()) }
+    }
+
     /// From 0 to 1. It is 0 where the system does not tell.
     pub fn at(&mut self, now: Duration) -> f32 {
         let (then, before) = self.last;
-        if now >= then + WINDOW {
+        if now >= then + self.window {
             let counts = read_counts().unwrap_or_default();
             let all = counts.all.saturating_sub(before.all).max(1);
             self.share = counts.busy.saturating_sub(before.busy).min(all) as f32 / all as f32;

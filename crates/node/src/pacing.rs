@@ -15,7 +15,7 @@ use crate::usage::process_cpu_time;
 pub(crate) async fn keep_pace(switchboard: Arc<Switchboard>, clock: Clock, cores: usize) {
     let parts = switchboard.parts();
     let (mut ticks, mut period) = (parts.transport.ticks(), Period::new(cores));
-    let (mut crowding, mut length) = (Crowding::default(), Duration::ZERO);
+    let (mut crowding, mut length) = (Crowding::over(Duration::from_millis(250)), Duration::ZERO);
     loop {
         ticks.tick().await;
         let in_syncs = parts.duty.store.as_ref().map_or(Duration::ZERO, |store| store.time_in_syncs());

@@ -6,10 +6,11 @@ use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::routing::Route;
 use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
 
-use super::Plan;
+use super::cpus::Seats;
 use super::fleet::{Fleet, Scale};
 use super::policy::Policy;
 use super::teams::{Census, Team, Teams};
+use super::{Group, Plan};
 use crate::protocol::{Order, ShardReport, divides};
 use crate::{COPIES, SHARDS_PER_STORE};
 
@@ -28,6 +29,8 @@ const HEAVY_COST: u64 = 16;
 const ROOM_FOR_A_REPAIR: u64 = 2;
 /// A move needs more, so that none goes back to a store that has just made room.
 const ROOM_FOR_A_MOVE: u64 = 4;
+/// By the time that a larger shard has been copied, other spaces may be the busy ones.
+const MOST_BYTES_FOR_RELIEF: u64 = 1 << 30;
 /// The most shards that one order makes of one.
 const MAX_PIECES: u64 = 8;
 /// Load splits no more shards once a store has this many on average.
@@ -44,13 +47,15 @@ pub(super) struct Subject<'a> {
     report: &'a ShardReport,
     route: &'a Route,
     load: u64,
+    pub recent_load: f64,
     rests_until: Millis,
     /// How many shards it must become for every store to get its share. A power of two.
     pieces: u64,
 }
 
 impl<'a> Subject<'a> {
-    pub fn new(report: &'a ShardReport, load: u64, rests_until: Millis, fleet: &Fleet) -> Self {
+    pub fn new(group: &'a Group, load: u64, fleet: &Fleet) -> Self {
+        let &Group { ref report, recent_load, rests_until, .. } = group;
         let route = &report.route;
         let widest = u64::MAX / (fleet.open_stores() * SHARDS_PER_STORE as u64);
         let pieces =
@@ -59,6 +64,7 @@ impl<'a> Subject<'a> {
             report,
             route,
             load,
+            recent_load,
             rests_until,
             pieces: if route.shard == CONTROL_GROUP { 0 } else { pieces },
         }
@@ -70,6 +76,18 @@ impl<'a> Subject<'a> {
 
     pub fn load(&self) -> u64 {
         self.load
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.route.leader
+    }
+
+    fn is_in_use(&self) -> bool {
+        self.id() != CONTROL_GROUP && self.load.max(self.report.load) > 0
+    }
+
+    pub fn take_turn(&self, fleet: &mut Fleet) {
+        fleet.turns_taken += u64::from(self.is_in_use());
     }
 
     /// A shard weighs what its pieces will, so splitting it upsets no balance.
@@ -108,7 +126,7 @@ impl<'a> Subject<'a> {
     }
 
     /// The members and the leader, once the order is carried out.
-    fn after<'o>(&'o self, order: Option<&'o Order>) -> (&'o [NodeId], Option<NodeId>) {
+    fn after<'o>(&'o self, order: Option<&'o Order>) -> Seats<'o> {
         match order {
             Some(Order::Place { members, leader }) => (members, Some(*leader)),
             Some(Order::Lead(leader)) => (&self.route.replicas, Some(*leader)),
@@ -118,6 +136,7 @@ impl<'a> Subject<'a> {
 
     fn weigh(&self, fleet: &mut Fleet, order: Option<&Order>, sign: i64) {
         let (members, leader) = self.after(order);
+        fleet.cpus.add((members, leader), sign as f64 * self.recent_load);
         let mut add = |scale, node| fleet.add(scale, node, sign * self.weight(scale) as i64);
         members.iter().for_each(|&member| add(Scale::Copies, member));
         leader.into_iter().for_each(|leader| add(Scale::Leads, leader));
@@ -130,6 +149,7 @@ impl<'a> Subject<'a> {
         self.weigh(fleet, Some(order), 1);
         let newcomers = without(self.after(Some(order)).0, &self.route.replicas);
         self.spend(fleet, &newcomers);
+        self.take_turn(fleet);
         for &node in newcomers.iter().chain(&self.route.replicas) {
             fleet.rerank(node);
             teams.rerank(fleet, node);
@@ -142,7 +162,9 @@ impl<'a> Subject<'a> {
 
     pub fn may_start(&self, now: Millis, fleet: &Fleet) -> bool {
         let is_unused = self.is_light() && self.load.max(self.report.load) == 0;
-        self.leader_has_budget(fleet) && (is_unused || now >= self.rests_until)
+        self.leader_has_budget(fleet)
+            && (is_unused || now >= self.rests_until)
+            && (!self.is_in_use() || fleet.has_turn())
     }
 
     fn wanted_copies(&self, fleet: &Fleet) -> usize {
@@ -204,9 +226,8 @@ impl<'a> Subject<'a> {
 
     /// What would spread a healthy shard better.
     pub fn improvement(&self, fleet: &Fleet, teams: &Teams, policy: &Policy) -> Option<Order> {
-        let is_sound = |node: &NodeId| self.report.caught_up.contains(node) && fleet.is_staying(*node);
         let lead = || self.better_leader(fleet, &self.report.caught_up).map(Order::Lead);
-        if !self.route.replicas.iter().all(is_sound) {
+        if !self.is_sound(fleet) {
             return lead().filter(|_| self.id() != CONTROL_GROUP);
         }
         if self.id() == CONTROL_GROUP {
@@ -221,17 +242,56 @@ impl<'a> Subject<'a> {
             .or_else(lead)
     }
 
+    fn is_sound(&self, fleet: &Fleet) -> bool {
+        self.route
+            .replicas
+            .iter()
+            .all(|&node| self.report.caught_up.contains(&node) && fleet.is_staying(node))
+    }
+
+    /// How busy the order would leave the busiest of the machines that it gives more work.
+    pub fn worst_taker(&self, fleet: &Fleet, order: &Order) -> f64 {
+        fleet.cpus.worst_taker(self.recent_load, self.after(None), self.after(Some(order)))
+    }
+
+    /// To each other copy that could lead.
+    pub fn handovers(&self, fleet: &Fleet) -> impl Iterator<Item = Order> {
+        let may_lead = |&to: &NodeId| Some(to) != self.leader() && fleet.is_open(to) && !fleet.is_wary(to);
+        self.report.caught_up.iter().copied().filter(may_lead).map(Order::Lead)
+    }
+
+    /// To be led by a store that has no copy: with its team, or else with the present followers.
+    pub fn move_to(&self, fleet: &Fleet, teams: &Teams, leader: NodeId) -> Option<Order> {
+        let (old, followers) = (&self.route.replicas, without(&self.route.replicas, &[self.leader()?]));
+        let members = teams.of(leader).map_or_else(|| [followers, vec![leader]].concat(), Vec::from);
+        let can_take = |&to: &NodeId| {
+            fleet.is_open(to) && fleet.has_budget(to) && self.fits_on(fleet, to, ROOM_FOR_A_MOVE)
+        };
+        let is_possible = self.is_sound(fleet)
+            && self.report.bytes <= MOST_BYTES_FOR_RELIEF
+            && !old.contains(&leader)
+            && !fleet.is_wary(leader)
+            && fleet.is_spread(&members)
+            && without(&members, old).iter().all(can_take);
+        is_possible.then_some(Order::Place { members, leader })
+    }
+
+    pub fn split_by_load(&self, fleet: &Fleet) -> Option<Order> {
+        let may_split = self.is_sound(fleet) && fleet.shards < MAX_SHARDS_PER_STORE * fleet.open_stores();
+        self.split(vec![self.report.split_at.filter(|_| may_split)?])
+    }
+
     fn has_room_for(&self, fleet: &Fleet, order: &Order) -> bool {
         let newcomers = without(self.after(Some(order)).0, &self.route.replicas);
         newcomers.into_iter().all(|node| self.fits_on(fleet, node, ROOM_FOR_A_MOVE))
+            && fleet.cpus.has_room_for(self.worst_taker(fleet, order))
     }
 
     fn relieving_split(&self, fleet: &Fleet, policy: &Policy) -> Option<Order> {
-        let is_hot = self.load.min(self.report.load)
-            > policy.split_load.max(fleet.load / fleet.open_stores())
-            && fleet.shards < MAX_SHARDS_PER_STORE * fleet.open_stores();
+        let is_hot =
+            self.load.min(self.report.load) > policy.split_load.max(fleet.load / fleet.open_stores());
         let is_large = self.report.bytes > policy.split_bytes && self.report.spaces > 1;
-        let by_load = self.report.split_at.filter(|_| is_hot).and_then(|at| self.split(vec![at]));
+        let by_load = self.split_by_load(fleet).filter(|_| is_hot);
         by_load.or_else(|| self.even_split(2).filter(|_| is_large))
     }
 
@@ -342,6 +402,11 @@ impl<'a> Subject<'a> {
         let is_better = |&to: &NodeId| {
             fleet.is_open(to)
                 && fleet.would_even_out(Scale::Leads, self.weight(Scale::Leads), &[from], &[to])
+                && fleet.cpus.has_room_for(fleet.cpus.worst_taker(
+                    self.recent_load,
+                    (among, Some(from)),
+                    (among, Some(to)),
+                ))
                 && !fleet.is_wary(to)
         };
         among.iter().copied().filter(is_better).min_by_key(|&to| fleet.burden(Scale::Leads, to))

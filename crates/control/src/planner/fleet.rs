@@ -5,12 +5,16 @@ use std::collections::BTreeSet;
 use tidewell_model::{HashMap, Millis, NodeId, Text};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::cpus::Cpus;
 use crate::COPIES;
 use crate::atlas::Atlas;
 use crate::roll::Roll;
 
 /// What one store may have under way, as a source or a target, in the units of `Subject::cost`.
 const BUDGET: u64 = 32;
+/// One shard in use may be changing for so many stores, or this many in a smaller fleet. Repairs do not wait for a turn.
+const STORES_PER_TURN: u64 = 16;
+const LEAST_TURNS: u64 = 8;
 /// An outage is this many machines, and a fifth of all, without a running store.
 const OUTAGE_MACHINES: usize = 3;
 
@@ -41,6 +45,7 @@ struct Store {
     /// It may be given more.
     open: bool,
     room: u64,
+    busy: u16,
     most_leads: u64,
     weights: [u64; 2],
     /// The shards that it leads.
@@ -68,6 +73,8 @@ pub(super) struct Fleet {
     means: [u64; 2],
     pub shards: u64,
     pub load: u64,
+    pub turns_taken: u64,
+    pub cpus: Cpus,
 }
 
 fn number<'a>(numbers: &mut HashMap<Option<&'a Text>, usize>, name: Option<&'a Text>) -> usize {
@@ -95,6 +102,7 @@ impl Fleet {
                 open,
                 room: activity.and_then(|it| it.room).unwrap_or(u64::MAX),
                 most_leads: activity.and_then(|it| it.most_leads).unwrap_or(u64::MAX),
+                busy: activity.map_or(0, |it| it.busy),
                 weights: [0; 2],
                 leads: 0,
                 spent: 0,
@@ -134,6 +142,19 @@ impl Fleet {
     /// Whether it has lagged, and is not yet willing to lead one more shard.
     pub fn is_wary(&self, node: NodeId) -> bool {
         self.store(node).is_some_and(|store| store.leads >= store.most_leads)
+    }
+
+    /// Of each machine that has any, the open stores and the share of the time that its cores are busy.
+    pub fn busy_shares(&self) -> impl Iterator<Item = (Vec<NodeId>, f64)> {
+        self.machines.iter().filter_map(|stores| {
+            let open = stores.iter().map(|&at| &self.stores[at]).filter(|store| store.open);
+            let busy = open.clone().map(|store| store.busy).max()?;
+            Some((open.map(|store| store.id).collect(), f64::from(busy) / 1e3))
+        })
+    }
+
+    pub fn has_turn(&self) -> bool {
+        self.turns_taken < LEAST_TURNS.max(self.open / STORES_PER_TURN)
     }
 
     pub fn open_stores(&self) -> u64 {

@@ -3,11 +3,13 @@
 //! Each round starts from the map and the latest reports, counts every plan as done, and gives at most
 //! one order to each group that has none. So a new controller needs no memory, and no two orders aim at
 //! the same gap. Each store has a budget for the moves that it takes part in, which bounds the work that
-//! any event can set off.
+//! any event can set off. A shard in use is slow for a moment after any change, so those also take turns across the fleet.
 
+mod cpus;
 mod decide;
 mod fleet;
 mod policy;
+mod relief;
 mod teams;
 
 use std::collections::BTreeMap;
@@ -15,6 +17,7 @@ use std::collections::BTreeMap;
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::{Millis, NodeId, ShardId, mark};
 
+use self::cpus::Cpus;
 use self::decide::Subject;
 use self::fleet::Fleet;
 pub use self::policy::Policy;
@@ -32,6 +35,8 @@ const PATIENCE: Millis = 30_000;
 const SLOW_BYTES_PER_MS: u64 = 2_000;
 /// A new leader knows within this long which of its followers keep up.
 const FIRST_BEATS: Millis = 1_000;
+/// A shard keeps its turn for this long after a change, while its caches fill.
+const WARMING: Millis = 3_000;
 
 #[derive(Debug)]
 struct Plan {
@@ -46,6 +51,9 @@ struct Group {
     report: ShardReport,
     heard_at: Millis,
     load: f64,
+    /// Over as short a time as machines' busy shares are.
+    recent_load: f64,
+    warms_until: Millis,
     plan: Option<Plan>,
     rests_until: Millis,
     /// Who was caught up under the previous leader, and when the present one was first heard.
@@ -56,6 +64,7 @@ struct Group {
 pub(crate) struct Planner {
     policy: Policy,
     groups: BTreeMap<ShardId, Group>,
+    cpus: Cpus,
     outage_since: Option<Millis>,
     /// One that comes back before this is the same outage, so stores that come and go cannot put off repairs for ever.
     outage_until: Millis,
@@ -70,6 +79,7 @@ impl Planner {
         Self {
             policy,
             groups: BTreeMap::new(),
+            cpus: Cpus::default(),
             outage_since: None,
             outage_until: 0,
             waits_for_lost_until: 0,
@@ -83,12 +93,24 @@ impl Planner {
         let Some(group) = self.groups.get_mut(&id) else {
             // Until it has measured its own load, it is taken to have that of the other half.
             let sibling = self.groups.values().filter(|_| is_newborn && report.spaces > 0);
-            let sibling = sibling.map(|it| (it.report.route.range.first, it.load));
-            let inherited = sibling.filter(|it| it.0 < report.route.range.first).max_by_key(|it| it.0);
-            let load = inherited.map_or(0.0, |(_, load)| load).max(report.load as f64);
+            let first = |it: &&Group| it.report.route.range.first;
+            let sibling = sibling.filter(|it| first(it) < report.route.range.first).max_by_key(first);
+            let loads = sibling.map_or([0.0; 2], |it| [it.load, it.recent_load]);
+            let [load, recent_load] = loads.map(|load| load.max(report.load as f64));
             let inherited = (Vec::new(), now);
-            self.groups
-                .insert(id, Group { report, heard_at: now, load, plan: None, rests_until: 0, inherited });
+            self.groups.insert(
+                id,
+                Group {
+                    report,
+                    heard_at: now,
+                    load,
+                    recent_load,
+                    warms_until: 0,
+                    plan: None,
+                    rests_until: 0,
+                    inherited,
+                },
+            );
             return true;
         };
         let (old, new) = (&group.report.route, &report.route);
@@ -100,11 +122,14 @@ impl Planner {
         }
         if old.range != new.range {
             group.load /= 2.0;
+            group.recent_load /= 2.0;
         }
-        let share = ((now - group.heard_at) as f64 / SMOOTHING as f64).min(1.0);
-        group.load += share * (report.load as f64 - group.load);
-        if group.plan.take_if(|plan| plan.order.is_fulfilled(new)).is_some() {
-            group.rests_until = now + self.policy.rest;
+        for (load, time) in [(&mut group.load, SMOOTHING), (&mut group.recent_load, cpus::SMOOTHING)] {
+            *load = smoothed(*load, report.load as f64, now - group.heard_at, time);
+        }
+        if group.plan.take_if(|plan| plan.order.is_fulfilled(new)).is_some() || old.term != new.term {
+            (group.rests_until, group.warms_until) =
+                (now + self.policy.rest, now + WARMING.min(self.policy.rest));
         }
         (group.report, group.heard_at) = (report, now);
         true
@@ -167,6 +192,9 @@ impl Planner {
             self.waits_for_lost_until = now + self.policy.replace_after;
         }
         let waits_for_lost = sits_out || !has_outage && now < self.waits_for_lost_until;
+        let loads = self.groups.values().map(|it| (&it.report.route, it.report.load));
+        self.cpus.read(now, fleet.busy_shares(), loads);
+        fleet.cpus = self.cpus.clone();
         let (subjects, census) = tally(&self.groups, now, atlas, roll, &mut fleet);
         fleet.close_tally();
         let mut teams = Teams::new(&fleet, census);
@@ -179,9 +207,15 @@ impl Planner {
                 orders.insert(subject.id(), order);
             }
         }
-        // A store whose groups have not reported yet looks idle.
-        let is_tally_whole =
-            roll.is_complete(now) || atlas.routes().all(|it| self.groups.contains_key(&it.shard));
+        // A store whose groups have not reported yet looks idle. After an outage they must first elect leaders.
+        let is_tally_whole = roll.is_complete(now) && !waits_for_lost
+            || atlas.routes().all(|it| self.groups.contains_key(&it.shard));
+        if is_tally_whole && !sits_out {
+            let free =
+                subjects.iter().filter(|it| !orders.contains_key(&it.id()) && it.may_start(now, &fleet));
+            let reliefs = relief::relieve(free.collect(), &mut fleet, &mut teams);
+            orders.extend(reliefs);
+        }
         for subject in subjects.iter().filter(|_| !sits_out) {
             if orders.contains_key(&subject.id()) {
                 continue;
@@ -230,6 +264,11 @@ impl Planner {
     }
 }
 
+/// An average over about `time`, given a new value after `elapsed`.
+fn smoothed(old: f64, new: f64, elapsed: Millis, time: Millis) -> f64 {
+    old + (new - old) * (elapsed as f64 / time as f64).min(1.0)
+}
+
 /// Puts every group on the fleet's scales, and returns those that are free for an order.
 fn tally<'a>(
     groups: &'a BTreeMap<ShardId, Group>,
@@ -244,7 +283,10 @@ fn tally<'a>(
         let beats = atlas.node_count().min(SMALL_CLUSTER) as u64 * 1_000 / BEAT;
         // Beats come one by one, and cost more than requests that share a batch.
         let load = if is_control { 4 * beats } else { group.load as u64 };
-        let subject = Subject::new(&group.report, load, group.rests_until, fleet);
+        let subject = Subject::new(group, load, fleet);
+        if group.plan.is_some() || now < group.warms_until {
+            subject.take_turn(fleet);
+        }
         subject.weigh_in(fleet, &mut census, group.plan.as_ref());
         if group.plan.is_none() && roll.is_recent(now, group.heard_at) {
             free.push(subject);

@@ -123,6 +123,18 @@ fn a_store_that_has_lagged_gets_back_only_as_many_shards_as_it_is_willing_to_lea
 }
 
 #[test]
+fn a_shard_in_use_rests_after_a_change_of_leader_that_the_planner_did_not_order() {
+    let mut cluster = grown_to(3);
+    fill(&mut cluster, 60, Space { load: 20, bytes: 0 });
+    shed_all(&mut cluster, store(1).id());
+    cluster.most_leads.clear();
+    cluster.run(8_000);
+    assert_eq!(led_by(&cluster, store(1).id()), 0);
+    cluster.run(5_000);
+    assert_eq!(led_by(&cluster, store(1).id()), 2);
+}
+
+#[test]
 fn machines_that_all_lag_move_nothing() {
     let mut cluster = grown_to(12);
     let before = moves(&cluster);

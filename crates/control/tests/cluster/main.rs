@@ -7,3 +7,4 @@ mod liveness;
 mod model;
 mod placement;
 mod restores;
+mod uneven;

@@ -57,8 +57,8 @@ pub struct Cluster {
     pub groups: BTreeMap<ShardId, Group>,
     pub spaces: BTreeMap<SpaceHash, Space>,
     pub stopped: Vec<String>,
-    /// A store that has not won its elections yet, and so reports no group.
-    pub still_campaigning: Option<NodeId>,
+    /// Stores that have not won their elections yet, and so report no shard.
+    pub still_campaigning: BTreeSet<NodeId>,
     /// How many copies were added, and how many leaderships passed on.
     pub copies_added: u64,
     pub transfers: u64,
@@ -68,6 +68,8 @@ pub struct Cluster {
     pub most_leads: BTreeMap<NodeId, u64>,
     /// For each store that is short of disk.
     pub rooms: BTreeMap<NodeId, u64>,
+    /// What each node reports of its machine, in thousandths.
+    pub busy: BTreeMap<NodeId, u16>,
     pub start_numbers: BTreeMap<NodeId, u64>,
     transferred_at: BTreeMap<ShardId, Millis>,
     /// The bytes that each node has sent to members.
@@ -169,7 +171,7 @@ impl Cluster {
                 .values()
                 .for_each(|it| led.entry(it.route.leader).or_default().push(self.describe(it)));
             for node in self.members.keys().copied().collect::<Vec<_>>() {
-                let led = led.remove(&Some(node)).filter(|_| self.still_campaigning != Some(node));
+                let led = led.remove(&Some(node)).filter(|_| !self.still_campaigning.contains(&node));
                 self.run_node(node, led.unwrap_or_default());
             }
         }
@@ -252,7 +254,9 @@ impl Cluster {
         let most_leads = self.most_leads.get(&node).copied();
         let start_number = self.start_numbers.get(&node).copied().unwrap_or(0);
         let room = self.rooms.get(&node).copied();
+        let busy = self.busy.get(&node).copied().unwrap_or(0);
         member.tick(self.now, || Activity {
+            busy,
             start_number,
             room,
             led,

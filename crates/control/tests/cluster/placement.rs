@@ -48,9 +48,9 @@ pub fn assert_whole(cluster: &mut Cluster) {
 #[test]
 fn a_store_that_wins_its_first_elections_a_moment_late_is_not_taken_for_idle() {
     let mut cluster = Cluster::with_seeds(&["machine-0", "machine-1", "machine-2"]);
-    cluster.still_campaigning = Some(store(2).id());
+    cluster.still_campaigning.insert(store(2).id());
     cluster.found(1_500);
-    cluster.still_campaigning = None;
+    cluster.still_campaigning.clear();
     cluster.settle();
     assert_eq!((cluster.transfers, leaders(&cluster)), (0, (2, 2)));
 }
@@ -296,6 +296,29 @@ fn stores_that_are_back_from_an_outage_keep_their_copies_though_their_leaders_he
     cluster.settle();
     assert_eq!(cluster.copies_added, added);
     assert_whole(&mut cluster);
+}
+
+#[test]
+fn stores_that_are_back_from_an_outage_are_not_taken_for_idle_by_a_controller_that_never_heard_them() {
+    let mut cluster = grown_to(12);
+    let control = cluster.groups[&CONTROL_GROUP].route.replicas.clone();
+    let team = cluster
+        .shards()
+        .map(|it| it.replicas.clone())
+        .find(|it| !it.iter().any(|node| control.contains(node)))
+        .unwrap();
+    let (added, controller) = (cluster.copies_added, cluster.controller().unwrap());
+    team.iter().chain([&controller]).for_each(|&store| cluster.kill(store));
+    cluster.run(1_000);
+    cluster.start(&cluster.infos[&controller].clone());
+    cluster.run(20_000);
+
+    team.iter().for_each(|store| cluster.start(&cluster.infos[store].clone()));
+    cluster.still_campaigning.extend(team);
+    cluster.run(5_000);
+    cluster.still_campaigning.clear();
+    cluster.settle();
+    assert_eq!(cluster.copies_added, added);
 }
 
 #[test]

@@ -8,8 +8,9 @@ mod seeds;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::Duration;
 
-use tidewell_control::{Member, MemberAction};
+use tidewell_control::{Activity, Member, MemberAction};
 use tidewell_model::cluster::{MapChange, NodeInfo, Question};
 use tidewell_model::{BootId, Millis, NodeId, Now};
 use tokio::sync::mpsc;
@@ -18,6 +19,7 @@ use self::inbox::{Asker, Input, Membership};
 use self::saved::Saved;
 use self::seeds::Seeds;
 use crate::clock::Clock;
+use crate::crowding::Crowding;
 use crate::switchboard::Switchboard;
 
 /// Follows its name in the last words of such a node.
@@ -75,6 +77,7 @@ impl MembershipTask {
     /// Ends when the node has been retired, or must stop.
     pub async fn run(mut self, switchboard: Arc<Switchboard>, clock: Clock) -> anyhow::Result<()> {
         let mut ticks = switchboard.parts().transport.ticks();
+        let mut crowding = Crowding::over(Duration::from_secs(1));
         loop {
             for action in self.member.take_actions() {
                 if self.act(&switchboard, action).await?.is_break() {
@@ -99,7 +102,8 @@ impl MembershipTask {
                 Some(Input::Ask(question, asker)) => self.ask(now, question, asker),
                 None => self.questions.retain(|_, asker| asker.is_waiting()),
             }
-            self.member.tick(now, || switchboard.parts().duty.activity());
+            let busy = (1e3 * crowding.at(Duration::from_millis(now))) as u16;
+            self.member.tick(now, || Activity { busy, ..switchboard.parts().duty.activity() });
         }
     }
 

@@ -77,7 +77,8 @@ impl Duty {
 
     pub fn activity(&self) -> Activity {
         let of_store = self.store.as_ref().map(SimStore::activity);
-        Activity::of_node(of_store, self.lanes.leases(), self.lanes.draining)
+        let busy = (1e3 * self.port.crowding().unwrap_or(0.0)) as u16;
+        Activity { busy, ..Activity::of_node(of_store, self.lanes.leases(), self.lanes.draining) }
     }
 
     /// Begins to hand leaderships and leases over to other nodes.

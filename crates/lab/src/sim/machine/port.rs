@@ -85,12 +85,17 @@ impl Port {
         if self.world.knobs.has_weak_machines {
             return Some(if self.is_weak() { 0.95 } else { 0.1 });
         }
+        // In a queue with random arrivals, something waits for the square of the busy share.
+        self.crowding().map(|busy| (busy + busy * busy) / 2.0)
+    }
+
+    /// The share of the time in which its host's core is busy. Only a fleet has hosts.
+    pub fn crowding(&self) -> Option<f32> {
         let (now, core) = (self.world.elapsed(), self.world.network().hosts.as_ref()?.core(self.me));
         let (at, worked, share) = &mut *self.gauge.lock();
         if now >= *at + BUSY_WINDOW {
             let busy = 1_000 * (core.worked(now) - *worked) / (now - *at);
-            // In a queue with random arrivals, something waits for the square of the busy share.
-            (*at, *worked, *share) = (now, core.worked(now), (busy + busy * busy / 1_000) as f32 / 2e3);
+            (*at, *worked, *share) = (now, core.worked(now), busy as f32 / 1e3);
         }
         Some(*share)
     }
