@@ -12,6 +12,7 @@ use super::smoothed;
 const ROOMY: f64 = 0.55;
 /// One that is this much busier than that, and than the mean, stands out.
 const MARGIN: f64 = 0.08;
+const SATURATED: f64 = 0.93;
 /// What a request costs a follower, against its leader.
 const FOLLOWERS_PART: f64 = 0.25;
 /// Some work does not go with any shard. It is taken to be this part of the mean.
@@ -102,6 +103,17 @@ impl Cpus {
     /// Whether the node's machine is much busier than the others, and would stay so.
     pub fn stands_out(&self, node: NodeId) -> bool {
         self.machine(node).is_some_and(|it| it.busy.min(self.busy(node, 0.0)) > self.level + MARGIN)
+    }
+
+    /// Whether the node's machine is hardly ever idle.
+    pub fn is_swamped(&self, node: NodeId) -> bool {
+        self.machine(node).is_some_and(|it| it.busy.min(self.busy(node, 0.0)) > SATURATED)
+    }
+
+    /// Whether a copy would keep up on the node's machine.
+    pub fn could_follow(&self, node: NodeId, load: f64) -> bool {
+        self.machine(node)
+            .is_some_and(|it| it.busy.max(self.busy(node, FOLLOWERS_PART * load)) < SATURATED - MARGIN)
     }
 
     /// How busy a move would leave the busiest of the machines that it gives more work.

@@ -48,6 +48,7 @@ pub(super) struct Subject<'a> {
     route: &'a Route,
     load: u64,
     pub recent_load: f64,
+    short_for: Millis,
     rests_until: Millis,
     /// How many shards it must become for every store to get its share. A power of two.
     pieces: u64,
@@ -55,7 +56,7 @@ pub(super) struct Subject<'a> {
 
 impl<'a> Subject<'a> {
     pub fn new(group: &'a Group, load: u64, fleet: &Fleet) -> Self {
-        let &Group { ref report, recent_load, rests_until, .. } = group;
+        let &Group { ref report, recent_load, short_for, rests_until, .. } = group;
         let route = &report.route;
         let widest = u64::MAX / (fleet.open_stores() * SHARDS_PER_STORE as u64);
         let pieces =
@@ -65,6 +66,7 @@ impl<'a> Subject<'a> {
             route,
             load,
             recent_load,
+            short_for,
             rests_until,
             pieces: if route.shard == CONTROL_GROUP { 0 } else { pieces },
         }
@@ -264,15 +266,29 @@ impl<'a> Subject<'a> {
     pub fn move_to(&self, fleet: &Fleet, teams: &Teams, leader: NodeId) -> Option<Order> {
         let (old, followers) = (&self.route.replicas, without(&self.route.replicas, &[self.leader()?]));
         let members = teams.of(leader).map_or_else(|| [followers, vec![leader]].concat(), Vec::from);
+        let is_fit = self.is_sound(fleet) && !old.contains(&leader) && !fleet.is_wary(leader);
+        self.quick_placement(fleet, members, leader).filter(|_| is_fit)
+    }
+
+    /// A member that has long been behind, on a saturated machine.
+    pub fn straggler(&self, fleet: &Fleet, policy: &Policy) -> Option<NodeId> {
+        let members = self.route.replicas.iter().copied().filter(|_| self.short_for >= policy.replace_after);
+        members.filter(|node| !self.report.caught_up.contains(node)).find(|&node| fleet.cpus.is_swamped(node))
+    }
+
+    pub fn replacement(&self, fleet: &Fleet, from: NodeId, to: NodeId) -> Option<Order> {
+        let members = [without(&self.route.replicas, &[from]), vec![to]].concat();
+        self.quick_placement(fleet, members, self.leader()?).filter(|_| !fleet.shares_machine(to, &[from]))
+    }
+
+    fn quick_placement(&self, fleet: &Fleet, members: Vec<NodeId>, leader: NodeId) -> Option<Order> {
         let can_take = |&to: &NodeId| {
             fleet.is_open(to) && fleet.has_budget(to) && self.fits_on(fleet, to, ROOM_FOR_A_MOVE)
         };
-        let is_possible = self.is_sound(fleet)
-            && self.report.bytes <= MOST_BYTES_FOR_RELIEF
-            && !old.contains(&leader)
-            && !fleet.is_wary(leader)
+        let is_possible = self.report.bytes <= MOST_BYTES_FOR_RELIEF
             && fleet.is_spread(&members)
-            && without(&members, old).iter().all(can_take);
+            && members.iter().all(|&node| fleet.is_staying(node))
+            && without(&members, &self.route.replicas).iter().all(can_take);
         is_possible.then_some(Order::Place { members, leader })
     }
 

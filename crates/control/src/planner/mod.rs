@@ -54,6 +54,8 @@ struct Group {
     /// Over as short a time as machines' busy shares are.
     recent_load: f64,
     warms_until: Millis,
+    /// For how much longer it has lately had a copy that was behind than none.
+    short_for: Millis,
     plan: Option<Plan>,
     rests_until: Millis,
     /// Who was caught up under the previous leader, and when the present one was first heard.
@@ -106,6 +108,7 @@ impl Planner {
                     load,
                     recent_load,
                     warms_until: 0,
+                    short_for: 0,
                     plan: None,
                     rests_until: 0,
                     inherited,
@@ -120,6 +123,10 @@ impl Planner {
         if old.term != new.term {
             group.inherited = (group.report.caught_up.clone(), now);
         }
+        group.short_for = match report.caught_up.len() < new.replicas.len() {
+            true => (group.short_for + now - group.heard_at).min(2 * self.policy.replace_after),
+            false => group.short_for.saturating_sub(now - group.heard_at),
+        };
         if old.range != new.range {
             group.load /= 2.0;
             group.recent_load /= 2.0;
@@ -213,7 +220,7 @@ impl Planner {
         if is_tally_whole && !sits_out {
             let free =
                 subjects.iter().filter(|it| !orders.contains_key(&it.id()) && it.may_start(now, &fleet));
-            let reliefs = relief::relieve(free.collect(), &mut fleet, &mut teams);
+            let reliefs = relief::relieve(free.collect(), &mut fleet, &mut teams, &self.policy);
             orders.extend(reliefs);
         }
         for subject in subjects.iter().filter(|_| !sits_out) {

@@ -2,6 +2,7 @@
 //!
 //! A machine gives up one shard at a time, in the cheapest way that leaves nobody as busy: to another copy, or else to
 //! other stores. If each of its shards is too much for any taker, the busiest is split. That goes on until a hot space is alone.
+//! A saturated machine also loses the copies that it cannot keep up to date.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +10,7 @@ use tidewell_model::{NodeId, ShardId, mark};
 
 use super::decide::Subject;
 use super::fleet::Fleet;
+use super::policy::Policy;
 use super::teams::Teams;
 use crate::protocol::Order;
 
@@ -24,19 +26,22 @@ pub(super) fn relieve(
     subjects: Vec<&Subject>,
     fleet: &mut Fleet,
     teams: &mut Teams,
+    policy: &Policy,
 ) -> Vec<(ShardId, Order)> {
-    let mut led = BTreeMap::<NodeId, Vec<&Subject>>::new();
+    let mut stores = Vec::from_iter(fleet.open_nodes());
+    stores.sort_by_cached_key(|&node| (1e3 * fleet.cpus.busy(node, 0.0)) as u64);
+    let (mut orders, mut led) = (Vec::new(), BTreeMap::<NodeId, Vec<&Subject>>::new());
     for subject in subjects {
-        if let Some(leader) = subject.leader().filter(|&it| fleet.cpus.stands_out(it)) {
+        if fleet.has_turn()
+            && let Some(order) = replace_straggler(subject, &stores, fleet, policy)
+        {
+            mark!("a copy leaves a saturated machine");
+            subject.book(fleet, teams, &order);
+            orders.push((subject.id(), order));
+        } else if let Some(leader) = subject.leader().filter(|&it| fleet.cpus.stands_out(it)) {
             led.entry(leader).or_default().push(subject);
         }
     }
-    if led.is_empty() {
-        return Vec::new();
-    }
-    let mut stores = Vec::from_iter(fleet.open_nodes());
-    stores.sort_by(|&a, &b| fleet.cpus.busy(a, 0.0).total_cmp(&fleet.cpus.busy(b, 0.0)));
-    let mut orders = Vec::new();
     for &giver in stores.iter().rev() {
         let Some(mut shards) = led.remove(&giver) else { continue };
         shards.retain(|it| fleet.cpus.share(giver, it.recent_load) >= LEAST_TO_MOVE);
@@ -52,6 +57,13 @@ pub(super) fn relieve(
         }
     }
     orders
+}
+
+/// `stores` come least busy first.
+fn replace_straggler(subject: &Subject, stores: &[NodeId], fleet: &Fleet, policy: &Policy) -> Option<Order> {
+    let from = subject.straggler(fleet, policy)?;
+    let takers = stores.iter().filter(|&&to| fleet.cpus.could_follow(to, subject.recent_load));
+    takers.take(TAKERS_TRIED).find_map(|&to| subject.replacement(fleet, from, to))
 }
 
 /// `shards` come busiest first.

@@ -80,6 +80,8 @@ pub struct Cluster {
     pub loses_reports: bool,
     /// Stores that their leaders still take for lost, though they run.
     pub unheard: BTreeSet<NodeId>,
+    /// Stores that answer their leaders, but do not keep up.
+    pub behind: BTreeSet<NodeId>,
     seeds: Vec<NodeInfo>,
     foremen: BTreeMap<NodeId, Foreman>,
     draining: BTreeSet<NodeId>,
@@ -226,8 +228,10 @@ impl Cluster {
         let below = |at: usize| spaces[..at].iter().map(|(_, space)| space.load).sum::<u64>();
         let patience = Policy::default().replace_after;
         let is_new = self.transferred_at.get(&route.shard).is_some_and(|at| self.now < at + FIRST_BEATS);
-        let is_heard =
-            |node: &NodeId| self.members.contains_key(node) && (!is_new || route.leader == Some(*node));
+        let is_heard = |node: &NodeId| {
+            self.members.contains_key(node)
+                && (!is_new && !self.behind.contains(node) || route.leader == Some(*node))
+        };
         let is_unheard = |node: &NodeId| self.unheard.contains(node) && route.leader != Some(*node);
         ShardReport {
             caught_up: those(&|node| is_heard(node) && !is_unheard(node) && !learners.contains_key(node)),

@@ -98,6 +98,19 @@ fn hot_spaces_in_one_shard_get_machines_of_their_own() {
 }
 
 #[test]
+fn copies_that_stay_behind_on_a_saturated_machine_are_replaced_unless_all_are_saturated() {
+    let (mut cluster, swamped) = (twelve().cluster, store(5).id());
+    let added = cluster.copies_added;
+    cluster.behind.insert(swamped);
+    cluster.busy = cluster.members.keys().map(|&node| (node, 1_000)).collect();
+    cluster.run(60_000);
+    assert_eq!((cluster.copies_added, cluster.status().under_replicated), (added, 6));
+    cluster.busy.retain(|&node, _| node == swamped);
+    cluster.run(60_000);
+    assert_whole(&mut cluster);
+}
+
+#[test]
 fn nothing_moves_while_all_machines_are_saturated_or_all_have_room() {
     for capacity in [100.0, 2_000.0] {
         let mut machines = Machines { capacity, speeds: [(store(5).id(), 0.5)].into(), ..twelve() };
