@@ -20,4 +20,7 @@ fn a_fleet_answers_rightly_through_kills_and_pauses_and_its_shares_add_up() {
     assert_eq!(rates, [60.0, 90.0], "{report}");
     assert!(report.stages.iter().any(|stage| stage.commit.count() > 0), "{report}");
     assert!(report.checked().values().sum::<u64>() > 0, "{report}");
+    let text = report.to_string();
+    let mut writes = text.lines().filter_map(|line| line.trim().strip_prefix("socket writes"));
+    assert!(writes.any(|it| !it.contains("mean 0 ")), "{report}");
 }

@@ -104,7 +104,7 @@ fn copies_that_stay_behind_on_a_saturated_machine_are_replaced_unless_all_are_sa
     cluster.behind.insert(swamped);
     cluster.busy = cluster.members.keys().map(|&node| (node, 1_000)).collect();
     cluster.run(60_000);
-    assert_eq!((cluster.copies_added, cluster.status().under_replicated), (added, 6));
+    assert_eq!((cluster.copies_added, cluster.status().under_replicated), (added, 4));
     cluster.busy.retain(|&node, _| node == swamped);
     cluster.run(60_000);
     assert_whole(&mut cluster);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures_util::future::try_join;
 use rand::seq::SliceRandom;
 use tidewell_model::cluster::{CONTROL_GROUP, Liveness, Role};
 use tidewell_model::{Millis, NodeId};
@@ -50,6 +51,8 @@ struct Fleet {
     client: Client,
     /// When the cores were last read.
     reading: (Millis, Vec<Core>),
+    /// Some machine is then always being relieved, so only the copies are waited for.
+    is_under_full_load: bool,
 }
 
 pub fn run_fleet(seed: u64, machines: usize, shape: FleetShape) -> Result<Passed> {
@@ -63,10 +66,14 @@ pub fn run_fleet(seed: u64, machines: usize, shape: FleetShape) -> Result<Passed
         let size = if shape.full_load { 100 } else { machines.min(100) };
         let load = Load { seed, spaces: size as u16, rate: 2 * size as u32 };
         let trial = Trial::start(fleet.client.clone(), load, Recorder::in_memory()).await?;
+        fleet.is_under_full_load = shape.full_load;
         fleet.destroy_the_controller().await?;
         fleet.lose_half_for_a_while().await?;
         fleet.cut_the_power().await?;
-        let checked = check(&trial.finish().await?).into_result()?.checked;
+        fleet.is_under_full_load = false;
+        let ended = fleet.world.elapsed();
+        let (history, ()) = try_join(trial.finish(), fleet.settle("the end of the load", ended)).await?;
+        let checked = check(&history).into_result()?.checked;
         let counts = checked.into_iter().map(|(what, count)| (what.to_owned(), count)).collect();
         Ok(Passed::of(&fleet.world, counts))
     })
@@ -85,7 +92,13 @@ impl Fleet {
             (0..).zip(&hosts).flat_map(|(host, nodes)| nodes.iter().map(move |it| (it.info.id(), host)));
         world.network().hosts = Some(Hosts::new(seats, shape.slowdown.into()));
         let client = connect(hosts.iter().rev().take(ENTRANCES).filter_map(|nodes| nodes.last()))?;
-        Ok(Self { world, hosts, client, reading: (0, vec![Core::default(); machines]) })
+        Ok(Self {
+            world,
+            hosts,
+            client,
+            reading: (0, vec![Core::default(); machines]),
+            is_under_full_load: false,
+        })
     }
 
     async fn start(&mut self, spread: Millis) -> Result<()> {
@@ -150,7 +163,7 @@ impl Fleet {
                 "{:>5} s: {up} nodes up, {down} down, {shards} shards, {under_replicated} under-replicated, {changing} changing; {work}",
                 waited / 1_000
             );
-            if up == nodes && view.is_settled() {
+            if up == nodes && under_replicated == 0 && (changing == 0 || self.is_under_full_load) {
                 eprintln!("Settled {:.1} s after {event}. {}", waited as f64 / 1e3, self.describe(&view));
                 return Ok(());
             }

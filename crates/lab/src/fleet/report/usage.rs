@@ -105,8 +105,8 @@ impl FleetUsage {
         row(f, "CPU of each node", format_args!("mean {} cores, stores first", each.join(", ")))?;
         let (writes, (most, name)) = (self.mean(|it| it.writes), self.most(|it| it.writes));
         let each = per(|it| it.writes).recip();
-        let text = format!("{each:.1} for an event; mean {writes:.0} a second, most {most:.0} ({name})");
-        row(f, "socket writes", text)?;
+        let each = if throughput > 0.0 { format!("{each:.1} for an event; ") } else { String::new() };
+        row(f, "socket writes", format_args!("{each}mean {writes:.0} a second, most {most:.0} ({name})"))?;
         let (links, (most, name)) = (self.mean(|it| it.links as f64), self.most(|it| it.links as f64));
         let new = self.mean(|it| it.new_links);
         row(
