@@ -101,7 +101,7 @@ fn a_slow_fleet_that_starts_at_once_forms_and_comes_back_from_its_faults() {
 #[test]
 fn a_slow_fleet_at_three_quarters_of_its_capacity_gets_all_its_copies_back_after_each_fault() {
     let shape = FleetShape { separate: true, start_over: Duration::ZERO, slowdown: 3, full_load: true };
-    run_fleet(0, 20, shape).unwrap();
+    run_fleet(1, 20, shape).unwrap();
 }
 
 #[test]
