@@ -1,7 +1,7 @@
 //! Refuses most of a flood where it arrives, at a fraction of what the leader's refusal costs.
 //!
 //! The leader alone decides how much a space gets. While it refuses most of a space's posts, this node passes on twice as many
-//! as it has lately taken, and a few more. So the leader never runs short, and what it takes doubles with each round trip.
+//! as it has lately taken, and a few more. So the leader never runs short, and what it takes grows by half with each round trip.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -18,16 +18,23 @@ const MOST_SPACES: usize = 50_000;
 #[derive(Clone, Copy, Default)]
 struct Counts {
     at: Millis,
+    /// A leaky bucket, so that what is passed on is spread evenly.
     passed_on: f32,
     taken: f32,
     refused: f32,
 }
 
 impl Counts {
+    /// For those that are under way.
+    fn depth(&self) -> f32 {
+        1.0 + self.taken / 10.0
+    }
+
     fn at(&mut self, now: Millis) -> &mut Self {
         if now > self.at {
             let kept = (-((now - self.at) as f32) / SPAN as f32).exp();
-            let [passed_on, taken, refused] = [self.passed_on, self.taken, self.refused].map(|it| kept * it);
+            let [taken, refused] = [self.taken, self.refused].map(|it| kept * it);
+            let passed_on = (self.passed_on - (1.0 - kept) * (self.taken / 2.0 + SPARE_POSTS)).max(0.0);
             *self = Self { at: now, passed_on, taken, refused };
         }
         self
@@ -62,18 +69,18 @@ impl Floods {
         let Some(own) = spaces.get_mut(space).map(|it| it.at(now)) else { return false };
         let is_barred = all.at(now).refused > FEW_REFUSALS
             && own.refused > own.taken + SPARE_POSTS
-            && own.passed_on > 2.0 * own.taken + SPARE_POSTS;
+            && own.passed_on > own.depth();
         (own.refused, all.refused) = (own.refused + f32::from(is_barred), all.refused + f32::from(is_barred));
         is_barred
     }
 
     pub fn on_passed_on(&self, now: Millis, space: &Name) {
         // What went before the flood was known is no debt.
-        self.count(now, space, |own| own.passed_on = own.passed_on.min(2.0 * own.taken + SPARE_POSTS) + 1.0);
+        self.count(now, space, |own| own.passed_on = own.passed_on.min(own.depth()) + 1.0);
     }
 
     pub fn on_taken(&self, now: Millis, space: &Name) {
-        self.count(now, space, |own| own.taken += 1.0);
+        self.count(now, space, |own| (own.taken, own.passed_on) = (own.taken + 1.0, own.passed_on - 1.5));
     }
 
     fn count(&self, now: Millis, space: &Name, add: impl FnOnce(&mut Counts)) {
