@@ -201,7 +201,9 @@ impl<E: Engine> StoreHost<E> {
                 self.succession
                     .set_loads(|shard| parts().filter(|it| it.0 == shard).map(|it| it.1.load).sum());
             }
-            Report::WorkingSets(session, sets) => self.succession.on_working_sets(session, sets),
+            Report::WorkingSets(session, sets) => {
+                self.succession.on_working_sets(self.millis(), session, sets)
+            }
         }
     }
 

@@ -41,6 +41,7 @@ pub(super) type Successors<'a> = &'a dyn Fn(ShardId) -> Vec<NodeId>;
 struct Led {
     leadership: Leadership,
     load: u64,
+    measured_at: Millis,
     moving: Option<Move>,
 }
 
@@ -92,7 +93,7 @@ impl Succession {
     }
 
     pub fn on_begin(&mut self, now: Millis, Session { group, leadership }: Session) {
-        self.led.insert(group, Led { leadership, load: 0, moving: None });
+        self.led.insert(group, Led { leadership, load: 0, measured_at: now + MEASURED_AFTER, moving: None });
         self.coming.entry(group).and_modify(|(_, until)| *until = now + MEASURED_AFTER);
         self.health.on_takeover();
         self.arrives_until = now + ARRIVAL;
@@ -147,14 +148,21 @@ impl Succession {
         }
     }
 
-    pub fn on_working_sets(&mut self, Session { group: shard, leadership }: Session, sets: Vec<WorkingSet>) {
+    pub fn on_working_sets(
+        &mut self,
+        now: Millis,
+        Session { group: shard, leadership }: Session,
+        sets: Vec<WorkingSet>,
+    ) {
         let led = self.led.get_mut(&shard).filter(|led| led.leadership == leadership);
         let Some(moving) = led.and_then(|led| led.moving.as_mut()).filter(|it| it.lanes_to_hear > 0) else {
             return;
         };
         moving.spaces.extend(sets);
         moving.lanes_to_hear -= 1;
-        if moving.lanes_to_hear == 0 {
+        if moving.lanes_to_hear == 0 && moving.spaces.is_empty() {
+            moving.ready_at = moving.ready_at.min(now);
+        } else if moving.lanes_to_hear == 0 {
             let (to, mut spaces) = (moving.to, std::mem::take(&mut moving.spaces));
             spaces.sort_by_key(|set| Reverse(set.activity));
             let load = self.load_of(shard);
@@ -170,10 +178,11 @@ impl Succession {
 
     /// Whether the foreman may now have `to` lead the group afresh. The first call sets that node warming.
     pub fn is_ready(&mut self, now: Millis, group: ShardId, to: NodeId) -> bool {
-        match self.led.get(&group).map(|led| &led.moving) {
-            Some(Some(moving)) if moving.is_own => false,
-            Some(Some(moving)) if moving.to == to => now >= moving.ready_at,
-            Some(_) if self.load_of(group) > 0 => {
+        let Some(led) = self.led.get(&group) else { return true };
+        match &led.moving {
+            Some(moving) if moving.is_own => false,
+            Some(moving) if moving.to == to => now >= moving.ready_at,
+            _ if now < led.measured_at || self.load_of(group) > 0 => {
                 self.begin_move(group, to, false, now + WARMING_FOR_AN_ORDER);
                 false
             }

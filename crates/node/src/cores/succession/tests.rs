@@ -52,7 +52,7 @@ impl Trio {
         node.set_loads(|_| 1_000);
         for session in std::mem::take(&mut node.surveys) {
             let set = WorkingSet { space: Name::new("a").unwrap(), activity: 1, codes: vec![], docs: vec![] };
-            node.on_working_sets(session, vec![set]);
+            node.on_working_sets(now, session, vec![set]);
         }
         if let Some(Warmup { shard, .. }) = node.warming.next(now, usize::from(!self.is_disk_stuck)) {
             node.warming.on_done(shard);
