@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CodeHash, DocId, Leadership, Name, ShardId};
+use crate::{CodeHash, DocId, Leadership, Millis, Name, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SuccessionMessage {
@@ -39,6 +39,8 @@ pub struct Room {
     pub coming_load: u64,
     /// The shards of both kinds.
     pub leads: u64,
+    /// How long work waits in its queues.
+    pub delay: Millis,
     /// Its queues have been short for seconds.
     pub is_calm: bool,
     /// It has lately lagged, and leads as many shards as it dares.

@@ -8,9 +8,12 @@ use tidewell_model::{Millis, mark};
 use super::vitals::Vitals;
 
 const LAGGING: Millis = 20;
-/// A node lags once it has been slow for this long. Quick spells take back half their length.
+/// A node lags once it has been slow for this long, if it is starved. Load comes in bursts, and a move at the peak costs
+/// more than most of them, so any other waits longer. Quick spells take back half their length.
 const LAGS_AFTER: Millis = 600;
 const LAGS_FOR_LONG: Millis = 3_000;
+/// A slow node whose lanes run for less of the time is not slow for its own work.
+const STARVED_PERMILLE: u16 = 300;
 /// One reading stands for no more, so a single pause is no lag.
 const LONGEST_READING: Millis = 250;
 /// A shorter spell does not end a calm.
@@ -26,7 +29,10 @@ const LONGEST_PROBATION: Millis = 16 * PROBATION;
 pub struct Health {
     now: Millis,
     delay: Millis,
+    /// In microseconds, over about the last second.
+    mean_delay: u64,
     busy: u64,
+    is_starved: bool,
     slow_for: Millis,
     troubled_at: Option<Millis>,
     settles_at: Millis,
@@ -49,7 +55,9 @@ impl Health {
         let mut delays = Vec::from_iter(lanes.iter().map(|lane| lane.delay + lane.queue_wait));
         delays.sort_unstable();
         self.delay = raft_delay.max(delays.into_iter().rev().nth(lanes.len() / 2).unwrap_or(0));
-        self.busy = Vitals::mean_busy(lanes).into();
+        self.mean_delay = self.mean_delay * (1_000 - elapsed) / 1_000 + self.delay * elapsed;
+        self.busy = Vitals::mean(lanes, |it| it.busy_permille).into();
+        self.is_starved = Vitals::mean(lanes, |it| it.cpu_permille) < STARVED_PERMILLE;
         self.slow_for = match self.delay >= LAGGING {
             true => (self.slow_for + elapsed).min(LAGS_FOR_LONG),
             false => self.slow_for.saturating_sub(elapsed.div_ceil(2)),
@@ -69,7 +77,11 @@ impl Health {
     }
 
     pub fn delay(&self) -> Millis {
-        self.delay
+        self.mean_delay / 1_000
+    }
+
+    pub fn is_starved(&self) -> bool {
+        self.is_starved
     }
 
     pub fn busy(&self) -> u64 {
@@ -81,7 +93,8 @@ impl Health {
     }
 
     pub fn lags(&self) -> bool {
-        self.slow_for >= LAGS_AFTER && self.delay >= LAGGING && self.now >= self.settles_at
+        let patience = if self.is_starved { LAGS_AFTER } else { LAGS_FOR_LONG };
+        self.slow_for >= patience && self.delay >= LAGGING && self.now >= self.settles_at
     }
 
     pub fn has_lagged_for_long(&self) -> bool {
@@ -133,6 +146,17 @@ mod tests {
         assert_eq!(run(&mut Health::default(), 9_000, 1, [80, 40]), Some(600));
         assert_eq!(run(&mut Health::default(), 9_000, 80, [0, 0]), Some(600));
         assert_eq!(run(&mut Health::default(), 9_000, 1, [5_000, 3]), None, "one space is the load");
+    }
+
+    #[test]
+    fn a_node_that_is_slow_for_its_own_work_sits_out_a_longer_burst() {
+        let (mut health, lane) =
+            (Health::default(), Vitals { delay: 80, cpu_permille: 600, ..Vitals::default() });
+        let lags_at = (100..9_000).step_by(100).find(|&now| {
+            health.observe(now, 0, &[lane], 6);
+            health.lags()
+        });
+        assert_eq!(lags_at, Some(3_000));
     }
 
     #[test]

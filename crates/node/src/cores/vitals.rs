@@ -20,7 +20,9 @@ const PAUSE: Millis = 1_000;
 pub struct Vitals {
     /// When the thread last came round.
     pub at: Millis,
+    /// The share of the time that its rounds take, and the share in which it runs on a core.
     pub busy_permille: u16,
+    pub cpu_permille: u16,
     /// The longest that a round has lately taken, from when it was due until its end.
     pub delay: Millis,
     /// How long events have then waited for their runs.
@@ -28,14 +30,16 @@ pub struct Vitals {
 }
 
 impl Vitals {
-    /// The next reading. `busy` is the share of the time since the last that the thread worked.
-    pub fn next(self, at: Millis, busy: f32, delay: Millis, queue_wait: Millis) -> Self {
-        let smoothed = 0.8 * f32::from(self.busy_permille) + 200.0 * busy.min(1.0);
-        Self { at, busy_permille: smoothed as u16, delay, queue_wait }
+    /// The next reading. The shares are of the time since the last.
+    pub fn next(self, at: Millis, [busy, cpu]: [f32; 2], delay: Millis, queue_wait: Millis) -> Self {
+        let smooth = |old: u16, share: f32| (0.8 * f32::from(old) + 200.0 * share.min(1.0)) as u16;
+        let (busy_permille, cpu_permille) =
+            (smooth(self.busy_permille, busy), smooth(self.cpu_permille, cpu));
+        Self { at, busy_permille, cpu_permille, delay, queue_wait }
     }
 
-    pub fn mean_busy(threads: &[Self]) -> u16 {
-        (threads.iter().map(|it| usize::from(it.busy_permille)).sum::<usize>() / threads.len().max(1)) as u16
+    pub fn mean(threads: &[Self], share: fn(&Self) -> u16) -> u16 {
+        (threads.iter().map(|it| usize::from(share(it))).sum::<usize>() / threads.len().max(1)) as u16
     }
 
     /// How long a thread that has just left these may sleep.
@@ -69,7 +73,7 @@ impl Watchdog {
     pub fn beat(&mut self, now: Millis, boot: BootId, threads: &[Vitals], stopping: bool) -> Beat {
         Beat {
             boot,
-            busy_permille: if self.is_resting { 1_000 } else { Vitals::mean_busy(threads) },
+            busy_permille: if self.is_resting { 1_000 } else { Vitals::mean(threads, |it| it.busy_permille) },
             queue_wait: threads.iter().map(|thread| thread.queue_wait).max().unwrap_or(0),
             draining: self.is_stuck(now, threads) || stopping,
         }

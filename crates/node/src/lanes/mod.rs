@@ -121,9 +121,10 @@ fn drive(
         if ended - measured_since >= vitals::INTERVAL {
             let stats = lane.executor.as_ref().map(Executor::stats).unwrap_or_default();
             let mut readings = thread.readings.lock();
-            let share = busy.div_duration_f32(ended - measured_since);
+            let cpu_before = std::mem::replace(&mut cpu_time, thread_cpu_time());
+            let shares = [busy, cpu_time - cpu_before].map(|it| it.div_duration_f32(ended - measured_since));
             let vitals =
-                readings.0.next(clock.now().mono, share, delay.as_millis() as Millis, stats.queue_wait);
+                readings.0.next(clock.now().mono, shares, delay.as_millis() as Millis, stats.queue_wait);
             (*readings, longest_sleep) = ((vitals, stats), vitals.good_for());
             (measured_since, busy, delay) = (ended, Duration::ZERO, Duration::ZERO);
         }

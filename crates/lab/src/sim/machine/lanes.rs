@@ -200,7 +200,7 @@ impl SimLanes {
             }
             let executor = thread.lane.executor.as_ref();
             let queue_wait = executor.map_or(0, |executor| executor.stats().queue_wait);
-            thread.vitals = thread.vitals.next(now.mono, busy, self.port.delay(), queue_wait);
+            thread.vitals = thread.vitals.next(now.mono, [busy, 0.0], self.port.delay(), queue_wait);
             let rest = thread.lane.rest(at);
             assert!(rest <= Some(TICK), "no rest holds up a lane's timeouts");
             thread.rests_until = at + rest.unwrap_or_default();

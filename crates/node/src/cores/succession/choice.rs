@@ -8,8 +8,8 @@ use tidewell_model::{NodeId, ShardId};
 
 /// In requests a second, so that idle shards spread by number.
 const IDLE_WEIGHT: u64 = 20;
-/// A node that lags with lanes less busy than this does not lag for its load.
-const UNHURRIED: u64 = 700;
+/// A successor's delay must be so many times shorter. Nodes that share their cores are all about as slow.
+const CONTRAST: u64 = 3;
 /// How busy a successor may become that relieves a node of too much load, and one that relieves a slow machine.
 const ROOMY: u64 = 800;
 const FULL: u64 = 1_100;
@@ -26,7 +26,7 @@ pub struct Candidate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
     Stopping,
-    Lagging { for_long: bool },
+    Lagging { for_long: bool, is_starved: bool },
 }
 
 /// The heaviest shards choose first, and each takes the copy that is then left with the most room.
@@ -45,10 +45,11 @@ pub fn choose(
             room.busy + cost(room, more).min(cost(&own, more))
         };
         let is_relief = |room: &Room| {
-            let Need::Lagging { for_long } = need else { return true };
-            let is_slow_machine = own.busy < UNHURRIED || cost(&own, own.load) > 2 * cost(room, own.load);
+            let Need::Lagging { for_long, is_starved } = need else { return true };
+            let is_slow_machine = is_starved || cost(&own, own.load) > 2 * cost(room, own.load);
             let most = if is_slow_machine && !room.is_wary { FULL } else { ROOMY.min(cost(&own, load_left)) };
-            room.is_calm && (for_long || !room.is_wary) && busy_after(room) < most
+            let is_quick = room.is_calm && CONTRAST * room.delay < own.delay;
+            is_quick && (for_long || !room.is_wary) && busy_after(room) < most
         };
         let rank = |room: &Room| {
             (busy_after(room) + WARINESS * u64::from(room.is_wary), room.load + IDLE_WEIGHT * room.leads)
@@ -71,7 +72,8 @@ fn cost(room: &Room, load: u64) -> u64 {
 mod tests {
     use super::*;
 
-    const LAGGING: Need = Need::Lagging { for_long: false };
+    const LAGGING: Need = Need::Lagging { for_long: true, is_starved: false };
+    const STARVED: Need = Need::Lagging { for_long: false, is_starved: true };
 
     fn room(busy: u64, load: u64) -> Room {
         Room { busy, load, is_calm: true, ..Room::default() }
@@ -81,14 +83,15 @@ mod tests {
     fn moves<const N: usize>(need: Need, busy: u64, loads: [u64; N], others: [Room; 2]) -> [Option<u64>; N] {
         let shard = |(shard, load)| Candidate { shard, load, successors: vec![NodeId(0), NodeId(1)] };
         let (shards, rooms) = ((0..).zip(loads).map(shard).collect(), (0..).map(NodeId).zip(others));
-        let moves = choose(need, room(busy, loads.iter().sum()), shards, &mut rooms.collect());
+        let moves =
+            choose(need, Room { delay: 30, ..room(busy, loads.iter().sum()) }, shards, &mut rooms.collect());
         std::array::from_fn(|shard| moves.iter().find(|it| it.0 == shard as u64).map(|it| it.1.0))
     }
 
     #[test]
     fn a_slow_machine_gives_all_away_and_the_heaviest_to_the_copy_with_the_most_room() {
         let others = [room(500, 2_200), room(400, 1_800)];
-        assert_eq!(moves(LAGGING, 1_000, [600, 1_200], others), [Some(0), Some(1)]);
+        assert_eq!(moves(STARVED, 400, [600, 1_200], others), [Some(0), Some(1)]);
         assert_eq!(moves(LAGGING, 1_000, [300, 400], [room(700, 3_000), room(200, 900)]), [Some(1); 2]);
     }
 
@@ -100,6 +103,7 @@ mod tests {
 
     #[test]
     fn nothing_moves_if_all_lag_or_are_nearly_full_or_one_shard_is_the_load() {
+        assert_eq!(moves(STARVED, 400, [1_000; 2], [Room { delay: 15, ..room(300, 2_000) }; 2]), [None; 2]);
         let restless = Room { is_calm: false, ..room(300, 2_000) };
         assert_eq!(moves(LAGGING, 1_000, [1_000; 2], [restless; 2]), [None; 2]);
         assert_eq!(moves(LAGGING, 980, [2_000; 2], [room(700, 3_000); 2]), [None; 2]);
@@ -109,8 +113,8 @@ mod tests {
     #[test]
     fn a_node_that_has_lagged_itself_is_the_last_resort() {
         let others = [Room { is_wary: true, ..room(30, 0) }, room(900, 4_000)];
-        assert_eq!(moves(LAGGING, 1_000, [2_100, 2_000], others), [None; 2]);
-        assert_eq!(moves(Need::Lagging { for_long: true }, 1_000, [2_100, 2_000], others), [Some(0), None]);
+        assert_eq!(moves(STARVED, 1_000, [2_100, 2_000], others), [None; 2]);
+        assert_eq!(moves(LAGGING, 1_000, [2_100, 2_000], others), [Some(0), None]);
         assert_eq!(moves(Need::Stopping, 100, [200, 100], others), [Some(1); 2]);
     }
 

@@ -130,6 +130,7 @@ impl Succession {
             load: measured().map(|(_, led)| led.load).sum(),
             coming_load: self.coming.values().map(|(load, _)| load).sum(),
             leads,
+            delay: self.health.delay(),
             is_calm: self.health.is_calm(),
             is_wary: self.health.most_leads().is_some_and(|most| leads >= most),
         }
@@ -284,9 +285,13 @@ impl Succession {
             Some(since) if has_heard_all || now >= since + ASK_EVERY => {
                 (Need::Stopping, since + WARMING_BEFORE_A_STOP)
             }
-            None if self.health.lags() => {
-                (Need::Lagging { for_long: self.health.has_lagged_for_long() }, now + WARMING_WHILE_LAGGING)
-            }
+            None if self.health.lags() => (
+                Need::Lagging {
+                    for_long: self.health.has_lagged_for_long(),
+                    is_starved: self.health.is_starved(),
+                },
+                now + WARMING_WHILE_LAGGING,
+            ),
             _ => return,
         };
         let (own, count) = (self.room(), shards.len());
