@@ -101,8 +101,6 @@ pub(crate) struct Context<T> {
     pub is_stalled: bool,
     /// It wants no further leadership, and commits should not depend on it.
     pub declines: bool,
-    /// The groups that it keeps warm, and until when.
-    pub favoured: BTreeMap<ShardId, Millis>,
     /// Its disk has no room for new copies.
     pub is_nearly_full: bool,
     /// How many more bytes of snapshots the disk takes.
@@ -144,7 +142,6 @@ impl<T> Context<T> {
             draining: false,
             is_stalled: false,
             declines: false,
-            favoured: BTreeMap::new(),
             is_nearly_full: false,
             room_to_fetch: u64::MAX,
             readable_copies: BTreeSet::new(),

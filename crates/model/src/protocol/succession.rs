@@ -16,12 +16,6 @@ pub enum SuccessionMessage {
         load: u64,
         spaces: Vec<WorkingSet>,
     },
-    /// The same, again and again, to the follower that is to lead the shard if the sender dies.
-    KeepWarm {
-        shard: ShardId,
-        leadership: Leadership,
-        spaces: Vec<WorkingSet>,
-    },
     Prepared {
         shard: ShardId,
         leadership: Leadership,

@@ -336,8 +336,6 @@ impl<E: Engine> StoreHost<E> {
         for (shard, to) in self.succession.tick(now, &|shard| self.replicas.successors(shard)) {
             self.replicas.transfer(shard, to).ok();
         }
-        self.succession.keep_warm(now, |shard| self.replicas.nearest_follower(shard));
-        self.succession.inherited.drain(..).for_each(|shard| self.replicas.favour(shard));
         let health = &self.succession.health;
         self.replicas
             .set_reluctant(self.succession.is_stopping() || health.is_resting() && !health.is_calm());

@@ -258,9 +258,6 @@ impl<T> Group<T> {
             }
             if is_leader && change == PeerChange::Ended {
                 self.election.lose_leader(context);
-                if context.favoured.get(&self.id) > Some(&context.now) {
-                    self.election.hurry(context.now + 10);
-                }
             }
         }
     }

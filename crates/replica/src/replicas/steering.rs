@@ -156,19 +156,6 @@ impl<E: Engine, T> Replicas<E, T> {
         self.groups.get(&group).into_iter().flat_map(|group| group.successors(&self.context, grace)).collect()
     }
 
-    /// The one that commits mostly wait for, so its log is good enough to win an election.
-    pub fn nearest_follower(&self, group: ShardId) -> Option<NodeId> {
-        let seed = crate::layout::raft_id(self.context.me());
-        self.successors(group)
-            .into_iter()
-            .max_by_key(|it| xxhash_rust::xxh3::xxh3_64_with_seed(&it.0.to_le_bytes(), seed))
-    }
-
-    /// For some seconds, this copy campaigns first if its leader ends.
-    pub fn favour(&mut self, group: ShardId) {
-        self.context.favoured.insert(group, self.context.now + 10_000);
-    }
-
     /// The other copies then hand this node no group. It keeps those that it leads.
     pub fn set_reluctant(&mut self, declines: bool) {
         self.context.declines = declines;

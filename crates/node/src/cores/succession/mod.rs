@@ -21,7 +21,6 @@ pub use self::warming::Warmup;
 use super::delegation::Session;
 use super::health::Health;
 
-const KEEP_WARM_EVERY: Millis = 4_000;
 const ASK_EVERY: Millis = 300;
 /// What a copy has said of its room counts for this long.
 const ROOM_LASTS: Millis = 1_000;
@@ -44,7 +43,6 @@ struct Led {
     load: u64,
     measured_at: Millis,
     moving: Option<Move>,
-    keeps_warm_at: Millis,
 }
 
 struct Move {
@@ -52,7 +50,6 @@ struct Move {
     to: NodeId,
     /// Otherwise the foreman takes the last step.
     is_own: bool,
-    only_warms: bool,
     ready_at: Millis,
     lanes_to_hear: usize,
     spaces: Vec<WorkingSet>,
@@ -67,8 +64,6 @@ pub(super) struct Succession {
     rooms: BTreeMap<NodeId, Room>,
     heard_at: BTreeMap<NodeId, Millis>,
     asks_at: Millis,
-    /// The shards that it has just been asked to keep warm.
-    pub inherited: Vec<ShardId>,
     stopping_since: Option<Millis>,
     arrives_until: Millis,
     pub warming: Warming,
@@ -89,7 +84,6 @@ impl Succession {
             rooms,
             heard_at,
             asks_at,
-            inherited: Vec::new(),
             stopping_since,
             arrives_until: 0,
             warming,
@@ -99,10 +93,7 @@ impl Succession {
     }
 
     pub fn on_begin(&mut self, now: Millis, Session { group, leadership }: Session) {
-        self.led.insert(
-            group,
-            Led { leadership, load: 0, measured_at: now + MEASURED_AFTER, moving: None, keeps_warm_at: now },
-        );
+        self.led.insert(group, Led { leadership, load: 0, measured_at: now + MEASURED_AFTER, moving: None });
         self.coming.entry(group).and_modify(|(_, until)| *until = now + MEASURED_AFTER);
         self.health.on_takeover();
         self.arrives_until = now + ARRIVAL;
@@ -148,10 +139,6 @@ impl Succession {
                 self.coming.insert(shard, (load, now + WARMING_FOR_AN_ORDER));
                 self.warming.add(from, shard, leadership, spaces);
             }
-            SuccessionMessage::KeepWarm { shard, leadership, spaces } => {
-                self.inherited.push(shard);
-                self.warming.add(from, shard, leadership, spaces);
-            }
             SuccessionMessage::Prepared { shard, leadership } => {
                 let led = self.led.get_mut(&shard).filter(|led| led.leadership == leadership);
                 if let Some(moving) = led.and_then(|led| led.moving.as_mut()).filter(|it| it.to == from) {
@@ -179,9 +166,6 @@ impl Succession {
         } else if moving.lanes_to_hear == 0 {
             let (to, mut spaces) = (moving.to, std::mem::take(&mut moving.spaces));
             spaces.sort_by_key(|set| Reverse(set.activity));
-            if moving.only_warms {
-                return self.outgoing.push((to, SuccessionMessage::KeepWarm { shard, leadership, spaces }));
-            }
             let load = self.load_of(shard);
             self.outgoing.push((to, SuccessionMessage::Prepare { shard, leadership, load, spaces }));
         }
@@ -189,14 +173,7 @@ impl Succession {
 
     fn begin_move(&mut self, shard: ShardId, to: NodeId, is_own: bool, ready_at: Millis) {
         let led = self.led.get_mut(&shard).expect("only a led shard moves");
-        led.moving = Some(Move {
-            to,
-            is_own,
-            only_warms: false,
-            ready_at,
-            lanes_to_hear: self.lanes,
-            spaces: Vec::new(),
-        });
+        led.moving = Some(Move { to, is_own, ready_at, lanes_to_hear: self.lanes, spaces: Vec::new() });
         self.surveys.push(Session { group: shard, leadership: led.leadership });
     }
 
@@ -211,19 +188,6 @@ impl Succession {
                 false
             }
             _ => true,
-        }
-    }
-
-    pub fn keep_warm(&mut self, now: Millis, heir_of: impl Fn(ShardId) -> Option<NodeId>) {
-        let is_due = |led: &Led| now >= led.keeps_warm_at && led.load > 0 && led.moving.is_none();
-        if let Some((&shard, led)) = self.led.iter_mut().find(|(_, led)| is_due(led))
-            && let Some(to) = heir_of(shard)
-        {
-            let (lanes_to_hear, spaces) = (self.lanes, Vec::new());
-            led.keeps_warm_at = now + KEEP_WARM_EVERY;
-            led.moving =
-                Some(Move { to, is_own: false, only_warms: true, ready_at: now, lanes_to_hear, spaces });
-            self.surveys.push(Session { group: shard, leadership: led.leadership });
         }
     }
 
