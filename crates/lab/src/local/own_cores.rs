@@ -13,10 +13,10 @@ impl LocalCluster {
         Ok((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).map(|core| core.to_string()).collect())
     }
 
-    /// Restarts each node on an equal share of the cluster's cores, if there is one for each.
-    pub fn divide_cores(&mut self) -> Result<()> {
+    /// Restarts each node on an equal share of the cluster's cores, if there is one for each. A last share may be kept for a node that is added.
+    pub fn divide_cores(&mut self, keeps_one: bool) -> Result<()> {
         let cores = self.cores_of(&self.nodes[0].name)?;
-        let each = cores.len() / self.nodes.len();
+        let each = cores.len() / (self.nodes.len() + usize::from(keeps_one));
         if each == 0 {
             return Ok(());
         }
@@ -24,7 +24,11 @@ impl LocalCluster {
             node.command.splice(..0, ["taskset".into(), "--cpu-list".into(), own.join(",")]);
         }
         self.kill_all()?;
-        self.restart_killed()
+        self.restart_killed()?;
+        if keeps_one {
+            self.cores = cores.chunks(each).nth(self.nodes.len()).map(|own| own.join(","));
+        }
+        Ok(())
     }
 
     /// Keeps so many endless loops on each of the node's cores while `wait` runs.

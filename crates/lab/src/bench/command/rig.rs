@@ -80,7 +80,7 @@ impl Args {
             cores: self.server_cores.as_ref().map(Cores::list),
         })?;
         if matches!(self.fault, Some(Fault::Neighbours | Fault::Throttle | Fault::Rolling | Fault::Move)) {
-            cluster.divide_cores()?;
+            cluster.divide_cores(self.fault == Some(Fault::Move))?;
         }
         Ok(cluster)
     }
