@@ -14,6 +14,8 @@ pub enum SuccessionMessage {
         shard: ShardId,
         leadership: Leadership,
         load: u64,
+        /// The sender lags, perhaps because of this very shard.
+        is_suspect: bool,
         spaces: Vec<WorkingSet>,
     },
     Prepared {

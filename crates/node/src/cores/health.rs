@@ -10,14 +10,14 @@ use super::vitals::Vitals;
 const LAGGING: Millis = 20;
 /// A node lags once it has been slow for this long, if it is starved. Load comes in bursts, and a move at the peak costs
 /// more than most of them, so any other waits longer. Quick spells take back half their length.
-const LAGS_AFTER: Millis = 600;
+const LAGS_AFTER: Millis = 500;
 const LAGS_FOR_LONG: Millis = 3_000;
 /// A slow node whose lanes run for less of the time is not slow for its own work.
 const STARVED_PERMILLE: u16 = 300;
 /// One reading stands for no more, so a single pause is no lag.
 const LONGEST_READING: Millis = 250;
 /// A shorter spell does not end a calm.
-const HICCUP: Millis = 300;
+const HICCUP: Millis = 250;
 const CALM_AFTER: Millis = 5_000;
 /// A new leader is slow while it opens its spaces.
 const SETTLING: Millis = 3_000;
@@ -143,8 +143,8 @@ mod tests {
 
     #[test]
     fn a_node_lags_if_its_raft_thread_or_most_of_its_lanes_do() {
-        assert_eq!(run(&mut Health::default(), 9_000, 1, [80, 40]), Some(600));
-        assert_eq!(run(&mut Health::default(), 9_000, 80, [0, 0]), Some(600));
+        assert_eq!(run(&mut Health::default(), 9_000, 1, [80, 40]), Some(500));
+        assert_eq!(run(&mut Health::default(), 9_000, 80, [0, 0]), Some(500));
         assert_eq!(run(&mut Health::default(), 9_000, 1, [5_000, 3]), None, "one space is the load");
     }
 
@@ -165,7 +165,7 @@ mod tests {
         for _ in 0..20 {
             health.observe(health.now + 2_000, 2_000, &[], 6);
             assert!(!health.lags());
-            assert_eq!(run(health, 300, 90, [90; 2]).or(run(health, 1_200, 1, [1; 2])), None);
+            assert_eq!(run(health, 200, 90, [90; 2]).or(run(health, 1_200, 1, [1; 2])), None);
         }
         health.on_takeover();
         assert_eq!(run(health, 2_800, 90, [90; 2]).or(run(health, 9_000, 1, [1; 2])), None);

@@ -11,8 +11,9 @@ const IDLE_WEIGHT: u64 = 20;
 /// A successor's delay must be so many times shorter. Nodes that share their cores are all about as slow.
 const CONTRAST: u64 = 3;
 /// How busy a successor may become that relieves a node of too much load, and one that relieves a slow machine.
-const ROOMY: u64 = 800;
-const FULL: u64 = 1_100;
+/// Its other threads need about a third of its cores.
+const ROOMY: u64 = 700;
+const FULL: u64 = 900;
 /// A node that has lagged counts as this much busier.
 const WARINESS: u64 = 500;
 
@@ -48,7 +49,7 @@ pub fn choose(
             let Need::Lagging { for_long, is_starved } = need else { return true };
             let is_slow_machine = is_starved || cost(&own, own.load) > 2 * cost(room, own.load);
             let most = if is_slow_machine && !room.is_wary { FULL } else { ROOMY.min(cost(&own, load_left)) };
-            let is_quick = room.is_calm && CONTRAST * room.delay < own.delay;
+            let is_quick = (room.is_calm || is_starved) && CONTRAST * room.delay < own.delay;
             is_quick && (for_long || !room.is_wary) && busy_after(room) < most
         };
         let rank = |room: &Room| {
@@ -90,7 +91,7 @@ mod tests {
 
     #[test]
     fn a_slow_machine_gives_all_away_and_the_heaviest_to_the_copy_with_the_most_room() {
-        let others = [room(500, 2_200), room(400, 1_800)];
+        let others = [Room { is_calm: false, ..room(500, 2_200) }, room(400, 1_800)];
         assert_eq!(moves(STARVED, 400, [600, 1_200], others), [Some(0), Some(1)]);
         assert_eq!(moves(LAGGING, 1_000, [300, 400], [room(700, 3_000), room(200, 900)]), [Some(1); 2]);
     }
@@ -115,7 +116,8 @@ mod tests {
         let others = [Room { is_wary: true, ..room(30, 0) }, room(900, 4_000)];
         assert_eq!(moves(STARVED, 1_000, [2_100, 2_000], others), [None; 2]);
         assert_eq!(moves(LAGGING, 1_000, [2_100, 2_000], others), [Some(0), None]);
-        assert_eq!(moves(Need::Stopping, 100, [200, 100], others), [Some(1); 2]);
+        assert_eq!(moves(Need::Stopping, 100, [200, 100], others), [Some(0); 2]);
+        assert_eq!(moves(Need::Stopping, 100, [200, 100], [others[0], room(300, 1_000)]), [Some(1); 2]);
     }
 
     #[test]

@@ -27,11 +27,13 @@ const ROOM_LASTS: Millis = 1_000;
 /// How long a successor gets to warm up.
 const WARMING_FOR_AN_ORDER: Millis = 8_000;
 const WARMING_BEFORE_A_STOP: Millis = 5_000;
-const WARMING_WHILE_LAGGING: Millis = 400;
+const WARMING_WHILE_LAGGING: Millis = 250;
 /// A move that has not come about this long after that is given up.
 const MOVE_LAPSES: Millis = 2_000;
 /// A shard that this node has agreed to take comes within this long, and then finds out as soon which copies keep up.
 const ARRIVAL: Millis = 500;
+/// A shard that came from a node that lagged is not passed on for this long, unless this one is starved.
+const SUSPECTED_FOR: Millis = 600_000;
 /// Until then a new leader has not measured a shard's load, and goes by its predecessor's word.
 const MEASURED_AFTER: Millis = 2_500;
 
@@ -61,6 +63,7 @@ pub(super) struct Succession {
     led: BTreeMap<ShardId, Led>,
     /// The loads of the shards that are coming here, and until when those count.
     coming: BTreeMap<ShardId, (u64, Millis)>,
+    suspected_until: BTreeMap<ShardId, Millis>,
     rooms: BTreeMap<NodeId, Room>,
     heard_at: BTreeMap<NodeId, Millis>,
     asks_at: Millis,
@@ -81,6 +84,7 @@ impl Succession {
             health,
             led,
             coming,
+            suspected_until: BTreeMap::new(),
             rooms,
             heard_at,
             asks_at,
@@ -135,7 +139,8 @@ impl Succession {
                 self.rooms.insert(from, room);
                 self.heard_at.insert(from, now);
             }
-            SuccessionMessage::Prepare { shard, leadership, load, spaces } => {
+            SuccessionMessage::Prepare { shard, leadership, load, is_suspect, spaces } => {
+                self.suspected_until.extend(is_suspect.then_some((shard, now + SUSPECTED_FOR)));
                 self.coming.insert(shard, (load, now + WARMING_FOR_AN_ORDER));
                 self.warming.add(from, shard, leadership, spaces);
             }
@@ -166,8 +171,9 @@ impl Succession {
         } else if moving.lanes_to_hear == 0 {
             let (to, mut spaces) = (moving.to, std::mem::take(&mut moving.spaces));
             spaces.sort_by_key(|set| Reverse(set.activity));
-            let load = self.load_of(shard);
-            self.outgoing.push((to, SuccessionMessage::Prepare { shard, leadership, load, spaces }));
+            let (load, is_suspect) = (self.load_of(shard), self.health.most_leads().is_some());
+            self.outgoing
+                .push((to, SuccessionMessage::Prepare { shard, leadership, load, is_suspect, spaces }));
         }
     }
 
@@ -217,6 +223,7 @@ impl Succession {
     /// Gives the transfers that are due. One that is refused comes again.
     pub fn tick(&mut self, now: Millis, successors: Successors<'_>) -> Vec<(ShardId, NodeId)> {
         self.coming.retain(|_, (_, until)| now < *until);
+        self.suspected_until.retain(|_, until| now < *until);
         for (node, _) in self.heard_at.extract_if(.., |_, at| now >= *at + ROOM_LASTS) {
             self.rooms.remove(&node);
         }
@@ -234,6 +241,10 @@ impl Succession {
 
     fn find_successors(&mut self, now: Millis, successors: Successors<'_>) {
         let staying = self.led.iter().filter(|(_, led)| led.moving.as_ref().is_none_or(|it| !it.is_own));
+        let may_go = |shard| {
+            self.is_stopping() || self.health.is_starved() || !self.suspected_until.contains_key(&shard)
+        };
+        let successors = |shard| if may_go(shard) { successors(shard) } else { Vec::new() };
         let candidate =
             |(&shard, _)| Candidate { shard, load: self.load_of(shard), successors: successors(shard) };
         let shards = Vec::from_iter(staying.map(candidate));
@@ -249,7 +260,7 @@ impl Succession {
             Some(since) if has_heard_all || now >= since + ASK_EVERY => {
                 (Need::Stopping, since + WARMING_BEFORE_A_STOP)
             }
-            None if self.health.lags() => (
+            None if self.health.lags() && (has_heard_all || self.health.has_lagged_for_long()) => (
                 Need::Lagging {
                     for_long: self.health.has_lagged_for_long(),
                     is_starved: self.health.is_starved(),

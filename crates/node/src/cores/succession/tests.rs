@@ -11,6 +11,7 @@ struct Trio {
     now: Millis,
     nodes: [Succession; 3],
     delays: [Millis; 3],
+    cpu_permille: u16,
     is_disk_stuck: bool,
     /// Each shard that was warmed, and where.
     warmed: Vec<(ShardId, usize)>,
@@ -21,7 +22,7 @@ impl Trio {
     /// Node n leads the shards n and n + 3.
     fn new() -> Self {
         let (nodes, (delays, warmed, moved)) = ([(); 3].map(|()| Succession::new(1)), Default::default());
-        let mut trio = Self { now: 0, nodes, delays, is_disk_stuck: false, warmed, moved };
+        let mut trio = Self { now: 0, nodes, delays, cpu_permille: 200, is_disk_stuck: false, warmed, moved };
         (0..6).for_each(|shard| trio.lead(shard, shard as usize % 3));
         trio.run(10_000);
         trio
@@ -46,7 +47,12 @@ impl Trio {
         node.health.observe(
             now,
             0,
-            &[Vitals { delay: self.delays[me], busy_permille, ..Vitals::default() }],
+            &[Vitals {
+                delay: self.delays[me],
+                busy_permille,
+                cpu_permille: self.cpu_permille,
+                ..Vitals::default()
+            }],
             6,
         );
         node.set_loads(|_| 1_000);
@@ -92,12 +98,16 @@ fn nodes_that_all_lag_or_take_turns_at_it_keep_their_shards() {
 
 #[test]
 fn a_shard_that_makes_any_leader_lag_is_not_passed_around() {
-    let mut trio = Trio::new();
-    for _ in 0..1_000 {
+    let mut trio = Trio { cpu_permille: 1_000, ..Trio::new() };
+    for _ in 0..10_000 {
         trio.delays = trio.nodes.each_ref().map(|node| if node.led.contains_key(&0) { 80 } else { 0 });
         trio.run(STEP);
     }
-    assert!(trio.moved.iter().filter(|it| it.0 == 0).count() <= 2, "{:?}", trio.moved);
+    assert!(
+        (0..6).all(|shard| trio.moved.iter().filter(|it| it.0 == shard).count() <= 1),
+        "{:?}",
+        trio.moved
+    );
 }
 
 #[test]
