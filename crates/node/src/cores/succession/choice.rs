@@ -15,7 +15,7 @@ const CONTRAST: u64 = 3;
 const ROOMY: u64 = 700;
 const FULL: u64 = 900;
 /// A node that has lagged counts as this much busier.
-const WARINESS: u64 = 500;
+const WARINESS: u64 = 300;
 
 pub struct Candidate {
     pub shard: ShardId,
@@ -27,7 +27,7 @@ pub struct Candidate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
     Stopping,
-    Lagging { for_long: bool, is_starved: bool },
+    Lagging { is_starved: bool },
 }
 
 /// The heaviest shards choose first, and each takes the copy that is then left with the most room.
@@ -46,11 +46,16 @@ pub fn choose(
             room.busy + cost(room, more).min(cost(&own, more))
         };
         let is_relief = |room: &Room| {
-            let Need::Lagging { for_long, is_starved } = need else { return true };
-            let is_slow_machine = is_starved || cost(&own, own.load) > 2 * cost(room, own.load);
-            let most = if is_slow_machine && !room.is_wary { FULL } else { ROOMY.min(cost(&own, load_left)) };
-            let is_quick = (room.is_calm || is_starved) && CONTRAST * room.delay < own.delay;
-            is_quick && (for_long || !room.is_wary) && busy_after(room) < most
+            let Need::Lagging { is_starved } = need else { return true };
+            let is_slow_machine = !room.is_wary && cost(&own, own.load) > 2 * cost(room, own.load);
+            let most = if is_slow_machine { FULL } else { ROOMY.min(cost(&own, load_left)) };
+            // Even a full node serves a shard better than a starved one.
+            let can_take = if is_starved {
+                room.is_calm || !room.is_wary
+            } else {
+                room.is_calm && busy_after(room) < most
+            };
+            can_take && CONTRAST * room.delay < own.delay
         };
         let rank = |room: &Room| {
             (busy_after(room) + WARINESS * u64::from(room.is_wary), room.load + IDLE_WEIGHT * room.leads)
@@ -73,8 +78,8 @@ fn cost(room: &Room, load: u64) -> u64 {
 mod tests {
     use super::*;
 
-    const LAGGING: Need = Need::Lagging { for_long: true, is_starved: false };
-    const STARVED: Need = Need::Lagging { for_long: false, is_starved: true };
+    const LAGGING: Need = Need::Lagging { is_starved: false };
+    const STARVED: Need = Need::Lagging { is_starved: true };
 
     fn room(busy: u64, load: u64) -> Room {
         Room { busy, load, is_calm: true, ..Room::default() }
@@ -114,10 +119,13 @@ mod tests {
     #[test]
     fn a_node_that_has_lagged_itself_is_the_last_resort() {
         let others = [Room { is_wary: true, ..room(30, 0) }, room(900, 4_000)];
-        assert_eq!(moves(STARVED, 1_000, [2_100, 2_000], others), [None; 2]);
+        assert_eq!(
+            moves(STARVED, 1_000, [2_100, 2_000], [Room { is_calm: false, ..others[0] }, others[1]]),
+            [Some(1); 2]
+        );
         assert_eq!(moves(LAGGING, 1_000, [2_100, 2_000], others), [Some(0), None]);
         assert_eq!(moves(Need::Stopping, 100, [200, 100], others), [Some(0); 2]);
-        assert_eq!(moves(Need::Stopping, 100, [200, 100], [others[0], room(300, 1_000)]), [Some(1); 2]);
+        assert_eq!(moves(Need::Stopping, 100, [200, 100], [others[0], room(200, 1_000)]), [Some(1); 2]);
     }
 
     #[test]

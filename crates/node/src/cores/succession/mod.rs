@@ -211,8 +211,10 @@ impl Succession {
         let Some(since) = self.stopping_since else { return false };
         // One that stops too does not answer.
         let may_take = |node: &NodeId| self.rooms.contains_key(node) || now < since + 2 * ASK_EVERY;
-        let has_hope =
-            || now < self.arrives_until || self.led.keys().any(|&it| successors(it).iter().any(may_take));
+        let may_move = |(&shard, led): (_, &Led)| {
+            led.moving.as_ref().is_some_and(|it| it.is_own) || successors(shard).iter().any(may_take)
+        };
+        let has_hope = || now < self.arrives_until || self.led.iter().any(may_move);
         now >= since + WARMING_BEFORE_A_STOP || !has_hope()
     }
 
@@ -260,13 +262,9 @@ impl Succession {
             Some(since) if has_heard_all || now >= since + ASK_EVERY => {
                 (Need::Stopping, since + WARMING_BEFORE_A_STOP)
             }
-            None if self.health.lags() && (has_heard_all || self.health.has_lagged_for_long()) => (
-                Need::Lagging {
-                    for_long: self.health.has_lagged_for_long(),
-                    is_starved: self.health.is_starved(),
-                },
-                now + WARMING_WHILE_LAGGING,
-            ),
+            None if self.health.lags() && (has_heard_all || self.health.has_lagged_for_long()) => {
+                (Need::Lagging { is_starved: self.health.is_starved() }, now + WARMING_WHILE_LAGGING)
+            }
             _ => return,
         };
         let (own, count) = (self.room(), shards.len());

@@ -123,7 +123,9 @@ fn a_move_waits_until_its_successor_is_warm_but_not_for_ever() {
 
     let mut trio = Trio { is_disk_stuck: true, ..Trio::new() };
     trio.nodes[0].begin_stopping(trio.now);
-    assert_eq!([4_000, 1_000].map(|it| trio.run(it)), [[2, 2, 2], [0, 3, 3]]);
+    assert_eq!(trio.run(4_000), [2; 3]);
+    assert!(!trio.nodes[0].must_let_go(trio.now, &|_| vec![NodeId(1), NodeId(2)]));
+    assert_eq!(trio.run(1_000), [0, 3, 3]);
 }
 
 #[test]
