@@ -57,12 +57,28 @@ Each firing scanned for the timers of removed programs, which nearly never exist
 With a level of 70%, a million timers at once beside 15,000 events a second on six cores were all handled in 36 s. The others' p99 went from 28 to 50 ms, and nothing was refused. That left
 much time and little margin, hence 60%. An earlier run, on cores that compilers were using too, took 98 s, and 4% of the others' events were refused.
 
+## Figures
+
+All predate the last point of the next section. The peak was assumed to be 10,700, and not measured beside each run. Every answer was right.
+
+| `--fault surge --rate 8000`, 30 s | Completed | p99 of the accepted | Steady requests refused, of 307,000 | p99 afterwards |
+|---|---|---|---|---|
+| First run | 9,189/s, 86% | 241 ms | 3 | 61 ms |
+| Second | 10,225/s, 96% | 131 ms | 1 | 26 ms |
+| Third | 13,771/s, 129% | 99 ms | 0 | 24 ms |
+
+- A million timers within a minute, beside 15,000 events a second on six cores: handled in 86 s, with the others' p99 from 40 to 57 ms and no refusal. With one core for each node and 6,000 a second
+  they took 65 s, and the median second's p99 went from 22 to 28 ms. But the worst was 3.7 s, and 2% of the others' events were missed. We did not find out why.
+- Nodes of one core, whose handlers let them finish about 127 events a second each: at 58% of that, five times the load left a p99 of 125 ms, and one of 5,500 steady posts refused.
+  Three runs that began with the cores about 90% busy refused 5 to 7% before any surge, and 14 to 35% of the steady posts during it. Nothing becomes usual on a lane that is never calm.
+
 ## What the model caught
 
 - A turn's place saturated at zero, so that early in a surge all advantages were equal, and a client that seldom retries was kept out.
 - One admitted call counted as a rate. A thousand spaces with one event each then held most of a slow lane as usual.
 - The lane's busy share was read before it had faded, and so was a sixth too high.
 - A gateway counted what it had passed on before it knew of the flood, and then passed on nothing for four seconds.
+- It then passed posts on in bursts, and a space got a seventh of what its leader would have taken. A leaky bucket now spreads them.
 
 ## What is left
 
