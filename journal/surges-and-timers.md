@@ -68,7 +68,7 @@ All predate the last point of the next section. The peak was assumed to be 10,70
 | Third | 13,771/s, 129% | 99 ms | 0 | 24 ms |
 
 - A million timers within a minute, beside 15,000 events a second on six cores: handled in 86 s, with the others' p99 from 40 to 57 ms and no refusal. With one core for each node and 6,000 a second
-  they took 65 s, and the median second's p99 went from 22 to 28 ms. But the worst was 3.7 s, and 2% of the others' events were missed. We did not find out why.
+  they took 65 s, and the median second's p99 went from 22 to 28 ms. But the worst was 3.7 s, and 2% of the others' events were missed. One node led five of the six shards when the timers fell due, and the misses that we sampled ended once that had evened out.
 - Nodes of one core, whose handlers let them finish about 127 events a second each: at 58% of that, five times the load left a p99 of 125 ms, and one of 5,500 steady posts refused.
   Three runs that began with the cores about 90% busy refused 5 to 7% before any surge, and 14 to 35% of the steady posts during it. Nothing becomes usual on a lane that is never calm.
 
