@@ -13,7 +13,7 @@ use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
 
 use super::buffer::{Buffer, Moment, Pool, Times};
 use super::layers::{Below, DiskSnapshot, Layer};
-use super::reclaim::Reclaimer;
+use super::reclaim::{self, Reclaimer};
 use super::rocks::{Rocks, RocksSnapshot, Shrinkage};
 use super::tuning::Budget;
 use super::worker::{Worker, giving_way};
@@ -27,7 +27,7 @@ const COMPACTION_NICENESS: i32 = 10;
 const WRITE_BACK_NICENESS: i32 = 5;
 // Shares of the buffers' memory. While one buffer is written, the next should take no more than the first.
 const SHARE_DURING_WRITE_BACK: f64 = 0.25;
-const SHARE_WITHOUT_RESTS: f64 = 0.2;
+const SHARE_WITHOUT_RESTS: f64 = 0.24;
 const LEAST_SHARE: f64 = 0.42;
 const SHARE_WHEN_BEHIND: f64 = 0.9;
 const SHARE_WHEN_FULL: f64 = 0.95;
@@ -96,7 +96,7 @@ impl DiskEngine {
             compactor,
             failure: None,
             rocks,
-            _reclaimer: Reclaimer::start(folder.state_path(), move || {
+            _reclaimer: Reclaimer::start(folder.state_path(), reclaim::LINGER, move || {
                 measured.measure_headroom();
                 measured.free_disk()
             })?,
@@ -170,7 +170,8 @@ impl DiskEngine {
     /// A buffer should be in RocksDB before the next needs its memory.
     fn pace_write_back(&self) {
         let has_backlog = self.buffers.len() >= MOST_BUFFERS || self.is_beyond(SHARE_WHEN_BEHIND);
-        self.rocks.write_back.set(if has_backlog { 1.0 } else { self.newest_share() / SHARE_WITHOUT_RESTS });
+        let time_left = 1.0 - self.newest_share() / SHARE_WITHOUT_RESTS;
+        self.rocks.leisure.set_time_left(if has_backlog { 0.0 } else { time_left });
     }
 
     /// Moves on by a batch of so many writes.

@@ -1,64 +1,185 @@
-//! Spreads write-back and compaction over the time that they have.
+//! Spreads write-back and compaction evenly over the time that they have.
 //!
 //! Both come in bursts, on all copies of a shard at once. At full speed a burst takes cores from requests, and
-//! fills the disk's queue ahead of the log's syncs, although nothing needs its result for seconds. So they work
-//! in short stints with rests between, and the rests shrink to nothing as the time runs out.
+//! fills the disk's queue ahead of the log's syncs, although nothing needs its result for seconds. So they work in
+//! short stints with rests between. Together they take a little more CPU time than they have needed on average:
+//! write-back what gets it done in time, and compaction the rest. See `journal/even-background-work.md`.
 
 use std::ffi::CStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rocksdb::compaction_filter::{CompactionFilter, Decision};
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
+use rustix::time::{ClockId, clock_gettime};
 
 const STINT: Duration = Duration::from_millis(1);
-const LONGEST_REST: Duration = Duration::from_millis(5);
+const LONGEST_REST: Duration = Duration::from_millis(50);
 /// The clock is read once for this much work, in which a row counts for `ROW_BYTES` beside its value.
 const BYTES_PER_LOOK: usize = 32 << 10;
 const ROW_BYTES: usize = 256;
+const LEAST_CORES: f64 = 0.4;
+const LEAST_CORES_TO_WRITE_BACK: f64 = 0.17;
+/// Work is planned as if it cost this many times what it did.
+const MARGIN: f64 = 1.15;
+/// What a byte costs is a mean over several compactions of the first level. The rate of bytes follows the load.
+const FILES_IN_COST: f64 = 48.0;
+const FILES_IN_RATE: f64 = 2.0;
+/// In seconds and bytes. The first files see no compaction, and so seem cheap.
+const FIRST_GUESS_OF_COST: Ratio = Ratio(30.0, 5e9);
 
-/// How long to rest after each stint. At first, not at all.
 #[derive(Clone, Default)]
-pub struct Leisure {
-    rest_micros: Arc<AtomicU64>,
+pub struct Leisure(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    /// The bits of a float. The thread that sets it must not wait for one that gives way.
+    time_left: AtomicU64,
+    plan: Mutex<Plan>,
+}
+
+struct Plan {
+    cores: f64,
+    /// When all stints so far will have been made up for.
+    rested_at: Instant,
+    last_file_at: Instant,
+    spent_since: Duration,
+    cost_of_a_byte: Ratio,
+    bytes_a_second: Ratio,
+    cost_of_a_file: Duration,
+}
+
+/// Of two sums, in which older terms fade.
+#[derive(Default)]
+struct Ratio(f64, f64);
+
+impl Ratio {
+    fn add(&mut self, above: f64, below: f64, terms: f64) -> f64 {
+        let kept = 1.0 - 1.0 / terms;
+        *self = Self(self.0 * kept + above, self.1 * kept + below);
+        self.0 / self.1
+    }
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        Self {
+            cores: f64::INFINITY,
+            rested_at: Instant::now(),
+            last_file_at: Instant::now(),
+            spent_since: Duration::ZERO,
+            cost_of_a_byte: FIRST_GUESS_OF_COST,
+            bytes_a_second: Ratio::default(),
+            cost_of_a_file: Duration::ZERO,
+        }
+    }
+}
+
+impl Plan {
+    fn on_file(&mut self, now: Instant, bytes: f64, lag: f64) {
+        let gap = now - std::mem::replace(&mut self.last_file_at, now);
+        let spent = std::mem::take(&mut self.spent_since);
+        let needed = self.cost_of_a_byte.add(spent.as_secs_f64(), bytes, FILES_IN_COST)
+            * self.bytes_a_second.add(bytes, gap.as_secs_f64(), FILES_IN_RATE);
+        self.cores = (MARGIN * needed).max(LEAST_CORES) / (1.0 - lag);
+    }
+
+    /// Returns how long compaction must now rest.
+    fn charge(&mut self, now: Instant, cost: Duration) -> Duration {
+        self.spent_since += cost;
+        // Time that was lost in waiting for a core is made up for, but only a little of it.
+        let from = self.rested_at.max(now - cost - 4 * STINT);
+        self.rested_at = (from + cost.div_f64(self.cores)).min(now + LONGEST_REST);
+        self.rested_at - now
+    }
 }
 
 impl Leisure {
-    /// `used` is the share of the time for rests that has gone. From 1 on, there are none.
-    pub fn set(&self, used: f64) {
-        let rest = LONGEST_REST.mul_f64((1.0 - used).clamp(0.0, 1.0));
-        self.rest_micros.store(rest.as_micros() as u64, Relaxed);
+    /// The share of its time that the running write-back has left. From 0 down it does not rest, as at first.
+    pub fn set_time_left(&self, share: f64) {
+        self.0.time_left.store(share.to_bits(), Relaxed);
     }
 
-    pub fn start_work(&self) -> Stints {
-        Stints { leisure: self.clone(), began_at: Instant::now(), bytes: 0 }
+    /// Compaction hurries as its `lag` rises from 0, and from 1 on it does not rest.
+    pub fn end_write_back(&self, stints: Stints, lag: f64) {
+        self.0.plan.lock().on_file(Instant::now(), stints.bytes as f64, lag);
     }
 
-    pub fn rest(&self) -> Duration {
-        Duration::from_micros(self.rest_micros.load(Relaxed))
+    pub fn start_write_back(&self) -> Stints {
+        let expected = self.0.plan.lock().cost_of_a_file;
+        self.start(Some(WriteBack { began_at: Instant::now(), expected, spent: Duration::ZERO }))
+    }
+
+    fn start(&self, write_back: Option<WriteBack>) -> Stints {
+        let (leisure, began_at) = (self.clone(), Instant::now());
+        Stints { leisure, write_back, began_at, cpu_time: cpu_time(), bytes: 0, looked_at_bytes: 0 }
+    }
+
+    /// What both kinds of work may take together.
+    pub fn cores(&self) -> f64 {
+        self.0.plan.lock().cores
     }
 }
 
+struct WriteBack {
+    began_at: Instant,
+    expected: Duration,
+    spent: Duration,
+}
+
+impl WriteBack {
+    /// The steady pace at which it ends just in time.
+    fn cores(&self, now: Instant, time_left: f64) -> f64 {
+        if time_left <= 0.0 {
+            return f64::INFINITY;
+        }
+        let work_left = self.expected.mul_f64(MARGIN).saturating_sub(self.spent).max(self.spent / 8);
+        let cores = work_left.div_duration_f64(now - self.began_at) * (1.0 - time_left) / time_left;
+        cores.max(LEAST_CORES_TO_WRITE_BACK)
+    }
+}
+
+/// One write-back or compaction, on the thread that started it.
 pub struct Stints {
     leisure: Leisure,
+    write_back: Option<WriteBack>,
     began_at: Instant,
+    cpu_time: Duration,
     bytes: usize,
+    looked_at_bytes: usize,
 }
 
 impl Stints {
     /// Follows each row or block, and may sleep.
     pub fn count(&mut self, bytes: usize) {
         self.bytes += ROW_BYTES + bytes;
-        if self.bytes < BYTES_PER_LOOK {
+        if self.bytes < self.looked_at_bytes + BYTES_PER_LOOK {
             return;
         }
-        self.bytes = 0;
+        self.looked_at_bytes = self.bytes;
         if self.began_at.elapsed() >= STINT {
-            std::thread::sleep(self.leisure.rest());
+            std::thread::sleep(self.end_stint(Instant::now()));
             self.began_at = Instant::now();
         }
     }
+
+    fn end_stint(&mut self, now: Instant) -> Duration {
+        let before = std::mem::replace(&mut self.cpu_time, cpu_time());
+        let (cost, mut plan) = (self.cpu_time.saturating_sub(before), self.leisure.0.plan.lock());
+        let rest = plan.charge(now, cost);
+        let Some(work) = &mut self.write_back else { return rest };
+        work.spent += cost;
+        // A flush may end a buffer that is far from full.
+        plan.cost_of_a_file = work.spent.max(work.expected * 3 / 4);
+        let cores = work.cores(now, f64::from_bits(self.leisure.0.time_left.load(Relaxed)));
+        cost.div_f64(cores).saturating_sub(now - self.began_at).min(5 * STINT)
+    }
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// A filter that keeps every row is the one way into a compaction's loop. RocksDB's own limiter wants a
@@ -67,7 +188,7 @@ impl CompactionFilterFactory for Leisure {
     type Filter = Stints;
 
     fn create(&mut self, _: CompactionFilterContext) -> Stints {
-        self.start_work()
+        self.start(None)
     }
 
     fn name(&self) -> &CStr {
@@ -89,25 +210,74 @@ impl CompactionFilter for Stints {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::disk::tuning::{FULL_FIRST_LEVEL_FILES, compaction_lag};
 
-    #[test]
-    fn rests_shrink_to_nothing_as_the_time_runs_out() {
-        let leisure = Leisure::default();
-        let rests = [-1.0, 0.5, 1.0, 7.0].map(|used| {
-            leisure.set(used);
-            leisure.rest()
-        });
-        assert_eq!(rests, [LONGEST_REST, LONGEST_REST / 2, Duration::ZERO, Duration::ZERO]);
+    const FILE_EVERY: Duration = Duration::from_secs(2);
+    const FILE_BYTES: f64 = 2e8;
+
+    fn lag_at(files: u64) -> f64 {
+        compaction_lag(files as f64 / FULL_FIRST_LEVEL_FILES as f64)
+    }
+
+    /// The cores that compaction takes while each of 400 files gathers, if it needs `cores` on average. Also the
+    /// most files that the first level holds.
+    fn compact(cores: f64) -> (Vec<f64>, u64) {
+        let (mut plan, mut now) = (Plan::default(), Instant::now() + FILE_EVERY);
+        let (mut files, mut most_files, mut in_work, mut work_left) = (0, 0, 0, Duration::ZERO);
+        let taken = Vec::from_iter((0..400).map(|_| {
+            files += 1;
+            most_files = files.max(most_files);
+            plan.on_file(now, FILE_BYTES, lag_at(files));
+            let next_file_at = now + FILE_EVERY;
+            while now < next_file_at && files >= FULL_FIRST_LEVEL_FILES {
+                if in_work == 0 {
+                    (in_work, work_left) = (files, FILE_EVERY.mul_f64(cores * FULL_FIRST_LEVEL_FILES as f64));
+                }
+                now += plan.charge(now, STINT);
+                work_left = work_left.saturating_sub(STINT);
+                files -= if work_left.is_zero() { std::mem::take(&mut in_work) } else { 0 };
+            }
+            now = next_file_at;
+            plan.spent_since.div_duration_f64(FILE_EVERY)
+        }));
+        (taken, most_files)
     }
 
     #[test]
-    fn a_stint_that_is_over_is_followed_by_a_rest() {
-        let leisure = Leisure::default();
-        leisure.set(0.0);
-        let mut stints = leisure.start_work();
-        std::thread::sleep(STINT);
-        let before = Instant::now();
-        stints.count(BYTES_PER_LOOK);
-        assert!(stints.began_at >= before + LONGEST_REST);
+    fn compaction_keeps_up_without_bursts_whatever_it_needs() {
+        for needed in [0.3, 0.7, 2.0] {
+            let (taken, most_files) = compact(needed);
+            assert!(lag_at(most_files - 1) < 1.0, "{most_files} files for {needed} cores");
+            let most = taken[200..].iter().copied().fold(0.0, f64::max);
+            assert!(most < 1.5 * needed, "{most} cores for {needed}");
+        }
+    }
+
+    #[test]
+    fn compaction_rests_for_the_stints_of_other_threads_too_until_it_is_urgent() {
+        let (mut plan, now) = (Plan::default(), Instant::now() + FILE_EVERY);
+        plan.on_file(now, 1.0, 0.0);
+        let rests = [(); 30].map(|()| plan.charge(now, STINT));
+        assert_eq!((rests[6] - rests[5], rests[29]), (STINT.div_f64(LEAST_CORES), LONGEST_REST));
+        plan.on_file(now, 1.0, 1.0);
+        assert_eq!(plan.charge(now + LONGEST_REST, 100 * STINT), Duration::ZERO);
+    }
+
+    #[test]
+    fn write_back_keeps_a_steady_pace_and_ends_nearly_in_time_even_if_it_costs_twice_as_much() {
+        let (began_at, expected) = (Instant::now(), FILE_EVERY / 3);
+        let write = |cost: Duration| {
+            let mut work = WriteBack { began_at, expected, spent: Duration::ZERO };
+            let (mut taken, mut most) = (STINT, 0.0);
+            while work.spent < cost {
+                let cores = work.cores(began_at + taken, 1.0 - taken.div_duration_f64(FILE_EVERY)).min(1.0);
+                (work.spent, most) = (work.spent + STINT, cores.max(most));
+                taken += STINT.div_f64(cores);
+            }
+            (taken.div_duration_f64(FILE_EVERY), most)
+        };
+        let (time, most_cores) = write(expected);
+        assert!((0.8..1.0).contains(&time) && most_cores < 0.45, "{time}, {most_cores}");
+        assert!(write(2 * expected).0 < 1.25);
     }
 }

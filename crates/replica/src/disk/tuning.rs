@@ -1,5 +1,7 @@
 //! RocksDB's options.
 
+use std::ops::Range;
+
 use librocksdb_sys as ffi;
 use rocksdb::DBCompressionType::{Lz4, None as Uncompressed};
 use rocksdb::{AsRawPtr, BlockBasedIndexType, BlockBasedOptions, Cache, DB, LogLevel, Options};
@@ -25,38 +27,41 @@ impl Budget {
     }
 }
 
-/// In the limits below, a file that is larger than this counts for more than one.
-pub const USUAL_FILE_BYTES: u64 = 128 << 20;
-/// Compaction starts at this many files in the first level...
+/// Compaction starts when the first level has this many files, or its full size.
 pub const FULL_FIRST_LEVEL_FILES: u64 = 16;
-/// ...and no longer rests at this many.
-pub const URGENT_FIRST_LEVEL_FILES: u64 = 24;
-/// Each compaction of the first level leaves about this much to rewrite below it...
-pub const USUAL_DEBT_BYTES: u64 = 5 << 30;
-/// ...and a bulk load far more. At this much there are no rests either.
-pub const URGENT_DEBT_BYTES: u64 = 12 << 30;
+/// At an even pace, the level nearly fills again meanwhile. Between these multiples of its fill, compaction's rests
+/// shrink to nothing.
+const HURRIED_FILLS: Range<f64> = 1.75..2.25;
+/// In the limits below, a file that is larger than this counts for more than one.
+pub const USUAL_FILE_BYTES: u64 = 96 << 20;
 /// A read may search every file of the first level, so at this many, leaders take no new work.
-pub const CROWDED_FIRST_LEVEL_FILES: u64 = 30;
+pub const CROWDED_FIRST_LEVEL_FILES: u64 = 40;
 /// Other nodes' leaders go on meanwhile. Only at this many does the engine, and with it the whole store, wait.
-pub const MAX_FIRST_LEVEL_FILES: u64 = 48;
+pub const MAX_FIRST_LEVEL_FILES: u64 = 60;
+
+/// From 0, where compaction need not hurry, to 1, where it may not rest.
+pub fn compaction_lag(first_level_fill: f64) -> f64 {
+    ((first_level_fill - HURRIED_FILLS.start) / (HURRIED_FILLS.end - HURRIED_FILLS.start)).clamp(0.0, 1.0)
+}
 
 /// How large compactions are. A compaction needs its size in free disk, so they shrink as the disk fills.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Scale {
     file_bytes: u64,
+    needs_several_cores: bool,
 }
 
 impl Scale {
-    const FULL: Scale = Scale { file_bytes: 64 << 20 };
+    const FULL: Scale = Scale { file_bytes: 64 << 20, needs_several_cores: true };
     const LEAST_FILE_BYTES: u64 = 32 << 10;
 
     /// All compactions together then need about 90 files' worth, which is under a third of `free_bytes`.
     /// But each file is kept open, so `state_bytes` must not fall into too many.
-    pub fn fitting(free_bytes: u64, state_bytes: u64) -> Scale {
+    pub fn fitting(free_bytes: u64, state_bytes: u64, cores: f64) -> Scale {
         let file_bytes = (free_bytes / 320)
             .max(state_bytes / 2_000)
             .clamp(Scale::LEAST_FILE_BYTES, Scale::FULL.file_bytes);
-        Scale { file_bytes: 1 << file_bytes.ilog2() }
+        Scale { file_bytes: 1 << file_bytes.ilog2(), needs_several_cores: cores > 1.0 }
     }
 
     /// Of each of the first two levels. The first is compacted at this size, so a small one wastes large buffers.
@@ -69,13 +74,13 @@ impl Scale {
         25 * self.file_bytes
     }
 
-    /// In place of [`USUAL_FILE_BYTES`], so that the rests end sooner.
-    pub fn usual_file_bytes(self) -> u64 {
-        USUAL_FILE_BYTES / (Scale::FULL.file_bytes / self.file_bytes)
+    /// Compaction starts at 1.
+    pub fn first_level_fill(self, files: u64, bytes: u64) -> f64 {
+        (files as f64 / FULL_FIRST_LEVEL_FILES as f64).max(bytes as f64 / self.level_bytes() as f64)
     }
 
     /// One is for flushes. A running compaction keeps all files that others replace meanwhile, so on a tight disk
-    /// it runs alone.
+    /// it runs alone. So it does while one core is enough: a second would merge the first level with itself meanwhile.
     fn jobs(self) -> i32 {
         if self == Scale::FULL { 4 } else { 2 }
     }

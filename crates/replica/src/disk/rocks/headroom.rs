@@ -23,7 +23,7 @@ impl Headroom {
     /// RocksDB may compact as soon as it opens, before anyone has told of the free disk.
     pub fn at_start(state: &Path, options: &mut Options) -> Self {
         let free = rustix::fs::statvfs(state).map_or(u64::MAX, |about| about.f_bavail * about.f_frsize);
-        let scale = Scale::fitting(free, bytes_on_disk(state));
+        let scale = Scale::fitting(free, bytes_on_disk(state), f64::INFINITY);
         scale.set_in(options);
         Self { bytes: 0.into(), free_bytes: free.into(), scale: scale.into(), weighed: Mutex::default() }
     }
@@ -57,7 +57,7 @@ impl Rocks {
 
     fn fit_compactions(&self) {
         let (mut scale, free) = (self.headroom.scale.lock(), self.headroom.free_bytes.load(Relaxed));
-        let fitting = Scale::fitting(free, self.count(properties::LIVE_SST_FILES_SIZE));
+        let fitting = Scale::fitting(free, self.count(properties::LIVE_SST_FILES_SIZE), self.leisure.cores());
         if fitting != *scale && fitting.set_in_open(&self.db) {
             *scale = fitting;
         }

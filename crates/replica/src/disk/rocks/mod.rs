@@ -49,9 +49,8 @@ type Sizes = BTreeMap<(SpaceHash, SpaceHash), u64>;
 pub struct Rocks {
     db: DB,
     pub(super) folder: Arc<DataFolder>,
-    compaction: Leisure,
-    /// For [`Rocks::write`], whose caller knows how much time there is.
-    pub write_back: Leisure,
+    /// The caller of [`Rocks::write`] tells it how much time there is.
+    pub leisure: Leisure,
     was_crowded: AtomicBool,
     /// The mean of the first level's files, after the last write.
     file_bytes: AtomicU64,
@@ -74,8 +73,8 @@ impl Rocks {
 
     fn open_with(folder: &Arc<DataFolder>, mut options: Options) -> Result<Rocks, OpenError> {
         frozen::Frozen::remove_leftovers(folder)?;
-        let compaction = Leisure::default();
-        options.set_compaction_filter_factory(compaction.clone());
+        let leisure = Leisure::default();
+        options.set_compaction_filter_factory(leisure.clone());
         let bad_files = Arc::new(BadFileList::read(folder)?);
         listener::list_what_compactions_cannot_read(&mut options, bad_files.clone());
         let headroom = headroom::Headroom::at_start(&folder.state_path(), &mut options);
@@ -84,8 +83,7 @@ impl Rocks {
             periods: periods::read_list(&db).map_err(open_error)?.into(),
             db,
             folder: folder.clone(),
-            compaction,
-            write_back: Leisure::default(),
+            leisure,
             was_crowded: true.into(),
             file_bytes: 0.into(),
             errors_survived: AtomicU64::default(),
@@ -112,7 +110,7 @@ impl Rocks {
         if fs::exists(&path).map_err(io_error)? {
             fs::remove_file(&path).map_err(io_error)?;
         }
-        let mut stints = self.write_back.start_work();
+        let mut stints = self.leisure.start_write_back();
         let mut expired = Vec::new();
         let writes = writes.inspect(|write| {
             if let EngineWrite::Expire { period, start, end } = *write {
@@ -140,9 +138,9 @@ impl Rocks {
         })?;
         self.errors_survived.store(errors, Relaxed);
         self.weigh_files();
+        self.leisure.end_write_back(stints, self.compaction_lag());
         self.measure_headroom();
         self.check_crowding();
-        self.pace_compaction();
         Ok(())
     }
 
@@ -167,15 +165,9 @@ impl Rocks {
         self.db.flush()
     }
 
-    fn pace_compaction(&self) {
-        let share =
-            |now: u64, usual: u64, urgent: u64| now.saturating_sub(usual) as f64 / (urgent - usual) as f64;
-        let (files, debt) =
-            (self.first_level_files(), self.count(properties::ESTIMATE_PENDING_COMPACTION_BYTES));
-        let bytes = self.count(&properties::num_files_at_level(0)) * self.file_bytes.load(Relaxed);
-        let files = files.max(bytes / self.scale().usual_file_bytes());
-        let by_files = share(files, tuning::FULL_FIRST_LEVEL_FILES, tuning::URGENT_FIRST_LEVEL_FILES);
-        self.compaction.set(by_files.max(share(debt, tuning::USUAL_DEBT_BYTES, tuning::URGENT_DEBT_BYTES)));
+    fn compaction_lag(&self) -> f64 {
+        let files = self.count(&properties::num_files_at_level(0));
+        tuning::compaction_lag(self.scale().first_level_fill(files, files * self.file_bytes.load(Relaxed)))
     }
 
     fn weigh_files(&self) {
