@@ -60,10 +60,9 @@ pub(crate) fn start(
         let errands = errands.clone();
         stop.spawn(&format!("lane-{index}"), move || -> anyhow::Result<()> {
             let executor = executing.map(|(config, sandbox)| Executor::new(config, sandbox.runner()));
-            let (board, clock) = (switchboard.clone(), lanes.clock);
-            let if_quick: IfQuick = Box::new(move |read| {
-                board.parts().duty.store.iter().map(|it| it.if_quick(clock, read)).sum()
-            });
+            let board = switchboard.clone();
+            let if_quick: IfQuick =
+                Box::new(move |read| board.parts().duty.store.iter().map(|it| it.if_quick(read)).sum());
             let lane = Lane::new(me, id, leading.map(|config| (Leaders::new(config), if_quick)), executor);
             drive(lane, index, &lanes, &switchboard, errands.as_deref(), fake_time.as_deref())
         })

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidewell_model::load::{self, Load::Doc, Load::LikelyReads};
@@ -26,6 +26,7 @@ use crate::clock::Clock;
 use crate::cores::delegation::Report;
 use crate::cores::leaders::Load;
 use crate::switchboard::Switchboard;
+use crate::usage::thread_sleeps;
 
 /// Reads beyond these are dropped, and their callers repeat them.
 const QUEUE_SLOTS: usize = 16_384;
@@ -33,7 +34,8 @@ const QUEUE_SLOTS: usize = 16_384;
 const DELAYED_REPLIES: usize = 4_096;
 
 const SMALL_LOAD: usize = 8;
-/// A load that takes this long has most likely waited for the disk.
+/// A load that sleeps and takes this long has most likely waited for the disk. One that only lost its core does not
+/// count: loads on other threads cost more CPU time, just when that is short.
 const SLOW_LOAD: Duration = Duration::from_micros(300);
 /// The most of the last 64 small loads that may have been slow.
 const SLOW_LOADS_BORNE: u32 = 6;
@@ -102,15 +104,11 @@ fn is_small_load(job: &ReadJob) -> bool {
 
 impl StoreInbox {
     /// See [`crate::cores::near::IfQuick`].
-    pub fn if_quick(&self, clock: Clock, read: &mut dyn FnMut()) -> Duration {
+    pub fn if_quick(&self, read: &mut dyn FnMut()) -> Duration {
         if !self.readers.are_loads_quick() {
             return Duration::ZERO;
         }
-        let began = clock.elapsed();
-        read();
-        let took = clock.elapsed() - began;
-        self.readers.note_small_load(took);
-        took
+        self.readers.time_small_load(read).1
     }
 
     /// Adds the answers to those loads that need no other thread to `replies`.
@@ -142,11 +140,10 @@ impl StoreInbox {
         snapshot: &dyn View,
         clock: Clock,
     ) -> Option<(NodeId, Message)> {
-        let (hash, is_small, began) = (job.space.space_hash(), is_small_load(&job), clock.elapsed());
-        let Served { to, message, delay, read_error } = serve(job, snapshot, clock.now());
-        if is_small {
-            self.readers.note_small_load(clock.elapsed() - began);
-        }
+        let (hash, is_small) = (job.space.space_hash(), is_small_load(&job));
+        let read = || serve(job, snapshot, clock.now());
+        let Served { to, message, delay, read_error } =
+            if is_small { self.readers.time_small_load(read).0 } else { read() };
         self.report(Vec::from_iter(read_error.map(|error| Report::ReadError(hash, error))));
         if delay == 0 {
             return Some((to, message));
@@ -167,8 +164,12 @@ impl Readers {
         self.slow_loads.load(Relaxed).count_ones() <= SLOW_LOADS_BORNE
     }
 
-    fn note_small_load(&self, took: Duration) {
-        self.slow_loads.store(self.slow_loads.load(Relaxed) << 1 | u64::from(took >= SLOW_LOAD), Relaxed);
+    fn time_small_load<T>(&self, load: impl FnOnce() -> T) -> (T, Duration) {
+        let (sleeps, began) = (thread_sleeps(), Instant::now());
+        let (loaded, took) = (load(), began.elapsed());
+        let is_slow = took >= SLOW_LOAD && thread_sleeps() != sleeps;
+        self.slow_loads.store(self.slow_loads.load(Relaxed) << 1 | u64::from(is_slow), Relaxed);
+        (loaded, took)
     }
 
     pub fn read(&self, snapshot: DiskSnapshot, jobs: Vec<ReadJob>) {
@@ -204,5 +205,24 @@ impl Readers {
             drop(queue);
             self.wanted.notify_one();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loads_leave_the_lanes_if_they_sleep_and_not_if_they_only_take_long() {
+        let are_quick_after = |load: fn()| {
+            let readers = Readers::default();
+            (0..2 * SLOW_LOADS_BORNE).for_each(|_| _ = readers.time_small_load(load));
+            readers.are_loads_quick()
+        };
+        assert!(!are_quick_after(|| std::thread::sleep(10 * SLOW_LOAD)));
+        assert!(are_quick_after(|| {
+            let began = Instant::now();
+            while began.elapsed() < SLOW_LOAD {}
+        }));
     }
 }

@@ -104,7 +104,11 @@ impl DiskLog {
         let purger = Worker::start("log-purge", move |()| purged.purge())?;
         // After a crash, the files that were waiting to be used again count as part of the log.
         purger.give(());
-        Ok(DiskLog { purger, _reclaimer: Reclaimer::start(path, std::time::Duration::ZERO, || u64::MAX)?, files })
+        Ok(DiskLog {
+            purger,
+            _reclaimer: Reclaimer::start(path, std::time::Duration::ZERO, || u64::MAX)?,
+            files,
+        })
     }
 
     /// Writes the batches and syncs them. Call it from one thread. After an error every later call fails too.

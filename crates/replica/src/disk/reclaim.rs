@@ -36,7 +36,11 @@ pub struct Reclaimer {
 impl Reclaimer {
     /// `on_look` runs on its thread every few seconds, and returns the free disk.
     /// Little of that cannot wait, so then no file is held.
-    pub fn start(folder: PathBuf, linger: Duration, on_look: impl Fn() -> u64 + Send + 'static) -> io::Result<Self> {
+    pub fn start(
+        folder: PathBuf,
+        linger: Duration,
+        on_look: impl Fn() -> u64 + Send + 'static,
+    ) -> io::Result<Self> {
         let (stop, stopped) = crossbeam_channel::bounded(0);
         let thread = std::thread::Builder::new()
             .name("reclaim".into())
@@ -92,7 +96,8 @@ impl Files {
                 continue;
             }
             let bytes = entry.metadata().map_or(0, |about| about.len());
-            let open = || (bytes > STEP_BYTES).then(|| File::options().write(true).open(entry.path()).ok())?;
+            let open =
+                || (bytes > STEP_BYTES).then(|| File::options().write(true).open(entry.path()).ok())?;
             if let Some((file, before)) = gone.remove(&entry.ino()).or_else(|| Some((open()?, 0))) {
                 self.owed_bytes += bytes.saturating_sub(before);
                 self.held.insert(entry.ino(), (file, bytes));
