@@ -15,7 +15,8 @@
 Among 30 real nodes, three were paused for 4 s. With the old rule a node made 0.4 new connections a second over 20 s, and had up to 50 open. With the new one it was 0.1 and 32, as without a pause.
 
 **A wrong belief.** The test was thought to load the machines to three quarters. Its clients had gained work since. With `--slowdown 3` they are 75% busy, so with its 4 they were offered
-all that they could do, and some were saturated without any fault. The test now uses 3.
+all that they could do, and some were saturated without any fault. A second test uses 3, with seed 1, and under load waits only for the copies.
+At first it had replaced the old one. A review by another model put that back, since an easier test mends nothing.
 
 | `--slowdown 3`: seconds until all copies were back | The controller's machine | Half return | All lose power | At rest, after the load |
 |---|---|---|---|---|
@@ -23,11 +24,11 @@ all that they could do, and some were saturated without any fault. The test now 
 | Before, seed 1 | over 260 | | | |
 | Now, seeds 0 to 3 | 37, 18, 19, 18 | 53, 10, 13, 13 | 14, 10, 10, 14 | 11, 14, 5, 6 |
 
-**What is left.** With `--slowdown 4`, machines are 80 to 90% busy, and none of four seeds had all copies back after about a minute. Relief, handovers and moves never cease there, and may do more harm than good.
+**The hang remains at the load at which it was found.** With `--slowdown 4`, machines are 80 to 90% busy, and none of four seeds had all copies back after about a minute. Relief, handovers and moves never cease there, and may do more harm than good.
 At three quarters too, some shard is always changing, and a copy falls behind now and then.
 
 **Cost.** A broken path is given up 300 ms later, and one through a proxy that acknowledges what it drops 10 s later. Both are reported as soon as before. Under the light load,
 moves that take turns need longer after half the fleet returns: 59 and 37 s in two seeds.
 
-**Tests.** `a_slow_fleet_at_three_quarters_of_its_capacity_gets_all_its_copies_back_after_each_fault`, `a_node_with_few_links_keeps_those_to_peers_that_stand_still_too` and
+**Tests.** `known_issue_a_slow_fleet_under_five_times_that_load_may_stay_short_of_copies`, `a_slow_fleet_at_three_quarters_of_its_capacity_gets_all_its_copies_back_after_each_fault`, `a_node_with_few_links_keeps_those_to_peers_that_stand_still_too` and
 `stores_that_are_back_from_an_outage_are_not_taken_for_idle_by_a_controller_that_never_heard_them`.

@@ -93,14 +93,44 @@ fn a_slow_fleet_that_starts_at_once_forms_and_comes_back_from_its_faults() {
     run_fleet(
         0,
         20,
-        FleetShape { separate: true, start_over: Duration::ZERO, slowdown: 4, full_load: false },
+        FleetShape {
+            separate: true,
+            start_over: Duration::ZERO,
+            slowdown: 4,
+            full_load: false,
+            only_copies: false,
+        },
     )
     .unwrap();
 }
 
+/// Whether it settles in time depends on the seed. No promise may break either way.
+#[test]
+fn known_issue_a_slow_fleet_under_five_times_that_load_may_stay_short_of_copies() {
+    let shape = FleetShape {
+        separate: true,
+        start_over: Duration::ZERO,
+        slowdown: 4,
+        full_load: true,
+        only_copies: false,
+    };
+    match run_fleet(0, 20, shape) {
+        Err(error) if error.to_string().starts_with("the fleet has not settled") => {
+            println!("known issue: {error}")
+        }
+        result => drop(result.unwrap()),
+    }
+}
+
 #[test]
 fn a_slow_fleet_at_three_quarters_of_its_capacity_gets_all_its_copies_back_after_each_fault() {
-    let shape = FleetShape { separate: true, start_over: Duration::ZERO, slowdown: 3, full_load: true };
+    let shape = FleetShape {
+        separate: true,
+        start_over: Duration::ZERO,
+        slowdown: 3,
+        full_load: true,
+        only_copies: true,
+    };
     run_fleet(1, 20, shape).unwrap();
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures_util::future::try_join;
+use futures_util::future::join;
 use rand::seq::SliceRandom;
 use tidewell_model::cluster::{CONTROL_GROUP, Liveness, Role};
 use tidewell_model::{Millis, NodeId};
@@ -42,6 +42,9 @@ pub struct FleetShape {
     /// Offers the load of a hundred machines to a fleet of fewer
     #[arg(long, requires = "machines")]
     pub full_load: bool,
+    /// Under load, waits only until all copies are back, and lets moves go on
+    #[arg(long, requires = "machines")]
+    pub only_copies: bool,
 }
 
 struct Fleet {
@@ -51,8 +54,7 @@ struct Fleet {
     client: Client,
     /// When the cores were last read.
     reading: (Millis, Vec<Core>),
-    /// Some machine is then always being relieved, so only the copies are waited for.
-    is_under_full_load: bool,
+    may_keep_moving: bool,
 }
 
 pub fn run_fleet(seed: u64, machines: usize, shape: FleetShape) -> Result<Passed> {
@@ -66,14 +68,15 @@ pub fn run_fleet(seed: u64, machines: usize, shape: FleetShape) -> Result<Passed
         let size = if shape.full_load { 100 } else { machines.min(100) };
         let load = Load { seed, spaces: size as u16, rate: 2 * size as u32 };
         let trial = Trial::start(fleet.client.clone(), load, Recorder::in_memory()).await?;
-        fleet.is_under_full_load = shape.full_load;
+        fleet.may_keep_moving = shape.only_copies;
         fleet.destroy_the_controller().await?;
         fleet.lose_half_for_a_while().await?;
         fleet.cut_the_power().await?;
-        fleet.is_under_full_load = false;
+        fleet.may_keep_moving = false;
         let ended = fleet.world.elapsed();
-        let (history, ()) = try_join(trial.finish(), fleet.settle("the end of the load", ended)).await?;
-        let checked = check(&history).into_result()?.checked;
+        let (history, rest) = join(trial.finish(), fleet.settle("the end of the load", ended)).await;
+        let checked = check(&history?).into_result()?.checked;
+        rest?;
         let counts = checked.into_iter().map(|(what, count)| (what.to_owned(), count)).collect();
         Ok(Passed::of(&fleet.world, counts))
     })
@@ -97,7 +100,7 @@ impl Fleet {
             hosts,
             client,
             reading: (0, vec![Core::default(); machines]),
-            is_under_full_load: false,
+            may_keep_moving: false,
         })
     }
 
@@ -163,7 +166,7 @@ impl Fleet {
                 "{:>5} s: {up} nodes up, {down} down, {shards} shards, {under_replicated} under-replicated, {changing} changing; {work}",
                 waited / 1_000
             );
-            if up == nodes && under_replicated == 0 && (changing == 0 || self.is_under_full_load) {
+            if up == nodes && (view.is_settled() || self.may_keep_moving && under_replicated == 0) {
                 eprintln!("Settled {:.1} s after {event}. {}", waited as f64 / 1e3, self.describe(&view));
                 return Ok(());
             }
