@@ -14,11 +14,14 @@ const QUIET_MS = 500;
 const GRACE_MS = 200;
 /** A zone may have fallen silent with it. */
 const WITNESSES = 3;
+/** Uploads may keep all questions but a WebSocket out, and Chrome holds a new one back for up to 5 s. */
+const MORE_GRACE_FOR_UPLOADS_MS = 6000;
 
 export class SilenceError extends Error {}
 
 interface Waiter {
   onSilence(error: Error): void;
+  isBrowsersUpload: boolean;
 }
 
 /** All that a client awaits of one node. */
@@ -45,10 +48,15 @@ export class Lookout {
   }
 
   /** Awaits a node that may rest for `restMs` between its messages. Returns a function that ends that. */
-  await(url: string, restMs: number, onSilence: (error: Error) => void): () => void {
+  await(
+    url: string,
+    restMs: number,
+    onSilence: (error: Error) => void,
+    isBrowsersUpload = false,
+  ): () => void {
     if (this.nodes.count === 1) return () => {};
     const vigil: Vigil = this.#vigils.get(url) ?? { waiters: new Set(), heardAt: 0 };
-    const [waiter, limitMs] = [{ onSilence }, restMs + QUIET_MS];
+    const [waiter, limitMs] = [{ onSilence, isBrowsersUpload }, restMs + QUIET_MS];
     const look = () => {
       // The clock may have been set back.
       const leftMs = limitMs - Math.abs(Date.now() - vigil.heardAt);
@@ -66,10 +74,15 @@ export class Lookout {
   }
 
   /** Runs `work`, which is stopped when `outer` is, or with a `SilenceError`. */
-  async during<Result>(url: string, outer: Stop, work: (stop: Stop) => Promise<Result>): Promise<Result> {
+  async during<Result>(
+    url: string,
+    outer: Stop,
+    work: (stop: Stop) => Promise<Result>,
+    isBrowsersUpload = false,
+  ): Promise<Result> {
     const inner = new Stop();
     outer.listener = (reason) => inner.stop(reason);
-    const end = this.await(url, 0, outer.listener);
+    const end = this.await(url, 0, outer.listener, isBrowsersUpload);
     try {
       return await work(inner);
     } finally {
@@ -95,11 +108,16 @@ export class Lookout {
       }
     };
     const onLife = () => this.hear(url);
-    const condemn = (witness: string) => {
-      end();
+    const condemn = (witness: string, evenUploads: boolean) => {
+      const leaving = [...vigil.waiters].filter((waiter) => evenUploads || !waiter.isBrowsersUpload);
+      if (leaving.length === vigil.waiters.size) end();
+      else {
+        cancelLimit();
+        endings.push(after(MORE_GRACE_FOR_UPLOADS_MS, () => condemn(witness, true)));
+      }
       this.nodes.replace(url, witness);
       const error = new SilenceError(`the node is silent, and ${witness} is not`);
-      for (const { onSilence } of [...vigil.waiters]) onSilence(error);
+      for (const { onSilence } of leaving) onSilence(error);
     };
     const compare = () => {
       const askedAt = Date.now();
@@ -108,11 +126,12 @@ export class Lookout {
       if (Socket && hasFewConnections()) endings.push(knock(Socket, url, onLife));
       for (const witness of this.nodes.others(url, WITNESSES)) {
         const graceMs = () => GRACE_MS + 2 * (Date.now() - askedAt);
-        void ask(witness, () => endings.push(after(graceMs(), () => condemn(witness))));
+        void ask(witness, () => endings.push(after(graceMs(), () => condemn(witness, false))));
       }
     };
     vigil.endInquiry = end;
-    endings.push(after(GRACE_MS, compare), after(LOST_MS, end));
+    const cancelLimit = after(LOST_MS, end);
+    endings.push(after(GRACE_MS, compare), cancelLimit);
     void ask(url, onLife);
   }
 }

@@ -156,13 +156,14 @@ export class Transport {
       };
       const attempt = { url, token, tenant, patienceMs, onSent, onLife: () => this.lookout.hear(url) };
       const carry = (stop: Stop) => this.carrier.attempt(request, attempt, stop);
-      const answer = await (moves < MOST_MOVES ? this.lookout.during(url, stop, carry) : carry(stop)).catch(
-        (error) => {
-          if (isTimeout(error)) attemptMs *= 2;
-          if (error instanceof SilenceError) moves++;
-          trail.failure = new Error(`${url}: ${error?.cause?.message ?? error?.message}`, { cause: error });
-        },
-      );
+      const answer = await (moves < MOST_MOVES
+        ? this.lookout.during(url, stop, carry, needsPlace)
+        : carry(stop)
+      ).catch((error) => {
+        if (isTimeout(error)) attemptMs *= 2;
+        if (error instanceof SilenceError) moves++;
+        trail.failure = new Error(`${url}: ${error?.cause?.message ?? error?.message}`, { cause: error });
+      });
       place?.leave();
       if (answer?.leader) this.nodes.follow(answer.leader);
       if (answer?.body && (answer.status < 300 || answer.body.status === "failed")) {

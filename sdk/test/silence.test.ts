@@ -41,6 +41,7 @@ function clientOf(
   t: TestContext,
   count: number,
   answer: (node: number, isProbe: boolean) => Promise<Response>,
+  WebSocket?: WebSocketClass,
 ) {
   const hosts: string[] = [];
   const writes: { node: number; signal: AbortSignal }[] = [];
@@ -54,11 +55,25 @@ function clientOf(
     return answer(node, pathname === "/healthz");
   };
   const url = Array.from({ length: count }, (_, node) => `http://127.0.0.1:${node + 1}`);
-  const client = new Client({ url, space: "s", token: "t", fetch, timeoutMs: PATIENCE_MS });
+  const client = new Client({ url, space: "s", token: "t", fetch, WebSocket, timeoutMs: PATIENCE_MS });
   t.after(() => client.close());
   const put = (count: number, value = "") =>
     Promise.all(Array.from({ length: count }, (_, n) => client.put(`d${n}`, value)));
   return { put, writes, probes };
+}
+
+/** Makes this a browser, whose WebSockets open after `ms`, if at all. */
+function socketsOfABrowser(t: TestContext, ms?: number): WebSocketClass {
+  const { node } = process.versions;
+  Object.defineProperty(process.versions, "node", { value: undefined });
+  t.after(() => Object.defineProperty(process.versions, "node", { value: node }));
+  return class {
+    onopen?(): void;
+    constructor() {
+      if (ms) setTimeout(() => this.onopen?.(), ms);
+    }
+    close() {}
+  } as unknown as WebSocketClass;
 }
 
 describe("silence", () => {
@@ -123,6 +138,21 @@ describe("silence", () => {
     });
     await put(1);
     assert.equal(writes.length, 3);
+  });
+
+  test("an upload stays with its node while the browser holds its probes and WebSockets back", async (t) => {
+    const answer = (node: number, isProbe: boolean) =>
+      node > 0 ? done() : isProbe ? never() : sleep(60_000).then(done);
+    const { put, writes } = clientOf(t, 2, answer, socketsOfABrowser(t, 5000));
+    await put(1, "x".repeat(3e6));
+    assert.equal(writes.length, 1);
+  });
+
+  test("a browser's calls leave a silent node at once, and its uploads later", async (t) => {
+    const { put, writes } = clientOf(t, 2, (node) => (node > 0 ? done() : never()), socketsOfABrowser(t));
+    const early = sleep(1500).then(() => writes.length);
+    await Promise.all([put(1), put(1, "x".repeat(3e6))]);
+    assert.deepEqual([await early, writes.map(({ node }) => node)], [3, [0, 0, 1, 1]]);
   });
 
   test("a refusal of an upload that was sent twice leaves its outcome open", async (t) => {
