@@ -19,6 +19,8 @@ const LONGEST_READING: Millis = 250;
 /// A shorter spell does not end a calm.
 const HICCUP: Millis = 250;
 const CALM_AFTER: Millis = 5_000;
+/// The planner may see a node idle before it hears why. Its order outlives its plan by this long.
+const ORDERS_LAPSE: Millis = 10_000;
 /// A new leader is slow while it opens its spaces.
 const SETTLING: Millis = 3_000;
 /// After it has shed, a node takes one more shard after this much calm, and further ones at a quarter of it.
@@ -63,7 +65,7 @@ impl Health {
             false => self.slow_for.saturating_sub(elapsed.div_ceil(2)),
         };
         if self.slow_for > HICCUP {
-            self.troubled_at = Some(now);
+            self.troubled_at = self.troubled_at.max(Some(now));
         }
         let Some(probation) = &mut self.probation else { return };
         if self.slow_for >= LAGS_AFTER {
@@ -120,6 +122,7 @@ impl Health {
     }
 
     pub fn on_shed(&mut self, leads_left: u64) {
+        self.troubled_at = Some(self.now + ORDERS_LAPSE);
         let length =
             self.probation.map_or(PROBATION, |it| LONGEST_PROBATION.min(it.length << it.rises.min(1)));
         self.probation =
