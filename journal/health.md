@@ -1,0 +1,76 @@
+# A node that lacks CPU
+
+## The problem
+
+One of three nodes, each on two cores, shared its cores with eight endless loops at 6,000 events a second. In 14 s the longest wait was 4 s,
+3,449 events were refused, and no leadership moved. Longer runs of 0.3.0 had waits of up to 22 s.
+
+A node reported its **strain** from the host's `/proc`, and the planner turned that into a handicap ([placement](placement.md#strain)). That failed three ways:
+two crowded cores of 32 hardly show, a container's quota does not show at all, and the planner took 5 to 20 s for each leadership.
+
+## Method
+
+`tidewell-lab bench tidewell --scale 0.25 --doc-scale 0.02 --client shared --executors 0 --rate 10000 --fault neighbours|throttle`, on three nodes of two cores. The VM's other cores
+compiled and tested throughout, at load averages of 130 to 670, and shared its disk. Without a fault the median was 8 ms in some runs and 15 in others. The rate is a guess at
+three quarters of what two such nodes hold, which was not measured. The quota was imitated with SIGSTOP; no real cgroup was tried. Every answer was checked and right.
+
+## The measure
+
+Each lane and the Raft thread time their rounds, from when one was due until it ends, and report the longest of each 100 ms. A lane adds how long events then waited for a run.
+
+| At 6,000 a second | Raft thread | Lanes |
+|---|---|---|
+| Healthy | 0–2 ms | 1–3 ms |
+| Stopped for 80 ms in each 100 | 70–90 | 70–190 |
+| Six loops on each core | 4–17 | 16–200 |
+| Stopped likewise, and leading nothing | 2 or 80, by turns | 0 |
+
+- The wait in the inbox alone would miss a quota, since the thread that fills the inbox stands still too. So the round itself counts.
+- The node takes its median lane. One space runs on one lane, so a space that is itself the load makes no node of several lanes lag.
+- **A starved node looks half healthy once it is idle.** Its timers fall in step with the quota. So getting shards back is a trial: one after a minute, another every 15 s, and half as fast after each relapse.
+
+## Who decides
+
+| Option | |
+|---|---|
+| The planner, from reported delays | Not built. Reports come seconds apart in a large cluster, and the controller may itself be the starved node. |
+| Room in every envelope between copies | Not built. All traffic would pay for a rare decision. |
+| The leader asks the other copies once it is slow | Built. It costs nothing while all is well. The planner only honours a limit that the node reports, and its handicaps are gone. |
+
+A copy that has shed also stops counting as a follower that commits can rely on, so the healthy one is never the spare that gets its entries late. That was not measured by itself.
+
+## Wrong guesses
+
+| First rule | What happened | Now |
+|---|---|---|
+| Any node sheds after 0.6 s of lag. | With no fault, at 16,000, 21,000 and 25,000 a second, three shards moved in 33 s, and the p99s were 370, 263 and 791 ms. | Only a node whose lanes get under 30% of a core acts at once, and any other after 3 s. The same run had no move, and 56, 54 and 82 ms. |
+| A successor must have been quick for 5 s. | A burst 4 s earlier ruled one out. The other got five shards of six, and waits reached 5.6 s. | For a starved leader it needs only a third of the delay. |
+| A successor must have room, and must not have shed lately. | A starved node kept two shards for 3 s more: 5.4 s, and 1,737 refusals. In another run a healthy node had shed by mistake during the warm-up, and all went to the third: 3.2 s. | Room only ranks the successors of a starved node. A lane's share of a core is followed twice as fast, against that mistake. |
+| Probation alone keeps a heavy shard from going round. | In a test of three cores wired together, it moved seven times in 50 s. | A shard that came from a lagging node stays for ten minutes. |
+| A node that replays its log lags. | In a rolling restart it got no shard, and one node got all six: waits of 2.5 s. | Health counts from when the node has rejoined. |
+
+## Results
+
+Each figure is one run. The target is a p99 of 50 ms from 3 s after the fault on.
+
+| Version | Neighbours: that p99, and the longest wait | Throttled |
+|---|---|---|
+| The first rules, at 6,000 a second on a fifth of the spaces | 1,163 ms, 1.9 s: a second node stalled and shed too | 34 ms, 0.6 s |
+| The first rules | 25 ms, 1.5 s | 45 ms, 1.8 s |
+| Between | 4,375 ms, 5.6 s; refusals, 5.4 s | 198 ms, 2.2 s; 463 ms, 3.2 s |
+| The last that was timed | 39 ms, 0.9 s | 933 ms, 2.8 s, in a run that had 73 ms before the fault |
+| The same at 7,000 a second | 384 ms, 1.0 s | 88 ms, 1.4 s |
+
+**So the target was met in one of those four runs.** In all four, both shards left within about a second, and nothing was refused. At 7,000 with neighbours, the p99 was normal from 3 s on, and the miss came
+from two slow seconds 10 s after the fault, with no move near them. Throttled, it stayed at about 85 ms, so over 1% of events still waited for the stopped node. Neither was traced.
+
+The run of the first paragraph now had a longest wait of 0.75 s and no refusal, but 11 seconds of 14 over 50 ms. It showed one more flaw: the starved node got a shard back after 11 s. The planner had most likely
+seen it idle before it heard why. It now drops such a plan, and the node declines for as long as the order can last. That change was not timed.
+
+Of the three seconds, noticing takes 0.5 to 0.8, [warming](warm-moves.md) 0.25, and the transfer 0.2 to 0.3, since each of its steps waits for the starved node. The rest drains the backlog on nodes that are opening the spaces.
+
+## Not solved
+
+- The starved node still serves HTTP. A client sends each space's next request there once more before it learns of the new leader, so many rarely used spaces make a long tail.
+- A separate executor has no such rule, and sheds its leases slowly.
+- Each trial of a node that is still starved by neighbours costs its one shard about 3 s of long waits. No run was long enough to reach one, in the simulator either.
