@@ -7,7 +7,7 @@ use foldhash::quality::RandomState;
 use lz4_flex::block::{CompressTable, compress_into_with_table, get_maximum_output_size};
 use tidewell_model::delta::{self, put_bytes, put_number};
 use tidewell_model::storage::Table;
-use tidewell_model::{HashMap, HashSet, Millis, SpaceHash, mark};
+use tidewell_model::{HashMap, Millis, SpaceHash, mark};
 
 use super::{DELETED, DELTA, LZ4, PACKED, PLAIN};
 use crate::command::{Row, Rows, table_number};
@@ -17,12 +17,17 @@ const LEAST_COMPRESSED_BYTES: usize = 192;
 /// A row counts as recent for one or two such spans, which end sooner with this many keys.
 const RECENT_MS: Millis = 30_000;
 const RECENT_KEYS: usize = 28_000;
+/// A base that has left the write buffers costs each copy a read of its files, which only a large delta earns back.
+/// So a row is a base only for this many later writes for each of its bytes.
+const WRITES_PER_BYTE: usize = 6;
 
 /// One for each thread that writes rows. It holds at most 600 KB.
 pub struct Packer {
     least_delta_bytes: usize,
     /// The keys of the rows that all copies are likely to have in memory, so that a delta makes none read its disk. Newest first.
-    recent: [HashSet<u64>; 2],
+    /// Each is a hash, with the number of its last write.
+    recent: [HashMap<u32, u32>; 2],
+    writes: u32,
     recent_since: Millis,
     hasher: RandomState,
     table: CompressTable,
@@ -31,8 +36,8 @@ pub struct Packer {
 impl Packer {
     /// See [`delta::LEAST_BYTES`].
     pub fn new(least_delta_bytes: usize) -> Self {
-        let (recent, recent_since, hasher) = Default::default();
-        Self { least_delta_bytes, recent, recent_since, hasher, table: CompressTable::large() }
+        let (recent, writes, recent_since, hasher) = Default::default();
+        Self { least_delta_bytes, recent, writes, recent_since, hasher, table: CompressTable::large() }
     }
 
     pub fn set_time(&mut self, now: Millis) {
@@ -92,8 +97,10 @@ impl Packer {
         if self.recent[0].len() >= RECENT_KEYS {
             self.begin_span();
         }
-        let hash = self.hasher.hash_one(key);
-        if self.recent[0].insert(hash) && !self.recent[1].contains(&hash) {
+        let hash = self.hasher.hash_one(key) as u32;
+        self.writes = self.writes.wrapping_add(1);
+        let last = self.recent[0].insert(hash, self.writes).or_else(|| self.recent[1].get(&hash).copied())?;
+        if self.writes.wrapping_sub(last) as usize > WRITES_PER_BYTE * value.len() {
             return None;
         }
         delta::between(&base_of(key)?, value).inspect(|_| mark!("a row is logged as a delta"))
@@ -115,4 +122,22 @@ impl Packer {
 fn split_off_space(key: &[u8]) -> (&[u8], &[u8]) {
     let name_len = key.iter().skip(size_of::<SpaceHash>()).position(|&byte| byte == 0);
     key.split_at(name_len.map_or(0, |len| size_of::<SpaceHash>() + len + 1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn after_many_other_writes_only_a_large_row_is_still_a_base() {
+        let mut packer = Packer::new(delta::LEAST_BYTES);
+        let mut is_delta = |key: &[u8], len| {
+            let value = Bytes::from(vec![7; len]);
+            packer.delta(key, &value, |_| Some(value.clone())).is_some()
+        };
+        for (others, expected) in [(0, [false, false]), (100, [true, true]), (5_000, [false, true])] {
+            (0..others).for_each(|_| _ = is_delta(b"other", 300));
+            assert_eq!([is_delta(b"small", 300), is_delta(b"large", 10_000)], expected);
+        }
+    }
 }
