@@ -1,5 +1,6 @@
 // A space's status, and what is waiting on what.
 import { badge, code, count, duration, figures, group, muted, row, table } from "./dom.js";
+import { schedules } from "./schedules.js";
 import { polled, type View } from "./view.js";
 
 type Status = Record<"seq" | "tenant" | "pendingEvents" | "pendingEffects" | "oldestPendingMs", number> & {
@@ -76,4 +77,5 @@ function drawQueue({ programs, targets, delayedSends, httpRequests, unreadable =
 export const overview: View = (api, space) => [
   polled(api, "Status", space, drawStatus),
   polled(api, "Waiting", `${space}/queue`, drawQueue),
+  schedules(api, space),
 ];

@@ -476,6 +476,30 @@ paths:
     parameters: *eventPath
     delete: { operationId: cancelTimer, summary: Cancel a delayed send, parameters: *keyed, responses: *committed }
 
+  /v1/spaces/{space}/schedules:
+    parameters: [$ref: "#/components/parameters/space"]
+    get:
+      operationId: listSchedules
+      summary: A page of running schedules with their next ticks, soonest first
+      parameters: *paged
+      responses:
+        "200":
+          description: The page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [schedules, next]
+                properties:
+                  next: *next
+                  schedules:
+                    type: array
+                    items:
+                      type: object
+                      required: [dueAt, program, stream, cron, timeZone]
+                      properties: { dueAt: *count, program: *text, stream: *text, cron: *text, timeZone: *text }
+        default: *error
+
   /v1/spaces/{space}/requests:
     parameters: [$ref: "#/components/parameters/space"]
     get:
@@ -889,6 +913,12 @@ components:
         derived: *texts
         onChange: *texts
         queries: *texts
+        schedules:
+          type: array
+          items:
+            type: object
+            required: [stream, cron, timeZone]
+            properties: { stream: *text, cron: *text, timeZone: *text }
         indexes:
           type: array
           items: { type: object, required: [name, prefix], properties: { name: *text, prefix: *text, version: *text } }

@@ -275,3 +275,9 @@ test("a program shows its rights and its limit, and that it is paused", async (t
   const page = await visit(t, "view=programs&space=confined");
   await sees(page, "Programs", "read:<b>stock/", "50 ms of CPU a run", "paused");
 });
+
+test("the overview shows each schedule", async (t) => {
+  await cluster.command("deploy", "--space", "office", join(ROOT, "sdk/test/office.ts"));
+  const page = await visit(t, "view=overview&space=office");
+  await sees(page, "Schedules", "_night", "30 2 * * *", "Europe/Berlin");
+});

@@ -50,6 +50,14 @@ export interface PendingRequest {
   tries: number;
 }
 
+export interface PendingTick {
+  dueAt: number;
+  program: string;
+  stream: string;
+  cron: string;
+  timeZone: string;
+}
+
 export interface TenantOptions extends WriteOptions {
   /** The only one that it may act on. The default is the one that the space had when this `Admin` first used it. */
   tenant?: number;
@@ -58,7 +66,7 @@ export interface TenantOptions extends WriteOptions {
 const pathOf = (space: string) => `/v1/spaces/${checkedName(space)}`;
 const programAt = (space: string, name: string) => `${pathOf(space)}/programs/${checkedName(name)}`;
 
-/** Spaces need the admin token. For timers and requests, the right `operate` will do, and for programs `deploy`. */
+/** Spaces need the admin token. For timers, requests and schedules, the right `operate` will do, and for programs `deploy`. */
 export class Admin {
   readonly #transport: Transport;
   readonly #timeoutMs: number;
@@ -173,6 +181,11 @@ export class Admin {
 
   requests(space: string, options: CallOptions = {}): AsyncGenerator<PendingRequest> {
     return this.#pages(`${pathOf(space)}/requests`, "requests", {}, options);
+  }
+
+  /** The next tick of each running schedule, soonest first. */
+  schedules(space: string, options: CallOptions = {}): AsyncGenerator<PendingTick> {
+    return this.#pages(`${pathOf(space)}/schedules`, "schedules", {}, options);
   }
 
   cancelTimer(space: string, id: string, options: TenantOptions = {}): Promise<void> {

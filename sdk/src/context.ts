@@ -113,6 +113,7 @@ export type EventSource =
   | { readonly kind: "user"; readonly user: string }
   | { readonly kind: "effect"; readonly space: string; readonly program: string }
   | { readonly kind: "reply" }
+  | { readonly kind: "schedule" }
   | { readonly kind: "change" };
 
 export interface ReplyOptions {

@@ -2,7 +2,11 @@
 
 /** What a confined program may do, beside using its own streams, derived values and indexes. */
 export type ProgramRight =
-  "read" | "write" | `send:${string}/${string}` | `${"read" | "write" | "secret" | "request"}:${string}`;
+  | "read"
+  | "write"
+  | "schedule"
+  | `send:${string}/${string}`
+  | `${"read" | "write" | "secret" | "request"}:${string}`;
 
 /** What is left out keeps its value. */
 export interface Deployment {
@@ -34,4 +38,5 @@ export interface ListedProgram {
   onChange: string[];
   indexes?: { name: string; prefix: string; version?: string }[];
   queries?: string[];
+  schedules?: { stream: string; cron: string; timeZone: string }[];
 }

@@ -39,6 +39,19 @@ export type IndexDefinition<Value = Untyped> = {
     }
 );
 
+export interface Schedule {
+  /** `minute hour day month weekday`, as in `0 9 * * 1-5`. A sixth field, first, gives seconds. */
+  cron: string;
+  /** A name such as `Europe/Berlin`. The default is `UTC`. */
+  timeZone?: string;
+}
+
+/** The payload of a schedule's event. */
+export interface Tick {
+  /** In milliseconds since 1970. If several ticks were missed, it is that of the first. */
+  dueAt: number;
+}
+
 export interface Definition {
   /** The handler of each stream. Clients cannot post to one whose name starts with `_`. */
   on?: Record<string, Handler>;
@@ -50,6 +63,8 @@ export interface Definition {
   query?: Record<string, Query>;
   /** By prefix of ids, a handler that runs once for each commit that changes such a document. */
   onChange?: Record<string, Handler<Change>>;
+  /** By stream of `on`, when it gets a `Tick`. A deploy starts it, and a failed run does not stop it. */
+  schedule?: Record<string, Schedule>;
 }
 
 /** Makes a module's default export. Module variables start afresh in every run. */

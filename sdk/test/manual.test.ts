@@ -135,6 +135,7 @@ for (const page of [
   "docs/sdk.md",
   "docs/backups.md",
   "docs/testing.md",
+  "docs/schedules.md",
 ]) {
   test(`${page} works as written`, async (t) => void (await read(t, page)));
 }

@@ -37,6 +37,22 @@ test("timers fire in order at their own times, also those that timers set in oth
   assert.deepEqual([(await notes()).slice(4), cluster.now], [[["last", DAY]], DAY]);
 });
 
+test("schedules tick in order among timers, through a change of the clocks and failed runs", async (t) => {
+  const programs = { office: new URL("office.ts", import.meta.url) };
+  const { cluster, notes } = await start(t, { programs, now: "2027-03-27T00:00Z" });
+  await cluster.advance(3 * DAY);
+  assert.deepEqual(await notes(), [
+    "27T01:30 _night schedule",
+    "28T00:00 _sunday schedule",
+    "28T01:00 _night schedule",
+    "28T12:00 _noon effect",
+    "29T00:30 _night schedule",
+  ]);
+  assert.equal((await cluster.failures("a")).length, 3);
+  const { value } = await new Admin({ url: cluster.url, token: cluster.token }).schedules("a").next();
+  assert.deepEqual([value.stream, value.dueAt], ["_night", cluster.now + HOUR / 2]);
+});
+
 test("a tree of random sends over five spaces runs as its delays add up", async (t) => {
   const { cluster, relay, notes } = await start(t);
   const spaces = ["a", "b", "c", "d", "e"];

@@ -82,6 +82,14 @@ fn usage_is_never_too_high_and_is_lost_only_with_its_node() {
 }
 
 #[test]
+fn each_tick_of_a_schedule_runs_once_and_none_is_lost() {
+    let summary = run_all(0..16, tidewell_lab::sim::run_schedules);
+    for what in ["ticks", "ticks that stood for several", "deploys"] {
+        assert!(summary.counts[what] > 50, "{summary}");
+    }
+}
+
+#[test]
 fn seeds_with_imports_keep_every_promise() {
     let seeds = (120..).filter(|seed| seed % 12 == 1 && seed % 11 != 0);
     assert!(run_all(seeds.take(20), run_seed).counts.contains_key("commits that skipped triggers"));

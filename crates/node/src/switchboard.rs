@@ -38,7 +38,6 @@ impl Duty {
 }
 
 /// A message on its way to a thread. One from another node is decoded by the thread that uses it.
-#[expect(clippy::large_enum_variant, reason = "a box would be freed on another core")]
 pub(crate) enum Mail {
     Sealed(Sealed),
     Open(Message),

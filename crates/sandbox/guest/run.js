@@ -4,6 +4,9 @@ const threw = host(Call.Threw);
 
 /** The host names a section by its place here. */
 const SECTIONS = ["on", "derive", "onChange", "indexes", "query"];
+/** With those that only a deploy reads. */
+const PARTS = [...SECTIONS, "schedule"];
+let exported;
 
 /** Rejected promises that nothing has handled, with their reasons. */
 const unhandled = new Map();
@@ -16,7 +19,7 @@ function adopt({ default: definition }, index) {
   if (typeof definition !== "object" || definition === null) {
     throw new TypeError("the module must `export default program({ on, derive, onChange })`");
   }
-  if (index === 0) options(definition, "a program", SECTIONS);
+  if (index === 0) exported = options(definition, "a program", PARTS);
   // Those that the module has set belong to no run.
   waitingTimers()?.clear();
   const name = SECTIONS[index];
@@ -36,7 +39,22 @@ const NO_SECTION = [undefined, { __proto__: null }];
 const describe = (...sections) => [
   sections.map((section) => Object.keys(section[1])),
   Object.values(sections[SECTIONS.indexOf("indexes")][1]).map((index) => index.scope),
+  describeSchedules(exported.schedule ?? {}),
 ];
+
+function describeSchedules(schedules) {
+  const example = 'such as { cron: "0 9 * * 1-5", timeZone: "Europe/Berlin" }';
+  if (typeof schedules !== "object" || Array.isArray(schedules))
+    throw new TypeError(`"schedule" must be an object that gives each stream an entry ${example}`);
+  return Object.entries(schedules).map(([stream, entry]) => {
+    const what = `the schedule "${stream}"`;
+    const { cron, timeZone = "UTC" } =
+      typeof entry === "object" ? options(entry, what, ["cron", "timeZone"]) : {};
+    if (typeof cron !== "string" || typeof timeZone !== "string")
+      throw new TypeError(`${what} must be an object of strings, ${example}`);
+    return [stream, cron, timeZone];
+  });
+}
 
 /** `await` calls none of the methods of `Promise`, which a program may have replaced. */
 async function follow(promise) {

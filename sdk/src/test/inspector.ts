@@ -72,14 +72,16 @@ export class Inspector {
   }
 
   async #workOf(space: string): Promise<string[]> {
-    const [{ programs }, { timers }] = [
+    const [{ programs }, { timers }, { schedules }] = [
       await this.#get(space, "queue"),
       await this.#get(space, "timers?limit=1"),
+      await this.#get(space, "schedules?limit=1"),
     ];
     return [
       `The last space at work was "${space}".`,
       ...programs.map((it: Untyped) => `${it.program}/${it.oldest.stream} heads a queue of ${it.pending}.`),
       ...timers.map((it: Untyped) => `Its next timer is for ${it.to}.`),
+      ...schedules.map((it: Untyped) => `Its next tick is for ${it.program}/${it.stream}, at "${it.cron}".`),
     ];
   }
 

@@ -1,6 +1,6 @@
 //! `tidewell queue`.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde_json::Value;
 use ureq::http::Method;
 
@@ -27,6 +27,8 @@ enum Kind {
     Timers,
     /// HTTP requests that have no answer yet
     Requests,
+    /// The next tick of each program's schedules
+    Schedules,
 }
 
 impl Queue {
@@ -36,6 +38,10 @@ impl Queue {
             None => return self.summarize(&client),
             Some(Kind::Timers) => ("timers", ["TO", "KEY", "PAYLOAD"], ["to", "key", "payload"]),
             Some(Kind::Requests) => ("requests", ["METHOD", "URL", "TRIES"], ["method", "url", "tries"]),
+            Some(Kind::Schedules) if !self.cancel.is_empty() => {
+                bail!("a tick cannot be cancelled: pause its program, or deploy that without the schedule")
+            }
+            Some(Kind::Schedules) => return self.list_schedules(&client),
         };
         if !self.cancel.is_empty() {
             return self.cancel.iter().try_for_each(|id| self.cancel(&client, field, id));
@@ -47,6 +53,16 @@ impl Queue {
             let due = output::time(item["dueAt"].as_u64().unwrap_or_default());
             let due = if item["cancelInDoubt"] == true { format!("{due} (cancel in doubt)") } else { due };
             [cell(&item["id"]), due, cell(&item["program"]), first, second, third]
+        })
+    }
+
+    fn list_schedules(&self, client: &Client) -> Result<()> {
+        let path = format!("/v1/spaces/{}/schedules?", self.place.space);
+        let headings = ["DUE", "PROGRAM", "STREAM", "CRON", "ZONE"];
+        pages::print(client, (&path, "schedules"), self.place.connection.json, headings, |item| {
+            let [program, stream, cron, zone] =
+                ["program", "stream", "cron", "timeZone"].map(|field| cell(&item[field]));
+            [output::time(item["dueAt"].as_u64().unwrap_or_default()), program, stream, cron, zone]
         })
     }
 

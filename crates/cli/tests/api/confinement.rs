@@ -199,7 +199,7 @@ fn bad_bounds_are_refused_and_change_nothing() {
     for (fields, hint) in [
         (json!({ "can": "read" }), "sequence"),
         (json!({ "can": ["read:"] }), "prefix is empty"),
-        (json!({ "can": ["schedule"] }), "read:PREFIX"),
+        (json!({ "can": ["schedules"] }), "read:PREFIX"),
         (json!({ "can": ["request:https://a.test/"] }), "HOST:PORT"),
         (json!({ "limits": { "cpuMs": 0 } }), "1 to 1000"),
         (json!({ "limits": { "cpuMs": 1_001 } }), "1 to 1000"),

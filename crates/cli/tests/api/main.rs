@@ -45,6 +45,7 @@ mod responses;
 mod retention;
 mod retries;
 mod rights;
+mod schedules;
 mod scrub;
 mod secrets;
 mod shell;

@@ -55,6 +55,7 @@ static SCRIPTS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
         "pager",
         "plot",
         "programs",
+        "schedules",
         "spaces",
         "usage",
         "view",

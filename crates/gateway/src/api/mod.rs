@@ -280,6 +280,7 @@ async fn follow_in_space(scope: &Scope<'_>, route: SpaceRoute<'_>, body: &mut Up
         SpaceRoute::Usage => usage::of_space(scope).await,
         SpaceRoute::Queue => queue::queue(scope).await,
         SpaceRoute::Timers => pending::timers(scope).await,
+        SpaceRoute::Schedules => pending::schedules(scope).await,
         SpaceRoute::CancelTimer(id) => pending::cancel_timer(scope, id).await,
         SpaceRoute::Requests => pending::requests(scope).await,
         SpaceRoute::CancelRequest(id) => pending::cancel_request(scope, id).await,

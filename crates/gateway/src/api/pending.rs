@@ -1,10 +1,11 @@
-//! Delayed sends and HTTP requests that are still to go out.
+//! Delayed sends and HTTP requests that are still to go out, and schedules' next ticks.
 
 use std::str::FromStr;
 
 use serde::Serialize;
 use tidewell_model::backlog::{Pending, PendingEffect, PendingKind};
 use tidewell_model::request::{Request, Response};
+use tidewell_model::schedule::Schedule;
 use tidewell_model::{Json, Name, Text, UnixMs};
 
 use super::{Answer, Scope, page_reply};
@@ -12,7 +13,7 @@ use crate::auth::Right;
 use crate::calls::wrong_response;
 use crate::http::{bad_request, decode, page_limit, parse_param, query_params};
 
-/// `DUE-NUMBER`: a timer's id, and the cursor of both lists.
+/// `DUE-NUMBER`: a timer's id, and the cursor of each list.
 struct DueCursor(UnixMs, u64);
 
 impl FromStr for DueCursor {
@@ -49,6 +50,12 @@ enum Shown<'a> {
         url: &'a str,
         tries: u32,
     },
+    Tick {
+        due_at: UnixMs,
+        program: &'a Name,
+        #[serde(flatten)]
+        schedule: &'a Schedule,
+    },
 }
 
 fn show(pending: &Pending) -> Shown<'_> {
@@ -63,6 +70,7 @@ fn show(pending: &Pending) -> Shown<'_> {
             payload,
             cancel_in_doubt: *cancel_in_doubt,
         },
+        PendingEffect::Tick(schedule) => Shown::Tick { due_at, program, schedule },
         PendingEffect::Request { id, method, url, tries } => {
             Shown::Request { id: id.to_string(), due_at, program, method, url, tries: *tries }
         }
@@ -88,6 +96,10 @@ pub async fn timers(scope: &Scope<'_>) -> Answer {
 
 pub async fn requests(scope: &Scope<'_>) -> Answer {
     list(scope, PendingKind::Requests, "requests").await
+}
+
+pub async fn schedules(scope: &Scope<'_>) -> Answer {
+    list(scope, PendingKind::Schedules, "schedules").await
 }
 
 pub async fn cancel_timer(scope: &Scope<'_>, id: &str) -> Answer {

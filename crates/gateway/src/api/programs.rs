@@ -73,6 +73,8 @@ struct Shown<'a> {
     indexes: Vec<ShownIndex<'a>>,
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     queries: &'a [Name],
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    schedules: &'a [tidewell_model::schedule::Schedule],
     #[serde(skip_serializing_if = "Option::is_none")]
     source: Option<&'a str>,
     #[serde(skip_serializing_if = "str::is_empty")]
@@ -115,6 +117,7 @@ impl<'a> Shown<'a> {
                 .map(|IndexSpec { name, prefix, version }| ShownIndex { name, prefix, version })
                 .collect(),
             queries: &program.manifest.queries,
+            schedules: &program.manifest.schedules,
             source: None,
             annotation: "",
             previous: None,

@@ -61,6 +61,7 @@ pub enum SpaceRoute<'a> {
     Usage,
     Queue,
     Timers,
+    Schedules,
     CancelTimer(&'a str),
     Requests,
     CancelRequest(&'a str),
@@ -181,6 +182,7 @@ impl<'a> Route<'a> {
                     Post { .. }
                         | DeleteSpace
                         | Timers
+                        | Schedules
                         | Requests
                         | Event(_)
                         | Programs
@@ -229,6 +231,7 @@ impl<'a> SpaceRoute<'a> {
             ("GET", ["usage"]) => Self::Usage,
             ("GET", ["queue"]) => Self::Queue,
             ("GET", ["timers"]) => Self::Timers,
+            ("GET", ["schedules"]) => Self::Schedules,
             ("DELETE", ["timers", id]) => Self::CancelTimer(id),
             ("GET", ["requests"]) => Self::Requests,
             ("DELETE", ["requests", id]) => Self::CancelRequest(id),
@@ -246,6 +249,7 @@ impl<'a> SpaceRoute<'a> {
         match self {
             Self::Status | Self::Queue => "status",
             Self::Timers | Self::CancelTimer(_) | Self::Requests | Self::CancelRequest(_) => "pending",
+            Self::Schedules => "pending",
             Self::DeleteSpace => "spaces",
             Self::PutSecret(_) | Self::DeleteSecret(_) => "secrets",
             Self::Post { .. } => crate::metrics::POST,

@@ -15,6 +15,7 @@ mod last_word;
 mod lost_majority;
 mod machine;
 mod missed_splits;
+mod schedules;
 mod stays_away;
 mod straddled;
 mod summary;
@@ -46,6 +47,7 @@ pub use self::lost_majority::{
     run_copies_behind_the_map, run_lost_majority, run_lost_splits, run_newest_state_lost,
 };
 pub use self::missed_splits::{run_return_after_missed_splits, run_return_of_a_named_store};
+pub use self::schedules::run_schedules;
 pub use self::stays_away::{run_missed_roll_call, run_store_stays_away};
 pub use self::straddled::{run_restore_of_strangers, run_restore_without_a_roll_call, run_straddled_restore};
 pub use self::summary::Summary;
@@ -89,6 +91,9 @@ pub struct Args {
     /// Checks only that usage is never too high, with programs that each run once
     #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring", "wrong_clocks"])]
     usage: bool,
+    /// Checks only that each tick of a schedule runs once, through deploys and pauses
+    #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring", "wrong_clocks"])]
+    schedules: bool,
     /// Starts no more seeds once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -133,6 +138,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         _ if args.wrong_clocks => run_seed_with_wrong_clocks,
         _ if args.crowded => run_crowded,
         _ if args.usage => run_usage,
+        _ if args.schedules => run_schedules,
         _ => run_seed,
     };
     Ok(Batch { threads, timeout: args.timeout, fail_fast: args.fail_fast }

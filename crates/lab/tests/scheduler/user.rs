@@ -38,6 +38,7 @@ pub fn code(streams: &[&str], indexes: &[(&str, &str)], triggers: &[&str], deriv
             .collect(),
         queries: vec![name("ask")],
         triggers: triggers.iter().map(|&prefix| prefix.into()).collect(),
+        ..Manifest::default()
     };
     let source = format!("{manifest:?}");
     let (javascript, source_map) = Default::default();

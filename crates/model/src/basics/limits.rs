@@ -28,6 +28,9 @@ pub const SOURCE_NESTING: usize = 256;
 pub const RUN_CPU_MS: u64 = 1_000;
 /// The entries of a program's `can`.
 pub const PROGRAM_RIGHTS: usize = 256;
+/// The entries of a program's `schedule`.
+pub const PROGRAM_SCHEDULES: usize = 32;
+pub const CRON_BYTES: usize = 256;
 pub const RUN_MEMORY_BYTES: usize = 64 * MIB;
 pub const RUN_READS: usize = 100_000;
 /// The values that a run reads, which its executor must hold at once.

@@ -297,7 +297,7 @@ pub enum Response {
         seq: Seq,
     },
     Program {
-        program: Program,
+        program: Box<Program>,
         source: String,
         version: Seq,
         annotation: Text,

@@ -49,9 +49,10 @@ pub struct Waits {
 pub enum PendingKind {
     Timers,
     Requests,
+    Schedules,
 }
 
-/// A delayed send, or an HTTP request that has no answer yet.
+/// A delayed send, a schedule's next tick, or an HTTP request that has no answer yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pending {
     pub due: UnixMs,
@@ -77,4 +78,5 @@ pub enum PendingEffect {
         url: String,
         tries: u32,
     },
+    Tick(crate::schedule::Schedule),
 }

@@ -73,6 +73,8 @@ pub enum Source {
     Timers,
     /// A change of this derived value over a gap. Its handler takes it for any other.
     Gap(DocId),
+    /// A tick of one of its program's schedules.
+    Schedule,
 }
 
 impl Source {

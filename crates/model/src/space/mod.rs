@@ -10,4 +10,5 @@ pub mod index;
 pub mod leadership;
 pub mod outbox;
 pub mod program;
+pub mod schedule;
 pub mod triggers;

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::bounds::Bounds;
 use crate::index::IndexSpec;
 use crate::limits::{SOURCE_BYTES, SOURCE_MAP_BYTES};
+use crate::schedule::Schedule;
 use crate::wave::is_under;
 use crate::{ApiError, CodeHash, DocId, ErrorCode, Json, Name, Text};
 
@@ -35,12 +36,17 @@ pub struct Manifest {
     pub indexes: Vec<IndexSpec>,
     /// The keys of `query`.
     pub queries: Vec<Name>,
+    pub schedules: Vec<Schedule>,
 }
 
 impl Manifest {
     /// Whether an executor must hear of direct writes, though no event is pending.
     pub fn derives(&self) -> bool {
         !self.derived.is_empty() || !self.indexes.is_empty()
+    }
+
+    pub fn running_schedules(&self, is_paused: bool) -> &[Schedule] {
+        if is_paused { &[] } else { &self.schedules }
     }
 
     /// The derived values of the program that its own triggers follow.

@@ -52,6 +52,7 @@ pub fn describe(event: &Event, confined_in: Option<&tidewell_model::Name>) -> Js
         Effect { space: &'a str, program: &'a str },
         Reply,
         Change,
+        Schedule,
     }
     Json::of(&Shown {
         id: event.id.to_string(),
@@ -66,6 +67,7 @@ pub fn describe(event: &Event, confined_in: Option<&tidewell_model::Name>) -> Js
             Source::Effect { space, program } => ShownSource::Effect { space, program },
             Source::Reply => ShownSource::Reply,
             Source::Change | Source::Gap(_) => ShownSource::Change,
+            Source::Schedule => ShownSource::Schedule,
             Source::Timers => unreachable!("no handler runs for a marker of timers"),
         },
     })

@@ -16,10 +16,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewell_model::bounds::Bounds;
 use tidewell_model::event::Outcome;
+use tidewell_model::ids::excerpt;
 use tidewell_model::index::{IndexQuery, IndexSpec};
-use tidewell_model::limits::{DOC_ID_BYTES, KEY_BYTES};
+use tidewell_model::limits::{DOC_ID_BYTES, KEY_BYTES, PROGRAM_SCHEDULES};
 use tidewell_model::program::{Code, Manifest, check_size};
 use tidewell_model::run::{Blocked, Host, ListQuery, Runner, Step};
+use tidewell_model::schedule::Schedule;
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{CodeHash, DocId, Json, Name, Text};
 
@@ -89,7 +91,7 @@ fn describe(sandbox: &Sandbox, code: Arc<Code>) -> Result<Json, CompileError> {
 fn manifest_of(keys: &Json) -> Result<Manifest, CompileError> {
     /// The prefix and the version of each index.
     type Scopes = Vec<(Text, Option<Text>)>;
-    let ([streams, derived, triggers, indexes, queries], scopes): ([Vec<Text>; _], Scopes) =
+    let ([streams, derived, triggers, indexes, queries], scopes, schedules): ([Vec<Text>; _], Scopes, _) =
         serde_json::from_slice(keys.as_bytes()).map_err(|_| {
             CompileError::new("the module has changed built-ins that are needed to read its exports")
         })?;
@@ -118,7 +120,24 @@ fn manifest_of(keys: &Json) -> Result<Manifest, CompileError> {
         .map(|(name, (prefix, version))| IndexSpec { name, prefix, version })
         .collect();
     let (streams, derived) = (names(streams, "on")?, names(derived, "derive")?);
-    Ok(Manifest { streams, derived, triggers, indexes, queries: names(queries, "query")? })
+    let schedules = schedules_of(schedules, &streams)?;
+    Ok(Manifest { streams, derived, triggers, indexes, queries: names(queries, "query")?, schedules })
+}
+
+fn schedules_of(entries: Vec<[Text; 3]>, streams: &[Name]) -> Result<Vec<Schedule>, CompileError> {
+    if entries.len() > PROGRAM_SCHEDULES {
+        return Err(CompileError::new(format!("a program has at most {PROGRAM_SCHEDULES} schedules")));
+    }
+    let checked = |[name, cron, time_zone]: [Text; 3]| {
+        let refusal = |why: &str| CompileError::new(format!("in the schedule {:?}: {why}", excerpt(&name)));
+        let stream = streams.iter().find(|stream| stream.as_str() == name).cloned();
+        let stream = stream.ok_or_else(|| refusal("\"on\" has no handler of that name"))?;
+        let schedule = Schedule { stream, cron, time_zone };
+        // A cron names no year, so one that ticks at all does so for ever.
+        schedule.next_after(0).map_err(|why| refusal(&why))?;
+        Ok(schedule)
+    };
+    entries.into_iter().map(checked).collect()
 }
 
 /// A module is evaluated before it is given `ctx`.

@@ -101,7 +101,7 @@ pub struct ExpiryPart {
     pub marked_after: Option<Period>,
 }
 
-/// Its delayed sends.
+/// Its delayed sends, and its programs' schedules.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SchedulePart {
     /// Those that are due and wait for their marker included.
@@ -114,6 +114,18 @@ pub struct SchedulePart {
     pub stopwatch: Option<Stopwatch>,
     /// The seq at which it first set a timer with a key. Referees check the times of all later events.
     pub refereed_from: Option<Seq>,
+    /// No schedule needs a look before this. `None` only if none is running.
+    pub next_tick: Option<UnixMs>,
+    /// The last number given to a schedule.
+    pub last_schedule: u64,
+    /// When one last ticked.
+    pub ticked_at: UnixMs,
+}
+
+impl SchedulePart {
+    pub fn next_due(&self) -> Option<UnixMs> {
+        self.next_timer.into_iter().chain(self.next_tick).min()
+    }
 }
 
 /// Its requests to other servers.

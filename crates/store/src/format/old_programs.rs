@@ -16,7 +16,7 @@ struct OldManifest(Vec<Name>, Vec<Name>, Vec<Text>, Vec<(Name, Text)>, Vec<Name>
 impl From<OldManifest> for Manifest {
     fn from(OldManifest(streams, derived, triggers, indexes, queries): OldManifest) -> Self {
         let indexes = indexes.into_iter().map(|(name, prefix)| IndexSpec { name, prefix, version: None });
-        Self { streams, derived, triggers, indexes: indexes.collect(), queries }
+        Self { streams, derived, triggers, indexes: indexes.collect(), queries, ..Self::default() }
     }
 }
 

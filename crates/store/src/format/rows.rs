@@ -10,6 +10,7 @@ use tidewell_model::load::Versioned;
 use tidewell_model::outbox::{HttpRequest, Letter, Mark, OutboxRow, RowPlace};
 use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::{LoadFault, LogEntry, Secret};
+use tidewell_model::schedule::Schedule;
 use tidewell_model::storage::Period;
 use tidewell_model::storage::Table::{Data, History, Queues};
 use tidewell_model::time::{Doubt, Moment};
@@ -51,6 +52,8 @@ pub const TIMER_KEYS: Family<(Name, (u8, Text)), NamedTimer> =
     Family::new(Data, b'k', "key of a delayed send");
 /// By program.
 pub const ORPHANS: Family<Name, Orphans> = Family::new(Data, b'r', "note of a removed program's timers");
+/// By program and stream.
+pub const TICK_KEYS: Family<(Name, Name), TickKey> = Family::new(Data, b't', "key of a schedule");
 pub const SECRETS: Family<Name, StoredSecret> = Family::new(Data, b'w', "secret");
 /// The keys of the keyed hashes that the space has stored.
 pub const FINGERPRINT_KEYS: Family<(), Vec<StoredSecret>> = Family::new(Data, b'h', "keys of fingerprints");
@@ -69,6 +72,8 @@ pub const OUTBOX: Family<(Name, u64), OutboxRow> = Family::new(Queues, b'o', "ou
 pub const TIMERS: Family<TimerKey, Timer> = Family::new(Queues, b't', "delayed send");
 /// By the seq of the marker that they wait for, and their order behind it.
 pub const DUE_TIMERS: Family<(Seq, u64), DueTimer> = Family::new(Queues, b'u', "delayed send that is due");
+/// By when to look at it, which is when it is due unless it has to wait, and its schedule's number.
+pub const TICKS: Family<(UnixMs, u64), Tick> = Family::new(Queues, b's', "schedule");
 pub const REQUESTS: Family<RequestKey, PendingRequest> = Family::new(Queues, b'h', "HTTP request");
 /// By a request's seq: the values of secrets that its attempts have carried.
 pub const CARRIED: Family<Seq, Vec<StoredSecret>> =
@@ -305,6 +310,29 @@ pub struct DueTimer {
     pub timer_key: TimerKey,
     pub timer: Timer,
 }
+
+/// A schedule's next tick.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tick {
+    pub program: Name,
+    pub schedule: Schedule,
+    pub due: UnixMs,
+    /// That of the tick before.
+    pub last_event: Option<Seq>,
+}
+
+impl super::Row for Tick {}
+
+impl Tick {
+    pub fn name(&self) -> (Name, Name) {
+        (self.program.clone(), self.schedule.stream.clone())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TickKey(pub (UnixMs, u64));
+
+impl super::Row for TickKey {}
 
 /// The timers that a removed program has left, and that have yet to be deleted.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -122,7 +122,13 @@ impl Snapshot<'_> {
         let code = self.rows.get(&CODE, &program.code)?.ok_or_else(|| CODE.malformed())?;
         let previous = absent_if_malformed(self.rows.get(&PREVIOUS, name))?
             .map(|it| Box::new((it.code, it.config.unwrap_or_else(|| program.config.clone()))));
-        Ok(Response::Program { program, source: code.source.clone(), version, annotation, previous })
+        Ok(Response::Program {
+            program: Box::new(program),
+            source: code.source.clone(),
+            version,
+            annotation,
+            previous,
+        })
     }
 
     pub(super) fn failures(&self, after: u64, limit: u32) -> Result<Response> {

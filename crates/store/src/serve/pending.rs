@@ -1,4 +1,4 @@
-//! Lists of delayed sends and of HTTP requests. A malformed one is left out, and fails when it is due.
+//! Lists of delayed sends, of schedules and of HTTP requests. A malformed one is left out, and fails when it is due.
 
 use tidewell_model::UnixMs;
 use tidewell_model::backlog::{Pending, PendingEffect, PendingKind};
@@ -7,7 +7,7 @@ use tidewell_model::load::Page;
 use tidewell_model::request::Response;
 
 use super::Snapshot;
-use crate::format::rows::{HELD, OPEN, PendingRequest, REQUESTS, TIMERS, Timer, TimerKey};
+use crate::format::rows::{HELD, OPEN, PendingRequest, REQUESTS, TICKS, TIMERS, Tick, Timer, TimerKey};
 use crate::format::{Span, decode, pair_in};
 use crate::problem::Result;
 
@@ -66,6 +66,11 @@ impl Snapshot<'_> {
         let span = Span::all().after(after.as_ref());
         let page = match kind {
             PendingKind::Timers => self.timers(after, limit),
+            PendingKind::Schedules => self.page(&TICKS, &span, limit, |key, row| {
+                Ok(pair_in(key).zip(decode(row)).map(|(place, Tick { program, schedule, due, .. })| {
+                    Pending { due, place, program, what: PendingEffect::Tick(schedule) }
+                }))
+            }),
             PendingKind::Requests => self.page(&REQUESTS, &span, limit, |key, row| {
                 Ok(pair_in(key).zip(decode(row)).map(|((due, seq), pending)| {
                     let PendingRequest { leadership, program, request, tries, .. } = pending;

@@ -153,7 +153,7 @@ impl Shard {
         let mut unfinished = Vec::new();
         while let Some(space) = self.timers.first_due(now) {
             let fired = self.in_spare_time(context, &space, |edit, budget| {
-                edit.fire_timers(now, budget).map(|()| edit.header.cold.schedule.next_timer)
+                edit.fire_due(now, budget).map(|()| edit.header.cold.schedule.next_due())
             });
             let Some(fired) = fired else { break };
             let next = fired.unwrap_or(Some(now + RETRY_AFTER));

@@ -222,8 +222,8 @@ impl Shard {
         if old.life.restoring != new.life.restoring {
             self.restores.track(space, new.life.restoring);
         }
-        if old.schedule.next_timer != new.schedule.next_timer {
-            self.timers.set(space, new.schedule.next_timer);
+        if old.schedule.next_due() != new.schedule.next_due() {
+            self.timers.set(space, new.schedule.next_due());
         }
         if old.usage.next_expiry() != new.usage.next_expiry() {
             self.usage_expiries.set(space, new.usage.next_expiry());

@@ -104,7 +104,8 @@ fn list_a_gap(world: &mut World) {
 }
 
 fn confine(world: &mut World) {
-    let can = Can::parse(&["read:r", "write:w", "send:a/p/add", "secret:s", "request:a.test:1"]).ok();
+    let can =
+        Can::parse(&["read:r", "write:w", "send:a/p/add", "secret:s", "request:a.test:1", "schedule"]).ok();
     let mut request = deploy("p", code("confined", &[], &[]));
     let Request::Deploy { bounds, .. } = &mut request else { panic!() };
     *bounds =
@@ -126,13 +127,14 @@ fn the_stored_format_has_not_changed() {
     follow_a_value_behind_an_import(world);
     list_a_gap(world);
     confine(world);
+    world.ok("t", deploy("p", crate::schedules::ticking("* * * * * *")));
     crate::usage::fold_once(world, "c");
     // Starts the request that has a secret.
     world.pass(10);
 
     let rows = &world.disk.tables.0;
     let families: BTreeSet<_> = rows.keys().map(|(table, key)| (table, key.get(10))).collect();
-    assert_eq!(families.len(), 42, "the header's rows and every family of rows");
+    assert_eq!(families.len(), 44, "the header's rows and every family of rows");
     let mut dump = String::new();
     for ((table, key), row) in rows {
         writeln!(dump, "{table:?} {} {}", key.escape_ascii(), row.escape_ascii()).unwrap();

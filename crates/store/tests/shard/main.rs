@@ -27,6 +27,7 @@ mod programs;
 mod random;
 mod rollbacks;
 mod room;
+mod schedules;
 mod secrets;
 mod shorthand;
 mod splits;

@@ -28,6 +28,7 @@ enum Grant {
     },
     Secret(Name),
     Request(HostAndPort),
+    Schedule,
 }
 
 impl FromStr for Grant {
@@ -56,9 +57,11 @@ impl FromStr for Grant {
             }
             ("secret", Some(secret)) => name(secret).map(Self::Secret),
             ("request", Some(host)) => Ok(Self::Request(host.parse()?)),
-            _ => {
-                Err("use read:PREFIX, write:PREFIX, send:PROGRAM/STREAM, secret:NAME or request:HOST".into())
-            }
+            ("schedule", None) => Ok(Self::Schedule),
+            _ => Err(
+                "use read:PREFIX, write:PREFIX, send:PROGRAM/STREAM, secret:NAME, request:HOST or schedule"
+                    .into(),
+            ),
         }
     }
 }
@@ -75,6 +78,7 @@ impl fmt::Display for Grant {
             }
             Self::Secret(name) => write!(f, "secret:{name}"),
             Self::Request(host) => write!(f, "request:{host}"),
+            Self::Schedule => f.write_str("schedule"),
         }
     }
 }
@@ -152,7 +156,14 @@ impl Can {
 
     /// Triggers and indexes are given documents without asking, so no program is installed with any that it may not read.
     pub fn check_code(&self, space: &Name, program: &Name, manifest: &Manifest) -> Result<(), ApiError> {
-        let Manifest { triggers, indexes, streams: _, derived: _, queries: _ } = manifest;
+        let Manifest { triggers, indexes, streams: _, derived: _, queries: _, schedules } = manifest;
+        if let Some(first) = schedules.first().filter(|_| !self.0.contains(&Grant::Schedule)) {
+            let stream = &first.stream;
+            let message = format!(
+                "the program {program:?} lacks the right `schedule`, which its schedule {stream:?} needs"
+            );
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
         let triggers = triggers.iter().map(|prefix| (prefix, "onChange", prefix.as_str()));
         let indexes = indexes.iter().map(|index| (&index.prefix, "index", index.name.as_str()));
         triggers.chain(indexes).try_for_each(|(prefix, kind, name)| {
@@ -264,7 +275,7 @@ mod tests {
         let texts = ["read", "write:a:b,c", "send:a/", "send:a/b/c", "secret:s", "request:[::1]:80"];
         assert_eq!(Can::parse(&texts).unwrap().texts(), texts);
         let unclear = "|read:|Read|write:@a|send|send:a|send:/a|send:a/*|send:a/b/c/d|send:a//|secret|secret:\
-                       |request|request:|request:*.a.test|request:https://a.test|post|deploy|schedule|hooks";
+                       |request|request:|request:*.a.test|request:https://a.test|post|deploy|schedule:a|hooks";
         for text in unclear.split('|') {
             assert!(Can::parse(&[text]).is_err(), "{text}");
         }

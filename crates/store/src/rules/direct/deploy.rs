@@ -107,6 +107,7 @@ impl Edit<'_> {
             self.store_code(code)?;
         }
         let annotation = annotation.or(old.as_ref().map(|old| old.annotation.clone())).unwrap_or_default();
+        self.arm(&name, program.manifest.running_schedules(program.bounds.is_paused))?;
         match old {
             Some(old) if old.program == program && old.annotation == annotation => Ok((hash, old.version)),
             old => {
@@ -124,10 +125,14 @@ impl Edit<'_> {
             if let Some((name, old)) = &found {
                 self.check_code(name, &old.program.bounds, &to.manifest)?;
             }
-            moved
-                .extend(found.map(|(name, old)| {
-                    (name, Previous::of(&old, &old.program.config), old.program.manifest)
-                }));
+            moved.extend(found.map(|(name, old)| {
+                (
+                    name,
+                    Previous::of(&old, &old.program.config),
+                    old.program.manifest,
+                    old.program.bounds.is_paused,
+                )
+            }));
             Ok(true)
         })?;
         if moved.is_empty() {
@@ -145,7 +150,8 @@ impl Edit<'_> {
             edit.count_code_use(to.hash, &to.manifest, count)?;
             let mut released = BTreeMap::new();
             let (mut programs, row) = (Vec::with_capacity(moved.len()), Upgraded { code: to.hash, version });
-            for (name, previous, old) in moved {
+            for (name, previous, old, is_paused) in moved {
+                edit.arm(&name, to.manifest.running_schedules(is_paused))?;
                 if let Some(code) = edit.replace_previous(&name, Some(&previous))? {
                     *released.entry(code).or_default() += 1;
                 }
@@ -166,6 +172,7 @@ impl Edit<'_> {
     pub(super) fn remove_program(&mut self, name: Name) -> Result<Seq> {
         let old = absent_if_malformed(self.existing_program(&name).map(Some))?;
         self.cancel_timers_of(&name)?;
+        self.arm(&name, &[])?;
         self.replace_program(name, old, None)
     }
 

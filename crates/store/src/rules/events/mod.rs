@@ -1,4 +1,4 @@
-//! An event, in the order of its life: `post`, `idempotency` and `backlog`, `queue`, `lease`, `wave`, then
+//! An event, in the order of its life: `post`, `idempotency` and `backlog`, or `ticks`; `queue`, `lease`, `wave`, then
 //! `outcomes`, `failures`, `logs`, `periods` and `sweep`.
 
 pub mod backlog;
@@ -11,6 +11,7 @@ pub mod periods;
 pub mod post;
 pub mod queue;
 pub mod sweep;
+mod ticks;
 mod unrunnable;
 pub mod unwritten;
 mod wave;

@@ -1,0 +1,163 @@
+//! Schedules under faults. In each space one program is deployed again and again, and another is paused and resumed.
+//! Each tick leaves a document or a failure, so a schedule's whole history can be read at the end.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
+use rand::Rng;
+use serde_json::{Value, json};
+use tidewell_model::{Millis, UnixMs};
+use tokio::time::sleep;
+
+use super::faults::Injector;
+use super::machine::Machine;
+use super::trial::{Passed, connect, run_alone};
+use super::world::World;
+use super::world::fault_kinds::Kind;
+use super::world::knobs::Knobs;
+use crate::chaos::until;
+use crate::client::{Client, Method, Request};
+
+const SOURCE: &str = "export default {
+    schedule: { _tick: { cron: '* * * * * *' } },
+    on: { _tick(ctx, { dueAt }) {
+        const run = [ctx.program, dueAt, Date.now()];
+        if (dueAt % 5000 === 0) throw new Error(JSON.stringify(run));
+        ctx.set(`runs/${ctx.event.seq}`, run);
+    } },
+    query: { runs: (ctx) => ctx.list('runs/').map((it) => it.value) },
+};";
+const PERIOD: Millis = 1_000;
+const SPACES: [&str; 4] = ["one", "two", "three", "four"];
+const PROGRAMS: [&str; 2] = ["steady", "resting"];
+
+/// Its program, its `dueAt`, and when it was accepted.
+type Run = (String, UnixMs, UnixMs);
+
+/// In every third seed, clocks keep jumping.
+pub fn run_schedules(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let world = World::new(seed, |rng| {
+            let mut knobs =
+                if seed.is_multiple_of(3) { Knobs::with_wrong_clocks(rng) } else { Knobs::draw(rng) };
+            // These undo or refuse deploys.
+            knobs
+                .faults
+                .retain(|(kind, _)| ![Kind::Restore, Kind::LimitSizes, Kind::FullDisk].contains(kind));
+            Knobs { length: 40_000, ..knobs }
+        });
+        tokio::task::spawn_local(world.clone().carry_packets());
+        let mut machines = Machine::all(&world);
+        machines.iter_mut().for_each(Machine::start);
+        let (client, deploys, is_over) = (connect(&machines)?, Cell::new(0), Cell::new(false));
+        let owner = Owner { world: &world, client, deploys, is_over };
+        owner.client.found().await;
+        for (space, program) in SPACES.into_iter().flat_map(|space| PROGRAMS.map(|it| (space, it))) {
+            owner.deploy(space, program, json!({ "source": SOURCE })).await?;
+        }
+
+        let mut injector = Injector::new(&world, machines);
+        let faults = async { injector.play(world.knobs.length).await.map(|()| owner.is_over.set(true)) };
+        tokio::try_join!(faults, try_join_all(SPACES.map(|space| owner.meddle(space))))?;
+        if !owner.has_right_clocks() {
+            injector.outrun_wrong_clocks();
+        }
+        let (mut ticks, mut merged) = (0, 0);
+        for runs in try_join_all(SPACES.map(|space| owner.last_runs(space))).await? {
+            (ticks, merged) = (ticks + runs.len() as u64, merged + check(runs, owner.has_right_clocks())?);
+        }
+        let counts =
+            [("ticks", ticks), ("ticks that stood for several", merged), ("deploys", owner.deploys.get())];
+        Ok(Passed::of(&world, BTreeMap::from(counts.map(|(what, count)| (what.into(), count)))))
+    })
+}
+
+/// A tick stands for all that were due when it was accepted, and for no later one. Returns how many stood for several.
+fn check(mut runs: Vec<Run>, has_right_clocks: bool) -> Result<u64> {
+    runs.sort();
+    let mut merged = 0;
+    for [run @ (program, due, accepted), next] in runs.array_windows().filter(|[a, b]| a.0 == b.0) {
+        ensure!(due.is_multiple_of(PERIOD) && due <= accepted, "{run:?} was not due");
+        if program == "steady" || has_right_clocks {
+            ensure!(next.1 > *due, "a tick ran twice: {run:?} and {next:?}");
+        }
+        if program == "steady" {
+            ensure!(next.1 <= accepted + PERIOD, "a tick was lost between {run:?} and {next:?}");
+            merged += u64::from(next.1 > due + PERIOD);
+        }
+    }
+    Ok(merged)
+}
+
+struct Owner<'a> {
+    world: &'a World,
+    client: Client,
+    deploys: Cell<u64>,
+    is_over: Cell<bool>,
+}
+
+impl Owner<'_> {
+    /// Otherwise most may be wrong at once, and a schedule that is changed or resumed starts from whatever they show.
+    fn has_right_clocks(&self) -> bool {
+        !self.world.knobs.has(Kind::ClockJump)
+    }
+
+    async fn deploy(&self, space: &str, program: &str, body: Value) -> Result<Value> {
+        let key = self.deploys.replace(self.deploys.get() + 1).to_string();
+        let request = Request::in_space(Method::PUT, space, format!("programs/{program}"));
+        self.client.call(&request.json(&body).key(key)).await
+    }
+
+    async fn meddle(&self, space: &str) -> Result<()> {
+        let seconds = if self.has_right_clocks() { "0-59" } else { "*" };
+        while !self.is_over.get() {
+            for (program, change) in [
+                ("steady", json!({ "source": format!("{SOURCE} // {}", self.deploys.get()) })),
+                ("resting", json!({ "paused": true })),
+                ("resting", json!({ "paused": false })),
+                ("steady", json!({ "source": SOURCE.replacen('*', seconds, 1) })),
+                ("steady", json!({ "code": "previous" })),
+            ] {
+                self.deploy(space, program, change).await?;
+                let pause = self.world.rng().random_range(0..700);
+                sleep(Duration::from_millis(pause)).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn committed_runs(&self, space: &str) -> Result<Vec<Run>> {
+        let query = Request::in_space(Method::POST, space, "programs/steady/queries/runs").json(&Value::Null);
+        Ok(serde_json::from_value(self.client.call::<Value>(&query).await?["result"].take())?)
+    }
+
+    /// Sees that both schedules still tick, and then stops them.
+    async fn last_runs(&self, space: &str) -> Result<Vec<Run>> {
+        let latest = self.committed_runs(space).await?.iter().map(|run| run.1).max();
+        for program in PROGRAMS {
+            until("a tick after the faults", async || {
+                Ok(self
+                    .committed_runs(space)
+                    .await?
+                    .iter()
+                    .any(|run| run.0 == program && Some(run.1) > latest))
+            })
+            .await?;
+            self.deploy(space, program, json!({ "paused": true })).await?;
+        }
+        until("the ticks to run", async || Ok(self.client.status(space).await?.pending_events == 0)).await?;
+        let mut runs = self.committed_runs(space).await?;
+        let page: Value =
+            self.client.call(&Request::in_space(Method::GET, space, "failures?limit=1000")).await?;
+        for failure in page["failures"].as_array().context("no page of failures")? {
+            if failure["error"]["code"] != "paused" {
+                let thrown = failure["error"]["message"].as_str().unwrap_or_default();
+                runs.push(serde_json::from_str(thrown).with_context(|| format!("a tick failed: {failure}"))?);
+            }
+        }
+        Ok(runs)
+    }
+}

@@ -1,0 +1,162 @@
+//! Programs' schedules. Each has one row, for its next tick. The write that accepts the tick's event also moves that row on,
+//! so a tick is one event, and nothing that its handler does can end the schedule.
+
+use tidewell_model::event::Source;
+use tidewell_model::schedule::Schedule;
+use tidewell_model::{Doubt, ErrorCode, Json, Millis, Name, UnixMs, mark};
+
+use crate::format::rows::{TICK_KEYS, TICKS, Tick, TickKey};
+use crate::format::{Span, name_in, number_in, pair_in};
+use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::rules::Edit;
+
+/// A tick that has to wait is looked at again after an eighth of its delay so far, within these bounds.
+const SHORTEST_WAIT: Millis = 100;
+const LONGEST_WAIT: Millis = 5_000;
+
+impl Edit<'_> {
+    /// Makes these the program's running schedules. One that it had already keeps its next tick.
+    pub(in crate::rules) fn arm(&mut self, program: &Name, schedules: &[Schedule]) -> Result<()> {
+        let mut dropped = Vec::new();
+        if self.before.cold.schedule.next_tick.is_some() {
+            self.stored.scan(&TICK_KEYS, &Span::under(program), |key, _| {
+                let stream = name_in(&key[program.len() + 1..]);
+                dropped.extend(stream.filter(|stream| schedules.iter().all(|it| it.stream != *stream)));
+                Ok(true)
+            })?;
+        }
+        for stream in dropped {
+            let name = (program.clone(), stream);
+            if let Some((key, _)) = self.next_tick_of(&name)? {
+                self.delete(&TICKS, &key);
+            }
+            self.delete(&TICK_KEYS, &name);
+        }
+        schedules.iter().try_for_each(|schedule| self.arm_one(program, schedule))
+    }
+
+    fn arm_one(&mut self, program: &Name, schedule: &Schedule) -> Result<()> {
+        let (now, mut overdue, mut last_event) = (self.arming_time(), None, None);
+        if let Some((key, old)) = self.next_tick_of(&(program.clone(), schedule.stream.clone()))? {
+            if old.schedule == *schedule {
+                return Ok(());
+            }
+            self.delete(&TICKS, &key);
+            (overdue, last_event) = ((old.due <= now).then_some(old.due), old.last_event);
+        }
+        let due = overdue.map_or_else(|| schedule.next_after(now), Ok);
+        let due = due.map_err(|why| Problem::refused(ErrorCode::BadRequest, why))?;
+        self.header.cold.schedule.last_schedule += 1;
+        let tick = Tick { program: program.clone(), schedule: schedule.clone(), due, last_event };
+        self.put_tick(self.first_look(due), self.header.cold.schedule.last_schedule, &tick);
+        Ok(())
+    }
+
+    /// It is not before the ticks of a leader whose clock was a little ahead, so none is repeated. Any later ones were
+    /// fired by wrong clocks, and must not hold a new schedule up.
+    fn arming_time(&self) -> UnixMs {
+        let (wall, ticked_at) = (self.setting.now.wall, self.header.cold.schedule.ticked_at);
+        if (wall..=wall + Doubt::TOLERANCE).contains(&ticked_at) { ticked_at } else { wall }
+    }
+
+    /// A tick that was found in a doubt may be far too late, so it is found again once the time is known.
+    fn first_look(&self, due: UnixMs) -> UnixMs {
+        let now = self.setting.now;
+        if now.doubt.is_wide() { due.min(now.floor() + LONGEST_WAIT) } else { due }
+    }
+
+    fn next_tick_of(&mut self, name: &(Name, Name)) -> Result<Option<((UnixMs, u64), Tick)>> {
+        let Some(TickKey(key)) = absent_if_malformed(self.get(&TICK_KEYS, name))? else { return Ok(None) };
+        Ok(absent_if_malformed(self.get(&TICKS, &key))?.map(|tick| (key, tick)))
+    }
+
+    fn put_tick(&mut self, look_at: UnixMs, number: u64, tick: &Tick) {
+        let (key, next) = ((look_at, number), &mut self.header.cold.schedule.next_tick);
+        *next = Some(next.map_or(look_at, |next| next.min(look_at)));
+        self.put(&TICKS, &key, tick);
+        self.put(&TICK_KEYS, &tick.name(), &TickKey(key));
+    }
+
+    /// Fires timers and ticks as far as `budget` goes. Whichever kind has waited longer goes first.
+    pub fn fire_due(&mut self, now: UnixMs, budget: &mut usize) -> Result<()> {
+        if self.header.cold.schedule.next_due() == self.header.cold.schedule.next_timer {
+            self.fire_timers(now, budget)?;
+            self.fire_ticks(now, budget)
+        } else {
+            self.fire_ticks(now, budget)
+        }
+    }
+
+    fn fire_ticks(&mut self, now: UnixMs, budget: &mut usize) -> Result<()> {
+        let Some(first) = self.header.cold.schedule.next_tick.filter(|&first| first <= now) else {
+            return Ok(());
+        };
+        let (mut rows, mut next) = (Vec::new(), None);
+        self.stored.scan(&TICKS, &Span::all().from(&first), |key, row| {
+            next = number_in(key).filter(|&at| at > now || *budget == 0);
+            if next.is_none() {
+                *budget = budget.saturating_sub(1);
+                rows.push((key.to_vec(), TICKS.decode(row)));
+            }
+            Ok(next.is_none())
+        })?;
+        self.header.cold.schedule.next_tick = next;
+        for (key, tick) in rows {
+            self.delete_scanned(&TICKS, &key);
+            let Some((key, tick)) = pair_in(&key).zip(tick.ok()) else {
+                self.report_loss(TICKS.kind)?;
+                continue;
+            };
+            // A deploy that met a malformed key has left its row behind.
+            let is_current = match self.get(&TICK_KEYS, &tick.name()) {
+                Err(Problem::Malformed(_)) => true,
+                named => named? == Some(TickKey(key)),
+            };
+            if is_current {
+                self.look_at_tick(now, key.1, tick)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn look_at_tick(&mut self, now: UnixMs, number: u64, mut tick: Tick) -> Result<()> {
+        let look_at = if tick.due > now {
+            mark!("a schedule that was armed in a doubt is looked at again");
+            if !self.setting.now.doubt.is_wide() {
+                tick.due =
+                    tick.schedule.next_after(self.arming_time()).map_or(tick.due, |due| due.min(tick.due));
+            }
+            self.first_look(tick.due)
+        } else if self.tick_must_wait(&tick)? {
+            mark!("a tick waits for the one before, or for the time to be known");
+            now + ((now - tick.due) / 8).clamp(SHORTEST_WAIT, LONGEST_WAIT)
+        } else {
+            mark!("a schedule ticks");
+            let payload = Json::from_compact(format!(r#"{{"dueAt":{}}}"#, tick.due));
+            let stream = tick.schedule.stream.as_str().into();
+            let event = self.new_event(tick.program.clone(), stream, payload, Source::Schedule);
+            tick.last_event = Some(event.seq);
+            self.accept(event)?;
+            self.header.cold.schedule.ticked_at = self.arming_time();
+            // Its deploy has found a tick, so only damage leaves it without one.
+            let Ok(due) = tick.schedule.next_after(now) else { return self.report_loss(TICKS.kind) };
+            tick.due = due;
+            due
+        };
+        self.put_tick(look_at, number, &tick);
+        Ok(())
+    }
+
+    fn tick_must_wait(&self, tick: &Tick) -> Result<bool> {
+        let may_be_pending = |&seq: &u64| self.header.pending_events > 0 && seq >= self.header.first_event;
+        if let Some(seq) = tick.last_event.filter(may_be_pending)
+            && self.stored_event(seq)?.is_some()
+        {
+            return Ok(true);
+        }
+        match self.check_events_can_be_timed() {
+            Err(Problem::Refused(_)) => Ok(true),
+            checked => checked.map(|()| false),
+        }
+    }
+}

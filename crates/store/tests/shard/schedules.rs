@@ -1,0 +1,160 @@
+//! Programs' schedules.
+
+use std::sync::Arc;
+
+use tidewell_model::backlog::PendingKind;
+use tidewell_model::bounds::BoundsChange;
+use tidewell_model::event::Source;
+use tidewell_model::program::Code;
+use tidewell_model::request::{CodeRef, Request, Response};
+use tidewell_model::schedule::Schedule;
+use tidewell_model::storage::Table;
+use tidewell_model::{Doubt, EventErrorCode, Proven};
+
+use crate::damage::spoil;
+use crate::expect;
+use crate::shorthand::*;
+use crate::timers::HOUR;
+use crate::world::*;
+
+const MINUTE: u64 = 60_000;
+/// A midnight. The tests count minutes from here.
+const START: u64 = 30_000 * 24 * HOUR;
+const NONE: [u64; 0] = [];
+
+pub fn ticking(cron: &str) -> Arc<Code> {
+    let mut code = Arc::unwrap_or_clone(code(cron, &[], &[]));
+    code.manifest.schedules =
+        vec![Schedule { stream: name("add"), cron: cron.into(), time_zone: "UTC".into() }];
+    Arc::new(code)
+}
+
+fn each_minute(scenario: impl Fn(&mut World)) {
+    in_every_mode(|world| {
+        world.now.wall = START;
+        world.ok("a", deploy("p", ticking("* * * * *")));
+        scenario(world);
+    });
+}
+
+fn change(world: &mut World, code: Option<CodeRef>, is_paused: Option<bool>) {
+    let (bounds, (config, accept_from, annotation)) =
+        (BoundsChange { is_paused, ..Default::default() }, Default::default());
+    world.ok("a", Request::Deploy { program: name("p"), code, config, accept_from, annotation, bounds });
+}
+
+fn go_to(world: &mut World, minute: u64) {
+    world.now.wall = world.now.wall.max(START + minute * MINUTE);
+    world.pass(300);
+}
+
+/// Fails the ticks that are pending by then, and returns when they were due.
+fn ticks_by(world: &mut World, minute: u64) -> Vec<u64> {
+    go_to(world, minute);
+    let pending = world.pending("a").len();
+    let run = |_| world.handle_next("a", failed(EventErrorCode::HandlerThrew), vec![]);
+    let events = Vec::from_iter((0..pending).map(run));
+    let ticks = events.iter().filter(|event| event.source == Source::Schedule);
+    let due = ticks.map(|tick| tick.payload.to_string().replace(|it: char| !it.is_ascii_digit(), ""));
+    due.map(|due| (due.parse::<u64>().unwrap() - START) / MINUTE).collect()
+}
+
+fn listed(world: &mut World) -> Vec<u64> {
+    let request = Request::Pending { kind: PendingKind::Schedules, after: None, limit: 9 };
+    expect!(Response::Pending, world.ok("a", request))
+        .items
+        .iter()
+        .map(|it| (it.due - START) / MINUTE)
+        .collect()
+}
+
+#[test]
+fn failed_runs_stop_no_schedule_and_missed_ticks_make_one() {
+    each_minute(|world| {
+        assert_eq!((ticks_by(world, 0), listed(world)), (vec![], vec![1]));
+        assert_eq!([1, 1, 2, 50, 50, 51].map(|by| ticks_by(world, by)).concat(), [1, 2, 3, 51]);
+    });
+}
+
+#[test]
+fn a_tick_waits_for_the_one_before_and_for_no_other_event() {
+    each_minute(|world| {
+        world.post("a");
+        (1..=9).for_each(|minute| go_to(world, minute));
+        change(world, None, None);
+        assert_eq!(ticks_by(world, 9), [1]);
+        world.pass(5_000);
+        assert_eq!((ticks_by(world, 9), listed(world)), (vec![2], vec![10]));
+    });
+}
+
+#[test]
+fn a_deploy_neither_loses_a_tick_that_is_due_nor_repeats_one() {
+    for (cron, next) in [("* * * * *", 2), ("1,30 * * * *", 30)] {
+        each_minute(|world| {
+            world.now.wall = START + MINUTE + 1;
+            world.ok("a", deploy("p", ticking(cron)));
+            assert_eq!(ticks_by(world, 1), [1]);
+            world.now.wall = START + MINUTE - 500;
+            world.change_leader();
+            for is_paused in [None, Some(true), Some(false)] {
+                change(world, None, is_paused);
+            }
+            assert_eq!((ticks_by(world, 1), listed(world)), (vec![], vec![next]));
+        });
+    }
+}
+
+#[test]
+fn schedules_follow_upgrades_rollbacks_pauses_and_removal() {
+    each_minute(|world| {
+        let upgrade = || Request::Upgrade { from: ticking("* * * * *").hash, to: ticking("*/10 * * * *") };
+        world.ok("a", upgrade());
+        assert_eq!((ticks_by(world, 5), listed(world)), (vec![], vec![10]));
+        change(world, Some(CodeRef::Previous), None);
+        assert_eq!(ticks_by(world, 6), [6]);
+        change(world, None, Some(true));
+        world.ok("a", upgrade());
+        assert_eq!([ticks_by(world, 25), listed(world)], [NONE; 2]);
+        change(world, None, Some(false));
+        assert_eq!(ticks_by(world, 30), [30]);
+        world.ok("a", Request::RemoveProgram(name("p")));
+        assert_eq!([ticks_by(world, 99), listed(world)], [NONE; 2]);
+        assert_eq!(world.keys(Table::Data, "a", 't'), []);
+    });
+}
+
+#[test]
+fn a_schedule_that_was_armed_by_a_clock_far_ahead_starts_once_the_time_is_known() {
+    in_every_mode(|world| {
+        (world.now.wall, world.now.doubt) = (START + HOUR, Doubt { earlier: HOUR, ..Doubt::NONE });
+        world.ok("a", deploy("p", ticking("* * * * *")));
+        world.pass(6_000);
+        (world.now.wall, world.now.doubt) = (START + 20_000, Doubt::NONE);
+        assert_eq!([0, 1].map(|by| ticks_by(world, by)), [vec![], vec![1]]);
+    });
+}
+
+#[test]
+fn a_tick_that_could_cancel_a_timer_waits_while_the_time_is_unknown_and_holds_up_no_timer() {
+    each_minute(|world| {
+        world.emit("a", vec![send_later("1", MINUTE, None), send_later("2", HOUR, Some("k"))]);
+        (world.now.passed, world.now.doubt.proven) = (START + MINUTE + 1_000, Proven::Neither);
+        assert_eq!((ticks_by(world, 2), crate::timers::sent(world)), (vec![], vec!["1".into()]));
+        world.now.doubt = Doubt::NONE;
+        assert_eq!(ticks_by(world, 2), [1]);
+    });
+}
+
+#[test]
+fn a_deploy_mends_a_malformed_schedule_and_does_not_double_it() {
+    for (table, tag, losses) in [(Table::Queues, 's', 1), (Table::Data, 't', 0)] {
+        each_minute(|world| {
+            spoil(world, table, "a", tag);
+            go_to(world, losses);
+            assert_eq!(world.failures("a").len() as u64, losses);
+            change(world, None, None);
+            assert_eq!((ticks_by(world, 2), listed(world)), (vec![1 + losses], vec![3]));
+        });
+    }
+}
