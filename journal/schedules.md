@@ -37,3 +37,9 @@ loses a tick. It changes no cron there, and of a resumed schedule demands only t
 
 300 seeds pass, with 76,000 ticks and 82,000 deploys. Two faults were planted. Finding the next tick from 2 ms too early failed 16 of 16 seeds, and a changed cron that forgot
 a tick which was due failed 3 of 16.
+
+## 9,000 spaces at once
+
+Each had `*/10 * * * * *` in Berlin, and a handler that noted `Date.now() - dueAt`. Three nodes and the client shared eight cores of a busy machine, with an optimized build without LTO.
+In one run, two rounds' ticks were accepted 191 and 148 ms late at the median, and 470 and 289 ms at most, and none was missing. Posts to another space had a p99 of 28 ms,
+both in those seconds and outside them.
