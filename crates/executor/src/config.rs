@@ -12,6 +12,8 @@ pub struct Config {
     /// Bytes for all that can be loaded again. What unfinished work rests on may exceed it.
     pub memory_budget: usize,
     pub watch_room: WatchRoom,
+    /// A space with so many different watched queries runs them on other threads. That takes more CPU, as those have no cache.
+    pub topics_for_errands: usize,
     /// Documents, ranges and pages that may be on their way from the store at once. Each space
     /// may have a handful beyond it, so that a shard that is down cannot hold up the others.
     pub loads_in_flight: usize,
@@ -34,6 +36,7 @@ impl Config {
             lane,
             memory_budget: 256 << 20,
             watch_room: WatchRoom::new(128 << 20),
+            topics_for_errands: 100,
             loads_in_flight: 4096,
             derived_bytes: 4 << 20,
             least_delta_bytes: 1024,

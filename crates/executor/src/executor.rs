@@ -142,11 +142,7 @@ impl<R: Runner> Executor<R> {
     pub fn on_errand(&mut self, now: Now, done: DoneErrand) {
         self.cx.now = now.mono;
         self.cx.errands_away -= 1;
-        self.cx.stats.recomputes += 1;
-        self.wake(done.sender.space, |space, cx| {
-            space.count_cpu(cx, done.program.clone(), done.cpu);
-            space.on_errand(done)
-        });
+        self.wake(done.sender, |space, cx| space.on_errand(cx, done));
     }
 
     /// For a node that is about to stop.

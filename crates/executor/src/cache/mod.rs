@@ -33,7 +33,7 @@ const SPAN_BYTES: usize = 128;
 const SPANS_KEPT: usize = 1024;
 const VISITS_AHEAD: usize = 8;
 
-/// What can be listed. Documents have one, and indexes' rows another, since their ids lie among those of documents.
+/// What can be listed. Documents have one, and indexes' rows others, since their ids lie among those of documents.
 #[derive(Default)]
 struct Order {
     /// The documents that a run would see, in order. Built for the first listing.
@@ -42,14 +42,20 @@ struct Order {
     complete: SpanSet,
 }
 
+/// Every index lists its `t` rows, and its readers its `k` and `e` rows. Neither needs the many others in order.
 fn order_of(id_or_prefix: &str) -> usize {
-    id_or_prefix.starts_with(INDEX_ROWS).into()
+    let Some(rest) = id_or_prefix.strip_prefix(INDEX_ROWS) else { return 0 };
+    match rest.as_bytes().splitn(3, |byte| *byte == b'/').nth(2) {
+        Some([b't' | b'e', ..]) => 1,
+        Some([b'k', ..]) => 2,
+        _ => 3,
+    }
 }
 
 #[derive(Default)]
 pub struct Cache {
     cells: Cells,
-    orders: [Order; 2],
+    orders: [Order; 4],
     /// How many ranges in flight were asked for at each seq.
     range_loads: BTreeMap<Seq, usize>,
     range_readers: RangeReaders,

@@ -20,6 +20,7 @@
 //! After each it reads [`Space::take_dropped_runs`], [`Space::levels`], [`Space::next_timer`] and [`Space::ending`].
 
 mod committer;
+mod errand;
 mod graph;
 mod queries;
 mod scheduler;
@@ -36,10 +37,8 @@ use crate::cache::span::SpanSet;
 use crate::context::{Context, Purpose, SpaceId};
 use crate::engine::RunKey;
 use committer::Committer;
-pub use graph::index::{
-    build::BuildLoad,
-    errand::{DoneErrand, Errand},
-};
+pub use errand::{DoneErrand, Errand};
+pub use graph::index::build::BuildLoad;
 use graph::{Cause, Graph};
 use queries::Queries;
 pub use queries::{Asker, Query};

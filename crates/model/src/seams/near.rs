@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::feed::Feed;
-use crate::load::Versioned;
+use crate::load::{Page, Versioned};
 use crate::message::CallId;
 use crate::request::Response;
-use crate::wave::Wave;
-use crate::{DocId, Epoch, Name, Seq};
+use crate::wave::{IdRange, Wave};
+use crate::{DocId, Epoch, Json, Name, Seq};
 
 /// A holder's lease, and the seq that its cache is at.
 #[derive(Clone, Copy, Debug)]
@@ -22,12 +22,23 @@ pub struct Standpoint<'a> {
     pub seq: Seq,
 }
 
+/// A space's documents and indexes' rows at one seq, for any thread to read. `None` if this copy cannot read them.
+pub trait Snapshot: Send + Sync {
+    fn get(&self, id: &DocId) -> Option<Option<Json>>;
+
+    /// It ends with the item that takes it to `limit`, which is not 0, or to `bytes`. Then there may be more.
+    fn list(&self, range: &IdRange, reverse: bool, limit: u32, bytes: usize) -> Option<Page<(DocId, Json)>>;
+}
+
 pub trait NearLeader {
     /// A document, a stored derived value or a row of an index, as it is at exactly that seq.
     fn load(&self, at: Standpoint<'_>, id: &DocId) -> Option<Option<Versioned>>;
 
     /// What all of those have taken so far.
     fn time_loading(&self) -> Duration;
+
+    /// The space as it is at exactly that seq. It keeps the store's memory from being freed, so it must not live long.
+    fn snapshot(&self, at: Standpoint<'_>) -> Option<Arc<dyn Snapshot>>;
 
     /// The answer to a [`crate::request::Request::Wave`]. What that feeds the holder is added to `feeds`.
     fn judge(&self, id: CallId, space: &Name, wave: &Arc<Wave>, feeds: &mut Vec<Feed>) -> Option<Response>;

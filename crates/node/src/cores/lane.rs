@@ -81,7 +81,7 @@ pub struct Lane<R: Runner, S> {
     has_work: bool,
 }
 
-impl<R: Runner, S: View + 'static> Lane<R, S> {
+impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
     pub fn new(
         me: NodeId,
         id: LaneId,
@@ -248,9 +248,9 @@ impl<R: Runner, S: View + 'static> Lane<R, S> {
     pub fn end_round(&mut self, at: Duration, has_mail: bool) -> LaneWork<S> {
         let messages = std::mem::take(&mut self.outgoing);
         self.errands.extend(self.executor.iter_mut().flat_map(Executor::take_errands));
-        let may_go =
-            !self.errands.is_empty() && self.leaders().is_none_or(|mut it| it.admission().admit_errands());
-        let errands = if may_go { std::mem::take(&mut self.errands) } else { Vec::new() };
+        let may_all_go = !self.errands.iter().all(Errand::is_short)
+            && self.leaders().is_none_or(|mut it| it.admission().admit_errands());
+        let errands = self.errands.extract_if(.., |it| may_all_go || it.is_short()).collect();
         let Some(mut leaders) = self.leaders() else {
             return LaneWork {
                 messages,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidewell_model::cluster::MapChange;
 use tidewell_model::load::Versioned;
 use tidewell_model::message::{CallId, ReadJob};
-use tidewell_model::near::Standpoint;
+use tidewell_model::near::{Snapshot, Standpoint};
 use tidewell_model::request::Request;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::View;
@@ -248,6 +248,14 @@ impl<S: View> Leaders<S> {
 
     pub(super) fn load_at_once(&mut self, at: Standpoint<'_>, id: &DocId) -> Option<Option<Versioned>> {
         serving(&mut self.led, at.space.space_hash())?.load_at_once(self.around.applied.as_deref()?, at, id)
+    }
+
+    pub(super) fn snapshot(&mut self, at: Standpoint<'_>) -> Option<Arc<dyn Snapshot>>
+    where
+        S: Send + Sync + 'static,
+    {
+        let led = serving(&mut self.led, at.space.space_hash())?;
+        led.rules.snapshot(led.pending.freeze(at.space.space_hash(), self.around.applied.clone()?), at)
     }
 
     /// Takes a wave from this lane's executor, unless it must wait its turn. Gives what need not wait for its commit.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewell_model::feed::Feed;
 use tidewell_model::load::Versioned;
 use tidewell_model::message::CallId;
-use tidewell_model::near::{NearLeader, Standpoint};
+use tidewell_model::near::{NearLeader, Snapshot, Standpoint};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::View;
 use tidewell_model::wave::Wave;
@@ -42,7 +42,7 @@ impl<S: View> NearLeaders<S> {
     }
 }
 
-impl<S: View> NearLeader for NearLeaders<S> {
+impl<S: View + Send + Sync + 'static> NearLeader for NearLeaders<S> {
     fn load(&self, at: Standpoint<'_>, id: &DocId) -> Option<Option<Versioned>> {
         let mut found = None;
         let took = (self.if_quick)(&mut || found = self.leaders.borrow_mut().load_at_once(at, id));
@@ -52,6 +52,10 @@ impl<S: View> NearLeader for NearLeaders<S> {
 
     fn time_loading(&self) -> Duration {
         self.time_loading.get()
+    }
+
+    fn snapshot(&self, at: Standpoint<'_>) -> Option<Arc<dyn Snapshot>> {
+        self.leaders.borrow_mut().snapshot(at)
     }
 
     fn judge(&self, id: CallId, space: &Name, wave: &Arc<Wave>, feeds: &mut Vec<Feed>) -> Option<Response> {

@@ -1,4 +1,5 @@
-//! The threads that do the executors' errands, so that an index is built on all cores and holds up no lane.
+//! The threads that do the executors' errands, so that indexes are built and watched queries run on all cores, and hold up no lane.
+//! Short errands have a pool of their own.
 //!
 //! The next errand is of the space that has the fewest running. No space gets the last thread, so slow functions
 //! do not keep other spaces' builds waiting.
@@ -23,6 +24,11 @@ struct Queue {
 }
 
 pub(super) struct Errands {
+    long: Arc<Pool>,
+    short: Arc<Pool>,
+}
+
+struct Pool {
     queue: Mutex<Queue>,
     wanted: Condvar,
     most_for_a_space: usize,
@@ -30,12 +36,25 @@ pub(super) struct Errands {
 
 impl Errands {
     pub fn start(lanes: &Arc<Lanes>, sandbox: &Sandbox) -> std::io::Result<Arc<Self>> {
+        let pool = |name| Pool::start(name, lanes, sandbox);
+        Ok(Arc::new(Self { long: pool("errands")?, short: pool("queries")? }))
+    }
+
+    pub fn add(&self, lane: usize, errand: Errand) {
+        let pool = if errand.is_short() { &self.short } else { &self.long };
+        pool.queue.lock().waiting.push_back((lane, errand));
+        pool.wanted.notify_one();
+    }
+}
+
+impl Pool {
+    fn start(name: &str, lanes: &Arc<Lanes>, sandbox: &Sandbox) -> std::io::Result<Arc<Self>> {
         let count = lanes.count().max(2);
         let errands =
             Arc::new(Self { queue: Mutex::default(), wanted: Condvar::new(), most_for_a_space: count - 1 });
         for _ in 0..count {
             let (errands, lanes, sandbox) = (errands.clone(), lanes.clone(), sandbox.clone());
-            std::thread::Builder::new().name("errands".into()).spawn(move || {
+            std::thread::Builder::new().name(name.into()).spawn(move || {
                 let (mut runner, mut last) = (sandbox.runner(), None);
                 loop {
                     let (lane, errand) = errands.next(last);
@@ -46,11 +65,6 @@ impl Errands {
             })?;
         }
         Ok(errands)
-    }
-
-    pub fn add(&self, lane: usize, errand: Errand) {
-        self.queue.lock().waiting.push_back((lane, errand));
-        self.wanted.notify_one();
     }
 
     /// `last` is the space of the errand that the thread has just done.

@@ -66,7 +66,8 @@ impl Space {
         if seq <= self.committer.gate.committed {
             return self.let_out(cx, output);
         }
-        self.committer.gate.waiting.push_back((seq, output));
+        let waiting = &mut self.committer.gate.waiting;
+        waiting.insert(waiting.partition_point(|(other, _)| *other <= seq), (seq, output));
         if self.committer.gate.asked < seq {
             self.ask_if_committed(cx, seq);
         }

@@ -28,10 +28,12 @@ use crate::space::scheduler::job::{Losses, Task};
 use crate::space::{Space, SpaceView};
 use index::build::Builds;
 use index::lagging::Lagging;
-use index::upkeep::{FIRST_BATCH, UnsentRows};
+use index::upkeep::{FIRST_BATCH, MOST_BATCH, UnsentRows};
 
 const FIRST_STUCK_RETRY: Millis = 1_000;
 const MAX_STUCK_RETRY: Millis = 20_000;
+/// An index that waited for a load would miss the wave of the runs that have changed it, and the next runs would spoil its batch.
+const QUICK_LOADS_PER_RUN: u16 = 6;
 /// With its place among the members.
 const NODE_BYTES: usize = size_of::<Node>() + 64;
 
@@ -54,6 +56,7 @@ pub struct Graph {
     /// Rises whenever an edge comes or goes.
     version: u64,
     dirty_count: u64,
+    dirty_indexes: usize,
     /// Nodes to bring up to date before the next wave.
     outdated: VecDeque<CellIx>,
     /// Those that a wave has gone without.
@@ -129,6 +132,11 @@ impl Graph {
         self.members.len() * NODE_BYTES + self.newborn.bytes + self.builds.bytes()
     }
 
+    /// Whether the waves so far leave every index right for the view.
+    pub fn has_sent_current_indexes(&self) -> bool {
+        self.dirty_indexes == 0 && self.rows.bytes == 0
+    }
+
     pub fn has_outdated(&self) -> bool {
         !(self.outdated.is_empty() && self.deferred.is_empty())
     }
@@ -155,6 +163,7 @@ impl Graph {
         }
         if status == Status::Dirty && was != Status::Dirty {
             self.dirty_count += 1;
+            self.dirty_indexes += usize::from(view.cache[ix].is_index());
             self.list_unsent(view, ix);
         }
         was
@@ -304,6 +313,10 @@ impl Space {
         self.view.node(ix).job = Some(job);
         self.scheduler[job].is_wanted =
             self.view.cache[ix].is_index() || self.graph.is_followed(&self.view, ix);
+        if self.view.cache[ix].is_index() {
+            let runs = self.committer.journal().open.len().min(MOST_BATCH.into()) as u16;
+            self.scheduler[job].quick_loads += QUICK_LOADS_PER_RUN * runs;
+        }
         job
     }
 
@@ -348,6 +361,7 @@ impl Space {
         let (was, was_waiting) = (std::mem::take(&mut node.status), std::mem::take(&mut node.awaits_retry));
         if was == Status::Dirty {
             self.graph.dirty_count -= 1;
+            self.graph.dirty_indexes -= usize::from(self.view.cache[ix].is_index());
         }
         self.on_node_at_rest(ix);
         if was_waiting {

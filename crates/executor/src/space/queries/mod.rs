@@ -6,10 +6,13 @@
 //!
 //! `line` admits them, and `equal_calls` share a run.
 //! Gateways' `subscriptions` bring watches, which share `topics`. A topic's result is `standing`
-//! until something that it read changes, and `watched` then gets it the next.
+//! until something that it read changes, and `watched` then gets it the next, here or `away`.
 
+mod away;
 mod equal_calls;
+pub mod errand;
 mod line;
+mod recent;
 mod standing;
 mod subscriptions;
 mod topics;
@@ -17,7 +20,7 @@ mod watched;
 
 use tidewell_model::load::Versioned;
 use tidewell_model::message::CallId;
-use tidewell_model::request::{Docs, Refusal, Selection};
+use tidewell_model::request::{Docs, QueryCall, Refusal, Selection};
 use tidewell_model::run::{Blocked, Host};
 use tidewell_model::subscription::QueryResult;
 use tidewell_model::watch::Target;
@@ -93,6 +96,7 @@ pub struct Queries {
     subscriptions: subscriptions::Subscriptions,
     topics: topics::Topics,
     standing: standing::Standing,
+    away: away::Away,
     checks: Checks,
     /// When the space last took a step.
     now: Millis,
@@ -203,12 +207,7 @@ impl Space {
             }
             Selection::List { range, limit } => page(&mut host, range, limit as usize),
             Selection::Targets(targets) => gather(&mut host, &targets),
-            Selection::Query(call) => {
-                let id =
-                    DocId::new(&format!("{}/{}", call.program, call.name)).expect("two names make an id");
-                let found = outcome.map(|value| Versioned { version: seq, value });
-                return Some(Docs { seq, docs: vec![(id, found)], more: false });
-            }
+            Selection::Query(call) => return Some(docs_of(&call, seq, outcome)),
         };
         let lacks = host.lacks;
         let Ok::<(Vec<(DocId, Value)>, bool), _>((values, more)) = found else {
@@ -358,27 +357,42 @@ impl Space {
     }
 
     fn answer(&mut self, cx: &mut Context, query: &Query, docs: Result<Docs, ApiError>, has_read_user: bool) {
+        let (asker, call) = match query.asker {
+            Asker::Client(asker, call) => (asker, call),
+            Asker::Topic(Watch { topic, .. }) => return self.answer_topic(cx, topic, docs, has_read_user),
+        };
         let seq = docs.as_ref().map_or(self.view.seq(), |docs| docs.seq);
         if let Some(program) = query.program() {
             self.count_query(cx, program, &docs, seq);
         }
-        let output = match query.asker {
-            Asker::Client(asker, call) => Output::Answer { asker, call, docs },
-            Asker::Topic(Watch { topic, .. }) => {
-                self.queries.topics.on_answered(topic);
-                self.queries.checks.has_failure |= docs.is_err();
-                // A refusal may rest on attempts that have been thrown away.
-                let is_personal = has_read_user || docs.is_err();
-                let outcome = docs.map(|mut it| it.docs.remove(0).1.expect("a call has an outcome").value);
-                Output::Result { topic, result: QueryResult { seq, outcome }, is_personal }
-            }
-        };
-        self.pass_gate(cx, seq, output);
+        self.pass_gate(cx, seq, Output::Answer { asker, call, docs });
+    }
+
+    fn answer_topic(
+        &mut self,
+        cx: &mut Context,
+        topic: TopicId,
+        docs: Result<Docs, ApiError>,
+        has_read_user: bool,
+    ) {
+        let seq = docs.as_ref().map_or(self.view.seq(), |docs| docs.seq);
+        self.count_query(cx, &self.queries.topics.call_of(topic).program.clone(), &docs, seq);
+        self.queries.topics.on_answered(topic);
+        self.queries.checks.has_failure |= docs.is_err();
+        // A refusal may rest on attempts that have been thrown away.
+        let is_personal = has_read_user || docs.is_err();
+        let outcome = docs.map(|mut it| it.docs.remove(0).1.expect("a call has an outcome").value);
+        self.pass_gate(cx, seq, Output::Result { topic, result: QueryResult { seq, outcome }, is_personal });
     }
 
     fn refuse(&mut self, cx: &mut Context, query: &Query, error: ApiError) {
         self.answer(cx, query, Err(error), true);
     }
+}
+
+fn docs_of(call: &QueryCall, seq: Seq, outcome: Option<DerivedValue>) -> Docs {
+    let id = DocId::new(&[&call.program, "/", &call.name].concat()).expect("two names make an id");
+    Docs { seq, docs: vec![(id, outcome.map(|value| Versioned { version: seq, value }))], more: false }
 }
 
 /// A page of a listing, and whether more may follow. It is read in growing parts, since a value's size is known only once

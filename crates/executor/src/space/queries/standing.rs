@@ -12,6 +12,7 @@ use tidewell_model::wave::{DerivedValue, IdRange};
 use tidewell_model::{DocId, Name};
 
 use super::TopicId;
+use super::errand::Reads;
 use crate::cache::{Cache, CellIx, Edge, RangeReaders, Reader};
 use crate::size::Size;
 use crate::space::scheduler::job::Attempt;
@@ -45,6 +46,16 @@ impl LastResult {
         });
         let (program, reads, outcome) = (programs[0].clone(), reads.collect(), outcome.clone());
         Self { program, reads, id_bytes: *id_bytes, outcome, has_read_user: *has_read_user }
+    }
+
+    pub(super) fn of_errand(program: Name, outcome: DerivedValue, reads: Reads, cache: &mut Cache) -> Self {
+        let Reads { ids, ranges, has_read_user } = reads;
+        let id_bytes = ids.iter().map(Size::size).chain(ranges.iter().map(|range| range.size())).sum();
+        let ids = ids
+            .into_iter()
+            .map(|id| if id.is_index() { Read::Node(cache.intern(&id)) } else { Read::Id(id) });
+        let reads = ids.chain(ranges.into_iter().map(Read::Range)).collect();
+        Self { program, reads, id_bytes, outcome: Some(outcome), has_read_user }
     }
 
     /// The attempt of a job that has read just the same.
@@ -95,6 +106,13 @@ impl Standing {
         }
         let by_id = self.by_id.range((id.clone(), TopicId::default())..).take_while(|(other, _)| other == id);
         by_id.map(|(_, topic)| *topic).chain(self.by_range.of(id)).collect()
+    }
+
+    /// The topic's outcome, and whether it has read the user, if it rests only on documents and indexes.
+    pub fn stored(&self, cache: &Cache, topic: TopicId) -> Option<(DerivedValue, bool)> {
+        let is_value = |read: &Read| matches!(read, Read::Node(ix) if !cache[*ix].is_index());
+        let result = self.results.get(&topic).filter(|it| !it.reads.iter().any(is_value))?;
+        Some((result.outcome.clone()?, result.has_read_user))
     }
 
     pub fn of_programs(&self, names: &BTreeSet<&Name>) -> Vec<TopicId> {

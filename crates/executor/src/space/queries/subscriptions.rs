@@ -166,6 +166,8 @@ impl Queries {
 
     fn begin_watch(&mut self, cx: &Context, member: Member, call: QueryCall, min_seq: Seq) {
         let ((node, watch), user) = (member, call.user.clone());
+        let before = self.subscriptions.of(node).watchers.get(&watch);
+        let min_seq = before.map_or(min_seq, |it| it.min_seq.max(min_seq));
         if !self.end_watch(member, cx.now) && !self.has_room_for(cx, &call) {
             let refusal = QueryResult { seq: 0, outcome: Err(no_room()) };
             return self.subscriptions.of(node).tell(watch, Arc::new(refusal), 0);
@@ -197,7 +199,8 @@ impl Queries {
             if result.seq < watcher.min_seq || has.is_some() && watcher.has == has {
                 continue;
             }
-            watcher.has = has;
+            // It may move to a topic whose run is away with an older snapshot.
+            (watcher.has, watcher.min_seq) = (has, result.seq);
             self.subscriptions.of(node).tell(watch, result.clone(), share);
             if has.is_none() {
                 self.end_watch(member, now);

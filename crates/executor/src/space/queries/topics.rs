@@ -23,6 +23,14 @@ pub struct TopicId(u64);
 
 pub type Member = (NodeId, WatchId);
 
+/// Where a due topic may run.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Line {
+    Anywhere,
+    /// On the space's own thread.
+    AtHome,
+}
+
 struct Topic {
     call: QueryCall,
     members: BTreeSet<Member>,
@@ -33,6 +41,8 @@ struct Topic {
     pauses_until: Millis,
     /// It has a query under way, and is not in line meanwhile.
     is_busy: bool,
+    /// So many of its next runs may not go away.
+    runs_at_home: u8,
 }
 
 /// The topics that differ only in their user.
@@ -48,7 +58,7 @@ pub struct Topics {
     all: BTreeMap<TopicId, Box<Topic>>,
     last: TopicId,
     families: HashMap<Question, Family>,
-    line: BTreeSet<(Millis, TopicId)>,
+    lines: [BTreeSet<(Millis, TopicId)>; 2],
     pub busy: usize,
     pub bytes: usize,
 }
@@ -73,13 +83,18 @@ impl Topics {
         self.all.get(&id).into_iter().flat_map(|topic| &topic.members).copied().collect()
     }
 
-    pub fn next_due_at(&self) -> Option<Millis> {
-        self.line.first().map(|(at, _)| *at)
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn next_due_at(&self, line: Line) -> Option<Millis> {
+        self.lines[line as usize].first().map(|(at, _)| *at)
     }
 
     /// Those in line that were due by then.
     pub fn due_by(&self, time: Millis) -> Vec<TopicId> {
-        self.line.iter().take_while(|(at, _)| *at <= time).map(|(_, id)| *id).collect()
+        let due = self.lines.iter().flat_map(|line| line.iter().take_while(|(at, _)| *at <= time));
+        due.map(|(_, id)| *id).collect()
     }
 
     pub fn has_one_for(&self, call: &QueryCall) -> bool {
@@ -97,7 +112,15 @@ impl Topics {
             family.by_user.insert(call.user.clone(), self.last);
             self.bytes += bytes_for(&call);
             let members = BTreeSet::new();
-            let topic = Topic { call, members, min_seq, due_at: None, pauses_until: 0, is_busy: false };
+            let topic = Topic {
+                call,
+                members,
+                min_seq,
+                due_at: None,
+                pauses_until: 0,
+                is_busy: false,
+                runs_at_home: 0,
+            };
             self.all.insert(self.last, Box::new(topic));
             self.last
         });
@@ -129,8 +152,8 @@ impl Topics {
     }
 
     /// The topic that has been due the longest, which is now busy, with its call and least seq. Without those it is gone.
-    pub fn take_due(&mut self, now: Millis) -> Option<(TopicId, Option<(QueryCall, Seq)>)> {
-        let &(_, id) = self.line.first().filter(|(at, _)| *at <= now)?;
+    pub fn take_due(&mut self, line: Line, now: Millis) -> Option<(TopicId, Option<(QueryCall, Seq)>)> {
+        let &(_, id) = self.lines[line as usize].first().filter(|(at, _)| *at <= now)?;
         self.edit(id, |it| (it.due_at, it.is_busy, it.pauses_until) = (None, true, now + LEAST_PAUSE));
         if !self.is_watched(id) {
             self.remove(id);
@@ -142,7 +165,13 @@ impl Topics {
 
     pub fn on_answered(&mut self, id: TopicId) {
         self.busy -= 1;
-        self.edit(id, |topic| topic.is_busy = false);
+        self.edit(id, |it| (it.is_busy, it.runs_at_home) = (false, it.runs_at_home.saturating_sub(1)));
+    }
+
+    /// For a busy topic that has had no run after all.
+    pub fn put_back(&mut self, id: TopicId, runs_at_home: u8, now: Millis) {
+        self.busy -= 1;
+        self.edit(id, |it| (it.is_busy, it.runs_at_home, it.due_at) = (false, runs_at_home, Some(now)));
     }
 
     /// Takes note of whether a result of the topic is only for its user. Gives the members that must join anew.
@@ -181,12 +210,14 @@ impl Topics {
 
     fn edit(&mut self, id: TopicId, edit: impl FnOnce(&mut Topic)) {
         let topic = self.all.get_mut(&id).expect("a topic outlives its members, query and result");
-        let place = |topic: &Topic| topic.due_at.filter(|_| !topic.is_busy).map(|at| (at, id));
+        let place = |topic: &Topic| {
+            topic.due_at.filter(|_| !topic.is_busy).map(|at| (usize::from(topic.runs_at_home > 0), (at, id)))
+        };
         let before = place(topic);
         edit(topic);
         if place(topic) != before {
-            before.inspect(|it| _ = self.line.remove(it));
-            self.line.extend(place(topic));
+            before.inspect(|(line, it)| _ = self.lines[*line].remove(it));
+            place(topic).inspect(|(line, it)| _ = self.lines[*line].insert(*it));
         }
     }
 }

@@ -5,12 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use tidewell_model::request::Selection;
-use tidewell_model::{ApiError, DocId, ErrorCode, EventErrorCode, Millis, Name, mark};
+use tidewell_model::request::{QueryCall, Selection};
+use tidewell_model::run::Runner;
+use tidewell_model::{ApiError, DocId, ErrorCode, EventErrorCode, Millis, Name, Seq, mark};
 
 use super::line::BUSY_PATIENCE;
 use super::standing::LastResult;
 use super::subscriptions::no_room;
+use super::topics::Line;
 use super::{Asker, Query, TopicId};
 use crate::cache::{CellIx, Edge, JobId, Reader, Status};
 use crate::context::Context;
@@ -56,7 +58,7 @@ impl Job {
 
 impl Queries {
     pub fn watched_bytes(&self) -> usize {
-        self.subscriptions.bytes() + self.topics.bytes + self.standing.bytes
+        self.subscriptions.bytes() + self.topics.bytes + self.standing.bytes + self.away.recent.bytes
     }
 
     /// One reader has it brought up to date for all.
@@ -82,10 +84,17 @@ impl Queries {
     }
 
     pub fn on_change(&mut self, view: &mut SpaceView, id: &DocId) {
+        self.away.recent.note(id);
         self.drop_results(view, self.standing.readers_of(id));
     }
 
+    /// A build tells of its rows only if its index has readers, which runs that are away are not.
+    pub fn on_unknown_changes(&mut self) {
+        self.away.recent.note_everything();
+    }
+
     pub fn drop_results_of(&mut self, view: &mut SpaceView, programs: &BTreeSet<&Name>) {
+        self.away.recent.note_everything();
         self.drop_results(view, self.standing.of_programs(programs));
     }
 }
@@ -117,9 +126,9 @@ impl Space {
     }
 
     pub(in crate::space) fn next_timer_of_watches(&self, cx: &Context) -> Option<Millis> {
-        let Queries { subscriptions, topics, checks, .. } = &self.queries;
+        let Queries { subscriptions, checks, .. } = &self.queries;
         let check = subscriptions.next_lapse().map(|at| at.min(checks.next_at));
-        check.into_iter().chain(topics.next_due_at().filter(|_| self.has_room_for_a_topic(cx))).min()
+        check.into_iter().chain(self.next_at_home(cx).map(|it| it.0)).chain(self.next_departure(cx)).min()
     }
 
     pub(in crate::space) fn on_timer_of_watches(&mut self, cx: &mut Context) {
@@ -135,16 +144,33 @@ impl Space {
         }
     }
 
-    pub(in crate::space) fn start_due_topics(&mut self, cx: &Context) {
+    /// When the next topic is to begin on this thread, and from which line.
+    fn next_at_home(&self, cx: &Context) -> Option<(Millis, Line)> {
+        let [anywhere, at_home] =
+            [Line::Anywhere, Line::AtHome].map(|it| self.queries.topics.next_due_at(it));
+        let anywhere = anywhere.and_then(|at| Some((at.max(self.all_run_at_home_from(cx)?), Line::Anywhere)));
+        let first = anywhere.into_iter().chain(at_home.map(|at| (at, Line::AtHome))).min_by_key(|it| it.0);
+        first.filter(|_| self.has_room_for_a_topic(cx))
+    }
+
+    /// With its call and least seq. It is now busy.
+    pub(super) fn take_due_topic(&mut self, line: Line, now: Millis) -> Option<(TopicId, QueryCall, Seq)> {
+        loop {
+            match self.queries.topics.take_due(line, now)? {
+                (topic, Some((call, min_seq))) => return Some((topic, call, min_seq)),
+                (topic, None) => drop(self.queries.standing.take(&mut self.view.cache, topic)),
+            }
+        }
+    }
+
+    pub(in crate::space) fn start_due_topics(&mut self, cx: &mut Context, runner: &impl Runner) {
         self.queries.now = cx.now;
-        while self.queries.topics.next_due_at().is_some()
-            && self.has_room_for_a_topic(cx)
-            && let Some((topic, asked)) = self.queries.topics.take_due(cx.now)
-        {
-            let Some((call, min_seq)) = asked else {
-                self.queries.standing.take(&mut self.view.cache, topic);
-                continue;
-            };
+        if self.queries.topics.len() == 0 {
+            return;
+        }
+        self.send_topics_away(cx, runner);
+        while let Some((_, line)) = self.next_at_home(cx).filter(|(at, _)| *at <= cx.now) {
+            let Some((topic, call, min_seq)) = self.take_due_topic(line, cx.now) else { continue };
             let asker = Asker::Topic(Watch { topic, began_at: cx.now, steps: 0, is_favoured: false });
             let selection = Selection::Query(Box::new(call));
             let query = Query { asker, min_seq, selection, deadline: cx.now + PATIENCE };
@@ -169,7 +195,15 @@ impl Space {
     /// For a job that is about to end with an answer.
     pub(super) fn keep_result(&mut self, cx: &Context, id: JobId) -> Result<(), ApiError> {
         let Some(&mut Watch { topic, .. }) = self.scheduler[id].watch_mut() else { return Ok(()) };
-        let mut result = LastResult::of(&self.scheduler[id].attempt, &self.view.cache);
+        self.keep(cx, topic, LastResult::of(&self.scheduler[id].attempt, &self.view.cache))
+    }
+
+    pub(super) fn keep(
+        &mut self,
+        cx: &Context,
+        topic: TopicId,
+        mut result: LastResult,
+    ) -> Result<(), ApiError> {
         let (used, room) =
             (cx.config.watch_room.used(self.queries.watched_bytes()), cx.config.watch_room.bytes);
         if matches!(&result.outcome, Some(Err(error)) if error.code == EventErrorCode::LimitExceeded) {

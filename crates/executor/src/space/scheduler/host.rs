@@ -45,7 +45,7 @@ pub struct RunHost<'a> {
     held_spans: &'a mut HeldSpans,
     stores_inputs: bool,
     near: Option<(&'a dyn NearLeader, Standpoint<'a>)>,
-    quick_loads: &'a mut u8,
+    quick_loads: &'a mut u16,
     loads: &'a mut u64,
     pub lacks: Lacks,
 }
@@ -352,10 +352,8 @@ impl Host for RunHost<'_> {
     }
 
     fn list(&mut self, query: &ListQuery) -> Result<Listing, Blocked> {
-        let (prefix, after) = (query.prefix.clone(), query.after.clone());
-        let (above, below) = if query.reverse { (None, after) } else { (after, None) };
-        let limit = query.limit.map_or(usize::MAX, |limit| limit as usize);
-        self.list_range(IdRange { prefix, above, below }, limit, query.reverse)
+        let (range, limit) = range_of(query);
+        self.list_range(range, limit, query.reverse)
     }
 
     fn index(&mut self, query: &IndexQuery) -> Result<DerivedValue, Blocked> {
@@ -377,8 +375,15 @@ impl Host for RunHost<'_> {
     }
 }
 
+/// With its limit.
+pub fn range_of(query: &ListQuery) -> (IdRange, usize) {
+    let (prefix, after) = (query.prefix.clone(), query.after.clone());
+    let (above, below) = if query.reverse { (None, after) } else { (after, None) };
+    (IdRange { prefix, above, below }, query.limit.map_or(usize::MAX, |limit| limit as usize))
+}
+
 /// What a listing depends on: nothing beyond `last`, if it stopped there at its limit.
-fn range_read(mut range: IdRange, last: Option<&DocId>, reverse: bool) -> Arc<IdRange> {
+pub fn range_read(mut range: IdRange, last: Option<&DocId>, reverse: bool) -> Arc<IdRange> {
     match last {
         Some(last) if reverse => range.above = range.above.max(Some(a_little_below(last))),
         Some(last) => range.below = Some(just_above(last)),

@@ -24,7 +24,7 @@ use crate::space::graph::index::reading::Indexing;
 use crate::space::{Query, Scheduler, Space, SpaceView};
 
 /// A job that misses more is in a loop, and is better off with batches, which another thread reads.
-const QUICK_LOADS: u8 = 16;
+const QUICK_LOADS: u16 = 16;
 
 pub enum Task {
     Handle(Arc<Event>),
@@ -178,7 +178,7 @@ pub struct Job {
     pub holding: Holding,
     pub has_waited: bool,
     /// How many more of its misses may be loaded within its runs.
-    pub quick_loads: u8,
+    pub quick_loads: u16,
     /// How often it has waited for a single document, and for which last.
     pub lone_misses: u32,
     pub last_miss: Option<DocId>,

@@ -198,7 +198,7 @@ impl Space {
         self.ask_for_turn_if_wanted(cx);
         self.await_portion_if_spent(cx);
         self.scheduler.notice_end_of_favour(cx.now);
-        self.start_due_topics(cx);
+        self.start_due_topics(cx, &engine.runner);
         let was_closing = self.scheduler.pace.closing_since.is_some();
         let closing_for = self.update_phase(cx);
         self.put_favourite_first();
@@ -402,7 +402,7 @@ impl Space {
     }
 
     fn has_room_for_a_run(&self) -> bool {
-        !self.handlers_must_wait() && !self.committer.expects_held_writes()
+        !self.handlers_must_wait() && !self.committer.expects_held_writes() && !self.topics_await_wave()
     }
 
     /// Whether no handler may run before a wave has gone.

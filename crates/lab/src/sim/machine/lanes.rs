@@ -49,6 +49,7 @@ impl SimLanes {
         let executor = |lane: LaneId| {
             let config = Config {
                 memory_budget: knobs.executor_memory,
+                topics_for_errands: knobs.topics_for_errands,
                 loads_in_flight: knobs.loads_in_flight,
                 derived_bytes: knobs.derived_bytes,
                 least_delta_bytes: 0,

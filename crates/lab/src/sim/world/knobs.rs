@@ -71,6 +71,7 @@ pub struct Knobs {
     pub late_lanes_percent: u32,
     /// How often the engine counts as quick enough for a load within a run.
     pub quick_loads_percent: u32,
+    pub topics_for_errands: usize,
     /// What a sync is taken to cost, by which the tick is sized.
     pub sync_cost: Duration,
     /// What a node's lanes report as their busy share.
@@ -131,6 +132,7 @@ impl Knobs {
             refuses_connections: rng.random(),
             late_lanes_percent: one_of(rng, [0, 0, 10, 50]),
             quick_loads_percent: one_of(rng, [0, 50, 100]),
+            topics_for_errands: one_of(rng, [1, 1, 3, 100]),
             sync_cost: Duration::from_micros(one_of(rng, [0, 100, 2_000])),
             executor_busy: one_of(rng, [0.0, 0.1, 0.25]),
             has_weak_machines: rng.random_ratio(1, 4),
@@ -189,6 +191,7 @@ impl Knobs {
             sync_cost: Duration::from_micros(700),
             late_lanes_percent: 0,
             quick_loads_percent: 100,
+            topics_for_errands: executor.topics_for_errands,
             faults: Vec::new(),
             max_link_delay: 2,
             max_sync_delay: 10,

@@ -7,6 +7,7 @@ use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::{RangeBounds, RangeInclusive};
 
 use itertools::Itertools;
+use tidewell_model::prefetch::prefetch;
 
 use super::arena::Block;
 use super::part::Keys;
@@ -63,13 +64,24 @@ impl Listing {
         }
         let is_in =
             |bounds: Bounds<'_>, it: &Listed| RangeBounds::<[u8]>::contains(&bounds, keys.of(it.entry));
-        let runs = self.runs.iter_mut().map(|run| {
-            groups(run, heads_of(bounds), reverse).flat_map(|group| {
+        let (mut firsts, mut later) = (Vec::new(), Vec::new());
+        for run in &mut self.runs {
+            let mut groups = groups(run, heads_of(bounds), reverse).map(|group| {
                 sort_group(group, keys);
-                let group = &group[..group.partition_point(|it| is_in((Unbounded, bounds.1), it))];
-                let group = &group[group.partition_point(|it| !is_in((bounds.0, Unbounded), it))..];
-                directed(group.iter().map(|it| it.entry), reverse)
-            })
+                &*group
+            });
+            firsts.push(groups.next().unwrap_or_default());
+            later.push(groups);
+        }
+        let starts = partition_points(&firsts, keys, |it| match reverse {
+            true => is_in((Unbounded, bounds.1), it),
+            false => !is_in((bounds.0, Unbounded), it),
+        });
+        let runs = firsts.into_iter().zip(starts).zip(later).map(|((first, start), later)| {
+            let groups =
+                std::iter::once(if reverse { &first[..start] } else { &first[start..] }).chain(later);
+            let onward = groups.flat_map(|group| directed(group.iter(), reverse));
+            onward.take_while(|it| is_in(bounds, it)).map(|it| it.entry)
         });
         runs.kmerge_by(|&a, &b| is_ahead(keys.of(a), keys.of(b), reverse)).take(limit).collect()
     }
@@ -90,20 +102,49 @@ impl Listing {
     }
 }
 
+/// A binary search of each group. A busy space has hundreds, so they go in step, and their misses of the processor's cache overlap.
+fn partition_points(groups: &[&[Listed]], keys: Keys<'_>, is_before: impl Fn(&Listed) -> bool) -> Vec<usize> {
+    let mut points = vec![0; groups.len()];
+    let mut open = Vec::from_iter(groups.iter().copied().enumerate().filter(|(_, left)| !left.is_empty()));
+    while !open.is_empty() {
+        open.iter().for_each(|(_, left)| keys.prefetch(left[left.len() / 2].entry));
+        open.retain_mut(|(at, left)| {
+            let middle = left.len() / 2;
+            *left = if is_before(&left[middle]) {
+                points[*at] += middle + 1;
+                &left[middle + 1..]
+            } else {
+                &left[..middle]
+            };
+            left.get(left.len() / 2).map(prefetch).is_some()
+        });
+    }
+    points
+}
+
+/// [`slice::partition_point`], which is mostly at an end where one space fills a run.
+fn end_of(run: &[Listed], is_before: impl Fn(&Listed) -> bool) -> usize {
+    match run {
+        [.., last] if is_before(last) => run.len(),
+        [first, ..] if is_before(first) => run.partition_point(is_before),
+        _ => 0,
+    }
+}
+
 fn groups(
     run: &mut [Listed],
     heads: RangeInclusive<u64>,
     reverse: bool,
 ) -> impl Iterator<Item = &mut [Listed]> {
-    let start = run.partition_point(|it| it.head < *heads.start());
-    let end = run.partition_point(|it| it.head <= *heads.end());
+    let start = end_of(run, |it| it.head < *heads.start());
+    let end = end_of(run, |it| it.head <= *heads.end());
     let mut left = &mut run[start..end.max(start)];
     std::iter::from_fn(move || {
         let (first, last) = (left.first()?.head, left.last()?.head);
         if reverse {
-            left.split_off_mut(left.partition_point(|it| it.head < last)..)
+            left.split_off_mut(end_of(left, |it| it.head < last)..)
         } else {
-            left.split_off_mut(..left.partition_point(|it| it.head == first))
+            left.split_off_mut(..end_of(left, |it| it.head == first))
         }
     })
 }

@@ -88,7 +88,7 @@ impl<'a> Keys<'a> {
         u32::from_ne_bytes(self.0.at(entry).as_chunks().0[field as usize])
     }
 
-    fn prefetch(self, entry: Block) {
+    pub fn prefetch(self, entry: Block) {
         let onward = self.0.at(entry);
         prefetch(onward.get(..USUAL_ENTRY_BYTES).unwrap_or(onward));
     }

@@ -1,7 +1,9 @@
 //! The calls that only a space's present holder may make: loads, waves, turns, releases and reports.
 
+use std::sync::Arc;
+
 use tidewell_model::load::Versioned;
-use tidewell_model::near::Standpoint;
+use tidewell_model::near::{Snapshot, Standpoint};
 use tidewell_model::request::{HeldUp, Response};
 use tidewell_model::storage::View;
 use tidewell_model::wave::{Verdict, Wave};
@@ -9,21 +11,32 @@ use tidewell_model::{DocId, Epoch, ErrorCode, Seq, Text, mark};
 
 use super::{Answer, Call};
 use crate::Shard;
-use crate::format::Reader;
+use crate::format::{Reader, SpacePrefix};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
+use crate::serve::NearSnapshot;
 use crate::shard::residents::Resident;
 
 impl Shard {
     /// For a run on this lane, from `view`, which has the pending writes. Injected faults, damage and former holders
     /// are all left to [`crate::serve`].
     pub fn load_at_once(&self, view: &dyn View, at: Standpoint<'_>, id: &DocId) -> Option<Option<Versioned>> {
+        Reader { view, space: at.space, prefix: self.readable_at(at)? }.value_or_row(id).ok()
+    }
+
+    /// The same for runs on other threads.
+    pub fn snapshot(
+        &self,
+        view: impl View + Send + Sync + 'static,
+        at: Standpoint<'_>,
+    ) -> Option<Arc<dyn Snapshot>> {
+        Some(Arc::new(NearSnapshot { view, space: at.space.clone(), prefix: self.readable_at(at)?.clone() }))
+    }
+
+    fn readable_at(&self, at: Standpoint<'_>) -> Option<&SpacePrefix> {
         let Resident { header, prefix, .. } = self.residents.get(at.space)?;
         let is_current = header.is_leased_at(at.epoch) && header.seq == at.seq;
-        if !is_current || header.cold.setup.has_faults || header.is_off_limits() {
-            return None;
-        }
-        Reader { view, space: at.space, prefix }.value_or_row(id).ok()
+        (is_current && !header.cold.setup.has_faults && !header.is_off_limits()).then_some(prefix)
     }
 
     /// The answer is held, so a leader that has been replaced cannot end a lease of its successor.

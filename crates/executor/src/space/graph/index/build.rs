@@ -16,12 +16,13 @@ use tidewell_model::run::{Blocked, Runner};
 use tidewell_model::wave::{DerivedUpdate, IdRange};
 use tidewell_model::{DocId, Json, Seq, Text, mark};
 
-use super::errand::{DoneErrand, Errand, Sender};
+use super::errand::{BuildErrand, DoneBuildErrand, Sender};
 use super::pipeline::{Fetch, Pipeline, Stored};
 use super::rows::{Rows, Section};
 use crate::cache::{Cache, CellIx, JobId};
 use crate::context::{Context, Purpose};
 use crate::size::{KIB, Size};
+use crate::space::errand::Work;
 use crate::space::scheduler::job::Wait;
 use crate::space::{Cause, Graph, Space};
 
@@ -199,7 +200,7 @@ impl Space {
         if !self.graph.pipeline(index).has_waiting_items() {
             return Ok(());
         }
-        let names = self.view.names_of(index);
+        let (program, name) = self.view.names_of(index);
         let maker = match self.program_of_index(index).cloned() {
             Some(program) => {
                 Some((program.clone(), self.prepare(cx, runner, id, program.code).ok_or(Blocked)?))
@@ -209,9 +210,8 @@ impl Space {
         while let Some((claim, items)) =
             self.graph.pipeline(index).next_errand(cx.errands_away < MOST_ERRANDS, room)
         {
-            let (sender, space) = (Sender { space: self.id, index, claim }, self.name.clone());
-            cx.errands.push(Errand { sender, space, names: names.clone(), maker: maker.clone(), items });
-            cx.errands_away += 1;
+            let (sender, name, maker) = (Sender { index, claim }, name.clone(), maker.clone());
+            self.send_errand(cx, program.clone(), Work::Build(BuildErrand { sender, name, maker, items }));
         }
         Ok(())
     }
@@ -255,6 +255,8 @@ impl Space {
         if self.view.cache[index].readers().next().is_some() {
             let cause = Cause::Run { hops: self.hops_of(index) };
             round.rows.iter().for_each(|(id, _)| self.disturb(id, cause));
+        } else {
+            self.queries.on_unknown_changes();
         }
         self.graph
             .builds
@@ -305,7 +307,8 @@ impl Space {
         self.wake_build(index);
     }
 
-    pub fn on_errand(&mut self, done: DoneErrand) {
+    pub(in crate::space) fn on_build_errand(&mut self, cx: &mut Context, done: DoneBuildErrand) {
+        cx.stats.recomputes += 1;
         let index = done.sender.index;
         if let Some(pipeline) = self.graph.builds.pipelines.get_mut(&index) {
             pipeline.take_back(done);

@@ -12,7 +12,6 @@ use tidewell_model::{DocId, EventError, EventErrorCode, Json, Name};
 use super::rows::{Changes, Rows};
 use super::upkeep::{BATCH_BYTES, entries_in};
 use crate::cache::CellIx;
-use crate::context::SpaceId;
 use crate::size::Size;
 
 /// An id that has a document or an entry.
@@ -30,27 +29,22 @@ impl Size for Item {
 
 /// Whose errand it is.
 pub struct Sender {
-    pub space: SpaceId,
     pub index: CellIx,
     /// It lives for as long as the build waits for the errand.
     pub claim: Weak<()>,
 }
 
-/// It takes no longer than one run may, and must come back to its executor, sooner or later.
-pub struct Errand {
+pub struct BuildErrand {
     pub(super) sender: Sender,
-    pub(super) space: Name,
-    pub(super) names: (Name, Name),
+    pub(super) name: Name,
     /// `None` for an index that is gone, which has no documents.
     pub(super) maker: Option<(Program, Arc<Code>)>,
     /// In order.
     pub(super) items: Vec<Item>,
 }
 
-pub struct DoneErrand {
-    pub(crate) sender: Sender,
-    pub(crate) program: Name,
-    pub(crate) cpu: Duration,
+pub struct DoneBuildErrand {
+    pub(super) sender: Sender,
     /// For the first of the items. `None` if their run has failed.
     pub(super) made: Option<Made>,
     pub(super) left: Vec<Item>,
@@ -63,20 +57,20 @@ pub struct Made {
     pub item_bytes: usize,
 }
 
-impl Errand {
-    pub fn space(&self) -> &Name {
-        &self.space
-    }
-
-    pub fn run(self, runner: &mut impl Runner) -> DoneErrand {
-        let mut cpu = Duration::ZERO;
+impl BuildErrand {
+    pub fn run(
+        self,
+        runner: &mut impl Runner,
+        owner @ (_, program): (&Name, &Name),
+        cpu: &mut Duration,
+    ) -> DoneBuildErrand {
         let entries =
-            if self.sender.claim.strong_count() > 0 { self.entries(runner, &mut cpu) } else { None };
-        let Self { sender, mut items, names: (program, name), .. } = self;
+            if self.sender.claim.strong_count() > 0 { self.entries(runner, owner, cpu) } else { None };
+        let Self { sender, mut items, name, .. } = self;
         let Some(entries) = entries else {
-            return DoneErrand { sender, program, cpu, made: None, left: items };
+            return DoneBuildErrand { sender, made: None, left: items };
         };
-        let (rows, mut entries) = (Rows::of(&DocId::index(&program, &name)), entries.into_iter());
+        let (rows, mut entries) = (Rows::of(&DocId::index(program, &name)), entries.into_iter());
         let (mut changes, mut count) = (Changes::default(), 0);
         // Documents with many keys have far more bytes of rows than of their own.
         while let Some(item) = items.get(count).filter(|_| changes.bytes < BATCH_BYTES) {
@@ -85,24 +79,26 @@ impl Errand {
             count += 1;
         }
         let (left, last) = (items.split_off(count), items[count - 1].id.clone());
-        DoneErrand {
+        DoneBuildErrand {
             sender,
-            program,
-            cpu,
             made: Some(Made { changes, last, items: count, item_bytes: items.size() }),
             left,
         }
     }
 
-    fn entries(&self, runner: &mut impl Runner, cpu: &mut Duration) -> Option<Vec<Option<Json>>> {
+    fn entries(
+        &self,
+        runner: &mut impl Runner,
+        (space, program): (&Name, &Name),
+        cpu: &mut Duration,
+    ) -> Option<Vec<Option<Json>>> {
         let ids = Vec::from_iter(self.items.iter().filter(|it| it.value.is_some()).map(|it| it.id.clone()));
         let Some((Program { config, bounds, .. }, code)) = self.maker.as_ref().filter(|_| !ids.is_empty())
         else {
             return Some(Vec::new());
         };
-        let ((program, name), mut host) = (&self.names, Documents(&self.items));
-        let spec =
-            RunSpec { space: &self.space, program, config, bounds, code, entry: Entry::Index(name, &ids) };
+        let (name, mut host) = (&self.name, Documents(&self.items));
+        let spec = RunSpec { space, program, config, bounds, code, entry: Entry::Index(name, &ids) };
         let mut step = runner.start(spec, &mut host);
         let outcome = loop {
             step = match step {

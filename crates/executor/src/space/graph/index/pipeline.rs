@@ -12,7 +12,7 @@ use tidewell_model::load::Page;
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::{DocId, Json, Text, mark};
 
-use super::errand::{DoneErrand, Item, Made};
+use super::errand::{DoneBuildErrand, Item, Made};
 use super::known_totals::KnownTotals;
 use super::rows::{Changes, Delta};
 use super::upkeep::{BATCH_BYTES, FIRST_BATCH, MOST_BATCH};
@@ -203,7 +203,7 @@ impl Pipeline {
         Some((weak, taken))
     }
 
-    pub fn take_back(&mut self, DoneErrand { sender, made, left, .. }: DoneErrand) {
+    pub fn take_back(&mut self, DoneBuildErrand { sender, made, left }: DoneBuildErrand) {
         let is_it = |part: &Part| matches!(part, Part::Away { claim, .. } if is_for(claim, &sender.claim));
         let Some(at) = self.parts.iter().position(is_it) else { return };
         if self.parts.iter().take(at).any(|part| matches!(part, Part::Away { .. })) {

@@ -80,7 +80,7 @@ impl RunHost<'_> {
         }
         // Both are asked for before either blocks.
         let errors = self.list_rows(rows.range(Section::Errors, ""), 1, false);
-        let answer = self.answer_from(&rows, query);
+        let answer = answer_from(self, &rows, query);
         let failure = |code, what: String| {
             let (_, name) = query.index.derived_parts().unwrap_or_default();
             Box::new(EventError::new(code, format!("the index {:?} {what}", &name[1..])))
@@ -93,14 +93,34 @@ impl RunHost<'_> {
         }
         Ok(answer?.ok_or_else(|| failure(EventErrorCode::InvalidValue, "has a damaged row".to_owned())))
     }
+}
 
-    fn answer_from(&mut self, rows: &Rows, query: &IndexQuery) -> Result<Option<Json>, Blocked> {
-        let Ask::List(page) = &query.ask else {
-            let row = self.get_rows(&[rows.row(Section::Totals, &query.prefix.0.concat())])?.remove(0);
-            let show = |totals: Totals| Json::of(&(totals.count, format!("{:e}", totals.sum.rounded())));
-            return Ok(Totals::parse(row.as_ref()).map(show));
-        };
-        let listing = self.list_rows(rows.page(&query.prefix, page), page.limit as usize, page.reverse)?;
-        Ok(Some(Json::of(&Vec::from_iter(listing.into_iter().map(|(_, entry)| entry)))))
+pub trait RowSource {
+    fn row(&mut self, id: &DocId) -> Result<Option<Json>, Blocked>;
+    fn rows(&mut self, range: IdRange, limit: usize, reverse: bool) -> Result<Vec<(DocId, Json)>, Blocked>;
+}
+
+impl RowSource for RunHost<'_> {
+    fn row(&mut self, id: &DocId) -> Result<Option<Json>, Blocked> {
+        Ok(self.get_rows(std::slice::from_ref(id))?.remove(0))
     }
+
+    fn rows(&mut self, range: IdRange, limit: usize, reverse: bool) -> Result<Vec<(DocId, Json)>, Blocked> {
+        self.list_rows(range, limit, reverse)
+    }
+}
+
+/// `None` if a row is damaged.
+pub fn answer_from(
+    source: &mut impl RowSource,
+    rows: &Rows,
+    query: &IndexQuery,
+) -> Result<Option<Json>, Blocked> {
+    let Ask::List(page) = &query.ask else {
+        let row = source.row(&rows.row(Section::Totals, &query.prefix.0.concat()))?;
+        let show = |totals: Totals| Json::of(&(totals.count, format!("{:e}", totals.sum.rounded())));
+        return Ok(Totals::parse(row.as_ref()).map(show));
+    };
+    let listing = source.rows(rows.page(&query.prefix, page), page.limit as usize, page.reverse)?;
+    Ok(Some(Json::of(&Vec::from_iter(listing.into_iter().map(|(_, entry)| entry)))))
 }
