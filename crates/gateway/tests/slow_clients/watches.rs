@@ -160,10 +160,12 @@ async fn watches_of_derived_values_that_wait_hold_up_no_others() {
     });
     let _waiting = rig.watching((0..40).map(|n| of_id(format!("@stuck/{n}")))).await;
     // First they wait together, and later each alone.
-    for id in ["plain", "@sound/value"].repeat(4) {
+    for _ in 0..8 {
         sleep(SECOND).await;
-        let mut client = rig.watching([of_id(id.into())]).await;
-        assert_eq!(timeout(SECOND, next_message(&mut client)).await.unwrap()["reset"], true);
+        for id in ["plain", "@sound/value"] {
+            let mut client = rig.watching([of_id(id.into())]).await;
+            assert_eq!(timeout(SECOND, next_message(&mut client)).await.unwrap()["reset"], true);
+        }
     }
 }
 
