@@ -88,3 +88,53 @@ async fn a_seq_to_reach_is_not_forgotten_for_a_lower_one() {
     let update = tokio::time::timeout(std::time::Duration::from_secs(20), socket.receive()).await;
     assert!(update.unwrap().unwrap().seq >= seq);
 }
+
+/// Enough different watches for their runs to leave the space's thread. Those of the last two kinds must come back to it.
+const MANY: u64 = 120;
+const KINDS: &str = "
+    indexes: { byRank: { prefix: 'n/', key: (doc) => [doc.rank.toFixed()], sum: (doc) => doc.rank } },
+    derive: { twice: (ctx) => 2 * ctx.get('n/0').rank },
+    query: { q: (ctx, n) => {
+        try {
+            return [
+                () => ctx.get('n/0').rank,
+                () => ctx.get('n/late')?.rank ?? OFFSET,
+                () => ctx.list('n/').length,
+                () => ctx.index('byRank').list([], { limit: 1, reverse: true })[0].value.rank,
+                () => ctx.index('byRank').sum(),
+                () => ctx.get('@p/twice'),
+                () => ctx.list('many/').length,
+            ][n % 7]();
+        } catch { return -1; }
+    } }";
+
+#[tokio::test]
+async fn many_different_watches_follow_writes_deploys_and_a_broken_index() {
+    let space = on_one_node("");
+    space.put("n/0", json!({ "rank": 1 }));
+    let set = Value::from_iter((0..1_100).map(|n| (format!("many/{n}"), n)));
+    space.send("POST commit", json!({ "set": set })).is(200);
+    space.deploy("p", &KINDS.replace("OFFSET", "0"));
+    let (mut socket, mut shown) = (connect(&space).await, vec![Value::Null; MANY as usize]);
+    socket.send(Value::from_iter((0..MANY).map(|n| watch(&space, n + 1, json!(n))))).await.unwrap();
+    let mut all_show = async |expected: [i64; 7]| {
+        while shown.iter().enumerate().any(|(n, value)| *value != expected[n % 7]) {
+            let update = tokio::time::timeout(std::time::Duration::from_secs(20), socket.receive()).await;
+            let update = update.unwrap_or_else(|_| panic!("{shown:?} and not {expected:?}")).unwrap();
+            shown[update.id.unwrap() as usize - 1] = update.docs[0].value.clone();
+        }
+    };
+    all_show([1, 0, 1, 1, 1, 2, 1_100]).await;
+    // Each write comes while runs for the one before are away.
+    for rank in (2..=7).cycle().take(30) {
+        space.put("n/0", json!({ "rank": rank }));
+    }
+    space.put("n/0", json!({ "rank": 8 }));
+    all_show([8, 0, 1, 8, 8, 16, 1_100]).await;
+    space.deploy("p", &KINDS.replace("OFFSET", "5"));
+    all_show([8, 5, 1, 8, 8, 16, 1_100]).await;
+    space.put("n/late", json!({}));
+    all_show([8, 5, 2, -1, -1, 16, 1_100]).await;
+    space.put("n/late", json!({ "rank": 9 }));
+    all_show([8, 9, 2, 9, 17, 16, 1_100]).await;
+}
