@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use tidewell_model::load::{Load, LoadBatch, Loaded, Page};
+use tidewell_model::prefetch::prefetch;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::run::{Blocked, Runner};
 use tidewell_model::wave::{DerivedUpdate, IdRange};
@@ -18,7 +19,7 @@ use tidewell_model::{DocId, Json, Seq, Text, mark};
 
 use super::errand::{BuildErrand, DoneBuildErrand, Sender};
 use super::pipeline::{Fetch, Pipeline, Stored};
-use super::rows::{Rows, Section};
+use super::rows::{Rows, Section, row_of};
 use crate::cache::{Cache, CellIx, JobId};
 use crate::context::{Context, Purpose};
 use crate::size::{KIB, Size};
@@ -29,7 +30,7 @@ use crate::space::{Cause, Graph, Space};
 /// The space's thread takes some milliseconds for a round's wave, and does nothing else meanwhile.
 const ROUND_BYTES: usize = 512 * KIB;
 const ROUNDS_AHEAD: usize = 8;
-/// A build takes about five of them.
+/// A build takes about six of them.
 const SHARES_OF_MEMORY: usize = 16;
 /// A store's reader answers no other space while it reads them.
 const TOTALS_IN_A_LOT: usize = 1_024;
@@ -37,6 +38,7 @@ const TOTALS_IN_A_LOT: usize = 1_024;
 const MOST_ERRANDS: usize = 16;
 /// However large they are, a run may read this many documents.
 const LISTED_AFTER_A_FAILURE: usize = 16;
+const ROWS_AHEAD: usize = 16;
 /// Their place among the sources.
 const DOCUMENTS: usize = 0;
 
@@ -84,11 +86,14 @@ impl Builds {
     }
 
     pub fn commit(&mut self, cache: &mut Cache, rows: &[DerivedUpdate], seq: Seq) {
-        for row in rows {
+        for (at, row) in rows.iter().enumerate() {
+            if let Some(DerivedUpdate::Row { id, .. }) = rows.get(at + ROWS_AHEAD) {
+                prefetch(id.as_bytes());
+            }
             if let DerivedUpdate::Row { id, value } = row
                 && let Some(ix) = cache.cell_for_change(id)
             {
-                cache.set_stored(ix, value.clone().map(Ok), seq);
+                cache.set_stored(ix, value.as_ref().map(|it| Ok(row_of(it))), seq);
             }
         }
         self.in_flight().for_each(|it| (it.stored, it.may_load) = (Stored::All, true));
@@ -232,7 +237,7 @@ impl Space {
         let Some(mut round) = pipeline.round.take() else { return Ok(()) };
         let loaded = (0..round.lots.len()).try_for_each(|at| {
             let lot = &mut round.lots[at];
-            let ids = lot.deltas.iter().map(|(id, _)| id.clone());
+            let ids = lot.deltas.iter().map(|it| it.id.clone());
             match lot.fetch {
                 _ if lot.deltas.is_empty() => {}
                 Fetch::Asked(_) => {}

@@ -3,12 +3,14 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidewell_model::index::IndexQuery;
 use tidewell_model::program::{Code, Program};
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunSpec, Runner, Step};
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, EventError, EventErrorCode, Json, Name};
 
+use super::known_totals::Total;
 use super::rows::{Changes, Rows};
 use super::upkeep::{BATCH_BYTES, entries_in};
 use crate::cache::CellIx;
@@ -51,7 +53,11 @@ pub struct DoneBuildErrand {
 }
 
 pub struct Made {
-    pub changes: Changes,
+    pub rows: Vec<(DocId, Option<Json>)>,
+    /// In the order of their hashes.
+    pub totals: Vec<Total>,
+    /// Of both.
+    pub bytes: usize,
     pub last: DocId,
     pub items: usize,
     pub item_bytes: usize,
@@ -79,9 +85,13 @@ impl BuildErrand {
             count += 1;
         }
         let (left, last) = (items.split_off(count), items[count - 1].id.clone());
+        let Changes { mut rows, deltas, bytes } = changes;
+        pack_values(&mut rows);
+        let mut totals = Vec::from_iter(deltas.into_iter().map(|(id, delta)| Total::new(id, delta)));
+        totals.sort_unstable_by_key(|it| it.hash);
         DoneBuildErrand {
             sender,
-            made: Some(Made { changes, last, items: count, item_bytes: items.size() }),
+            made: Some(Made { rows, totals, bytes, last, items: count, item_bytes: items.size() }),
             left,
         }
     }
@@ -113,6 +123,15 @@ impl BuildErrand {
         };
         *cpu = runner.last_run_cpu();
         entries_in(outcome, ids.len())
+    }
+}
+
+/// Puts them side by side in one allocation, which the space's thread reads in order and frees once.
+fn pack_values(rows: &mut [(DocId, Option<Json>)]) {
+    let texts = Vec::from_iter(rows.iter().flat_map(|(_, value)| value).map(Json::as_bytes));
+    let mut all = Bytes::from(texts.concat());
+    for value in rows.iter_mut().flat_map(|(_, value)| value) {
+        *value = Json::from_compact(all.split_to(value.byte_len()));
     }
 }
 

@@ -5,16 +5,14 @@
 //! 3. The first changes are merged into a round, for which the old totals are loaded.
 //! 4. The round's rows go with a wave. The next round's totals are loaded once that has committed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
 use tidewell_model::load::Page;
-use tidewell_model::prefetch::prefetch;
 use tidewell_model::{DocId, Json, Text, mark};
 
 use super::errand::{DoneBuildErrand, Item, Made};
-use super::known_totals::KnownTotals;
-use super::rows::{Changes, Delta};
+use super::known_totals::{KnownTotals, Total};
 use super::upkeep::{BATCH_BYTES, FIRST_BATCH, MOST_BATCH};
 use crate::size::Size;
 
@@ -67,7 +65,7 @@ enum Part {
 /// Totals whose old rows are loaded together.
 pub struct Lot {
     pub fetch: Fetch,
-    pub deltas: Vec<(DocId, Delta)>,
+    pub deltas: Vec<Total>,
 }
 
 pub struct Round {
@@ -81,8 +79,8 @@ pub struct Round {
 impl Round {
     /// Takes the old rows of a lot's first totals.
     pub fn settle(&mut self, lot: usize, old: Vec<Option<Json>>, known: &mut KnownTotals) {
-        for ((id, delta), old) in self.lots[lot].deltas.drain(..old.len()).zip(old) {
-            self.rows.extend(known.change_loaded(&id, old.as_ref(), &delta).map(|row| (id, row)));
+        for (total, old) in self.lots[lot].deltas.drain(..old.len()).zip(old) {
+            self.rows.extend(known.change_loaded(&total, old.as_ref()).map(|row| (total.id, row)));
         }
     }
 }
@@ -146,7 +144,7 @@ impl Pipeline {
         let bytes = self.parts.iter().map(|part| match part {
             Part::Waiting(items) => items.len() * usual,
             Part::Away { items, bytes, .. } => (items * usual).max(*bytes),
-            Part::Made(made) => made.item_bytes + made.changes.bytes,
+            Part::Made(made) => made.item_bytes + made.bytes,
         });
         bytes.sum()
     }
@@ -210,7 +208,7 @@ impl Pipeline {
             mark!("an errand overtakes an earlier one");
         }
         if let Some(made) = &made {
-            let bytes = (made.item_bytes + made.changes.bytes) / made.items;
+            let bytes = (made.item_bytes + made.bytes) / made.items;
             let is_first = self.item_bytes.replace(bytes).is_none() && self.batch == usize::from(FIRST_BATCH);
             let most = if is_first { usize::MAX } else { 2 * self.batch };
             self.batch = (BATCH_BYTES / bytes).clamp(1, usize::from(MOST_BATCH).min(most));
@@ -225,32 +223,33 @@ impl Pipeline {
     /// Merges the first changes, until they have `most_bytes`.
     pub fn begin_round(&mut self, most_bytes: usize, totals_in_a_lot: usize) {
         let mut round = Round { rows: Vec::new(), lots: Vec::new(), last: None, items: 0, bytes: 0 };
-        let mut totals = Vec::<BTreeMap<_, _>>::new();
+        let mut totals = Vec::new();
         while round.bytes < most_bytes.max(1)
             && let Some(Part::Made(made)) = self.parts.pop_front_if(|part| matches!(part, Part::Made(_)))
         {
-            let Changes { mut rows, deltas, bytes } = made.changes;
-            round.rows.append(&mut rows);
-            totals.push(deltas);
+            round.rows.extend(made.rows);
+            totals.extend(made.totals);
             (round.last, round.items, round.bytes) =
-                (Some(made.last), round.items + made.items, round.bytes + bytes);
+                (Some(made.last), round.items + made.items, round.bytes + made.bytes);
         }
         if self.after.is_none() && self.parts.is_empty() {
             round.last = None;
         } else if round.items == 0 {
             return;
         }
-        let mut totals = Vec::from_iter(totals.into_iter().flatten());
-        totals.iter().for_each(|(id, _): &(DocId, _)| prefetch(id.as_bytes()));
-        totals.sort_by(|a, b| a.0.cmp(&b.0));
-        totals.dedup_by(|later, first| (later.0 == first.0).then(|| first.1.absorb(&later.1)).is_some());
+        totals.iter().for_each(|it| self.known.prefetch(it));
+        totals.sort_by_key(|it| it.hash);
+        totals.dedup_by(|later, first| {
+            (later.hash == first.hash).then(|| first.delta.absorb(&later.delta)).is_some()
+        });
         let mut unknown = Vec::new();
-        for (id, delta) in totals.into_iter().filter(|(_, delta)| !delta.is_nothing()) {
-            match self.known.change(&id, &delta) {
-                Some(row) => round.rows.push((id, row)),
-                None => unknown.push((id, delta)),
+        for total in totals.into_iter().filter(|it| !it.delta.is_nothing()) {
+            match self.known.change(&total) {
+                Some(row) => round.rows.push((total.id, row)),
+                None => unknown.push(total),
             }
         }
+        unknown.sort_unstable_by(|a, b| a.id.cmp(&b.id));
         while !unknown.is_empty() {
             let deltas = unknown.split_off(unknown.len().saturating_sub(totals_in_a_lot));
             round.lots.push(Lot { fetch: Fetch::Due, deltas });

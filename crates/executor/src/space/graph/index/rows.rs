@@ -43,7 +43,7 @@ pub enum Section {
 pub struct Rows(String);
 
 /// Without the room that it was written in, which is several times its size.
-fn row_of(json: &Json) -> Json {
+pub fn row_of(json: &Json) -> Json {
     Json::from_compact(json.as_bytes().to_vec())
 }
 
