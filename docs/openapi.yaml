@@ -71,6 +71,21 @@ paths:
         "422": *event
         default: *error
 
+  /v1/spaces/{space}/hooks/{program}/{stream}:
+    parameters:
+      - $ref: "#/components/parameters/space"
+      - $ref: "#/components/parameters/program"
+      - { name: stream, in: path, required: true, schema: *name }
+    post:
+      operationId: deliverWebhook
+      summary: Deliver a webhook, with the headers that the hook's scheme signs it by
+      security: []
+      requestBody: { description: At most 256 KiB, content: { "*/*": { schema: {} } } }
+      responses:
+        "200": { description: "For the scheme `slack`: no body, or `{ challenge }` for a `url_verification`" }
+        "202": *event
+        default: *error
+
   /v1/spaces/{space}/programs/{program}/queries/{name}:
     parameters:
       - $ref: "#/components/parameters/space"

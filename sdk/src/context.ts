@@ -83,7 +83,7 @@ export interface HandlerContext<Config = Untyped> extends Context<Config> {
 export interface EventInfo {
   /** Never reused. For an effect, its stable id. */
   readonly id: string;
-  /** The poster's idempotency key. */
+  /** The poster's idempotency key, or what tells a webhook's repeat. */
   readonly key?: string | null;
   readonly stream: string;
   /** Its place in the space's acceptance order. A copy of the space counts anew, so build no id from it. */
@@ -114,6 +114,7 @@ export type EventSource =
   | { readonly kind: "effect"; readonly space: string; readonly program: string }
   | { readonly kind: "reply" }
   | { readonly kind: "schedule" }
+  | { readonly kind: "hook" }
   | { readonly kind: "change" };
 
 export interface ReplyOptions {
@@ -139,11 +140,13 @@ export interface RequestOptions extends ReplyOptions {
   bodyBase64?: string;
   /** How long an attempt waits for a silent server: two minutes by default, and at most ten. */
   timeoutMs?: number;
+  /** Signs each attempt as Standard Webhooks says. The secret is Base64, with or without `whsec_` in front. */
+  sign?: Secret;
 }
 
 declare const secret: unique symbol;
 
-/** Usable only as a request's URL or a header's value. */
+/** Usable only as a request's URL, a header's value or `sign`. */
 export interface Secret {
   readonly [secret]: true;
 }

@@ -39,4 +39,5 @@ export interface ListedProgram {
   indexes?: { name: string; prefix: string; version?: string }[];
   queries?: string[];
   schedules?: { stream: string; cron: string; timeZone: string }[];
+  hooks?: { stream: string; scheme: string; secret: string }[];
 }

@@ -52,6 +52,22 @@ export interface Tick {
   dueAt: number;
 }
 
+export interface Hook {
+  scheme: "standard" | "github" | "stripe" | "slack";
+  /** The name of the space's secret that the provider signs with. */
+  secret: string;
+}
+
+/** The payload of a hook's event. */
+export interface Delivery {
+  /** By their names in lower case, without credentials. Most are not signed. */
+  headers: Record<string, string | undefined>;
+  /** The text, as it was signed. Read it with `JSON.parse` or `URLSearchParams`. */
+  body: string;
+  /** All the bytes, if they are not UTF-8. */
+  bodyBase64?: string;
+}
+
 export interface Definition {
   /** The handler of each stream. Clients cannot post to one whose name starts with `_`. */
   on?: Record<string, Handler>;
@@ -65,6 +81,8 @@ export interface Definition {
   onChange?: Record<string, Handler<Change>>;
   /** By stream of `on`, when it gets a `Tick`. A deploy starts it, and a failed run does not stop it. */
   schedule?: Record<string, Schedule>;
+  /** By stream of `on`, whose signed webhooks it gets as a `Delivery`, from `POST S/hooks/{program}/{stream}`. */
+  hooks?: Record<`_${string}`, Hook>;
 }
 
 /** Makes a module's default export. Module variables start afresh in every run. */

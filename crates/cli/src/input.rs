@@ -39,14 +39,18 @@ fn decoded(path: &Path, decode: Decode) -> Result<String> {
     Ok(text.into_owned())
 }
 
-/// JSON that is given in place, as `@FILE`, or as `-` for standard input. Numbers stay as written.
+/// Text that is given in place, as `@FILE`, or as `-` for standard input.
+pub fn argument(argument: &str) -> Result<String> {
+    match argument.strip_prefix('@') {
+        Some(path) => text(Path::new(path)),
+        None if argument == "-" => text(Path::new("-")),
+        None => Ok(argument.to_owned()),
+    }
+}
+
+/// JSON that is given so. Numbers stay as written.
 pub fn json(argument: &str, what: &str, max_bytes: usize) -> Result<Json> {
-    let text = match argument.strip_prefix('@') {
-        Some(path) => text(Path::new(path))?,
-        None if argument == "-" => text(Path::new("-"))?,
-        None => argument.to_owned(),
-    };
-    match Json::parse(text.as_bytes(), what, max_bytes) {
+    match Json::parse(self::argument(argument)?.as_bytes(), what, max_bytes) {
         Err(error) if argument.starts_with(char::is_alphabetic) => {
             bail!("{error}; a string needs quotes, as in '\"text\"', and a file an @, as in @value.json")
         }

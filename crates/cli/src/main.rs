@@ -47,6 +47,8 @@ enum Command {
     Programs(programs::Programs),
     /// Post an event to a stream, and print its handler's result
     Post(post::Post),
+    /// Send a program's hook a test delivery, signed as its provider would
+    Hook(commands::hook::Options),
     /// Print a document or a derived value
     Get(docs::Get),
     /// Write a document
@@ -161,6 +163,7 @@ fn run(command: Command) -> Result<()> {
         Command::Rollback(command) => command.run(),
         Command::Programs(command) => command.run(),
         Command::Post(command) => command.run(),
+        Command::Hook(command) => command.run(),
         Command::Get(command) => command.run(),
         Command::Put(command) => command.run(),
         Command::Delete(command) => command.run(),

@@ -157,8 +157,10 @@ impl Size for Program {
     fn size(&self) -> usize {
         let manifest = &self.manifest;
         let names = manifest.streams.len() + manifest.derived.len() + manifest.triggers.len();
-        let names =
-            names + 2 * manifest.indexes.len() + manifest.queries.len() + 3 * manifest.schedules.len();
+        let names = names
+            + 2 * manifest.indexes.len()
+            + manifest.queries.len()
+            + 3 * (manifest.schedules.len() + manifest.hooks.len());
         RECORD
             + self.config.size()
             + self.bounds.bytes()

@@ -90,6 +90,12 @@ fn each_tick_of_a_schedule_runs_once_and_none_is_lost() {
 }
 
 #[test]
+fn each_webhook_runs_once_however_often_it_is_delivered() {
+    let summary = run_all(0..16, tidewell_lab::sim::run_hooks);
+    assert!(summary.counts["webhooks"] > 1_000, "{summary}");
+}
+
+#[test]
 fn seeds_with_imports_keep_every_promise() {
     let seeds = (120..).filter(|seed| seed % 12 == 1 && seed % 11 != 0);
     assert!(run_all(seeds.take(20), run_seed).counts.contains_key("commits that skipped triggers"));

@@ -13,7 +13,7 @@ pub use protocol::{
     usage, watch, wave, wire,
 };
 pub use seams::{mark, near, prefetch, run, storage};
-pub use space::{backlog, bounds, era, event, hops, index, outbox, program, schedule, triggers};
+pub use space::{backlog, bounds, era, event, hook, hops, index, outbox, program, schedule, triggers};
 
 pub use basics::event_error::{EventError, EventErrorCode};
 pub use error::{ApiError, ErrorCode};

@@ -51,7 +51,16 @@ const send = host(Call.Send);
 const request = host(Call.Request);
 const LIST_OPTIONS = ["after", "limit", "reverse"];
 const SEND_OPTIONS = ["delayMs", "key", "replyTo", "context"];
-const REQUEST_OPTIONS = ["method", "headers", "body", "bodyBase64", "timeoutMs", "replyTo", "context"];
+const REQUEST_OPTIONS = [
+  "method",
+  "headers",
+  "body",
+  "bodyBase64",
+  "timeoutMs",
+  "sign",
+  "replyTo",
+  "context",
+];
 /** The host bounds one call. More ids may still be few documents, since they can repeat. */
 const IDS_IN_A_CALL = 50_000;
 let event;
@@ -88,7 +97,7 @@ const ctx = {
   cancel: host(Call.Cancel, "cancel"),
   reject: host(Call.Reject),
   request(url, given = {}) {
-    const { method, headers, body, bodyBase64, timeoutMs, replyTo, context } = options(
+    const { method, headers, body, bodyBase64, timeoutMs, sign, replyTo, context } = options(
       given,
       "ctx.request",
       REQUEST_OPTIONS,
@@ -98,7 +107,8 @@ const ctx = {
     const passed = pairs
       .filter((pair) => pair[1] !== undefined)
       .flatMap((pair) => [pair[0], Secret.pass(pair[1])]);
-    request(Secret.pass(url), method, passed, body, bodyBase64, timeoutMs, replyTo, context);
+    const signer = sign instanceof Secret ? Secret.pass(sign) : sign == null ? undefined : "";
+    request(Secret.pass(url), method, passed, body, bodyBase64, timeoutMs, signer, replyTo, context);
   },
   secret: (name) => new Secret(name),
 };

@@ -5,7 +5,7 @@ const threw = host(Call.Threw);
 /** The host names a section by its place here. */
 const SECTIONS = ["on", "derive", "onChange", "indexes", "query"];
 /** With those that only a deploy reads. */
-const PARTS = [...SECTIONS, "schedule"];
+const PARTS = [...SECTIONS, "schedule", "hooks"];
 let exported;
 
 /** Rejected promises that nothing has handled, with their reasons. */
@@ -39,20 +39,28 @@ const NO_SECTION = [undefined, { __proto__: null }];
 const describe = (...sections) => [
   sections.map((section) => Object.keys(section[1])),
   Object.values(sections[SECTIONS.indexOf("indexes")][1]).map((index) => index.scope),
-  describeSchedules(exported.schedule ?? {}),
+  describeStreams(
+    "schedule",
+    "schedule",
+    { cron: "0 9 * * 1-5", timeZone: "Europe/Berlin" },
+    { timeZone: "UTC" },
+  ),
+  describeStreams("hooks", "hook", { scheme: "github", secret: "the-secrets-name" }, {}),
 ];
 
-function describeSchedules(schedules) {
-  const example = 'such as { cron: "0 9 * * 1-5", timeZone: "Europe/Berlin" }';
-  if (typeof schedules !== "object" || Array.isArray(schedules))
-    throw new TypeError(`"schedule" must be an object that gives each stream an entry ${example}`);
-  return Object.entries(schedules).map(([stream, entry]) => {
-    const what = `the schedule "${stream}"`;
-    const { cron, timeZone = "UTC" } =
-      typeof entry === "object" ? options(entry, what, ["cron", "timeZone"]) : {};
-    if (typeof cron !== "string" || typeof timeZone !== "string")
+/** For each stream of a part: its name, and its entry's strings in the order of the sample's. */
+function describeStreams(part, noun, sample, defaults) {
+  const [entries, fields] = [exported[part] ?? {}, Object.keys(sample)];
+  const example = `such as { ${fields.map((field) => `${field}: "${sample[field]}"`).join(", ")} }`;
+  if (typeof entries !== "object" || Array.isArray(entries))
+    throw new TypeError(`"${part}" must be an object that gives each stream an entry ${example}`);
+  return Object.entries(entries).map(([stream, entry]) => {
+    const what = `the ${noun} "${stream}"`;
+    const given = typeof entry === "object" ? options(entry, what, fields) : {};
+    const values = fields.map((field) => (given[field] === undefined ? defaults[field] : given[field]));
+    if (values.some((value) => typeof value !== "string"))
       throw new TypeError(`${what} must be an object of strings, ${example}`);
-    return [stream, cron, timeZone];
+    return [stream, ...values];
   });
 }
 

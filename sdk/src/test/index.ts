@@ -3,6 +3,7 @@
 // The real engine for a project's own tests, with a fake time and a fake outside world.
 import { Client } from "../client.js";
 import { TidewellError } from "../errors.js";
+import { stringify } from "../json.js";
 import { checkedName } from "../names.js";
 import type { Right } from "../server.js";
 import { Engine } from "./engine.js";
@@ -14,6 +15,13 @@ export type { Failure, LogLine } from "./inspector.js";
 export type { TestClusterOptions, TestProgram } from "./options.js";
 export type { OnRequest } from "./outside.js";
 export type { TestCluster };
+
+export interface DeliverOptions {
+  /** The `webhook-id`, for the scheme `standard`. The default is a fresh one. */
+  id?: string;
+  /** Such as `x-github-event`. `content-type` is `application/json` by default. */
+  headers?: Record<string, string>;
+}
 
 const USERS_RIGHTS: readonly Right[] = ["read", "write", "post", "query"];
 const ADVANCE_TIMEOUT_MS = 30_000;
@@ -69,11 +77,10 @@ class TestCluster {
   /** A user's client. The first for a space, or since its deletion, gives it the programs. */
   client(space: string, user = "test", { can = USERS_RIGHTS }: { can?: readonly Right[] } = {}): Client {
     if (!user || typeof user !== "string") throw new TypeError("a client's `user` must be a name");
-    const open = (openedFor?: unknown) => this.#engine.ask({ open: { space, openedFor } });
-    const deployed = this.#deploys.get(checkedName(space))?.then(open) ?? open();
-    this.#deploys.set(space, deployed);
     // The engine signs it, since a runner may have replaced `Date` or `Uint8Array` here.
-    const token = deployed.then((tenant) => this.#engine.ask({ sign: { space, tenant, user, can } }));
+    const token = this.#open(space).then((tenant) =>
+      this.#engine.ask({ sign: { space, tenant, user, can } }),
+    );
     // The client's first call reports it.
     token.catch(() => {});
     const client = new Client({ url: this.url, space, token: () => token });
@@ -93,6 +100,23 @@ class TestCluster {
       });
     this.#advance = advance;
     return advance;
+  }
+
+  /**
+   * Sends `program/stream` a webhook, signed with its entry of `secrets`. A string is sent as it is, and any other
+   * value as JSON. It gives the event's id once that is accepted, and `advance(0)` waits for the handler.
+   */
+  async deliver(
+    space: string,
+    hook: string,
+    body: unknown,
+    { id, headers = {} }: DeliverOptions = {},
+  ): Promise<string | null> {
+    const address = [space, ...hook.split("/")].map((name) => checkedName(name));
+    if (address.length !== 3) throw new TypeError(`the hook "${hook}" must be given as "program/stream"`);
+    await this.#open(space);
+    const text = typeof body === "string" ? body : stringify(body);
+    return this.#engine.ask({ deliver: { address, body: text, id, headers } });
   }
 
   /** What has failed with nobody waiting for it, such as a timer's handler. The oldest comes first. */
@@ -120,6 +144,14 @@ class TestCluster {
 
   [Symbol.asyncDispose](): Promise<void> {
     return this.close();
+  }
+
+  /** Gives the space's present tenant the programs, unless it has them. */
+  #open(space: string): Promise<unknown> {
+    const open = (openedFor?: unknown) => this.#engine.ask({ open: { space, openedFor } });
+    const deployed = this.#deploys.get(checkedName(space))?.then(open) ?? open();
+    this.#deploys.set(space, deployed);
+    return deployed;
   }
 
   async #move(ms: number, timeoutMs: number): Promise<void> {

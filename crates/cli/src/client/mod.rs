@@ -243,6 +243,9 @@ impl Client {
         if let Some(traceparent) = &request.traceparent {
             head = head.header("traceparent", traceparent);
         }
+        for (name, value) in &request.headers {
+            head = head.header(name, value);
+        }
         let mut body = &request.body[..];
         if let Some(hash) = upload {
             (head, body) = (head.header("tidewell-upload", hash.to_string()), &[]);
@@ -263,8 +266,16 @@ impl Client {
             .headers
             .get("etag")
             .and_then(|tag| tag.to_str().ok()?.trim_matches(['W', '/', '"']).parse().ok());
-        let mut reply =
-            Reply { status, version, text: String::new(), bytes: Vec::new(), stream: None, is_open: false };
+        let event = head.headers.get("tidewell-event").and_then(|id| id.to_str().ok()).map(String::from);
+        let mut reply = Reply {
+            status,
+            version,
+            event,
+            text: String::new(),
+            bytes: Vec::new(),
+            stream: None,
+            is_open: false,
+        };
         match status {
             200 if request.is_endless => reply.stream.insert(body).rest = HEARTBEAT,
             200 if request.is_binary => _ = body.read_to_end(&mut reply.bytes)?,

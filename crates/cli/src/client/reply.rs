@@ -17,6 +17,8 @@ pub struct Reply {
     pub bytes: Vec<u8>,
     /// Its `ETag`.
     pub version: Option<Seq>,
+    /// What a webhook's delivery has become.
+    pub event: Option<String>,
     /// In place of the text, if an endless request succeeds.
     pub stream: Option<Arriving>,
     /// It refuses a write, but an attempt that got no answer may take effect all the same.

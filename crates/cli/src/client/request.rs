@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use ureq::http::Method;
+use ureq::http::{HeaderMap, Method};
 
 pub struct Request {
     pub(super) method: Method,
@@ -12,6 +12,7 @@ pub struct Request {
     pub(super) key: Option<String>,
     pub(super) if_match: Option<u64>,
     pub traceparent: Option<String>,
+    pub headers: HeaderMap,
     pub(super) is_endless: bool,
     pub(super) is_impatient: bool,
     pub(super) is_binary: bool,
@@ -28,6 +29,7 @@ impl Request {
             key: None,
             if_match: None,
             traceparent: None,
+            headers: HeaderMap::new(),
             is_endless: false,
             is_impatient: false,
             is_binary: false,

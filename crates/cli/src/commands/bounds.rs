@@ -9,7 +9,7 @@ use crate::project::Bounds;
 #[group(id = "bounds")]
 pub struct BoundsFlags {
     /// Confine it to these rights, separated by commas: read:PREFIX, write:PREFIX, send:PROGRAM/STREAM,
-    /// secret:NAME, request:HOST, schedule; '' for none [default: what it has now]
+    /// secret:NAME, request:HOST, schedule, hooks; '' for none [default: what it has now]
     #[arg(long, value_name = "RIGHTS")]
     can: Option<String>,
     /// Let it do everything in its space again

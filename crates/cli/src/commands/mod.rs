@@ -7,6 +7,7 @@ pub mod deploy;
 pub mod docs;
 pub mod failures;
 pub mod give_up;
+pub mod hook;
 pub mod logs;
 pub mod members;
 mod pages;

@@ -74,7 +74,8 @@ impl Post {
     }
 
     fn send(&self, key: &str) -> Result<Reply> {
-        let path = self.path()?;
+        let [space, program, stream] = address(&self.address, self.space.as_ref())?;
+        let path = format!("/v1/spaces/{space}/programs/{program}/streams/{stream}");
         let payload = input::json(&self.payload, "the payload", limits::PAYLOAD_BYTES)?;
         let client = self.connection.open()?;
         let until = Instant::now() + Duration::from_secs(self.wait.into());
@@ -91,13 +92,15 @@ impl Post {
             }
         }
     }
+}
 
-    fn path(&self) -> Result<String> {
-        let names = self.address.split('/').map(Name::new).collect::<Result<Vec<_>, _>>()?;
-        let (space, program, stream) = match (names.as_slice(), &self.space) {
-            ([space, program, stream], _) | ([program, stream], Some(space)) => (space, program, stream),
-            _ => bail!("give the address as SPACE/PROGRAM/STREAM, or as PROGRAM/STREAM with --space"),
-        };
-        Ok(format!("/v1/spaces/{space}/programs/{program}/streams/{stream}"))
+/// The space, the program and the stream.
+pub(super) fn address(text: &str, default_space: Option<&Name>) -> Result<[Name; 3]> {
+    let names = text.split('/').map(Name::new).collect::<Result<Vec<_>, _>>()?;
+    match (names.as_slice(), default_space) {
+        ([space, program, stream], _) | ([program, stream], Some(space)) => {
+            Ok([space, program, stream].map(Name::clone))
+        }
+        _ => bail!("give the address as SPACE/PROGRAM/STREAM, or as PROGRAM/STREAM with --space"),
     }
 }

@@ -17,6 +17,7 @@ use ureq::http::Method;
 
 use self::programs::{Programs, Setup};
 use crate::client::{Client, Request};
+use crate::commands::hook::Sample;
 use crate::{output, signing};
 
 const START_POLL: Duration = Duration::from_millis(2);
@@ -39,6 +40,7 @@ enum Order {
     Open { space: Name, opened_for: Option<Tenant> },
     Sign { space: Name, tenant: Tenant, user: String, can: Value },
     Advance { ms: Millis, timeout_ms: Millis },
+    Deliver(Sample),
     Interrupt,
 }
 
@@ -115,6 +117,13 @@ impl Session {
                     programs.get().context("it has not started")?.open(&client, &space, tenant)?;
                 }
                 return Ok(tenant.into());
+            }
+            Order::Deliver(sample) => {
+                let programs = programs.get().context("it has not started")?;
+                return Ok(sample
+                    .deliver(&client()?, |name| programs.secret(name), engine.time().wall())?
+                    .event
+                    .into());
             }
             Order::Interrupt => engine.time().interrupt(),
         }

@@ -59,6 +59,13 @@ impl Programs {
         Ok(())
     }
 
+    pub fn secret(&self, name: &Name) -> Result<String> {
+        self.secrets
+            .get(name.as_str())
+            .cloned()
+            .with_context(|| format!("the option `secrets` has no {name:?}"))
+    }
+
     fn set_secrets(&self, client: &Client, space: &Name) -> Result<()> {
         for (name, value) in &self.secrets {
             let request = Request::new(Method::PUT, format!("/v1/spaces/{space}/secrets/{}", encode(name)));

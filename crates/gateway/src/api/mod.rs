@@ -8,6 +8,7 @@ mod events;
 mod faults;
 mod graph;
 mod handshake;
+mod hooks;
 mod operations;
 mod pending;
 mod programs;
@@ -68,6 +69,9 @@ pub async fn answer(gateway: &Arc<Gateway>, request: hyper::Request<Incoming>) -
             Ok(events) => events.map(|events| Either::Right(StreamBody::new(events))),
             Err(error) => plain(Err(error)),
         },
+        Some(Route::Hook(address)) => {
+            plain(Ok(Box::pin(hooks::receive(gateway, address, &head.headers, body)).await))
+        }
         Some(Route::Connect) => plain(handshake::handshake(gateway, &head)),
         None if is_preflight(&head) => plain(Ok(Reply::default())),
         Some(_) if let Some(upload) = head.headers.get(uploads::UPLOAD) => {
@@ -237,6 +241,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Connect | Route::Watch(_) | Route::Watches => {
             Err(bad_request("on a WebSocket, send { id, watch } to watch"))
         }
+        Route::Hook(_) => Err(bad_request("a webhook is delivered over HTTP, and not on a WebSocket")),
         Route::Space(space, route) => {
             let claims = admit()?;
             let space = name(space)?;

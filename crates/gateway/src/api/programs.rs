@@ -75,6 +75,8 @@ struct Shown<'a> {
     queries: &'a [Name],
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     schedules: &'a [tidewell_model::schedule::Schedule],
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    hooks: &'a [tidewell_model::hook::Hook],
     #[serde(skip_serializing_if = "Option::is_none")]
     source: Option<&'a str>,
     #[serde(skip_serializing_if = "str::is_empty")]
@@ -118,6 +120,7 @@ impl<'a> Shown<'a> {
                 .collect(),
             queries: &program.manifest.queries,
             schedules: &program.manifest.schedules,
+            hooks: &program.manifest.hooks,
             source: None,
             annotation: "",
             previous: None,

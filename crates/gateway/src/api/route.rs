@@ -33,6 +33,8 @@ pub enum Route<'a> {
     Spaces,
     AllUsage,
     Watch(&'a str),
+    /// The space, the program and the stream.
+    Hook([&'a str; 3]),
     Space(&'a str, SpaceRoute<'a>),
 }
 
@@ -90,6 +92,10 @@ impl<'a> Route<'a> {
             };
             if matches!((method, rest), ("GET" | "POST", "watch")) {
                 return Some(Self::Watch(space));
+            }
+            if let Some((program, stream)) = rest.strip_prefix("hooks/").and_then(|it| it.split_once('/')) {
+                return (method == "POST" && !stream.contains('/'))
+                    .then_some(Self::Hook([space, program, stream]));
             }
             return SpaceRoute::find(method, rest).map(|route| Self::Space(space, route));
         }
@@ -153,6 +159,7 @@ impl<'a> Route<'a> {
             Self::Spaces => "spaces",
             Self::AllUsage => "usage",
             Self::Watch(_) | Self::Watches => "watch",
+            Self::Hook(_) => "hook",
             Self::Space(_, route) => route.label(),
         }
     }

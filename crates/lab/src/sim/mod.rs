@@ -11,6 +11,7 @@ mod crowded;
 mod faults;
 mod fleet;
 mod given_up;
+mod hooks;
 mod last_word;
 mod lost_majority;
 mod machine;
@@ -40,6 +41,7 @@ pub use self::crowded::run_crowded;
 pub use self::faults::lost_source::run_lost_source;
 pub use self::fleet::{FleetShape, run_fleet};
 pub use self::given_up::{run_giving_up, run_giving_up_beside_emptied_stores};
+pub use self::hooks::run_hooks;
 pub use self::last_word::{
     run_disk_loss_at_a_retirement, run_power_loss_at_a_retirement, run_restore_of_a_retired_store,
 };
@@ -94,6 +96,9 @@ pub struct Args {
     /// Checks only that each tick of a schedule runs once, through deploys and pauses
     #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring", "wrong_clocks"])]
     schedules: bool,
+    /// Checks only that each delivery of a webhook runs once, however often it is sent
+    #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring", "wrong_clocks"])]
+    hooks: bool,
     /// Starts no more seeds once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -139,6 +144,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         _ if args.crowded => run_crowded,
         _ if args.usage => run_usage,
         _ if args.schedules => run_schedules,
+        _ if args.hooks => run_hooks,
         _ => run_seed,
     };
     Ok(Batch { threads, timeout: args.timeout, fail_fast: args.fail_fast }

@@ -12,6 +12,12 @@ pub const KEY_BYTES: usize = 256;
 pub const DOC_BYTES: usize = MIB;
 /// Payloads, results, reply contexts and a program's config.
 pub const PAYLOAD_BYTES: usize = 256 * KIB;
+/// The entries of a program's `hooks`.
+pub const PROGRAM_HOOKS: usize = 32;
+/// How far a webhook's signed time may be from the cluster's.
+pub const HOOK_TOLERANCE_MS: u64 = 5 * 60 * 1_000;
+/// For how long a webhook's repeat is recognized.
+pub const HOOK_KEY_MS: u64 = 7 * 24 * 3_600 * 1_000;
 pub const SECRET_BYTES: usize = 8 * KIB;
 /// Of the URL and the headers of a program's request together, with the values of its secrets.
 pub const REQUEST_HEAD_BYTES: usize = 32 << 10;

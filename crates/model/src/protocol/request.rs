@@ -9,6 +9,7 @@ use crate::backup::{Part, Pin, PinnedRead, RestoreStep, RowPage};
 use crate::bounds::BoundsChange;
 use crate::event::{EventId, EventStatus, ListedFailure, LogLine};
 use crate::feed::Holder;
+use crate::hook;
 use crate::load::{LoadBatch, LoadReply, Page, Versioned};
 use crate::outbox::{Acknowledgement, Delivery};
 use crate::program::{Code, Program};
@@ -33,6 +34,8 @@ pub enum Request {
         wait: Millis,
         cause: Cause,
     },
+    /// `Hooked` once accepted, or `Challenge`.
+    Hook(Box<hook::Delivery>),
     /// `Event`. With `only_for`, another's event is not found.
     Event { id: EventId, only_for: Option<Text>, wait: Millis },
     /// `Committed`.
@@ -287,6 +290,8 @@ pub enum LoadFault {
 pub enum Response {
     Done,
     Event(EventStatus),
+    Hooked(hook::Scheme, Box<EventStatus>),
+    Challenge(Text),
     Committed(Seq),
     Triggers(Vec<DocId>),
     Docs(Docs),

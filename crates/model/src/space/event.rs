@@ -75,6 +75,8 @@ pub enum Source {
     Gap(DocId),
     /// A tick of one of its program's schedules.
     Schedule,
+    /// A delivery to one of its program's hooks.
+    Hook,
 }
 
 impl Source {

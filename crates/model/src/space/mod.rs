@@ -5,6 +5,7 @@ pub mod bounds;
 pub mod cause;
 pub mod era;
 pub mod event;
+pub mod hook;
 pub mod hops;
 pub mod index;
 pub mod leadership;

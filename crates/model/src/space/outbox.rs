@@ -44,9 +44,17 @@ pub struct HttpRequest {
     pub timeout: Millis,
     /// A confined program made it, so it does not outlive that program's rights.
     pub is_confined: bool,
+    /// The secret that signs each attempt.
+    pub sign: Option<Name>,
 }
 
 impl HttpRequest {
+    /// Those whose values it sends.
+    pub fn carried_secrets(&self) -> impl Iterator<Item = &Name> {
+        let parts = [&self.url].into_iter().chain(self.headers.iter().map(|(_, value)| value));
+        parts.filter_map(|part| if let MaybeSecret::Secret(name) = part { Some(name) } else { None })
+    }
+
     /// With that `traceparent` header, unless its program has given it one.
     pub fn traced(&self, traceparent: Option<&Text>) -> Self {
         const HEADER: &str = "traceparent";

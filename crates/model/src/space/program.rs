@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::Bounds;
+use crate::hook::Hook;
 use crate::index::IndexSpec;
 use crate::limits::{SOURCE_BYTES, SOURCE_MAP_BYTES};
 use crate::schedule::Schedule;
@@ -37,6 +38,7 @@ pub struct Manifest {
     /// The keys of `query`.
     pub queries: Vec<Name>,
     pub schedules: Vec<Schedule>,
+    pub hooks: Vec<Hook>,
 }
 
 impl Manifest {

@@ -62,7 +62,7 @@ impl FakeTime {
         self.arrived.notify_all();
     }
 
-    pub(crate) fn wall(&self) -> UnixMs {
+    pub fn wall(&self) -> UnixMs {
         self.state.lock().progress.now
     }
 

@@ -53,6 +53,7 @@ pub fn describe(event: &Event, confined_in: Option<&tidewell_model::Name>) -> Js
         Reply,
         Change,
         Schedule,
+        Hook,
     }
     Json::of(&Shown {
         id: event.id.to_string(),
@@ -68,6 +69,7 @@ pub fn describe(event: &Event, confined_in: Option<&tidewell_model::Name>) -> Js
             Source::Reply => ShownSource::Reply,
             Source::Change | Source::Gap(_) => ShownSource::Change,
             Source::Schedule => ShownSource::Schedule,
+            Source::Hook => ShownSource::Hook,
             Source::Timers => unreachable!("no handler runs for a marker of timers"),
         },
     })

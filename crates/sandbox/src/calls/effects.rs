@@ -5,6 +5,7 @@ use base64::{Engine, alphabet};
 use bytes::Bytes;
 use tidewell_model::bounds::Access;
 use tidewell_model::event::ReplyTo;
+use tidewell_model::hook::STANDARD_HEADERS;
 use tidewell_model::hops::Hops;
 use tidewell_model::ids::excerpt;
 use tidewell_model::limits::{
@@ -62,6 +63,11 @@ impl Run {
             (text, bytes) => text.map(Bytes::from).or(bytes),
         };
         let timeout = args.optional(timeout)?.unwrap_or(REQUEST_TIMEOUT_MS);
+        let sign = args.optional(|args| head.signer(args))?;
+        let is_signers = |name: &Text| STANDARD_HEADERS.iter().any(|it| name.eq_ignore_ascii_case(it));
+        if let Some((name, _)) = headers.iter().find(|(name, _)| sign.is_some() && is_signers(name)) {
+            return Err(Refusal::Misuse(format!("with `sign`, the header {name} is set by the system")));
+        }
         let reply_to = self.reply_to(args)?;
         if reply_to.is_some() {
             check_next_hop(hops)?;
@@ -79,6 +85,7 @@ impl Run {
                 reply_to,
                 timeout,
                 is_confined,
+                sign,
             })),
             bytes,
         )
@@ -190,6 +197,10 @@ impl Head {
         Ok((name.into(), self.maybe_secret(args, "a header's value")?))
     }
 
+    fn signer(&mut self, args: &mut Arguments<'_>) -> Result<Name, Refusal> {
+        self.secret(args)?.ok_or_else(|| Refusal::Misuse("`sign` must be a `ctx.secret(name)`".into()))
+    }
+
     fn token(&mut self, args: &mut Arguments<'_>, what: &str) -> Result<String, Refusal> {
         let token = self.text(args, what)?;
         if token.is_empty()
@@ -201,12 +212,19 @@ impl Head {
     }
 
     fn maybe_secret(&mut self, args: &mut Arguments<'_>, what: &str) -> Result<MaybeSecret, Refusal> {
+        match self.secret(args)? {
+            Some(name) => Ok(MaybeSecret::Secret(name)),
+            None => self.text(args, what).map(MaybeSecret::Plain),
+        }
+    }
+
+    fn secret(&mut self, args: &mut Arguments<'_>) -> Result<Option<Name>, Refusal> {
         if !args.skip(Tag::Array) {
-            return self.text(args, what).map(MaybeSecret::Plain);
+            return Ok(None);
         }
         let name = Name::new(&self.text(args, "the name of a secret")?)?;
         args.skip(Tag::End);
-        Ok(MaybeSecret::Secret(name))
+        Ok(Some(name))
     }
 
     fn text(&mut self, args: &mut Arguments<'_>, what: &str) -> Result<String, Refusal> {

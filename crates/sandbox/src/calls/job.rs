@@ -30,7 +30,7 @@ pub enum Task {
     /// Never given to the guest: each document becomes an `Index` of its own.
     IndexAll(Name, Vec<DocId>),
     Query(QueryCall),
-    /// The result is the keys of the module's sections, its indexes' prefixes and versions, and its schedules.
+    /// The result is the keys of the module's sections, its indexes' prefixes and versions, its schedules and hooks.
     Describe,
     /// Only evaluates the module, for the cache.
     Prepare,

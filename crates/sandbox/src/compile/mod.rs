@@ -2,6 +2,7 @@
 
 mod clock_reads;
 mod enums;
+mod hooks;
 mod language;
 mod nameless;
 mod namespaces;
@@ -91,10 +92,14 @@ fn describe(sandbox: &Sandbox, code: Arc<Code>) -> Result<Json, CompileError> {
 fn manifest_of(keys: &Json) -> Result<Manifest, CompileError> {
     /// The prefix and the version of each index.
     type Scopes = Vec<(Text, Option<Text>)>;
-    let ([streams, derived, triggers, indexes, queries], scopes, schedules): ([Vec<Text>; _], Scopes, _) =
-        serde_json::from_slice(keys.as_bytes()).map_err(|_| {
-            CompileError::new("the module has changed built-ins that are needed to read its exports")
-        })?;
+    let ([streams, derived, triggers, indexes, queries], scopes, schedules, hooks): (
+        [Vec<Text>; _],
+        Scopes,
+        _,
+        _,
+    ) = serde_json::from_slice(keys.as_bytes()).map_err(|_| {
+        CompileError::new("the module has changed built-ins that are needed to read its exports")
+    })?;
     if triggers.iter().any(|prefix| prefix.len() > DOC_ID_BYTES) {
         return Err(CompileError::new(format!(
             "a prefix in \"onChange\" is longer than {DOC_ID_BYTES} bytes"
@@ -121,7 +126,8 @@ fn manifest_of(keys: &Json) -> Result<Manifest, CompileError> {
         .collect();
     let (streams, derived) = (names(streams, "on")?, names(derived, "derive")?);
     let schedules = schedules_of(schedules, &streams)?;
-    Ok(Manifest { streams, derived, triggers, indexes, queries: names(queries, "query")?, schedules })
+    let hooks = hooks::checked(hooks, &streams)?;
+    Ok(Manifest { streams, derived, triggers, indexes, queries: names(queries, "query")?, schedules, hooks })
 }
 
 fn schedules_of(entries: Vec<[Text; 3]>, streams: &[Name]) -> Result<Vec<Schedule>, CompileError> {

@@ -122,6 +122,7 @@ fn effects_carry_their_options_in_order() {
         timeout: 120_000,
         reply_to: None,
         is_confined: false,
+        sign: None,
     };
     assert_eq!(
         Space::new().handle(&program(body)).effects,

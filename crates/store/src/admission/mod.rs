@@ -288,7 +288,7 @@ impl Admission {
 impl Arrival {
     /// All else finishes work that was already accepted, or is rare.
     fn is_new_work(&self) -> bool {
-        matches!(self.request, Request::Post { .. } | Request::Commit(_))
+        matches!(self.request, Request::Post { .. } | Request::Hook(_) | Request::Commit(_))
     }
 
     fn ticket(&self) -> Option<Ticket> {

@@ -7,6 +7,7 @@ pub fn weight_of(request: &Request) -> usize {
     let size = |value: &Option<Json>| value.as_ref().map_or(0, Json::byte_len);
     let (rows, bytes) = match request {
         Request::Post { payload, .. } => (0, payload.byte_len()),
+        Request::Hook(delivery) => (0, delivery.body.len()),
         Request::Commit(commit) => (
             commit.expect.len() + commit.writes.len(),
             commit.writes.iter().map(|(_, value)| size(value)).sum(),

@@ -8,8 +8,8 @@ use tidewell_model::storage::Table;
 use tidewell_model::{ApiError, DocId, HashMap, Json, Name, SpaceHash};
 
 use super::rows::{
-    CARRIED, CODE, DELETION_KEYS, DOCS, DUE_TIMERS, EARLY_TOKENS, EVENTS, Installed, OUTBOX, PROGRAMS,
-    REQUESTS, SECRETS, StoredSecret, TIMERS, UPGRADES,
+    CARRIED, CODE, DELETION_KEYS, DOCS, DUE_TIMERS, EARLY_TOKENS, EVENTS, HOOK_KEYS, Installed, OUTBOX,
+    PROGRAMS, REQUESTS, SECRETS, StoredSecret, TIMERS, UPGRADES,
 };
 use super::{Family, Header, Row, decode, name_in};
 use crate::problem::{Problem, Result};
@@ -59,6 +59,8 @@ pub struct Contents {
     pub secrets: BTreeMap<Name, StoredRow>,
     /// Its header, and the rows that keep the requests and tokens of the name's former tenants out.
     pub of_former_tenants: Vec<StoredRow>,
+    /// They keep the webhooks that it has had from running again.
+    pub hook_keys: Vec<StoredRow>,
     /// Its events, effects, delayed sends and requests, in words.
     pub pending: Vec<String>,
 }
@@ -85,6 +87,8 @@ impl Contents {
                 || read(&EARLY_TOKENS, &row)?.is_some_and(|(_, seen_at)| seen_at < deleted_at)
             {
                 contents.of_former_tenants.push(row);
+            } else if HOOK_KEYS.own_key(row.table, &row.key).is_some() {
+                contents.hook_keys.push(row);
             } else if let Some((key, doc)) = read(&DOCS, &row)? {
                 let id = str::from_utf8(key).ok().and_then(|id| DocId::new(id).ok());
                 contents.documents.extend([id.zip(doc.value.ok()).ok_or(DOCS.malformed())?]);

@@ -99,6 +99,8 @@ pub struct ExpiryPart {
     pub notes: Notes,
     /// The `key_mark` holds for the periods beyond this one. If `None`, it holds for none, which is always safe.
     pub marked_after: Option<Period>,
+    /// No key of a webhook has an earlier stamp. `None` if it has none.
+    pub oldest_hook_key: Option<Millis>,
 }
 
 /// Its delayed sends, and its programs' schedules.

@@ -92,6 +92,10 @@ pub const PERIODS: Family<Period, ()> = Family::new(History, b'p', "period");
 /// Those of format 1, by the length of the user's name, that name, and the key.
 pub const STAMPED_KEYS: Family<(u16, (Text, Text)), (Millis, KeyUse)> =
     Family::new(History, b'k', "idempotency key");
+/// By a digest of the hook and its delivery's key.
+pub const HOOK_KEYS: Family<[u8; 16], HookKey> = Family::new(History, b'h', "key of a webhook");
+/// The same digests, after the reading of the age clock at which each was stored.
+pub const HOOK_KEY_AGES: Family<(Millis, [u8; 16]), ()> = Family::new(History, b'o', "key of a webhook");
 /// Retries that are pending, and the outcomes of format 1.
 pub const RECEIPTS: Family<EventId, Receipt> = Family::new(History, b'r', "outcome");
 /// By a line's number modulo [`LOG_LINES`].
@@ -429,6 +433,12 @@ pub struct Receipt {
     pub finished: Option<(Outcome, Seq)>,
     pub cause: Cause,
 }
+
+/// The id of the event that a webhook's delivery became.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct HookKey(pub Seq, pub Leadership);
+
+impl super::Row for HookKey {}
 
 /// The tenant that followed a deletion.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

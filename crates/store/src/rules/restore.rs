@@ -9,7 +9,7 @@ use tidewell_model::{ErrorCode, Millis, Name, Seq, Text};
 
 use super::{Cache, Edit};
 use crate::format::contents::secrets_in;
-use crate::format::rows::{DOCS, PERIODS, PROGRAMS, RECEIPTS, SIZE, STAMPED_KEYS};
+use crate::format::rows::{DOCS, HOOK_KEY_AGES, HOOK_KEYS, PERIODS, PROGRAMS, RECEIPTS, SIZE, STAMPED_KEYS};
 use crate::format::{ColdParts, Family, Header, Span, decode, decode_start, tables_of};
 use crate::problem::{Problem, Result};
 
@@ -41,7 +41,12 @@ impl Edit<'_> {
             RestoreStep::Begin => _ = self.header.cold.life.restoring.get_or_insert(Restoring::Begun(backup)),
             RestoreStep::Write(rows) if is_begun => {
                 self.check_disk()?;
-                rows.iter().for_each(|row| self.restore_row(row));
+                for row in &rows {
+                    match HOOK_KEYS.own_key(row.table, &row.key) {
+                        Some(key) => self.restore_hook_key(key, &row.value)?,
+                        None => self.restore_row(row),
+                    }
+                }
             }
             RestoreStep::Seal if is_begun => {
                 self.header.cold.life.restoring = Some(Restoring::Sealed(backup))
@@ -102,6 +107,7 @@ impl Edit<'_> {
             // These are written anew along the way.
             Table::Spaces | Table::Control => return,
             _ if PERIODS.own_key(*table, key).or(SIZE.own_key(*table, key)).is_some() => return,
+            _ if HOOK_KEY_AGES.own_key(*table, key).is_some() => return,
             table => table,
         };
         // So do the stamps of format 1.
@@ -131,6 +137,7 @@ impl Edit<'_> {
         (life.era, life.inquired) = (era, life.inquired.map(|_| self.setting.era));
         (expiry.periods, expiry.marked_after) = (self.header.cold.expiry.periods, None);
         expiry.oldest_stamp = expiry.oldest_stamp.map(|_| self.setting.age);
+        expiry.oldest_hook_key = self.header.cold.expiry.oldest_hook_key;
         self.header = saved;
         *self.cache = Cache::default();
         self.revoke()

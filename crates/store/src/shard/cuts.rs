@@ -35,7 +35,7 @@ impl Holds {
         self.is_on()
             && matches!(
                 request,
-                Deliver(_) | Post { .. } | Commit(_) | Guarded(..) | Delete { .. } | Restore(..)
+                Deliver(_) | Post { .. } | Hook(_) | Commit(_) | Guarded(..) | Delete { .. } | Restore(..)
             )
     }
 }

@@ -208,8 +208,9 @@ impl Shard {
         if old.is_stand_in() && new.outbox_rows > 0 {
             self.drain.unlisted.add(space, 0);
         }
-        let oldest = |header: &Header| (header.cold.expiry.periods, header.cold.expiry.oldest_stamp);
-        if oldest(old) != oldest(new) {
+        let oldest =
+            [old, new].map(|it| it.cold.expiry).map(|it| (it.periods, it.oldest_stamp, it.oldest_hook_key));
+        if oldest[0] != oldest[1] {
             self.sweeps.set(space, next_expiry(new, self.config.retention));
         }
         if old.is_being_deleted() != new.is_being_deleted() {

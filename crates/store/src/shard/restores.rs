@@ -48,7 +48,9 @@ impl Restores {
     pub fn check(&self, space: &Name, request: &Request, now: Millis) -> Result<()> {
         use Request::*;
         match (self.closed.get(space), request) {
-            (None, Post { .. } | Commit(_) | Guarded(..)) if self.waiting_to_close(space, now).is_some() => {
+            (None, Post { .. } | Hook(_) | Commit(_) | Guarded(..))
+                if self.waiting_to_close(space, now).is_some() =>
+            {
                 Err(Problem::Refused(being_restored(space)))
             }
             (None, _)

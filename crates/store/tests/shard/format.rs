@@ -104,8 +104,16 @@ fn list_a_gap(world: &mut World) {
 }
 
 fn confine(world: &mut World) {
-    let can =
-        Can::parse(&["read:r", "write:w", "send:a/p/add", "secret:s", "request:a.test:1", "schedule"]).ok();
+    let can = Can::parse(&[
+        "read:r",
+        "write:w",
+        "send:a/p/add",
+        "secret:s",
+        "request:a.test:1",
+        "schedule",
+        "hooks",
+    ])
+    .ok();
     let mut request = deploy("p", code("confined", &[], &[]));
     let Request::Deploy { bounds, .. } = &mut request else { panic!() };
     *bounds =
@@ -128,13 +136,15 @@ fn the_stored_format_has_not_changed() {
     list_a_gap(world);
     confine(world);
     world.ok("t", deploy("p", crate::schedules::ticking("* * * * * *")));
+    crate::hooks::install(world, "h");
+    crate::hooks::deliver(world, "h", "id");
     crate::usage::fold_once(world, "c");
     // Starts the request that has a secret.
     world.pass(10);
 
     let rows = &world.disk.tables.0;
     let families: BTreeSet<_> = rows.keys().map(|(table, key)| (table, key.get(10))).collect();
-    assert_eq!(families.len(), 44, "the header's rows and every family of rows");
+    assert_eq!(families.len(), 46, "the header's rows and every family of rows");
     let mut dump = String::new();
     for ((table, key), row) in rows {
         writeln!(dump, "{table:?} {} {}", key.escape_ascii(), row.escape_ascii()).unwrap();

@@ -18,6 +18,7 @@ pub fn request() -> Effect {
         reply_to: reply_to(),
         timeout: 120_000,
         is_confined: false,
+        sign: None,
     }))
 }
 

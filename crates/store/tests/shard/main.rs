@@ -15,6 +15,7 @@ mod format;
 mod fuzz;
 mod gaps;
 mod header;
+mod hooks;
 mod http;
 mod keys;
 mod known_keys;

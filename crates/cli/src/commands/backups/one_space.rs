@@ -107,14 +107,14 @@ impl Run<'_> {
 
     fn replace(
         &self,
-        Contents { documents, programs, secrets, of_former_tenants, .. }: &Contents,
+        Contents { documents, programs, secrets, of_former_tenants, hook_keys, .. }: &Contents,
     ) -> Result<()> {
         let removal = PutBack::KeepOnly {
             programs: programs.iter().map(|program| program.name.clone()).collect(),
             secrets: secrets.keys().cloned().collect(),
         };
         while self.step(removal.clone())?.is_some() {}
-        let rows = secrets.values().chain(of_former_tenants);
+        let rows = secrets.values().chain(of_former_tenants).chain(hook_keys);
         self.send_rows(rows, |rows| RestoreStep::PutBack(PutBack::Rows(rows)))?;
         self.replace_documents(documents)?;
         let deploys = programs.iter().map(|program| RestoreStep::PutBack(PutBack::Program(program.clone())));

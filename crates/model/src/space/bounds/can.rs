@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use url::{Position, Url};
 
 use super::HostAndPort;
+use crate::hook::Hook;
 use crate::ids::excerpt;
 use crate::limits::{DOC_ID_BYTES, PROGRAM_RIGHTS};
 use crate::outbox::{Effect, HttpRequest, Letter, MaybeSecret};
@@ -29,6 +30,7 @@ enum Grant {
     Secret(Name),
     Request(HostAndPort),
     Schedule,
+    Hooks,
 }
 
 impl FromStr for Grant {
@@ -58,8 +60,9 @@ impl FromStr for Grant {
             ("secret", Some(secret)) => name(secret).map(Self::Secret),
             ("request", Some(host)) => Ok(Self::Request(host.parse()?)),
             ("schedule", None) => Ok(Self::Schedule),
+            ("hooks", None) => Ok(Self::Hooks),
             _ => Err(
-                "use read:PREFIX, write:PREFIX, send:PROGRAM/STREAM, secret:NAME, request:HOST or schedule"
+                "use read:PREFIX, write:PREFIX, send:PROGRAM/STREAM, secret:NAME, request:HOST, schedule or hooks"
                     .into(),
             ),
         }
@@ -79,6 +82,7 @@ impl fmt::Display for Grant {
             Self::Secret(name) => write!(f, "secret:{name}"),
             Self::Request(host) => write!(f, "request:{host}"),
             Self::Schedule => f.write_str("schedule"),
+            Self::Hooks => f.write_str("hooks"),
         }
     }
 }
@@ -156,7 +160,16 @@ impl Can {
 
     /// Triggers and indexes are given documents without asking, so no program is installed with any that it may not read.
     pub fn check_code(&self, space: &Name, program: &Name, manifest: &Manifest) -> Result<(), ApiError> {
-        let Manifest { triggers, indexes, streams: _, derived: _, queries: _, schedules } = manifest;
+        let Manifest { triggers, indexes, streams: _, derived: _, queries: _, schedules, hooks } = manifest;
+        for Hook { stream, secret, .. } in hooks {
+            let needed = [Grant::Hooks, Grant::Secret(secret.clone())];
+            if let Some(grant) = needed.iter().find(|grant| !self.0.contains(grant)) {
+                let message = format!(
+                    "the program {program:?} lacks the right `{grant}`, which its hook {stream:?} needs"
+                );
+                return Err(ApiError::new(ErrorCode::Forbidden, message));
+            }
+        }
         if let Some(first) = schedules.first().filter(|_| !self.0.contains(&Grant::Schedule)) {
             let stream = &first.stream;
             let message = format!(
@@ -207,12 +220,9 @@ impl Can {
     }
 
     fn lacking_for(&self, request: &HttpRequest, secret_url: Option<&str>) -> Option<String> {
-        for part in [&request.url].into_iter().chain(request.headers.iter().map(|(_, value)| value)) {
-            if let MaybeSecret::Secret(name) = part
-                && !self.0.contains(&Grant::Secret(name.clone()))
-            {
-                return Some(format!("`secret:{name}`"));
-            }
+        let mut secrets = request.carried_secrets().chain(&request.sign).cloned().map(Grant::Secret);
+        if let Some(grant) = secrets.find(|grant| !self.0.contains(grant)) {
+            return Some(format!("`{grant}`"));
         }
         let mut hosts =
             self.0.iter().filter_map(|it| if let Grant::Request(host) = it { Some(host) } else { None });
@@ -275,7 +285,7 @@ mod tests {
         let texts = ["read", "write:a:b,c", "send:a/", "send:a/b/c", "secret:s", "request:[::1]:80"];
         assert_eq!(Can::parse(&texts).unwrap().texts(), texts);
         let unclear = "|read:|Read|write:@a|send|send:a|send:/a|send:a/*|send:a/b/c/d|send:a//|secret|secret:\
-                       |request|request:|request:*.a.test|request:https://a.test|post|deploy|schedule:a|hooks";
+                       |request|request:|request:*.a.test|request:https://a.test|post|deploy|schedule:a|hooks:a";
         for text in unclear.split('|') {
             assert!(Can::parse(&[text]).is_err(), "{text}");
         }

@@ -12,7 +12,7 @@ use tidewell_model::request::{CodeRef, Commit};
 use tidewell_model::storage::Table;
 use tidewell_model::{DocId, Json, Name, Text};
 
-use crate::format::rows::{DELETION_KEYS, DOCS, EARLY_TOKENS, PROGRAMS, SECRETS};
+use crate::format::rows::{DELETION_KEYS, DOCS, EARLY_TOKENS, HOOK_KEYS, PROGRAMS, SECRETS};
 use crate::format::{Deletion, Family, Header, Span, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::events::idempotency::Claim;
@@ -148,6 +148,8 @@ impl Edit<'_> {
             self.put_scanned(&DELETION_KEYS, key, &DELETION_KEYS.decode(value)?);
         } else if let Some(key) = EARLY_TOKENS.own_key(*table, key) {
             self.put_scanned(&EARLY_TOKENS, key, &0u64);
+        } else if let Some(key) = HOOK_KEYS.own_key(*table, key) {
+            self.restore_hook_key(key, value)?;
         } else if *table == Table::Spaces {
             self.go_on_from(self.saved_header(value)?);
         }

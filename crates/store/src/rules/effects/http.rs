@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use tidewell_model::bounds::Access;
 use tidewell_model::event::EventId;
+use tidewell_model::hook::{Scheme, Signature};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{HttpRequest, MaybeSecret};
 use tidewell_model::request::Secret;
@@ -225,10 +226,23 @@ impl Edit<'_> {
             headers.push((name.clone(), fill(value)?));
         }
         let url = fill(&request.url)?;
+        if let Some(name) = &request.sign {
+            headers.extend(
+                self.sign(name, &id, request)?.into_iter().map(|(name, it)| (name.into(), Secret(it))),
+            );
+        }
         self.record_carried(key.1, secrets)?;
         let ticket = HttpTicket { space: self.space().clone(), host, key };
         let (method, body) = (request.method.clone(), request.body.clone());
         Ok(Ok(HttpJob { ticket, method, url, headers, body, timeout: request.timeout, is_granted }))
+    }
+
+    fn sign(&self, secret: &Name, id: &EventId, request: &HttpRequest) -> Result<Signature> {
+        // A dot ends the id in what is signed. No space's name has a colon.
+        let (id, body) = (id.to_string().replace('.', ":"), request.body.as_deref().unwrap_or_default());
+        Scheme::Standard.sign(&self.secret(secret)?, &id, self.setting.now.wall, body).map_err(|fault| {
+            Problem::refused(ErrorCode::BadRequest, format!("the secret {secret:?} of `sign` {fault}"))
+        })
     }
 
     /// Judges each attempt by the rights that its program has now. False if that is not confined.

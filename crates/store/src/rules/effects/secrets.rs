@@ -5,7 +5,7 @@
 //! attempt to carry it, and kept for as long as the request.
 
 use serde::Serialize;
-use tidewell_model::outbox::{HttpRequest, MaybeSecret};
+use tidewell_model::outbox::HttpRequest;
 use tidewell_model::request::Secret;
 use tidewell_model::{ErrorCode, Name, Seq, limits};
 
@@ -28,8 +28,7 @@ pub enum Reencryption {
 }
 
 pub(super) fn has_secret(request: &HttpRequest) -> bool {
-    let mut parts = request.headers.iter().map(|(_, value)| value).chain([&request.url]);
-    parts.any(|part| matches!(part, MaybeSecret::Secret(_)))
+    request.carried_secrets().next().is_some()
 }
 
 impl Edit<'_> {

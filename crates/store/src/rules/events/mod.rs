@@ -3,6 +3,7 @@
 
 pub mod backlog;
 mod failures;
+mod hooks;
 pub mod idempotency;
 mod lease;
 mod logs;

@@ -55,6 +55,7 @@ pub fn next_expiry(header: &Header, retention: Millis) -> Option<Millis> {
     of_period
         .into_iter()
         .chain(header.cold.expiry.oldest_stamp.map(|stamp| Sweep::due(stamp, retention)))
+        .chain(header.cold.expiry.oldest_hook_key.map(super::hooks::due))
         .min()
 }
 

@@ -42,6 +42,7 @@ impl Sweep {
 impl Edit<'_> {
     /// Visits up to `budget` rows, and takes them off it. Returns the sweep if it is not finished.
     pub fn sweep(&mut self, mut sweep: Sweep, budget: &mut usize) -> Result<Option<Sweep>> {
+        self.sweep_hook_keys(budget)?;
         let last_note = sweep.last_note.take();
         if self.header.cold.expiry.notes == Notes::Spent {
             sweep.last_note = self.delete_some(&NOTES, last_note, budget)?;

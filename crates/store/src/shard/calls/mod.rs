@@ -1,6 +1,7 @@
 //! Which rule or reader each request goes to.
 
 mod holder;
+mod hooks;
 
 use tidewell_model::era::Era;
 use tidewell_model::event::{EventId, EventStatus};
@@ -91,6 +92,7 @@ impl Shard {
                 let status = self.edit_and_stay_open(call.context, call.space, |edit| edit.post(post))?;
                 Ok(self.answer_or_wait(call, status.map_err(Problem::Refused)?, wait))
             }
+            Request::Hook(delivery) => self.take_webhook(call, &delivery),
             Request::Event { id, only_for, wait } => self.event(call, id, only_for, wait),
 
             Request::Read(selection) => self.read(call, selection),

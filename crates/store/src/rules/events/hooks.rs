@@ -1,0 +1,130 @@
+//! Accepting a webhook's delivery, once.
+//!
+//! Its key outlasts any period, so it has rows of its own: one to find it by, and one in the order of age, by
+//! which a sweep forgets it.
+
+use tidewell_model::event::{EventId, EventStatus, Source};
+use tidewell_model::hook::{Delivery, Scheme, Verified, unverified};
+use tidewell_model::limits::{HOOK_KEY_MS, HOOK_TOLERANCE_MS};
+use tidewell_model::{Cause, ErrorCode, Millis, Now, Text, UnixMs, mark};
+
+use super::idempotency::Claim;
+use crate::Keyring;
+use crate::format::rows::{HOOK_KEY_AGES, HOOK_KEYS, HookKey, SECRETS};
+use crate::format::{Reader, Span, number_in};
+use crate::known_keys::Digest;
+use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::rules::Edit;
+
+/// Covers what lanes' age clocks differ by. A sweep waits as long again, so that it takes many keys at once.
+const MARGIN: Millis = 3_600_000;
+
+/// Shows that a delivery's signature and time are right.
+pub struct Genuine {
+    pub scheme: Scheme,
+    key: Text,
+}
+
+/// The age at which a space whose oldest key has this stamp is swept.
+pub(super) fn due(oldest: Millis) -> Millis {
+    oldest.saturating_add(HOOK_KEY_MS + 2 * MARGIN)
+}
+
+fn check_time(signed_at: UnixMs, now: Now) -> Result<()> {
+    let distance = signed_at.abs_diff(now.wall);
+    if distance <= HOOK_TOLERANCE_MS {
+        return Ok(());
+    }
+    if signed_at.abs_diff(signed_at.clamp(now.earliest(), now.latest())) <= HOOK_TOLERANCE_MS {
+        return Err(Problem::time_in_doubt());
+    }
+    let message = format!(
+        "the signature is right, but its time is {} s from the cluster's; the limit is {} s",
+        distance.div_ceil(1_000),
+        HOOK_TOLERANCE_MS / 1_000
+    );
+    Err(Problem::refused(ErrorCode::Unauthorized, message))
+}
+
+impl Reader<'_> {
+    /// It comes before any edit, so a stranger can neither write, nor get a space a lease or a place in the cache.
+    pub fn verify(&self, delivery: &Delivery, keyring: &Keyring, now: Now) -> Result<Genuine> {
+        let refusal = || Problem::Refused(unverified());
+        let hooks = self.program(&delivery.program)?.ok_or_else(refusal)?.program.manifest.hooks;
+        let hook = hooks.iter().find(|hook| hook.stream == delivery.stream).ok_or_else(refusal)?;
+        let stored = self.get(&SECRETS, &hook.secret)?.ok_or_else(refusal)?;
+        let secret = keyring.decrypt(self.space, &stored)?;
+        let Verified { key, signed_at } =
+            hook.scheme.verify(&secret, &delivery.headers, &delivery.body).ok_or_else(refusal)?;
+        signed_at.map_or(Ok(()), |at| check_time(at, now)).map(|()| Genuine { scheme: hook.scheme, key })
+    }
+}
+
+impl Edit<'_> {
+    /// A repeat is answered as the first was.
+    pub fn take_webhook(&mut self, delivery: &Delivery, Genuine { key, .. }: Genuine) -> Result<EventStatus> {
+        let Delivery { program, stream, .. } = delivery;
+        let hook = format!("{program}/{stream}").into();
+        let digest = Claim::with_fingerprint(&hook, &key, 0).digest;
+        let HookKey(seq, leadership) = match self.stored.get(&HOOK_KEYS, &digest)? {
+            Some(first) => {
+                mark!("a webhook is delivered again");
+                first
+            }
+            None => {
+                self.check_backlog(std::slice::from_ref(program), &hook, Some(&key))?;
+                self.check_room()?;
+                let mut event =
+                    self.new_event(program.clone(), stream.as_str().into(), delivery.payload(), Source::Hook);
+                event.key = Some(key);
+                let first = HookKey(event.seq, self.setting.leadership);
+                self.keep_hook_key(digest, &first);
+                self.accept(event)?;
+                self.counters.events_posted += 1;
+                first
+            }
+        };
+        let id = EventId::Local { space: self.space().clone(), seq, leadership };
+        Ok(EventStatus { id, seq, finished: None, cause: Cause::NONE })
+    }
+
+    fn keep_hook_key(&mut self, digest: Digest, first: &HookKey) {
+        let age = self.setting.age;
+        self.put(&HOOK_KEYS, &digest, first);
+        self.put(&HOOK_KEY_AGES, &(age, digest), &());
+        if self.header.cold.expiry.oldest_hook_key.is_none_or(|oldest| oldest > age) {
+            self.header.cold.expiry.oldest_hook_key = Some(age);
+        }
+    }
+
+    /// Its stamp was of another age clock, so it begins its seven days anew, unless the space still has it.
+    pub(in crate::rules) fn restore_hook_key(&mut self, key: &[u8], row: &[u8]) -> Result<()> {
+        let Ok(digest) = key.try_into() else { return Ok(()) };
+        if absent_if_malformed(self.stored.get(&HOOK_KEYS, &digest))?.is_none() {
+            // One that has lost its event's id still stops a repeat.
+            self.keep_hook_key(digest, &HOOK_KEYS.decode(row).unwrap_or_default());
+        }
+        Ok(())
+    }
+
+    /// Forgets up to `budget` keys, and takes them off it.
+    pub(super) fn sweep_hook_keys(&mut self, budget: &mut usize) -> Result<()> {
+        let (stored, age, mut oldest_left) = (self.stored, self.setting.age, None);
+        let Some(oldest) = self.header.cold.expiry.oldest_hook_key.filter(|&it| due(it) <= age) else {
+            return Ok(());
+        };
+        stored.scan(&HOOK_KEY_AGES, &Span::all().from(&oldest), |key, _| {
+            let Some(stamp) = number_in(key) else { return Ok(true) };
+            if *budget == 0 || due(stamp) - MARGIN > age {
+                oldest_left = Some(stamp);
+                return Ok(false);
+            }
+            *budget -= 1;
+            self.delete_scanned(&HOOK_KEYS, &key[size_of::<Millis>()..]);
+            self.delete_scanned(&HOOK_KEY_AGES, key);
+            Ok(true)
+        })?;
+        self.header.cold.expiry.oldest_hook_key = oldest_left;
+        Ok(())
+    }
+}

@@ -1,0 +1,23 @@
+//! A webhook's delivery, which anyone may have sent.
+
+use tidewell_model::hook::Delivery;
+use tidewell_model::request::Response;
+
+use super::{Answer, Call};
+use crate::format::{Reader, SpacePrefix};
+use crate::shard::Shard;
+
+impl Shard {
+    pub(super) fn take_webhook(&mut self, call: &mut Call<'_, '_>, delivery: &Delivery) -> Answer {
+        let stored =
+            Reader { view: call.context.txn, space: call.space, prefix: &SpacePrefix::of(call.space) };
+        let genuine = stored.verify(delivery, &self.config.keyring, call.context.now)?;
+        let scheme = genuine.scheme;
+        if let Some(challenge) = scheme.challenge_in(&delivery.body) {
+            return Ok(Some(Response::Challenge(challenge)));
+        }
+        let status =
+            self.edit_and_stay_open(call.context, call.space, |edit| edit.take_webhook(delivery, genuine))?;
+        Ok(Some(Response::Hooked(scheme, Box::new(status))))
+    }
+}

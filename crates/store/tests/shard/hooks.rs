@@ -1,0 +1,151 @@
+//! Webhooks' deliveries, and their keys.
+
+use std::sync::Arc;
+
+use tidewell_model::backup::{PutBack, RestoreStep};
+use tidewell_model::event::EventId;
+use tidewell_model::hook::{Delivery, Hook, Scheme, unverified};
+use tidewell_model::request::{Request, Response, Secret};
+use tidewell_model::storage::Table;
+use tidewell_model::{Doubt, ErrorCode, UnixMs};
+use tidewell_store::Contents;
+
+use crate::backups::{rows_of, steps_for};
+use crate::damage::spoil;
+use crate::shorthand::*;
+use crate::timers::HOUR;
+use crate::world::*;
+
+const SECRET: &str = "c2VjcmV0";
+const DAY: u64 = 24 * HOUR;
+
+pub fn install(world: &mut World, space: &str) {
+    let mut code = Arc::unwrap_or_clone(code("hooks", &[], &[]));
+    code.manifest.hooks = vec![Hook { stream: name("add"), scheme: Scheme::Standard, secret: name("key") }];
+    world.ok(space, deploy("p", Arc::new(code)));
+    world.ok(space, Request::SetSecret { name: name("key"), value: Some(Secret(SECRET.into())) });
+}
+
+fn signed(secret: &str, id: &str, at: UnixMs) -> Request {
+    let signature = Scheme::Standard.sign(&Secret(secret.into()), id, at, b"body").unwrap();
+    let headers = signature.into_iter().map(|(name, value)| (name.into(), value)).collect();
+    Request::Hook(Box::new(Delivery {
+        program: name("p"),
+        stream: name("add"),
+        headers,
+        body: "body".into(),
+    }))
+}
+
+pub fn deliver(world: &mut World, space: &str, id: &str) -> EventId {
+    let Response::Hooked(_, status) = world.ok(space, signed(SECRET, id, world.now.wall)) else { panic!() };
+    status.id
+}
+
+fn wait(world: &mut World, length: u64) {
+    for _ in 0..length / HOUR {
+        world.jump(HOUR - 30);
+        world.pass(30);
+    }
+}
+
+fn key_rows(world: &World) -> [usize; 2] {
+    ['h', 'o'].map(|tag| world.keys(Table::History, "a", tag).len())
+}
+
+#[test]
+fn a_bad_signature_writes_nothing_and_wakes_no_space() {
+    in_every_mode(|world| {
+        install(world, "a");
+        world.change_leader();
+        world.feeds.clear();
+        let rows = world.disk.tables.clone();
+        for space in ["a", "unknown"] {
+            assert_eq!(world.call(space, signed("b3RoZXI=", "id", world.now.wall)), Err(unverified().into()));
+        }
+        assert!(world.disk.tables == rows && world.feeds.is_empty());
+    });
+}
+
+#[test]
+fn a_time_that_may_be_right_is_not_refused_for_good() {
+    let world = &mut World::new(Mode::Warm);
+    install(world, "a");
+    world.jump(DAY);
+    let now = world.now.wall;
+    for (at, is_taken) in
+        [(now - 300_001, false), (now - 299_000, true), (now + 300_000, true), (now + 301_000, false)]
+    {
+        assert_eq!(world.call("a", signed(SECRET, "id", at)).is_ok(), is_taken);
+    }
+    world.now.doubt = Doubt { later: HOUR, ..Doubt::NONE };
+    assert_eq!(code_of(world.call("a", signed(SECRET, "id", now + HOUR))), ErrorCode::Unavailable);
+    assert_eq!(code_of(world.call("a", signed(SECRET, "id", now - HOUR))), ErrorCode::Unauthorized);
+}
+
+#[test]
+fn a_key_lasts_seven_days_through_leaders_and_splits_and_is_then_swept() {
+    in_every_mode(|world| {
+        install(world, "a");
+        let first = deliver(world, "a", "first");
+        wait(world, 3 * DAY);
+        world.route.range.first = name("a").space_hash();
+        world.change_leader();
+        let second = deliver(world, "a", "second");
+        world.now.wall += 30 * DAY;
+        wait(world, 4 * DAY);
+        assert_eq!(deliver(world, "a", "first"), first);
+        world.change_leader();
+        wait(world, 3 * HOUR);
+        assert_eq!((key_rows(world), deliver(world, "a", "second")), ([1, 1], second));
+        let again = deliver(world, "a", "first");
+        wait(world, 7 * DAY);
+        assert!(again != first && deliver(world, "a", "first") == again);
+        wait(world, 3 * HOUR);
+        assert_eq!(key_rows(world), [0, 0]);
+    });
+}
+
+#[test]
+fn a_sweep_takes_many_keys_in_steps() {
+    let world = &mut World::new(Mode::Warm);
+    install(world, "a");
+    (0..2_100).for_each(|id| _ = deliver(world, "a", &id.to_string()));
+    world.jump(8 * DAY);
+    world.pass(10);
+    assert_eq!(key_rows(world), [100, 100]);
+    world.pass(10);
+    assert_eq!(key_rows(world), [0, 0]);
+}
+
+#[test]
+fn each_kind_of_restore_keeps_the_keys_for_seven_days_of_its_own_clock() {
+    let old = &mut World::new(Mode::Warm);
+    install(old, "a");
+    let first = deliver(old, "a", "id");
+    let rows = rows_of(old);
+    let keys = PutBack::Rows(Contents::of(rows.clone()).unwrap().hook_keys);
+    let of_one_space = [PutBack::Close, keys, PutBack::Open].map(RestoreStep::PutBack);
+    for steps in [&steps_for(rows)[..], &of_one_space] {
+        let new = &mut World::new(Mode::Warm);
+        new.jump(100 * DAY);
+        for step in steps.iter().flat_map(|step| [step, step]) {
+            new.ok("a", Request::Restore(7, step.clone()));
+            new.pass(10);
+        }
+        install(new, "a");
+        wait(new, 7 * DAY);
+        assert_eq!((key_rows(new), deliver(new, "a", "id")), ([1, 1], first.clone()));
+        wait(new, 3 * HOUR);
+        assert_eq!(key_rows(new), [0, 0]);
+    }
+}
+
+#[test]
+fn a_repeat_whose_key_is_malformed_does_not_run() {
+    let world = &mut World::new(Mode::Warm);
+    install(world, "a");
+    deliver(world, "a", "id");
+    spoil(world, Table::History, "a", 'h');
+    assert_eq!(code_of(world.call("a", signed(SECRET, "id", world.now.wall))), ErrorCode::LoadFailed);
+}
