@@ -251,17 +251,22 @@ test("a deploy refuses a bad declaration, and one that its rights do not cover",
 test("each attempt is signed under one id, with its own time and the secret's present value", async (t) => {
   const { admin, failures } = await install("out.bound");
   const attempts: { headers: Signed; body: string }[] = [];
+  let replacedAt = Infinity;
   const server = createServer(async (request, response) => {
-    const count = attempts.push({ headers: request.headers as Signed, body: await text(request) });
+    attempts.push({ headers: request.headers as Signed, body: await text(request) });
     await admin("PUT", "/secrets/key", OTHER);
-    response.writeHead(count === 1 ? 503 : 200, { "retry-after": "1", connection: "close" }).end();
+    replacedAt = Math.min(replacedAt, seconds());
+    response.writeHead(503, { "retry-after": "1", connection: "close" }).end();
   }).listen(0, "127.0.0.1");
   t.after(() => server.close());
   await once(server, "listening");
   const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}/`;
   const out = (more: object) => admin("POST", "/programs/p/streams/out?wait=100", { url, ...more });
   await out({ body: { é: 1 } });
-  const [first, second]: Untyped[] = await eventually("two attempts", () => attempts.length > 1 && attempts);
+  const first: Untyped = await eventually("an attempt", () => attempts[0]);
+  // A new leader repeats an attempt at once.
+  const isLater = ({ headers }: Untyped) => headers["webhook-timestamp"] > replacedAt;
+  const second: Untyped = await eventually("a later attempt", () => attempts.find(isLater));
   assert.deepEqual(new Webhook(SECRET).verify(first.body, first.headers), { é: 1 });
   assert.deepEqual(new Webhook(OTHER).verify(second.body, second.headers), { é: 1 });
   assert.equal(first.headers["webhook-id"], second.headers["idempotency-key"].replace(".", ":"));
@@ -273,7 +278,7 @@ test("each attempt is signed under one id, with its own time and the secret's pr
   assert.match((await out({ headers: { "Webhook-Id": "1" } })).error.message, /set by the system/);
   await admin("PUT", "/secrets/plain", "not Base64!");
   for (const secret of ["plain", "unset"]) await out({ secret });
-  const messages = (await failures(2)).map((it) => it.error.message).sort();
+  const messages = (await failures(5)).map((it) => it.error.message).sort();
   assert.match(messages.join(), /"plain" of `sign` must be Base64.*has no secret "unset"/);
 });
 
