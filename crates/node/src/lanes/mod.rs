@@ -81,6 +81,7 @@ fn drive(
     let (mut measured_since, mut busy, mut delay) = (clock.elapsed(), Duration::ZERO, Duration::ZERO);
     let (mut ended, mut longest_sleep) = (measured_since, vitals::INTERVAL);
     let mut cpu_time = thread_cpu_time();
+    let mut measured_cpu_time = cpu_time;
     loop {
         let overdue = match lane.rest(ended) {
             Some(rest) => thread.inbox.take_after_rest(&mut batch, rest),
@@ -120,7 +121,7 @@ fn drive(
         if ended - measured_since >= vitals::INTERVAL {
             let stats = lane.executor.as_ref().map(Executor::stats).unwrap_or_default();
             let mut readings = thread.readings.lock();
-            let cpu_before = std::mem::replace(&mut cpu_time, thread_cpu_time());
+            let cpu_before = std::mem::replace(&mut measured_cpu_time, cpu_time);
             let shares = [busy, cpu_time - cpu_before].map(|it| it.div_duration_f32(ended - measured_since));
             let vitals =
                 readings.0.next(clock.now().mono, shares, delay.as_millis() as Millis, stats.queue_wait);
