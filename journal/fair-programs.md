@@ -56,7 +56,9 @@ The only way found to spare them wholly is to let a spoiled run go on, and keep 
 |---|---|
 | Limit their nested prefixes at the deploy | Reasoned about. One trigger still fails the deletion of 40 documents of 1 MiB. |
 | List each event that does not fit, without its values | Reasoned about. 10,000 documents under 40 triggers do not fit as failures either. |
-| **The heaviest confined programs miss the commit, with one listed failure each** | Built. Runs are still split first, and a program's own run still fails. The cost: an honest confined program can miss a very large commit, which used to be refused. |
+| **The heaviest confined programs miss the commit, with one listed failure each** | Built. Runs are still split first, and a program's own run still fails. But a review by another model found that a lone program with one trigger then missed that deletion for good, where 0.3.0 had refused it and lost nothing. Any writer could so hide changes from an audit. |
+| **The same, but only for commits that change at most 4 MiB** | Kept. Larger ones are refused as before. A miss now takes many triggers for each document. |
+| Store each change once, and make its events later | Reasoned about. Only this would neither refuse nor miss a small commit. It needs a new kind of row, behind which that program's later events wait. |
 
 ## Planted faults
 

@@ -1,5 +1,6 @@
-//! A backlog gets only its own program's new events refused.
+//! A backlog gets only its own program's new events refused, and a confined program's triggers only large commits.
 
+use tidewell_model::bounds::Can;
 use tidewell_model::request::Request;
 use tidewell_model::{ErrorCode, limits};
 
@@ -64,4 +65,26 @@ fn a_full_outbox_refuses_only_the_program_that_has_filled_it() {
         assert!(takes(world, "q") && !takes(world, "p"));
         world.change_leader();
     }
+}
+
+#[test]
+fn a_large_commit_is_refused_before_a_confined_program_misses_it() {
+    let world = &mut World::with_executors(Mode::Warm, 1);
+    let docs = Vec::from_iter((0..40).map(|number| format!("doc/{number}")));
+    docs.iter().for_each(|doc| _ = world.put("a", doc, &format!("{:?}", "x".repeat(1_000_000))));
+    let deletion =
+        |count| Request::Commit(commit(&Vec::from_iter(docs[..count].iter().map(|doc| (&**doc, None)))));
+    for (programs, count) in [(0..1, 40), (1..20, 5)] {
+        for number in programs {
+            let mut request = deploy(&format!("p{number}"), code("audit", &[], &["doc/"]));
+            if let Request::Deploy { bounds, .. } = &mut request {
+                bounds.can = Some(Some(Can::parse(&["read"]).unwrap()));
+            }
+            world.ok("a", request);
+        }
+        assert_eq!(code_of(world.call("a", deletion(count))), ErrorCode::LimitExceeded);
+    }
+    world.ok("a", deletion(1));
+    assert_eq!(world.status("a").pending_events, 20);
+    world.ok("a", deletion(4));
 }

@@ -1,4 +1,4 @@
-//! Keeps a confined program's triggers from getting others' writes refused.
+//! Keeps a confined program's triggers from getting others' small commits refused.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,6 +8,16 @@ use tidewell_model::{ErrorCode, Name, Text, limits, mark};
 use super::triggers::Firings;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
+
+/// Twice what the write of one document can change.
+const MOST_MISSED_BYTES: usize = 4 * limits::DOC_BYTES;
+
+impl Firings {
+    /// Such a commit can be sent in parts, which loses nothing.
+    pub(super) fn are_too_large_to_miss(&self) -> bool {
+        !self.left_out.is_empty() && self.changed_bytes > MOST_MISSED_BYTES
+    }
+}
 
 impl Edit<'_> {
     pub(super) fn is_confined(&mut self, program: &Name) -> Result<bool> {

@@ -97,6 +97,8 @@ impl Firing {
 pub(in crate::rules) struct Firings {
     fired: Vec<Firing>,
     pub(super) weight: usize,
+    /// Of the values before and after, however many triggers they have.
+    pub(super) changed_bytes: usize,
     /// The confined programs that get none of their events.
     pub(super) left_out: BTreeSet<Name>,
 }
@@ -137,9 +139,10 @@ impl Edit<'_> {
     pub(super) fn firings_of_commit(&mut self, writes: &[(DocId, Option<Json>)]) -> Result<Firings> {
         let mut firings = Firings::default();
         for (id, value) in writes {
-            let firing = self.firing(id, value.as_ref(), Hops::NONE, false, &firings)?;
+            let firing = self.firing(id, value.as_ref(), Hops::NONE, false)?;
             let firing = firing.map(|firing| Firing { writer: Some(0), ..firing });
-            if !self.fits(firing, &mut firings) && !self.shed(&mut firings, None)? {
+            let fits = self.fits(firing, &mut firings) || self.shed(&mut firings, None)?;
+            if !fits || firings.are_too_large_to_miss() {
                 let limit = self.setting.trigger_bytes >> 20;
                 let message = format!("one commit's onChange events exceed the limit of {limit} MiB");
                 return Err(Problem::refused(ErrorCode::LimitExceeded, message));
@@ -154,10 +157,10 @@ impl Edit<'_> {
     ) -> Result<std::result::Result<Firings, Verdict>> {
         let mut firings = Firings::default();
         for write in &wave.writes {
-            let firing =
-                self.firing(&write.id, write.value.as_ref(), write.hops.through_change(), false, &firings)?;
+            let firing = self.firing(&write.id, write.value.as_ref(), write.hops.through_change(), false)?;
             let firing = firing.map(|firing| Firing { writer: Some(write.run), ..firing });
-            if !self.fits(firing, &mut firings) && !self.shed_for_run(wave, &mut firings)? {
+            let fits = self.fits(firing, &mut firings) || self.shed_for_run(wave, &mut firings)?;
+            if !fits || firings.are_too_large_to_miss() {
                 return Ok(Err(Verdict::TooLarge));
             }
         }
@@ -180,8 +183,7 @@ impl Edit<'_> {
             }
             let is_initial =
                 matches!(update, DerivedUpdate::Set { is_initial: true, .. }) && !changed.contains(id);
-            let Some(mut firing) = self.firing(id, after, hops.through_change(), is_initial, &firings)?
-            else {
+            let Some(mut firing) = self.firing(id, after, hops.through_change(), is_initial)? else {
                 continue;
             };
             if telling == Telling::Gap {
@@ -233,9 +235,11 @@ impl Edit<'_> {
 
     /// Adds a firing, and says whether all are still within the limit.
     fn fits(&self, firing: Option<Firing>, firings: &mut Firings) -> bool {
-        if let Some(firing) = firing {
+        if let Some(mut firing) = firing {
+            firings.changed_bytes += firing.payload.byte_len();
+            firing.triggers.retain(|(_, program)| !firings.left_out.contains(program));
             firings.weight += firing.weight(self.space(), audience(firing.triggers.iter()));
-            firings.fired.push(firing);
+            firings.fired.extend((!firing.triggers.is_empty()).then_some(firing));
         }
         firings.weight <= self.setting.trigger_bytes
     }
@@ -247,14 +251,12 @@ impl Edit<'_> {
         after: Option<&Json>,
         hops: Hops,
         is_initial: bool,
-        earlier: &Firings,
     ) -> Result<Option<Firing>> {
         if self.header.cold.setup.triggering_programs == 0 {
             return Ok(None);
         }
         let stored = self.stored;
-        let matching = self.triggers()?.matching(id);
-        let mut matching = matching.filter(|(_, program)| !earlier.left_out.contains(program)).peekable();
+        let mut matching = self.triggers()?.matching(id).peekable();
         if matching.peek().is_none() {
             return Ok(None);
         }
