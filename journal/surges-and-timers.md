@@ -79,10 +79,13 @@ All predate the last point of the next section. The peak was assumed to be 10,70
 - The lane's busy share was read before it had faded, and so was a sixth too high.
 - A gateway counted what it had passed on before it knew of the flood, and then passed on nothing for four seconds.
 - It then passed posts on in bursts, and a space got a seventh of what its leader would have taken. A leaky bucket now spreads them.
+- A space's first post during a surge was refused sooner than a steady tenant's excess, and its test had been eased to pass. A review by another model put the test back.
 
 ## What is left
 
 - A surge into one space alone passes the window, since one backlog counts for only 6 ms. It is limited after 3 s, as before, and its accepted events are slow.
+- In the model, a flood whose executor is 150 ms away has a p99 of up to 300 ms. The old controller kept it under 250. `known_issue_a_flood_far_from_its_executor_…` has that limit.
+- One space's backlog leaves no spare time, though the executor would give others their turns. Beside 20 s of its work, another space's 20,000 timers of five seconds were up to 11 s late, against 0.3 s before (one run each, on a busy machine).
 - Usual rates are not handed over with a shard.
 - Backlogs of effects and triggers are still paced by the executor (`scheduler/spare.rs`), and an executor without a store does not hold back its builds.
 - Nothing sees a queue in front of the threads that serve sockets. Over HTTP, a refusal still costs its whole exchange.

@@ -153,6 +153,12 @@ mod tests {
     }
 
     #[test]
+    fn backlogs_share_their_time_by_their_lengths() {
+        let (_, got) = contest(&[(EVENT, 31), (EVENT, 91)], 2 * EVENT);
+        assert_eq!((got[1] + got[0] / 2) / got[0], 3);
+    }
+
+    #[test]
     fn unequal_backlogs_share_their_time_by_their_lengths_whatever_their_stints() {
         for (stints, backlogs) in
             [([1, 1, 1], [30, 90, 180]), ([1, 3, 2], [60, 120, 240]), ([2, 1, 1], [256, 64, 128])]

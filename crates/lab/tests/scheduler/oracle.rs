@@ -178,10 +178,13 @@ impl History {
 /// Each payload with whether it is delayed.
 type Sent = BTreeMap<(Name, Name), Vec<(Json, bool)>>;
 
-/// Delayed sends keep their order, and so do the others, but those may overtake them.
+/// Only a send without a delay may overtake, and only delayed ones.
 fn have_arrived(sent: &[(Json, bool)], arrived: &[Json]) -> bool {
-    let mut kinds = [false, true].map(|kind| sent.iter().filter(move |it| it.1 == kind).peekable());
-    let is_next = |payload| kinds.iter_mut().any(|kind| kind.next_if(|it| &it.0 == payload).is_some());
+    let mut left = Vec::from_iter(sent);
+    let is_next = |payload| {
+        let places = [left.iter().position(|(_, is_delayed)| !is_delayed), Some(0)];
+        places.into_iter().flatten().find(|&at| &left[at].0 == payload).map(|at| left.remove(at)).is_some()
+    };
     sent.iter().map(|it| &it.0).eq(arrived) || sent.len() == arrived.len() && arrived.iter().all(is_next)
 }
 

@@ -63,7 +63,7 @@ fn a_leader_with_a_stuck_disk_commits_on_its_followers_syncs_and_then_gives_way(
     let mut cluster = Cluster::new(1, 3, 1, usual);
     let usual_time = time_a_write(&mut cluster);
     cluster.nodes[0].disk_is_stuck = true;
-    assert!(time_a_write(&mut cluster) <= usual_time + 20);
+    assert!(time_a_write(&mut cluster) <= (usual_time + 20).min(60));
     cluster.run(1_500);
     assert!(cluster.leader(1).is_some_and(|leader| leader != 0));
 }

@@ -61,9 +61,14 @@ pub struct Account {
 
 impl Account {
     /// The advantage of an excess call. A space that seldom makes one has probably done so by chance.
-    pub fn exceed(&mut self, now: Millis) -> f32 {
+    pub fn exceed(&mut self, now: Millis, is_surging: bool) -> f32 {
+        let is_newcomer = is_surging && self.exceeded_at == 0;
         let since = now.saturating_sub(std::mem::replace(&mut self.exceeded_at, now));
-        if self.is_nearly_usual { NEARLY_USUAL } else { 1.0 + (since as f32 / SELDOM).min(1.5) }
+        if self.is_nearly_usual || is_newcomer {
+            NEARLY_USUAL
+        } else {
+            1.0 + (since as f32 / SELDOM).min(1.5)
+        }
     }
 
     pub fn cost_of(&self, request: &Request, weight: usize) -> Micros {

@@ -127,7 +127,7 @@ impl Admission {
             (!is_free).then(|| self.window.strain()),
         );
         let (cost, held, used) = (account.cost_of(&call.request, weight), account.held, account.used);
-        let by_chance = if is_usual { 1.0 } else { account.exceed(now) };
+        let by_chance = if is_usual { 1.0 } else { account.exceed(now, self.new_work.is_surging) };
         let may_go = is_usual || !self.gives_way && self.window.has_room(held, cost);
         if may_go && !is_congested && self.new_work.pass(&call.space, weight, is_usual) {
             self.on_admitted(&call.space, weight, cost, is_usual);

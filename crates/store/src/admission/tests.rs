@@ -210,6 +210,7 @@ fn a_lasting_flood_is_cut_to_what_the_lane_finishes_and_waits_are_held_short() {
         let seconds = Lane::new(spaces).play(|now| if now < 30_000 { 200 } else { 50 }, |_| 100);
         assert_held(&seconds[if spaces == 1 { 8 } else { 4 }..30], 100, spaces);
         assert_eq!(refusals(&seconds[31..]), 0, "{spaces}");
+        assert!(spaces > 1 || refusals(&seconds[..3]) == 0);
     }
 }
 
@@ -362,7 +363,7 @@ fn a_flood_is_cut_again_soon_after_the_lane_slows_down_or_stalls() {
 
 #[test]
 fn the_neighbour_of_a_flood_is_spared() {
-    for (spaces, wait) in [(1, 0), (30, 2 * STEP)] {
+    for (spaces, wait) in [(1, 0), (30, STEP)] {
         let seconds = Lane::new(spaces).play(|_| 200, |_| 100);
         assert_eq!(seconds.iter().map(|second| second.quiet_refused).sum::<usize>(), 0, "{spaces}");
         let waits = Vec::from_iter(seconds.iter().map(|second| second.quiet_wait));
@@ -376,7 +377,7 @@ fn a_space_whose_runs_go_first_is_spared_by_many_that_are_slow() {
     lane.slowness[1..].fill(100);
     for key in 1..4_000 {
         (0..10).for_each(|index| lane.post(1 + (10 * key + index) as usize % 100, key << 8 | index));
-        (key % 50 == 1).then(|| lane.post(QUIET, key << 8 | 255));
+        (key % 50 == 0).then(|| lane.post(QUIET, key << 8 | 255));
         lane.arrive();
         let quiet = lane.turns.iter().position(|&space| space == QUIET).and_then(|at| lane.turns.remove(at));
         quiet.inspect(|&quiet| lane.turns.push_front(quiet));
@@ -441,10 +442,24 @@ fn spaces_far_from_their_executor_are_let_in_again_after_a_flood() {
         let far = || Lane { distance, ..Lane::new(spaces) };
         assert_eq!(refusals(&far().play(|_| 80, |_| 100)), 0, "the later load fits");
         let seconds = far().play(|now| if now < 20_000 { 200 } else { 80 }, |_| 100);
+        if distance < 150 {
+            assert_held(&seconds[12..20], 100, spaces);
+        }
         let held = together(&seconds[12..20]);
         assert!(held.finished >= 8 * 9_500 && held.p99() < distance + 200, "{spaces}: {}", held.p99());
         assert_eq!(refusals(&seconds[23..]), 0, "{spaces}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a distant executor's flood waits over 250 ms")]
+fn known_issue_a_flood_far_from_its_executor_waits_longer_than_the_limit() {
+    let is_held = |spaces| {
+        let seconds = Lane { distance: 150, ..Lane::new(spaces) }
+            .play(|now| if now < 20_000 { 200 } else { 80 }, |_| 100);
+        seconds[12..20].iter().all(|second| second.p99() < 250)
+    };
+    assert!(is_held(30) && is_held(100), "known issue: a distant executor's flood waits over 250 ms");
 }
 
 #[test]
