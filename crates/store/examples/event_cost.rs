@@ -133,7 +133,7 @@ fn event(round: u64) -> [Request; 2] {
 fn main() -> Result<(), ReadError> {
     let (node, now, range, mut sink) = (NodeId(1), Now::default(), HashRange::ALL, Sink::default());
     let config = Config::new(node, 1, 256 << 20, tidewell_store::Keyring::new(b"secret", None));
-    let mut shard = Shard::open(config, Leadership::NONE, range, &sink, now)?;
+    let mut shard = Shard::open(config, Leadership::NONE, &Default::default(), range, &sink, now)?;
     let route = Route { shard: 1, range, generation: 1, replicas: vec![node], term: 1, leader: Some(node) };
     let (executors, mut out) = (one_executor(node), Output::default());
     let mut admission = tidewell_store::Admission::default();

@@ -34,5 +34,5 @@ pub use http::{Host, HttpBody, HttpJob, HttpResult, HttpTicket};
 pub use keyring::Keyring;
 pub use places::{HttpSlot, HttpSlots};
 pub use serve::{Pins, Served, rehearse, serve};
-pub use shard::{Outlook, Shard};
+pub use shard::{AgeClock, Outlook, Shard};
 pub use stats::{Counters, Stats};

@@ -132,7 +132,15 @@ fn store_config(setup: &Setup) -> tidewell_store::Config {
 }
 
 fn open_shard(setup: &Setup, tables: &MemoryTables, term: u64, now: Millis) -> Shard {
-    Shard::open(store_config(setup), Leadership::draw(&[term]), HashRange::ALL, tables, clock(now)).unwrap()
+    Shard::open(
+        store_config(setup),
+        Leadership::draw(&[term]),
+        &Default::default(),
+        HashRange::ALL,
+        tables,
+        clock(now),
+    )
+    .unwrap()
 }
 
 /// It takes the one shard for 256, so that a filter can cut one target off.

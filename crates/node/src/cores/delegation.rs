@@ -9,7 +9,7 @@ use tidewell_model::storage::ReadError;
 use tidewell_model::succession::WorkingSet;
 use tidewell_model::{Leadership, Millis, NodeId, ShardId, SpaceHash};
 use tidewell_replica::{Claim, Part};
-use tidewell_store::{Action, Counters, HttpResult, HttpTicket, Stats};
+use tidewell_store::{Action, AgeClock, Counters, HttpResult, HttpTicket, Stats};
 
 /// One spell for which this node serves a shard without a break. An election, a handover and a split each end one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +44,7 @@ impl<S> News<S> {
 
 #[derive(Debug)]
 pub enum Item {
-    Begin(Session, Route),
+    Begin(Session, Route, AgeClock),
     /// The lane is to hand in its last proposal.
     End(Session),
     /// The lane is to name what the shard's busy spaces use.

@@ -19,7 +19,8 @@ use tidewell_model::wave::Wave;
 use tidewell_model::{BootId, DocId, Message, Millis, Name, NodeId, Now, SpaceHash, Text};
 use tidewell_replica::{Frozen, Packer};
 use tidewell_store::{
-    Action, Admission, Arrival, Counters, Courier, Executors, HttpResult, HttpTicket, Outlook, Shard, Stats,
+    Action, Admission, AgeClock, Arrival, Counters, Courier, Executors, HttpResult, HttpTicket, Outlook,
+    Shard, Stats,
 };
 
 use super::delegation::{Item, LaneReadings, Layer, News, Proposal, Report, Session};
@@ -122,7 +123,7 @@ impl<S: View> Leaders<S> {
         self.around.admission.unpark();
         for item in items {
             match item {
-                Item::Begin(session, route) => self.begin(session, route),
+                Item::Begin(session, route, age_clock) => self.begin(session, route, &age_clock),
                 Item::End(session) => self.end(session),
                 Item::Survey(session) => {
                     let (now, most) = (self.around.now.mono, WARMED_SPACES / self.config.lane.count);
@@ -163,9 +164,9 @@ impl<S: View> Leaders<S> {
         self.led.values_mut().find(|led| led.session == session)
     }
 
-    fn begin(&mut self, session: Session, route: Route) {
+    fn begin(&mut self, session: Session, route: Route, age_clock: &AgeClock) {
         let applied = self.around.applied.as_deref().expect("it came with this news");
-        match Shard::open(self.config, session.leadership, route.range, applied, self.around.now) {
+        match Shard::open(self.config, session.leadership, age_clock, route.range, applied, self.around.now) {
             Ok(rules) => {
                 self.around.admission.on_new_shard();
                 let mut led = LedShard::new(session, rules, route);

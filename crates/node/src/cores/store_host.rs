@@ -18,7 +18,7 @@ use tidewell_model::time::TICK;
 use tidewell_model::wire::LaneId;
 use tidewell_model::{BootId, Leadership, Message, Millis, NodeId, ShardId, SpaceHash, mark};
 use tidewell_replica::{Engine, Event, GroupStatus, Log, Replicas, Role, WriteError};
-use tidewell_store::{Action, Counters, HttpResult, HttpTicket, Stats};
+use tidewell_store::{Action, AgeClock, Counters, HttpResult, HttpTicket, Stats};
 
 use super::delegation::{Held, Item, LaneReadings, Layer, News, Proposal, Report, Session};
 use super::steering::Steering;
@@ -442,7 +442,8 @@ impl<E: Engine> StoreHost<E> {
         tracing::info!(shard = group, term, %leadership, "leading");
         let (session, route) = (Session { group, leadership }, Route { range: leader.range(), ..route });
         self.succession.on_begin(self.millis(), session);
-        tell_all(&mut self.news, || Item::Begin(session, route.clone()));
+        let age_clock = AgeClock::default();
+        tell_all(&mut self.news, || Item::Begin(session, route.clone(), age_clock.clone()));
         let shard =
             Delegated { session, route, is_congested: false, open_lanes: self.news.len(), ends_at: None };
         self.delegated.insert(group, shard);

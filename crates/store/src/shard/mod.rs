@@ -3,6 +3,7 @@
 //! All that it keeps in memory is either a copy of stored state, or may be lost at no cost but time.
 //! So a new leader needs nothing but the spaces' headers.
 
+mod age;
 mod agenda;
 mod allowance;
 mod alternation;
@@ -40,6 +41,7 @@ use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
 use tidewell_model::succession::WorkingSet;
 use tidewell_model::{HashMap, Leadership, Message, Millis, Name, NodeId, Now, Seq, mark};
 
+pub use self::age::AgeClock;
 use self::agenda::Agenda;
 use self::alternation::Alternation;
 use self::channels::Channels;
@@ -78,8 +80,8 @@ pub struct Shard {
     inherited: HashMap<Name, Seq>,
     range: HashRange,
     opened_at: Millis,
-    /// The age clock's reading at `opened_at`, and the last one that was written down.
-    age_at_open: Millis,
+    age_clock: age::Reading,
+    /// The last age that was written down.
     age_recorded: Millis,
     residents: Residents,
     known_keys: KnownKeys,
@@ -152,6 +154,7 @@ impl Shard {
     pub fn open(
         config: Config,
         leadership: Leadership,
+        age_clock: &AgeClock,
         range: HashRange,
         view: &dyn View,
         now: Now,
@@ -165,7 +168,7 @@ impl Shard {
             inherited: headers.iter().map(|(space, header)| (space.clone(), header.seq)).collect(),
             range,
             opened_at: now.mono,
-            age_at_open: age,
+            age_clock: age_clock.start(age, now.mono),
             age_recorded: age,
             residents: Residents::new(config.cache_bytes),
             known_keys: KnownKeys::default(),
@@ -304,7 +307,7 @@ impl Shard {
     }
 
     fn age(&self, now: Now) -> Millis {
-        self.age_at_open + now.mono.saturating_sub(self.opened_at)
+        self.age_clock.age_at(now.mono)
     }
 
     fn header(&mut self, context: &Context<'_>, space: &Name) -> Result<Header> {

@@ -167,7 +167,8 @@ impl World {
             retention: RETENTION,
             space_bytes: u64::MAX,
             now,
-            shard: Shard::open(config(mode, keyring), leadership(1), range, &disk, now).unwrap(),
+            shard: Shard::open(config(mode, keyring), leadership(1), &Default::default(), range, &disk, now)
+                .unwrap(),
             disk,
             followers: BTreeMap::new(),
             executors: Executors::new(STORE, "machine-0".into()),
@@ -218,6 +219,7 @@ impl World {
                 ..config(self.mode, self.keyring)
             },
             leadership(self.route.term),
+            &Default::default(),
             self.route.range,
             &self.disk,
             self.now,

@@ -20,7 +20,7 @@ use crate::rules::{Edit, Setting};
 
 /// With more, expired rows would go sooner, and a new key would be looked for in more tables.
 const PERIODS_PER_RETENTION: Millis = 4;
-/// Lanes start their age clocks a moment apart, and one drops the rows of all. So it waits this part of a retention.
+/// Lanes read the age clock a moment apart, and one drops the rows of all. So it waits this part of a retention.
 const MARGIN_PARTS: Millis = 64;
 
 /// Newest first.
