@@ -55,7 +55,7 @@ at 0.2. Ours is a hundred lines: it strips the common ends, and indexes every 16
 - **The base is what a read would have found** just before the layer. No other thread writes a lane's keys, and a layer commits only after all earlier ones. So there is no
   cache of bases to go stale at a split, a snapshot or an election.
 - **Followers read it from their engine,** which stores rows and the applied index in one batch. So no entry is replayed over a newer state.
-- **Only a row written in the last 30 to 60 s** is a base. It is then in a write buffer or the kernel's cache, unless memory is very short. That is likely, and not certain.
+- **Only a row written in the last 30 to 60 s** is a base. It is then in a write buffer or the kernel's cache, unless memory is very short. That is likely, and not certain. Small rows [later got less time](even-background-work.md).
 - **A leader applies its own plain rows,** so a bug in packing would damage only followers.
 - **An only voter logs whole rows.** Otherwise a bad block under a document would take the later writes with it.
 - **An unreadable base spoils one row.** Stopping the copy, or dropping its state, were considered. Both turn bad rows on several copies into a lost shard. The upper
