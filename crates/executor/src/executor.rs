@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use tidewell_model::cluster::MapChange;
 use tidewell_model::near::NearLeader;
-use tidewell_model::prefetch::prefetch;
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::run::Runner;
 use tidewell_model::succession::WorkingSet;
+use tidewell_model::trail::{self, Needed};
 use tidewell_model::{BootId, Epoch, HashMap, HashSet, Message, Millis, Name, NodeId, Now, mark};
 
 use crate::context::{Context, NO_SPACE, SpaceId};
@@ -204,6 +204,7 @@ impl<R: Runner> Executor<R> {
         (self.cx.now, self.cx.wall) = (now.mono, now.wall);
         let Some(id) = self.rota.next() else { return self.cx.litter.pop().is_some() };
         if let Some(slot) = self.slots.get_mut(&id) {
+            trail::follow(slot.space.name());
             let before = self.engine.runner.time_spent();
             slot.in_rota = slot.space.work(&mut self.cx, &mut self.engine);
             let runs_took = self.engine.runner.time_spent() - before;
@@ -271,9 +272,10 @@ impl<R: Runner> Executor<R> {
         if holder != self.cx.config.boot {
             return None;
         }
-        if let Some(&id) = self.ids.get(name) {
+        trail::follow(name);
+        if let Some(&id) = Needed::BySpace.get(&self.ids, name) {
+            Needed::BySpace.get(&self.slots, &id).inspect(|&slot| Needed::BySpace.note(&**slot));
             let slot = &mut **self.slots.get_mut(&id).expect("a space with an id is open");
-            prefetch(slot);
             let held = slot.space.epoch();
             if epoch.leadership != held.leadership {
                 // After a rollback the newer lease may have the lower number, so only the store can tell.
@@ -333,7 +335,7 @@ impl<R: Runner> Executor<R> {
     /// Tells a space something, and gives it a stint.
     fn wake(&mut self, id: SpaceId, tell: impl FnOnce(&mut Space, &mut Context)) {
         let Some(slot) = self.slots.get_mut(&id) else { return };
-        prefetch(&**slot);
+        trail::follow(slot.space.name());
         tell(&mut slot.space, &mut self.cx);
         if !std::mem::replace(&mut slot.in_rota, true) {
             self.rota.join(id, slot.space.standing(slot.appetite));

@@ -12,7 +12,7 @@ pub use protocol::{
     backup, caller, cluster, delta, feed, load, message, request, roster, routing, subscription, succession,
     usage, watch, wave, wire,
 };
-pub use seams::{mark, near, prefetch, run, storage};
+pub use seams::{mark, near, prefetch, run, storage, trail};
 pub use space::{backlog, bounds, era, event, hook, hops, index, outbox, program, schedule, triggers};
 
 pub use basics::event_error::{EventError, EventErrorCode};

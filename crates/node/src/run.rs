@@ -198,13 +198,17 @@ impl Node {
             secret,
             threads,
             code_cache_bytes: eighth + self.options.code_memory.as_u64() as usize,
-            paused_bytes: 3 * eighth,
+            paused_bytes: 3 * eighth - self.trail_bytes(),
         })
     }
 
     fn lock_folder(&self) -> anyhow::Result<Saved> {
         let data = self.options.data.as_deref().context("a store needs --data")?;
         Ok(Saved(DataFolder::lock(data, &self.info.name).with_context(|| data.display().to_string())?.into()))
+    }
+
+    fn trail_bytes(&self) -> usize {
+        self.memory().1 / 16
     }
 
     fn open_disk(&self, saved: &Saved, memory_bytes: usize) -> anyhow::Result<Disk> {
@@ -233,6 +237,7 @@ impl Node {
         let mut jobs = lanes::Jobs {
             leading: None,
             executing: role.executes().then(|| (executor, sandbox.clone())),
+            trail_bytes: self.trail_bytes(),
             fake_time: self.fakes.as_ref().map(|fakes| fakes.time.clone()),
         };
         let (mut store, mut drop_spare_buffers) = (None, None);

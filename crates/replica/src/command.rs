@@ -192,6 +192,10 @@ impl Territory {
     }
 
     pub fn contains(&self, table: Table, key: &[u8]) -> bool {
-        self.has(table) && self.start() <= key && self.end().is_none_or(|end| key < end)
+        let is_before = |bound: [u8; 8]| match key.first_chunk() {
+            Some(&head) => u64::from_be_bytes(head) < u64::from_be_bytes(bound),
+            None => key < &bound[..],
+        };
+        self.has(table) && !self.start.is_some_and(is_before) && self.end.is_none_or(is_before)
     }
 }

@@ -10,6 +10,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tidewell_model::limits::DOC_BYTES;
 use tidewell_model::program::Code;
+use tidewell_model::trail::Needed;
 use tidewell_model::{CodeHash, DocId, EventError, Json, Name};
 
 use crate::Shared;
@@ -27,11 +28,18 @@ pub struct Modules {
     max_snapshot_bytes: usize,
 }
 
-#[derive(Clone)]
 struct Module {
     /// Without its source, which no run needs.
     code: Arc<Code>,
     prepared: Prepared,
+}
+
+impl Clone for Module {
+    /// Only here does the cache show where it keeps a module.
+    fn clone(&self) -> Self {
+        Needed::ByProgram.note(self);
+        Self { code: self.code.clone(), prepared: self.prepared.clone() }
+    }
 }
 
 #[derive(Clone)]
@@ -70,8 +78,10 @@ impl Modules {
         let module = self.cache.get(hash)?;
         // Whoever asks is about to run it.
         if let Prepared::Evaluated(snapshot) = &module.prepared {
+            Needed::ByProgram.note_shared(&**snapshot);
             snapshot.prefetch();
         }
+        Needed::ByProgram.note_shared(&*module.code);
         Some(module.code)
     }
 }

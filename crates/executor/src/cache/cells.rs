@@ -12,6 +12,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use tidewell_model::DocId;
 use tidewell_model::prefetch::prefetch;
+use tidewell_model::trail::Needed;
 
 use crate::cache::{Cell, CellIx};
 
@@ -46,9 +47,13 @@ impl Cells {
     }
 
     pub fn get(&self, ix: CellIx) -> Option<&Cell> {
+        self.place_of(ix)?.as_deref()
+    }
+
+    fn place_of(&self, ix: CellIx) -> Option<&Option<Box<Cell>>> {
         let at = ix.0 as usize;
         let chunk = if at < CHUNK { &self.first } else { self.later.get(at / CHUNK - 1)? };
-        chunk.get(at % CHUNK)?.as_deref()
+        chunk.get(at % CHUNK)
     }
 
     pub fn get_mut(&mut self, ix: CellIx) -> Option<&mut Cell> {
@@ -73,6 +78,15 @@ impl Cells {
         let hash = self.hash(id);
         let found = self.by_id.find(widened(hash), |&(other, _)| other == hash);
         found.and_then(|&(_, ix)| self.get(ix)).into_iter().for_each(prefetch);
+    }
+
+    /// Of all that finding the cell reads.
+    pub fn leave_trail(&self, ix: CellIx) {
+        let Some(place @ Some(cell)) = self.place_of(ix) else { return };
+        let entry = self.by_id.find(widened(self.hash(&cell.id)), |&(_, other)| other == ix);
+        entry.inspect(|&entry| Needed::ByProgram.note_entry(&self.by_id, entry, size_of_val(entry)));
+        Needed::ByProgram.note(place);
+        Needed::ByProgram.note(&**cell);
     }
 
     /// For an id that has no cell.

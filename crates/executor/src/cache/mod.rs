@@ -17,6 +17,7 @@ use std::ops::{Index, IndexMut};
 use tidewell_model::ids::INDEX_ROWS;
 use tidewell_model::load::{Page, Versioned};
 use tidewell_model::prefetch::prefetch;
+use tidewell_model::trail::Needed;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, Json, Seq};
 
@@ -100,6 +101,19 @@ impl Cache {
     /// See [`Self::prefetch_ids`].
     pub fn prefetch(&self, ix: CellIx) {
         self.cells.get(ix).into_iter().for_each(prefetch);
+    }
+
+    /// For a cell that the program's next event will probably use too.
+    pub fn leave_trail(&self, ix: CellIx) {
+        self.cells.leave_trail(ix);
+        let cell = &self[ix];
+        if let Some(Some(Ok(value))) = cell.visible() {
+            value.leave_trail(if cell.pending.is_some() { Needed::Once } else { Needed::ByProgram });
+        }
+        if let Some(node) = &cell.node {
+            Needed::ByProgram.note(&**node);
+            Needed::ByProgram.note(&*node.inputs);
+        }
     }
 
     pub fn intern(&mut self, id: &DocId) -> CellIx {

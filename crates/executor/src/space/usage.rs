@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidewell_model::event::Source;
 use tidewell_model::outbox::Effect;
 use tidewell_model::request::{Docs, Request};
+use tidewell_model::trail::Needed;
 use tidewell_model::usage::{Counts, HOUR, Hour, Item, Report};
 use tidewell_model::{ApiError, ErrorCode, EventErrorCode, Json, Millis, Name, Seq, mark};
 
@@ -59,6 +60,7 @@ impl Tally {
             self.items.reserve(self.items.len() / 2);
         }
         self.items.push(item);
+        self.items.last().inspect(|&last| Needed::BySpace.note(last));
     }
 
     fn merge_all(&mut self, committed: Seq) {

@@ -9,6 +9,7 @@ use serde_json::value::RawValue;
 
 use crate::error::{ApiError, ErrorCode};
 use crate::limits;
+use crate::trail::Needed;
 
 const DAMAGED: &str = r#"{"error":{"code":"invalid_value","message":"the stored value is not JSON"}}"#;
 
@@ -47,18 +48,27 @@ impl Json {
         Self(serde_json::to_vec(value).expect("our own types serialize to JSON").into())
     }
 
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
 
+    #[inline]
     pub fn shared_bytes(&self) -> &Bytes {
         &self.0
+    }
+
+    /// Of its text, and of the count of its copies.
+    pub fn leave_trail(&self, needed: Needed) {
+        needed.note_parts(self, 48);
+        needed.note(self.as_bytes());
     }
 
     pub fn into_bytes(self) -> Bytes {
         self.0
     }
 
+    #[inline]
     pub fn byte_len(&self) -> usize {
         self.0.len()
     }

@@ -5,3 +5,4 @@ pub mod near;
 pub mod prefetch;
 pub mod run;
 pub mod storage;
+pub mod trail;

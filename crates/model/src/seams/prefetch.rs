@@ -1,6 +1,6 @@
 //! A thread serves thousands of spaces, so what an event needs has mostly left the processor's caches.
 
-const LINE: usize = 64;
+pub(super) const LINE: usize = 64;
 /// By then the processor has noticed a scan, and reads ahead by itself.
 const MAX_BYTES: usize = 8 << 10;
 
@@ -16,7 +16,7 @@ pub fn prefetch<T: ?Sized>(value: &T) {
 
 #[inline]
 #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
-fn prefetch_line(address: *const u8) {
+pub(super) fn prefetch_line(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};

@@ -1,54 +1,159 @@
-//! A round's posts, gathered by space. Spaces keep the order of their first calls.
+//! A round's calls that bring events, gathered into *visits*: all the posts to one space, or one call with effects.
+//! Visits keep the order of their first calls.
 
 use std::collections::VecDeque;
 
+use tidewell_model::outbox::Parcel;
 use tidewell_model::request::Request;
-use tidewell_model::{HashMap, Message, Name, NodeId, SpaceHash};
+use tidewell_model::{HashMap, Message, Name, NodeId, SpaceHash, trail};
 
 /// It keeps room for this many between rounds.
 const USUAL_CALLS: usize = 256;
+/// The other targets of a call's effects run after all visits.
+const VISITED_TARGETS: usize = 6;
 
 type Call = (NodeId, Message);
 
 #[derive(Default)]
 pub(super) struct Arrivals {
-    /// Each with the place of its space's next.
+    /// Each with the place of its visit's next.
     calls: Vec<(Option<Call>, Option<usize>)>,
-    firsts: VecDeque<(Name, usize)>,
-    lasts: HashMap<SpaceHash, usize>,
+    firsts: VecDeque<usize>,
+    /// Where each space has its last post, or call behind one, and its last effect, until that is taken.
+    last_posts: HashMap<SpaceHash, usize>,
+    last_effects: HashMap<SpaceHash, usize>,
+}
+
+fn visited_targets(request: &Request) -> impl Iterator<Item = &Name> {
+    let deliveries = if let Request::Deliver(all) = request { &all[..] } else { &[] };
+    deliveries.iter().take(VISITED_TARGETS).map(|delivery| &delivery.target)
+}
+
+fn first_program(request: &Request) -> Option<&Name> {
+    match request {
+        Request::Post { program, .. } => Some(program),
+        Request::Deliver(all) => match &all.first()?.rows.first()?.parcel {
+            Parcel::Letter { letter, .. } => Some(&letter.program),
+            Parcel::Reply { program, .. } => Some(program),
+            _ => None,
+        },
+        _ => None,
+    }
 }
 
 impl Arrivals {
-    /// Gives back any other message, unless it would overtake one of its space.
+    /// Gives back any other message, unless it would overtake a post to its space.
     pub fn offer(&mut self, from: NodeId, message: Message) -> Option<Message> {
         let Message::Call { space, request, .. } = &message else { return Some(message) };
         let (hash, place) = (space.space_hash(), self.calls.len());
-        if !matches!(request, Request::Post { .. }) && !self.lasts.contains_key(&hash) {
+        if let Request::Deliver(_) = request {
+            self.last_effects.extend(visited_targets(request).map(|target| (target.space_hash(), place)));
+            self.firsts.push_back(place);
+        } else if matches!(request, Request::Post { .. }) || self.last_posts.contains_key(&hash) {
+            match self.last_posts.insert(hash, place) {
+                Some(last) => self.calls[last].1 = Some(place),
+                None => self.firsts.push_back(place),
+            }
+        } else {
             return Some(message);
-        }
-        match self.lasts.insert(hash, place) {
-            Some(last) => self.calls[last].1 = Some(place),
-            None => self.firsts.push_back((space.clone(), place)),
         }
         self.calls.push((Some((from, message)), None));
         None
     }
 
-    /// Passes on the calls of the next space, if one is left.
-    pub fn take_space(&mut self, mut receive: impl FnMut(NodeId, Message)) -> Option<Name> {
-        let Some((space, first)) = self.firsts.pop_front() else {
+    /// Passes on the calls of the next visit, if one is left, and adds the spaces to `complete` that no later one is for.
+    pub fn take_visit(&mut self, complete: &mut Vec<Name>, mut receive: impl FnMut(NodeId, Message)) -> bool {
+        let Some(first) = self.firsts.pop_front() else {
             self.calls.clear();
             self.calls.shrink_to(USUAL_CALLS);
-            self.lasts.clear();
-            self.lasts.shrink_to(USUAL_CALLS);
-            return None;
+            self.last_posts.shrink_to(USUAL_CALLS);
+            self.last_effects.shrink_to(USUAL_CALLS);
+            return false;
         };
+        if let Some((space, program)) = self.firsts.get(1).and_then(|&later| self.program_at(later)) {
+            trail::expect(space, program);
+        }
+        if let Some((space, program)) = self.program_at(first) {
+            trail::follow(space);
+            trail::follow_program(program);
+        }
         let mut next = Some(first);
         while let Some(place) = next {
             let (call, later) = std::mem::take(&mut self.calls[place]);
-            call.into_iter().for_each(|(from, message)| receive(from, message));
+            let (from, message) = call.expect("a call is in one visit");
+            if let Message::Call { space, request, .. } = &message {
+                for space in [space].into_iter().chain(visited_targets(request)) {
+                    complete.extend(self.completes(space.space_hash(), place).then(|| space.clone()));
+                }
+            }
+            receive(from, message);
             next = later;
         }
-        Some(space)
+        true
+    }
+
+    /// Whether the call that is taken from this place was the space's last.
+    fn completes(&mut self, space: SpaceHash, place: usize) -> bool {
+        let take =
+            |lasts: &mut HashMap<_, _>| lasts.get(&space) == Some(&place) && lasts.remove(&space).is_some();
+        (take(&mut self.last_posts) || take(&mut self.last_effects))
+            && !(self.last_posts.contains_key(&space) || self.last_effects.contains_key(&space))
+    }
+
+    fn program_at(&self, place: usize) -> Option<(&Name, &Name)> {
+        let (_, Message::Call { space, request, .. }) = self.calls[place].0.as_ref()? else { return None };
+        Some((space, first_program(request)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::Json;
+    use tidewell_model::message::CallId;
+    use tidewell_model::outbox::Delivery;
+
+    use super::*;
+
+    /// `a` is a post to that space, `?a` another call, and `>ab` has effects for both. Gives each visit's calls and complete spaces.
+    fn visits(arrivals: &mut Arrivals, calls: &str) -> Vec<String> {
+        let name = |letter: char| Name::new(&letter.to_string()).unwrap();
+        for (number, call) in (0..).zip(calls.split_whitespace()) {
+            let spaces = Vec::from_iter(call.chars().filter(char::is_ascii_alphabetic).map(name));
+            let delivery =
+                |target| Delivery { source: name('s'), target, after: Default::default(), rows: Vec::new() };
+            let request = match &call[..1] {
+                "?" => Request::Status,
+                ">" => Request::Deliver(Vec::from_iter(spaces.iter().cloned().map(delivery)).into()),
+                _ => {
+                    let (user, key, wait, cause) = Default::default();
+                    Request::Post {
+                        program: name('p'),
+                        stream: name('s'),
+                        payload: Json::NULL,
+                        user,
+                        key,
+                        wait,
+                        cause,
+                    }
+                }
+            };
+            let id = CallId { boot: 1, lane: 0, number };
+            arrivals.offer(NodeId(1), Message::Call { id, space: spaces[0].clone(), request, issued: None });
+        }
+        Vec::from_iter(std::iter::from_fn(|| {
+            let (mut complete, mut numbers) = (Vec::new(), String::new());
+            let is_left = arrivals.take_visit(&mut complete, |_, call| {
+                let Message::Call { id, .. } = call else { unreachable!() };
+                numbers += &id.number.to_string();
+            });
+            is_left.then(|| numbers + &complete.concat())
+        }))
+    }
+
+    #[test]
+    fn effects_keep_their_order_and_a_space_runs_once_after_all_that_is_for_it() {
+        let arrivals = &mut Arrivals::default();
+        assert_eq!(visits(arrivals, "a >ba ?c >cb ?a c a >d"), ["046", "1a", "3b", "5c", "7d"]);
+        assert_eq!(visits(arrivals, "?a b >c a"), ["1b", "2c", "3a"]);
     }
 }

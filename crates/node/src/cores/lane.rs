@@ -201,15 +201,17 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
     /// does not keep up, the rest are only accepted, and the rota has them run.
     fn visit_spaces(&mut self, now: Now, mut may_go_on: impl FnMut(Option<Duration>) -> bool) {
         let (Some(near), Some(executor)) = (&self.near, &mut self.executor) else { return };
-        let mut keeps_up = !self.has_work;
-        while let Some(space) =
-            self.arrivals.take_space(|from, call| near.leaders.borrow_mut().receive(from, call))
+        let (mut keeps_up, mut complete) = (!self.has_work, Vec::new());
+        while self
+            .arrivals
+            .take_visit(&mut complete, |from, call| near.leaders.borrow_mut().receive(from, call))
         {
             if keeps_up {
-                near.take_feeds(self.me, &space, &mut self.passing);
+                complete.iter().for_each(|space| near.take_feeds(self.me, space, &mut self.passing));
                 self.passing.drain(..).for_each(|(from, feed)| executor.receive(now, from, feed));
                 keeps_up = executor.finish_quickly(now) && may_go_on(near.leaders.borrow().seals_at());
             }
+            complete.clear();
         }
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tidewell_executor::Executor;
 use tidewell_model::run::Runner;
 use tidewell_model::time::TICK;
+use tidewell_model::trail;
 use tidewell_model::wire::LaneId;
 use tidewell_model::{Millis, NodeId};
 use tidewell_replica::disk::DiskSnapshot;
@@ -16,6 +17,7 @@ use tidewell_sandbox::Sandbox;
 
 use self::errands::Errands;
 use self::inbox::{Input, Lanes};
+use crate::allocator;
 use crate::cores::lane::{Lane, LaneInput};
 use crate::cores::leaders::{self, Leaders};
 use crate::cores::near::IfQuick;
@@ -34,6 +36,7 @@ pub(crate) struct Jobs {
     pub leading: Option<leaders::Config>,
     pub executing: Option<(tidewell_executor::Config, Sandbox)>,
     pub fake_time: Option<Arc<FakeTime>>,
+    pub trail_bytes: usize,
 }
 
 pub(crate) fn start(
@@ -57,8 +60,11 @@ pub(crate) fn start(
             (config, sandbox)
         });
         let (lanes, switchboard, fake_time) = (lanes.clone(), switchboard.clone(), jobs.fake_time.clone());
-        let errands = errands.clone();
+        let (errands, trail_bytes) = (errands.clone(), jobs.trail_bytes / count);
         stop.spawn(&format!("lane-{index}"), move || -> anyhow::Result<()> {
+            if executing.is_some() {
+                trail::keep(trail_bytes);
+            }
             let executor = executing.map(|(config, sandbox)| Executor::new(config, sandbox.runner()));
             let board = switchboard.clone();
             let if_quick: IfQuick =
@@ -119,6 +125,7 @@ fn drive(
         lane.time_round(ended - woke, cpu_time.saturating_sub(cpu_before));
         longest_sleep = vitals::INTERVAL;
         if ended - measured_since >= vitals::INTERVAL {
+            allocator::renew_spares();
             let stats = lane.executor.as_ref().map(Executor::stats).unwrap_or_default();
             let mut readings = thread.readings.lock();
             let cpu_before = std::mem::replace(&mut measured_cpu_time, cpu_time);

@@ -159,6 +159,7 @@ impl Driver {
             delay = delay.max(overdue + ended - woke);
             if ended >= vitals_at {
                 vitals_at = ended + vitals::INTERVAL;
+                crate::allocator::renew_spares();
                 let (lanes, delay) = (&self.switchboard.parts().duty.lanes, std::mem::take(&mut delay));
                 lanes.set_resting(self.host.note_vitals(delay.as_millis() as Millis, &lanes.vitals()));
                 if self.host.has_let_go() {

@@ -11,6 +11,7 @@
 //! A machine whose run is dropped after a yield, or ends with that trap, is thrown away too.
 
 use tidewell_model::prefetch::prefetch;
+use tidewell_model::trail::Needed;
 
 use super::WASM_PAGE;
 use crate::abi::{CARD_SHIFT, CARD_TABLE_BYTES, STACK_BYTES};
@@ -152,6 +153,7 @@ impl Snapshot {
     pub fn prefetch(&self) {
         prefetch(&*self.places);
         prefetch(&*self.blocks);
+        Needed::ByProgram.note_parts(self, 64);
     }
 
     pub fn undo(&self, memory: &mut [u8], base: &[u8]) {

@@ -5,6 +5,7 @@
 //! and not CPU time, since all runs take longer on a machine that others overload.
 
 use tidewell_model::request::Request;
+use tidewell_model::trail::Needed;
 use tidewell_model::{HashMap, Millis, Name};
 
 use super::window::Held;
@@ -100,6 +101,10 @@ impl Accounts {
             self.unfinished = self.by_space.values().map(|account| account.unfinished).sum();
             self.by_space.shrink_to(2 * self.by_space.len());
         }
+    }
+
+    pub fn leave_trail(&self, space: &Name) {
+        Needed::BySpace.get(&self.by_space, space);
     }
 
     pub fn of(&mut self, space: &Name) -> &mut Account {

@@ -139,6 +139,10 @@ impl Admission {
         None
     }
 
+    pub(crate) fn leave_trail(&self, space: &Name) {
+        self.accounts.leave_trail(space);
+    }
+
     fn on_admitted(&mut self, space: &Name, weight: usize, cost: Micros, is_usual: bool) {
         self.accounts.on_admitted(space, weight);
         self.trust.on_admitted(cost, is_usual);

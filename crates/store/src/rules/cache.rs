@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tidewell_model::event::Event;
 use tidewell_model::outbox::Mark;
+use tidewell_model::trail::{self, Needed};
 use tidewell_model::{HashMap, Name, Seq};
 
 use super::direct::changes::Changes;
@@ -84,7 +85,12 @@ impl Cache {
     }
 
     pub(super) fn program(&self, name: &Name) -> Option<Arc<Installed>> {
-        self.programs.get(name).cloned()
+        trail::follow_program(name);
+        let row = Needed::ByProgram.get(&self.programs, name)?;
+        Needed::ByProgram.note_shared(&**row);
+        Needed::ByProgram.note(&*row.program.manifest.streams);
+        Needed::ByProgram.note(&*row.program.accept_from);
+        Some(row.clone())
     }
 
     pub(super) fn set_program(&mut self, name: &Name, row: Option<Arc<Installed>>, limit: usize) {

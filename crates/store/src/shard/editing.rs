@@ -3,6 +3,7 @@
 use tidewell_model::Name;
 use tidewell_model::era::Era;
 use tidewell_model::storage::View;
+use tidewell_model::trail;
 
 use super::Shard;
 use super::open_edits::OpenEdit;
@@ -68,6 +69,7 @@ impl Shard {
         space: &Name,
         rule: &mut dyn FnMut(&mut Edit<'_>) -> Result<()>,
     ) -> Result<()> {
+        trail::follow(space);
         let setting = Setting {
             now: context.now,
             age: self.age(context.now),
@@ -155,6 +157,7 @@ impl Shard {
             let out = &mut context.out.immediate;
             resident.feed.push(out, space, holder, before.seq, items, (committed, edited.nudge));
         }
+        let is_first = resident.open.is_none();
         let open = resident.open.get_or_insert_with(|| {
             self.open.spaces.push(space.clone());
             Box::new(OpenEdit::new(before.clone()))
@@ -177,6 +180,11 @@ impl Shard {
         let cached = resident.cache.bytes();
         self.residents.resize(cached_before, cached);
         self.totals.counters = edited.counters;
+        if is_first {
+            self.residents.leave_trail(space);
+            self.leases.leave_trail(space);
+            context.admission.leave_trail(space);
+        }
         self.track(space, &before, &edited.header);
         for (target, rows) in edited.sent {
             self.drain.on_written((space.clone(), target), rows);

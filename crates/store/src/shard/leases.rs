@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewell_model::succession::WorkingSet;
+use tidewell_model::trail::Needed;
 use tidewell_model::wave::Verdict;
 use tidewell_model::{Epoch, HashMap, Millis, Name};
 
@@ -138,6 +139,10 @@ impl Leases {
             self.watches.remove(space);
             self.stalled.remove(space);
         }
+    }
+
+    pub fn leave_trail(&self, space: &Name) {
+        Needed::BySpace.get(&self.watches, space);
     }
 
     fn change_holder(&mut self, space: &Name, old: Option<Lessee>, new: Option<Lessee>) {

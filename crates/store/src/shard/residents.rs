@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
 use tidewell_model::storage::View;
+use tidewell_model::trail::Needed;
 use tidewell_model::{HashMap, Name};
 
 use super::feeds::{Horizon, OpenFeed};
@@ -55,6 +56,13 @@ impl Residents {
 
     pub fn get_mut(&mut self, space: &Name) -> Option<&mut Resident> {
         self.by_name.get_mut(space).map(Box::as_mut)
+    }
+
+    pub fn leave_trail(&self, space: &Name) {
+        let Some(resident) = Needed::BySpace.get(&self.by_name, space) else { return };
+        Needed::BySpace.note(&**resident);
+        Needed::BySpace.note_shared(&*resident.header.cold);
+        Needed::BySpace.note(&**resident.prefix.bytes());
     }
 
     pub fn load(&mut self, view: &dyn View, space: &Name) -> Result<&mut Resident> {

@@ -11,6 +11,7 @@ use tidewell_model::event::Event;
 use tidewell_model::feed::Change;
 use tidewell_model::hops::Hops;
 use tidewell_model::run::RunOutput;
+use tidewell_model::trail::Needed;
 use tidewell_model::wave::Handled;
 use tidewell_model::{EventError, HashSet, Json, Seq, mark};
 
@@ -25,6 +26,7 @@ use crate::space::{Cause, Committer, Space, SpaceView};
 const OPEN_BYTES: usize = 4 * MIB;
 /// The store's thread serves no other space while it commits a wave.
 const OPEN_RUNS: usize = 512;
+const CELLS_IN_A_TRAIL: usize = 6;
 
 pub struct Run {
     pub event: Arc<Event>,
@@ -73,6 +75,9 @@ impl Journal {
 
     pub fn send(&mut self) {
         std::mem::swap(&mut self.sent, &mut self.open);
+        [&self.sent, &self.open]
+            .into_iter()
+            .for_each(|runs| Needed::BySpace.note_parts(runs, size_of::<Run>()));
         self.sent_bytes = std::mem::take(&mut self.open_bytes);
     }
 
@@ -167,6 +172,7 @@ impl Space {
             self.graph.witness_write(&write.0, write.1.is_none(), self.view.seq() + 1);
             writes.push((ix, write.1));
         }
+        footprint.cells().iter().take(CELLS_IN_A_TRAIL).for_each(|&ix| self.view.cache.leave_trail(ix));
         self.scheduler.charge_to_portion(&mut self.view, cx, &event, handled.effects.len() + writes.len());
         self.scheduler.note_own_sends(&self.name, &event, &handled.effects, cx.now);
         self.scheduler.queue.on_finished(

@@ -160,6 +160,8 @@ impl Space {
             return;
         }
         self.committer.journal.send();
+        self.scheduler.leave_trail();
+        self.graph.leave_trail();
         self.committer.waves.change_bytes = 0;
         self.committer.waves.last_number += 1;
         let takes_turn = !keeps_turn && self.wave_takes_turn(cx);

@@ -18,6 +18,7 @@ use std::sync::{Arc, LazyLock};
 
 use tidewell_model::event::LogLine;
 use tidewell_model::hops::Hops;
+use tidewell_model::trail::Needed;
 use tidewell_model::wave::{DerivedValue, GraphNode, Input};
 use tidewell_model::{DocId, EventError, EventErrorCode, HashSet, Millis, backoff, limits};
 
@@ -135,6 +136,12 @@ impl Graph {
     /// Whether the waves so far leave every index right for the view.
     pub fn has_sent_current_indexes(&self) -> bool {
         self.dirty_indexes == 0 && self.rows.bytes == 0
+    }
+
+    pub fn leave_trail(&self) {
+        Needed::BySpace.note_parts(&self.outdated, 16);
+        Needed::BySpace.note_parts(&self.unasked, 104);
+        Needed::BySpace.note_parts(&self.unsent, 16);
     }
 
     pub fn has_outdated(&self) -> bool {

@@ -24,6 +24,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Index, IndexMut};
 
 use tidewell_model::Millis;
+use tidewell_model::trail::Needed;
 
 use crate::cache::JobId;
 use crate::engine::RunKey;
@@ -109,6 +110,12 @@ impl Scheduler {
 
     pub fn bytes(&self) -> usize {
         self.queue.bytes() + self.queue.table_bytes() + self.jobs.len() * size_of::<Job>()
+    }
+
+    pub fn leave_trail(&self) {
+        Needed::BySpace.note_parts(&self.jobs, 192);
+        Needed::BySpace.note_parts(&self.ready_writers, 32);
+        Needed::BySpace.note_parts(&self.ready_readers, 32);
     }
 
     pub fn count_withdrawn(&mut self, runs: u64) {

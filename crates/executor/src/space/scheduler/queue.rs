@@ -11,6 +11,7 @@ use std::time::Duration;
 use tidewell_model::backlog::ahead;
 use tidewell_model::event::Event;
 use tidewell_model::load::Page;
+use tidewell_model::trail::Needed;
 use tidewell_model::{HashMap, Millis, Name, Seq, mark};
 
 use crate::cache::JobId;
@@ -275,6 +276,8 @@ impl Queue {
     }
 
     pub fn on_started(&mut self, program: &Name, job: JobId) {
+        Needed::BySpace.note_small_table(&self.lines);
+        Needed::BySpace.note_parts(&self.turns, 96);
         self.lines.get_mut(program).expect("the event came from its line").job = Some(job);
         self.busy += 1;
     }

@@ -8,6 +8,7 @@ use tidewell_model::prefetch::prefetch;
 use tidewell_model::program::{Code, Program};
 use tidewell_model::request::{QueryCall, Selection};
 use tidewell_model::run::{Entry, RunOutput, RunSpec, Runner, Step};
+use tidewell_model::trail::{self, Needed};
 use tidewell_model::{CodeHash, DocId, EventError, EventErrorCode, Name, mark};
 
 use super::host::Lacks;
@@ -245,11 +246,13 @@ impl Space {
     }
 
     fn program_for(&self, name: &Name, target: &Callee) -> Result<&Program, EventError> {
+        trail::follow_program(name);
         let missing = |message| EventError::new(EventErrorCode::NoHandler, message);
-        let program =
-            self.view.programs().get(name).ok_or_else(|| missing(format!("there is no program {name:?}")))?;
-        prefetch(program);
-        prefetch(program.config.as_bytes());
+        let program = Needed::ByProgram
+            .get(self.view.programs(), name)
+            .ok_or_else(|| missing(format!("there is no program {name:?}")))?;
+        program.config.leave_trail(Needed::ByProgram);
+        Needed::ByProgram.note(&*program.manifest.streams);
         if let Callee::Query(call) = target
             && !program.manifest.queries.contains(&call.name)
         {
@@ -385,6 +388,7 @@ impl Space {
                 let mut inputs = std::mem::take(&mut job.attempt.reads);
                 let value = self.judge(cx, cell, output.outcome, &mut inputs);
                 self.set_derived(cell, value, inputs, output.logs);
+                self.view.cache.leave_trail(cell);
                 self.note_cost(cell, &job, cx.now);
                 self.mark_clean(cell);
                 self.hand_over(*job);

@@ -97,6 +97,10 @@ impl Space {
             self.view.lag.feed_bytes -= KIB + items.size();
             self.apply_feed(cx, through, items);
         }
+        if self.view.lag.feeds.is_empty() {
+            // An emptied tree keeps a node, which every later feed would have to fetch.
+            self.view.lag.feeds.clear();
+        }
         if !self.view.lag.replies.is_empty() {
             let due: Vec<_> =
                 self.view.lag.replies.extract_if(.., |(_, reply)| reply.seq <= self.view.seq).collect();
