@@ -25,7 +25,7 @@ That is 0.55 times the CPU. By thread, in medians of those three runs:
 | Compaction | 33 | 13 | 11 | 17 |
 | The log and the rest | 16 | 5 | 9 | 16 |
 
-All but the lanes together are at 0.44, and the lanes at 0.58. To reach 163 µs they would have to lose 47 more. [One edit](one-edit.md) divides them further.
+All but the lanes together are at 0.44, and the lanes at 0.58. To reach 163 µs they would have to lose 47 more. [What is left](event-roofline.md) divides the whole event further.
 
 ## Each step by itself
 

@@ -1,0 +1,53 @@
+# What is left to an event's roofline
+
+A saturated `tidewell` event was to cost 160 µs, against a [roofline](three-machines.md#the-roofline-term-by-term) of 100. After [the seven steps](the-steps-together.md) its threads took
+210 on twelve quiet cores. [Trails](trails.md) take another 5 to 19 off the lanes. **So the target is missed by 30 to 45 µs.** This entry says where they are.
+
+## Method
+
+The threads' times are the medians of three saturated runs at `74f1c443`, with the lanes' 137 µs taken as 125 for the trails. That last step is an estimate.
+The lanes are divided by one profile of 35,000 samples with call stacks, in which a library's time goes to its caller. It is of three nodes on six cores at 16,000 events a second,
+so short of saturation, with trails and spares, without LTO, and before effects ran within visits. The other threads' shares are from a flat profile of a like run.
+
+A client's event is 1.4 handlers and 1.2 derived values, and about 11 rows on each of three copies. The roofline's terms are estimates for warm caches and a core of one's own.
+
+## Term by term
+
+| Term | Roofline | Found, µs | Of which |
+|---|---|---|---|
+| Sandbox | 25 | 35 | The guest 17; calls, jobs and wasmtime 8; values to and from text 5; restoring and resetting memory 5 |
+| Scheduler and rules | 20 | 45 | Jobs and queues 8; the cache 3; the journal and the wave 3; the feed, graph and the rest of the executor 7; the leader's rules, edits, effects and admission 24 |
+| Fetching their data ahead | 0 | 10 | Trails, which replace longer waits |
+| The allocator, the lane's loop and the kernel on lanes | 0 | 15 | About 5 each |
+| Reads of RocksDB on lanes | 0 | 4 | A tenth of events name a document that is not cached. The roofline left that out. |
+| Client I/O, and TLS between nodes | 10 | 17 | A fifth is the kernel. [Rounds](rounds.md#what-is-left-in-the-sockets-threads) divides the rest. |
+| Replication | 10 | 33 | Pending writes and packing on lanes 7; the Raft thread 21, of which a fifth is the kernel and a tenth copying; the log and all other threads 5 |
+| Three copies of state | 35 | 39 | Indexing the write buffer on lanes 9; write-back 17; compaction 13 |
+| **All** | **100** | **198** | |
+
+State is at its roofline, and the sandbox and client I/O are 10 and 7 µs above. The distance is 50 µs around the scheduler and the rules, and 23 in replication.
+
+## Why the lanes stay above
+
+| Cause | Evidence | About |
+|---|---|---|
+| Waiting for data | A first touch takes 310 ns here, and 25 to 40 even when prefetched. With trails, a third of the samples still fall on single hot instructions. | 40 µs, with the trails' own |
+| Waiting for code | A lane's samples lie on 850 pages, apart from the guest's. Linking the hot functions side by side saved 4 and 6% of the lanes. | 6 µs or more |
+| The kernel | Interrupts, switching, and clearing new pages | 6 µs |
+| Work that the roofline did not count | Jobs, footprints, read sets, feeds, headers, usage and admission, each of which passes a few more times over the event. Outside trails, the buffer and the reset, no function has 1.5%. The same runs also [take 1.7 times as long](cost-of-a-run.md#what-is-left) when the machine is busy. | The rest |
+
+The VM has no hardware counters, so the first two are inferences.
+
+## What could still be had
+
+None of these is built. Only the first is measured, and [gains have not added up](the-steps-together.md#wrong-guesses) before.
+
+| Change | µs | Price |
+|---|---|---|
+| Linking by a profile | 9 to 13 | A release needs two links with a running cluster between them |
+| Visits also while a lane is saturated. There, under half of them run at once, and the other events may get queue rows and waiters. | Up to 10 | Admission would have to release calls one space at a time |
+| Followers unpack and parse an entry once, on its lane | About 5 | Deltas inside the engine |
+| One table of spaces and programs for leader and holder, where there are at least six and two | About 5 | Ties the two crates together |
+| Keys and outcomes in one row | About 3 | A repeated key needs a second look-up |
+
+Together they would come to about 165. No single change that we know of closes the gap.
