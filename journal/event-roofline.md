@@ -1,11 +1,11 @@
 # What is left to an event's roofline
 
 A saturated `tidewell` event was to cost 160 µs, against a [roofline](three-machines.md#the-roofline-term-by-term) of 100. After [the seven steps](the-steps-together.md) its threads took
-210 on twelve quiet cores. [Trails](trails.md) take another 5 to 19 off the lanes. **So the target is missed by 30 to 45 µs.** This entry says where they are.
+210 on twelve quiet cores. With later features it took 220 and 226 on six cores of a busy machine, and with [trails](trails.md) 183 and 198, in runs too short for much compaction. **So the target is missed by about 40 µs.** This entry says where they are.
 
 ## Method
 
-The threads' times are the medians of three saturated runs at `74f1c443`, with the lanes' 137 µs taken as 125 for the trails. That last step is an estimate.
+The threads' times are the medians of three saturated runs at `74f1c443`, except that the lanes are taken as 125 µs. With trails they took 118 and 126, saturated on six cores.
 The lanes are divided by one profile of 35,000 samples with call stacks, in which a library's time goes to its caller. It is of three nodes on six cores at 16,000 events a second,
 so short of saturation, with trails and spares, without LTO, and before effects ran within visits. The other threads' shares are from a flat profile of a like run.
 

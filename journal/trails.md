@@ -1,6 +1,6 @@
 # Trails
 
-The lanes took 137 of a saturated event's 200 µs, and had to lose 40. **They lost 4 to 14% on `tidewell`, and nothing on `projects`.**
+The lanes took 137 of a saturated event's 200 µs, and had to lose 40. **They lost about 25 µs when saturated, 4 to 14% below that, and nothing on `projects`.**
 [The account of what is left](event-roofline.md) is an entry of its own.
 
 ## The problem
@@ -59,6 +59,16 @@ So whole builds also ran side by side, each on four cores. Each row is one run, 
 | `projects --scale 0.33`, 2,000 | 772 → **791** | 1,289 → **1,322** |
 | The same, with the sides swapped | 830 → 812 | 1,348 → 1,343 |
 
+Offered 32,000 a second on six cores, with data in memory, the builds ran in turn for 10 s, twice. The build without also had two later commits, of which one changes admission.
+
+| | Lanes, µs | The event, µs | Completed a second | Cores used |
+|---|---|---|---|---|
+| Without | 149, 145 | 226, 220 | 23,792, 23,070 | 5.4, 5.1 |
+| With | 126, 118 | 198, 183 | **21,640**, 26,724 | 4.3, 4.9 |
+
+So the new build refused posts while cores were idle, and once completed fewer. We did not find out why.
+
+Beside `a2ee685b`, `projects` at 1,500 a second took 1,514 µs against 2,011, so 0.75 where the aim is 0.5. Its p99 in that one run was **1,654 ms against 500**, on a disk shared with other work.
 A program of `projects` reads other documents and index rows with each event, which no trail foresees. At that rate its rounds are also short.
 
 ## What it costs
