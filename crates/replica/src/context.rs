@@ -17,7 +17,7 @@ use crate::tickets::{TICKETS, Ticket, Tickets};
 use crate::window::Window;
 use crate::wire::Message;
 use crate::writes::{EngineQueue, LogQueue};
-use crate::{Clocks, Config, Event, Referees};
+use crate::{Clocks, Config, Event, Referees, Reluctance};
 
 /// The clock's first reading, so that 0 is long ago and spans can be subtracted.
 const CLOCK_START: Millis = 1 << 40;
@@ -99,8 +99,8 @@ pub(crate) struct Context<T> {
     pub draining: bool,
     /// One of the threads that write its groups has stopped.
     pub is_stalled: bool,
-    /// It wants no further leadership, and commits should not depend on it.
-    pub declines: bool,
+    /// For reasons that only its host knows.
+    pub host_reluctance: Reluctance,
     /// Its disk has no room for new copies.
     pub is_nearly_full: bool,
     /// How many more bytes of snapshots the disk takes.
@@ -141,7 +141,7 @@ impl<T> Context<T> {
             reshaped: true,
             draining: false,
             is_stalled: false,
-            declines: false,
+            host_reluctance: Reluctance::Willing,
             is_nearly_full: false,
             room_to_fetch: u64::MAX,
             readable_copies: BTreeSet::new(),
@@ -176,10 +176,15 @@ impl<T> Context<T> {
         }
     }
 
-    pub fn is_reluctant(&self) -> bool {
+    pub fn reluctance(&self) -> Reluctance {
         // In a bulk load the engines are full in turn, and must not pass the leaderships around.
         let was_full = self.engine_is_full || self.now < self.engine_changed_at + self.config.stall_ms();
-        self.draining || self.declines || self.is_stalled || self.now < self.slow_until || was_full
+        let reasons = [
+            (self.draining || self.is_stalled).then_some(Reluctance::Unable),
+            was_full.then_some(Reluctance::Full),
+            (self.now < self.slow_until).then_some(Reluctance::Slow),
+        ];
+        reasons.into_iter().flatten().fold(self.host_reluctance, Ord::max)
     }
 
     pub fn is_engine_stuck(&self) -> bool {

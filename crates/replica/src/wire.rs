@@ -18,7 +18,7 @@ use crate::starts::{Latest, Start};
 use crate::tickets::Ticket;
 use crate::turns::{Condition, MAX_RETRACTIONS};
 use crate::window::Window;
-use crate::{Entry, command};
+use crate::{Entry, Reluctance, command};
 
 const VERSION: u8 = 1;
 const HEADER_BYTES: usize = 5 * size_of::<u64>() + 1;
@@ -147,8 +147,7 @@ pub(crate) enum RaftMessage {
         round: u64,
         beat: Beat,
         damaged: bool,
-        /// Its node does not want to be handed the leadership.
-        reluctant: bool,
+        reluctance: Reluctance,
     },
     AskVote {
         ballot: Ballot,

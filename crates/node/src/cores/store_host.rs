@@ -17,7 +17,7 @@ use tidewell_model::storage::ReadError;
 use tidewell_model::time::TICK;
 use tidewell_model::wire::LaneId;
 use tidewell_model::{BootId, Leadership, Message, Millis, NodeId, ShardId, SpaceHash, mark};
-use tidewell_replica::{Engine, Event, GroupStatus, Log, Replicas, Role, WriteError};
+use tidewell_replica::{Engine, Event, GroupStatus, Log, Reluctance, Replicas, Role, WriteError};
 use tidewell_store::{Action, AgeClock, Counters, HttpResult, HttpTicket, Stats};
 
 use super::delegation::{Held, Item, LaneReadings, Layer, News, Proposal, Report, Session};
@@ -337,8 +337,13 @@ impl<E: Engine> StoreHost<E> {
             self.replicas.transfer(shard, to).ok();
         }
         let health = &self.succession.health;
-        self.replicas
-            .set_reluctant(self.succession.is_stopping() || health.is_resting() && !health.is_calm());
+        self.replicas.set_reluctance(if self.succession.is_stopping() {
+            Reluctance::Unable
+        } else if health.is_resting() && !health.is_calm() {
+            Reluctance::Slow
+        } else {
+            Reluctance::Willing
+        });
         if !self.has_let_go && self.succession.must_let_go(now, &|shard| self.replicas.successors(shard)) {
             self.has_let_go = true;
             self.replicas.hand_over_all();

@@ -148,12 +148,12 @@ impl<T> Group<T> {
 
     fn answer_heartbeat(&mut self, context: &mut Context<T>, leader: NodeId, round: u64, beat: Beat) {
         let damaged = self.record.contents == Contents::Damaged;
-        let reluctant = context.is_reluctant();
-        let message = RaftMessage::HeartbeatReply { round, beat, damaged, reluctant };
+        let reluctance = context.reluctance();
+        let message = RaftMessage::HeartbeatReply { round, beat, damaged, reluctance };
         let reply = Message::Raft { term: self.raft.term, message };
         if !self.record.layout.is_voter(context.me()) {
             self.send_with_tickets(context, leader, reply);
-        } else if beat == Beat::Confirm || damaged || reluctant {
+        } else if beat == Beat::Confirm || damaged || !reluctance.is_willing() {
             self.send(context, leader, reply);
         } else {
             self.send_by(context, IN_COMPANY, leader, reply);

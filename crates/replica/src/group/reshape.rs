@@ -16,7 +16,7 @@ use crate::command::Reshape;
 use crate::context::Context;
 use crate::layout::{Contents, Layout, Standing};
 use crate::wire::Message;
-use crate::{CopyStatus, Refused};
+use crate::{CopyStatus, Refused, Reluctance};
 
 /// With one voter, no other copy could tell it that its disk is old.
 const MIN_VOTERS: usize = 2;
@@ -160,7 +160,7 @@ impl<T> Group<T> {
         if is_slow {
             mark!("a leader's disk is much slower than its followers'");
         }
-        if context.draining || is_damaged || is_slow || context.is_engine_stuck() || context.is_stalled {
+        if is_slow || self.plight(context).is_some() {
             self.hand_over(context);
         }
         if self.check_ready().is_err() {
@@ -278,13 +278,25 @@ impl<T> Group<T> {
         }
     }
 
+    /// How badly off this leader is, if it cannot go on.
+    fn plight(&self, context: &Context<T>) -> Option<Reluctance> {
+        if context.draining || context.is_stalled || self.record.contents == Contents::Damaged {
+            Some(Reluctance::Unable)
+        } else {
+            context.is_engine_stuck().then_some(Reluctance::Full)
+        }
+    }
+
+    /// The willing voters. Failing those, a leader that cannot go on takes the least reluctant that are better off.
     pub fn successors(&self, context: &Context<T>, grace: Millis) -> impl Iterator<Item = NodeId> {
-        let is_staying = |voter: &NodeId| self.follower(*voter).is_some_and(|follower| !follower.reluctant);
-        self.record
-            .layout
-            .voters()
-            .filter(is_staying)
-            .filter(move |&voter| self.is_sound(context, voter, grace))
+        let sound = move |grace| {
+            let voters = self.record.layout.voters().filter_map(move |voter| self.follower(voter));
+            voters.filter(move |it| self.is_sound(context, it.node, grace))
+        };
+        // One that is only a beat behind is worth the wait.
+        let least = sound(context.config.election_ms).map(|it| it.reluctance).min();
+        let least = least.filter(|&it| it.is_willing() || Some(it) < self.plight(context));
+        sound(grace).filter(move |it| Some(it.reluctance) == least).map(|it| it.node)
     }
 
     /// Whether this copy leads, and some other could.

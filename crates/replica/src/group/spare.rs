@@ -75,7 +75,8 @@ impl<T> Group<T> {
 
     /// When a message that is now sent to the follower must leave.
     pub(super) fn due_at(&self, context: &Context<T>, to: NodeId) -> Millis {
-        let follower = self.leadership.as_ref().and_then(|it| it.follower(to)).filter(|it| !it.reluctant);
+        let follower =
+            self.leadership.as_ref().and_then(|it| it.follower(to)).filter(|it| it.reluctance.is_willing());
         if !self.is_spare(to) {
             AT_ONCE
         } else if let Some(follower) = follower.filter(|it| it.keeps_up) {
@@ -97,7 +98,7 @@ impl<T> Group<T> {
         let ahead = leadership
             .followers
             .iter()
-            .filter(|it| layout.is_voter(it.node) && !it.reluctant && rank(it) > own);
+            .filter(|it| layout.is_voter(it.node) && it.reluctance.is_willing() && rank(it) > own);
         let has_room = log.last_index() < matched + MAX_APPENDS_IN_FLIGHT as u64 / 2;
         has_room && ahead.count() + usize::from(log.persisted >= matched) >= layout.quorum()
     }

@@ -14,7 +14,7 @@ use super::Replicas;
 use crate::context::Context;
 use crate::group::Group;
 use crate::layout::{Contents, MAX_MEMBERS, Rumour};
-use crate::{CopyStatus, Engine, GroupStatus, Refused};
+use crate::{CopyStatus, Engine, GroupStatus, Refused, Reluctance};
 
 impl<E: Engine, T> Replicas<E, T> {
     /// What this node last knew of a group, even if its copy has been removed.
@@ -156,9 +156,9 @@ impl<E: Engine, T> Replicas<E, T> {
         self.groups.get(&group).into_iter().flat_map(|group| group.successors(&self.context, grace)).collect()
     }
 
-    /// The other copies then hand this node no group. It keeps those that it leads.
-    pub fn set_reluctant(&mut self, declines: bool) {
-        self.context.declines = declines;
+    /// A reluctant node keeps the groups that it leads, and commits do not rely on its copies.
+    pub fn set_reluctance(&mut self, reluctance: Reluctance) {
+        self.context.host_reluctance = reluctance;
     }
 
     pub fn transfer(&mut self, group: ShardId, to: NodeId) -> Result<(), Refused> {

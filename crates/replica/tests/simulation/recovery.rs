@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidewell_model::storage::{HashRange, Table, View};
-use tidewell_replica::{Entry, LogBatch, LogWrite, Role};
+use tidewell_replica::{Entry, LogBatch, LogWrite, Reluctance, Role};
 
 use crate::chaos::tiny;
 use crate::cluster::{Cluster, Disk, STEP_MS, id};
@@ -234,6 +234,42 @@ fn a_damaged_leader_hands_over_and_is_replaced() {
     assert!(cluster.scrub(0));
     cluster.await_that("the repair", |cluster| !cluster.scrub(0));
     cluster.check();
+}
+
+/// Node 0 leads, and has heard which nodes lag.
+fn with_lagging(nodes: &[usize]) -> Cluster {
+    let mut cluster = Cluster::new(1, 3, 1, tiny);
+    nodes.iter().for_each(|&node| cluster.core(node).set_reluctance(Reluctance::Slow));
+    (0..3).for_each(|_| cluster.write_everywhere());
+    cluster.run(1_000);
+    assert_eq!(cluster.leader(1), Some(0));
+    assert_eq!(cluster.core(0).successors(1).len(), 2 - nodes.len());
+    cluster
+}
+
+#[test]
+fn a_damaged_leader_is_replaced_although_both_followers_lag() {
+    let mut cluster = with_lagging(&[1, 2]);
+    cluster.nodes[0].disk.engine.fail_reads(Table::History, key(9, 1));
+    assert!(cluster.scrub(0));
+    cluster.await_that("the repair", |cluster| !cluster.scrub(0));
+    cluster.check();
+}
+
+#[test]
+fn a_leader_that_is_stuck_or_stops_hands_over_to_a_lagging_follower_if_there_is_no_other() {
+    let troubles: [fn(&mut Cluster); 2] =
+        [|cluster| cluster.core(0).set_stalled(true), |cluster| _ = cluster.core(0).hand_over_all()];
+    for trouble in troubles {
+        for (lagging, heirs) in [(&[1][..], &[2][..]), (&[2], &[1]), (&[1, 2], &[1, 2])] {
+            let mut cluster = with_lagging(lagging);
+            trouble(&mut cluster);
+            cluster.await_that("a successor", |cluster| cluster.leader(1).is_some_and(|it| it != 0));
+            assert!(heirs.contains(&cluster.leader(1).unwrap()));
+            cluster.write_everywhere();
+            cluster.check();
+        }
+    }
 }
 
 #[test]

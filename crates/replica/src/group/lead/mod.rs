@@ -23,7 +23,7 @@ use crate::pace::Brake;
 use crate::peers::Peers;
 use crate::pending::Pending;
 use crate::wire::{Beat, RaftMessage};
-use crate::{Engine, Event, FULL_ENTRY_BYTES, Part, packed, raft_codec};
+use crate::{Engine, Event, FULL_ENTRY_BYTES, Part, Reluctance, packed, raft_codec};
 
 /// With this many entries of writes in flight, further writes gather in one.
 const MAX_ENTRIES_IN_FLIGHT: usize = 4;
@@ -44,7 +44,7 @@ pub(super) struct Follower {
     pub roll_call: Option<u64>,
     /// It has been told to replace its damaged rows.
     pub is_in_repair: bool,
-    pub reluctant: bool,
+    pub reluctance: Reluctance,
     /// Whether it held, at the last beat, all that was committed at the beat before. A spare one has a beat more.
     pub keeps_up: bool,
     /// Messages to it, or its answers, have been left to wait for company since it was last called in.
@@ -124,7 +124,7 @@ impl<T> Leadership<T> {
                     damaged: false,
                     roll_call: None,
                     is_in_repair: false,
-                    reluctant: false,
+                    reluctance: Reluctance::Willing,
                     keeps_up: false,
                     was_spared: Cell::new(false),
                     matched: 0,
@@ -386,9 +386,9 @@ impl<T> Group<T> {
         let Some(follower) = leadership.follower_mut(from) else { return false };
         follower.heard = context.now;
         match *reply {
-            RaftMessage::HeartbeatReply { round, beat, damaged, reluctant } if round <= last_round => {
+            RaftMessage::HeartbeatReply { round, beat, damaged, reluctance } if round <= last_round => {
                 if round > follower.round {
-                    (follower.round, follower.damaged, follower.reluctant) = (round, damaged, reluctant);
+                    (follower.round, follower.damaged, follower.reluctance) = (round, damaged, reluctance);
                 }
                 // raft-rs would ask after every entry that is merely under way.
                 beat != Beat::Confirm && (is_overdue || !follower.keeps_up)
