@@ -14,6 +14,8 @@ const LAGS_AFTER: Millis = 500;
 const LAGS_FOR_LONG: Millis = 3_000;
 /// A slow node whose lanes run for less of the time is not slow for its own work.
 const STARVED_PERMILLE: u16 = 300;
+/// A busy node, too, loses its cores for a moment now and then.
+const STARVED_AFTER: Millis = 300;
 /// One reading stands for no more, so a single pause is no lag.
 const LONGEST_READING: Millis = 250;
 /// A shorter spell does not end a calm.
@@ -23,6 +25,8 @@ const CALM_AFTER: Millis = 5_000;
 const ORDERS_LAPSE: Millis = 10_000;
 /// A new leader is slow while it opens its spaces.
 const SETTLING: Millis = 3_000;
+/// A node that is not starved waits so long after each move, until both sides have measured what it did.
+const BETWEEN_MOVES: Millis = 5_000;
 /// After it has shed, a node takes one more shard after this much calm, and further ones at a quarter of it.
 const PROBATION: Millis = 60_000;
 const LONGEST_PROBATION: Millis = 16 * PROBATION;
@@ -34,10 +38,11 @@ pub struct Health {
     /// In microseconds, over about the last second.
     mean_delay: u64,
     busy: u64,
-    is_starved: bool,
+    starved_for: Millis,
     slow_for: Millis,
     troubled_at: Option<Millis>,
     settles_at: Millis,
+    next_move_at: Millis,
     probation: Option<Probation>,
 }
 
@@ -59,7 +64,8 @@ impl Health {
         self.delay = raft_delay.max(delays.into_iter().rev().nth(lanes.len() / 2).unwrap_or(0));
         self.mean_delay = self.mean_delay * (1_000 - elapsed) / 1_000 + self.delay * elapsed;
         self.busy = Vitals::mean(lanes, |it| it.busy_permille).into();
-        self.is_starved = Vitals::mean(lanes, |it| it.cpu_permille) < STARVED_PERMILLE;
+        let runs_little = Vitals::mean(lanes, |it| it.cpu_permille) < STARVED_PERMILLE;
+        self.starved_for = if runs_little { self.starved_for + elapsed } else { 0 };
         self.slow_for = match self.delay >= LAGGING {
             true => (self.slow_for + elapsed).min(LAGS_FOR_LONG),
             false => self.slow_for.saturating_sub(elapsed.div_ceil(2)),
@@ -83,7 +89,7 @@ impl Health {
     }
 
     pub fn is_starved(&self) -> bool {
-        self.is_starved
+        self.starved_for >= STARVED_AFTER
     }
 
     pub fn busy(&self) -> u64 {
@@ -95,8 +101,11 @@ impl Health {
     }
 
     pub fn lags(&self) -> bool {
-        let patience = if self.is_starved { LAGS_AFTER } else { LAGS_FOR_LONG };
-        self.slow_for >= patience && self.delay >= LAGGING && self.now >= self.settles_at
+        let has_waited = match self.is_starved() {
+            true => self.slow_for >= LAGS_AFTER,
+            false => self.has_lagged_for_long() && self.now >= self.next_move_at,
+        };
+        has_waited && self.delay >= LAGGING && self.now >= self.settles_at
     }
 
     pub fn has_lagged_for_long(&self) -> bool {
@@ -123,6 +132,7 @@ impl Health {
 
     pub fn on_shed(&mut self, leads_left: u64) {
         self.troubled_at = Some(self.now + ORDERS_LAPSE);
+        self.next_move_at = self.now + BETWEEN_MOVES;
         let length =
             self.probation.map_or(PROBATION, |it| LONGEST_PROBATION.min(it.length << it.rises.min(1)));
         self.probation =

@@ -31,6 +31,7 @@ pub enum Need {
 }
 
 /// The heaviest shards choose first, and each takes the copy that is then left with the most room.
+/// A node that lags but is not starved gives up one at most, since what a shard costs elsewhere is only an estimate.
 pub fn choose(
     need: Need,
     own: Room,
@@ -38,17 +39,18 @@ pub fn choose(
     rooms: &mut BTreeMap<NodeId, Room>,
 ) -> Vec<(ShardId, NodeId)> {
     shards.sort_by_key(|it| Reverse(it.load));
-    let (mut moves, mut load_left) = (Vec::new(), shards.iter().map(|it| it.load).sum::<u64>());
+    let (mut moves, is_cautious) = (Vec::new(), need == Need::Lagging { is_starved: false });
     for Candidate { shard, load, successors } in shards {
         // What a request costs a nearly idle node says little, and here it costs no more than on one that lags.
         let busy_after = |room: &Room| {
             let more = room.coming_load + load;
-            room.busy + cost(room, more).min(cost(&own, more))
+            let there = cost(room, more);
+            room.busy + if is_cautious && 2 * room.load >= load { there } else { there.min(cost(&own, more)) }
         };
         let is_relief = |room: &Room| {
             let Need::Lagging { is_starved } = need else { return true };
             let is_slow_machine = !room.is_wary && cost(&own, own.load) > 2 * cost(room, own.load);
-            let most = if is_slow_machine { FULL } else { ROOMY.min(cost(&own, load_left)) };
+            let most = if is_slow_machine { FULL } else { ROOMY.min(own.busy) };
             // Even a full node serves a shard better than a starved one.
             let can_take = if is_starved {
                 room.is_calm || !room.is_wary
@@ -63,8 +65,10 @@ pub fn choose(
         let offers = successors.into_iter().filter_map(|node| Some((node, rooms.get(&node)?)));
         let Some((to, _)) = offers.filter(|it| is_relief(it.1)).min_by_key(|it| rank(it.1)) else { continue };
         rooms.entry(to).and_modify(|it| (it.coming_load, it.leads) = (it.coming_load + load, it.leads + 1));
-        load_left -= load;
         moves.push((shard, to));
+        if is_cautious {
+            break;
+        }
     }
     moves
 }
@@ -95,10 +99,10 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_machine_gives_all_away_and_the_heaviest_to_the_copy_with_the_most_room() {
+    fn a_starved_node_gives_all_away_and_a_slow_one_its_heaviest_to_the_copy_with_the_most_room() {
         let others = [Room { is_calm: false, ..room(500, 2_200) }, room(400, 1_800)];
         assert_eq!(moves(STARVED, 400, [600, 1_200], others), [Some(0), Some(1)]);
-        assert_eq!(moves(LAGGING, 1_000, [300, 400], [room(700, 3_000), room(200, 900)]), [Some(1); 2]);
+        assert_eq!(moves(LAGGING, 1_000, [300, 400], [room(700, 3_000), room(200, 900)]), [None, Some(1)]);
     }
 
     #[test]
@@ -114,6 +118,11 @@ mod tests {
         assert_eq!(moves(LAGGING, 1_000, [1_000; 2], [restless; 2]), [None; 2]);
         assert_eq!(moves(LAGGING, 980, [2_000; 2], [room(700, 3_000); 2]), [None; 2]);
         assert_eq!(moves(LAGGING, 1_000, [9_000, 100], [room(10, 20); 2]), [None, Some(0)]);
+    }
+
+    #[test]
+    fn a_copy_that_carries_as_much_is_judged_by_what_requests_cost_there() {
+        assert_eq!(moves(LAGGING, 1_000, [1_000; 5], [room(450, 1_000); 2]), [None; 5]);
     }
 
     #[test]

@@ -85,6 +85,28 @@ fn a_node_that_lags_hands_its_shards_to_warm_copies() {
 }
 
 #[test]
+fn a_busy_node_hands_over_one_shard_and_sees_what_that_does() {
+    let mut trio = Trio { cpu_permille: 900, ..Trio::new() };
+    for shard in [1, 2, 4, 5] {
+        trio.nodes[shard as usize % 3].on_end(shard);
+        trio.lead(shard, 0);
+    }
+    trio.run(10_000);
+    trio.delays[0] = 80;
+    assert_eq!([4_000, 3_000, 2_000].map(|it| trio.run(it)[0]), [5, 5, 4]);
+}
+
+#[test]
+fn a_busy_node_that_loses_its_cores_for_a_moment_keeps_its_shards() {
+    let mut trio = Trio { cpu_permille: 900, ..Trio::new() };
+    trio.delays[0] = 80;
+    for (cpu_permille, length) in [(900, 1_000), (250, 200)].repeat(2) {
+        trio.cpu_permille = cpu_permille;
+        assert_eq!(trio.run(length), [2; 3]);
+    }
+}
+
+#[test]
 fn nodes_that_all_lag_or_take_turns_at_it_keep_their_shards() {
     let mut trio = Trio::new();
     trio.delays = [80; 3];
