@@ -39,9 +39,34 @@ and the accepted had a p99 of 2 s. In a surge, a lane's waits for a core now cou
 
 ## When to begin
 
-The p99 counts from the first moment, so at most 0.3 s of a surge's events may be slow. With refusals from about a second on, the steady state had a p99 of 100 to 135 ms, and the whole run 890. So a surge over
-several spaces is now known after 250 ms. **The price:** a burst of three times the peak for one second, over many spaces, used to be accepted and is now refused in part.
-Serving the newest first would have kept both, but reorders a space's posts.
+The p99 counts from the first moment, so only about 0.3 s of the events of a 30 s surge may be slow. But a burst looks the same at first.
+
+| Option | Verdict |
+|---|---|
+| Refuse after about a second | The steady state had a p99 of 100 to 135 ms, and the whole run 890. |
+| Refuse after 250 ms | Built, and taken back. It refused a second at three times the peak, and the backlog of any stall. |
+| Serve the newest first | Reasoned about. It reorders a space's posts. |
+| Protect usual work as soon as a queue piles up, and refuse after 1.1 s | Built. Only the excess that fits beside usual work is then late: by calculation 0.7% of such a surge, if a quarter of the lane was spare. |
+
+**The price is the p99 of a short surge, which now misses its 250 ms.** With refusals after 250 ms, three runs on six quiet cores had 143, 295 and 216 ms. With 1.1 s, on three shared cores at 7,000 events a second,
+a surge of 25 s had 484 ms, and one of 42 s, with the trials below, 504. They refused 6 and 4 steady requests. The generator ran out of room for requests in both, and we did not separate the onset from the rest.
+We chose this side because stalls and bursts are common, and refusing them fails work that the cluster can carry.
+
+"Piles up" first meant "grows". But clients have only so many requests under way, the generator 16,000 and the npm package 4,096, so a flood's queue soon stops growing.
+It now means that the queue is not shrinking. A lane learns usual rates at all other times, so also while it works off a backlog.
+
+## Refusals that kept themselves going
+
+Three nodes of one core ran handlers of about 6 ms at 65 to 70% of their peak, over HTTP, and were all stopped for a second.
+
+| | Refused in the 8 s around the stall | In the next 5 s | Steady posts refused beside a fivefold surge |
+|---|---|---|---|
+| The earlier controller | 0 | 0 | 24% |
+| This one, at first | 25% | 27% | 47% |
+| Refusing later, and giving way only beside usual work | 0 | 0 | 7%, while [shards went round the nodes](bugs/every-slow-node-was-starved.md) |
+
+A lane that refuses gives way to other threads. It then finishes less than the load, so it goes on refusing, and learns nothing. It now gives way only if it has had usual work
+for some seconds, and for 200 ms in every 1,500 it tries whether all would fit.
 
 ## What a refusal costs
 
@@ -59,7 +84,7 @@ much time and little margin, hence 60%. An earlier run, on cores that compilers 
 
 ## Figures
 
-All predate the last point of the next section. The peak was assumed to be 10,700, and not measured beside each run. Every answer was right.
+These are of refusals after 250 ms, and predate the last point of the next section. The peak was assumed to be 10,700, and not measured beside each run. Every answer was right.
 
 | `--fault surge --rate 8000`, 30 s | Completed | p99 of the accepted | Steady requests refused, of 307,000 | p99 afterwards |
 |---|---|---|---|---|
@@ -70,7 +95,7 @@ All predate the last point of the next section. The peak was assumed to be 10,70
 - A million timers within a minute, beside 15,000 events a second on six cores: handled in 86 s, with the others' p99 from 40 to 57 ms and no refusal. With one core for each node and 6,000 a second
   they took 65 s, and the median second's p99 went from 22 to 28 ms. But the worst was 3.7 s, and 2% of the others' events were missed. One node led five of the six shards when the timers fell due, and the misses that we sampled ended once that had evened out.
 - Nodes of one core, whose handlers let them finish about 127 events a second each: at 58% of that, five times the load left a p99 of 125 ms, and one of 5,500 steady posts refused.
-  Three runs that began with the cores about 90% busy refused 5 to 7% before any surge, and 14 to 35% of the steady posts during it. Nothing becomes usual on a lane that is never calm.
+  Before the changes above, three runs that began with the cores about 90% busy refused 5 to 7% before any surge, and 14 to 35% of the steady posts during it.
 
 ## What the model caught
 
@@ -86,7 +111,8 @@ All predate the last point of the next section. The peak was assumed to be 10,70
 - A surge into one space alone passes the window, since one backlog counts for only 6 ms. It is limited after 3 s, as before, and its accepted events are slow.
 - In the model, a flood whose executor is 150 ms away has a p99 of up to 300 ms. The old controller kept it under 250. `known_issue_a_flood_far_from_its_executor_…` has that limit.
 - One space's backlog leaves no spare time, though the executor would give others their turns. Beside 20 s of its work, another space's 20,000 timers of five seconds were up to 11 s late, against 0.3 s before (one run each, on a busy machine).
-- Usual rates are not handed over with a shard.
+- In the model, the neighbour of 30 floods waits 20 ms in four seconds of forty. With refusals after 250 ms it never waited over 10. `known_issue_the_neighbour_of_floods_…` has that limit.
+- Usual rates go along with a planned move, but are lost when a leader fails.
 - Backlogs of effects and triggers are still paced by the executor (`scheduler/spare.rs`), and an executor without a store does not hold back its builds.
 - Nothing sees a queue in front of the threads that serve sockets. Over HTTP, a refusal still costs its whole exchange.
 - It is more code than what it replaces.

@@ -76,6 +76,13 @@ fn programs_that_crowd_a_space_get_no_other_refused_or_failed() {
 }
 
 #[test]
+fn a_surge_under_faults_is_refused_in_part_and_each_repeated_post_counts_once() {
+    let summary = run_all(0..4, tidewell_lab::sim::run_surge);
+    assert!(summary.counts["refusals by a lane"] > 100, "{summary}");
+    assert!(!summary.unreached().any(|mark| mark.contains("begins to refuse a surge")), "{summary}");
+}
+
+#[test]
 fn usage_is_never_too_high_and_is_lost_only_with_its_node() {
     let summary = run_all(0..12, tidewell_lab::sim::run_usage);
     assert!(summary.counts["runs counted"] > 1_000, "{summary}");

@@ -20,6 +20,7 @@ mod schedules;
 mod stays_away;
 mod straddled;
 mod summary;
+mod surge;
 mod tenants;
 mod timing;
 mod trial;
@@ -53,6 +54,7 @@ pub use self::schedules::run_schedules;
 pub use self::stays_away::{run_missed_roll_call, run_store_stays_away};
 pub use self::straddled::{run_restore_of_strangers, run_restore_without_a_roll_call, run_straddled_restore};
 pub use self::summary::Summary;
+pub use self::surge::run_surge;
 pub use self::tenants::run_tenants;
 pub use self::timing::{run_missed_suspend, run_restart_among_few};
 pub use self::trial::{Passed, run_restoring_seed, run_seed, run_seed_with_wrong_clocks, run_strained_seed};
@@ -90,6 +92,9 @@ pub struct Args {
     /// Has the programs of one space crowd each other, with backlogs, long runs and triggers
     #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring", "wrong_clocks"])]
     crowded: bool,
+    /// Floods the lanes with posts, until they refuse most
+    #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring", "wrong_clocks"])]
+    surge: bool,
     /// Checks only that usage is never too high, with programs that each run once
     #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring", "wrong_clocks"])]
     usage: bool,
@@ -142,6 +147,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         (_, true) => run_restoring_seed,
         _ if args.wrong_clocks => run_seed_with_wrong_clocks,
         _ if args.crowded => run_crowded,
+        _ if args.surge => run_surge,
         _ if args.usage => run_usage,
         _ if args.schedules => run_schedules,
         _ if args.hooks => run_hooks,

@@ -49,6 +49,8 @@ pub struct WorkingSet {
     pub space: Name,
     /// About its commits in the last few seconds.
     pub activity: u64,
+    /// The rows and kilobytes that its clients bring in a calm minute.
+    pub usual: u32,
     pub codes: Vec<CodeHash>,
     pub docs: Vec<DocId>,
 }

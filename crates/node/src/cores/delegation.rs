@@ -7,7 +7,7 @@ use tidewell_model::message::CallId;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::ReadError;
 use tidewell_model::succession::WorkingSet;
-use tidewell_model::{Leadership, Millis, NodeId, ShardId, SpaceHash};
+use tidewell_model::{Leadership, Millis, Name, NodeId, ShardId, SpaceHash};
 use tidewell_replica::{Claim, Part};
 use tidewell_store::{Action, AgeClock, Counters, HttpResult, HttpTicket, Stats};
 
@@ -31,7 +31,7 @@ impl<S> News<S> {
     pub fn is_urgent(&self) -> bool {
         self.items.iter().any(|item| match item {
             Item::Applied { is_awaited, .. } => *is_awaited,
-            Item::Route(_) | Item::Tick { .. } => false,
+            Item::Route(_) | Item::Usual(_) | Item::Tick { .. } => false,
             Item::Begin(..)
             | Item::End(_)
             | Item::Survey(_)
@@ -49,6 +49,8 @@ pub enum Item {
     End(Session),
     /// The lane is to name what the shard's busy spaces use.
     Survey(Session),
+    /// What is usual for the spaces of a shard that is about to come here.
+    Usual(Arc<[(Name, u32)]>),
     Route(Route),
     /// Whether the shard should take no new work, for the sake of its disks or a new copy.
     Congested(Session, bool),

@@ -128,7 +128,14 @@ impl<S: View> Leaders<S> {
                 Item::Survey(session) => {
                     let (now, most) = (self.around.now.mono, WARMED_SPACES / self.config.lane.count);
                     let sets = self.of(session).map(|led| led.rules.working_sets(now, most));
-                    self.reports.push(Report::WorkingSets(session, sets.unwrap_or_default()));
+                    let mut sets = sets.unwrap_or_default();
+                    sets.iter_mut().for_each(|set| set.usual = self.around.admission.usual_of(&set.space));
+                    self.reports.push(Report::WorkingSets(session, sets));
+                }
+                Item::Usual(spaces) => {
+                    for (space, usual) in spaces.iter().filter(|it| self.config.lane.has(it.0.space_hash())) {
+                        self.around.admission.inherit(space, *usual);
+                    }
                 }
                 Item::Route(route) => {
                     let led = self.led.get_mut(&route.range.first).filter(|it| it.route.range == route.range);

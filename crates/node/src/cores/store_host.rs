@@ -355,6 +355,9 @@ impl<E: Engine> StoreHost<E> {
         for session in self.succession.surveys.drain(..) {
             tell_all(&mut self.news, || Item::Survey(session));
         }
+        for spaces in self.succession.usual.drain(..) {
+            tell_all(&mut self.news, || Item::Usual(spaces.clone()));
+        }
         while let Some(warmup) = self.succession.warming.next(now, self.warmers) {
             self.work.warmups.push((self.replicas.snapshot(), warmup));
         }

@@ -6,7 +6,7 @@
 
 use tidewell_model::request::Request;
 use tidewell_model::trail::Needed;
-use tidewell_model::{HashMap, Millis, Name};
+use tidewell_model::{HashMap, Millis, Name, mark};
 
 use super::window::Held;
 use super::{Finished, Micros};
@@ -32,12 +32,15 @@ const STOPPED: f32 = 20.0;
 const OVERDRAFT: f32 = 5.0;
 const NEARLY_USUAL: f32 = 6.0;
 const SELDOM: f32 = 1_000.0;
+const MINUTE: f32 = 60_000.0;
 const FORGET_AFTER: Millis = 60_000;
 
 #[derive(Debug, Default)]
 pub struct Account {
     /// Weight for each millisecond.
     usual: f32,
+    /// For each minute, by the word of its last leader. It counts from the next call.
+    pub inherited: u32,
     credit: f32,
     /// A second bucket, for its excess. A small space's rate is only roughly known.
     overdraft: f32,
@@ -46,7 +49,7 @@ pub struct Account {
     called_at: (Millis, Millis),
     seen_at: Millis,
     /// By the calm clock.
-    met_at: Millis,
+    known_for: f32,
     /// With its effects and triggers.
     pub event_cost: Micros,
     /// Its clients' pending events.
@@ -109,16 +112,15 @@ impl Accounts {
 
     pub fn of(&mut self, space: &Name) -> &mut Account {
         let (called_at, event_cost) = ((self.now, self.calm_clock), EVENT_COST + self.run_cost);
-        let new = || Account {
-            called_at,
-            met_at: called_at.1,
-            event_cost,
-            timer_cost: EVENT_COST,
-            ..Account::default()
-        };
+        let new = || Account { called_at, event_cost, timer_cost: EVENT_COST, ..Account::default() };
         let account = self.by_space.entry(space.clone()).or_insert_with(new);
         account.seen_at = self.now;
         account
+    }
+
+    pub fn usual_of(&self, space: &Name) -> u32 {
+        let usual = |it: &Account| it.usual * (-((self.calm_clock - it.called_at.1) as f32) / MEMORY).exp();
+        self.by_space.get(space).map_or(0, |it| it.inherited.max((MINUTE * usual(it)) as u32))
     }
 
     /// Also says whether the call is within `trust` times what is usual. `strain` is `None` if any call would get in.
@@ -137,6 +139,14 @@ impl Accounts {
             (account.usual, account.credit) = (0.0, 0.0);
         }
         account.usual *= (-calm / MEMORY).exp();
+        if account.inherited > 0 {
+            mark!("a space has brought its usual rate to a new leader");
+            account.usual = std::mem::take(&mut account.inherited) as f32 / MINUTE;
+            // Calls have waited for the move.
+            account.credit = account.usual * 2.0 * DEPTH + LEAST_DEPTH;
+            account.known_for = MEMORY;
+        }
+        account.known_for += calm;
         let (rate, credit) = (trust * account.usual, account.credit);
         let depth = rate * DEPTH + trust * LEAST_DEPTH;
         let after_a_pause = (credit + KEPT_IN_A_PAUSE * rate * passed).min(rate * LONGEST_PAUSE);
@@ -147,8 +157,7 @@ impl Accounts {
             account.credit = (account.credit - weight as f32).max(least);
         }
         let overdrawn = if is_usual || strain.is_none() { 0.0 } else { weight as f32 };
-        let most = (OVERDRAFT * (account.usual * DEPTH + LEAST_DEPTH))
-            .min(account.usual * (clocks.1 - account.met_at) as f32);
+        let most = (OVERDRAFT * (account.usual * DEPTH + LEAST_DEPTH)).min(account.usual * account.known_for);
         account.overdraft =
             ((account.overdraft - account.usual * passed).max(0.0) + overdrawn).min(2.0 * most);
         account.is_nearly_usual = account.overdraft < most;

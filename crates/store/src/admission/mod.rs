@@ -30,7 +30,7 @@ use tidewell_model::{ApiError, Message, Millis, Name, NodeId, SpaceHash, mark};
 use self::accounts::Accounts;
 use self::backlogs::Backlogs;
 pub use self::queue::Arrival;
-use self::queue::{Queue, Waiting};
+use self::queue::{BURST_WAIT, Queue, Waiting};
 pub(crate) use self::seniority::{Seniority, Ticket};
 use self::spare::Spare;
 use self::surge::Surge;
@@ -90,7 +90,8 @@ impl Admission {
     pub fn update(&mut self, now: Millis) {
         let passed = now.saturating_sub(std::mem::replace(&mut self.now, now));
         self.spare.update(passed, self.window.is_quick() && self.surge.is_calm(now));
-        self.gives_way = self.spare.crowds_others() && self.surge.is_on(now);
+        let guards_usual_work = self.surge.may_hold_back(now) && self.trust.has_usual_work();
+        self.gives_way = self.spare.crowds_others() && guards_usual_work;
         let wants_room = self.new_work.excess > 0 && !self.gives_way && !self.spare.is_saturated();
         self.window.update(now, wants_room, self.new_work.is_surging);
         self.accounts.update(now, passed, self.surge.is_calm(now));
@@ -98,7 +99,7 @@ impl Admission {
             return;
         }
         self.sweep_at = now + SWEEP_EVERY;
-        self.surge.look(now, &self.new_work, &self.window, self.accounts.unfinished);
+        self.surge.look(now, &self.new_work, self.accounts.unfinished, self.trust.has_usual_work());
         self.trust.review(self.window.delay(), self.accounts.unfinished);
         self.new_work.is_surging = self.surge.is_on(now);
         self.new_work.end_long_waits(now);
@@ -173,13 +174,13 @@ impl Admission {
                 || self.owed >= *cost
                 || !self.gives_way && self.window.has_room(self.accounts.of(&call.space).held, *cost)
         };
-        let (Waiting { call, weight, cost, .. }, used) =
+        let (Waiting { call, weight, cost, since, .. }, used) =
             self.new_work.pop(self.now, is_congested, has_room)?;
         if let Some(used) = used {
             mark!("an excess call goes on after a wait");
             self.accounts.of(&call.space).used = used;
         }
-        self.on_admitted(&call.space, weight, cost, used.is_none());
+        self.on_admitted(&call.space, weight, cost, used.is_none() && self.now < since + BURST_WAIT);
         // A space with a backlog has yet to find room for it.
         if self.new_work.is_surging && self.room_of(&call.space).is_none() {
             call.ticket().into_iter().for_each(|ticket| self.seniority.on_success(ticket));
@@ -196,6 +197,17 @@ impl Admission {
         }
         let error = ApiError::over_its_share();
         Some((call.from, Message::Reply { id: call.id, result: Err(error.into()) }))
+    }
+
+    /// The weight that the space usually brings in a minute.
+    pub fn usual_of(&self, space: &Name) -> u32 {
+        self.accounts.usual_of(space)
+    }
+
+    /// What the space's present leader has said of that.
+    pub fn inherit(&mut self, space: &Name, usual: u32) {
+        self.accounts.of(space).inherited = usual;
+        self.surge.on_planned_move(self.now);
     }
 
     pub fn on_new_shard(&mut self) {

@@ -185,10 +185,6 @@ impl Queue {
         }
     }
 
-    pub fn spaces(&self) -> usize {
-        self.lines.len()
-    }
-
     /// Of the excess calls.
     pub fn longest_wait(&self, now: Millis) -> Millis {
         self.lines

@@ -4,18 +4,25 @@ use tidewell_model::{Millis, mark};
 
 use super::gauge::Gauge;
 use super::queue::{BURST_WAIT, Queue};
-use super::window::Window;
 
 /// A queue that has lasted this long is no longer a round's own.
-const CALM: Millis = 100;
+const CALM: Millis = 50;
 /// No fewer calls are a surge.
 const FEWEST: usize = 16;
-/// One of several spaces is known early: once it has lasted this long, and left as much as the lane does in that time.
-const SEVERAL_SPACES: usize = 4;
-const SHORTEST: Millis = 250;
-const MOST_WORK: Millis = 300;
-/// A new leader knows nothing usual, has cold caches, and gets what has waited for it.
+/// A queue piles up unless it has shrunk, since it was longest, by this part of what has gone on. Clients have only so many
+/// requests under way, so a flood's queue need not grow.
+const LEAST_SHRINKING: u64 = 20;
+const CALM_AGAIN: Millis = 250;
+/// Beside usual work, one that piles up for this long, with such waits, is more than a burst.
+const LONGEST_BURST: Millis = 1_100;
+const LONG_WAIT: Millis = 300;
+/// Otherwise it harms nobody else, and may be a cold start. It must then hold this much of the lane's work.
+const MOST_WORK: Millis = 2 * BURST_WAIT;
+const TRIAL: Millis = 200;
+const TRIAL_EVERY: Millis = 1_500;
+/// After a failure, a new leader knows nothing usual, has cold caches, and gets what has waited for it.
 const SETTLING: Millis = 5_000;
+const LONGEST_MOVE: Millis = 10_000;
 
 #[derive(Debug, Default)]
 pub struct Surge {
@@ -25,9 +32,12 @@ pub struct Surge {
     admitted: u64,
     /// At the last look.
     waited: usize,
-    /// With the accepted events that had not finished.
-    backlog: u64,
+    /// Since it was empty, with the accepted events that had not finished.
+    peak_backlog: u64,
+    admitted_at_peak: u64,
+    piles_until: Millis,
     settled_at: Millis,
+    expects_shard_until: Millis,
     pub has_refused: bool,
 }
 
@@ -36,33 +46,44 @@ impl Surge {
     pub fn on_admitted(&mut self, now: Millis, waiting: usize) {
         self.admitted += 1;
         if waiting == 0 {
-            (self.emptied_at, self.admitted, self.waited) = (now, 0, 0);
+            (self.emptied_at, self.admitted, self.waited, self.piles_until) = (now, 0, 0, 0);
             self.gauge.on_empty(now);
         }
     }
 
-    pub fn on_new_shard(&mut self, now: Millis) {
-        self.settled_at = now + SETTLING;
+    pub fn on_planned_move(&mut self, now: Millis) {
+        self.expects_shard_until = now + LONGEST_MOVE;
     }
 
-    pub fn look(&mut self, now: Millis, queue: &Queue, window: &Window, unfinished: u64) {
+    pub fn on_new_shard(&mut self, now: Millis) {
+        if now >= self.expects_shard_until {
+            self.settled_at = now + SETTLING;
+        }
+    }
+
+    pub fn look(&mut self, now: Millis, queue: &Queue, unfinished: u64, has_usual_work: bool) {
         let (waiting, longest_wait) = (queue.excess, queue.longest_wait(now));
         let backlog = waiting as u64 + unfinished;
-        let has_grown = backlog > std::mem::replace(&mut self.backlog, backlog);
         let (was_on, waited) = (self.is_on(now), std::mem::replace(&mut self.waited, waiting));
         if waited == 0 {
             // The lane may have been idle, or paused.
             self.emptied_at = self.emptied_at.max(now - longest_wait);
+            self.peak_backlog = 0;
+        }
+        let lasted = now - self.emptied_at;
+        let overflows = self.has_refused && !was_on;
+        if backlog >= self.peak_backlog || overflows {
+            (self.peak_backlog, self.admitted_at_peak) = (backlog, self.admitted);
+        }
+        let shrinks = LEAST_SHRINKING * (self.peak_backlog - backlog) > self.admitted - self.admitted_at_peak;
+        let piles_up = !shrinks && waited > 0 && lasted >= CALM;
+        if piles_up {
+            self.piles_until = now + CALM_AGAIN;
         }
         // Whatever is accepted from a long queue is late, so one that can only get longer is not given time to stand.
-        let lasted = now - self.emptied_at;
-        let is_hopeless = longest_wait >= BURST_WAIT
-            || queue.spaces() >= SEVERAL_SPACES
-                && now >= self.settled_at
-                && !window.is_opening
-                && lasted >= SHORTEST
-                && waiting as u64 * lasted > MOST_WORK * self.admitted;
-        if is_hopeless && has_grown && waiting > waited && waited >= FEWEST {
+        let is_long = lasted >= LONGEST_BURST && longest_wait >= LONG_WAIT && waited >= FEWEST;
+        let does_harm = has_usual_work || overflows || waiting as u64 * lasted > MOST_WORK * self.admitted;
+        if piles_up && is_long && does_harm && now >= self.settled_at {
             self.gauge.trip(now);
         }
         self.gauge.close(now, longest_wait, backlog, std::mem::take(&mut self.has_refused));
@@ -76,7 +97,12 @@ impl Surge {
         self.gauge.stands(now)
     }
 
+    /// Holding excess back makes a queue by itself, so now and then the lane tries whether all would fit.
+    pub fn may_hold_back(&self, now: Millis) -> bool {
+        !self.is_calm(now) && (now - self.emptied_at) % TRIAL_EVERY >= TRIAL
+    }
+
     pub fn is_calm(&self, now: Millis) -> bool {
-        !self.is_on(now) && (self.waited == 0 || now < self.emptied_at + CALM)
+        !self.is_on(now) && now >= self.piles_until
     }
 }

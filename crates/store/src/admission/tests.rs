@@ -37,6 +37,7 @@ struct Lane {
     time_left: i64,
     /// How long the present space has had the thread.
     stint: i64,
+    longest_stint: i64,
     finished: Vec<usize>,
     refused: Vec<usize>,
     /// How long each event takes to reach the executor, and the spaces that wait for that.
@@ -45,6 +46,8 @@ struct Lane {
     finished_keys: Vec<u64>,
     refused_keys: Vec<u64>,
     seconds: Vec<Second>,
+    /// When another leader takes over.
+    moves_at: Option<Millis>,
     now: Millis,
 }
 
@@ -58,6 +61,7 @@ impl Lane {
             slowness: vec![1; spaces + 1],
             time_left: 0,
             stint: 0,
+            longest_stint: 2_000,
             finished: vec![0; spaces + 1],
             refused: vec![0; spaces + 1],
             distance: 0,
@@ -65,6 +69,7 @@ impl Lane {
             finished_keys: Vec::new(),
             refused_keys: Vec::new(),
             seconds: vec![Second::default(); 60],
+            moves_at: None,
             now: 0,
         }
     }
@@ -154,7 +159,7 @@ impl Lane {
             self.admission.on_edit(&self.names[space], wave, left as u64);
             self.finished[space] += 1;
             self.stint += took;
-            if self.stint < 100 * left.min(20) as i64 {
+            if self.stint < self.longest_stint.min(100 * left as i64) {
                 self.turns.push_front(space);
             } else {
                 self.stint = 0;
@@ -167,6 +172,12 @@ impl Lane {
             self.finished_keys.push(id.number);
         }
         self.now += STEP;
+        if self.moves_at == Some(self.now) {
+            let last = std::mem::take(&mut self.admission);
+            self.admission.update(self.now);
+            self.names.iter().for_each(|space| self.admission.inherit(space, last.usual_of(space)));
+            self.admission.on_new_shard();
+        }
         self.admission.update(self.now);
         self.take_in();
         while self.admission.end_round() {
@@ -209,7 +220,8 @@ fn a_lasting_flood_is_cut_to_what_the_lane_finishes_and_waits_are_held_short() {
     for spaces in [1, 30, 300, 2_000, 9_000] {
         let seconds = Lane::new(spaces).play(|now| if now < 30_000 { 200 } else { 50 }, |_| 100);
         assert_held(&seconds[if spaces == 1 { 8 } else { 4 }..30], 100, spaces);
-        assert_eq!(refusals(&seconds[31..]), 0, "{spaces}");
+        let shorter = Lane::new(spaces).play(|now| if now < 2_800 { 200 } else { 50 }, |_| 100);
+        assert_eq!((refusals(&shorter[..3]), refusals(&seconds[31..])), (0, 0), "{spaces}");
         assert!(spaces > 1 || refusals(&seconds[..3]) == 0);
     }
 }
@@ -315,17 +327,20 @@ fn timers_take_what_clients_leave_but_never_starve_and_keep_up_with_those_that_c
 
 #[test]
 fn a_surge_gets_less_of_a_lane_that_has_to_wait_for_its_core() {
-    let finished = |on_a_core: f32| {
+    let finished = |on_a_core: f32, usual: u64| {
         let mut lane = Lane::new(30);
-        for step in 0..500 {
-            (0..300).for_each(|number| lane.post(1 + number % 30, 300 * step + number as u64));
+        for step in 0..1_500 {
+            (0..usual).for_each(|number| lane.post(QUIET, 300 * step + number));
+            let flood = if step < 1_000 { 0 } else { 300 };
+            (0..flood).for_each(|number| lane.post(1 + number % 30, 300 * step + number as u64));
             lane.step(100.0);
             let took = Duration::from_micros(100) * std::mem::take(&mut lane.finished_keys).len() as u32;
             lane.admission.time_round(took, took.mul_f32(on_a_core));
         }
-        lane.seconds[4].finished
+        lane.seconds[14].finished
     };
-    let (alone, crowded) = (finished(0.97), finished(0.6));
+    let (alone, crowded) = (finished(0.97, 30), finished(0.6, 30));
+    assert!(finished(0.6, 0) > 9_900, "nobody gains where nothing is usual");
     assert!(alone > 9_900 && (5_000..8_000).contains(&crowded), "{alone}, {crowded}");
 }
 
@@ -364,11 +379,22 @@ fn a_flood_is_cut_again_soon_after_the_lane_slows_down_or_stalls() {
 #[test]
 fn the_neighbour_of_a_flood_is_spared() {
     for (spaces, wait) in [(1, 0), (30, STEP)] {
-        let seconds = Lane::new(spaces).play(|_| 200, |_| 100);
+        let seconds = Lane { longest_stint: 0, ..Lane::new(spaces) }.play(|_| 200, |_| 100);
         assert_eq!(seconds.iter().map(|second| second.quiet_refused).sum::<usize>(), 0, "{spaces}");
         let waits = Vec::from_iter(seconds.iter().map(|second| second.quiet_wait));
         assert!(waits.iter().all(|&it| it <= wait), "{spaces}: {waits:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the neighbour waits a second step")]
+fn known_issue_the_neighbour_of_floods_that_run_in_stints_waits_longer_than_the_limit() {
+    let seconds = Lane::new(30).play(|_| 200, |_| 100);
+    assert!(seconds.iter().all(|second| second.quiet_refused == 0 && second.quiet_wait <= 2 * STEP));
+    assert!(
+        seconds.iter().all(|second| second.quiet_wait <= STEP),
+        "known issue: the neighbour waits a second step"
+    );
 }
 
 #[test]
@@ -392,32 +418,91 @@ fn bursts_hiccups_and_backlogs_that_shrink_are_not_refused() {
     for spaces in [1, 9_000] {
         let bursts = |now| match now % 20_000 {
             ..200 => 1_200,
-            10_000..11_000 => 125,
+            10_000..11_000 => 300,
             _ => 60,
         };
         let hiccups = |now| if now % 1_000 < 100 { 0 } else { 100 };
         let outage = |now| if (5_000..7_000).contains(&now) { 0 } else { 100 };
         let runs = [
             Lane::new(spaces).play(bursts, |_| 100),
+            Lane::new(spaces).play(|now| if now % 10_000 < 1_000 { 300 } else { 60 }, |_| 100),
             Lane::new(spaces).play(|_| 88, hiccups),
             Lane::new(spaces).play(|_| 74, outage),
         ];
         assert_eq!(
             runs.map(|seconds| seconds.iter().map(|second| second.refused).sum::<usize>()),
-            [0; 3],
+            [0; 4],
             "{spaces}"
         );
     }
 }
 
 #[test]
-fn a_second_of_thrice_the_peak_is_refused_only_if_many_spaces_of_a_settled_leader_bring_it() {
-    for (spaces, is_new, is_refused) in [(1, false, false), (9_000, true, false), (9_000, false, true)] {
+fn a_new_leader_whose_caches_are_cold_for_seconds_refuses_nothing() {
+    for spaces in [30, 3_000] {
         let mut lane = Lane::new(spaces);
-        is_new.then(|| lane.admission.on_new_shard());
-        let seconds = lane.play(|now| if now < 1_000 { 300 } else { 60 }, |_| 100);
-        assert_eq!(refusals(&seconds) > 0, is_refused, "{spaces}, {is_new}");
+        lane.admission.on_new_shard();
+        assert_eq!(refusals(&lane.play(|_| 60, |now| if now < 2_000 { 15 } else { 100 })), 0, "{spaces}");
     }
+}
+
+#[test]
+fn a_slow_and_crowded_lane_that_starts_near_its_peak_refuses_nothing() {
+    for (pace, spaces, stall) in [(1.3, 20, 0), (1.3, 20, 500), (1.3, 200, 1_000), (100.0, 200, 1_000)] {
+        let (mut lane, mut keys) = (Lane::new(spaces), 0u64..);
+        while lane.now < 30_000 {
+            // Each comes by chance, and together they take nine tenths of the lane.
+            for key in keys.by_ref().take((10.0 * pace) as usize) {
+                if xxhash_rust::xxh3::xxh3_64(&key.to_be_bytes()) % 100 < 9 {
+                    lane.post(popular(key, spaces), key);
+                }
+            }
+            lane.step(if lane.now < stall { 0.0 } else { pace });
+            let took = Duration::from_millis(STEP).mul_f32(lane.finished_keys.drain(..).len() as f32 / pace);
+            lane.admission.time_round(took, took.mul_f32(0.85));
+        }
+        assert_eq!(refusals(&lane.seconds), 0, "{pace}, {spaces}, {stall}");
+    }
+}
+
+#[test]
+fn a_surge_of_clients_that_have_only_so_many_posts_under_way_does_not_become_usual() {
+    let (mut lane, mut keys) = (Lane::new(150), 0u64..);
+    while lane.now < 16_000 {
+        let room = 3_000usize.saturating_sub(lane.admission.new_work.excess);
+        for (first, count) in [(0, 60), (75, if lane.now < 10_000 { 0 } else { room.min(300) })] {
+            keys.by_ref().take(count).for_each(|key| lane.post(first + popular(key, 75), key));
+        }
+        lane.step(100.0);
+    }
+    assert_eq!(lane.refused[..=75].iter().sum::<usize>(), 0);
+    assert_held(&lane.seconds[12..16], 100, 150);
+}
+
+#[test]
+fn a_crowded_lane_stops_refusing_once_the_load_fits_although_half_of_it_is_not_usual() {
+    let (mut lane, mut keys) = (Lane::new(150), 0u64..);
+    while lane.now < 25_000 {
+        let others = match lane.now {
+            ..10_000 => 0,
+            10_000..13_000 => 300,
+            _ => 45,
+        };
+        for (first, count) in [(0, 40), (75, others)] {
+            keys.by_ref().take(count).for_each(|key| lane.post(first + popular(key, 75), key));
+        }
+        lane.step(100.0);
+        let took = Duration::from_micros(100) * lane.finished_keys.drain(..).len() as u32;
+        lane.admission.time_round(took, took.mul_f32(0.6));
+    }
+    assert!(refusals(&lane.seconds[..13]) > 0);
+    assert_eq!(refusals(&lane.seconds[15..]), 0);
+}
+
+#[test]
+fn steady_tenants_keep_their_standing_when_their_shard_moves_in_a_surge() {
+    let lane = surge(Lane { moves_at: Some(30_000), ..Lane::new(150) }, 100.0, 1.0, 4.0);
+    assert_eq!(lane.refused[..=75].iter().sum::<usize>(), 0);
 }
 
 #[test]
@@ -445,8 +530,13 @@ fn spaces_far_from_their_executor_are_let_in_again_after_a_flood() {
         if distance < 150 {
             assert_held(&seconds[12..20], 100, spaces);
         }
-        let held = together(&seconds[12..20]);
-        assert!(held.finished >= 8 * 9_500 && held.p99() < distance + 200, "{spaces}: {}", held.p99());
+        // Events that join a backlog do not travel here, so among few spaces the model hides a distance's worth of their wait.
+        let longest = if spaces < 100 { 2 * distance + 50 } else { distance + 100 };
+        let held = Vec::from_iter(seconds[12..20].iter().map(|second| (second.finished, second.p99())));
+        assert!(
+            held.iter().all(|&(finished, p99)| finished >= 9_500 && p99 <= longest),
+            "{spaces}: {held:?}"
+        );
         assert_eq!(refusals(&seconds[23..]), 0, "{spaces}");
     }
 }

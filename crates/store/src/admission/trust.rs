@@ -10,6 +10,8 @@ const LEAST_SLACK: f32 = 0.12;
 const FALL: f32 = 0.02;
 const RISE: f32 = 0.005;
 const RISE_BY_SLACK: f32 = 0.05;
+/// In reviews. What a lane has learned in the midst of a cold start does not count yet.
+const ESTABLISHED: i32 = 50;
 
 #[derive(Debug, Default)]
 pub struct Trust {
@@ -18,11 +20,17 @@ pub struct Trust {
     /// The CPU time that has lately been admitted.
     excess: f32,
     all: f32,
+    /// It rises with each review that finds usual work, and falls faster with the others.
+    standing: i32,
 }
 
 impl Trust {
     pub fn factor(&self) -> f32 {
         MOST - self.lost
+    }
+
+    pub fn has_usual_work(&self) -> bool {
+        self.standing >= ESTABLISHED
     }
 
     pub fn on_admitted(&mut self, cost: super::Micros, is_usual: bool) {
@@ -34,6 +42,8 @@ impl Trust {
     pub fn review(&mut self, delay: f32, backlog: u64) {
         let shrinks = backlog < std::mem::replace(&mut self.backlog, backlog);
         let (slack, lateness) = (self.excess / self.all.max(1.0) - LEAST_SLACK, delay / LONG_DELAY - 1.0);
+        let has_some = self.all - self.excess > LEAST_SLACK * self.all.max(1.0);
+        self.standing = (self.standing + if has_some { 1 } else { -3 }).clamp(0, 2 * ESTABLISHED);
         (self.excess, self.all) = (0.75 * self.excess, 0.75 * self.all);
         let step = match lateness > 0.0 {
             true if shrinks || slack > 0.0 => 0.0,

@@ -52,8 +52,6 @@ pub struct Window {
     /// What events take apart from that.
     round_trip: f32,
     log_delay: f32,
-    /// It grows as fast as it may, since calls wait while executors have time.
-    pub is_opening: bool,
 }
 
 impl Window {
@@ -75,9 +73,9 @@ impl Window {
         // By Little's law, this much more would bring the delay to its target. That shows only a round trip later.
         let missing = size * (target - delay) / (self.round_trip + delay).max(target);
         let step = missing * INTERVAL as f32 / (2.0 * self.round_trip).max(4.0 * INTERVAL as f32);
-        self.is_opening = is_wanted && !is_surging && 4.0 * delay < target;
+        let has_idle_executors = !is_surging && 4.0 * delay < target;
         let size = match is_wanted {
-            true if self.is_opening => size + step.max(size / 8.0),
+            true if has_idle_executors => size + step.max(size / 8.0),
             true => size + step,
             false => size + step.min(0.0),
         };

@@ -270,6 +270,7 @@ impl Leases {
         let set = |(Reverse(activity), space): (_, &Name)| WorkingSet {
             space: space.clone(),
             activity,
+            usual: 0,
             codes: Vec::new(),
             docs: Vec::new(),
         };

@@ -11,9 +11,10 @@ mod warming;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tidewell_model::succession::{Room, SuccessionMessage, WorkingSet};
-use tidewell_model::{Leadership, Millis, NodeId, ShardId, mark};
+use tidewell_model::{Leadership, Millis, Name, NodeId, ShardId, mark};
 
 use self::choice::{Candidate, Need, choose};
 use self::warming::Warming;
@@ -72,6 +73,8 @@ pub(super) struct Succession {
     pub warming: Warming,
     /// The lanes are to name the working sets of these.
     pub surveys: Vec<Session>,
+    /// The lanes are to learn these rates.
+    pub usual: Vec<Arc<[(Name, u32)]>>,
     pub outgoing: Vec<(NodeId, SuccessionMessage)>,
 }
 
@@ -92,6 +95,7 @@ impl Succession {
             arrives_until: 0,
             warming,
             surveys,
+            usual: Vec::new(),
             outgoing,
         }
     }
@@ -142,6 +146,7 @@ impl Succession {
             SuccessionMessage::Prepare { shard, leadership, load, is_suspect, spaces } => {
                 self.suspected_until.extend(is_suspect.then_some((shard, now + SUSPECTED_FOR)));
                 self.coming.insert(shard, (load, now + WARMING_FOR_AN_ORDER));
+                self.usual.push(spaces.iter().map(|set| (set.space.clone(), set.usual)).collect());
                 self.warming.add(from, shard, leadership, spaces);
             }
             SuccessionMessage::Prepared { shard, leadership } => {

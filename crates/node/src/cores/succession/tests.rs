@@ -57,7 +57,13 @@ impl Trio {
         );
         node.set_loads(|_| 1_000);
         for session in std::mem::take(&mut node.surveys) {
-            let set = WorkingSet { space: Name::new("a").unwrap(), activity: 1, codes: vec![], docs: vec![] };
+            let set = WorkingSet {
+                space: Name::new("a").unwrap(),
+                activity: 1,
+                usual: 0,
+                codes: vec![],
+                docs: vec![],
+            };
             node.on_working_sets(now, session, vec![set]);
         }
         if let Some(Warmup { shard, .. }) = node.warming.next(now, usize::from(!self.is_disk_stuck)) {
