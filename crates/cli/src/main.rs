@@ -14,7 +14,9 @@ use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Arg, CommandFactory, FromArgMatches, Parser, Subcommand};
+use clap::error::ErrorKind;
+use clap::parser::ValueSource;
+use clap::{Arg, ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
@@ -136,16 +138,31 @@ fn parse() -> Result<Command> {
         };
         syntax = syntax.mut_subcommands(|command| command.mut_args(with_default));
     }
-    match syntax.try_get_matches().and_then(|matches| Command::from_arg_matches(&matches)) {
+    match syntax
+        .try_get_matches()
+        .and_then(with_one_scope)
+        .and_then(|matches| Command::from_arg_matches(&matches))
+    {
         Ok(command) => Ok(command),
         Err(error) => {
             // A broken project file is the likelier reason for a missing space.
-            if error.kind() == clap::error::ErrorKind::MissingRequiredArgument {
+            if error.kind() == ErrorKind::MissingRequiredArgument {
                 project?;
             }
             error.exit()
         }
     }
+}
+
+/// A prefix of spaces replaces a default space, but must not widen one that was typed.
+fn with_one_scope(matches: ArgMatches) -> Result<ArgMatches, clap::Error> {
+    if let Some(("rollback" | "usage", options)) = matches.subcommand()
+        && ["space", "prefix"].iter().all(|id| options.value_source(id) == Some(ValueSource::CommandLine))
+    {
+        let message = "--prefix picks spaces, so give it or --space, and not both\n";
+        return Err(clap::Error::raw(ErrorKind::ArgumentConflict, message));
+    }
+    Ok(matches)
 }
 
 fn run(command: Command) -> Result<()> {

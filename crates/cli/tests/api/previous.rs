@@ -59,6 +59,19 @@ fn a_customer_goes_back_only_within_confinement() {
 }
 
 #[test]
+fn a_prefix_does_not_widen_a_space_that_was_typed() {
+    let space = Space::new();
+    let [_, bad] = [1, 2].map(|number| deploy(&space, json!({ "source": version(number) })));
+    for command in [&["rollback", "--from", bad.as_str().unwrap()][..], &["usage"]] {
+        let output =
+            space.command(command).args(["--space", "other", "--prefix", &space.name]).output().unwrap();
+        assert_eq!(output.status.code(), Some(2));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("not both"));
+    }
+    assert_eq!(space.run("go", "")[0], 2);
+}
+
+#[test]
 fn the_command_takes_a_canary_back_in_many_spaces_and_can_be_repeated() {
     let base = Space::new();
     let prefix = format!("{}-", base.name);
