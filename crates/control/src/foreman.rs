@@ -188,17 +188,30 @@ fn next_step(order: &Order, state: &ShardReport) -> Option<Step> {
         Order::Place { members, leader } => {
             let unwanted = || route.replicas.iter().copied().filter(|node| !members.contains(node));
             let has_spare = route.replicas.len() > members.len();
+            let leader_leaves = unwanted().any(|node| route.leader == Some(node));
             if let Some(learner) = unwanted().find(|node| has_spare && state.learners.contains(node)) {
                 Some(Step::Remove(learner))
+            } else if let Some(to) = early_successor(state, members, *leader) {
+                transfer(to)
             } else if let Some(&missing) = members.iter().find(|node| !route.replicas.contains(node)) {
                 Some(Step::Add(missing))
             } else if !members.iter().all(|node| state.caught_up.contains(node)) {
                 None
-            } else if route.leader != Some(*leader) {
+            } else if leader_leaves || !has_spare {
                 transfer(*leader)
             } else {
                 unwanted().min_by_key(|node| state.caught_up.contains(node)).map(Step::Remove)
             }
         }
     }
+}
+
+/// A shard that replaces one member has four voters until the old one has gone, and the loss of one zone can stop four.
+/// A handover takes seconds, so a leader that is the one to go hands over first.
+fn early_successor(state: &ShardReport, members: &[NodeId], wanted: NodeId) -> Option<NodeId> {
+    let Route { shard, replicas, leader, .. } = &state.route;
+    let is_whole = replicas.len() == members.len() && state.caught_up.len() == replicas.len();
+    let (staying, leaving): (Vec<NodeId>, Vec<NodeId>) = replicas.iter().partition(|it| members.contains(it));
+    let is_needed = *shard != CONTROL_GROUP && is_whole && leaving == leader.as_slice();
+    staying.into_iter().filter(|_| is_needed).max_by_key(|&node| node == wanted)
 }

@@ -192,6 +192,11 @@ impl Fleet {
         self.store(node).is_some_and(|store| store.staying)
     }
 
+    /// It is handing its shards over by itself, as before a restart.
+    pub fn is_stopping(&self, node: NodeId) -> bool {
+        self.store(node).is_some_and(|store| store.up && !store.draining && !store.staying)
+    }
+
     pub fn is_draining(&self, node: NodeId) -> bool {
         self.store(node).is_none_or(|store| store.draining)
     }

@@ -245,7 +245,9 @@ impl Planner {
             let hopeless = plan.take_if(|plan| {
                 let needed = match &plan.order {
                     Order::Split(_) => &[][..],
-                    Order::Lead(leader) if fleet.is_wary(*leader) => return true,
+                    Order::Lead(leader) if fleet.is_wary(*leader) || fleet.is_stopping(*leader) => {
+                        return true;
+                    }
                     Order::Lead(leader) => std::slice::from_ref(leader),
                     Order::Place { members, .. } => members,
                 };

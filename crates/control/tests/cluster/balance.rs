@@ -189,3 +189,33 @@ fn copies_come_to_rest_although_many_teams_have_a_weak_member() {
         assert!(peers(&cluster) < 3.5, "{} peers with {stores} stores", peers(&cluster));
     }
 }
+
+#[test]
+fn no_shard_waits_for_a_new_leader_while_it_has_four_voters() {
+    let mut cluster = grown_to(3);
+    fill(&mut cluster, 600, Space { load: 1, bytes: 4 << 20 });
+    for stores in 3..8 {
+        cluster.start(&store(stores));
+        cluster.settle();
+        assert!(led_by(&cluster, store(stores).id()) > 0);
+    }
+    assert_eq!(cluster.transfers_among_four, 0);
+}
+
+#[test]
+fn the_shards_of_a_store_that_stops_are_left_alone_until_it_has_gone() {
+    let mut cluster = grown_to(3);
+    let [busy, free, stopping] = cluster.shards().next().unwrap().replicas[..] else { panic!() };
+    cluster.draining.insert(stopping);
+    cluster.run(3_000);
+    for shard in Vec::from_iter(cluster.shards().map(|route| route.shard)) {
+        let route = &mut cluster.groups.get_mut(&shard).unwrap().route;
+        (route.leader, route.term) = (Some(busy), route.term + 1);
+    }
+    cluster.run(6_000);
+    assert_eq!(led_by(&cluster, free), 0);
+
+    cluster.draining.clear();
+    cluster.settle();
+    assert!(led_by(&cluster, free) > 0);
+}

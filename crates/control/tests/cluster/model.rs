@@ -62,6 +62,8 @@ pub struct Cluster {
     /// How many copies were added, and how many leaderships passed on.
     pub copies_added: u64,
     pub transfers: u64,
+    /// Those of shards that had four voters.
+    pub transfers_among_four: u64,
     /// How often the controller has sent anything.
     pub batches: u64,
     /// What each node reports of its machine.
@@ -84,7 +86,7 @@ pub struct Cluster {
     pub behind: BTreeSet<NodeId>,
     seeds: Vec<NodeInfo>,
     foremen: BTreeMap<NodeId, Foreman>,
-    draining: BTreeSet<NodeId>,
+    pub draining: BTreeSet<NodeId>,
     down_since: BTreeMap<NodeId, Millis>,
     pub genesis: MapChange,
     tables: MemoryTables,
@@ -296,6 +298,8 @@ impl Cluster {
             }
             Step::Transfer(to, order) => {
                 self.transfers += 1;
+                let voters = route.replicas.len() - learners.len();
+                self.transfers_among_four += u64::from(id != CONTROL_GROUP && voters == 4);
                 self.transferred_at.insert(id, self.now);
                 (route.leader, route.term) = (Some(to), route.term + 1);
                 self.foremen.get_mut(&leader).unwrap().passed_on(id);
