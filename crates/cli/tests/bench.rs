@@ -41,6 +41,17 @@ fn tidewell_answers_rightly_on_new_data_and_again_on_the_same() {
 }
 
 #[test]
+fn idle_spaces_outlast_a_restart_and_more_can_be_added() {
+    let dir = tempfile::tempdir().unwrap();
+    for count in ["20", "40"] {
+        bench(
+            "counter --scale 0.001 --rate 50",
+            &["--idle-spaces", count, "--dir", dir.path().to_str().unwrap()],
+        );
+    }
+}
+
+#[test]
 fn watchers_see_every_post() {
     let report = bench("tidewell --scale 0.001 --rate 200 --watchers 180 --watch-connections 7", &[]);
     let stage = &report.stages[0];

@@ -10,6 +10,7 @@ mod cores;
 mod costs;
 mod driver;
 mod exchange;
+mod idle_spaces;
 mod latency;
 mod progress;
 mod report;

@@ -59,6 +59,9 @@ pub struct Args {
     /// The most WebSockets for them to share
     #[arg(long, default_value_t = 3_000, value_parser = clap::value_parser!(u32).range(1..), global = true)]
     watch_connections: u32,
+    /// First makes this many further small spaces, which stay idle, and checks a sample of them at the end
+    #[arg(long, default_value_t = 0, global = true)]
+    idle_spaces: u32,
     /// The generator's cores [default: all but the servers']
     #[arg(long, global = true)]
     generator_cores: Option<Cores>,

@@ -7,6 +7,7 @@ use tokio::runtime::Handle;
 use super::choice::Choice;
 use super::{Args, Subject};
 use crate::bench::cores::Cores;
+use crate::bench::idle_spaces::IdleSpaces;
 use crate::bench::trouble::Fault;
 use crate::client::{Client, Limits};
 use crate::local::{self, LocalCluster, Node};
@@ -51,13 +52,12 @@ impl Args {
             || tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build();
         let (runtime, for_bursts) = (new_runtime()?, new_runtime()?);
         let burst_threads = for_bursts.handle().clone();
-        let measured = runtime.block_on(measure(Rig {
-            client,
-            cluster: cluster.as_mut(),
-            threads,
-            burst_threads,
-            connections,
-        }));
+        let measured = runtime.block_on(async {
+            let idle = IdleSpaces::make(&client, self.idle_spaces).await?;
+            let rig = Rig { client, cluster: cluster.as_mut(), threads, burst_threads, connections };
+            let measured = measure(rig).await?;
+            idle.check().await.map(|()| measured)
+        });
         if let Some(Err(problem)) = cluster.as_ref().map(LocalCluster::check_health) {
             eprintln!("warning: {problem:#}");
         }
