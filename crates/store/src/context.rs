@@ -35,6 +35,8 @@ pub struct Config {
     pub delivery_deadline: Millis,
     /// How many of its sends to itself a space takes at once, in a short period.
     pub own_sends: usize,
+    /// How many spaces a new leader passes at once, those of other lanes included.
+    pub headers_per_tick: usize,
     pub keyring: Keyring,
 }
 
@@ -52,6 +54,7 @@ impl Config {
             space_bytes: u64::MAX,
             delivery_deadline: 5_000,
             own_sends: 256,
+            headers_per_tick: 512,
             keyring,
         }
     }

@@ -35,6 +35,7 @@ impl<S> News<S> {
             Item::Begin(..)
             | Item::End(_)
             | Item::Survey(_)
+            | Item::Split(..)
             | Item::Congested(..)
             | Item::NearlyFull(_)
             | Item::Http(_) => true,
@@ -51,6 +52,8 @@ pub enum Item {
     Survey(Session),
     /// What is usual for the spaces of a shard that is about to come here.
     Usual(Arc<[(Name, u32)]>),
+    /// The session is about to end, and a new shard to begin at this hash.
+    Split(Session, SpaceHash),
     Route(Route),
     /// Whether the shard should take no new work, for the sake of its disks or a new copy.
     Congested(Session, bool),

@@ -137,6 +137,11 @@ impl<S: View> Leaders<S> {
                         self.around.admission.inherit(space, *usual);
                     }
                 }
+                Item::Split(session, at) => {
+                    for led in self.led.values_mut().filter(|led| led.session == session) {
+                        led.run(&mut self.around, |rules, context| rules.save_age(context, at));
+                    }
+                }
                 Item::Route(route) => {
                     let led = self.led.get_mut(&route.range.first).filter(|it| it.route.range == route.range);
                     led.into_iter().for_each(|led| led.route = route.clone());

@@ -5,7 +5,7 @@ use tidewell_control::{Bequest, Census, Controller, Errand, Foreman, Holding, Po
 use tidewell_model::cluster::{CONTROL_GROUP, MapChange};
 use tidewell_model::routing::{Route, Router};
 use tidewell_model::storage::{HashRange, Txn};
-use tidewell_model::{Message, Millis, NodeId, SpaceHash};
+use tidewell_model::{Message, Millis, NodeId, ShardId, SpaceHash};
 use tidewell_replica::{CopyStatus, Engine, GroupStatus, Refused, Replicas, Role};
 use tidewell_store::Action;
 
@@ -39,6 +39,8 @@ pub(super) struct Steering {
     /// Whatever disk this process started with, the store has since made up for it.
     pub has_rejoined: bool,
     pub outgoing: Vec<(NodeId, Message)>,
+    /// Those that have just begun.
+    pub splits: Vec<(ShardId, SpaceHash)>,
 }
 
 impl Steering {
@@ -56,6 +58,7 @@ impl Steering {
             map_is_current_and_saved,
             has_rejoined,
             outgoing,
+            splits: Vec::new(),
         }
     }
 
@@ -192,7 +195,9 @@ impl Steering {
                 Step::Remove(node) => groups.remove_copy(group, node),
                 Step::Split { .. } if !succession.is_ready(now, group, self.me) => Err(Refused::Busy),
                 Step::Transfer(to, _) if !succession.is_ready(now, group, to) => Err(Refused::Busy),
-                Step::Split { at, new_shard } => groups.split(group, at, new_shard),
+                Step::Split { at, new_shard } => {
+                    groups.split(group, at, new_shard).inspect(|()| self.splits.push((group, at)))
+                }
                 Step::Transfer(to, order) => groups.transfer(group, to).inspect(|()| {
                     self.foreman.passed_on(group);
                     self.outgoing.push((to, *order));

@@ -314,6 +314,10 @@ impl<E: Engine> StoreHost<E> {
         self.tick.follow_lag(Duration::from_millis(self.replicas.least_lag()));
         self.tick_succession();
         self.steering.tick(&mut self.replicas, &mut self.succession, now);
+        for (group, at) in self.steering.splits.drain(..) {
+            let shard = self.delegated.get(&group).filter(|shard| shard.route.range.contains(at));
+            shard.into_iter().for_each(|shard| tell_all(&mut self.news, || Item::Split(shard.session, at)));
+        }
         for (group, _) in self.delegated.extract_if(.., |_, shard| shard.ends_at.is_some_and(|at| at <= now))
         {
             mark!("a lane is too late with its last proposal");

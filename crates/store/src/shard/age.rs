@@ -2,7 +2,16 @@
 
 use std::sync::{Arc, OnceLock};
 
-use tidewell_model::Millis;
+use tidewell_model::storage::{ReadError, Scan, Table, View};
+use tidewell_model::{Millis, Now, SpaceHash};
+
+use super::Shard;
+use crate::Context;
+use crate::format::{decode, encode};
+
+/// The next leader's clock starts up to this far back, which only keeps rows for longer.
+const LONGEST_UNSAVED: Millis = 1_000;
+const LEAST_SAVES_PER_RETENTION: Millis = 64;
 
 /// One for each leadership. Its lanes share it, since any of them drops the expired rows of all.
 #[derive(Clone, Debug, Default)]
@@ -24,6 +33,42 @@ impl AgeClock {
 impl Reading {
     pub(super) fn age_at(self, mono: Millis) -> Millis {
         self.age + mono.saturating_sub(self.mono)
+    }
+}
+
+/// Each lane saves the clock in a row of its own, at the shard's first hash and under the empty name.
+fn key(first: SpaceHash, lane: u16) -> Vec<u8> {
+    [&first.to_be_bytes()[..], &[0], &lane.to_be_bytes()].concat()
+}
+
+/// `None` if only earlier formats have been written to the shard.
+pub(super) fn saved_age(view: &dyn View, first: SpaceHash) -> Result<Option<Millis>, ReadError> {
+    let (start, end, mut latest) = (&key(first, 0), &key(first, u16::MAX), None);
+    view.scan(Scan { table: Table::History, start, end: Some(end), reverse: false }, &mut |_, row| {
+        latest = latest.max(decode(row));
+        true
+    })?;
+    Ok(latest)
+}
+
+impl Shard {
+    pub(super) fn age(&self, now: Now) -> Millis {
+        self.age_clock.age_at(now.mono)
+    }
+
+    /// Goes with each change.
+    pub(super) fn save_age_if_due(&mut self, context: &mut Context<'_>) {
+        if context.now.mono >= self.saves_age_at {
+            let interval = LONGEST_UNSAVED.min(self.config.retention / LEAST_SAVES_PER_RETENTION);
+            self.saves_age_at = context.now.mono + interval;
+            self.save_age(context, self.range.first);
+        }
+    }
+
+    /// For the shard that begins at this hash, or will after a split.
+    pub fn save_age(&self, context: &mut Context<'_>, first: SpaceHash) {
+        let key = key(first, self.config.lane.index as u16);
+        context.txn.put(Table::History, &key, &encode(&self.age(context.now)));
     }
 }
 

@@ -23,6 +23,7 @@ impl Shard {
     pub fn tick(&mut self, context: &mut Context<'_>) {
         self.close_edits(context);
         let now = context.now.mono;
+        self.read_more_headers(context, self.config.headers_per_tick);
         self.meter.tick(now);
         self.unreadable.tick(now);
         self.waiters.time_out(now, &mut context.out.held);
@@ -52,6 +53,7 @@ impl Shard {
     /// Whether a tick that comes only after `span` would be late for a timer, a waiting client or a space with work.
     pub fn has_deadline_within(&self, now: Now, span: Millis) -> bool {
         self.leases.has_work_to_watch()
+            || self.intake.unread.is_some()
             || !self.inquiries.is_empty()
             || self.drain.has_deadline_by(now.mono + span)
             || self.alternation.any_waits()

@@ -70,6 +70,7 @@ impl Shard {
         rule: &mut dyn FnMut(&mut Edit<'_>) -> Result<()>,
     ) -> Result<()> {
         trail::follow(space);
+        self.get_to_know(context, space)?;
         let setting = Setting {
             now: context.now,
             age: self.age(context.now),
@@ -186,6 +187,9 @@ impl Shard {
             context.admission.leave_trail(space);
         }
         self.track(space, &before, &edited.header);
+        if edited.has_changed {
+            self.save_age_if_due(context);
+        }
         for (target, rows) in edited.sent {
             self.drain.on_written((space.clone(), target), rows);
         }

@@ -18,6 +18,7 @@ mod editing;
 mod feeds;
 mod held_timers;
 mod inquiries;
+mod intake;
 mod leases;
 mod meter;
 mod open_edits;
@@ -35,11 +36,11 @@ mod write_barrier;
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use tidewell_model::request::Refusal;
-use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
+use tidewell_model::storage::{HashRange, Period, ReadError, View};
 use tidewell_model::succession::WorkingSet;
-use tidewell_model::{HashMap, Leadership, Message, Millis, Name, NodeId, Now, Seq, mark};
+use tidewell_model::wire::LaneId;
+use tidewell_model::{Leadership, Message, Millis, Name, NodeId, Now, mark};
 
 pub use self::age::AgeClock;
 use self::agenda::Agenda;
@@ -50,6 +51,7 @@ use self::cuts::Holds;
 use self::deletions::Deletions;
 use self::drain::Drain;
 use self::held_timers::HeldTimers;
+use self::intake::{Intake, Slice, read_slice};
 use self::leases::Leases;
 use self::meter::Meter;
 use self::open_edits::OpenEdits;
@@ -63,7 +65,7 @@ use self::unreadable::Unreadable;
 use self::waiters::Waiters;
 use self::write_barrier::WriteBarrier;
 use crate::context::Asker;
-use crate::format::{Header, space_of_header_key};
+use crate::format::Header;
 use crate::known_keys::KnownKeys;
 use crate::problem::{Problem, Result};
 use crate::rules::Sweep;
@@ -76,13 +78,14 @@ const DISK_WARNING_LASTS: Millis = 3_000;
 pub struct Shard {
     config: Config,
     leadership: Leadership,
-    /// Each space's seq when this leadership began. No earlier one can have committed a higher.
-    inherited: HashMap<Name, Seq>,
+    intake: Intake,
     range: HashRange,
     opened_at: Millis,
     age_clock: age::Reading,
     /// The last age that was written down.
     age_recorded: Millis,
+    /// By the monotonic clock.
+    saves_age_at: Millis,
     residents: Residents,
     known_keys: KnownKeys,
     open: OpenEdits,
@@ -124,31 +127,6 @@ pub struct Shard {
     written_bytes: u64,
 }
 
-fn headers_in(view: &dyn View, range: HashRange) -> std::result::Result<Vec<(Name, Header)>, ReadError> {
-    let end = range.last.checked_add(1).map(u64::to_be_bytes);
-    let (start, end) = (&range.first.to_be_bytes(), end.as_ref().map(|end| &end[..]));
-    let (mut headers, mut rows) = (Vec::new(), Vec::new());
-    view.scan(Scan { table: Table::Spaces, start, end, reverse: false }, &mut |key, row| {
-        rows.push((key.to_vec(), Bytes::copy_from_slice(row)));
-        true
-    })?;
-    // A hot row's key ends with the zero after the name. Its cold rows follow, with a tag after that.
-    for own in rows.chunk_by(|(last, _), (next, _)| {
-        next.split_last().is_some_and(|(&tag, prefix)| tag != 0 && last.starts_with(prefix))
-    }) {
-        let (key, hot_row) = &own[0];
-        let cold_row = |tag| own.iter().find(|it| it.0.strip_prefix(&key[..]) == Some(&[tag]));
-        match (
-            space_of_header_key(key),
-            Header::load(hot_row, |tag| Ok(cold_row(tag).map(|it| it.1.clone()))),
-        ) {
-            (Some(space), Ok(header)) => headers.push((space, header)),
-            (space, _) => tracing::error!(?space, "the header of a space is malformed"),
-        }
-    }
-    Ok(headers)
-}
-
 impl Shard {
     /// `view` must hold every entry of earlier terms.
     pub fn open(
@@ -159,17 +137,20 @@ impl Shard {
         view: &dyn View,
         now: Now,
     ) -> std::result::Result<Self, ReadError> {
-        let mut headers = headers_in(view, range)?;
-        let age = headers.iter().map(|(_, header)| header.age).max().unwrap_or(0);
-        headers.retain(|(space, _)| config.lane.has(space.space_hash()));
+        let saved_age = age::saved_age(view, range.first)?;
+        let most = if saved_age.is_some() { config.headers_per_tick } else { usize::MAX };
+        let Slice { headers, rest } = read_slice(view, range, LaneId::ONLY, most)?;
+        let last_write = headers.iter().map(|(_, header)| header.age).max().filter(|_| rest.is_none());
+        let age = saved_age.max(last_write).unwrap_or(0);
         let mut shard = Self {
             config,
             leadership,
-            inherited: headers.iter().map(|(space, header)| (space.clone(), header.seq)).collect(),
+            intake: Intake { unread: rest, ..Intake::default() },
             range,
             opened_at: now.mono,
             age_clock: age_clock.start(age, now.mono),
             age_recorded: age,
+            saves_age_at: 0,
             residents: Residents::new(config.cache_bytes),
             known_keys: KnownKeys::default(),
             open: OpenEdits::default(),
@@ -203,26 +184,15 @@ impl Shard {
             outbound: Outbound::default(),
             drain: Drain::default(),
             reencryptions: Agenda::default(),
-            inquiries: Vec::from_iter(headers.iter().filter_map(|(space, header)| {
-                Some(inquiries::Inquiry {
-                    space: space.clone(),
-                    era: header.cold.life.inquired?,
-                    after: None,
-                })
-            })),
+            inquiries: Vec::new(),
             with_faults: BTreeSet::new(),
             meter: Meter::new(now.mono),
             totals: Stats::default(),
             written_bytes: 0,
         };
         shard.set_cache_bytes(config.cache_bytes);
-        let blank = Header::default();
-        for (space, header) in &headers {
-            if header.outbox_rows > 0 {
-                shard.drain.unlisted.add(space, 0);
-            }
-            shard.track(space, &blank, header);
-            shard.leases.track(space, &blank, header, 0, now.mono);
+        for (space, header) in headers.iter().filter(|(space, _)| config.lane.has(space.space_hash())) {
+            shard.take_in(space, header, now.mono);
         }
         Ok(shard)
     }
@@ -237,6 +207,12 @@ impl Shard {
                 }
                 self.meter.count(hash);
                 self.call(context, asker, &space, request, issued);
+            }
+            // These concern all spaces. The caller asks again.
+            Message::ClearFaults { id, .. } | Message::Cut { id, .. } | Message::Survey { id, .. }
+                if self.intake.unread.is_some() =>
+            {
+                context.out.immediate.push(Asker { node: from, id }.reply(Err(Refusal::Unsure)));
             }
             Message::Survey { id, hash, filter } if self.range.contains(hash) => {
                 let spaces = self.survey(&filter, context.now.mono);
@@ -286,6 +262,8 @@ impl Shard {
             split_at: self.meter.median_split(),
             pending_effects: self.totals.pending_effects.saturating_sub(self.drain.trims.rows()),
             cache_bytes: (self.residents.bytes() + self.known_keys.bytes()) as u64,
+            // At 0, the operator may discard the old secret.
+            spaces_to_reencrypt: self.totals.spaces_to_reencrypt + u64::from(self.intake.unread.is_some()),
             ..self.totals
         }
     }
@@ -304,10 +282,6 @@ impl Shard {
         self.config.cache_bytes = bytes;
         self.known_keys.set_max_bytes(bytes / 2);
         self.residents.set_max_bytes(bytes.saturating_sub(self.known_keys.bytes()));
-    }
-
-    fn age(&self, now: Now) -> Millis {
-        self.age_clock.age_at(now.mono)
     }
 
     fn header(&mut self, context: &Context<'_>, space: &Name) -> Result<Header> {

@@ -18,6 +18,7 @@ pub struct Outlook {
 impl Shard {
     /// Adds this shard's part. Whatever waits for the wall clock must show here, as all in `timers` does.
     pub fn look_ahead(&mut self, context: &mut Context<'_>, outlook: &mut Outlook) {
+        self.read_more_headers(context, usize::MAX);
         let mut next = outlook.next.take().into_iter().chain(self.timers.iter().next().cloned()).min();
         for (_, space) in Vec::from_iter(self.outbound.agenda.iter().cloned()) {
             let Ok(header) = self.header(context, &space) else { continue };

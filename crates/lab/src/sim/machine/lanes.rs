@@ -67,6 +67,7 @@ impl SimLanes {
                 delivery_deadline: knobs.delivery_deadline,
                 backlog_events: knobs.backlog_events.unwrap_or(limits::PENDING_EVENTS_FOR_POSTS),
                 own_sends: knobs.own_sends,
+                headers_per_tick: knobs.headers_per_tick,
                 trigger_bytes: knobs.trigger_bytes,
                 // The documents of its programs are tiny.
                 least_delta_bytes: 0,

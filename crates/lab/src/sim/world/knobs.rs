@@ -53,6 +53,7 @@ pub struct Knobs {
     pub shard_cache_bytes: usize,
     pub delivery_deadline: Millis,
     pub own_sends: usize,
+    pub headers_per_tick: usize,
     pub wave_bytes: usize,
     pub trigger_bytes: usize,
     /// In place of the limit at which posts are refused. Sends that multiply then fail at twice as many.
@@ -138,6 +139,7 @@ impl Knobs {
             has_weak_machines: rng.random_ratio(1, 4),
             delivery_deadline: one_of(rng, [800, 5_000]),
             own_sends: one_of(rng, [1, 256]),
+            headers_per_tick: one_of(rng, [1, 512]),
             reshapes_around_restores: false,
         }
     }

@@ -42,7 +42,7 @@ impl Shard {
     /// The answer is held, so a leader that has been replaced cannot end a lease of its successor.
     pub(super) fn turn_away_former_holder(&mut self, call: &mut Call<'_, '_>, seen: Seq) -> Answer {
         mark!("a holder's lease is from another leadership");
-        let inherited = self.inherited.get(call.space).copied().unwrap_or(0);
+        let inherited = self.intake.inherited.get(call.space).copied().unwrap_or(0);
         if seen > inherited || self.header(call.context, call.space).is_ok_and(|it| it.has_leapt_over(seen)) {
             let evidence = format!("an executor has seen seq {seen}, which it never had");
             self.edit(call.context, call.space, |edit| {

@@ -45,7 +45,8 @@ impl Shard {
             request.lease().is_some_and(|(epoch, _)| epoch.leadership == self.leadership)
                 && matches!(request, Request::Wave(_) | Request::TakeTurn { .. } | Request::Release { .. });
         let answer = self
-            .check_tenancy(context, space, &request, issued)
+            .get_to_know(context, space)
+            .and_then(|()| self.check_tenancy(context, space, &request, issued))
             .and_then(|()| self.answer(&mut Call { context, asker, space }, request));
         if matches!(&answer, Err(Problem::Refused(error)) if error.code == ErrorCode::Overloaded) {
             self.totals.counters.overload_refusals += 1;

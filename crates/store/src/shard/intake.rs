@@ -1,0 +1,108 @@
+//! How a new leader learns of its spaces: a few headers at each tick, and any other just before its space is used.
+//!
+//! So it serves at once, however many there are. Only the age clock must be right from the start, and has rows of its own.
+//! See `journal/a-million-spaces.md`.
+
+use bytes::Bytes;
+use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
+use tidewell_model::wire::LaneId;
+use tidewell_model::{HashMap, Millis, Name, Seq, SpaceHash, mark};
+
+use super::Shard;
+use super::inquiries::Inquiry;
+use crate::Context;
+use crate::format::{Header, number_in, space_of_header_key};
+use crate::problem::Result;
+
+#[derive(Debug, Default)]
+pub(super) struct Intake {
+    /// Until it is `None`, whatever spans spaces lacks some of these.
+    pub unread: Option<HashRange>,
+    /// The seq that each known space had when this leadership began. No earlier one can have committed a higher.
+    pub inherited: HashMap<Name, Seq>,
+}
+
+pub(super) struct Slice {
+    pub headers: Vec<(Name, Header)>,
+    pub rest: Option<HashRange>,
+}
+
+/// The lane's headers among those of the range's first `most` hashes.
+pub(super) fn read_slice(
+    view: &dyn View,
+    range: HashRange,
+    lane: LaneId,
+    most: usize,
+) -> std::result::Result<Slice, ReadError> {
+    let end = range.last.checked_add(1).map(u64::to_be_bytes);
+    let (start, end) = (&range.first.to_be_bytes(), end.as_ref().map(|end| &end[..]));
+    let (mut headers, mut rows, mut rest, mut met, mut last) = (Vec::new(), Vec::new(), None, 0, None);
+    view.scan(Scan { table: Table::Spaces, start, end, reverse: false }, &mut |key, row| {
+        let hash: SpaceHash = number_in(key).unwrap_or(range.first);
+        met += usize::from(last.replace(hash) != Some(hash));
+        if met > most {
+            rest = Some(HashRange { first: hash, ..range });
+        } else if lane.has(hash) {
+            rows.push((key.to_vec(), Bytes::copy_from_slice(row)));
+        }
+        rest.is_none()
+    })?;
+    // A hot row's key ends with the zero after the name. Its cold rows follow, with a tag after that.
+    for own in rows.chunk_by(|(last, _), (next, _)| {
+        next.split_last().is_some_and(|(&tag, prefix)| tag != 0 && last.starts_with(prefix))
+    }) {
+        let (key, hot_row) = &own[0];
+        let cold_row = |tag| own.iter().find(|it| it.0.strip_prefix(&key[..]) == Some(&[tag]));
+        match (
+            space_of_header_key(key),
+            Header::load(hot_row, |tag| Ok(cold_row(tag).map(|it| it.1.clone()))),
+        ) {
+            (Some(space), Ok(header)) => headers.push((space, header)),
+            (space, _) => tracing::error!(?space, "the header of a space is malformed"),
+        }
+    }
+    Ok(Slice { headers, rest })
+}
+
+impl Shard {
+    pub(super) fn take_in(&mut self, space: &Name, header: &Header, now: Millis) {
+        if self.intake.inherited.contains_key(space) {
+            return;
+        }
+        self.intake.inherited.insert(space.clone(), header.seq);
+        if header.outbox_rows > 0 {
+            self.drain.unlisted.add(space, 0);
+        }
+        let inquiry = |era| Inquiry { space: space.clone(), era, after: None };
+        self.inquiries.extend(header.cold.life.inquired.map(inquiry));
+        let blank = Header::default();
+        self.track(space, &blank, header);
+        self.leases.track(space, &blank, header, 0, now);
+    }
+
+    /// Must come before anything else is done with a space.
+    pub(super) fn get_to_know(&mut self, context: &Context<'_>, space: &Name) -> Result<()> {
+        let Intake { unread, inherited } = &self.intake;
+        if unread.is_some_and(|range| range.contains(space.space_hash())) && !inherited.contains_key(space) {
+            mark!("a space is used before its new leader has come to its header");
+            let header = self.header(context, space)?;
+            self.take_in(space, &header, context.now.mono);
+        }
+        Ok(())
+    }
+
+    pub(super) fn read_more_headers(&mut self, context: &mut Context<'_>, most: usize) {
+        let Some(unread) = self.intake.unread else { return };
+        let Slice { headers, rest } = match read_slice(context.txn, unread, self.config.lane, most) {
+            Ok(slice) => slice,
+            Err(error) => return context.out.read_errors.push(error),
+        };
+        for (space, header) in &headers {
+            self.take_in(space, header, context.now.mono);
+            if header.lease.is_some() && header.epoch.leadership != self.leadership {
+                self.chore(context, space, |_| Ok(()));
+            }
+        }
+        self.intake.unread = rest;
+    }
+}
