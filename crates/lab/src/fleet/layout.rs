@@ -21,6 +21,8 @@ const SEEDS: usize = 3;
 const ENTRIES: usize = 4;
 /// A machine that acknowledges nothing for so long is taken to be gone.
 const MACHINE_TIMEOUT: Duration = Duration::from_secs(2);
+const MOST_CONNECTIONS_PER_NODE: usize = 1_024;
+const ENTRY_CONNECTIONS: usize = 1_024;
 const TOKEN_SECONDS: u64 = 7 * 24 * 3_600;
 
 #[derive(Clone, Debug)]
@@ -145,12 +147,13 @@ impl Layout {
     pub fn entry_client(&self, machine: usize) -> Result<Client> {
         let urls = self.urls();
         let entries: Vec<_> = self.entries(machine).into_iter().map(|entry| &urls[entry]).collect();
-        self.client(&entries, Arc::new(Homes::new((0..entries.len()).collect())))
+        self.client(&entries, Arc::new(Homes::new((0..entries.len()).collect())), ENTRY_CONNECTIONS)
     }
 
-    pub fn client(&self, urls: &[impl AsRef<str>], homes: Arc<Homes>) -> Result<Client> {
-        let limits =
-            Limits { connections_per_node: 1_024, machine_timeout: MACHINE_TIMEOUT, ..Limits::default() };
+    /// The nodes get equal shares of the `connections`.
+    pub fn client(&self, urls: &[impl AsRef<str>], homes: Arc<Homes>, connections: usize) -> Result<Client> {
+        let connections_per_node = (connections / urls.len()).clamp(1, MOST_CONNECTIONS_PER_NODE);
+        let limits = Limits { connections_per_node, machine_timeout: MACHINE_TIMEOUT, ..Limits::default() };
         Ok(Client::new(urls, &self.token()?)?.limited(limits).with_homes(homes))
     }
 

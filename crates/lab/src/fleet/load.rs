@@ -23,6 +23,8 @@ use crate::check::history::Record;
 use crate::check::{Verdict, check};
 use crate::client::{Client, Homes};
 
+/// For the load of one process, which may have about 16,000 files open.
+const CONNECTIONS: usize = 12_000;
 const LOOKUPS_AT_ONCE: usize = 16;
 /// How often each space's leader is looked up again.
 const LOOKUP_EVERY: Duration = Duration::from_secs(15);
@@ -60,6 +62,8 @@ pub struct Generator {
     /// How many generators there are. They may run on any machines
     #[arg(long)]
     pub of: u32,
+    #[arg(skip = 1u32)]
+    pub in_this_process: u32,
     #[command(flatten)]
     pub size: Size,
 }
@@ -166,7 +170,8 @@ impl Generator {
             space_rate: Some(size.space_rate),
         }));
         let homes = Arc::new(Homes::new(layout.entries(self.entry())));
-        let client = layout.client(&layout.urls(), homes.clone())?;
+        let client =
+            layout.client(&layout.urls(), homes.clone(), CONNECTIONS / self.in_this_process as usize)?;
         let directory = Arc::new(Directory {
             client: client.clone(),
             homes,

@@ -91,8 +91,13 @@ impl Rehearsal {
     }
 
     fn play(&self, machines: &[(Machine, AtomicBool)], layout: &Layout, out: &Path) -> Result<()> {
-        let generator =
-            |index| Generator { layout: layout.clone(), index, of: self.generators, size: self.size };
+        let generator = |index| Generator {
+            layout: layout.clone(),
+            index,
+            of: self.generators,
+            in_this_process: self.generators,
+            size: self.size,
+        };
         let generators: Vec<_> = (0..self.generators).map(generator).collect();
         block_on(grow(machines, layout))?;
         let began = Instant::now();
