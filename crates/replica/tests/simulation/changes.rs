@@ -71,6 +71,18 @@ fn a_group_that_moves_outlives_a_zone_while_only_one_new_copy_is_ready() {
     cluster.write_everywhere();
 }
 
+/// Node 3 replaces node 2, in the same zone. Only a change of two voters at once would spare the group this moment.
+#[test]
+#[should_panic(expected = "known issue: two of four voters wait")]
+fn known_issue_a_zone_that_is_lost_between_a_promotion_and_a_removal_stops_the_group() {
+    let mut cluster = Cluster::new(1, 4, 1, usual);
+    cluster.write_everywhere();
+    cluster.set_members(1, &[0, 1, 2, 3]);
+    [2, 3].into_iter().for_each(|node| cluster.crash(node));
+    cluster.run(60_000);
+    assert!(cluster.leader(1).is_some(), "known issue: two of four voters wait");
+}
+
 #[test]
 fn a_learner_whose_promotion_never_committed_learns_that_it_was_removed_in_its_place() {
     let mut cluster = Cluster::new(1, 4, 1, usual);
