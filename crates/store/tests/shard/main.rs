@@ -17,6 +17,7 @@ mod gaps;
 mod header;
 mod hooks;
 mod http;
+mod intake;
 mod keys;
 mod known_keys;
 mod leases;

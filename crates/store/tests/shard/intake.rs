@@ -1,0 +1,102 @@
+//! A new leader of more spaces than it reads at once.
+
+use tidewell_model::request::{Refusal, Request, Response};
+use tidewell_model::roster::Filter;
+use tidewell_model::{Message, SpaceHash};
+
+use crate::expect;
+use crate::shorthand::*;
+use crate::world::*;
+
+const SPACES: usize = 2_000;
+
+/// The names come in the order in which a leader reads their headers.
+fn crowded() -> (World, Vec<&'static str>) {
+    let mut spaces = Vec::from_iter((0..SPACES).map(|n| &*format!("space-{n:04}").leak()));
+    spaces.sort_by_key(|space| name(space).space_hash());
+    let mut world = World::new(Mode::Warm);
+    for space in &spaces {
+        world.put(space, "doc", "1");
+    }
+    (world, spaces)
+}
+
+fn listed(world: &mut World) -> Result<usize, Refusal> {
+    let (id, hash, limit) = (world.call_id(), SpaceHash::MAX, 2 * SPACES as u32);
+    let (prefix, after, only_failing, with_usage, by_attention) = Default::default();
+    let filter = Filter { prefix, after, only_failing, with_usage, by_attention, limit }.into();
+    world.drive(|shard, context| shard.handle(context, CLIENT, Message::Survey { id, hash, filter }));
+    Ok(expect!(Response::Spaces, world.replies.remove(&id.number).unwrap()?).spaces.len())
+}
+
+#[test]
+fn it_serves_before_it_has_read_every_header_and_lists_spaces_only_after() {
+    let (mut world, spaces) = crowded();
+    world.disk.unreadable = Some(spaces[SPACES / 2]);
+    world.change_leader();
+    for space in [spaces[0], spaces[SPACES - 1], "new-1", "new-2", "new-3"] {
+        world.put(space, "doc", "2");
+        world.pass(10);
+    }
+    assert_eq!(listed(&mut world), Err(Refusal::Unsure));
+    assert!(world.read_errors > 0 && world.shard.stats().spaces_to_reencrypt > 0);
+
+    world.disk.unreadable = None;
+    world.pass(100);
+    let stats = world.shard.stats();
+    assert_eq!((stats.spaces as usize, stats.spaces_to_reencrypt), (SPACES + 3, 0));
+    assert_eq!(listed(&mut world), Ok(SPACES + 3));
+}
+
+#[test]
+fn it_finds_the_timers_events_and_leases_of_spaces_that_nobody_asks_for() {
+    let (mut world, spaces) = crowded();
+    let [.., timed, busy, leased] = spaces[..] else { panic!() };
+    [timed, busy, leased].into_iter().for_each(|space| world.install(space));
+    world.emit(timed, vec![send_later("1", 100, None)]);
+    world.release(timed);
+    world.post(busy);
+    world.emit(leased, vec![]);
+    world.feeds.clear();
+    world.change_leader();
+    world.pass(200);
+    let stats = world.shard.stats();
+    assert_eq!((stats.pending_effects, stats.pending_events, stats.leases), (1, 1, 1));
+    assert!(world.feeds.iter().any(|(_, it)| it.space == name(busy) && it.epoch.leadership == leadership(2)));
+}
+
+#[test]
+fn a_deletion_shuts_clients_out_before_its_header_has_had_its_turn() {
+    let (mut world, spaces) = crowded();
+    let (space, seen) = (spaces[SPACES - 1], world.status(spaces[SPACES - 1]).seq);
+    world.ok(space, Request::Delete { tenant: None, seen, key: None });
+    let refusal = code_of(world.call(space, read(&["doc"])));
+    world.change_leader();
+    assert_eq!(code_of(world.call(space, read(&["doc"]))), refusal);
+}
+
+#[test]
+fn a_key_lasts_for_the_retention_though_the_first_headers_are_old() {
+    for splits in [false, true] {
+        let (mut world, spaces) = crowded();
+        let space = spaces[SPACES - 1];
+        let posted =
+            |world: &mut World| expect!(Response::Event, world.ok(space, post("1", Some("k"), 0))).id;
+        world.jump(10 * RETENTION);
+        world.pass(1_000);
+        world.install(space);
+        let id = posted(&mut world);
+        world.handle_next(space, Ok(json("7")), vec![]);
+        if splits {
+            let at = name(spaces[SPACES / 4]).space_hash();
+            world.drive(|shard, context| shard.save_age(context, at));
+            world.route.range.first = at;
+        }
+        world.change_leader();
+        assert_eq!(listed(&mut world), Err(Refusal::Unsure));
+        world.pass(RETENTION - 100);
+        assert_eq!(posted(&mut world), id);
+        world.pass(RETENTION / 2);
+        assert_ne!(posted(&mut world), id);
+    }
+}
