@@ -44,7 +44,7 @@ fn key(first: SpaceHash, lane: u16) -> Vec<u8> {
 /// `None` if only earlier formats have been written to the shard.
 pub(super) fn saved_age(view: &dyn View, first: SpaceHash) -> Result<Option<Millis>, ReadError> {
     let (start, end, mut latest) = (&key(first, 0), &key(first, u16::MAX), None);
-    view.scan(Scan { table: Table::History, start, end: Some(end), reverse: false }, &mut |_, row| {
+    view.scan(Scan { table: Table::Data, start, end: Some(end), reverse: false }, &mut |_, row| {
         latest = latest.max(decode(row));
         true
     })?;
@@ -68,7 +68,7 @@ impl Shard {
     /// For the shard that begins at this hash, or will after a split.
     pub fn save_age(&self, context: &mut Context<'_>, first: SpaceHash) {
         let key = key(first, self.config.lane.index as u16);
-        context.txn.put(Table::History, &key, &encode(&self.age(context.now)));
+        context.txn.put(Table::Data, &key, &encode(&self.age(context.now)));
     }
 }
 
