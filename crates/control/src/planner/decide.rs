@@ -167,8 +167,6 @@ impl<'a> Subject<'a> {
         self.leader_has_budget(fleet)
             && (is_unused || now >= self.rests_until)
             && (!self.is_in_use() || fleet.has_turn())
-            // The other members are busy opening that one's shards.
-            && !self.route.replicas.iter().any(|&node| fleet.is_stopping(node))
     }
 
     fn wanted_copies(&self, fleet: &Fleet) -> usize {

@@ -187,6 +187,12 @@ impl Planner {
             return Vec::new();
         }
         self.drop_hopeless_plans(now, &fleet);
+        // In a rolling restart, the next store stops as soon as one is back, and hands its shards to that one.
+        for Group { report, rests_until, .. } in self.groups.values_mut() {
+            if report.route.replicas.iter().any(|&node| fleet.is_stopping(node)) {
+                *rests_until = now + self.policy.rest;
+            }
+        }
         let has_outage = fleet.has_outage();
         if has_outage {
             self.outage_until = now + self.policy.replace_after;

@@ -203,8 +203,9 @@ fn no_shard_waits_for_a_new_leader_while_it_has_four_voters() {
 }
 
 #[test]
-fn the_shards_of_a_store_that_stops_are_left_alone_until_it_has_gone() {
+fn the_shards_of_a_store_that_stops_are_left_alone_until_it_has_been_back_for_a_while() {
     let mut cluster = grown_to(3);
+    fill(&mut cluster, 600, Space { load: 1, bytes: 4 << 20 });
     let [busy, free, stopping] = cluster.shards().next().unwrap().replicas[..] else { panic!() };
     cluster.draining.insert(stopping);
     cluster.run(3_000);
@@ -212,10 +213,11 @@ fn the_shards_of_a_store_that_stops_are_left_alone_until_it_has_gone() {
         let route = &mut cluster.groups.get_mut(&shard).unwrap().route;
         (route.leader, route.term) = (Some(busy), route.term + 1);
     }
-    cluster.run(6_000);
-    assert_eq!(led_by(&cluster, free), 0);
-
+    cluster.run(15_000);
     cluster.draining.clear();
+    cluster.run(5_000);
+    assert_eq!(led_by(&cluster, free) + led_by(&cluster, stopping), 0);
+
     cluster.settle();
     assert!(led_by(&cluster, free) > 0);
 }
