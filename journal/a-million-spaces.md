@@ -45,11 +45,25 @@ spaces in 1.8 s, so all would take three minutes.
 
 The main job, with 900 spaces at 10,000 events a second for 10 s, took 284 µs of CPU time for an event beside the million and 280 alone. Its p99 was 24.6 and 23.0 ms.
 
+**Under load, the 1.5 s are missed.** These are runs of `--fault silent` at 8,000 events a second:
+
+| Idle spaces | Longest wait | Refused |
+|---|---|---|
+| None | 1.46 s | 0 |
+| A million, made through the API, after a restart | 1.89 s | 0 |
+| The same, seconds after the last was made | 11.7 s | 41,930 |
+| A million copies, on a build that shed shards too readily | 2.28 s | 24,298 |
+
+In the second run one survivor won both of the silent node's shards. In the third, one won three and so led five. It lagged, and handed all five to the other, which was overloaded in turn.
+Each such move begins the scan again. How much of the wait is the scan, and how much the leases that the newest spaces still had, was not traced.
+
 ## A wrong guess
 
-The first loader made 600 spaces a second on a crowded machine, so for the figures above 22,000 were made through the API, and a temporary change had the leaders copy their rows under further names.
-That was needless: on six free cores, `tidewell-lab bench --idle-spaces` made 20,000 in 2 s.
+The first loader made 600 spaces a second on a crowded machine, so for the first table and the main job 22,000 were made through the API, and a temporary change had the leaders copy their rows under further names.
+That was needless: on six free cores, `tidewell-lab bench --idle-spaces` made a million in under three minutes.
 
 ## What is left
+
+The scan takes its 512 headers however busy the lane is. It should give way to clients, as timers do. A split was not timed.
 
 A shard is not split for its number of spaces. From about 400,000 in one, a list or backup just after a change of leader can run out of time and must be repeated.

@@ -43,7 +43,12 @@ A stopping node also cut its WebSockets with calls under way, 82 of them in one 
 
 **The target of 250 ms is met only while the successor has real room.** In the final run at 10,000 a second the median without a fault was 13 ms, against 8 in the best, and each takeover cost 200 to 390 ms. Opening a space takes
 about 0.65 ms, as much as three events, and warming does not spare that. The waits above a second came when the planner moved shards while a node was handing over, and moved
-some twice: that run had 15 moves. It should stand still while a store stops.
+some twice: that run had 15 moves.
+
+Having the planner stand still only while a store stops did not help: 2.0 and 4.0 s with thousands of refusals, against 2.0 and 0.6 s with none, on a crowded machine. The log of one run showed a store being given two
+shards as soon as it was back, just as the next one to stop handed it three. It led five of six, lagged, and shed them all. So a store's shards now rest until 10 s after its stop. That has not been timed.
+
+A warm handover also kept a moving shard on four voters for up to 8 s, which the loss of one zone can stop. Now the old copy goes before the handover. If that copy is the leader's, it first hands over to one that stays, which can cost one more handover.
 
 Adding a store and removing another had longest waits of 392 and 297 ms and no refusal, with the new store on the others' cores. The first was in a run where the half of a split moved on cold,
 since it had measured no load yet. The second came while copies were sent, and not at a move. A third run fell into minutes in which the VM's disk was saturated, and had a median of 500 ms and waits of 5.3 s. With one core for each store, at 5,000 a second on half the spaces, two runs had 120 and 458 ms.
