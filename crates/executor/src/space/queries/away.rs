@@ -13,6 +13,7 @@ use tidewell_model::run::Runner;
 use tidewell_model::{Millis, Name, Seq, mark};
 
 use super::errand::{DoneQueryErrand, Fate, QueryErrand};
+use super::listings::Listings;
 use super::recent::{Moment, RecentChanges};
 use super::standing::LastResult;
 use super::topics::Line;
@@ -103,8 +104,9 @@ impl Space {
                 let docs = docs_of(&call, self.view.seq(), Some(outcome));
                 self.answer_topic(cx, topic, Ok(docs), has_read_user);
             } else {
+                let listings = self.queries.standing.take_listings(topic);
                 self.queries.standing.take(&mut self.view.cache, topic);
-                by_program.entry(call.program.clone()).or_default().push((topic, call));
+                by_program.entry(call.program.clone()).or_default().push((topic, call, listings));
             }
         }
         by_program.into_iter().for_each(|(name, calls)| self.send_calls(cx, runner, &snapshot, name, calls));
@@ -116,16 +118,18 @@ impl Space {
         runner: &impl Runner,
         snapshot: &Arc<dyn Snapshot>,
         name: Name,
-        calls: Vec<(TopicId, QueryCall)>,
+        calls: Vec<(TopicId, QueryCall, Listings)>,
     ) {
         let program = self.view.programs().get(&name).cloned();
         let found = program.and_then(|program| Some((cx.code(runner, &program.code)?, program)));
-        let can_run =
-            |(_, call): &(_, QueryCall)| found.iter().any(|it| it.1.manifest.queries.contains(&call.name));
-        let (calls, others): (Vec<_>, Vec<_>) = calls.into_iter().partition(can_run);
-        others.into_iter().for_each(|(topic, _)| self.queries.topics.put_back(topic, 1, cx.now));
+        let can_run = |(_, call, _): &(_, QueryCall, _)| {
+            found.iter().any(|it| it.1.manifest.queries.contains(&call.name))
+        };
+        let (mut calls, others): (Vec<_>, Vec<_>) = calls.into_iter().partition(can_run);
+        others.into_iter().for_each(|(topic, ..)| self.queries.topics.put_back(topic, 1, cx.now));
         let Some((code, program)) = found else { return };
-        for calls in calls.chunks(RUNS_IN_AN_ERRAND).map(<[_]>::to_vec) {
+        while !calls.is_empty() {
+            let calls = calls.drain(..calls.len().min(RUNS_IN_AN_ERRAND)).collect();
             let departure = Departure { seq: self.view.seq(), moment: self.queries.away.recent.begin() };
             let (snapshot, program, code) = (snapshot.clone(), program.clone(), code.clone());
             self.send_errand(
@@ -145,7 +149,7 @@ impl Space {
                     mark!("an errand declines a watched query");
                     self.queries.topics.put_back(topic, RUNS_AT_HOME, cx.now);
                 }
-                Fate::Ran(outcome, reads) => {
+                Fate::Ran(outcome, reads, listings) => {
                     cx.stats.recomputes += 1;
                     let (docs, has_read_user) =
                         (docs_of(&call, seq, Some(outcome.clone())), reads.has_read_user);
@@ -157,7 +161,11 @@ impl Space {
                         mark!("an errand's result stands");
                         let result =
                             LastResult::of_errand(call.program, outcome, reads, &mut self.view.cache);
-                        self.keep(cx, topic, result)
+                        let kept = self.keep(cx, topic, result);
+                        if kept.is_ok() && listings.bytes > 0 && self.queries.fit_listings(cx) {
+                            self.queries.standing.keep_listings(topic, listings);
+                        }
+                        kept
                     };
                     self.answer_topic(cx, topic, kept.map(|()| docs), has_read_user);
                 }

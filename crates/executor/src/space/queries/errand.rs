@@ -17,6 +17,7 @@ use tidewell_model::{DocId, EventErrorCode, Json, Name};
 
 use super::TopicId;
 use super::away::Departure;
+use super::listings::Listings;
 use crate::cache::span::Span;
 use crate::size::{MIB, Size};
 use crate::space::graph::index::reading::{RowSource, answer_from};
@@ -36,7 +37,7 @@ pub struct QueryErrand {
     pub(super) program: Program,
     pub(super) code: Arc<Code>,
     /// All of one program.
-    pub(super) calls: Vec<(TopicId, QueryCall)>,
+    pub(super) calls: Vec<(TopicId, QueryCall, Listings)>,
 }
 
 pub struct DoneQueryErrand {
@@ -45,7 +46,7 @@ pub struct DoneQueryErrand {
 }
 
 pub(super) enum Fate {
-    Ran(DerivedValue, Reads),
+    Ran(DerivedValue, Reads, Listings),
     Declined,
     NotBegun,
 }
@@ -62,18 +63,30 @@ impl QueryErrand {
     pub fn run(self, runner: &mut impl Runner, space: &Name, cpu: &mut Duration) -> DoneQueryErrand {
         let (Program { config, bounds, .. }, code) = (&self.program, &self.code);
         let (mut sound, mut bytes) = (BTreeSet::new(), 0);
-        let fates = self.calls.into_iter().map(|(topic, call)| {
+        let fates = self.calls.into_iter().map(|(topic, call, earlier)| {
             if *cpu > LONG_ENOUGH || bytes > MOST_BYTES {
                 return (topic, call, Fate::NotBegun);
             }
             let (snapshot, sound, reads) = (&*self.snapshot, &mut sound, Reads::default());
-            let mut host = SnapshotHost { snapshot, sound, reads, rows: 0, bytes: 0 };
+            let mut host = SnapshotHost {
+                snapshot,
+                sound,
+                reads,
+                earlier,
+                listings: Listings::default(),
+                rows: 0,
+                bytes: 0,
+            };
             let spec =
                 RunSpec { space, program: &call.program, config, bounds, code, entry: Entry::Query(&call) };
             let outcome = outcome_of(runner, spec, &mut host);
             *cpu += runner.last_run_cpu();
             bytes += outcome.size();
-            (topic, call, outcome.map_or(Fate::Declined, |outcome| Fate::Ran(outcome, host.reads)))
+            (
+                topic,
+                call,
+                outcome.map_or(Fate::Declined, |outcome| Fate::Ran(outcome, host.reads, host.listings)),
+            )
         });
         DoneQueryErrand { departure: self.departure, fates: fates.collect() }
     }
@@ -101,11 +114,23 @@ struct SnapshotHost<'a> {
     /// The indexes that are known to have failed on no document.
     sound: &'a mut BTreeSet<DocId>,
     reads: Reads,
+    earlier: Listings,
+    listings: Listings,
     rows: usize,
     bytes: usize,
 }
 
 impl SnapshotHost<'_> {
+    fn note_listing(&mut self, range: IdRange, limit: usize, reverse: bool, items: Vec<(DocId, Json)>) {
+        if self.reads.ranges.insert(range_read(
+            range.clone(),
+            items.get(limit - 1).map(|(id, _)| id),
+            reverse,
+        )) {
+            self.listings.add(range, limit, reverse, items);
+        }
+    }
+
     fn count(&mut self, rows: usize, bytes: usize) -> Result<(), Blocked> {
         (self.rows, self.bytes) = (self.rows + rows, self.bytes + bytes);
         if self.rows <= MOST_ROWS && self.bytes <= MOST_BYTES { Ok(()) } else { Err(Blocked) }
@@ -124,10 +149,13 @@ impl RowSource for SnapshotHost<'_> {
         if limit == 0 || Span::of(&range).is_empty() {
             return Ok(Vec::new());
         }
-        let page = self.snapshot.list(&range, reverse, limit.min(MOST_ROWS) as u32, MOST_BYTES);
-        let items = page.filter(|page| page.items.len() == limit || !page.more).ok_or(Blocked)?.items;
+        let items = self.earlier.again(self.snapshot, &range, limit, reverse).or_else(|| {
+            let page = self.snapshot.list(&range, reverse, limit.min(MOST_ROWS) as u32, MOST_BYTES)?;
+            (page.items.len() == limit || !page.more).then_some(page.items)
+        });
+        let items = items.ok_or(Blocked)?;
         self.count(items.len().max(1), range.size() + items.size())?;
-        self.reads.ranges.insert(range_read(range, items.get(limit - 1).map(|(id, _)| id), reverse));
+        self.note_listing(range, limit, reverse, items.clone());
         Ok(items)
     }
 }
@@ -157,7 +185,7 @@ impl Host for SnapshotHost<'_> {
         }
         self.sound.insert(query.index.clone());
         self.reads.ids.insert(query.index.clone());
-        self.reads.ranges.insert(Arc::new(errors));
+        self.note_listing(errors, 1, false, Vec::new());
         answer_from(self, &rows, query)?.map(Ok).ok_or(Blocked)
     }
 

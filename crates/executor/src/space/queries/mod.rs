@@ -12,6 +12,7 @@ mod away;
 mod equal_calls;
 pub mod errand;
 mod line;
+mod listings;
 mod recent;
 mod standing;
 mod subscriptions;

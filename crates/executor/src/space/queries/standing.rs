@@ -13,6 +13,7 @@ use tidewell_model::{DocId, Name};
 
 use super::TopicId;
 use super::errand::Reads;
+use super::listings::Listings;
 use crate::cache::{Cache, CellIx, Edge, RangeReaders, Reader};
 use crate::size::Size;
 use crate::space::scheduler::job::Attempt;
@@ -85,6 +86,9 @@ impl LastResult {
 #[derive(Default)]
 pub struct Standing {
     results: BTreeMap<TopicId, Box<LastResult>>,
+    /// Of some of those. Such a result keeps its reads when it falls, so that these hear of all changes.
+    listings: BTreeMap<TopicId, Listings>,
+    pub listing_bytes: usize,
     by_id: BTreeSet<(DocId, TopicId)>,
     by_range: RangeReaders<TopicId>,
     by_node: BTreeMap<CellIx, BTreeSet<TopicId>>,
@@ -138,8 +142,39 @@ impl Standing {
         );
     }
 
+    /// For a topic whose result has just been inserted.
+    pub fn keep_listings(&mut self, topic: TopicId, listings: Listings) {
+        self.listing_bytes += listings.bytes;
+        self.listings.insert(topic, listings);
+    }
+
+    pub fn take_listings(&mut self, topic: TopicId) -> Listings {
+        self.listings.remove(&topic).inspect(|it| self.listing_bytes -= it.bytes).unwrap_or_default()
+    }
+
+    pub fn forget_listings(&mut self) {
+        (self.listings, self.listing_bytes) = Default::default();
+    }
+
+    /// The topic has read the id. False if its result was gone already.
+    pub fn on_change(&mut self, cache: &mut Cache, topic: TopicId, id: &DocId) -> bool {
+        if let Some((listings, result)) = self.listings.get_mut(&topic).zip(self.results.get_mut(&topic)) {
+            self.bytes -= result.bytes();
+            self.listing_bytes -= listings.bytes;
+            result.outcome = None;
+            let are_kept = listings.note_change(id);
+            self.bytes += result.bytes();
+            self.listing_bytes += listings.bytes;
+            if are_kept {
+                return true;
+            }
+        }
+        self.take(cache, topic).is_some()
+    }
+
     pub fn take(&mut self, cache: &mut Cache, topic: TopicId) -> Option<Box<LastResult>> {
         let result = self.results.remove(&topic)?;
+        self.take_listings(topic);
         self.bytes -= result.bytes();
         for read in &result.reads {
             match read {

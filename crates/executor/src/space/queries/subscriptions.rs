@@ -160,7 +160,7 @@ impl Queries {
 
     /// One that needs no new topic may go a little further, so that all watches find their way back to a new subscription.
     fn has_room_for(&self, cx: &Context, call: &QueryCall) -> bool {
-        let (used, room) = (cx.config.watch_room.used(self.watched_bytes()), cx.config.watch_room.bytes);
+        let (used, room) = (self.room_used(cx), cx.config.watch_room.bytes);
         used < room || used < room + room / 5 && self.topics.has_one_for(call)
     }
 

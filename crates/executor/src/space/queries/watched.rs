@@ -58,7 +58,26 @@ impl Job {
 
 impl Queries {
     pub fn watched_bytes(&self) -> usize {
-        self.subscriptions.bytes() + self.topics.bytes + self.standing.bytes + self.away.recent.bytes
+        self.subscriptions.bytes()
+            + self.topics.bytes
+            + self.standing.bytes
+            + self.standing.listing_bytes
+            + self.away.recent.bytes
+    }
+
+    /// Without the space's kept listings, which give way to all else.
+    pub(super) fn room_used(&self, cx: &Context) -> usize {
+        let spare = self.standing.listing_bytes;
+        cx.config.watch_room.used(self.watched_bytes() - spare).saturating_sub(spare)
+    }
+
+    /// False if there is no room for more of them.
+    pub(super) fn fit_listings(&mut self, cx: &Context) -> bool {
+        let (used, room) = (cx.config.watch_room.used(self.watched_bytes()), cx.config.watch_room.bytes);
+        if used > room - room / 8 {
+            self.standing.forget_listings();
+        }
+        used < room - room / 4
     }
 
     /// One reader has it brought up to date for all.
@@ -85,7 +104,11 @@ impl Queries {
 
     pub fn on_change(&mut self, view: &mut SpaceView, id: &DocId) {
         self.away.recent.note(id);
-        self.drop_results(view, self.standing.readers_of(id));
+        for topic in self.standing.readers_of(id) {
+            if self.standing.on_change(&mut view.cache, topic, id) {
+                self.topics.make_due(topic, self.now);
+            }
+        }
     }
 
     /// A build tells of its rows only if its index has readers, which runs that are away are not.
@@ -141,6 +164,7 @@ impl Space {
             let outdated = queries.standing.nodes().filter(|ix| self.view.status_of(*ix) != Status::Clean);
             Vec::from_iter(outdated).into_iter().for_each(|node| queries.ask_about(node, readers));
             queries.end_overdue_watches();
+            queries.fit_listings(cx);
         }
     }
 
@@ -204,8 +228,7 @@ impl Space {
         topic: TopicId,
         mut result: LastResult,
     ) -> Result<(), ApiError> {
-        let (used, room) =
-            (cx.config.watch_room.used(self.queries.watched_bytes()), cx.config.watch_room.bytes);
+        let (used, room) = (self.queries.room_used(cx), cx.config.watch_room.bytes);
         if matches!(&result.outcome, Some(Err(error)) if error.code == EventErrorCode::LimitExceeded) {
             self.queries.topics.make_due(topic, cx.now + RETRY_LIMITED_AFTER);
             result.outcome = None;
