@@ -30,8 +30,10 @@ use crate::space::{Cause, Graph, Space};
 /// The space's thread takes some milliseconds for a round's wave, and does nothing else meanwhile.
 const ROUND_BYTES: usize = 512 * KIB;
 const ROUNDS_AHEAD: usize = 8;
-/// A build takes about six of them.
+/// A build takes up to three of them for its known totals, and three for what it has under way.
 const SHARES_OF_MEMORY: usize = 16;
+/// Fewer builds in a space may have as much under way as this many, each up to twice its own. That keeps more threads busy.
+const USUAL_BUILDS: usize = 3;
 /// A store's reader answers no other space while it reads them.
 const TOTALS_IN_A_LOT: usize = 1_024;
 /// For all of a thread's spaces. Each build may have one beyond them.
@@ -130,9 +132,11 @@ impl Space {
     /// Moves each stage on as far as it can go, and leaves the job waiting.
     pub(super) fn step_build(&mut self, cx: &mut Context, runner: &impl Runner, id: JobId, index: CellIx) {
         let round_bytes = ROUND_BYTES.min(cx.config.derived_bytes);
-        let most = (ROUNDS_AHEAD * round_bytes).min(cx.config.memory_budget / SHARES_OF_MEMORY);
-        let room = if cx.is_short_of_memory() { 0 } else { most };
-        self.graph.pipeline(index).known.set_room(room);
+        let share = if cx.is_short_of_memory() { 0 } else { cx.config.memory_budget / SHARES_OF_MEMORY };
+        let most = ROUNDS_AHEAD * round_bytes;
+        let room =
+            (USUAL_BUILDS * share / self.graph.builds.pipelines.len()).clamp(share, 2 * share).min(most);
+        self.graph.pipeline(index).known.set_room(share.min(most));
         self.graph.pipeline(index).join_pages();
         let moved = self
             .advance_round(cx, id, index, round_bytes)
