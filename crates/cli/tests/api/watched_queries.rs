@@ -95,6 +95,7 @@ const KINDS: &str = "
     indexes: { byRank: { prefix: 'n/', key: (doc) => [doc.rank.toFixed()], sum: (doc) => doc.rank } },
     derive: { twice: (ctx) => 2 * ctx.get('n/0').rank },
     query: { q: (ctx, n) => {
+        if (n % 7 === 0) for (let steps = 0; steps < 200000; steps++);
         try {
             return [
                 () => ctx.get('n/0').rank,
@@ -125,16 +126,19 @@ async fn many_different_watches_follow_writes_deploys_and_a_broken_index() {
         }
     };
     all_show([1, 0, 1, 1, 1, 2, 1_100]).await;
-    // Each write comes while runs for the one before are away.
-    for rank in (2..=7).cycle().take(30) {
-        space.put("n/0", json!({ "rank": rank }));
-    }
+    // The second comes while runs for the first are away.
+    space.put("n/0", json!({ "rank": 7 }));
     space.put("n/0", json!({ "rank": 8 }));
     all_show([8, 0, 1, 8, 8, 16, 1_100]).await;
     space.deploy("p", &KINDS.replace("OFFSET", "5"));
     all_show([8, 5, 1, 8, 8, 16, 1_100]).await;
-    space.put("n/late", json!({}));
-    all_show([8, 5, 2, -1, -1, 16, 1_100]).await;
     space.put("n/late", json!({ "rank": 9 }));
     all_show([8, 9, 2, 9, 17, 16, 1_100]).await;
+    // The entry that takes its place lies beyond what was listed.
+    space.put("n/late", json!({ "rank": 2 }));
+    all_show([8, 2, 2, 8, 10, 16, 1_100]).await;
+    space.put("n/late", json!({}));
+    all_show([8, 5, 2, -1, -1, 16, 1_100]).await;
+    space.put("n/late", json!({ "rank": 3 }));
+    all_show([8, 3, 2, 8, 11, 16, 1_100]).await;
 }
