@@ -51,6 +51,8 @@ The lane cannot be shared, and three million entries are fifteen million rows fo
 
 Prefetching a whole round's rows at once left the first touch of each as the lane's largest cost. The store now fetches sixteen ahead.
 
+[A large tenant](a-large-tenant.md#building) has later changes, and figures at full size.
+
 ## What it costs
 
 - Even a tiny index takes one more wave to build.

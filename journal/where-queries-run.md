@@ -1,6 +1,7 @@
 # Where queries run: on the lane, or on a pool
 
 A large space has one thread. In `bench tenant` each event concerns about 1.7 watched queries, so it seemed that their runs had to leave it.
+The lane won this first comparison. [The second](a-large-tenant.md), at full size, went the other way for large spaces.
 
 ## The two builds
 
