@@ -5,11 +5,14 @@
 
 use tidewell_model::{HashMap, Millis, Name};
 
-use super::Finished;
 use super::gauge::{Gauge, RELEASE, long_delay};
+use super::{Finished, Micros};
 
 const INTERVAL: Millis = 50;
 const LONG_IN_A_SURGE: Millis = 300;
+/// A queue with long waits that has grown by a quarter, to this much work and this many events, is not given time to stand.
+const MOST_WORK: Micros = 10_000_000;
+const FEWEST: u64 = 64;
 const TIME_OF_ROOM: f32 = 100.0;
 /// It also has room for this many of its waves, so that a slow network never starves it.
 const WAVES_OF_ROOM: f32 = 3.0;
@@ -27,6 +30,7 @@ struct Backlog {
     /// When it last ran out of events.
     emptied_at: Option<Millis>,
     was_refused: bool,
+    least_pending: u64,
 }
 
 impl Backlog {
@@ -42,14 +46,28 @@ pub struct Backlogs(HashMap<Name, Backlog>);
 
 impl Backlogs {
     /// `pending` events are left in the space. Those that are parked on a load, or have no executor, give no sign.
-    pub fn on_wave(&mut self, now: Millis, space: &Name, wave: Finished, pending: u64, surges: bool) {
+    /// Those of clients will take about `work`.
+    pub fn on_wave(
+        &mut self,
+        now: Millis,
+        space: &Name,
+        wave: Finished,
+        pending: u64,
+        work: Micros,
+        surges: bool,
+    ) {
         let is_hopeless = surges && wave.effort.waited >= LONG_IN_A_SURGE;
         let backlog = match self.0.get_mut(space) {
             Some(backlog) => backlog,
             None if !is_hopeless && wave.longest_wait < Some(long_delay(pending)) => return,
-            None => self.0.entry(space.clone()).or_default(),
+            None => self
+                .0
+                .entry(space.clone())
+                .or_insert(Backlog { least_pending: pending, ..Backlog::default() }),
         };
-        if is_hopeless {
+        backlog.least_pending = backlog.least_pending.min(pending);
+        let has_grown = pending >= FEWEST.max(backlog.least_pending * 5 / 4);
+        if is_hopeless || has_grown && work >= MOST_WORK && wave.longest_wait.is_some() {
             backlog.gauge.trip(now);
         }
         let is_full = backlog.room(now).is_some_and(|room| pending as f32 >= room);

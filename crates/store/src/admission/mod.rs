@@ -253,6 +253,7 @@ impl Admission {
                 space,
                 edit,
                 pending,
+                account.unfinished * account.event_cost,
                 self.new_work.is_surging && !account.is_nearly_usual,
             );
         }

@@ -653,6 +653,27 @@ fn bursts_backlogs_that_shrink_and_a_few_slow_events_overload_no_space() {
 }
 
 #[test]
+fn a_growing_queue_of_slow_events_is_limited_before_it_holds_minutes_of_work() {
+    // What is pending when the limit begins, where one event finishes in 50 ms and so many are `posted` meanwhile.
+    let limited_at = |mut pending: u64, posted: u64| {
+        let (space, mut admission) = (Name::new("a").unwrap(), Admission::default());
+        admission.on_edit(&space, Finished { of_clients: pending as i64, ..Finished::default() }, pending);
+        (50..3_000).step_by(50).find_map(|now| {
+            admission.update(now);
+            pending = pending + posted - 1;
+            let (effort, of_clients) = (Effort { micros: 50_000, waited: 0 }, posted as i64 - 1);
+            let wave =
+                Finished { events: 1, longest_wait: Some(now), effort, of_clients, ..Finished::default() };
+            admission.on_edit(&space, wave, pending);
+            admission.room_of(&space).map(|_| pending)
+        })
+    };
+    let flooded = limited_at(0, 25).unwrap();
+    assert!((200..400).contains(&flooded), "{flooded}");
+    assert_eq!(limited_at(1_000, 0), None, "one that does not grow has its 3 s");
+}
+
+#[test]
 fn a_spaces_room_is_what_it_finishes_in_a_short_time_or_else_a_few_waves() {
     let room = |gap| {
         let (space, mut admission) = (Name::new("a").unwrap(), Admission::default());
