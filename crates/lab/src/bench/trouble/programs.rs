@@ -11,7 +11,7 @@ use tokio::time::{sleep, sleep_until};
 use super::{Finding, Runaway};
 use crate::bench::latency::Latency;
 use crate::bench::{Plan, Run, Stage};
-use crate::client::{Client, EventReply, EventState, Method, Request};
+use crate::client::{Client, EventReply, EventState, Method, Request, Response};
 
 const HOG: &str = "hog";
 const OTHERS: u32 = 8;
@@ -98,11 +98,20 @@ async fn measure(run: &Arc<Run>, plan: Plan, space: &str, trouble: &str) -> Resu
     Ok(stage)
 }
 
+/// A change of leader or a silent node leaves a post's fate open, so it is repeated under its key. A 429 is given back.
+async fn post(client: &Client, event: &Request) -> Result<Response> {
+    match client.send(client.next_node(), event).await {
+        Ok(answer) if answer.status != 503 => Ok(answer),
+        _ => client.send_retrying(event).await,
+    }
+}
+
 /// Gives the most events that the space had pending.
 async fn provoke(client: &Client, space: &str, length: Duration) -> Result<u64> {
     let (began, mut most) = (Instant::now(), 0);
     while began.elapsed() < length {
-        let answer = client.send(client.next_node(), &Request::event(space, HOG, "go")).await?;
+        let event = Request::event(space, HOG, "go").key(format!("go-{}", began.elapsed().as_millis()));
+        let answer = post(client, &event).await?;
         ensure!(matches!(answer.status, 202 | 429), "{space}: a post to {HOG} got {answer}");
         most = most.max(client.status(space).await?.pending_events);
         sleep(HOG_GAP).await;
@@ -110,7 +119,7 @@ async fn provoke(client: &Client, space: &str, length: Duration) -> Result<u64> 
     Ok(most)
 }
 
-/// Posts each event once, in an open loop. Gives the waits after the warm-up, and all refusals.
+/// Posts in an open loop. Gives the waits after the warm-up, and all refusals.
 async fn post_to_others(
     client: &Client,
     space: &str,
@@ -120,20 +129,28 @@ async fn post_to_others(
     let (began, mut posts) = (Instant::now(), JoinSet::new());
     for number in 0..length.div_duration_f64(GAP) as u32 {
         let (client, due, program) = (client.clone(), began + number * GAP, number % OTHERS);
-        let event = Request::event(space, &format!("p{program}"), "add").wait(Duration::from_secs(10));
+        let event = Request::event(space, &format!("p{program}"), "add")
+            .key(format!("add-{number}"))
+            .wait(Duration::from_secs(10));
         sleep_until(due.into()).await;
-        posts.spawn(
-            async move { (program, due, client.send(client.next_node(), &event).await, due.elapsed()) },
-        );
+        posts.spawn(async move {
+            let answer = post(&client, &event).await?;
+            if answer.status != 429 {
+                return anyhow::Ok((program, due, answer, Some(due.elapsed())));
+            }
+            // A node's earlier attempt may have taken effect, and would be missing from the count.
+            sleep_until((began + length).into()).await;
+            Ok((program, due, client.send_retrying(&event).await?, None))
+        });
     }
     let (mut waits, mut refused, mut replies) = (Latency::default(), 0, vec![Vec::new(); OTHERS as usize]);
-    for (program, due, answer, wait) in posts.join_all().await {
-        let answer = answer?;
-        if answer.status == 429 {
+    for posted in posts.join_all().await {
+        let (program, due, answer, wait) = posted?;
+        replies[program as usize].push(answer.event()?);
+        let Some(wait) = wait else {
             refused += 1;
             continue;
-        }
-        replies[program as usize].push(answer.event()?);
+        };
         if due >= began + warm_up {
             waits.record(wait);
         }
