@@ -94,12 +94,13 @@ pub(crate) fn renew_spares() {
     });
 }
 
+/// The methods that use `SPARES` are never inlined, or Rust 1.95 crashes as it optimizes the linked program.
 pub struct Allocator;
 
 // SAFETY: each block is mimalloc's, with the rounded layout, which is at least as large and as aligned. A freed one goes back
 // to mimalloc, or to one later caller whose layout is rounded to the same.
 unsafe impl GlobalAlloc for Allocator {
-    #[inline]
+    #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         if let Some(spare) = class_of(layout).and_then(|class| SPARES.with(|spares| spares.take(class))) {
             return spare;
@@ -124,7 +125,7 @@ unsafe impl GlobalAlloc for Allocator {
         block
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         if !class_of(layout).is_some_and(|class| SPARES.with(|spares| spares.keep(class, block))) {
             // SAFETY: the caller's promise.
