@@ -30,6 +30,8 @@ struct Machine {
     work: f64,
     /// Its work once all plans are done.
     planned: f64,
+    /// Since this planner began, or the machine came back.
+    measured_for: Millis,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -67,6 +69,7 @@ impl Cpus {
         groups.for_each(|(route, load)| self.add((&route.replicas, route.leader), load as f64));
         for (machine, earlier) in self.machines.iter_mut().zip(earlier) {
             machine.work = std::mem::take(&mut machine.planned);
+            machine.measured_for = earlier.map_or(0, |it| it.measured_for + now - last.read_at);
             let Machine { busy, work, .. } = earlier.copied().unwrap_or(*machine);
             machine.busy = smoothed(busy, machine.busy, now - last.read_at, SMOOTHING);
             machine.work = smoothed(work, machine.work, now - last.read_at, SMOOTHING);
@@ -103,6 +106,10 @@ impl Cpus {
     /// Whether the node's machine is much busier than the others, and would stay so.
     pub fn stands_out(&self, node: NodeId) -> bool {
         self.machine(node).is_some_and(|it| it.busy.min(self.busy(node, 0.0)) > self.level + MARGIN)
+    }
+
+    pub fn measured_for(&self, node: NodeId) -> Millis {
+        self.machine(node).map_or(0, |it| it.measured_for)
     }
 
     /// Whether the node's machine is hardly ever idle.

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewell_model::{NodeId, ShardId, mark};
+use tidewell_model::{Millis, NodeId, ShardId, mark};
 
 use super::decide::Subject;
 use super::fleet::Fleet;
@@ -20,6 +20,8 @@ const TAKERS_TRIED: usize = 16;
 const LEAST_TO_MOVE: f64 = 0.03;
 /// Shards never merge, so one is split only from this share on.
 const LEAST_TO_SPLIT: f64 = 0.15;
+/// Nor on a machine's first readings. They follow a start, a stop or a failure, so it is busy opening spaces.
+const MEASURED_BEFORE_A_SPLIT: Millis = 10_000;
 
 /// `subjects` are the shards that may start a move.
 pub(super) fn relieve(
@@ -89,5 +91,5 @@ fn choose<'a>(
     };
     best(&|it| it.handovers(fleet).collect())
         .or_else(|| best(&|it| takers.iter().filter_map(|&to| it.move_to(fleet, teams, to)).collect()))
-        .or_else(split)
+        .or_else(|| split().filter(|_| fleet.cpus.measured_for(giver) >= MEASURED_BEFORE_A_SPLIT))
 }

@@ -98,6 +98,25 @@ fn hot_spaces_in_one_shard_get_machines_of_their_own() {
 }
 
 #[test]
+fn a_machine_that_is_busy_just_after_the_controllers_restart_has_a_shard_split_only_if_that_lasts() {
+    let mut cluster = grown_to(3);
+    fill(&mut cluster, 60, Space { load: 1, bytes: 0 });
+    cluster.run(30_000);
+    let old = (0..3).map(store).find(|it| Some(it.id()) == cluster.controller()).unwrap();
+    let (shards, busy) =
+        (cluster.shards().count(), (0..3).map(store).find(|it| it.id() != old.id()).unwrap());
+    cluster.kill(old.id());
+    cluster.run(1_000);
+    cluster.start(&old);
+    cluster.busy =
+        cluster.members.keys().map(|&it| (it, if it == busy.id() { 1_000 } else { 800 })).collect();
+    cluster.run(9_000);
+    assert_eq!(cluster.shards().count(), shards);
+    cluster.run(30_000);
+    assert!(cluster.shards().count() > shards);
+}
+
+#[test]
 fn copies_that_stay_behind_on_a_saturated_machine_are_replaced_unless_all_are_saturated() {
     let (mut cluster, swamped) = (twelve().cluster, store(5).id());
     let added = cluster.copies_added;
