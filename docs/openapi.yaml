@@ -16,6 +16,12 @@ paths:
     get:
       operationId: getSpace
       summary: The space's status
+      description: >-
+        `executor` is null while the space is idle. It is `stuck` if no executor takes its work, if none of that has moved
+        for 30 s, if a target has taken none of its effects for as long, or if it needs records that are `unreadable`.
+        It is `overloaded` while it refuses posts because it cannot keep up. `rollbackNoticedAt` is when it was last found
+        to be rolled back, in milliseconds since 1970. `derivedErrors` counts the derived values that hold an error.
+        `brokenIndexes` has each index that has failed on a document, with the first such.
       responses:
         "200":
           description: The status
@@ -39,6 +45,11 @@ paths:
                   unreadable: { type: [string, "null"] }
                   overloaded: { type: boolean }
                   rollbackNoticedAt: { type: [integer, "null"] }
+                  restoring: { type: boolean }
+                  derivedErrors: *count
+                  brokenIndexes:
+                    type: array
+                    items: { type: object, properties: { program: *text, index: *text, document: *text } }
         default: &error { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteSpace
@@ -202,6 +213,8 @@ paths:
     post:
       operationId: findTriggers
       summary: Those of some documents whose change may fire an `onChange`
+      description: >-
+        That is all of them if a program has one on a derived value. It needs the right `write` for each id.
       requestBody: { required: true, content: *ids }
       responses: { "200": { description: Their ids, content: *ids }, default: *error }
 
@@ -249,6 +262,10 @@ paths:
     put:
       operationId: deploy
       summary: Install or change a program; fields left out keep their values
+      description: >-
+        Give a `source`, or the `code` of one that a program of this space uses. A new program starts with the config `{}`.
+        `acceptFrom` lists `space`, `space/program` or `*`. `annotation` is up to 256 bytes of the deployer's own text.
+        A program's version is the seq that last changed it.
       parameters: *write
       requestBody:
         required: true
@@ -308,6 +325,8 @@ paths:
     get:
       operationId: listFailures
       summary: A page of failed events and undeliverable effects, oldest first
+      description: >-
+        An undeliverable effect has a `target`, the space that it was for.
       parameters: *paged
       responses:
         "200":
@@ -362,6 +381,8 @@ paths:
     get:
       operationId: listLogs
       summary: A page of what committed runs have logged, oldest first
+      description: >-
+        `origin` is the id of the event or derived value.
       parameters: *paged
       responses:
         "200":
@@ -392,6 +413,9 @@ paths:
     get:
       operationId: getGraph
       summary: A page of derived values, each with what it last read
+      description: >-
+        A listing's bounds are exclusive, or null. A `stale` value is computed again before it is read.
+        An index is a node too, as `@program/#name`.
       parameters: *paged
       responses:
         "200":
@@ -429,6 +453,11 @@ paths:
     get:
       operationId: getQueue
       summary: The oldest pending work, and what it waits for
+      description: >-
+        The programs with the oldest events, and the spaces with the most undelivered effects. `pending` counts among the
+        space's oldest 10,000 events. `delivered` is the number of the last effect that the target is known to have.
+        `waitingFor` is text for people. An event with the stream `(timers)` holds the place of delayed sends that are due.
+        If no copy can read some of the work, `stuck` is true and `unreadable` lists that in words.
       responses:
         "200":
           description: The queue
@@ -673,6 +702,11 @@ paths:
     get:
       operationId: getCluster
       summary: The nodes and the health of the shards
+      description: >-
+        `liveness` is `down` once another node has pinged the node in vain. `groups` counts the shards and the control group.
+        Those not known to have three current copies are `underReplicated`: `short` if they are known to lack one, and
+        otherwise `unreported`. Those being split or moved are `changing`. A store is `awaited` while restarted copies
+        cannot serve without it. If the control group is among them, the 503 names the store.
       responses:
         "200":
           description: The cluster
@@ -714,6 +748,8 @@ paths:
     delete:
       operationId: retireNode
       summary: Drain a node and retire it; repeat until the answer is 200
+      description: >-
+        Gives `{ name, status }`, which is `draining` and then `retired`. 409 if the cluster needs the node, or waits for it.
       responses:
         "200": &object { description: A JSON object, content: { application/json: { schema: { type: object } } } }
         "202": *object
@@ -723,12 +759,17 @@ paths:
     post:
       operationId: initCluster
       summary: Found the cluster, once, if every seed is empty
+      description: >-
+        Gives `{ status: "founded" }`. 503 while a seed is silent, 409 if one is not empty, and 400 if their lists of seeds differ.
       responses: { "200": *object, default: *error }
 
   /v1/cluster/resume:
     post:
       operationId: resumeCluster
       summary: List the groups that wait for stores which stay away, or let them go on without those
+      description: >-
+        Gives `{ groups: [{ group, survivors, silent }], fenced }`. With `noDiskWasRestored` the groups go on, and those
+        stores are fenced; retire them afterwards. 409 if a group could not go on safely.
       requestBody:
         required: true
         content:
@@ -744,6 +785,9 @@ paths:
     post:
       operationId: recoverCluster
       summary: List the groups that have lost their majority, or let their survivors take them over
+      description: >-
+        Gives `{ groups: [{ group, survivors, silent }], fenced }`. With `acceptDataLoss`, those with survivors and no
+        silent member are taken over. `fenced` names the stores that the survivors fence as they go on.
       requestBody:
         required: true
         content:
@@ -759,6 +803,10 @@ paths:
     post:
       operationId: giveUpShards
       summary: List those of the shards that have no copy left, or let them begin again empty
+      description: >-
+        Gives `{ groups: [{ group, survivors, silent }], fenced }`. A shard is named by its number, as in `"4"`. With
+        `acceptDataLoss` they are given up; repeat it until it lists none. 409 if a store may have a copy, or the control
+        group has no leader.
       requestBody:
         required: true
         content:
@@ -827,6 +875,11 @@ paths:
     post:
       operationId: injectFault
       summary: Inject a fault, on nodes with --allow-faults
+      description: >-
+        For the admin, and without an idempotency key. A `load` fault applies to executors' loads of the ids under `prefix`,
+        from the reply on. With `delay` they take `ms` longer. With `flaky` they fail as in an outage for `ms`, and events
+        wait. With `fail` no copy can read them, and events fail with `load_failed`. What is cached stays so until an
+        `evict`, which moves the space's lease and drops its cache.
       requestBody:
         required: true
         content:
@@ -913,6 +966,7 @@ components:
         data: {}
         line: *count
         column: *count
+        file: { type: string, description: Of a compile error in a source with a source map }
     Program:
       type: object
       required: [name, code, config, acceptFrom, streams, derived, onChange]
@@ -928,6 +982,7 @@ components:
         derived: *texts
         onChange: *texts
         queries: *texts
+        hooks: { type: array, items: { type: object } }
         schedules:
           type: array
           items:

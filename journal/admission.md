@@ -87,3 +87,40 @@ With a second program the old code fails the case by a 429. Posts had been refus
 missed nothing, with a median of 36 ms against 21 alone. The p99 was 94 against 124, which is the machine's noise.
 
 The price: on an idle cluster a runaway reaches its limits of a million events and effects, and its space's size, far sooner.
+
+## The rules in full
+
+Each lane, the thread that leads a share of a node's spaces, takes in work by class.
+
+| Work | When the lane is full |
+|---|---|
+| **Usual** posts and writes: up to 1.5 times what their space has made in the last 5 s or so without trouble | They go first, however large the tenant is. |
+| **Excess** ones: all beyond that | They wait until the accepted events need less than about 10 ms of CPU time. Spaces get equal CPU time for their excess, and pay for the effects and triggers that it causes. |
+| Timers that are due, and index builds | Timers fill the lane up to 60% and builds up to 80%, or wholly if it has no clients. Timers get at least 8% of it, about 1,000 a second, and as many more as clients' events are setting just then. One other space's backlog can fill the lane. A build takes at least ten steps a second. |
+| Effects and triggers | They are not refused. [A backlog of them](triggers.md#hops-and-multiplying-events-in-full) runs on spare capacity. |
+
+A **burst** only waits, and is accepted whole after 1.5 s at the latest. In a **surge**, excess that has waited 50 ms gets 429, or 300 ms if its space is only a little over the usual, or over it for the first time. Refusals end as soon as the load fits. A lane takes the excess for a surge once its queue
+
+- has lasted 1.1 s without shrinking, and has waits of 300 ms. On a lane without usual work, it must also hold 3 s of work or be full; or
+- has **stood** for 3 s: its delay has stayed at 200 ms or more, or at 2 s with under 256 waiting, and it has not fallen a fifth below its peak.
+
+So a hiccup is not refused, nor a second at three times the peak, nor a backlog that shrinks. If usual work alone is too much, less of it counts as usual, until it waits about 50 ms.
+A planned move takes the spaces' usual rates along. After a failure the new leader does not know them, so only the second rule counts for 5 s, and in a surge those spaces have only equal shares until it ends.
+
+**A space that cannot keep up with itself** is limited once its own queue of events has stood for 3 s, or as soon as they wait 300 ms if it is part of a surge. A post is then refused while more events are [ahead](../docs/limits.md#a-spaces-backlog) of it than the space finishes in about 100 ms. Beside another program's standing backlog, a program that keeps up may also have a burst of about 100. What it was sent until then is all accepted. So that this is not minutes of work, the 3 s end early once the queue has grown by a quarter, to at least 64 events and 10 s of runs.
+
+**Timers can be late.** Spaces with due timers take turns, of up to about 10 ms each. Whether a [cancel](../docs/programs.md) is in time goes by when the timer was due, and not by when it fires.
+
+Direct writes also wait while a handler that keeps losing to them has its turn. A turn that lapses before the handler has ended is followed by one that is twice as long. When a turn ends they go through until they have written 32 MiB, with their `onChange` events, and the rest get 429. The space's other programs commit at its end, or after 100 ms if it waits for loads, unless they write what the handler has read. It waits for the handler's loads for at most 1 s, and after many losses in a row for twice as long each time, until the handler gets through. The same goes for the loads of the derived values that the handler waits for, however deeply they are nested. A single load is waited for at most 10 s, or twice the run's slowest load so far if that is longer, and the turn ends at most twice that long after the loads stop being answered. A repeat of a write that has been applied does not wait. A derived value that nobody reads or follows takes no turn. A followed one whose loads need over 10 s gets turns as a handler does, and then none for twelve times as long as the last. Writes under an index also wait while it is [far behind](../docs/indexes.md#building).
+
+A request also waits while its shard's log is behind, for at most 2 s. At most 32 MiB wait in a lane, and half of that for one space.
+
+**Repeat a refused request under its idempotency key.** The longer it has been refused, the more room it gets, so the oldest gets in however
+often others ask. It keeps that standing for 30 s between tries. A lane remembers 14,000 requests, and a user's requests without a key count as one.
+
+- A node that passes on over 300 such refusals a second makes most of them itself. Of a space whose posts are mostly refused, it asks the leader about twice as many as that takes. An old repeat has no advantage there.
+- A node that is passing on refusals reads its sockets in batches, which adds up to 4 ms to everything that goes through it.
+- Events that wait mostly for loads, their own or those of their program's earlier events, or that have no executor, are no sign of overload: their space takes posts up to the 100,000. Nor is a slow sync.
+- Refusing does not help where the threads that serve sockets cannot even read all requests. Those then wait outside.
+- Nodes do not add to an overload. A call to a node that answers others is sent again only after 2.5 s, and a thread sends at most 200 calls
+  a second again for lack of an answer.

@@ -42,3 +42,9 @@ from arriving, and keeping only a config that the file leaves out would not help
 merge, on whole values: the program's `annotation` holds hashes of what the project last sent, and what differs from that is the
 space's. The command reads, decides, and writes under `If-Match`, so the store knows nothing of projects. Merging by key would let a
 new key reach such a space, but a config is any JSON, and half of each may suit neither; the command says what it kept instead.
+
+## What export and import do
+
+`tidewell export [--prefix P]` prints a space's documents as JSON Lines of `{ "id", "value" }`, and fails for a space that was never written or, given the admin's token, is deleted. They are one state of the space: it reads a [snapshot](http-api.md#documents) into a temporary file, and then prints that. It starts again if the store that keeps the snapshot fails, and after three attempts prints nothing. `--no-snapshot` needs no file, and prints pages from different moments.
+
+`tidewell import FILE` takes that, a JSON array of the same, or [other tools' records](../docs/cli.md#plain-records-and-csv), in UTF-8 or, with a byte-order mark, UTF-16. Line ends and blank lines do not matter. It holds the file in memory and checks all of it first: a bad record or a repeated id is named by its line, and nothing is written. It then commits in batches, replacing documents that have the same ids. A batch whose `onChange` events would be too large is halved. An import that is interrupted can be run again.

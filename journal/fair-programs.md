@@ -63,3 +63,23 @@ The only way found to spare them wholly is to let a spoiled run go on, and keep 
 ## Planted faults
 
 `sim --crowded` caught each of these: the limit held against the whole space, an event left out of the counts, a long run that is not spoiled, missed events that are not listed, either rest of a long run never ending, a program dropped as it sits out, and all runs failed at the limit. It also caught a portion that is never renewed after waiting for its sends.
+
+## The rules in full
+
+Programs take turns, so these limits count what is **ahead** of a program: all that it has pending, and of each other program's at most one more than that.
+One program's backlog therefore gets no other refused.
+
+| When | Then |
+|---|---|
+| 100,000 events or 500,000 undelivered effects are ahead of a program, or its space has an [overload](../docs/limits.md#overload) | Posts to it, and writes that fire its `onChange`, get 429. |
+| 1,000,000 events are ahead of it | Other spaces' effects for it wait at their source, and so do their later ones for this space. A run of this space fails if it sends to it, sends within the space more than once, and is not of a client's own post or write. Other sends of this space wait at 2,000,000. |
+| A run would take the space's undelivered effects past 1,000,000 | The run fails. A program that has lately sent under a tenth of what another has may go on to 1,100,000. |
+
+A space's programs share its thread by CPU time. One with costly events gets fewer turns. A handler that has run for about 10 ms goes on beside
+the others: all such handlers take turns, with half of the space's time between them.
+
+A long run must start again if a document that it has read changes. After three such losses, the writers of those documents wait until it ends, and so do all
+direct writes if it has lost to one. They then get as long before they wait for the next. If it has ended at a limit, they do not wait for that program for 16 times
+as long, and from the second time on, or after a derived value, for 128 times. It runs meanwhile, but ends only if they leave its reads alone. A deploy lifts that.
+
+After a failover, new events wait until the space's backlog has been listed, at about 16,000 events for each round trip to its store.

@@ -127,3 +127,16 @@ caught it, and one test of the shard. So was a snapshot that leaves out its olde
 - Keep the latest time of a UUIDv7 key in a space's header. A later key then needs no look-up, which covers the SDK's in most spaces.
 
 [No read for a new key](new-keys.md) tells what came of both.
+
+## Which keys need no look
+
+A shard's leader can mostly tell that a key is new without looking among the stored ones. A look costs some CPU, more as the store grows, and never changes an answer.
+`tidewell_store_key_reads_total` counts them.
+
+| Key | Needs no look |
+|---|---|
+| A UUIDv7, as the npm package and the command line send | If it was made in the last minute or later, however many keys are stored. After a change of leader, it must also be later than all that the space had by then. |
+| Any other, or a UUIDv7 that misses those conditions | While filters of its space's keys fit in memory, at 2 to 4 bytes a key. A `both` node with 1 GiB holds about 20 million. Spaces that find no room go on with looks. |
+
+A new leader fills its filters in the background, with at most 25,600 keys a second for each shard and lane. For up to two
+retentions after a restore, a deletion or an upgrade from 0.3, a space's UUIDv7 keys count as any other.

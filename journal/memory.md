@@ -192,3 +192,42 @@ the JSON parser writes nothing there. So `mincore` is asked, after runs of 100 Â
 The full-size run was not repeated, so it is not shown that the cells were all of the executors' 2.0 GB. Idle sandbox machines may take three eighths
 of `--memory` after a backlog, and took almost nothing in these runs. A leader's count of a space's partners in effects leaves out the empty part of two
 tables, at most 10 KiB a space. That was left.
+
+## Every budget and bound
+
+`--memory` (1 GiB by default) is divided among the caches. A node with `--role both` gives half to each role.
+
+| Role | Its part goes to |
+|---|---|
+| Store | Three quarters for the state engine's cache and write buffers; a quarter for the rows of the shards that it leads, of which [filters of keys](keys-by-age.md#which-keys-need-no-look) may take half |
+| Executor | Half for documents and queued events; an eighth for compiled programs; a sixteenth for noting where in memory each program's data lies; the rest, up to 2.5 GiB, for paused runs, at 640 KiB each and what their memory and stacks have grown by |
+
+The excess is the binary, the connections, and what a node keeps for speed after a peak: huge pages, spare write buffers and idle sandbox instances.
+It keeps those only within its **allowance**. Beyond that it frees them, and does without huge pages until it is a sixth below, which
+[costs speed](cold-start.md). What is in use is never freed for this, so a node with a small `--memory` can stay above.
+
+| Node | Allowance, as a multiple of `--memory` |
+|---|---|
+| Any, while it is busy; a `store` always | 1.5 |
+| `both`, once it has used under an eighth of its cores for about half a minute | 1.22 |
+| `executor`, likewise | 0.94 |
+
+These come on top when they are in use, and each has a bound of its own:
+
+| What | Bound | Beyond it |
+|---|---|---|
+| Threads' inboxes | Together a quarter of `--memory`, or 128 MiB if that is more. One takes 128 MiB at most, and 2 MiB in any case. | The link that the messages came by is reset, and they are sent again. |
+| Messages to other nodes | 32 MiB for each, 256 MiB for all | The same |
+| Large waves and deliveries that wait for a lane | 32 MiB, and 2 s | They are refused, and sent again. |
+| Reads that wait for a store's readers | 16,384 | They are dropped, and sent again. |
+| Writes that a shard has yet to commit | 8 MiB | Posts, writes and large waves wait. |
+| Runs that grow past 2 MiB | One at a time on each lane | The others wait in line. |
+| Replies to an executor's loads | On each lane, the nth under way may bring an nth of 8 MiB, or of a sixteenth of the cache's share if that is more, within 64 KiB and 2 MiB. One document comes on top. | The rest is asked for again. |
+| What an executor's unfinished runs have read | On each lane, 16 MiB beyond a quarter over the cache's share. Then one run may read up to its limit. Each other may read 2 MiB, or the nth in line an nth of 32 MiB if that is less. Runs that have waited for loads for under half a second have a second line, in which one may read 16 MiB and the others share 8 MiB. Derived values have such lines of their own, and also share the turn of a run that waits for them. | Runs that need more let go of their reads, and start again in turn. Watched queries run once a second. |
+| Replies to loads | 4,096 loads in flight on a lane and 8 more for each space, with up to 3 MiB in a reply. Their size is not known before they arrive. | Beyond the bound above, a space whose replies wait for earlier commits sends no more loads. |
+| What an executor keeps for watched queries | A quarter of its part of `--memory`. A space may have four fifths of what the others leave. Each takes about 1 KB, its result, 100 bytes for each id that it read and 400 for each range. While a quarter is free, those that run on other threads also keep what they have listed. | From half of it on, results are not kept, so another watcher costs a run. Then new watches get 429, and from a quarter more, those that run again. |
+| Checked tokens; compiled sources | 32 MiB; 48 MiB | The least used go. |
+| Bodies, connections and [watches](../docs/live.md) | See [the limits](../docs/limits.md#one-nodes-http-port) | |
+
+While a lane's cache is a quarter over its share, each space has at most 16 handlers under way. A run that waits for a load which has failed, or that gets
+nowhere for 1 s, is then not counted among them. If it has read over 1 KiB, it lets go of that and starts again when its wait ends. It is given twice as long the next time.

@@ -71,3 +71,7 @@ In stages of 7 s, three nodes held about 18,000 events a second shared and 11,00
 
 **A zone's 1.5 s is missed at three quarters of the peak,** and once at a lower rate. At 13,500 the clusters were at or over the limit before the fault. All elections ended within 10 ms of each other in the run that we read, so the rest is probably a second's backlog on cold caches; it was not traced.
 A shorter election timeout would buy the difference, at the price of more needless elections, and was not tried. A zone's repair begins only after five minutes, so those runs have none. In one of six minutes at 150 events a second, on crowded cores, there were three copies after 305 s.
+
+## How the command retries
+
+Requests are tried at every node, and then from node to node for 30 s (5 s for `status` and the start of `cluster remove`), each write to a space under one idempotency key. A node with a bad certificate or an unknown name is passed over, and so is one that refuses the token, until another agrees. A [silent node](../docs/sdk.md#silent-nodes) is left after about a second, and by `watch` after four, if another answers. Otherwise an attempt ends after 20 s without a word, or up to 80 s if it sent a large body. If a write is refused after an attempt that got no final answer, the error says that it may have taken effect.

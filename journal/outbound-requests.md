@@ -89,3 +89,16 @@ Connecting keeps its 30 s, since a host that is down is not at work on an answer
 Shares of places do not depend on how long attempts take, with one exception. A host stayed quick until a slow attempt *ended*, and so could
 draw on the reserve for quick hosts for ten minutes. In a unit test, ten such hosts at one request a second empty it. Now attempts that are overdue count while they run.
 A burst within the first 2 s can still take half of what is free there.
+
+## The places for attempts, in full
+
+| Attempts in flight | Limit |
+|---|---|
+| From one space to one host and port | 16 |
+| From one shard | 512 common places, 256 for quick hosts, and 1,024 single places |
+| From one store | Four times as many of each |
+
+Other requests wait their turn. An attempt may take a place while both its host and its space hold fewer of that kind than are free. So each gets half at most, and those that hang leave room for the rest. Each port counts as a host.
+
+Once the common places are taken, a host gets one single place. A quarter more of those are kept for spaces that hold none. A host that answers within 2 s is quick, until an attempt takes longer.
+So slow hosts leave a quick one its 16 attempts. A host that is not known to be quick waits for a place only once its space's other hosts hold 512 single places, or fewer if other spaces hold many too. An attempt keeps its place until it ends, which can take ten minutes. So a host gets no more of a shard's places for quick hosts while 8 of its attempts there are over 2 s old.

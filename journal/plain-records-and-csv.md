@@ -39,3 +39,13 @@ So each quoted cell is compared with its source, which is simpler with `csv-core
 | An export | 100 MB | 1.4 s |
 
 Committing them to three local nodes of a development build took about 4 s more. A file of four rows takes 18 ms in all.
+
+## The rules in full
+
+`tidewell import users.csv --id email --prefix users/` makes each record a whole document. A file is JSON Lines or a JSON array if its name ends in `.json`, `.jsonl` or `.ndjson`, and CSV if in `.csv` or `.tsv`. Any other is JSON if it starts with `{` or `[`.
+
+`--id` names the field or column with the ids, which stays in the document: `id` or `_id` by default, in any case. It holds a string, a number or MongoDB's `{ "$oid" }`. Without this option, JSON in which any record has a field `value` is taken for an export.
+
+CSV needs a header, and has commas, semicolons, tabs or `|` between its cells. Blank rows, and titles above the header, are passed over. A row with too few or too many cells, a second header, or a stray quote, is an error. Each column gets one type, from all its cells in that file:
+
+`1,234.5` and `1.234,5` are numbers, and so is `1,5` between semicolons. A column that leaves a doubt, as with only `1,234`, or `1.234` between semicolons, stops the import until you give `--decimal` or `--text`.

@@ -112,3 +112,37 @@ delete a range nor size one.
   old disk, which only other copies can make up for, so [that cut is now refused](torn-or-damaged.md). Damage inside entries shows only when they are read.
 - Its cache of the last record read is keyed by position and not by log, so a thread may read only one log.
 - A failed sync panics instead of returning an error.
+
+## How a store budgets its disk
+
+A space may store `--space-size`, by default a fifth of its leader's disk. All its rows count, uncompressed: documents,
+programs, queues, failures, and keys and outcomes until they expire. They are counted at up to 200 MiB or 200,000 rows a second, and only
+once the space has written enough to be over, so it can pass the limit by an eighth and what it writes during a count.
+The second copy of a direct write, which is kept until an executor has seen it, does not count.
+
+| In a full space | |
+|---|---|
+| Posts, deploys, upgrades, secrets, and commits that set a document | Get 413. |
+| Runs of events that were already accepted | Fail with `limit_exceeded`, and can be retried later, unless a `replyTo` has had that error. |
+| Effects for it | Wait at their source. If its own undelivered effects are over the limit, and its other rows are not, it takes them, and their runs fail as above. So spaces that are full of effects for each other can be emptied. |
+| Reads, deletions, removing programs, dismissing failures | Work. Each of those that deletes, and each refusal, asks for a new count, which ends the state once there is room. |
+
+A store keeps this much of its disk free:
+
+| For | Bytes |
+|---|---|
+| Compactions, which write files anew before they delete the old ones | About 7 GiB at most. With under 20 GiB free they get smaller and more frequent, run one at a time, and need about a third of what is free. While they are behind, as in a bulk load, also the size of their backlog. |
+| Rows that are still in memory | Twice their size. |
+| The log, and work that it has accepted | The reserve, `--disk-reserve`: by default a tenth of the disk, and at most 4 GiB. |
+
+So rows can fill about four fifths of a small disk. With less free, a store is **nearly full**. It logs that, and within a
+second all spaces with a copy on it behave as full ones, except that the refusal is a 429 and that accepted events still run. It takes in no new copy, though those that it has still catch up, and its shards move to stores that have room, if there are any.
+That ends 3 s after there is room: add a store, enlarge the disk or [delete spaces](../docs/spaces.md#deleting).
+
+A repair goes only to a store that has twice the shard's size free beyond its reserve, and a move needs four times. A copy that needs a snapshot drops its old rows, which frees their disk,
+and fetches the new ones while more than half the reserve is free beyond the first two rows above (half the default one, if yours is larger). Otherwise it drops what it has fetched within about half a minute, and waits for room.
+
+With 12 GiB or more free, the files that a compaction has deleted keep their space until new ones need as much, for up to 90 s.
+
+A compaction can fill the disk only if its room has gone to something else: other programs' files, or a log and accepted work that outgrow the reserve. A write of the state or of the map waits up to 30 s for room. A store stops if that or another write fails, since what its disk then holds is unknown, so [watch the free disk](../docs/operations.md#alerts).
+It loses nothing. Free or add some disk and start it: it then serves, and takes deletions even while it is nearly full.

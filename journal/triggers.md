@@ -57,3 +57,37 @@ they do. And of many chains that one shared input keeps making stale, each chang
 
 A timer of 1 ms that sets itself again used to be cut at 64 hops. It is now a periodic job. It keeps one event alive, and jobs that
 multiply pay for each timer beyond those that fired, as [long delays did](overload.md#events-that-multiply).
+
+## The limits on one commit's events, in full
+
+A commit queues all its `onChange` events or writes nothing. Each event counts its `before`, its `after` and about 200 bytes,
+once for each trigger that matches. So under four triggers, one commit can update about 3,700 documents of 1 KB.
+
+| Over 32 MiB | Then |
+|---|---|
+| A client's commit | Gets 413. Send it in parts. |
+| A run | Fails with `limit_exceeded`. Write a part, and send the program the rest. Runs that are too much only together commit apart, as do derived values. |
+| A derived value, counted as both `before` and `after` | Holds the error `limit_exceeded`, until it shrinks or has fewer triggers. That also holds between a handler's writes, and from the deploy that adds one trigger too many. |
+| The old value of a derived value that has gained triggers since | Its events are listed as failures, without `before`, and can be retried. |
+
+A [confined program's](../docs/confinement.md#what-programs-still-share) triggers count for this only in its own runs, and in commits that change over 4 MiB.
+
+All the rows that one request or wave writes come to at most 80 MiB, which is the sum of the other limits on a commit or a run.
+
+## Hops and multiplying events, in full
+
+An event counts the hops that have led to it from the event of a client's post or write, or of a delayed send. Hops through `onChange`
+may come to 64, and those through sends, requests and replies to 10,000. Neither kind resets the other. The event that would
+pass a limit, or the run that would send it, fails with `limit_exceeded`. Longer work goes on after a `delayMs` of 1.
+
+Hops follow the real cause. What several runs change in one commit counts from the one nearest to a client. A run that reads a change
+no older than its event counts from that change, if it is nearer and no other run of its handler has done so. So a trigger that
+mends what clients keep making stale never runs out of hops. The handler's other runs that read the change add no hop, so the same holds for
+many chains that share an input. Each write of a client starts a new count, so a runaway on a document that clients keep writing is cut only
+once 64 hops fit between two of their writes.
+
+A backlog of 64 events or more that are two or more hops from a client, or descend from a delayed send, runs on spare capacity. On an idle
+cluster that is full speed. Otherwise it gets a few runs each time that the other spaces have had theirs, and slows down once commits take 10 ms longer than at best.
+Only the programs that have the backlog wait. `GET S/queue` shows that, and `tidewell_executor_yielding_spaces` counts such spaces.
+
+Such a backlog alone gets no post refused. Posts to the same program wait behind it, and are refused if that wait stands.
