@@ -124,3 +124,9 @@ often others ask. It keeps that standing for 30 s between tries. A lane remember
 - Refusing does not help where the threads that serve sockets cannot even read all requests. Those then wait outside.
 - Nodes do not add to an overload. A call to a node that answers others is sent again only after 2.5 s, and a thread sends at most 200 calls
   a second again for lack of an answer.
+
+## Where it is in 0.4.0
+
+Work that a lane cannot do yet waits before its acceptance, where it delays nobody and can still be refused. Each wave reports the CPU time of its runs, and how long
+they waited for their thread. From that, `store/admission/` keeps an account for each space, a window of unfinished work, and the time that is spare for timers and
+index builds. [Overload](../docs/limits.md#overload) has the rules. A gateway follows the leaders' refusals, so that most of a flood never reaches a lane (`gateway/floods.rs`).

@@ -105,3 +105,17 @@ tidewell-lab bench tidewell --scale 0.1 --doc-scale 0.05 --rate 500,10000,60000 
 Removing the poll was expected to save about 12% of an event's CPU, from an ablation. It did not: beside 0.3.0, `5413043` has about half the p99 at 25,000/s,
 but the same CPU there and the same rate at saturation ([the runs](../docs/performance.md#beside-030)). That commit has many other changes, and the echo is a
 new message for each tick. Which of them takes the saving back has not been measured.
+
+## The rules in 0.4.0
+
+Each second a node asks a few stores what their clocks show, and what they have heard of others'. Any half of the machines includes a right clock,
+so their readings give an earliest and a latest time. Silent machines that hold no copy, or only [fenced](../docs/operations.md#a-lost-majority) ones, are not counted.
+See `node/cores/time/`.
+
+| Danger | Rule |
+|---|---|
+| A leader's clocks have missed a suspend. | No copy stores an entry until another machine's clock has agreed with its time, within the commit's round trip. A leader whose time is refused steps down. |
+| Among five machines or more, that follower has missed it too. | A timer is **held**: it goes by its leader's monotonic clock until half of all clocks have been read, and only then gets a date. In a space that has ever set a timer with a key, a new event also waits a round trip for up to four **referees**, the stores that its leader compares clocks with. |
+| Clocks disagree, or too few answer. | Events and tokens go by the time on which clocks last agreed, within what half of them show. New timers are held, and dated ones fire by the earliest time. A token gets 401 only if it is bad at every possible time. |
+| A cancel may or may not be in time. | Its run commits, and only its timer waits for the next comparison. Among five machines or more, each cancel does. |
+| A store starts while most machines are down. | It takes the earliest time from its file `time`, or from any store. If all of those have rebooted, or their clocks differ from it, a space refuses events while it has a dated timer with a key, over 256 dated timers, or pending events from before. Its incoming effects, triggers and replies wait. |

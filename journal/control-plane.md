@@ -101,3 +101,33 @@ That was half the truth. Under the smaller load, seeds of the same fleet still t
 saturated stores that led a shard for 10 ms every 1.5 s, in one term. A handover timed out 0.9 s after it began, and such a store needed longer to commit its last
 writes. So it served again just when it could have asked its successor, and the standing order began the next handover. The time now counts from the asking:
 until then the leader could not serve anyway. Seed 1 took 121 s before, and seeds 1 to 4 take 39, 50, 33 and 85 s after, on code that has also gained the admission controller.
+
+## The rules in 0.4.0
+
+The **control group**, a Raft group on three or five stores, holds the map of nodes and shards. It is off the
+event path: nodes route by their cached map and by redirects, and shard leaders grant leases themselves.
+
+| Part | Runs on | Job |
+|---|---|---|
+| Member | every node | Joins, reports, relays for other nodes, and hands the map's changes to the node's other parts. |
+| Controller | the control group's leader | Keeps the map. Its planner decides repairs, splits and moves from the latest reports, within a budget for each store and one for the fleet. |
+| Foreman | every store | Takes the groups that the store leads, step by step, to the state that an order names. |
+
+An answer to a report waits for the group to confirm its leader only if it has news, is a start's first, or is the first in 5 s.
+Orders can be repeated and plans are not stored, so a controller or a leader may fail at any step. A new shard's
+id is its first hash. [Placement](placement.md#the-thresholds-in-040) gives the thresholds.
+
+Each node sends a **beat** twice a second, which is answered with the map's changes. Up to 64 nodes, it goes to the controller. Above that
+it goes to the node's **relay**: the first node whose id shares its longest prefix, in steps of three bits (`control/tree.rs`).
+A beat carries the reports that have gathered since the last, and orders return by the way that the report came. So eight nodes and the
+control group talk to the controller, whatever the size of the fleet. A node reports when a group changes, and otherwise so
+seldom that the controller reads 1,000 reports a second at most. Nothing is queued or sent again, so an overload leaves no backlog.
+
+A node is **down** once a **witness** has pinged it eight times in vain: its relay, or a node that the controller asks when
+a report is overdue. Without word either way it is **unknown**. Repairs go by neither, but by what a group's leader says.
+
+On `cluster init`, the node that is asked lays out the first map once every seed has said that it is empty, and the control
+group settles the cluster's id. Any other node greets one seed at a time, with full-jitter backoff up to 30 s. Above 64 nodes a seed refers it to a random
+node for the map. A node accepts at most 100 handshakes a second from strangers, and as many from machines that it has dialled. Seeds and the members of its groups
+need no turn, so a crowd cannot part them. A link that is silent for a second is reported, and sent no more messages. It is kept for ten more while the peer's machine acknowledges all bytes,
+so a busy or paused node is not dialled again. The more links a node has, the longer it bears with any silent peer, and the more rarely it dials one again (`net/leeway.rs`).

@@ -57,3 +57,33 @@ under the same secret. A founder therefore asks every other seed first, and foun
 Founders that come late see the first map and create their groups in the first state; if such a node had in
 truth been wiped, it looks like an old disk, which recovery covers. A lone founder has nobody to ask, so its
 cluster may never grow: a wiped lone founder of a grown cluster would be the second cluster again.
+
+## The threads in 0.4.0
+
+Spaces share no row, so lanes need no order among them. A node of both roles has one for each core, an executor alone one for two cores, and a store alone one for four.
+
+| Thread | On | Job |
+|---|---|---|
+| `sockets` | every node | HTTP, TLS between nodes, membership. |
+| `watchers` | every node | Writes updates to watchers, for one space after another in turns. The first also takes in pushes and keeps subscriptions going, and calls the others when updates pile up. A connection that waits for them still gets its answers from `sockets`. |
+| `lane-N` | every node | The leader's rules, a scheduler and a sandbox runner, for the spaces that hash to it. It also indexes their applied rows in the write buffer, whoever leads them. |
+| `errands` | executors | As many as lanes. They run the functions of the indexes that are being built, and make their rows. No space gets all of them. |
+| `queries` | executors | As many again, shared alike. They run the watched queries of spaces that have many, on snapshots. |
+| `raft` | stores | The node's Raft groups, its tick and its output gate, and the controller. It deals committed entries' rows out to the lanes. |
+| `log` | stores | Writes the log, with one fsync for all that has gathered. |
+| `reader` | stores | Answers reads and loads from snapshots. A lane answers its own small loads while nine in ten of those do not wait for the disk. |
+| `warmer` | stores | One for two lanes, at a lower priority. Before a [planned move](warm-moves.md#the-rules-in-040) they read a shard's busy rows and compile its code (`node/cores/succession/`). They keep no value, so none can be stale. |
+| `snapshots` | stores | Reads the rows and old entries that a new copy asks for. |
+| `scrub` | stores | Reads the whole log and state once a day, to [find damage](../docs/data-folder.md#the-scrub). |
+| `state-write` | stores | Turns each full write buffer into one RocksDB file. Like compaction, it runs at a lower priority, and rests between stints. Together they take a little more CPU time than they have needed on average, and more only once they fall behind (`replica/disk/leisure.rs`). |
+| `state-sweep` | stores | Frees the write buffers that RocksDB has taken. |
+| `resolver` | stores | One for each name that programs' requests are looking up. |
+| `state-compact` | stores | Compacts the rows of spaces that have been emptied. |
+| `log-purge`, `reclaim` | stores | Free the log's old files, and give deleted files' space back [a little at a time](../docs/limits.md#disk). |
+| `allowance` | every node | Gives memory back while the node holds [too much](../docs/limits.md#memory). |
+| `sandbox-ticker` | every node | Ends the time slices of long runs, and sleeps while nothing runs. |
+
+Each takes everything in its inbox at once. An idle `raft` thread wakes for each heartbeat, and an idle lane twice a second.
+
+Each message has a label that says which thread it is for. `sockets` passes its bytes on, and that thread decodes them.
+Messages within a node are never encoded.

@@ -44,3 +44,14 @@ The estimate behind the size limit could not serve as the size: it is absent bel
 Measuring only the leader's disk would protect one copy in three, since a follower must store whatever commits. So each store warns the leaders of its shards
 five times a second, and a warning lapses by itself: nothing is stored, and no message says that the trouble is over. The price is that one
 full follower now stops new data, where it used to exit and leave a majority. Accepted events still run, since failing them would store more than it saves.
+
+## The tombstone in 0.4.0
+
+A tombstone keeps a deleted space's counters, its deletions' keys and the names of the spaces that it exchanged effects with,
+so seqs go on rising, no id recurs and no effect is applied twice. A hash of each idempotency key stays for the retention: a repeat under a
+random UUID gets 404, and any other key is free for the next tenant. A deletion waits for the HTTP attempts that are under way, and
+replies to its effects are dropped, however late. See `store/rules/deletion.rs`.
+
+A store writes a deletion out within five minutes. It then compacts if the documents of emptied spaces take a hundredth of its data, and at least 4 MiB.
+That waits for earlier reads, such as an export, and for the end of [a bad file](../docs/data-folder.md#a-bad-file). After a restart it also needs room on the disk.
+Other erased rows stay in its files until an ordinary compaction, and in [the log](state-engine.md#the-logs-size-in-040) until its files are used again.

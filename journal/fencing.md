@@ -93,3 +93,24 @@ group's copies onto them, that group goes on.
 
 If such a store has heard of a cut-off heir's fence, and another heir has taken the same group over, it brings that fence back when the cut ends.
 The group then has two histories that each gave up the other's stores, and a named store that follows either is stopped.
+
+## The rules in 0.4.0
+
+`cluster recover` goes to any running node; the control group is not needed, and is recovered in the same way. One survivor of each
+stranded group takes over with the best log among the survivors, and its spaces get new leases. The command
+refuses if a store named as lost answers, and leaves a group alone while a member that was not named is silent. A group that comes back by itself during a run may be listed, but loses nothing. Run it until it finds nothing more,
+since a shard that was splitting, or whose survivor restarts meanwhile, can take two runs. A run in the first seconds after a store's start may miss what that store waits for, so repeat it then too.
+
+The same is lost as in [a restore](../docs/snapshots.md#what-is-lost), and everything later keeps the promises. The seqs and versions of those spaces
+leap past the next multiple of 2^44, so none that a client has seen is given out again, and watchers go on by themselves.
+
+A survivor saves a **fence** before it takes over. That names the lost stores and what was taken over, and the recovered stores keep dialling them with it.
+A named store that holds a copy of any of that exits at the first contact and at every later start, and its folder is left as it is. If the control group was taken over, or had to [do without it](../docs/operations.md#a-store-that-stays-away), any data counts.
+Otherwise, as with an empty folder, it joins under its old name, unless it was retired. An executor refuses a fenced store, but does not stop it.
+Afterwards add stores until three machines have one, and retire the lost ones with `tidewell cluster remove`. While fewer than half of the machines with a store run, [the time is in doubt](../docs/operations.md#clocks).
+
+In each handshake both ends show a **badge** (`control/badge.rs`): their cluster's id, and the fences that they know around stores which were named as lost.
+The heir of a group makes its fence, and a handshake comes before any data. So a named store that already holds a copy when it hears of the fence has it from another history, and stops (`control/member/fencing.rs`).
+
+If a salvaged store died before or during a shard's split, the new shard's rows are still in its copy of the old one. `cluster salvage` then says that it has no whole copy of the new shard, and changes nothing. Keep the old shard, and `cluster recover` brings the new one back from it. The store keeps that copy until `cluster recover` has used it, or has found a leader for all of its spaces.
+If such a store is not fenced, it keeps its copy of the old shard, and is not ready, for as long as no running store has the new one.

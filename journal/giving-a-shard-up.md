@@ -34,3 +34,15 @@ A letter that the lost space had taken and not answered gets no reply. Its sende
 ## Tests
 
 `repairs/given_up.rs` on real processes. `sim/given_up.rs` has two commands at once with a crash, effects both ways, old disks that come back with and without a fence, and later splits.
+
+## What becomes of its work in 0.4.0
+
+| What | Becomes of it |
+|---|---|
+| Tokens and late requests | Every name in the shard has a new [tenant](../docs/spaces.md#tenants), so they get 401 or 409. **That includes names that were never used**, since nothing tells which were. From then on, ask for a new space's tenant before you sign its tokens. |
+| Seqs and versions | They go on above 2^48. |
+| Effects that wait for a lost space | They fail at their sender as `undeliverable`, within seconds, unless the name has a program for them again by then. One from the last moments before the loss may have been handled. |
+| Effects that it had taken | They are not sent again, and those that it had not answered get no reply. With its next effect for that name, the sender lists one failure with their numbers. The name then shows [a rollback](../docs/snapshots.md#how-a-rollback-is-reported). |
+| Effects that it had sent | Those that had arrived are handled, and their replies are dropped. The others are lost. |
+| A named store that comes back with a copy | It is fenced and exits, and its folder is left as it is. Any other old copy is deleted, also one that `cluster salvage` has kept. |
+| Later backups | They keep the new tenant. In a cluster that is restored from one, more unused names may have it. |

@@ -74,3 +74,18 @@ Of the three seconds, noticing takes 0.5 to 0.8, [warming](warm-moves.md) 0.25, 
 - The starved node still serves HTTP. A client sends each space's next request there once more before it learns of the new leader, so many rarely used spaces make a long tail.
 - A separate executor has no such rule, and sheds its leases slowly.
 - Each trial of a node that is still starved by neighbours costs its one shard about 3 s of long waits. No run was long enough to reach one, in the simulator either.
+
+## The rules in 0.4.0
+
+A store judges itself by one figure, its **delay**: how long work waits in its own queues. That shows a container's CPU limit, a busy
+neighbour and a weak machine alike. It is the delay of the `raft` thread, or that of most lanes if that is more, so one busy space does not count.
+A store **lags** once its delay has been 20 ms or more for 3 s, or for 0.5 s if it is **starved**: its lanes have then had under 30% of a core each for 0.3 s. It does not lag in the 3 s after it has taken over a shard.
+
+| Then | What happens |
+|---|---|
+| Another copy has room, and a third of the delay | The store logs a warning, and hands each shard to the copy with the most room. Any but a starved store gives up one shard in 5 s at most, and only one that the copy has room for. A starved store gives up all. |
+| The others lag too, or are nearly full while it is not starved | Nothing moves, and [admission](../docs/limits.md#overload) refuses the excess. |
+| The shard came from a store that lagged | It stays for ten minutes, since it may be the cause, unless this store is starved. |
+| It has handed shards over | It may lead one more after a minute, and another every 15 s, unless it is still slow. Each relapse doubles those times, up to sixteenfold. Before that it gets a shard only by an election, or from a node that stops, lags, is stuck or has a damaged copy. |
+
+A separate executor that lags only sheds leases, by [the usual thresholds](placement.md#the-thresholds-in-040). A store keeps its copies, and commits do not wait for them. It also goes on serving HTTP, slowly, so a client that does not follow the hint to the leader still feels it.

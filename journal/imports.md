@@ -101,3 +101,11 @@ random tests. Never listing a gap failed four of them, and listing every stuck v
 a test of its own.
 
 The simulator had no imports. 199 seeds with them made 3,366 such commits, had gaps in 8 seeds, and passed.
+
+## The barrier in 0.4.0
+
+Derived values change in later waves, which cannot say what part each write had. So a space is on one side of a **barrier**: its
+followed values' changes are either told or stored silently. A write of the other kind waits until a wave says that the holder has
+computed each followed value, or found it stuck. A value that is stuck while the side changes has a [gap](../docs/programs.md#gaps).
+So has one that may be behind a skipping commit when a deploy that can change it is the first to follow it.
+If the deploy cannot change it, writes wait until it has caught up. See `store/rules/direct/barrier.rs` and `gaps.rs`.

@@ -80,3 +80,52 @@ that blocks, cost only time, and were not planted.
 - **A read's error was not gated,** though it can rest on what has yet to commit. A review found that.
 - **Reads that nobody waited for.** A slow executor worked only on reads whose askers had already given up and asked again. It now
   refuses reads while a long line of them stands.
+
+## The rules in 0.4.0
+
+An event waits for one commit, and its effect for two. Steps 2 to 7 run **ahead of the commit**, on the leader's
+pending state. In a node with both roles they are [one edit of the space](one-edit.md#the-rules-in-040), on one lane.
+
+A path starts with its crate: `store/shard/feeds.rs` is `crates/store/src/shard/feeds.rs`.
+
+| Step | Start reading at | What happens |
+|---|---|---|
+| 1. Post | `gateway/api/events.rs` | Any node checks the token and the payload, and calls the leader of the space's shard. |
+| 2. Accept | `node/cores/lane.rs`, `store/rules/events/post.rs` | A lane takes its round's calls space by space. The leader [admits](../docs/limits.md#overload) the post, checks its idempotency key, gives the event the space's next seq, and grants a lease if the space has none. |
+| 3. Feed | `store/shard/feeds.rs`, `executor/space/view/` | The leader pushes the event to the holder at once, in seq order with all other changes to the space. |
+| 4. Run | `executor/space/scheduler/`, `sandbox/runner.rs` | The handler reads the cache. A leader on the same lane answers a miss on the spot. Otherwise the miss pauses the run, and parks its program until the load settles. |
+| 5. Derive | `executor/space/graph/` | Indexes take in the documents that changed, and derived values whose inputs changed are recomputed. [Costly ones](../docs/programs.md#when-derived-values-run) follow in later waves. |
+| 6. Wave | `executor/space/committer/` | The runs' writes, outcomes and effects go to the leader as one wave, with what they read. A separate executor sends an edit of a document of 1 KiB or more as a delta. One that does not fit the stored document is a conflict, and the next wave has none. |
+| 7. Judge | `store/rules/events/wave.rs` | The leader checks the epoch and the reads, numbers the effects as outbox rows, and feeds its verdict at once. The next wave can then go, so many may await one commit. |
+| 8. Commit | `node/cores/store_host.rs`, `replica/group/lead/` | At the node's **tick**, what all lanes have written becomes one [packed](packed-entries.md#the-format-in-040) log entry for each shard. An entry is cut between two requests once it has 2 MiB. A row that was made and deleted since the last tick is left out. Once the entry commits, the **output gate** lets out all that rests on it. |
+| 9. Deliver | `store/shard/drain/`, `store/courier.rs`, `store/rules/effects/` | As the entry commits, the leader sends its rows, in one call for each target shard and lane. A target takes only the next row from each source. There they are events, at step 3. A send to the sender's own space becomes an event in step 7 already, up to 256 in 50 ms, unless an earlier one still waits. |
+
+The tick does not wait for a slow handler or a load: the acceptance then commits alone, and the wave in a later entry.
+
+### Running ahead
+
+What ran ahead is lost with its leader, so nothing may tell of it. A wave follows all that it read in the same leader's log, and
+commits only if that does.
+
+| Danger | Rule |
+|---|---|
+| A seq that never committed is given out again, and an old wave finishes a different event. | A lease ends with its leadership, which an election, a handover and a split each end. The holder then forgets the space. |
+| A wave is built on one that is refused. | A wave is cut only once the one before has its verdict. |
+| A document is loaded from behind what was fed. | A load reads the space as its lane has it, pending writes included. |
+| An answer, a watch update, a log line, an effect or a request escapes early. | The leader holds each with the writes before it, in `store_host.rs`. |
+| A derived value escapes early. | The holder keeps it until the leader says that its seq has committed, in `executor/space/committer/gate.rs`. |
+
+### Why the promises hold
+
+| Promise | Mechanism |
+|---|---|
+| A handler commits exactly once | The wave that commits its writes also takes the event off the queue. A wave is named by epoch and number, and the store records its fate, so a resend changes nothing. A wave of an old epoch is refused. |
+| A handler reads loaded data | A cache entry is loading, present, absent or failed; there is no placeholder. The cache is the store's state at one seq. Only direct writes and deploys can outdate what a wave read, each leaves a change row, and the commit checks the reads against those rows. |
+| An effect is applied exactly once | Rows are numbered for each pair of spaces, at commit, and each names the one before. The target moves its mark in the write that accepts a row, so a second leader only sends duplicates. |
+| A schedule's tick is one event | A schedule has one row, for its next tick. The write that accepts the event moves that row on, whatever the handler does later (`store/rules/events/ticks.rs`). |
+| A webhook is one event | The leader checks the signature before it opens an edit. The write that accepts the event also stores its key, which has rows of its own since it outlasts any period (`store/rules/events/hooks.rs`). |
+| Events run in order | A space has one queue, and a program's next event waits for its previous one. |
+| Nothing acknowledged is lost | No reply leaves a leader before what it rests on has committed and a quorum has confirmed the leadership. After a start, a copy neither votes nor answers until its disk is [proved current](replication.md#the-proof-of-a-current-disk) or it has caught up with all other voters, so a disk may come back old or empty. |
+
+None of these uses a clock. Timeouts only decide when to elect a leader, move a lease or send again. Timers and tokens do need [the time](../docs/time.md).
+[Guarantees](../docs/guarantees.md) gives each promise's fault model and tests.

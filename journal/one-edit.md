@@ -6,7 +6,7 @@ and a second cache, saved 20 to 38% of all CPU, and gave wrong answers when it w
 
 The same on one path saves **about a tenth of a lane's time, with runs from nothing to an eighth**. The aim was 35 µs for the
 scheduler and the rules, and **it was not reached**: their own functions take 29 µs, and most of another 55 is what they call.
-The source grew by about 800 lines. [The architecture](../docs/architecture.md#one-edit) has the rules.
+The source grew by about 800 lines. [The architecture](#the-rules-in-040) has the rules.
 
 ## The design
 
@@ -99,3 +99,30 @@ Under `projects`, the two scans with which `fire_timers` begins took 4% of a lan
 - That most of the trial's gain came from its messages and rows. It also had no jobs, journal or footprints, and those stay.
 - That a space goes cold between the phases of a round. At low rates a round has one event, so there is nothing to gain by the order.
 - That the waits for memory could be overlapped. The time moved to the look-ups that fetch ahead, or else was never there: the VM has no counters to tell.
+
+## The rules in 0.4.0
+
+The steps are those of [an event's path](one-commit.md#the-rules-in-040).
+
+A lane works in **rounds**. It gathers a round's posts and effects by space, and takes one space at a time through steps 2 to 7, so that they
+share a wave. Meanwhile the space's edit stays **open** (`store/shard/open_edits.rs`): its new events have no queue rows and no waiters, and its header is not written.
+Closing the edit makes those, for what has not finished. The round's due timers and triggers share it too.
+
+A space's data has mostly left the processor's caches by its next event. So a lane keeps a **trail** for each space and program: the addresses that its last events used,
+which the next one prefetches together (`model/seams/trail.rs`). No result depends on a trail.
+
+The holder makes two plain calls of a leader on its lane (`model/seams/near.rs`). The leader may decline either, and the holder then sends the message
+that it would send to any other. So there is one scheduler, one cache and one set of rules.
+
+| Call | Declined when |
+|---|---|
+| Load one row, within the run | More than six of the node's last 64 small loads took 300 µs; the read fails; the space has an injected fault; or the holder is not at the leader's seq. The holder does not ask for ranges, after a job's sixteenth miss, or while memory is short. |
+| Judge a wave, and feed its verdict | The shard is congested, or the wave is so large that it must take its turn. |
+
+| Danger | Rule |
+|---|---|
+| A slow handler holds back an acceptance. | No edit outlasts its round, and a long run is paused when that ends. |
+| A busy space runs ahead of the others. | The same line of spaces picks every run (`executor/rota.rs`). Once a space needs more than a few short runs, the lane accepts all other calls first. |
+| A refused wave undoes an acceptance. | Each rule in an edit succeeds or fails alone. |
+| A log entry, a load or another rule lacks the rows that were put off. | All edits are closed first. The rules that share an edit read the new events as if they had rows. |
+| An event crashes its node again and again. | One that does so within its first round has never been accepted. A space whose lease moves without a commit waits twice as long each time. |

@@ -113,3 +113,36 @@ The simulator makes deltas of documents of any size, and fails if one does not f
 - Followers unpack on the Raft thread, and a read of a base there first indexes what its lane has not. Unpacking by lane needs deltas inside the engine.
 - Each copy still copies and hashes the whole document, and writes it whole to its state.
 - Trigger events, change rows, feeds, loads and snapshots carry whole documents. So do the waves of a node of both roles whose leader is elsewhere.
+
+## The format in 0.4.0
+
+A commit needs one follower of two. What no commit needs waits for the next message to the same node, and at most until the next heartbeat, 100 ms later.
+That is all traffic with the other, **spare** follower, and every reply to a heartbeat. If a commit or a read is 20 ms late, the leader calls the spare follower in.
+So the third copy has a write up to 100 ms after the other two.
+
+All traffic between nodes is encrypted with TLS. The lane that wrote an entry's rows **packs** them, and all copies log those same bytes.
+
+| A value | Goes as |
+|---|---|
+| In the table Data, of 256 bytes or more, and also written by this lane in the last 30 to 60 s, with at most six writes of such rows since then for each of its bytes | A **delta** from the value before it, its **base**, unless over half of it is new. A copy is likely to have so recent a base in memory. |
+| Otherwise, of 192 bytes or more | An LZ4 block, if that saves an eighth |
+| Any other | It is |
+
+Each value is packed alone, and rows share only their space's name. So no message's size tells whether one row repeats another, in its own space or any other.
+It does tell how much of a document has changed, and how much a document repeats itself. Snapshots, the control group's entries and those of a group with one voter are not packed.
+
+A copy that cannot read a base leaves it as it is, stores the delta beside it, and goes on. Each read of that row applies the deltas that **wait** there. So it fails while the base is unreadable, as do a snapshot and a backup that
+need the row, and gives the newest value from then on. Writing the row whole or deleting it drops those deltas. The copy counts as damaged, and is replaced once another is sound.
+
+If a readable base gives a value with the wrong hash, which only a bug or bad memory causes, the copy stores the row as **spoilt**. It is unreadable until it is written whole or the copy is replaced.
+
+A packed entry is the byte 3 and then parts, each with its unpacked size and its length. Numbers are postcard's varints. A row in a part has:
+
+1. One byte: the table's number, plus 0x00 for a deletion, 0x10 for a plain value, 0x20 for LZ4 or 0x30 for a delta. A period's four bytes follow it.
+2. The number of its key's prefix within the part. The first use of a number is followed by the prefix's length and bytes.
+3. The length and bytes of the rest of the key.
+4. For LZ4 or a delta, the value's length. Then, unless it is a deletion, the length and bytes of its form.
+
+A delta is the value's XXH3-64, little-endian, and then steps: the length and bytes of new text, and the offset and length of a span of the base. A spoilt row's value is `0xff` and `spoilt`.
+A waiting delta is a row of Data that never leaves its copy. Its key is the space's hash, `0xff` and `delta`, the row's key, and its number from 0 in eight bytes, big-endian. Its value is `0xff` and `delta`, and the delta.
+The engine's record for the id 2²⁰ − 1 maps the key of each such row to its count of deltas.

@@ -157,3 +157,42 @@ runtime. It was a livelock. A node moved on to the next member of its map at eve
 and a redirect did not count as an answer: `store-1` said "not me", `store-2` said "`store-9`", and then it was
 time to move on, to `store-1`. The map that named `store-9` could only come from `store-9`'s own report. The
 question put the count out of step. Now only silence from the node last asked makes a node move on.
+
+## The thresholds in 0.4.0
+
+| When | The cluster |
+|---|---|
+| A store has been silent for 12 s | Makes new copies elsewhere, of the control group too. A store sends or takes two loaded shards at a time, and sends at most 64 MiB/s. |
+| A store is [nearly full](../docs/limits.md#disk) | Moves its shards to stores that have room, until it has some again. |
+| The cluster has 200 machines with a store | Moves all shards off the five machines of the control group. |
+| A fifth of the machines, and at least three, are down | Waits five minutes before it copies anything. If they come back sooner, their stores get 12 s to be heard before any copy is replaced. |
+| There are fewer than about two shards for each store | Halves them. Shards never merge. |
+| A shard of several spaces passes 4 GiB | Halves it. |
+| A shard has over 1,000 requests a second, and more than one store's share | Splits it where its load divides, down to one space. |
+| A store's copies or leaderships weigh 15% more or less than the mean | Moves one, if that narrows the gap. Loads are averaged over 15 s, and count only above 300 requests a second. Every such move is [warm](warm-moves.md#the-rules-in-040). |
+| A machine's cores have been over 63% busy for some seconds, and 8 points more than the mean | Relieves it, at any rate of requests. Each shard weighs its part of that machine's busy time. One goes to the copy, or else the team, that has most room for it. If each is too much for any taker, the busiest is split, down to one space, but not within 10 s of the machine's start or a change of the control group's leader. Shards over 1 GiB only change their leader. Nothing moves while all machines are saturated. |
+| A copy has mostly been behind for 12 s, on a machine that is over 93% busy | Replaces it, if its shard is under 1 GiB and another machine has room. |
+| Eight shards in use are changing, or one for 16 stores if that is more | Lets the others wait, until 3 s after each change. Repairs do not wait. |
+| A machine falls silent | Elects other leaders after about a second, and sends them the calls that waited. [Clients leave it](../docs/sdk.md#silent-nodes) as soon. A post without a key that had gone to the silent machine gets 503. |
+| A store [lags](../docs/operations.md#a-node-that-lags) | Moves its leaderships to the copies with the most room, and gives them back slowly. |
+| An executor has been silent for 1 s | Moves its leases. If its process has ended, restarted or is stopping, they move at once. |
+| A space runs on another machine than its leader, where an executor is under 15% busy | Moves the lease there between two events, once the leader has lasted 10 s. Each shard moves up to 16 a second. |
+| An executor is over 30% busy, and another a third less so | Moves its busiest spaces until the two are even: each second up to one in 50 of those that it has held for 30 s, or one in 8 of those that a failure brought. A space that makes much of that load moves only above 85%, or once after a failure. Each millisecond that events wait for a thread counts as 0.1% busy. |
+| The cluster reaches 20 machines | Grows the control group from three members to five. |
+
+From nine stores on, they form teams of three that hold the same shards, so that each talks to few others, and two
+failures rarely meet in one shard. A lost store's copies go to many stores but come from only two, so allow for repairs
+at 128 MiB/s at most. The next new store completes the team again.
+
+Copies of a shard never share a machine, except while one moves between two stores of the same machine. The
+other two copies are then still elsewhere. Near the end of any move, a shard has four voters for a moment.
+If a zone with two of them is lost just then, the shard has [lost its majority](../docs/operations.md#a-lost-majority).
+
+While the control group is down, events, elections and lease handover go on, and known nodes can restart. If stores restart at new addresses, the seeds pass those on.
+A restarted store then serves, but its `/readyz` answers 503.
+Joins, splits, moves, repairs and `GET /v1/cluster` wait.
+
+`cluster remove` returns once the node's copies or leases have moved. The node then exits, its data folder can be
+deleted, and its name can never join again. A drain cannot be called off, but it waits for repairs. If fewer than three other stores are left, the draining one takes their copies until you add one. It is refused if fewer than three
+machines would have a running store, or if no executor would run.
+A retired store exits only once two stores of the running cluster have saved the retirement. It asks the control group and its seeds, and logs a warning while it waits.

@@ -103,3 +103,18 @@ We had also expected it to shorten the second of the death itself. That p99 stay
 
 - A leadership that moves costs one slow second at this load. The new leader reads all its spaces' headers in one round of 15 to 20 ms, and then starts with cold caches.
 - When all three stores compact at once they take over two cores, and the p99 reaches 55 ms or more. A cluster without a fault has slow seconds too.
+
+## The pace in 0.4.0
+
+A store takes in new copies as fast as its `raft` thread can spare, so a repair at peak load is slower than at rest.
+A copy that is still a voter, as after a short restart, is not held back.
+
+| When | A store takes in |
+|---|---|
+| Its `raft` thread is at most 30% busy | 128 MiB/s |
+| It is at least 60% busy | 32 MiB/s. While a copy catches up, what its shard writes meanwhile comes on top. |
+| The copy needs half of the log that its leader can keep | 128 MiB/s again |
+| It needs two thirds | The same, and the shard takes posts and direct writes at half the copy's speed. The rest wait, or get 429. |
+
+The leader keeps 32 flushes of log for a copy, or four times the shard's size if that is more. That takes [disk](state-engine.md#the-logs-size-in-040).
+At the least pace, each GiB that a store takes over needs about a minute, snapshot and log together.

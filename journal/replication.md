@@ -93,3 +93,75 @@ death at the median, 1.29 s at the 90th percentile and 1.97 s at worst, over 200
   now say that a node is leaving.
 - "One entry for each flush" had no upper bound. A burst of large waves could make an entry that no message
   can carry. An entry now ends between two requests once it has 2 MiB.
+
+## The rules in 0.4.0
+
+### What a group survives
+
+Any number of crashes, pauses and partitions, and **one** copy at a time whose disk comes back empty, old or
+damaged. Its former members never form a second group, whatever time a disk is restored to.
+
+A group with one voter has no protection against an old or lost disk. Neither has a disk that is restored to a
+time when its group had one voter.
+
+### When a store has caught up
+
+An old disk looks like a sound one. So after every start a store's `/readyz` answers 503 until it has
+
+1. saved a map that is at least as new as the control group's was at some moment after that start, and
+2. recovered every copy that this map gives it.
+
+Its fault ends there, and no waiting time is involved. The map holds every group's generation, and a store tells it to
+any copy that is recovering, which then waits to be shown that generation. A store that restarts while the control
+group is down serves as usual, but is not ready.
+
+### The proof of a current disk
+
+| Part | Where | It rules out |
+|---|---|---|
+| A **stamp**: the start's boot id, the batch's number, and a digest of every group's term, vote and last index | At the end of each batch of the log | A log of which only some files are old or cut short |
+| The **marker**: the boot id and number of the last synced stamp, set before anything that rests on it leaves | Shared memory, under the kernel's boot id | A restored disk |
+| A **ticket**: the start in which a copy last asked all voters, who synced it before they answered | The log of each of them | A disk that was left behind, with its marker, when the store moved to another machine |
+
+A copy rejoins as in plain Raft if the log has reached the marker, and a majority, of any later members too, knows of no later ticket.
+A copy that had yet to recover from an earlier start has no proof.
+
+### Only a store's latest start counts
+
+A stalled store may be started again elsewhere, and then wake. So each start has a **number**: one more than the last on its
+disk, or the time of day on an empty one. Every message between copies carries it.
+
+| Who | Does |
+|---|---|
+| Every store | Syncs the highest number that it has heard of another before it answers that one, and drops the messages of all its other starts. It tells recovering copies and learners of those numbers, and no learner is promoted before it has synced them. |
+| A process that is refused for the start that replaced it | Exits with an error. Its next start counts as an old disk. |
+| A new start whose number is too low | Takes a higher one, and recovers all its copies from all other voters. If the other start is still running, it exits instead. |
+| The controller | Ignores the reports of a start while one with a higher number is up. |
+
+So no clock has to be right. Each message also says how far its sender has heard the receiver's log to be synced. A process that hears of more than it
+has written was rolled back with its machine's memory, and exits.
+
+### What happens when
+
+| Event | What the group does |
+|---|---|
+| The leader's process ends | Its machine refuses the next connection, and another voter campaigns within 0.3 s. |
+| The leader falls silent, or its machine dies | The other voters campaign in turns: the first after 0.9 s, and each further one 0.15 s later. |
+| A link takes seconds for a large entry | Its bytes count as heartbeats, so all groups on that link wait for it. |
+| The leader hears no majority, or its disk is stuck, for 1.8 s | It steps down. |
+| Both followers are well | The one that is further behind gets its entries up to 20 ms later, or up to 100 ms if it lags, several at a time. If a disk that commits need stalls, one write waits that long. |
+| The leader's disk is slow | Two followers' syncs commit a write without it. After about a second of lagging behind them it hands over, and its node is handed no leadership for 30 s. Disks that are all slow cause no handover. |
+| A node's process restarts, and its disk is [proved current](replication.md#the-proof-of-a-current-disk) | Its copies rejoin once a majority has answered. |
+| A node starts in any other way | Its copies stay out of their groups until **all** other voters have answered, and they have caught up with the best log. No leader is needed. |
+| A majority starts in such a way | They also [wait to know of every layout](../docs/operations.md#what-a-restart-waits-for) that any store has, and go on in a new era. A learner that has applied entries which they lack starts afresh. |
+| A store finishes no sync for 4.5 s | It falls silent, and its `/readyz` answers 503, until one ends. |
+| A voter is silent for 8 s | It becomes a learner, unless fewer than two voters would be left. The others can then restart without it. It is promoted when it has caught up. A voter that has forgotten nothing and is fetching what it lacks does not count as silent, unless the quorum would be smaller without it. |
+| A node starts without that proof while another voter is down and not yet demoted | The group waits for that voter, or for [the operator's word](../docs/operations.md#a-store-that-stays-away). |
+| A copy is added | It is a learner until it has caught up and the map names it. |
+| A copy is further behind than the log reaches, or is empty | It pulls a snapshot. One that has been running all along does not wait for a silent voter. A node sends at most four at a time, and 64 MiB/s in all. Each request is for 256 KiB, or up to 2 MiB where round trips are long. The log is kept meanwhile, and [the pace](repair-under-load.md#the-pace-in-040) follows how much of it is needed. |
+| A read from a copy fails | It hands over leadership, and is replaced from a copy that has proved readable throughout. Until then it is kept and serves what it can. It stays a voter, so if another fails meanwhile, the group goes on once the repair has ended. A group of two needs a third copy first. |
+| A copy is removed | It deletes its rows once it has seen the committed change, and a newer copy. Silence or a map never makes it. |
+| A copy has missed a split, and is to be removed or needs a snapshot | It keeps its rows until a running store has shown a copy of each shard that split off from them. That shard needs no leader. Meanwhile the copy stays out of its group, and its store is not ready. |
+| A majority of the voters is gone or has empty disks | The group waits. [`cluster recover`](../docs/operations.md#a-lost-majority) halts the survivors and makes one of them the only voter, with the best of their logs; writes that only the lost copies had are gone. |
+| No copy is left | The group waits. On [`cluster give-up`](../docs/operations.md#giving-a-shard-up), the map names one store as its only voter. That saves the fences and begins empty, with a generation, term and index of n × (2^48 + 2^32). n is 16, or four more than the shard's takeovers if that is more. Each unwritten name then has the tenant n × 2^44, from which new pairs of spaces number their effects too. |
+| `cluster init` founds a cluster | Each group starts once all of its founders have heard from each other. |

@@ -76,3 +76,53 @@ In one seed a store was emptied just after a restore, and fetched its map from a
 changes which the restore had undone. The store told the others of those generations, and three groups waited for the operator.
 A node that only executes now gives no map to a store that it knows, which gets one from another store. This closes the path that
 was seen. Maps still have no lineage, so an executor that relays in a large fleet can pass a lost one on.
+
+## The rules in 0.4.0
+
+Nothing serves until [every store has been heard](../docs/operations.md#what-a-restart-waits-for), and `tidewell status` names those that have not.
+Only a control group that has lost nothing goes on at once, if most of its stores have written nothing since their snapshots.
+If copies moved or shards split between the snapshots, the later state counts:
+
+| If | Then |
+|---|---|
+| A store was retired between the snapshots | Start it too, since it may be the only one that knows. It exits as retired once the control group is back. Its folder stays, with every copy of which it has seen no newer one. |
+| The later members have a majority of their copies | They go on, and the former members drop theirs. |
+| They do not, or a split is in no copy | The shard waits, and its older copies are kept. Its stores log `every copy is older than the map`, or are not ready. Run [`tidewell cluster recover`](../docs/operations.md#a-lost-majority) without `--lost`, until it finds nothing more. Each shard goes on from the newest copy of its spaces, even one from before a split. |
+| A store was fenced between the snapshots, and its own is from before that | It stays fenced, and exits. To undo a recovery, all snapshots must be from before it. |
+| A store exits as `named as lost`, though all snapshots are from before that | A store that knew of the fence kept running, or kept its folder. Do not empty or retire the one that exits. Restore all stores again. |
+| An executor logs that it refuses a store which was `named as lost` | It remembers a [fence](../docs/operations.md#a-lost-majority) that the restore has undone. It drops that once a store that had the fence too is ready without it, or when it is restarted. |
+| A store was down when the others' snapshots were taken, has a later snapshot, and starts more than 2 s after them | It exits, and asks for an empty folder. |
+
+### What is lost
+
+Each shard goes back to a moment of its own, so work that was under way between the first snapshot and the restore may be cut anywhere.
+
+| If this is lost | Then |
+|---|---|
+| An acknowledged event, write or idempotency key | It never happened, and a retry runs again under a new id. The lost id answers 404. |
+| A wave whose effects were delivered | Its events run again, and their effects and requests are sent again under new ids. |
+| The acceptance of an effect that its source has since deleted | That effect is gone. In each era a space asks its targets whether they lack any, and so lists a failure of the program `_lost`, with the numbers `{ first, last }` as its payload. It can only be dismissed. |
+| The deletion of an effect that was delivered | It is not applied again. |
+| A secret's value, or the record that a request carried it | An answer that quotes that value is not redacted. |
+
+### What holds afterwards
+
+| | |
+|---|---|
+| Event ids, requests' `Idempotency-Key`s, random numbers and UUIDs | None is given out again, however often the same snapshots are restored. |
+| Effects | Each new one is applied exactly once, in order. |
+| Executors | They drop what they held, and serve again. |
+| Watches | They show the restored state within seconds, or end if that is another [tenant's](../docs/spaces.md#tenants). |
+| Seqs, and so versions | None is given out again, so a condition on a lost version gets 412. Each space's seq leaps by 2^32 and a random 40 bits, as it does after a loss of power. |
+
+### How a rollback is reported
+
+No disk can tell that it is old, so a rollback is noticed only when someone remembers more:
+
+- an executor that kept running has seen a later seq of the space,
+- a node that kept running has shown a watcher a later seq, or
+- another space has taken effects that this one never sent, or has deleted effects that this one never took.
+
+The space's leader then logs the error `the space has been rolled back` with that evidence, and counts it in
+`tidewell_store_rollbacks_noticed_total`. `GET S` shows the time as `rollbackNoticedAt` from then on, and so do `tidewell status --space` and the console.
+The space's seq leaps by a further 2^32, past the lost ones. If all nodes were stopped and all snapshots are of one moment, nothing is noticed, and the promises hold all the same.

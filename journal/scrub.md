@@ -66,3 +66,42 @@ Entries are read as a follower's request would read them, and each file as a sta
 
 8 MiB a second is 700 GB a day. A larger store, or a shorter period, goes as fast as it must. The first pass waits an hour or two, so it meets neither
 the catching up after a start nor a benchmark; its cost under load has not been measured. No position is stored, and copies are taken in random order.
+
+## The rules in 0.4.0
+
+Each store reads its whole log and all its rows from the disk, past all caches, and checks their checksums. A pass begins every
+`--scrub-every`, by default 24 hours, and the first a 24th to a 12th of that after the start. It reads 8 MiB a second, or as much as it needs to end in time.
+
+| It finds | Then |
+|---|---|
+| Entries of a copy that cannot be read | The copy is replaced from the others, as after a failed read. |
+| Rows that cannot be read | The same, and then the store replaces [its whole state](../docs/data-folder.md#a-bad-file). |
+| Either, in an only copy | It is left as it is. Restore a [backup](../docs/backups.md). |
+| A file of the log that a start would refuse | The store writes its log anew, from memory and the sound entries. Its writes wait meanwhile. Without [room](../docs/data-folder.md#room-for-a-rewrite), it logs an error and tries again in the next pass. |
+| That it lacks the memory, open files, permission or direct I/O to read something | It logs an error, does not count the pass, and begins another within a 24th of the period. |
+
+An ordinary read that lacks one of those logs an error and waits for it, as on a slow disk. So does each read of the log, and a compaction stops the store.
+Any other error of a read is damage, whatever the disk calls it, for ordinary reads and compactions too. A read of the log is first repeated twice.
+
+The scrub logs each finding as an error, and counts `tidewell_scrub_findings_total`, `tidewell_scrub_passes_total` and `tidewell_scrub_read_bytes_total`.
+Those begin anew at a start, so `tidewell_store_corrupt_folders` counts the folders `corrupt-N/`. Until you remove one, it takes as much disk as the data did.
+
+A store that has set its state aside deletes `corrupt-N/state/` if, while it fetches the rows, less than that folder's size is free beyond the
+[reserve](../docs/limits.md#disk). It does so only when each of its shards is either repaired or has two other copies that know of no damage, on stores that answer.
+A store with a [bad file](../docs/data-folder.md#a-bad-file) reads all its copies again, at 64 MiB a second, and a copy counts only once all of it has been read, and until that store meets new damage or restarts.
+Otherwise, or if its log was set aside too, it keeps the folder, and a repair that does not fit waits. Then enlarge the disk, or move the folder to another one.
+
+The scrub does not check the state's Bloom filters, and needs a file system that allows direct I/O.
+
+### A bad file
+
+A file with a bad block cannot be removed by itself. So the node writes `DAMAGED`, starts itself again without its state, and fetches all its rows.
+Stores do that one at a time. A store goes once all of this has held for three seconds:
+
+- Each of its groups has a leader and three voters, none of them silent.
+- No copy on those voters' stores, or on its own, is damaged or recovering. If its own replacement has used up the disk's room, two sound copies of each group are enough, [counted as above](../docs/data-folder.md#the-scrub).
+- None of those stores has the earlier turn.
+
+Until then it serves what it can read. If each of its groups has three copies, it is not ready. Compactions that need the block fail and are repeated,
+so the store frees less disk, and its reads and writes slow down as files gather. With fewer than three copies that lasts: add stores, or [back up](../docs/backups.md) what can be read and restore it into a new cluster.
+If the bad block is in an only copy's table of spaces, its whole shard answers 503 after the next start, so take that backup before a restart.

@@ -43,3 +43,14 @@ The plain text that format 1 wrote stays in old files until the engines rewrite 
 Redaction knew a URL only as it was written. But reqwest sends it normalised and percent-encoded, and turns its user and password into
 `Authorization: Basic`. The redactor now parses it with the same library and hides those forms, and undoes escapes beyond ASCII.
 The host is sent too, but is not hidden: it is in the nodes' options, and hiding it would spoil every link in an answer.
+
+## Room for the rewrite
+
+After an upgrade from 0.1.0 or 0.2.0, a store writes its log anew, and then its state. Each part begins only when it fits beyond the [reserve](../docs/limits.md#disk).
+Until then the store serves as usual, keeps `UNWIPED`, and logs the bytes that it needs.
+
+| Part | It needs |
+|---|---|
+| The log | Twice the size of the entries that it still keeps. |
+| A state of up to about 1 GiB | The state's size. |
+| A larger state | Up to about 7 GiB. |

@@ -146,3 +146,14 @@ With 12 GiB or more free, the files that a compaction has deleted keep their spa
 
 A compaction can fill the disk only if its room has gone to something else: other programs' files, or a log and accepted work that outgrow the reserve. A write of the state or of the map waits up to 30 s for room. A store stops if that or another write fails, since what its disk then holds is unknown, so [watch the free disk](../docs/operations.md#alerts).
 It loses nothing. Free or add some disk and start it: it then serves, and takes deletions even while it is nearly full.
+
+## The log's size in 0.4.0
+
+The state engine is flushed after five minutes, or after half of the store's [memory](../docs/limits.md#memory) in unpacked entries, at least 32 MiB and at most 256. By default that
+is 256 MiB. Each store takes up to an eighth less, so that copies flush at different times. A full write buffer is flushed from half of that on. A restart replays only what came after. The log keeps one more flush's worth, up to eight for a member that lags, and up to 32 while a copy is
+catching up.
+
+The log's files are used again once they take 512 MiB, so its folder stays at 550 to 650 MiB unless more than that must be kept.
+All groups share the files, so one kept log holds them all: up to about 3.5 GiB for each minute of a repair at 20,000 events a second. From about 7 GiB on,
+the kept entries are copied out of the way, and sooner if they are few.
+After that it goes back to 768 MiB at most.

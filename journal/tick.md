@@ -38,3 +38,18 @@ figure of the second row, and about 5 ms at the load of the last rows.
 A tick waits an eighth of a period for lanes that are in the middle of a run, and no longer.
 
 Later the period got a floor, and lanes began to [work by the tick](rounds.md).
+
+## The rules in 0.4.0
+
+A tick costs one sync and one write to each peer, whatever it carries. A node measures the CPU time that those take, and sets the
+**period** between ticks so that they get a tenth of an idle node's cores, and less as other work takes more: from nothing when it is nearly idle, up to 10 ms. It has a floor, which rises to 4.5 ms as that work grows from half a core to one and a half. A busy node of both roles raises it to 15 ms as all processes together take from 45 to 75% of its cores. While all its commits are late, that is an eighth of their lag, up to 100 ms. The first
+write after a rest goes at once. Messages to other nodes keep the same period. See `node/cores/tick.rs`.
+
+A lane works once for each tick. It rests while its inputs gather, wakes as long before the tick as it has lately needed, and hands in what it
+wrote as soon as it has caught up. Only a load's answer or news of its shards cuts a rest short. While the node does not tick, lanes do not rest.
+
+The spaces of a lane take turns in the order in which they came, but each is set back by the time that its runs take. So an event waits for one
+time slice of an endless loop. In each pass through the line, those with backlogs share a further 3 ms. See `executor/rota.rs`.
+
+Within a space, programs take turns by CPU time (`scheduler/queue.rs`), and handlers that have used three slices go on in a line of their own (`scheduler/long.rs`).
+The leader counts a backlog by program, in memory, and refuses only those that are behind (`store/rules/events/backlog.rs`).

@@ -67,3 +67,50 @@ For the failed `stat`, the start lists the names itself, and lets raft-engine re
 The note speaks of the log's end and of [its first files](bugs/a-missing-log-file-passed-for-a-purged-one.md). An older file that is cut exactly between two records is noticed only if that leaves a hole in a group's entries or brings a replaced one back.
 
 The tests are in `disk_faults/tails.rs`, and on real processes in `api/scrub.rs`.
+
+## The rules in 0.4.0
+
+After each sync, and before it acknowledges anything, a store notes in `log/SYNCED` where its log ends. A start cuts off only what lies beyond that.
+The note itself is synced after a wait of 10 to 100 ms, the longer the slower the disk is, and at each start and clean stop.
+So only a loss of power can leave acknowledged writes beyond it. They are kept, unless [they are damaged too](../docs/guarantees.md#the-fault-model).
+
+The note also names the log's oldest files, and is synced before one is purged. A log that lacks any file from those on counts as corrupt.
+
+- Copy a folder while its store is stopped, or take a snapshot of the disk. A copy made file by file from a running store may count as corrupt.
+- A note that is missing or damaged is written anew. That start cuts the log at the first damaged record of its newest file, and may overlook a missing file. So does the first start after 0.3.0 or earlier.
+- If a file of an only copy's log `is missing`, or `has lost or changed bytes that were synced`, put it back or restore a [backup](../docs/backups.md). Without one, copy the folder, remove `log/SYNCED` and start the store. The writes from the damage on may then be lost.
+
+The note is seven little-endian 64-bit numbers: a `.raftlog` file's number and synced length, the same for a `.rewrite` file, the number of the oldest file of each kind, and the XXH3 of those six.
+
+### What a start does with each kind of folder
+
+| Entry | Holds |
+|---|---|
+| `LABEL` | The format's version, the node's name, and the cluster's id and [fences](../docs/operations.md#a-lost-majority), which are thus lost only with the data. A start raises an earlier format before it writes anything else, so earlier releases then refuse the folder. |
+| `UNWIPED` | There from the first start after 0.1.0 or 0.2.0 until the log and the state have been [written anew](../docs/operations.md#programs-secrets). |
+| `log/` | The Raft log of all the node's shards, synced before a write is acknowledged. [Its size](state-engine.md#the-logs-size-in-040) is bounded. Its `SYNCED` notes [how far it was synced](../docs/data-folder.md#the-end-of-the-log). |
+| `state/` | The applied state, in RocksDB. It trails the log, which is replayed at a start. Its `BAD_FILES` lists the files in which a read or a compaction has met a bad block. |
+| `map` | The last known map of the cluster, so that the node can start while the control group is down. |
+| `time` | A [time that has surely come](clocks.md#the-rules-in-040), renewed every 10 s. A node starts without it too. |
+| `scrub-links-…/` | Links to the state's files, while [the scrub](../docs/data-folder.md#the-scrub) reads them. A start removes it, and a copy of the folder does not need it. |
+| `DAMAGED` | Left by a node that met corruption. It then starts itself again. |
+| `corrupt-N/` | Earlier contents that were found corrupt. At most three are kept: the newest, and the two largest of the rest. Remove them only once the cluster is fully replicated again, since [you may need them](../docs/data-folder.md#moving-a-state-back) until then. |
+
+| When | The node |
+|---|---|
+| The folder is locked, another node's, or of an unknown format | Refuses to start, and changes nothing. |
+| A file of the log cannot be reached, or a part or `map` cannot be read or reached, as behind a link to a volume that is not mounted | Refuses to start, and changes nothing. |
+| Its store has been fenced | Exits with an error, and leaves the data as it is, even if that is corrupt. It writes a damaged `LABEL` anew from `map`. If neither can be read, or it has yet to hear of its fence, the rows below apply. A log that it keeps then still falls under the fence. |
+| `DAMAGED` names the state | Moves `state/` to `corrupt-N/`, keeps its log, and gets the rows from the other copies. It does not wait for a silent voter if its log is [proved current](replication.md#the-proof-of-a-current-disk), the third copy has missed no split, no change of members and no more than that log holds, and it can still read its groups' records. Damage at the end of any file of the state can prevent that last part. |
+| A part is missing or corrupt, or `DAMAGED` names the log | Moves everything to `corrupt-N/`, starts empty, and gets its shards from the other copies. |
+| Either, but its map has a group with no other copy | Refuses to start, and changes nothing. Without the file `DAMAGED` it serves what can be read. |
+| `map` is missing or fails its checksum | Fetches the map from another node of its cluster. It founds nothing, whatever its seeds are. |
+| A crash has torn a write that was not yet synced | Cuts it off. Nobody was told of it. |
+| The log [ends before what was synced](../docs/data-folder.md#the-end-of-the-log), or an entry that replaced another is damaged | Cuts nothing off, and treats the folder as corrupt. So a store with an only copy refuses to start. |
+| The disk fails a read of the log at a start | Repeats it for 3 s. If it still fails, cuts nothing off, and treats the folder as corrupt. So a store with an only copy refuses to start until the file can be read. |
+| An older part of the log is damaged | Treats the folder as corrupt if a start finds it before the scrub does. Damaged entries count as unreadable. |
+| A block of rows fails its checksum | Treats those rows as unreadable, never as absent. So it does with a block that the disk cannot read. It replaces the copy that a read has failed in, and then [its whole state](../docs/data-folder.md#a-bad-file). |
+| A write or a sync fails, as on a full disk | Stops with an error that names the cause. Start it again when the cause is gone. A write of the state or of `map` first waits up to 30 s for room. |
+
+After a failed sync, Linux keeps data in its cache that the disk lacks. So each start syncs the folder, drops all but the files of rows from that cache, and reads them from the disk.
+Let no other program map those files or lock them in memory, since the kernel then keeps their pages.

@@ -58,3 +58,9 @@ The new functions and their sorting have about 0.5% of the nodes' samples. Those
 An entry now leaves out what its name shares with the one before, and the four counts that are mostly 0.
 
 Reading the sum of a space with 20,000 programs took 20 ms, all its lines 0.4 s, and the sums of 3,000 spaces 0.8 s. A page decodes each hour that it touches whole.
+
+## The reports in 0.4.0
+
+A holder counts what its programs use, and sends a numbered report every 11 to 13 s and when its lease ends. The leader stores that as one row, without a read, and folds
+some dozens of them into the hour's row. The header has an account for each of the last three leases: which reports were taken, and at which seq the lease ended. So a resend
+changes nothing, and the runs of a wave that was lost with its leader do not count. See `executor/space/usage.rs` and `store/rules/usage.rs`.

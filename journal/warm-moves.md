@@ -67,3 +67,17 @@ Both sides were built. In `9a8723c1`, each leader sends the same names to one fo
 
 **On demand stays.** The other costs 3% of all CPU time for ever, and more with more spaces. It gains about 0.1 s in two deaths of three, some of which is its earlier campaign, and both are far within the 1.5 s that a failure may take.
 The workload flatters the winner: its spaces share their sources, so every node has compiled nearly all of them. Tenants with large programs of their own would gain more, and were not tried.
+
+## The rules in 0.4.0
+
+Before a leadership moves or a shard splits, the leader names its 2,048 busiest spaces, their code and up to 8,192 of their documents. The successor compiles
+that code and reads those rows into its engine's cache, while the leader goes on serving. A node takes over one shard at a time, up to 1.2 s apart.
+The move waits for this at most 8 s, or 5 s before a stop, or 0.25 s if the leader lags. Separate executors are not warmed.
+If only the leader's copy is to move, the leader hands over first. While a store stops, and for 10 s after, none of its shards in use is moved or split for balance.
+
+After a crash nothing is warm: the new leader loads what each event needs.
+
+A new leader serves at once, and meanwhile goes through its shard's spaces, about 50,000 a second. A space that nobody uses has its timers and pending work
+taken up when its turn comes. Lists of spaces and backups wait for the end, and until then the metrics count too few spaces.
+
+On SIGTERM a node hands its shards to the copies with the most room, gives up its leases, stops listening, and answers its connected clients for up to 2 s more.

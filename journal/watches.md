@@ -130,3 +130,18 @@ with its document, and failed four small runs of four. It now compares the two a
 The runs above shared their machine with builds, and one on a machine of its own, whose host was disturbed, suggested that watchers
 triple the commits' p99. Three pairs in turn on an idle machine [showed no such cost](first-release-figures.md#watchers) up to 17,500 events a second:
 updates trailed commits by 2 to 4 ms at p99. Higher rates and the full size were not tried there.
+
+## The rules in 0.4.0
+
+A shard's leader pushes each commit's writes to the nodes that watch them, once for each node. That node keeps one
+rendered state for equal selections and serves all their watchers from it. Pushes are numbered, and the node asks the
+leader for the last number once a second; after a gap or a change of leader it reads the state again. A leader that steps down leaves a gap on purpose. A selection with
+derived values shows a state only when the store has marked them current, or from a read that brought them up to date.
+Up to 256 selections of one tenant that wait together subscribe with one call, and up to 16 are read with one. If that fails, is too large or
+takes 2 s to read, they try in smaller groups and at last alone, so each gets only its own error. No read of an executor is shared among them.
+
+A node has one **subscription** to a space's holder for all its watches of queries. The holder keeps what each result read, ids and ranges,
+and matches every write against that. It runs those that a write concerns in a line of their own, once for all watchers unless the run reads
+the user, and pushes the results when they have committed. The node asks the leader for the holder once a second, and the holder for how far it has
+pushed. After a gap, a silence or a new lease it subscribes anew. A space with many hands their runs to other threads, with a snapshot
+from its leader, and checks what each has read against what has changed since. See `executor/space/queries/` and `gateway/live/subscriber.rs`.

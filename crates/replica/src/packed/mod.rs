@@ -1,4 +1,4 @@
-//! Rows in few bytes, for the entries of a group with several copies. `docs/replication.md` has the format.
+//! Rows in few bytes, for the entries of a group with several copies. See `journal/packed-entries.md`.
 //!
 //! Each value is packed alone, and rows share only their space's name. Otherwise an entry's size would tell whether what one
 //! tenant has written, or sent to another's space, repeats the other's data.
