@@ -2,7 +2,7 @@
 
 The workloads of 0.3.0 change two numbers in a document, under keys of one form. An event path that is tuned on them alone could leave
 indexes, triggers, timers, replies and large documents as slow as before, or make them wrong. `projects` uses all of those, and
-[the manual](../docs/benchmarks.md) has its mix. The hard part was to check it exactly under an open loop.
+[another entry](benchmark-rules.md#workloads) has its mix. The hard part was to check it exactly under an open loop.
 
 ## Timers
 

@@ -6,7 +6,7 @@ and a second cache, saved 20 to 38% of all CPU, and gave wrong answers when it w
 
 The same on one path saves **about a tenth of a lane's time, with runs from nothing to an eighth**. The aim was 35 µs for the
 scheduler and the rules, and **it was not reached**: their own functions take 29 µs, and most of another 55 is what they call.
-The source grew by about 800 lines. [The architecture](#the-rules-in-040) has the rules.
+The source grew by about 800 lines. [The last section](#the-rules-in-040) has the rules.
 
 ## The design
 

@@ -7,7 +7,7 @@ and an event takes two edits. Nothing showed a reader which fields an event touc
 
 ## What was built
 
-A hot part of 16 fields, and six cold parts by topic, with a row each. [The format](../docs/storage-format.md#the-header) lists them.
+A hot part of 16 fields, and six cold parts by topic, with a row each. [The format](stored-rows.md#the-header) lists them.
 
 - The cold parts lie behind one shared pointer, and are copied only when a rule borrows one to change it. An edit that ends with the
   pointer that it began with neither compares, writes nor tracks them.

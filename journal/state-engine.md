@@ -144,7 +144,7 @@ and fetches the new ones while more than half the reserve is free beyond the fir
 
 With 12 GiB or more free, the files that a compaction has deleted keep their space until new ones need as much, for up to 90 s.
 
-A compaction can fill the disk only if its room has gone to something else: other programs' files, or a log and accepted work that outgrow the reserve. A write of the state or of the map waits up to 30 s for room. A store stops if that or another write fails, since what its disk then holds is unknown, so [watch the free disk](../docs/operations.md#alerts).
+A compaction can fill the disk only if its room has gone to something else: other programs' files, or a log and accepted work that outgrow the reserve. A write of the state or of the map waits up to 30 s for room. A store stops if that or another write fails, since what its disk then holds is unknown, so the operator must watch the free disk.
 It loses nothing. Free or add some disk and start it: it then serves, and takes deletions even while it is nearly full.
 
 ## The log's size in 0.4.0

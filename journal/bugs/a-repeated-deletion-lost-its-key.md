@@ -10,6 +10,6 @@
 
 **Twins.** The command reads `seen` once for all its attempts, and takes no key, so each run is a new deletion.
 
-**Cost.** `error.key` is not the key that the caller gave. Another process that has only the caller's own key still reads `seen` anew: if no attempt under that key has arrived, nothing records which tenant was meant. That is the README's known issue of the admin's late request.
+**Cost.** `error.key` is not the key that the caller gave. Another process that has only the caller's own key still reads `seen` anew: if no attempt under that key has arrived, nothing records which tenant was meant. That was then the known issue of the admin's late request.
 
 **Test.** The last four of `sdk/test/admin.test.ts`.
