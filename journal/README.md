@@ -2,7 +2,7 @@
 
 Each entry gives a problem, the options with their numbers, and the choice. Its figures are from the day of the
 trial; [Performance](../docs/performance.md) has today's. The losing options are no longer in the code. The reviews that
-entries mention were made by models.
+entries mention were made by models, and their testers and readers were models too.
 
 | Topic | Entries |
 |---|---|
