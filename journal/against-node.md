@@ -1,6 +1,6 @@
 # Comparing programs with Node.js
 
-Four wrong answers were found by hand, each in another layer: our `structuredClone`, the parser's choice of language, the
+Four wrong answers were found one by one, each in another layer: our `structuredClone`, the parser's choice of language, the
 printer, and the writer of values. So the test runs whole sources through all the layers, and asks Node.js for the answers.
 
 `crates/sandbox/tests/differential` draws expressions from a grammar, 200 to a program, and puts seeded inputs through seven

@@ -6,7 +6,7 @@
 
 **Fix.** Triggers count like an input. Each node knows the greatest length that it has had, and a deploy that adds a trigger makes those dirty for which that is now too much. A holder that opens a space does the same for the deploys in its change rows. Removing triggers already made such errors dirty. A twin: a run without writes could commit on the value just after that deploy, so the store now refuses any wave with runs that has missed a deploy, in a space with triggers on derived values.
 
-**Also.** That deploy weighed every derived value of the space, so thousands of them cost their square. It now looks only under the prefixes that it adds. In the scheduler's test world, where each deploy added a value and its follower, the fifth thousand took 6 s before and takes under 0.3 s, like the first. That was measured by hand, as no test asserts a speed. A deploy that follows all values still looks at each.
+**Also.** That deploy weighed every derived value of the space, so thousands of them cost their square. It now looks only under the prefixes that it adds. In the scheduler's test world, where each deploy added a value and its follower, the fifth thousand took 6 s before and takes under 0.3 s, like the first. That was measured outside the tests, as no test asserts a speed. A deploy that follows all values still looks at each.
 
 **Cost.** The graph does not store lengths, so a holder takes a value that it found stored for 1 MiB. If a deploy brings such a value to 16 triggers or more, it is computed once more, and the uncommitted runs start again. A wave whose runs wrote nothing is sent again if a deploy overtakes it.
 
