@@ -54,6 +54,9 @@ paths:
     delete:
       operationId: deleteSpace
       summary: Erase the space, for the admin. After a 202, repeat it under the same key
+      description: >-
+        An empty name has its next tenant's number already. So give `seen` the space's `seq`, or 0 if it is `deleting`,
+        in place of `Tidewell-Tenant`. The answer is then 412 if the name was empty at that seq and has been written to since.
       parameters:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/tenant"
@@ -90,6 +93,7 @@ paths:
     post:
       operationId: deliverWebhook
       summary: Deliver a webhook, with the headers that the hook's scheme signs it by
+      description: The answer's header `Tidewell-Event` has the event's id. A query is ignored.
       security: []
       requestBody: { description: At most 256 KiB, content: { "*/*": { schema: {} } } }
       responses:

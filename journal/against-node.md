@@ -43,3 +43,32 @@ compares only literals or global constants in that shape, as in `[a<0, 9>(b)]`, 
 oxc's printer escapes it in every template, with no option against it, and a tag sees the backslash. We could skip the printer
 for JavaScript, but not for TypeScript. So when the output has such an escape, we print again with a letter that the output
 lacks in place of the slash, and then put the slash back.
+
+## How a source is read
+
+What an earlier release compiled is compiled again from its source when an executor loads it, so a deployed program gets the compiler's fixes. Derived values and indexes that 0.1.0 or 0.2.0 stored are computed again: as the nodes start if their space has an `onChange` handler, and otherwise when it is next used. `onChange` tells of those that change. If the space was still catching up with a commit that skipped triggers, they are listed as [gaps](../docs/programs.md#gaps). A program that a deploy would now refuse keeps running: as TypeScript if its language is in doubt, and otherwise as it was compiled before, without the compiler's fixes.
+
+Stacks call the source `program.ts`, unless its last line is `//# sourceURL=NAME` or an inline source map (`//# sourceMappingURL=data:application/json;base64,…`). With a map, stacks and compile errors give the files and lines that it leads to.
+
+A few texts mean one thing in JavaScript and another in TypeScript, such as `[a<b, c>(d)]`. So the language is chosen like this:
+
+| Source | Read as |
+|---|---|
+| Its `sourceURL` ends in `.js`, `.mjs`, `.ts` or `.mts` | That language. `tidewell` adds the line to a JavaScript file. |
+| It is valid in only one of the two | That one. |
+| It has an inline source map | JavaScript. |
+| Any other | TypeScript, unless that would take one of its variables for a type. One with such as `[a<0, 9>(b)]`, which makes sense in both, is refused. |
+
+Namespaces and enums behave as under `tsc`. Decorators, `accessor` and these forms are refused:
+
+| Refused | Write |
+|---|---|
+| `export let { a } = o` in a namespace | `export let a = o.a` |
+| `({ a } = o)`, where a namespace exports `a` | `({ a: a } = o)` |
+| An enum whose parts are in several blocks of a namespace | Its parts in one block |
+| In an enum, `E.A` where another block's `E` hides an outer enum | `Namespace.E.A` |
+| In an enum, a string with half a surrogate pair | A constant that holds it |
+
+## Running the comparison
+
+A seeded test compares random expressions, statements, patterns, sorts and JSON, the globals, and the [packages](../docs/globals.md#packages) below, with Node.js, and namespaces and enums with `tsc`. To try other seeds, run `TIDEWELL_SEEDS=FIRST,COUNT cargo test --workspace --test programs differential`. Errors' messages differ from Node's, and a date's `toString` does not name the time zone. Dates that are not in ISO's form can be read otherwise, if they have no day or a year before 100.

@@ -421,3 +421,83 @@ between two polls of one watch.
 
 Not checked: how soon an update comes, short of two minutes; that a `reach` is answered; the updates of a watch that outlives a
 restore, but for its last; watches over server-sent events; and an index's `keys`, `version`, `after`, `through` and `ids`.
+
+## What tests each promise
+
+The **checker** judges a record of all that clients sent and got, half of it over HTTP and half over shared WebSockets.
+The second column names what it reports when a promise is broken. It judges the tests `crashes` and `disks`, `chaos`, the joins, splits and
+moves in `crates/cli/tests/members.rs`, and the [simulator](../docs/simulator.md), which adds clocks and lost unsynced writes. Loads fail only in `chaos`,
+the simulator and the tests of the third column, which each aim at one promise. Tests with no path are in `crates/cli/tests/promises/`.
+Each names its layout: nodes of both roles, or stores and executors apart.
+
+| Promise | Checker | Aimed tests |
+|---|---|---|
+| **1. An accepted event's writes commit exactly once**, or it fails visibly. | `EventLost`, `EventDoubled` | `handover::a_wave_that_arrives_…` |
+| A repeat under the same key is the same event, with the same answer. | `UnstableId`, `WrongOutcome` | |
+| A run that throws or rejects writes nothing. | `PhantomRun` | |
+| A failure stays listed until it is retried or dismissed, and a retried one commits at most once. A rejection is listed only if no client or `replyTo` gets it. | `EventLost`, `EventDoubled` | `loads::a_permanent_load_failure_…` |
+| **2. A handler never sees a value that is still loading**, directly, in a range or through a derived value. | `WrongRunRead` | `loads::a_handler_waits_…`, `loads::an_outage_parks_…` |
+| It sees a state at least as new as its event's acceptance: the very state that its commit follows. | `WrongRunRead`, `EventOrder` | `loads::an_event_sees_a_write_…` |
+| It runs the code and config that are installed when it commits. | `WrongRelease` | |
+| An `upgrade` moves every program that has the old code in one commit, and is refused only if none has. | `WrongRelease`, `WrongUpgrade` | |
+| **3. Each effect of a committed run is applied exactly once**, under one id. | `EffectLost`, `EffectDoubled`, `UnstableId` | `handover::two_leaders_drain_…` |
+| An effect of a run that did not commit, or one that its own run cancelled, never arrives. | `PhantomEffect` | `loads::a_permanent_load_failure_…` |
+| Effects from one space to another arrive in the order in which they committed. | `EffectOrder` | `handover::two_leaders_drain_…` |
+| A delayed effect arrives once, and at most a second early while the [clocks](../docs/operations.md#clocks) of most machines with a store are right, not counting silent ones that hold no copy. | `EffectLost`, `EffectEarly` | |
+| It never arrives if an event that was accepted before it fell due cancels or replaces it, however late that event runs. | `CancelIgnored` | |
+| An effect with no target becomes a failure in the sender's space. | `EffectLost` | |
+| `replyTo` gets exactly one reply, with the final outcome. A failure that it has heard of cannot be retried. | `WrongReply` | |
+| `ctx.request` is sent at least once, under one key of its own, and only for a run that committed. | `RequestLost`, `UnstableId`, `PhantomRequest` | |
+| Its `replyTo` gets exactly one of the answers that the server gave, with the secrets that any of its attempts carried [hidden](../docs/programs.md#secrets-in-answers). | `WrongReply` | |
+| Without a `replyTo`, a refusal is listed as a failure, and a success is not. | `RequestLost`, `NeedlessFailure` | |
+| It carries its space's secret, and none that was replaced before its run committed. | `WrongSecret` | |
+| `onChange` runs exactly once for each commit that changes a document, unless the commit [skips triggers](http-api.md#documents). A confined program whose events [do not fit](../docs/confinement.md#what-programs-still-share) another's commit of at most 4 MiB gets a listed failure in their place. | `WrongTrigger` | |
+| [`onChange` on a derived value](../docs/programs.md#onchange-on-a-derived-value) tells of committed states only, in order, and of each stored change once. It tells of no commit that skips triggers. A change that may hold one is listed as a [gap](../docs/programs.md#gaps). | `WrongTrigger` | `followers::…`, `gaps::…`, `random::triggers_hear_…` |
+| A run whose `onChange` events do not fit one commit fails and writes nothing, and no other fails for that. | `EventDoubled`, `NeedlessFailure`, in the simulator | |
+| **4. A program's events are handled in acceptance order.** | `EventOrder`, `RealTimeOrder` | `loads::a_handler_waits_…` |
+| An event waits through an outage for as long as it lasts, and other programs go on. | `NeedlessFailure`, for the waiting only | `loads::an_outage_parks_…` |
+| A permanent load failure fails the event visibly, cannot be caught, and is not remembered. | `NeedlessFailure`, for the last part only | `loads::a_permanent_load_failure_…` |
+| During a handover a request is delayed or refused as retryable, never with another error. | `UnexpectedAnswer` | |
+| **A space is strictly serializable**: its runs, commits, deploys and reads have one order, which agrees with real time. | `WrongRead`, `RealTimeOrder` | `handover::a_replaced_leader_…` |
+| An acknowledged commit is never lost or doubled, and `expect` is judged rightly both ways. | `CommitLost`, `CommitDoubled`, `WrongCondition` | |
+| A post or commit that a full space refuses changes nothing, and its reads and watches work. | `RefusalIgnored`, `UnexpectedAnswer`, in the simulator | |
+| The derived values in a read match its documents. | `WrongRead` | |
+| **Each update leaves a [watcher](../docs/live.md) with the state at its seq**, derived values included. | `WrongUpdate` | |
+| Its first update reflects all that was acknowledged before it began, and its seqs only rise. | `RealTimeOrder`, `UnexpectedAnswer` | |
+| It gets the last state, or an error. | the run fails after two minutes | `watches::…` |
+| **A [query](../docs/indexes.md#queries) answers from one committed state**, no older than its call, and for its own caller. | `WrongQueryAnswer`, `RealTimeOrder`, `OtherUsersAnswer` | |
+| So does a watched query, which never goes back, and gets the last state or an error. | the same, `WatchWentBack`, `WatchLeftBehind` | |
+| **Once faults end, all accepted work drains**, except effects for a [full space](../docs/limits.md#disk). | the run fails after two minutes, or later for [some simulated backlogs](../docs/simulator.md#what-is-checked) | |
+
+On real clocks the checker allows a delayed effect 250 ms of error. The simulator tells it each clock's error and each event's true time. It then accepts a cancellation that seems late only if it was truly in time, and one that is [left to an operator](../docs/time.md#cancels) only if clocks were far enough apart to leave it open. It does not judge the reads of runs that fail. After a deploy or
+upgrade that got no answer, it accepts either release. Its watchers use the WebSocket, not server-sent events. No automated test
+cuts the power to a real disk: `kill -9` leaves the kernel's cache and the store's marker intact. These promises have only direct tests:
+
+| Promise | Test, under `crates/` |
+|---|---|
+| Nothing tells of a run that is lost with its leader: no 202, result, repeat's answer, read, watch, log line, request or effect. | `cli/tests/promises/gate.rs` |
+| A cold executor keeps its loads under a cap, and its waiting events drain. | `lab/tests/scheduler/scale.rs`: `four_thousand_cold_programs_…` |
+| On a hot document, neither handlers nor direct writers starve. | `lab/tests/scheduler/conflicts.rs`: `handlers_and_a_direct_writer_…` |
+| A request reaches only allowed hosts, and a secret is also hidden when an answer escapes it or quotes its path. | `cli/tests/api/requests.rs`: `a_host_that_is_not_allowed_…`, `a_server_that_quotes_…`; `store/src/redaction/mod.rs` |
+| No file that a store writes holds a readable secret, and a start with the wrong key loses none. | `cli/tests/api/secrets.rs`; `store/tests/shard/secrets.rs` |
+| A request waits as long as `Retry-After` asks, outlasts its program, and is not delayed by another host. | `cli/tests/api/responses.rs`; `store/tests/shard/http.rs` |
+| One machine's wrong clock fires no timer early, and refuses no fresh key or good token for good. | `cli/tests/api/clocks.rs`; `node/src/cores/time/tests/`; `lab/src/sim/timing.rs` |
+| A key lasts for the retention, whatever the wall clock does. | `store/tests/shard/events.rs`: `keys_and_outcomes_expire_…`, `a_wall_clock_that_jumps_…` |
+| Overload refuses new work, and drops nothing that was accepted. | `cli/tests/api/neighbours.rs`: `a_space_that_cannot_keep_up_…` |
+| One program's backlog gets no other refused, and its long runs let others pass. | `store/tests/shard/backlogs.rs`; `lab/tests/scheduler/long_runs.rs`; `lab/src/sim/crowded.rs` |
+| Work goes on with no client's help. The checker cannot show this, since it asks for each space's status. | `cli/tests/promises/restarts.rs`: `work_goes_on_…`; `store/tests/shard/leases.rs`: `a_new_leader_grants_the_lease_…` |
+| Each tick of a [schedule](../docs/schedules.md) is one event, through deploys, failed runs and crashes. Those that were missed make one. | `store/tests/shard/schedules.rs`; `cli/tests/api/schedules.rs`; `tidewell-lab sim --schedules` |
+| A [webhook](../docs/webhooks.md) and its repeats within seven days are one event, through crashes, splits and restores. A bad signature writes nothing. | `store/tests/shard/hooks.rs`; `tidewell-lab sim --hooks` |
+| An event accepted after a delayed send fell due cannot cancel it, nor can a failure that is retried then. | `store/tests/shard/timers.rs`; `cli/tests/api/timers.rs`: `an_event_that_was_accepted_in_time_…` |
+| A later run can replace or cancel a delayed send, and a removed program takes its own along, also after a crash. | `cli/tests/promises/restarts.rs`: `delayed_sends_are_kept_…` |
+| After a crash, a key still refuses another request, a dismissal stands, and a retry draws the same random numbers. | `cli/tests/promises/restarts.rs`: `a_key_stays_taken_…` |
+| A removed program takes its derived values along. | `cli/tests/api/programs.rs`: `programs_page_and_a_removed_one_…` |
+| A full space fails its accepted events visibly, and effects for it wait. | `lab/tests/scheduler/full_space.rs`; `cli/tests/api/neighbours.rs`: `a_program_that_stores_without_end_…` |
+| After a takeover from a lost majority, no seq or effect id is given out again, and later effects arrive once. | `lab/tests/scheduler/lost_commits.rs` |
+| After a restore from snapshots, no id or UUID recurs, watchers drop lost values, and the rollback is reported. The checker judges all later work. | `cli/tests/promises/restores.rs`; `lab/tests/scheduler/lost_commits.rs` |
+| A run sees nothing of another space, and a token opens only what it names. | `cli/tests/api/neighbours.rs`: `a_run_sees_nothing_…`; `cli/tests/api/rights.rs` |
+| A [confined program](../docs/confinement.md) reads, writes and sends only what its rights allow at that moment. | `lab/src/sim/confined.rs`; `cli/tests/api/confinement.rs` |
+| [Usage](../docs/usage.md#usage) counts no event twice, and loses only what a failed node had yet to report. | `lab/src/sim/usage.rs`; `store/tests/shard/usage.rs` |
+| No token or write of one [tenant](../docs/spaces.md#tenants) acts on another, whatever any clock says. | `lab/src/sim/tenants.rs`; `cli/tests/api/tenants.rs` |
+| A failed read destroys nothing. If no copy can read the base of a [delta](../docs/architecture.md#messages-between-copies), as at a start, the row has its newest value again once a disk reads it. | `replica/tests/simulation/packing.rs`: `a_base_that_no_copy_can_read_…` |
+| An unreadable document is never taken for an absent one. | `store/tests/shard/damage.rs`: `a_document_is_unreadable_only_…`; `replica/tests/disk_folder.rs`: `a_damaged_block_…` |

@@ -49,3 +49,10 @@ Its first version caught only three of six planted faults: an unchecked listing,
 
 A program without `can` pays a test of an `Option` for each call. The main job was not timed again. A query of 100,000 `ctx.get`, through the npm package, best of 15
 in a test build on a busy machine, took 83 ms without `can`, 86 ms with one right, and 172 ms with the last of 256, since rights are searched in order.
+
+## Whose events give way
+
+Its triggers make no other's derived value too large, nor a commit that changes at most 4 MiB. That counts each document under a trigger before and after, so it covers any single write.
+If such a commit's [events](../docs/limits.md#the-events-of-one-commit) do not fit, the confined programs with the most get none of theirs,
+until the rest take at most three quarters of the room that free programs leave. Each is listed with one `limit_exceeded` failure, which cannot be retried.
+A larger commit whose events do not fit is refused, and can be sent in parts.

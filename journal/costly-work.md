@@ -52,3 +52,9 @@ This is back-pressure, and not yet a scheduler that knows of spare capacity:
 
 An allowance that follows the neighbours' waits, as in LEDBAT, would mend both. It was not built, since the neighbours who suffer
 are mostly at the stores, which an executor cannot see.
+
+## When derived values run
+
+Cheap ones commit together with the writes that change them. A commit that others wait for spends about 6 ms on them, and a little more
+for each event in it. The rest follow in later commits, and one that took long rests for four times as long unless something reads it.
+No read or watch ever shows one out of date.

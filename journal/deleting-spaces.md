@@ -55,3 +55,12 @@ replies to its effects are dropped, however late. See `store/rules/deletion.rs`.
 A store writes a deletion out within five minutes. It then compacts if the documents of emptied spaces take a hundredth of its data, and at least 4 MiB.
 That waits for earlier reads, such as an export, and for the end of [a bad file](../docs/data-folder.md#a-bad-file). After a restart it also needs room on the disk.
 Other erased rows stay in its files until an ordinary compaction, and in [the log](state-engine.md#the-logs-size-in-040) until its files are used again.
+
+## A listing's figures, in full
+
+| Figure | Meaning |
+|---|---|
+| `bytes` | All its rows on one copy, uncompressed. Above 2,000 rows or 2 MiB it is the last count, and a listing asks for a new one once a sixteenth as much has been written. |
+| `failures` | Its listed failures, its derived values that hold an error, and for each index the documents that it has [failed on](../docs/indexes.md#reading). |
+| `failedQueries` | [Failed queries](../docs/usage.md#usage), up to 15 s late, of the last 16 programs that had any. A program's are forgotten when it is deployed, or an hour after its last. They make a space failing too. |
+| `eventsPerSecond` | Handled events, over the last several seconds. It starts from 0 with a new leader. |

@@ -54,3 +54,7 @@ build that. Large objects in arrays [became lazy later](cost-of-a-run.md), by an
 
 The cache still holds plain text. An index stored with each document would save the scan, but the scan and
 the copy together now add only about 10 µs to a run.
+
+## What is built when
+
+A large object, array or string in a property is built only when the run first reads that property. An object of 128 bytes or more in a long array is built only when the run uses its properties, or those of its neighbours. So it is cheap to change one field of a large document, or to insert, remove or move such objects. An array's other elements are all built with it.

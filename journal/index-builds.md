@@ -70,3 +70,17 @@ All in `lab/tests/scheduler`.
 | Cached cells keep their old rows | `random`, seed 0 |
 | A refused wave's rows are dropped | `random`, seed 27 |
 | Readers are not told | nothing at first, since a deploy reruns them anyway. There is now a test with a scan that no deploy began. |
+
+## The pace of an index
+
+A new index is built in the background, and built again whenever the program's code changes. Meanwhile the space goes
+on, and only the index's readers wait, as for a load. A build runs the index's functions on all but one of its executor's cores,
+and goes on where it was after a restart or a move.
+
+A removed index is emptied in the background too. An export holds no index: an import's target builds its own.
+
+A space's indexes commit about 4 MiB of rows at a time. Once one is further behind than that, or by 15,000 writes, direct writes under its prefix
+are slowed to half its pace until it has caught up, so its readers get through under any bulk load.
+
+An index stores a row for each document, one for each entry, and one for each start of a key that no other entry shares.
+They count toward the space's size. [Limits](../docs/limits.md#values-and-requests) has those of a key.

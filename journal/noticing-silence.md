@@ -75,3 +75,18 @@ A shorter election timeout would buy the difference, at the price of more needle
 ## How the command retries
 
 Requests are tried at every node, and then from node to node for 30 s (5 s for `status` and the start of `cluster remove`), each write to a space under one idempotency key. A node with a bad certificate or an unknown name is passed over, and so is one that refuses the token, until another agrees. A [silent node](../docs/sdk.md#silent-nodes) is left after about a second, and by `watch` after four, if another answers. Otherwise an attempt ends after 20 s without a word, or up to 80 s if it sent a large body. If a write is refused after an attempt that got no final answer, the error says that it may have taken effect.
+
+## The client's rules in full
+
+| When | The client |
+|---|---|
+| The node owes an answer or a watch's heartbeat, and has sent nothing for 0.5 s | Asks it for `/healthz`, once for all calls. An answer ends the matter, so a slow handler is waited for. |
+| That has no answer after 0.2 s | Asks it again, and up to three other nodes too. |
+| Another has answered, and it has not after three times as long and 0.2 s more | Moves all calls and watches to that other node. A slow link delays every node, so it moves none. A call is moved twice at most. In a browser, where uploads can hold the questions up, a body over 32 kB waits 6 s more. |
+
+That needs a second URL. Behind a single proxy, or where a connection dies beside a healthy node, only time tells: whatever is 7 s overdue counts as lost and is repeated, with twice the time.
+A node may hold a `call` for 3 s, so that takes 10 s. A body over 16 kB also gets a second for each 7 kB, and is then not cut off: one such upload at a time is sent again beside itself, and the first answer counts.
+
+Each post and write gets a UUIDv7 key, and is repeated under it from node to node until it has a final answer, so it takes effect once. While requests fail, a client repeats only 100 a second, and each final answer allows it ten a second more. Each failure halves that again, except a call's first that brought no answer, as when its node is lost. Every call takes `timeoutMs` and `signal`. Posts and writes also take a `key` of your own, in ASCII without spaces.
+
+After an `UnavailableError`, the first attempt may still arrive. So a repeat under its key that is refused, say because the program is missing, gives an `UnavailableError` again, with the refusal as its `cause`. Only a refusal that [the key keeps](../docs/guarantees.md), such as a conflict, is final. A client remembers its last 100,000 such keys.

@@ -84,3 +84,23 @@ applied over their result. Comparing values before rebuilding them came in the s
 
 Plain calls at first cost about 68 µs of the client's CPU against 57 in 0.3.0 (`sdk/test/bench.ts`, means of four or five noisy
 runs). Without a copy of each request by spreading, they cost 58. The bundled client has grown from 13 to 21 kB, gzipped.
+
+## The rules in full
+
+A function gets a copy of the committed value, with earlier calls' edits applied. It runs again for each update, so make ids and read clocks outside it. One that throws is left out, and its error is an unhandled rejection. Versions and `seq` are always those of the committed state, and reads show no edits.
+
+Each watch drops an edit in the very update that has the event's writes, so it shows neither the old value again nor the change twice. An update that comes before the call's answer might have them or not, so it waits for that answer. While an event is slow, others' writes show with a delay of 0.3 to 2 s. While the call gets no answer at all, the watches that it edits stand still.
+
+Where the order of edits changes what is shown, as for on and then off, or two new rows, their events run in the order of the calls: the later one is sent once the earlier ones are accepted. Other calls go at once.
+
+| The call | Its edit |
+|---|---|
+| Succeeds | Gives way to the committed state, also where it guessed wrong. |
+| Fails or is refused | Is taken back. |
+| Ends in an `UnavailableError` or a `PendingError` | Stays. While it has any watch, the client goes on under the same key until it knows the outcome. A repeat of yours under `error.key` adds no second edit; one under a new key is a second event. |
+| Is aborted before the event is known to be accepted | Is taken back, and nothing more is sent. |
+
+## How live pages fit together
+
+- Each page is a watch that ends where the next begins, so a new row pushes none out of the list. A page that has doubled is split. A list that has been loaded to its end keeps showing the end, however it grows.
+- No row shows twice, is missing while it moves, or goes back to an older value. One that leaves its page stays as it was until another page has it, or until the query has not found it in the whole list. That costs one more run, with `page.ids`. Edits that are made meanwhile show in that row once it has arrived.

@@ -102,3 +102,28 @@ Other requests wait their turn. An attempt may take a place while both its host 
 
 Once the common places are taken, a host gets one single place. A quarter more of those are kept for spaces that hold none. A host that answers within 2 s is quick, until an attempt takes longer.
 So slow hosts leave a quick one its 16 attempts. A host that is not known to be quick waits for a place only once its space's other hosts hold 512 single places, or fewer if other spaces hold many too. An attempt keeps its place until it ends, which can take ten minutes. So a host gets no more of a shard's places for quick hosts while 8 of its attempts there are over 2 s old.
+
+## The rules in full
+
+A removed program's requests go on, unless an operator cancels them. A reply to one is listed as a failure, and only a retry of that gives it to a new program of the same name. If such a request is given up, its failure can be retried.
+
+The reply's `body` is text, in the charset that the response names or else UTF-8. `bodyBase64` has all its bytes.
+
+| The response's type | Its bytes decode | They do not |
+|---|---|---|
+| A binary one: an image other than SVG, audio, video, a font, PDF, an archive, an office file, Protobuf, CBOR, MessagePack, Wasm or `octet-stream` | Both | `bodyBase64` |
+| Any other, or none | `body` | Both, and `body` has U+FFFD for the bad bytes |
+
+`gzip`, `deflate` and `br` are asked for and decompressed, and only white space or NULs may follow the compressed bytes. A body with neither a length nor chunks ends with its connection, also under TLS, so a cut in it shows only if it is compressed. Headers' values are sent as UTF-8, and read as that or else as Latin-1.
+
+A URL's user and password become an `Authorization: Basic` header, unless the program gives that header. HTTPS needs TLS 1.2 or 1.3 with AES-GCM or ChaCha20, and keys of RSA, P-256, P-384 or Ed25519. A server that offers only CBC ciphers or P-521 gives an error of the network.
+
+Each attempt carries a secret's present value, and a request whose secret has been deleted gets an `error`. The reply's headers, body and bytes, and a listed failure, have `[secret]` in place of every value that **any attempt at that request** carried, also if it has since been replaced or deleted, or nodes have failed. A request fails rather than carry more than 128 values, or 128 KiB of them. When a request with a secret fails again after a retry of its failure, the body is not shown at all.
+
+| Hidden | Not hidden |
+|---|---|
+| The whole value, and the `Authorization: Basic` header that a URL's user and password become | Any other part of it, such as its last four characters or a URL's host |
+| From 8 bytes on: a URL's user, password, path and query, both as written and as sent, and what follows another value's first space, as in `Bearer TOKEN` | A secret that only other requests carried |
+| Any of those escaped as in JSON, a URL, a form or HTML, up to three times over, or read as Latin-1 | Other encodings, such as hexadecimal digits or the compression inside a ZIP or PDF file, and sometimes the backslashes at a value's end |
+| From 8 bytes on: a stretch of ASCII between other characters in the first two rows | A shorter stretch, in any other misreading of the charset |
+| From 6 bytes on: the Base64 of any of the above, in UTF-8 or Latin-1 and in either alphabet, also within longer Base64. So is that of a value of 4 or 5 bytes, if it stands alone with its padding. | Base64 of Base64, of compressed bytes or of UTF-16 |

@@ -89,3 +89,25 @@ So the cliff was the cache's size, and the cure is memory: about 1.2 MB for each
 keeps the source itself. With the default `--memory` it holds about a hundred of them, and beyond that the cliff is still there.
 
 Compiling no longer counts towards a run's second, since only the run that finds the cache cold does it. A source of 8 MB of plain functions compiles, and its trivial handler takes 6 µs.
+
+## What works where, in full
+
+`tidewell deploy` takes a package's build for a worker in production: the export conditions are `workerd`, `worker`, `browser`, `module` and `production`, and
+`process.env.NODE_ENV` is `"production"`. A package that needs a DOM even so, such as turndown, does not work. For Temporal use temporal-polyfill, since
+@js-temporal/polyfill asks for the Indian calendar as it loads.
+
+A package gets the time and random numbers as your own code does. In a handler they are the event's. In a derived value, an index or a query, asking for them fails the run, so these work only in handlers:
+
+| Package | Only in a handler |
+|---|---|
+| date-fns | What compares with the present, such as `isToday`, `isPast` and `formatDistanceToNow`. |
+| dayjs | `dayjs()`, and plugins' methods that call it, such as `isToday`, `fromNow` and `tz`. |
+| luxon | `DateTime.now()`, `toRelative()` with no `base`, and a date with no year. In a named zone and with no offset given: a week date, and a local time that comes twice as the clocks go back, since luxon picks by the present offset. |
+| lodash | `now`, `random`, `sample`, `sampleSize` and `shuffle`. |
+| uuid, nanoid | New ids, other than `v3` and `v5`. |
+| yjs | `new Y.Doc()`, which draws an id that decides the order of concurrent edits. Have the handler store the text or JSON beside the update. |
+| decimal.js, valibot | `Decimal.random`, and a `cache` with a `maxAge`. |
+
+For a value that depends on the time, have a timer write the time to a document.
+
+lodash, luxon and yjs also read the clock in six places where it cannot reach a result, and a deploy takes those reads out. It finds them by the source's inline map, which `tidewell deploy` adds, and by the code around them, so not in a minified bundle. Any other package that asks as it loads makes every run load the module again, and fails the program's derived values, indexes and queries.

@@ -18,3 +18,13 @@ The oldest upload is dropped for a new one, because refusing the new would let t
 The command sends parts only after a 413 that is not a node's, so without a proxy nothing changes. A proxy that resets the connection without an answer is not recognised.
 
 ureq reads `HTTPS_PROXY` itself, but applies it to plain URLs too, which would have sent a local cluster's admin token to the company's proxy. hyper-util's matcher, which reqwest uses, makes the choice instead.
+
+## Variables and uploads, in full
+
+| Variable, in upper or lower case | |
+|---|---|
+| `HTTPS_PROXY`, `HTTP_PROXY` | The proxy for URLs of that scheme, as `http://USER:PASSWORD@HOST:PORT` or `https://…`. SOCKS is refused. |
+| `ALL_PROXY` | Stands for either. |
+| `NO_PROXY` | Domains with their subdomains, addresses, networks such as `10.0.0.0/8`, or `*`, separated by commas. |
+
+An upload serves one request. It waits in a store's memory for two minutes after its last part. A store keeps 256 uploads, of 64 MiB in all, and drops the oldest for more. If parts are lost, the request gets 503: begin again at step 1.

@@ -96,3 +96,9 @@ distant peers, and a handshake that began during the previous cut had taken seco
 to 3 s late, for as long as that connection lived. The allowance now shrinks to what the slowest answer has needed.
 With that, twelve requests at three stores and an executor were refused after 1.00 to 1.18 s. An executor that has no link to a copy yet
 needs the 1.9 s of a failed dial.
+
+## The client's rules in full
+
+Keep one client for a space, and make calls without awaiting each. Once four are under way, further posts and commits share a WebSocket, and those of one turn of the event loop go together, in messages of about 16 KiB. That takes about a twentieth of the CPU time of `fetch`. The socket closes half a second after its last answer, so it keeps no script from ending. Reads, and bodies over 32 KiB, always use HTTP. So does everything if there is no `WebSocket`, or for 30 s after none got through to a node that answers HTTP, as behind some proxies. A page sends four bodies over 32 KiB to a node at a time.
+
+A client sends up to 4,096 requests on its sockets at once, and the rest wait their turn within their `timeoutMs`. Beyond 100,000 under way, a call fails at once with the `RequestError` `overloaded`.

@@ -51,3 +51,13 @@ was let pass, since its holder could always wait for its `iat`. But the upgrade 
 
 `lab/src/sim/tenants.rs` passes one name on under faults and jumping clocks, while single attempts of all its tenants keep coming. Its first version passed with
 two deletions a seed, because it took a point in time for a duration. A floor on its counts showed that.
+
+## Names that 0.3.0 deleted
+
+A token's `iat` says when it was signed. Only a name that was last deleted by a version before 0.4.0 looks at it: that stays tenant 0, and refuses a token that lacks it, is older than the deletion, or came from a fast clock and was shown to the former tenant. It also refuses for good one that is ahead by more than a second and a hundredth of the time since the deletion. It cannot recognize a token from a fast clock that is first used after its `iat`.
+
+## Deleting a name again
+
+Deleting a former tenant again answers 200 while the name is empty. An empty name has its next tenant's number already, so a deletion can add
+`?seen=SEQ`, with the `seq` of `GET S` or 0 if that shows `deleting`. It then gets 412 if the name was empty at that seq and has been written to since, and 200 if it has been
+deleted since, and needs no header. The command and the npm package send it.

@@ -64,3 +64,17 @@ killed, the runner removes it. If both are, a later start finds its lock free. I
 - That an endless retention admits every key. A key of time 0 was refused, since the cut-off saturated at 0. `vi.useFakeTimers({ now: 0 })` makes such keys.
 - That the template could take the package's own `@types/node` 18. `npm install vitest` then failed on a conflict of peers.
 - That the runner could sign its own tokens. Under jsdom, `jose` refuses the bytes of `TextEncoder` as being of another realm. The engine signs them now.
+
+## Its folder, its costs and its errors
+
+Each call starts an empty cluster of its own, in about 0.2 s, so tests can run in parallel. Its data is in `TMPDIR` if that is set,
+else in `/dev/shm` if that has 1 GiB free, and else in `/tmp`.
+
+A stop takes about 0.5 ms in `/dev/shm`, and 2.5 ms on a disk.
+
+| `code` | Cause |
+|---|---|
+| `no_binary` | The command is missing, or too old. |
+| `not_deployed` | A program cannot be read or compiled, and the message has its file and line. Or a setting, a user or a right is not valid. |
+| `not_settled` | A chain of sends or triggers has reached its [limit](../docs/limits.md), or `advance` has taken its `timeoutMs` of real time, 30 s by default. The message says what was still at work. If the runner gives up on the test first, `close` throws it. |
+| `engine_ended`, `closed` | The cluster is gone. |

@@ -28,3 +28,16 @@ settle, probably behind the reruns of abandoned polls.
 `fflate`. Both work without such globals. The `EnvHttpProxyAgent` of undici 6 warns that it is experimental, so
 `proxy-from-env` chooses the proxy. Only `https:` URLs use one: heeding `HTTP_PROXY` would have sent existing clients' tokens
 through a proxy in the clear.
+
+## The client's rules in full
+
+If there is none, or none opens within 1.5 s while HTTP gets through, watches use [one HTTP response](../docs/live.md#many-watches-in-one-response), with the same promises. They move to a WebSocket once one opens. A proxy needs no settings, and may take each request to another node.
+
+| When | Then |
+|---|---|
+| A watch begins | It gets a second response, or waits up to 1 s if that still owes other watches their first states. After 3 s, one new response replaces both, and fetches all states again. So does a new token. |
+| The proxy gathers responses, or `fetch` cannot stream | The client notices after 3 s. From then on it fetches all states once a second. |
+| A page has more than two clients of one URL | The others fetch once a second, since a browser has six connections to a host. |
+| A tab is hidden | It fetches every 5 s, and keeps no connection. |
+
+Large states are fetched again less often, at about 200 kB a second.

@@ -145,3 +145,21 @@ and matches every write against that. It runs those that a write concerns in a l
 the user, and pushes the results when they have committed. The node asks the leader for the holder once a second, and the holder for how far it has
 pushed. After a gap, a silence or a new lease it subscribes anew. A space with many hands their runs to other threads, with a snapshot
 from its leader, and checks what each has read against what has changed since. See `executor/space/queries/` and `gateway/live/subscriber.rs`.
+
+## Why a watch ends, and what its metrics count
+
+| Error | When |
+|---|---|
+| 401 `unauthorized` | The token expired. A WebSocket is closed instead. |
+| 413 `limit_exceeded` | The watched state passed 10,000 documents or 8 MiB. |
+| 429 `overloaded` | The node or the space has too many watches, or slow clients have left no [memory](../docs/limits.md#one-nodes-http-port) for an update in 10 s. Or the executor is too busy to begin a watched query, or has been too busy for it for 30 s. |
+| 500 `load_failed` | No copy can read a watched document. |
+| 503 `unavailable` | The node has lost touch with the space and could not regain it in 10 s. A wait behind other watches that are being answered does not count. Or the space has another tenant by now. Watch again, at another node if there is one. |
+
+| Name | |
+|---|---|
+| `tidewell_watchers`, `tidewell_watch_topics` | Watches at this node, and how many different selections they have. |
+| `tidewell_watch_bytes` | The memory counted against the node's limit. |
+| `tidewell_watch_updates_total`, `tidewell_watch_resets_total` | Updates sent, and those among them that held a whole state. |
+| `tidewell_watch_pushes_total`, `tidewell_watch_reads_total` | Commits that leaders pushed here, or batches of queries' results, and reads of a whole selection. |
+| `tidewell_watch_breaks_total` | Gaps in a leader's pushes, and lost leaders. Each makes its selections read again. The same for an executor's pushes, whose queries are then asked for again. |

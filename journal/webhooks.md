@@ -58,3 +58,9 @@ would otherwise show a delivery that its provider may still repeat. A repeat is 
 ignores the keys of earlier leaderships, and one that takes a wrong signature. A simulation lasts far less than a week, so expiry and restores are
 tested on one shard's rules alone. The npm packages `standardwebhooks`, `stripe` and `@octokit/webhooks-methods` sign and check against a real cluster, and Slack's published example is a unit test.
 No real provider has been tried.
+
+## Headers, in full
+
+A header is left out if its name holds any of `assertion`, `auth`, `cert`, `cookie`, `credential`, `hmac`, `jwt`, `key`, `oidc`, `password`, `secret`, `session`, `signature` or `token`.
+
+Each attempt gets `webhook-id`, `webhook-timestamp` and `webhook-signature`, which any library for Standard Webhooks checks. The id is the `Idempotency-Key` with `:` for each `.`, so it stays the same.

@@ -52,3 +52,29 @@ all of the lane's code beside its own. This is a narrow call. It is worth making
 | Half of the thread for reruns, not a quarter, at 1,000/s | 918 to 284 ms | 48 to 75 ms | No: events leave their limit. |
 | Reruns that waited for an index go first, for up to 15 ms of unused share, at 1,500/s | 1,131 to 657 ms | 48 to 109 ms | No, likewise. |
 | No rerun between handlers and their closing | Not told from noise | | Yes: waiting again and again took about 5% of the lane's profile. |
+
+## The rules in full
+
+A query starts again when something that it has read changes. If that keeps sending it to new, slow loads until its time is up, the same call gets a [turn](../docs/limits.md#overload) when it is repeated within 10 s, so the space's direct writes wait for it. One call at a time has such a turn. A space's writers wait for the loads of all its reads together for at most 8 s in a period of 40 s.
+
+A call that has no answer within 5 s gets 503, and its run is dropped. Slow queries of one space share a thread, and the oldest that can still
+end in time gets half of it. New calls get 429 while more than 16 have stood in line for 200 ms. A space takes 4,096 calls and reads of derived values at
+once. Beyond that, the one that has waited longest for a load or an index gets 429.
+
+A watched query runs as its watch begins. After that it runs again only when a document, a derived value or a part of an index
+that it read has changed: at once, but at most every 20 ms. That part is the entries that it listed, as far as its limit took it, or the count
+and sum that it asked for. It also runs again when its program is deployed, when the space moves to another executor, and every 3 s
+while it fails for a limit.
+
+Watches of one query with the same arguments share each run, and so do calls that wait at the same time. A run that reads `ctx.user` is
+shared only among that user's. So read it only where the result depends on it.
+
+A space with 100 or more different watched queries runs them on all but one of its node's cores, if that node is also a store. A query goes back to the space's
+own thread if it reads a derived value, a broken index, or more than 1,024 documents and entries or 1 MiB, or if it takes over 50 ms. All do while one of
+the space's indexes is being built or has been behind for 250 ms.
+
+While a space has other work, the watched queries on its own thread share about a quarter of that. If they need more, their updates come later and skip more states.
+Writers do not wait for them, with one exception: a watched query that writes have kept from ending for 250 ms is treated like a call. That is so for one at a
+time, with a pause four times as long after each, up to 4 s.
+
+A watch [ends](../docs/live.md#updates) with 503 if its query still waits for a load, a value or an index after 10 s. Where that cannot catch up, all that have read it end within about 22 s.

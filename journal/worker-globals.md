@@ -74,3 +74,17 @@ One had broken: cbor-x, once it finds `Buffer`, calls `new Buffer.allocUnsafeSlo
 
 `CompressionStream`, `URLPattern`, readers with their own buffers, and the rest of `crypto.subtle`. None of those packages needed them. `process` stays
 undefined, since packages take it for a sign of Node.js.
+
+## Timers, in full
+
+Time stands still in a run, and `performance.now()` is 0. A timer with a delay of at most 1 ms fires within the same run, once its
+promises have nothing left to do. A longer one never fires. To do something later, use `ctx.send` with `delayMs`.
+
+| A longer timer that is not cleared | |
+|---|---|
+| The run's result waits for it | The run fails. |
+| A handler has set it, and it would write, send, cancel, request, reject, log or throw | The run fails. To see that, the callback is tried out once the result has been taken, and an interval's ten times. |
+| A handler has set it, and it keeps setting another, as a debounce does | The run fails. |
+| Any other, such as a cache's expiry, or one that the module sets as it loads | It is dropped. |
+
+As in a worker, a timer is a number, so it has no `unref`.
