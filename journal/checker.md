@@ -499,5 +499,5 @@ cuts the power to a real disk: `kill -9` leaves the kernel's cache and the store
 | A [confined program](../docs/confinement.md) reads, writes and sends only what its rights allow at that moment. | `lab/src/sim/confined.rs`; `cli/tests/api/confinement.rs` |
 | [Usage](../docs/usage.md#usage) counts no event twice, and loses only what a failed node had yet to report. | `lab/src/sim/usage.rs`; `store/tests/shard/usage.rs` |
 | No token or write of one [tenant](../docs/spaces.md#tenants) acts on another, whatever any clock says. | `lab/src/sim/tenants.rs`; `cli/tests/api/tenants.rs` |
-| A failed read destroys nothing. If no copy can read the base of a [delta](../docs/architecture.md#messages-between-copies), as at a start, the row has its newest value again once a disk reads it. | `replica/tests/simulation/packing.rs`: `a_base_that_no_copy_can_read_…` |
+| A failed read destroys nothing. If no copy can read the base of a [delta](../docs/architecture.md#replication), as at a start, the row has its newest value again once a disk reads it. | `replica/tests/simulation/packing.rs`: `a_base_that_no_copy_can_read_…` |
 | An unreadable document is never taken for an absent one. | `store/tests/shard/damage.rs`: `a_document_is_unreadable_only_…`; `replica/tests/disk_folder.rs`: `a_damaged_block_…` |
