@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::{CONTROL_GROUP, ClusterId, MapChange, NodeInfo};
 use tidewell_model::era::Era;
 use tidewell_model::routing::Route;
+use tidewell_model::wire::whole;
 use tidewell_model::{NodeId, ShardId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -148,7 +149,7 @@ impl Atlas {
         let checked = bytes.split_last_chunk().filter(|(map, sum)| xxh3_64(map).to_le_bytes() == **sum);
         let (bytes, _) = checked.ok_or(AtlasError::WrongChecksum)?;
         let (delta, fences, is_fenced, is_newcomer): (_, Packed, _, _) = match bytes {
-            [FILE_FORMAT, rest @ ..] => postcard::from_bytes(rest)?,
+            [FILE_FORMAT, rest @ ..] => whole(rest)?,
             _ => decode_earlier_file(bytes)?,
         };
         let mut atlas = Self { fences: fences.unpack(), is_fenced, is_newcomer, ..Self::default() };
@@ -361,7 +362,8 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn decode<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Result<T, AtlasError> {
-    decode_first(bytes).map(|(value, _)| value)
+    let (value, rest) = decode_first(bytes)?;
+    Ok(whole::<()>(rest).map(|()| value)?)
 }
 
 fn decode_earlier_file(bytes: &[u8]) -> Result<(Delta, Packed, bool, bool), AtlasError> {

@@ -71,10 +71,11 @@ impl Foreman {
     pub fn receive(
         &mut self,
         now: Millis,
+        from: NodeId,
         bytes: &[u8],
         holdings: impl FnOnce() -> Vec<Holding>,
     ) -> Option<Errand> {
-        match postcard::from_bytes(bytes).ok()? {
+        match crate::protocol::decode(from, bytes)? {
             ToForeman::Order(group, order) => {
                 self.orders.insert(group, (order, now + ORDER_LIFETIME));
                 None

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::{Answer, ClusterId, ClusterMessage, NodeInfo, Question, Role};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
-use tidewell_model::{ApiError, BootId, Message, NodeId, ShardId, SpaceHash};
+use tidewell_model::{ApiError, BootId, Message, NodeId, ShardId, SpaceHash, wire};
 
 use crate::atlas::Delta;
 use crate::census::Census;
@@ -341,6 +341,10 @@ pub struct Holding {
     /// It has not started empty, and is not known to have forgotten anything.
     pub seems_sound: bool,
     pub boot: BootId,
+}
+
+pub(crate) fn decode<'a, T: Deserialize<'a>>(from: NodeId, bytes: &'a [u8]) -> Option<T> {
+    wire::understood(from, wire::whole(bytes))
 }
 
 macro_rules! into_message {

@@ -55,12 +55,9 @@ impl Mail {
         matches!(self, Self::Sealed(Sealed { label: Label::Replica, body }) if tidewell_replica::is_sign_of_life(body))
     }
 
-    /// A malformed message is dropped, as the network might have dropped it.
     pub fn open(self, from: NodeId) -> Option<Message> {
         match self {
-            Self::Sealed(sealed) => {
-                sealed.open().inspect_err(|error| tracing::warn!(?from, %error, "dropped a message")).ok()
-            }
+            Self::Sealed(sealed) => wire::understood(from, sealed.open()),
             Self::Open(message) => Some(message),
         }
     }
@@ -206,9 +203,7 @@ impl Handler for Switchboard {
             return true;
         }
         let (from, bytes) = (NodeId(from), frame.len());
-        let sealed = wire::split(frame.into()).filter_map(|sealed| {
-            sealed.inspect_err(|error| tracing::warn!(?from, %error, "dropped the rest of a frame")).ok()
-        });
+        let sealed = wire::split(frame.into()).filter_map(|sealed| wire::understood(from, sealed));
         self.deliver(from, sealed.map(Mail::Sealed), bytes)
     }
 

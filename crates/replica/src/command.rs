@@ -61,6 +61,11 @@ pub(crate) fn is_valid(entry: &[u8]) -> bool {
         || Reshape::decode(entry).is_some()
 }
 
+/// Whether an entry that is no [`Reshape`] is of a kind that this build can apply.
+pub(crate) fn has_only_rows(entry: &[u8]) -> bool {
+    entry.is_empty() || Rows::of(entry).is_some() || Parts::of(entry).is_some()
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Row<'a> {
     pub table: Table,

@@ -177,6 +177,6 @@ pub(crate) fn encode_stored(value: &impl Serialize) -> Bytes {
 }
 
 pub(crate) fn decode_stored<T: DeserializeOwned>(group: ShardId, bytes: &[u8]) -> Result<T, ReadError> {
-    let value = bytes.strip_prefix(&[FORMAT]).and_then(|rest| postcard::from_bytes(rest).ok());
+    let value = bytes.strip_prefix(&[FORMAT]).and_then(|rest| tidewell_model::wire::whole(rest).ok());
     value.ok_or_else(|| ReadError(format!("the metadata of group {group} is in an unknown format")))
 }

@@ -7,8 +7,10 @@
 use std::collections::BTreeSet;
 
 use bytes::{Buf, BufMut, Bytes};
+use postcard::Error::DeserializeBadEncoding;
 use serde::{Deserialize, Serialize};
 use tidewell_model::storage::HashRange;
+use tidewell_model::wire::understood;
 use tidewell_model::{BootId, NodeId, ShardId, UnixMs};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -391,7 +393,25 @@ pub(crate) fn encode(group: ShardId, message: &Message, envelope: &mut Vec<u8>) 
 }
 
 /// The header and the well-formed messages. Whatever follows a malformed one is dropped.
-pub(crate) fn decode(envelope: &[u8]) -> Option<(Header, impl Iterator<Item = (ShardId, Message)>)> {
+pub(crate) fn decode(
+    from: NodeId,
+    envelope: &[u8],
+) -> Option<(Header, impl Iterator<Item = (ShardId, Message)>)> {
+    let (header, mut rest) = understood(from, take_header(envelope).ok_or(DeserializeBadEncoding))?;
+    let messages = std::iter::from_fn(move || {
+        let (message, tail) = understood(from, (!rest.is_empty()).then(|| take_message(rest))?)?;
+        rest = tail;
+        Some(message)
+    });
+    Some((header, messages))
+}
+
+fn take_message(bytes: &[u8]) -> postcard::Result<((ShardId, Message), &[u8])> {
+    let ((group, message), rest) = postcard::take_from_bytes::<(ShardId, Message)>(bytes)?;
+    if message.is_valid(group) { Ok(((group, message), rest)) } else { Err(DeserializeBadEncoding) }
+}
+
+fn take_header(envelope: &[u8]) -> Option<(Header, &[u8])> {
     let mut rest = envelope.strip_prefix(&[VERSION]).filter(|rest| rest.len() >= HEADER_BYTES)?;
     let header = Header {
         start: Start { number: rest.get_u64(), boot: rest.get_u64() },
@@ -399,10 +419,5 @@ pub(crate) fn decode(envelope: &[u8]) -> Option<(Header, impl Iterator<Item = (S
         heard: BatchId { boot: rest.get_u64(), token: rest.get_u64() },
         condition: Condition::from_byte(rest.get_u8())?,
     };
-    let messages = std::iter::from_fn(move || {
-        let ((group, message), tail) = postcard::take_from_bytes::<(ShardId, Message)>(rest).ok()?;
-        rest = tail;
-        message.is_valid(group).then_some((group, message))
-    });
-    Some((header, messages))
+    Some((header, rest))
 }

@@ -104,6 +104,7 @@ fn event(round: u64) -> [Request; 2] {
             logs: Vec::new(),
             nearer_cause: None,
             was_parked: false,
+            lacked_room: false,
         }],
         derived_logs: Vec::new(),
         takes_turn: false,

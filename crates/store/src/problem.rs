@@ -1,6 +1,7 @@
 //! Why a request could not be carried out.
 
 use tidewell_model::storage::ReadError;
+use tidewell_model::version::Version;
 use tidewell_model::{ApiError, ErrorCode};
 
 use crate::keyring::KeyId;
@@ -15,6 +16,8 @@ pub enum Problem {
     Disk(ReadError),
     /// A row of this kind was read, but makes no sense.
     Malformed(&'static str),
+    /// A row is in this format, which only a later release knows. Unlike a malformed one, nothing may pass over it.
+    LaterFormat(Version),
     /// A secret is encrypted with a key that this node does not have.
     NoKey(KeyId),
 }
@@ -41,6 +44,10 @@ impl Problem {
                 ErrorCode::LoadFailed,
                 format!("a stored secret is encrypted with the key {key}, of another secret of the cluster"),
             ),
+            Self::LaterFormat(format) => ApiError::new(
+                ErrorCode::Unavailable,
+                format!("a stored row has format {format}, which only a later release of tidewell can read"),
+            ),
             Self::Malformed(kind) => {
                 ApiError::new(ErrorCode::LoadFailed, format!("a stored {kind} is malformed"))
             }
@@ -57,7 +64,15 @@ impl From<ReadError> for Problem {
 /// For a row that is about to be replaced or deleted, where a malformed one must not stand in the way.
 pub fn absent_if_malformed<T>(row: Result<Option<T>>) -> Result<Option<T>> {
     match row {
-        Err(Problem::Malformed(_)) => Ok(None),
+        Err(Problem::Malformed(kind)) => {
+            report_malformed(kind);
+            Ok(None)
+        }
         other => other,
     }
+}
+
+#[cold]
+pub fn report_malformed(kind: &str) {
+    tracing::error!(kind, "a stored row is malformed, and is passed over");
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Deserialize;
 use serde_json::json;
-use tidewell_model::hook::{Headers, Hook, unverified};
+use tidewell_model::hook::{Headers, Hook};
 use tidewell_model::request::Secret;
 use tidewell_model::{Name, UnixMs};
 use ureq::http::{HeaderName, HeaderValue, Method};
@@ -100,7 +100,7 @@ impl Sample {
             request.headers.insert(name, value);
         }
         client.call(&request).or_else(|error| match error.downcast_ref() {
-            Some(Refusal { message, .. }) if *message == unverified().message => {
+            Some(Refusal { code, .. }) if code == "unauthorized" => {
                 bail!(
                     "the signature was refused: the space's secret {name:?} has another value, or is not set"
                 )

@@ -127,7 +127,7 @@ impl Controller {
 
     /// Returns the answer if it need not be held.
     pub fn receive(&mut self, now: Millis, txn: &mut dyn Txn, from: NodeId, bytes: &[u8]) -> Option<Message> {
-        let answer = match postcard::from_bytes(bytes).ok()? {
+        let answer = match crate::protocol::decode(from, bytes)? {
             ToController::Ask { number, question } => {
                 let answer = match question {
                     Question::Status => Ok(Answer::Status(self.status(now))),

@@ -203,7 +203,7 @@ impl Member {
     }
 
     pub fn receive(&mut self, now: Millis, from: NodeId, bytes: &[u8]) {
-        let Ok(message) = postcard::from_bytes(bytes) else { return };
+        let Some(message) = crate::protocol::decode(from, bytes) else { return };
         if self.is_retired() && !concerns_the_retired(&message) {
             return;
         }

@@ -19,7 +19,7 @@ fn control_messages() {
         for (now, message) in (1_000..).step_by(1_000).zip(input.split_inclusive(|&byte| byte == b'\n')) {
             member.receive(now, from, message);
             member.tick(now, Activity::default);
-            foreman.receive(now, message, Vec::new);
+            foreman.receive(now, from, message, Vec::new);
             foreman.steps(now, report);
             controller.receive(now, &mut tables, from, message);
             controller.plan(now, &mut tables);

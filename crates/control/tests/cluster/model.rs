@@ -345,7 +345,7 @@ impl Cluster {
                 member.receive(self.now, from, &bytes);
             }
             ClusterMessage::ToForeman(bytes) => {
-                drop(self.foremen.get_mut(&to).unwrap().receive(self.now, &bytes, Vec::new))
+                drop(self.foremen.get_mut(&to).unwrap().receive(self.now, from, &bytes, Vec::new))
             }
             ClusterMessage::ToController(bytes) if self.controller() == Some(to) => {
                 let mut answer = None;

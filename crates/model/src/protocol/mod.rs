@@ -15,6 +15,7 @@ pub mod routing;
 pub mod subscription;
 pub mod succession;
 pub mod usage;
+pub mod version;
 pub mod watch;
 pub mod wave;
 pub mod wire;

@@ -156,6 +156,8 @@ pub struct Handled {
     pub nearer_cause: Option<Hops>,
     /// The event has mostly waited for loads, so its wait is no sign of overload.
     pub was_parked: bool,
+    /// It has failed only because the store had called the space full.
+    pub lacked_room: bool,
 }
 
 /// In place of a count of stale marks: they did not all fit the wave, so any derived value or index may be stale.

@@ -4,14 +4,15 @@
 //! decode the body itself: what a message allocates is then made, used and freed on one core.
 
 use bytes::{Buf, Bytes};
-use postcard::Error::{DeserializeBadEnum, DeserializeUnexpectedEnd};
+use postcard::Error::{DeserializeBadEncoding, DeserializeBadEnum, DeserializeUnexpectedEnd};
+use serde::Deserialize;
 
 use crate::cluster::ClusterMessage;
 use crate::feed::Feed;
 use crate::prefetch::prefetch;
-use crate::{Message, SpaceHash};
+use crate::{Message, NodeId, SpaceHash};
 
-/// Nodes agree on this when they connect.
+/// Keeps out the releases before 0.4.0, and rises no more: later ones show their [versions](crate::version).
 pub const VERSION: u16 = 7;
 
 /// Callers on lanes from this one are the couriers of a store's lanes, up to twice as far.
@@ -145,10 +146,25 @@ impl Sealed {
             _ => {
                 // Another core wrote it.
                 prefetch(&self.body[..]);
-                postcard::from_bytes(&self.body)
+                whole(&self.body)
             }
         }
     }
+}
+
+/// Unlike postcard's own, it fails if bytes are left over. They would be a field that this build does not know.
+pub fn whole<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> postcard::Result<T> {
+    let (value, rest) = postcard::take_from_bytes(bytes)?;
+    if rest.is_empty() { Ok(value) } else { Err(DeserializeBadEncoding) }
+}
+
+/// A message that cannot be decoded is reported, and no part of it is used. To its sender it is lost.
+pub fn understood<T>(from: NodeId, decoded: postcard::Result<T>) -> Option<T> {
+    #[cold]
+    fn report(from: NodeId, kind: &str, error: &postcard::Error) {
+        tracing::error!(?from, kind, %error, "dropped a message that this node does not understand");
+    }
+    decoded.inspect_err(|error| report(from, std::any::type_name::<T>(), error)).ok()
 }
 
 /// Appends a message to a frame.

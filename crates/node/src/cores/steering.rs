@@ -152,7 +152,7 @@ impl Steering {
         };
         let holdings =
             || groups.status().into_iter().filter(|copy| copy.has_state).filter_map(holding).collect();
-        match self.foreman.receive(now, bytes, holdings) {
+        match self.foreman.receive(now, from, bytes, holdings) {
             Some(Errand::Reply(message)) => {
                 self.outgoing.push((from, *message));
                 // Only the attempt to open it begins a roll call, and beats may still go to former members.

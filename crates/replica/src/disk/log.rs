@@ -78,6 +78,7 @@ impl DiskLog {
             dir: path.to_str().ok_or_else(|| io::Error::other("its path is not UTF-8"))?.to_owned(),
             recovery_mode: RecoveryMode::TolerateTailCorruption,
             recovery_threads: 1,
+            format_version: raft_engine::Version::V2,
             // Entries live for seconds, and the disk has more bandwidth to spare than the CPU.
             batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize(FILE_BYTES),

@@ -4,9 +4,11 @@ use std::ops::Range;
 
 use librocksdb_sys as ffi;
 use rocksdb::DBCompressionType::{Lz4, None as Uncompressed};
-use rocksdb::{AsRawPtr, BlockBasedIndexType, BlockBasedOptions, Cache, DB, LogLevel, Options};
+use rocksdb::{AsRawPtr, BlockBasedIndexType, BlockBasedOptions, Cache, ChecksumType, DB, LogLevel, Options};
 
 const MIB: usize = 1 << 20;
+/// A later RocksDB may default to one that the release before cannot read.
+const FILE_FORMAT: i32 = 7;
 pub const LARGEST_BUFFER_BYTES: usize = 256 * MIB;
 
 /// How the engine's memory is shared out.
@@ -146,6 +148,8 @@ pub fn new_file() -> Options {
 
 fn blocks() -> BlockBasedOptions {
     let mut blocks = BlockBasedOptions::default();
+    blocks.set_format_version(FILE_FORMAT);
+    blocks.set_checksum_type(ChecksumType::XXH3);
     blocks.set_bloom_filter(10.0, false);
     // Larger blocks are cheaper to write and dearer to read.
     blocks.set_block_size(8 << 10);

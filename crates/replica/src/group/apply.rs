@@ -26,6 +26,11 @@ impl<T> Group<T> {
             bytes += entry.unpacked_bytes();
             self.record.applied = entry.position();
             let reshape = Reshape::decode(&entry.data);
+            // No peer's gets this far, so a later build has left it in this log. To pass over it would lose its rows.
+            assert!(
+                reshape.is_some() || crate::command::has_only_rows(&entry.data),
+                "the log has an entry that only a later release can apply"
+            );
             match self.leadership.as_mut().and_then(|it| it.take_parts_of(entry.index)) {
                 Some(parts) => parts.into_iter().for_each(|part| context.engine.rows(part.rows)),
                 None => context.engine.rows(entry.data),

@@ -118,7 +118,8 @@ impl<E: Engine, T> Replicas<E, T> {
 
     /// Takes a `Message::Replica`. Malformed input is dropped.
     pub fn receive(&mut self, from: NodeId, envelope: Bytes) {
-        let Some((header, messages)) = wire::decode(&envelope).filter(|_| from != self.context.me()) else {
+        let Some((header, messages)) = wire::decode(from, &envelope).filter(|_| from != self.context.me())
+        else {
             return;
         };
         if !self.admit(from, header) {

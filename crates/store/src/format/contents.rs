@@ -79,9 +79,10 @@ impl Contents {
         let (mut contents, mut sources, mut programs) = (Self::default(), HashMap::default(), Vec::new());
         let (mut deleted_at, mut upgrades) = (0, HashMap::default());
         for row in rows {
+            super::check_format(&row.value)?;
             if row.table == Table::Spaces {
-                deleted_at =
-                    decode::<Header>(&row.value).and_then(|it| it.cold.life.deletion).map_or(0, |it| it.seq);
+                let header: Header = super::header_rows::decode_part(&row.value)?;
+                deleted_at = header.cold.life.deletion.map_or(0, |it| it.seq);
                 contents.of_former_tenants.push(row);
             } else if DELETION_KEYS.own_key(row.table, &row.key).is_some()
                 || read(&EARLY_TOKENS, &row)?.is_some_and(|(_, seen_at)| seen_at < deleted_at)

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::header::{ExpiryPart, Header, HotPart, HttpPart, LifePart, SchedulePart, SetupPart, TroublePart};
 use super::usage::UsagePart;
-use super::{Row, VERSION, decode, encode};
+use super::{Row, VERSION, check_format, encode, try_decode};
 use crate::problem::{Problem, Result};
 
 pub const MALFORMED_HEADER: Problem = Problem::Malformed("header of a space");
@@ -25,6 +25,11 @@ impl StoredParts {
     }
 }
 
+pub(super) fn decode_part<T: Row>(row: &[u8]) -> Result<T> {
+    check_format(row)?;
+    try_decode(row).ok_or(MALFORMED_HEADER)
+}
+
 macro_rules! cold_parts {
     ($($tag:literal $part:ident: $type:ty),*) => {
         #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +42,7 @@ macro_rules! cold_parts {
         impl ColdParts {
             fn load(stored: StoredParts, mut get: impl FnMut(u8) -> Result<Option<Bytes>>) -> Result<Self> {
                 Ok(Self {$($part: match stored.has($tag) {
-                    true => get($tag)?.and_then(|row| decode(&row)).ok_or(MALFORMED_HEADER)?,
+                    true => decode_part(&get($tag)?.ok_or(MALFORMED_HEADER)?)?,
                     false => Default::default(),
                 }),*})
             }
@@ -63,9 +68,9 @@ impl Header {
     /// `get` is asked only for the rows that the hot one lists, so a lost row is never taken for a default.
     pub fn load(hot_row: &[u8], get: impl FnMut(u8) -> Result<Option<Bytes>>) -> Result<Self> {
         if hot_row.first() != Some(&VERSION) {
-            return decode(hot_row).ok_or(MALFORMED_HEADER);
+            return decode_part(hot_row);
         }
-        let hot: HotPart = decode(hot_row).ok_or(MALFORMED_HEADER)?;
+        let hot: HotPart = decode_part(hot_row)?;
         Ok(Self::new(hot, ColdParts::load(hot.stored, get)?))
     }
 

@@ -21,6 +21,7 @@ pub mod usage;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewell_model::version::{Version, Versions};
 
 pub use aging::{Aging, period_around, period_of_keys, tables_of};
 pub use header::{
@@ -32,8 +33,12 @@ pub use keys::{
 };
 pub use reader::{Reader, Span};
 
-/// The first byte of every row.
-const VERSION: u8 = 4;
+use crate::problem::{Problem, Result};
+
+/// The first byte of every row that is written.
+const VERSION: Version = 4;
+/// The latest format that this build can read.
+pub const NEWEST_FORMAT: Version = Versions::OF_THIS_RELEASE.newest;
 
 /// What a family stores. Old rows are converted as they are read, and replaced when they are next written.
 pub trait Row: DeserializeOwned {
@@ -67,8 +72,25 @@ pub fn encoded_size<T: Serialize>(value: &T) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("rows encode")
 }
 
-/// `None` if the bytes are not such a row, in any released format.
+/// Each row passes this on its way out of a [`Reader`], so no rule can take a later release's for a malformed one.
+pub fn check_format(row: &[u8]) -> Result<()> {
+    match row.first() {
+        Some(&format) if format > NEWEST_FORMAT => Err(Problem::LaterFormat(format)),
+        _ => Ok(()),
+    }
+}
+
+/// For a caller that goes on without a malformed row, which is then reported.
 pub fn decode<T: Row>(bytes: &[u8]) -> Option<T> {
+    let row = try_decode(bytes);
+    if row.is_none() {
+        crate::problem::report_malformed(std::any::type_name::<T>());
+    }
+    row
+}
+
+/// `None` if the bytes are not such a row, in any released format.
+fn try_decode<T: Row>(bytes: &[u8]) -> Option<T> {
     match bytes.split_first()? {
         (&VERSION, row) => whole(row),
         (3, row) => T::from_format_3(row),
@@ -85,5 +107,5 @@ pub fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
 }
 
 fn whole<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::take_from_bytes(bytes).ok().and_then(|(row, rest)| rest.is_empty().then_some(row))
+    tidewell_model::wire::whole(bytes).ok()
 }

@@ -5,7 +5,9 @@ use tidewell_model::program::Manifest;
 use tidewell_model::storage::{Scan, Table, View};
 
 use super::rows::{CODE, CODE_USES, Installed, PROGRAMS, UPGRADES, Upgraded};
-use super::{Family, Header, KeyPart, Row, SpacePrefix, decode, name_in, successor};
+use super::{
+    Family, Header, KeyPart, Row, SpacePrefix, check_format, decode, name_in, successor, try_decode,
+};
 use crate::problem::{Problem, Result, absent_if_malformed};
 
 /// Some of a family's rows, by their own keys.
@@ -114,7 +116,7 @@ impl Reader<'_> {
         let scan = Scan { table: family.table, start: &start, end: Some(&end), reverse: span.reverse };
         let mut last = Ok(true);
         self.view.scan(scan, &mut |key, row| {
-            last = visit(&key[shared..], row);
+            last = check_format(row).and_then(|()| visit(&key[shared..], row));
             matches!(last, Ok(true))
         })?;
         last.map(drop)
@@ -123,7 +125,8 @@ impl Reader<'_> {
 
 impl<K, R: Row> Family<K, R> {
     pub fn decode(&self, bytes: &[u8]) -> Result<R> {
-        decode(bytes).ok_or_else(|| self.malformed())
+        check_format(bytes)?;
+        try_decode(bytes).ok_or_else(|| self.malformed())
     }
 
     pub fn malformed(&self) -> Problem {

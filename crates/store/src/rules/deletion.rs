@@ -42,7 +42,7 @@ impl Edit<'_> {
         seen: Seq,
         key: Option<&Text>,
     ) -> Result<Tenant> {
-        let claim = key.map(|key| Claim::new(&Text::default(), key, &()));
+        let claim = key.map(Claim::bare);
         if let Some((key, claim)) = key.zip(claim.as_ref()) {
             if let Some(NextTenant(next)) = self.stored.get(&DELETION_KEYS, &claim.digest)? {
                 return Ok(next);
@@ -123,6 +123,7 @@ impl Edit<'_> {
     }
 
     fn erase_row(&mut self, table: Table, key: &[u8], row: &[u8]) -> Result<()> {
+        crate::format::check_format(row)?;
         let (tag, own_key) = key[self.stored.prefix.bytes().len()..].split_first().unzip();
         let is = |family_table, family_tag| (table, tag) == (family_table, Some(&family_tag));
         if is(OUTBOX_ENDS.table, OUTBOX_ENDS.tag) {

@@ -58,6 +58,7 @@ impl Snapshot<'_> {
                 Ok(item) => item,
                 // It will come again, as the first of its batch.
                 Err(_) if !loaded.is_empty() => break,
+                Err(problem @ crate::problem::Problem::LaterFormat(_)) => return Err(problem),
                 Err(_) if self.is_last_copy => Loaded::Unreadable,
                 Err(problem) => return Err(problem),
             };

@@ -307,6 +307,10 @@ fn report(context: &mut Context<'_>, space: &Name, problem: Problem) -> Refusal 
             tracing::error!(%space, kind, "a stored row is malformed");
             problem.into_error().into()
         }
+        Problem::LaterFormat(format) => {
+            tracing::error!(%space, format, "a stored row is of a later release");
+            problem.into_error().into()
+        }
         Problem::NoKey(_) | Problem::Refused(_) => problem.into_error().into(),
     }
 }

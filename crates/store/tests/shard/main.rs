@@ -39,6 +39,7 @@ mod tokens;
 mod triggers;
 mod unknown_time;
 mod usage;
+mod versions;
 mod watches;
 mod waves;
 mod world;

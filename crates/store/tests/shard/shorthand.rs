@@ -105,7 +105,15 @@ pub fn derived(doc: &str, value: &str) -> DerivedUpdate {
 }
 
 pub fn handled(seq: Seq, effects: Vec<Effect>) -> Handled {
-    Handled { seq, outcome: Ok(json("1")), effects, logs: Vec::new(), nearer_cause: None, was_parked: false }
+    Handled {
+        seq,
+        outcome: Ok(json("1")),
+        effects,
+        logs: Vec::new(),
+        nearer_cause: None,
+        was_parked: false,
+        lacked_room: false,
+    }
 }
 
 pub fn reply_to() -> Option<ReplyTo> {

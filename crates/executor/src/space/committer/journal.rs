@@ -133,6 +133,7 @@ impl Committer {
 
 impl Space {
     pub(in crate::space) fn finish_handler(&mut self, cx: &mut Context, id: JobId, mut output: RunOutput) {
+        let lacked_room = output.outcome.is_ok() && self.lacks_room(id);
         if output.outcome.is_ok() && (self.yields_to_starved(id) || !self.check_quota(cx, id, &mut output)) {
             self.scheduler.count_withdrawn(1);
             return;
@@ -155,6 +156,7 @@ impl Space {
             logs: output.logs,
             nearer_cause,
             was_parked: self.scheduler.queue.was_parked(&event.program, cx.now),
+            lacked_room,
         };
         let mut size = handled.size() + footprint.size();
         if handled.outcome.is_err() || event.reply_to.is_some() {

@@ -58,8 +58,7 @@ impl Space {
     /// Fails a run that does not fit the space or its outbox. The estimate knows nothing of deliveries, so
     /// before the latter it puts the run off until the store has counted, and is then false.
     pub(super) fn check_quota(&mut self, cx: &Context, id: JobId, output: &mut RunOutput) -> bool {
-        let full_at = self.committer.quota.full_at;
-        if matches!(&self.scheduler[id].task, Task::Handle(event) if event.seq <= full_at) {
+        if self.lacks_room(id) {
             fail(output, limits::SPACE_IS_FULL.into());
             return true;
         }
@@ -84,6 +83,10 @@ impl Space {
         }
         fail(output, format!("the space's outbox would exceed the limit of {} rows", limits::OUTBOX_ROWS));
         true
+    }
+
+    pub(super) fn lacks_room(&self, id: JobId) -> bool {
+        matches!(&self.scheduler[id].task, Task::Handle(event) if event.seq <= self.committer.quota.full_at)
     }
 
     fn fits_outbox(&mut self, id: JobId, rows: u64) -> bool {

@@ -17,9 +17,8 @@ impl Edit<'_> {
     /// The inner error is a mismatch. It is remembered under the key like a success, so that a late
     /// copy of the request cannot commit after its client has been told that it did not.
     pub fn commit(&mut self, commit: Commit) -> Result<std::result::Result<Seq, ApiError>> {
+        let claim = Claim::of_commit(&commit);
         let Commit { expect, writes, user, key, skips_triggers } = commit;
-        let kind = if skips_triggers { "commit without triggers" } else { "commit" };
-        let claim = key.as_ref().map(|key| Claim::new(&user, key, &(kind, &expect, &writes)));
         if let Some(seq) = self.earlier_answer(claim.as_ref())? {
             return Ok(Ok(seq));
         }

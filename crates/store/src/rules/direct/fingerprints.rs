@@ -99,3 +99,33 @@ impl Edit<'_> {
         Ok((row, keys))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::bounds::{BoundsChange, Can, CpuMs};
+
+    use super::*;
+
+    /// It names variants and fields, so even a new name would make a repeat look like another request.
+    #[test]
+    fn the_text_that_is_hashed_is_that_of_earlier_releases() {
+        let rights = ["read:r", "write:w", "send:a/p/s", "secret:s", "request:a.test:1", "schedule", "hooks"];
+        let (can, cpu_ms) = (Some(Can::parse(&rights).ok()), Some(CpuMs::new(50.0).ok()));
+        let deploy = Request::Deploy {
+            program: "p".parse().unwrap(),
+            code: Some(CodeRef::Previous),
+            config: Some(Json::NULL),
+            accept_from: Some(vec!["a".into()]),
+            annotation: Some("note".into()),
+            bounds: BoundsChange { can, cpu_ms, is_paused: Some(true), ..BoundsChange::default() },
+        };
+        let expected = concat!(
+            r#"[[["deploy","p",null,"previous","null",["a"],"note"],[[[{"Read":"r"},{"Write":"w"},"#,
+            r#"{"Send":{"space":"a","program":"p","stream":"s"}},{"Secret":"s"},"#,
+            r#"{"Request":{"host":"a.test","port":1}},"Schedule","Hooks"]],[50],true]],{"Version":3}]"#,
+        );
+        assert_eq!(as_given(&deploy, Some(Expect::Version(3))).to_string(), expected);
+        let secret = Request::SetSecret { name: "s".parse().unwrap(), value: Some(Secret("v".into())) };
+        assert_eq!(as_given(&secret, Some(Expect::Present)).to_string(), r#"[["secret","s","v"],"Present"]"#);
+    }
+}

@@ -93,7 +93,7 @@ impl Edit<'_> {
 
     /// A late copy must not close a space that has been opened since.
     fn once(&mut self, run: u64, what: &str, step: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        let claim = Claim::new(&Text::default(), &format!("restore {run} {what}").into(), &());
+        let claim = Claim::bare(&format!("restore {run} {what}").into());
         if self.earlier_answer(Some(&claim))?.is_none() {
             step(self)?;
             self.remember_answer(Some(claim), Ok(self.header.seq));

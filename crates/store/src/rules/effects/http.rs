@@ -320,7 +320,7 @@ impl Edit<'_> {
         problem: Problem,
     ) -> Result<()> {
         match problem {
-            Problem::Disk(_) => Err(problem),
+            Problem::Disk(_) | Problem::LaterFormat(_) => Err(problem),
             _ => self.give_up_request(key, pending, problem.into_error().message),
         }
     }

@@ -216,7 +216,13 @@ impl Edit<'_> {
                 );
                 return Err(Problem::refused(ErrorCode::AlreadyReplied, message));
             }
-            Again::Never if failure.error.message == MISSED_CHANGES => {
+            // Only a confined program's missed changes have that code, and neither stream nor payload.
+            Again::Never
+                if failure.error.code == EventErrorCode::LimitExceeded
+                    && stream.is_empty()
+                    && failure.target.is_none()
+                    && payload == Json::NULL =>
+            {
                 let message = format!("nothing is left of the events that \"{id}\" tells of: dismiss it");
                 return Err(Problem::refused(ErrorCode::BadRequest, message));
             }

@@ -4,8 +4,8 @@
 //! later than that is refused instead of being run again.
 
 use serde::Serialize;
-use tidewell_model::request::{Commit, Guard, Request};
-use tidewell_model::{ErrorCode, Millis, Seq, Text, UnixMs};
+use tidewell_model::request::{Commit, Expect, Guard, Request};
+use tidewell_model::{ErrorCode, Json, Millis, Seq, Text, UnixMs};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -28,8 +28,44 @@ pub(in crate::rules) struct Claim {
     made_at: Option<UnixMs>,
 }
 
+/// A length and the bytes, written at once.
+struct Raw<'a>(&'a [u8]);
+
+impl Serialize for Raw<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
 impl Claim {
-    pub fn new(user: &Text, key: &Text, request: &impl Serialize) -> Self {
+    /// For a request that its key says all about.
+    pub fn bare(key: &Text) -> Self {
+        Self::new(&Text::default(), key, &())
+    }
+
+    pub fn of_post(user: &Text, key: &Text, program: &str, stream: &str, payload: &Json) -> Self {
+        Self::new(user, key, &("post", program, stream, Raw(payload.as_bytes())))
+    }
+
+    pub fn of_commit(Commit { expect, writes, user, key, skips_triggers }: &Commit) -> Option<Self> {
+        #[derive(Serialize)]
+        enum Expected {
+            Version(u64),
+            Present,
+        }
+        let key = key.as_ref()?;
+        let kind = if *skips_triggers { "commit without triggers" } else { "commit" };
+        let expect = Vec::from_iter(expect.iter().map(|(id, expect)| match *expect {
+            Expect::Version(seq) => (id.as_str(), Expected::Version(seq)),
+            Expect::Present => (id.as_str(), Expected::Present),
+        }));
+        let writes =
+            writes.iter().map(|(id, value)| (id.as_str(), value.as_ref().map(|it| Raw(it.as_bytes()))));
+        Some(Self::new(user, key, &(kind, expect, Vec::from_iter(writes))))
+    }
+
+    /// Another release must arrive at the same hash, so `request` has no type that a message or row also has.
+    fn new(user: &Text, key: &Text, request: &impl Serialize) -> Self {
         // Stored fingerprints have this 1 in front, and must go on matching.
         let bytes = postcard::to_stdvec(&(1u8, request)).expect("requests encode");
         Self::with_fingerprint(user, key, xxh3_64(&bytes))

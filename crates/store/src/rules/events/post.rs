@@ -24,7 +24,7 @@ impl Edit<'_> {
         &mut self,
         Post { program, stream, payload, user, key, cause }: Post,
     ) -> Result<std::result::Result<EventStatus, ApiError>> {
-        let claim = key.as_ref().map(|key| Claim::new(&user, key, &("post", &program, &stream, &payload)));
+        let claim = key.as_ref().map(|key| Claim::of_post(&user, key, &program, &stream, &payload));
         if let Some(first) = self.first_answer(claim.as_ref())? {
             mark!("a post is repeated under its key");
             let (seq, leadership) = match first {

@@ -37,8 +37,15 @@ impl Edit<'_> {
         let (commit_seq, error) = (self.next_seq(), EventError::new(EventErrorCode::LoadFailed, cause));
         for event in events {
             let (outcome, effects, logs) = (Err(Box::new(error.clone())), Vec::new(), Vec::new());
-            let run =
-                Handled { seq: event.seq, outcome, effects, logs, nearer_cause: None, was_parked: true };
+            let run = Handled {
+                seq: event.seq,
+                outcome,
+                effects,
+                logs,
+                nearer_cause: None,
+                was_parked: true,
+                lacked_room: false,
+            };
             self.commit_run(&run, event, commit_seq)?;
         }
         self.revoke()?;

@@ -9,7 +9,7 @@ use tidewell_model::feed::FeedItem;
 use tidewell_model::outbox::{Effect, Parcel};
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::wave::{DerivedUpdate, Handled, ReadSet, Verdict, Wave, WaveFate};
-use tidewell_model::{EventErrorCode, Name, Seq, limits, mark};
+use tidewell_model::{Name, Seq, mark};
 
 use super::queue::{is_stand_in, malformed_row_error};
 use crate::format::rows::{DOCS, EVENTS, GRAPH, INDEXES, Timer};
@@ -21,11 +21,6 @@ use crate::rules::direct::triggers::Firings;
 const DERIVED_WAVE_BYTES: usize = 40 << 20;
 /// Other threads have made a build's rows, so they are fetched early.
 const ROWS_AHEAD: usize = 16;
-
-fn has_failed_for_room(run: &Handled) -> bool {
-    let error = run.outcome.as_ref().err();
-    error.is_some_and(|it| it.code == EventErrorCode::LimitExceeded && it.message == limits::SPACE_IS_FULL)
-}
 
 impl Edit<'_> {
     /// The epoch must be current. Returns `None` for a wave that has been judged before.
@@ -88,7 +83,7 @@ impl Edit<'_> {
         if wave.handled.iter().any(|handled| handled.outcome.is_ok()) && self.is_full()? {
             return Ok(Err(Verdict::Full));
         }
-        if wave.handled.iter().any(has_failed_for_room) && !self.is_full()? {
+        if wave.handled.iter().any(|handled| handled.lacked_room) && !self.is_full()? {
             return Ok(Err(Verdict::HasRoom));
         }
         let firings = match self.firings_of_wave(wave)? {

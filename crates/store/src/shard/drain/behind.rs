@@ -97,7 +97,7 @@ impl Shard {
     ) -> Option<T> {
         let read =
             self.try_to_trim(context, space).and_then(|()| self.edit_in_any_state(context, space, rule));
-        if matches!(read, Err(Problem::Disk(_) | Problem::Malformed(_))) {
+        if matches!(read, Err(Problem::Disk(_) | Problem::Malformed(_) | Problem::LaterFormat(_))) {
             mark!("outbox rows cannot be read");
             self.unreadable.report(space, records(), context.now.mono);
         }

@@ -1,0 +1,51 @@
+//! Versions: one number for all that nodes send and store. See `docs/upgrades.md`.
+//!
+//! A build understands a range of them, but writes only what the cluster's version has. So it runs beside the
+//! release before it, until `tidewell cluster finalize` raises that.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Text;
+
+/// Also the format in a data folder's label, and the first byte of the rows whose layout it brought.
+pub type Version = u8;
+
+/// That of a map or shard which names none.
+pub const FIRST: Version = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versions {
+    pub oldest: Version,
+    pub newest: Version,
+}
+
+impl Versions {
+    pub const OF_THIS_RELEASE: Self = Self { oldest: 4, newest: 4 };
+
+    pub fn contains(self, version: Version) -> bool {
+        (self.oldest..=self.newest).contains(&version)
+    }
+}
+
+impl Default for Versions {
+    fn default() -> Self {
+        Self::OF_THIS_RELEASE
+    }
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { oldest, newest } = self;
+        if oldest == newest { write!(f, "{oldest}") } else { write!(f, "{oldest} to {newest}") }
+    }
+}
+
+/// What a node runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Build {
+    /// Such as `0.4.0`.
+    pub release: Text,
+    pub versions: Versions,
+}
