@@ -823,7 +823,7 @@ paths:
       responses: { "200": *object, default: *error }
 
   /v1/backup:
-    description: For `tidewell backup` of the same version, like the next four paths. Their encoding may change.
+    description: For `tidewell backup` of the same version, like the next seven paths. Their encoding may change.
     post:
       operationId: cutBackup
       summary: Pin one state of all shards, and give a cursor for each
@@ -842,6 +842,27 @@ paths:
     post:
       operationId: renewBackup
       summary: Keep the snapshots of a cursor's store from lapsing
+      requestBody: { required: true, content: *binary }
+      responses: *rows
+
+  /v1/backup/follow:
+    post:
+      operationId: cutFollowedBackup
+      summary: Pin one state of all shards, and give its place in each one's log
+      requestBody: { required: true, content: *binary }
+      responses: *rows
+
+  /v1/backup/entries:
+    post:
+      operationId: readBackupEntries
+      summary: A page of one copy's log
+      requestBody: { required: true, content: *binary }
+      responses: *rows
+
+  /v1/backup/saved:
+    post:
+      operationId: endBackup
+      summary: Say that a cut is saved, which frees its snapshots and the logs before it
       requestBody: { required: true, content: *binary }
       responses: *rows
 

@@ -57,6 +57,14 @@ fn network(out: &mut DescriptorEncoder, net: &Counters) -> fmt::Result {
 }
 
 fn store(out: &mut DescriptorEncoder, readings: &StoreReadings) -> fmt::Result {
+    if let Some(age) = readings.backup_age {
+        write_rows(
+            out,
+            "backup",
+            &[],
+            &[("age_seconds", "Since the state that was last backed up", age / 1000)],
+        )?;
+    }
     let sum = |of: fn(&tidewell_store::Stats) -> u64| readings.shards.iter().map(of).sum();
     let gauges = [
         ("copies", "Copies of shards on this node", readings.activity.copies),

@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
 
+use crate::followed::Followers;
 use crate::group_log::StoredEntries;
 use crate::layout::{Contents, Layout, Record, Rumour};
 use crate::marker::Stamper;
@@ -43,6 +44,7 @@ pub(crate) struct Birth {
     /// The parent's. Its damage may be in either half.
     pub contents: Contents,
     pub campaigns: bool,
+    pub followers: Followers,
 }
 
 /// A recovering copy's request for the entries after an index.

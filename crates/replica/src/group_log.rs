@@ -14,7 +14,7 @@ use tidewell_model::storage::ReadError;
 
 use crate::command::Reshape;
 use crate::layout::{Layout, Position};
-use crate::{Entry, Log};
+use crate::{AppliedLog, Entry, Log};
 
 /// A copy that returns is sent a whole window of these for each group at once, and all commits wait while they are read.
 const APPEND_FROM_DISK: usize = 48 << 10;
@@ -181,6 +181,17 @@ impl GroupLog {
         let is_stored = self.oldest().index < after && after < self.before_cache.index;
         let log = || Self { before_cache: self.before_cache, ..self.emptied(self.base) };
         is_stored.then(|| StoredEntries { log: log(), after, max_bytes })
+    }
+
+    pub fn applied(&self, applied: u64, layout: &Layout) -> AppliedLog {
+        let newest = self.cache.iter().take_while(|entry| entry.index <= applied);
+        AppliedLog {
+            group: self.group,
+            copies: layout.nodes().collect(),
+            disk: self.disk.clone(),
+            stored: (self.oldest().index, self.before_cache.index),
+            newest: newest.map(|entry| entry.data.clone()).collect(),
+        }
     }
 
     /// Whether the log has been neither cut nor begun anew since, so that nothing can have replaced them.

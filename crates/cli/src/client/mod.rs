@@ -40,6 +40,7 @@ const LONGEST_UPLOAD_SECONDS: u64 = 60;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const OUTAGE_PAUSE: Duration = Duration::from_millis(500);
 
+#[derive(Clone)]
 pub struct Client {
     agent: Agent,
     urls: Vec<String>,

@@ -11,6 +11,7 @@ use ureq::http::Method;
 
 use super::{Client, NoAnswer, Request};
 
+#[derive(Clone)]
 pub struct Tenants {
     are_asked_for: bool,
     /// By the user, for any space.

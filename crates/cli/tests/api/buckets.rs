@@ -14,14 +14,15 @@ use tidewell_lab::local::LocalCluster;
 use tidewell_model::cluster::Role;
 
 use crate::backups::{new_space, small};
+use crate::continuous_backups::{FOLLOW, Follower};
 use crate::requests::{Server, response};
-use crate::support::{Space, assert_contains, stderr, stdout};
+use crate::support::{Space, assert_contains, eventually, stderr, stdout};
 
 /// rclone's S3 server, which checks signatures.
 struct S3 {
     process: Child,
     url: String,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 impl S3 {
@@ -40,7 +41,7 @@ impl S3 {
         let url = lines
             .find_map(|line| Some(format!("http://{}", line.split_once("http://")?.1.split_once('/')?.0)));
         std::thread::spawn(|| lines.count());
-        Self { process, url: url.expect("`rclone serve s3` needs version 1.65 or newer"), _folder: folder }
+        Self { process, url: url.expect("`rclone serve s3` needs version 1.65 or newer"), folder }
     }
 
     fn run(&self, space: &Space, line: &str, secret: &str) -> Output {
@@ -76,6 +77,24 @@ fn a_backup_goes_to_s3_and_comes_back() {
     assert_contains(stderr(&absent), "s3://bucket/tuesday/manifest.json is missing");
     stdout(&s3.run(&new, "restore --from s3://bucket/monday", "secret"));
     assert!(stdout(&s3.run(&new, "export", "secret")) == stdout(&s3.run(&old, "export", "secret")));
+}
+
+#[test]
+fn a_continuous_backup_goes_on_in_s3_and_deletes_its_old_points_there() {
+    let (s3, old, new) = (S3::start(), new_space(), new_space());
+    let line = format!("{FOLLOW} --keep 0s --to s3://bucket/live");
+    let follow = || Follower::spawn(&mut command_with_bucket(&s3.url, &old, &line, "secret"));
+    old.put("a", 1);
+    follow().point(0);
+    old.put("b", 2);
+    let mut follower = follow();
+    assert_eq!(follower.point(0)["wholeShards"], 0);
+    follower.catch_up();
+    let first = s3.folder.path().join("bucket/live/points/0000000001.json");
+    eventually("the first point to go", || (!first.exists()).then_some(()));
+    drop(follower);
+    stdout(&s3.run(&new, "restore --from s3://bucket/live", "secret"));
+    assert_eq!([new.doc("a"), new.doc("b")], [1, 2]);
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod commands;
 mod confinement;
 mod confinement_edges;
 mod connections;
+mod continuous_backups;
 mod copies;
 mod deletion;
 mod derived;

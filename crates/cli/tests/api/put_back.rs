@@ -40,7 +40,7 @@ fn space_to_put_back() -> (Space, TempDir) {
 }
 
 /// Takes a step as the command would have, before it was interrupted.
-fn take_step(space: &Space, backup: u64, name: &str, step: RestoreStep) {
+pub fn take_step(space: &Space, backup: u64, name: &str, step: RestoreStep) {
     let batch = RestoreBatch { backup, steps: vec![(Name::new(name).unwrap(), step)] };
     space.send_with("POST /v1/restore", &[], postcard::to_stdvec(&batch).unwrap()).is(200);
 }

@@ -1,6 +1,7 @@
 //! Backups of a cluster that is hard at work, restored into one of another size.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -106,6 +107,27 @@ const JUGGLER: &str = "import { program } from 'tidewell';
 
 #[test]
 fn a_backup_holds_each_effect_once_and_none_without_its_sender() {
+    juggle(|old, place, _| {
+        fs::remove_dir_all(place)?;
+        succeed(command(old, ["backup", "--to"], place))
+    });
+}
+
+#[test]
+fn a_point_holds_each_effect_once_through_kills_of_nodes_and_of_the_follower() {
+    juggle(|old, place, round| {
+        old.restart(&old.nodes[round].name.clone())?;
+        let mut follow = command(old, ["backup", "--to"], place);
+        let mut follower = follow.args(["--follow", "--every", "200ms"]).stdout(Stdio::piped()).spawn()?;
+        let points = follower.stdout.as_mut().map(|out| BufReader::new(out).lines().take(3).count());
+        follower.kill().and_then(|()| follower.wait())?;
+        ensure!(points == Some(3), "the follower has ended");
+        Ok(())
+    });
+}
+
+/// Restores what `back_up` leaves in a folder, in each of three rounds.
+fn juggle(back_up: fn(&mut LocalCluster, &Path, usize) -> Result<()>) {
     const BALLS: u64 = 56;
     with_cluster(Layout::Together, async |old| {
         let (client, spaces) =
@@ -119,9 +141,10 @@ fn a_backup_holds_each_effect_once_and_none_without_its_sender() {
                 Request::event(&spaces[ball as usize % 8], "p", "ball").json(&payload).key(ball.to_string());
             client.post_and_wait(&event).await?;
         }
-        for _ in 0..3 {
-            let (backup, dir) = (TempDir::new()?, TempDir::new()?);
-            succeed(command(old, ["backup", "--to"], backup.path()))?;
+        let backup = TempDir::new()?;
+        for round in 0..3 {
+            let dir = TempDir::new()?;
+            back_up(old, backup.path(), round)?;
             let (new, client) = restored(old, backup.path(), 1, dir.path())?;
             for space in &spaces {
                 client.commit(space, &json!({ "set": { "stop": true } }), "stop").await?;

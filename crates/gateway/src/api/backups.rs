@@ -10,10 +10,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_model::backup::{
     Cursor, CutStep, GivenUp, LONGEST_HOLD, Occupancy, Part, PinnedRead, PutBack, RestoreBatch, RestoreStep,
-    being_restored,
+    Restoring, being_restored,
 };
 use tidewell_model::caller::Call;
 use tidewell_model::era::Era;
+use tidewell_model::following::{BackupNotice, LogCursor, MarkedShard, Saved};
 use tidewell_model::message::Issued;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::HashRange;
@@ -34,6 +35,40 @@ const STEPS_AT_ONCE: usize = 64;
 /// Pins one state of all shards, and answers with the first cursor of each.
 pub async fn cut(gateway: &Gateway, claims: &Claims) -> Answer {
     claims.require_admin()?;
+    let pinned = pin_all(gateway, CutStep::Pin(RandomState::new().hash_one(())), |_| true).await?;
+    let cursor = |(Part { range, era, .. }, response)| match response {
+        Response::Pinned(pin) => Ok(Cursor { pin, range, era, after: None }),
+        _ => Err(wrong_response()),
+    };
+    encoded(&pinned.into_iter().map(cursor).collect::<Result<Vec<_>, _>>()?)
+}
+
+/// The same, with the place of that state in each shard's log. It does not wait for the restore of a single space.
+pub async fn marked_cut(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
+    claims.require_admin()?;
+    let follower = decoded(body, "the request", CURSOR_BYTES).await?;
+    let pin = CutStep::PinAndMark(RandomState::new().hash_one(()), follower);
+    let pinned = pin_all(gateway, pin, |restoring| !matches!(restoring, Restoring::PutBack(_))).await?;
+    let marked = |(Part { range, era, .. }, response)| match response {
+        Response::Marked(marked) => {
+            let (pin, bookmark, copies) = *marked;
+            Ok(MarkedShard { cursor: Cursor { pin, range, era, after: None }, bookmark, copies })
+        }
+        _ => Err(wrong_response()),
+    };
+    encoded(&pinned.into_iter().map(marked).collect::<Result<Vec<_>, _>>()?)
+}
+
+/// Takes the step `pin` in every shard while all are held.
+async fn pin_all(
+    gateway: &Gateway,
+    pin: CutStep,
+    is_in_the_way: fn(Restoring) -> bool,
+) -> Result<Vec<(Part, Response)>, ApiError> {
+    let check_restores = |parts: &[Part]| {
+        let found = parts.iter().filter_map(|part| part.restoring.as_ref()).find(|it| is_in_the_way(it.0));
+        found.map_or(Ok(()), |(_, space)| Err(being_restored(space)))
+    };
     let shards = survey(gateway).await?;
     let began = gateway.backend.now().mono;
     let parts = on_all_lanes(gateway, &shards, CutStep::Survey).await?;
@@ -41,32 +76,49 @@ pub async fn cut(gateway: &Gateway, claims: &Claims) -> Answer {
     if gateway.backend.now().mono - began > LONGEST_HOLD / 2 {
         return Err(too_slow());
     }
-    if let Some((_, space)) = parts.into_iter().find_map(|part| part.restoring) {
-        return Err(being_restored(&space));
-    }
-    let id = RandomState::new().hash_one(());
+    check_restores(&parts)?;
     let held = on_all_lanes(gateway, &shards, CutStep::Hold).await;
-    let cursors = match &held {
-        Ok(_) => try_join_all(Vec::from_iter(shards.iter().map(|shard| pin(gateway, shard, id)))).await,
+    let pins = match &held {
+        Ok(_) => {
+            try_join_all(Vec::from_iter(shards.iter().map(|it| step(gateway, it.range.first, pin)))).await
+        }
         Err(error) => Err(error.clone()),
     };
     let released = on_all_lanes(gateway, &shards, CutStep::Release).await;
-    let holds = |parts: Vec<Part>| Vec::from_iter(parts.iter().map(|part| part.hold));
-    if holds(held?) != holds(released?) {
+    let (held, released) = (held?, released?);
+    if !held.iter().map(|part| part.hold).eq(released.iter().map(|part| part.hold)) {
         return Err(too_slow());
     }
-    encoded(&cursors?)
+    check_restores(&held)?;
+    Ok(shards.into_iter().zip(pins?).collect())
 }
 
 fn too_slow() -> ApiError {
     unavailable("the shards could not be cut at one moment, since some were too slow")
 }
 
-async fn pin(gateway: &Gateway, &Part { range, era, .. }: &Part, id: u64) -> Result<Cursor, ApiError> {
-    match step(gateway, range.first, CutStep::Pin(id)).await? {
-        Response::Pinned(pin) => Ok(Cursor { pin, range, era, after: None }),
+/// A page of one copy's log.
+pub async fn entries(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
+    claims.require_admin()?;
+    let cursor: LogCursor = decoded(body, "the cursor", CURSOR_BYTES).await?;
+    let call = Call::Pinned(cursor.node, None, PinnedRead::Entries(cursor));
+    match read_on(gateway, cursor.node, || gateway.calls.call(call, gateway.calls.deadline())).await? {
+        Response::Entries(entries) => encoded(&entries),
         _ => Err(wrong_response()),
     }
+}
+
+/// Frees a cut's snapshots and the logs before it. A store that does not hear of it does so later.
+pub async fn saved(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
+    claims.require_admin()?;
+    let Saved { age, shards } = decoded(body, "the request", BATCH_BYTES).await?;
+    let known = shards.into_iter().filter(|(cursor, _)| gateway.backend.name_of(cursor.pin.node).is_some());
+    let calls = known.map(|(Cursor { pin, range, .. }, claim)| {
+        let read = PinnedRead::Saved(pin, BackupNotice { shard: range.first, claim, saved: Some(age) });
+        gateway.calls.call(Call::Pinned(pin.node, None, read), gateway.backend.now().mono + LONGEST_HOLD)
+    });
+    join_all(Vec::from_iter(calls)).await;
+    encoded(&())
 }
 
 pub async fn at_cursor(
@@ -79,7 +131,7 @@ pub async fn at_cursor(
     let cursor: Cursor = decoded(body, "the cursor", CURSOR_BYTES).await?;
     let pin = cursor.pin;
     let call = Call::Pinned(pin.node, None, read(cursor));
-    match read_on(gateway, pin, || gateway.calls.call(call, gateway.calls.deadline())).await? {
+    match read_on(gateway, pin.node, || gateway.calls.call(call, gateway.calls.deadline())).await? {
         Response::Rows(page) => encoded(&page),
         Response::Pinned(_) => encoded(&()),
         _ => Err(wrong_response()),

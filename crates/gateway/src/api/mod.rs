@@ -232,6 +232,9 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::BackupRenewal => {
             Box::pin(backups::at_cursor(gateway, &*admit()?, body, PinnedRead::Renew)).await
         }
+        Route::MarkedCut => Box::pin(backups::marked_cut(gateway, &*admit()?, body)).await,
+        Route::BackupEntries => Box::pin(backups::entries(gateway, &*admit()?, body)).await,
+        Route::BackupSaved => Box::pin(backups::saved(gateway, &*admit()?, body)).await,
         Route::Occupancy => Box::pin(backups::occupancy(gateway, &*admit()?)).await,
         Route::BeginRestore => Box::pin(backups::begin_restore(gateway, &*admit()?, body)).await,
         Route::Restore => Box::pin(backups::restore(gateway, &*admit()?, &head.headers, body)).await,

@@ -87,7 +87,7 @@ async fn list_pinned(
                 Some(_) => calls.tenancy(space, scope.issued).await?.1,
                 None => 0,
             };
-            match read_on(scope.gateway, pin, || read(call)).await? {
+            match read_on(scope.gateway, pin.node, || read(call)).await? {
                 Response::PinnedDocs(docs, _) if docs.seq < deleted_at => {
                     return Err(snapshot_has_ended());
                 }

@@ -22,6 +22,9 @@ pub enum Route<'a> {
     Cut,
     BackupRows,
     BackupRenewal,
+    MarkedCut,
+    BackupEntries,
+    BackupSaved,
     Occupancy,
     BeginRestore,
     Restore,
@@ -121,6 +124,9 @@ impl<'a> Route<'a> {
             ("POST", "/v1/backup") => Self::Cut,
             ("POST", "/v1/backup/rows") => Self::BackupRows,
             ("POST", "/v1/backup/renew") => Self::BackupRenewal,
+            ("POST", "/v1/backup/follow") => Self::MarkedCut,
+            ("POST", "/v1/backup/entries") => Self::BackupEntries,
+            ("POST", "/v1/backup/saved") => Self::BackupSaved,
             ("GET", "/v1/restore") => Self::Occupancy,
             ("POST", "/v1/restore/begin") => Self::BeginRestore,
             ("POST", "/v1/restore") => Self::Restore,
@@ -151,6 +157,9 @@ impl<'a> Route<'a> {
             Self::Cut
             | Self::BackupRows
             | Self::BackupRenewal
+            | Self::MarkedCut
+            | Self::BackupEntries
+            | Self::BackupSaved
             | Self::Occupancy
             | Self::BeginRestore
             | Self::Restore => "backup",

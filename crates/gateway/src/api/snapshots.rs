@@ -1,10 +1,9 @@
 //! Reading on in a snapshot that one store keeps.
 
-use tidewell_model::ApiError;
-use tidewell_model::ErrorCode;
-use tidewell_model::backup::{Pin, snapshot_has_ended};
+use tidewell_model::backup::snapshot_has_ended;
 use tidewell_model::cluster::{Liveness, NodeStatus};
 use tidewell_model::request::Response;
+use tidewell_model::{ApiError, ErrorCode, NodeId};
 
 use super::cluster::ask_status;
 use crate::Gateway;
@@ -12,18 +11,17 @@ use crate::Gateway;
 /// Makes the call for a page only if the map has its store, since each node that is called leaves some state behind.
 pub async fn read_on(
     gateway: &Gateway,
-    pin: Pin,
+    store: NodeId,
     call: impl AsyncFnOnce() -> Result<Response, ApiError>,
 ) -> Result<Response, ApiError> {
-    if gateway.backend.name_of(pin.node).is_none() {
+    if gateway.backend.name_of(store).is_none() {
         // This node may have no map yet.
         gateway.backend.readiness().map_err(crate::calls::unavailable)?;
         return Err(snapshot_has_ended());
     }
     match call().await {
         Err(error) if error.code == ErrorCode::Unavailable => {
-            let may_answer =
-                |node: &NodeStatus| node.info.id() == pin.node && node.liveness != Liveness::Down;
+            let may_answer = |node: &NodeStatus| node.info.id() == store && node.liveness != Liveness::Down;
             Err(if ask_status(gateway).await?.nodes.iter().any(may_answer) {
                 error
             } else {

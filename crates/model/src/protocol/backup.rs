@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounds::Bounds;
 use crate::era::Era;
+use crate::following::{BackupNotice, FollowerId, LogCursor};
 use crate::program::Code;
 use crate::request::Selection;
 use crate::storage::{HashRange, Table};
@@ -33,6 +34,8 @@ pub enum CutStep {
     Release,
     /// For a restore. `Part`, once the shard has got so far, so that no new space repeats a seq or a tenant.
     ReachEra(Era),
+    /// `Marked`. As `Pin`, once the id has gone through the log.
+    PinAndMark(u64, FollowerId),
 }
 
 /// One lane's part of a shard.
@@ -77,7 +80,7 @@ pub fn snapshot_has_ended() -> ApiError {
     ApiError::new(ErrorCode::NotFound, message)
 }
 
-/// What is asked of the snapshots and uploads that a node keeps. Only the first two and the last two go through a leader.
+/// What is asked of the snapshots and uploads that a node keeps. Those that make or take one go through a leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PinnedRead {
     /// `Pinned`.
@@ -94,15 +97,25 @@ pub enum PinnedRead {
     AddPart(u64, Bytes),
     /// `Upload`: all that has come of it, which is then forgotten.
     TakeUpload,
+    /// `Marked`.
+    KeepMarked(Pin, HashRange, FollowerId),
+    /// `Entries`.
+    Entries(LogCursor),
+    /// `Done`. It ends the pin's snapshot of the shard.
+    Saved(Pin, BackupNotice),
 }
 
 impl PinnedRead {
-    /// The shard that it reads, unless it reads one space.
-    pub fn range(&self) -> Option<HashRange> {
+    /// The first hash of the shard that it reads, unless it reads one space.
+    pub fn shard(&self) -> Option<SpaceHash> {
         match self {
             Self::KeepShard(_, range)
+            | Self::KeepMarked(_, range, _)
             | Self::Rows(Cursor { range, .. })
-            | Self::Renew(Cursor { range, .. }) => Some(*range),
+            | Self::Renew(Cursor { range, .. }) => Some(range.first),
+            Self::Entries(LogCursor { shard, .. }) | Self::Saved(_, BackupNotice { shard, .. }) => {
+                Some(*shard)
+            }
             Self::FirstDocs(_) | Self::Docs(..) | Self::AddPart(..) | Self::TakeUpload => None,
         }
     }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::backup::{CutStep, PinnedRead};
 use crate::cluster::{ClusterMessage, TimeMessage};
 use crate::feed::{Beat, Feed, Holder};
+use crate::following::BackupNotice;
 use crate::request::{Refusal, Request, Response, Selection};
 use crate::roster::Filter;
 use crate::subscription::{Order, Results};
@@ -98,6 +99,7 @@ pub enum Message {
     Replica(Bytes),
     Cluster(ClusterMessage),
     Time(TimeMessage),
+    Backup(Box<BackupNotice>),
 }
 
 /// For which of a name's tenants a call is made. Any other refuses it.
@@ -157,13 +159,14 @@ impl ReadJob {
     /// A hash of the shard that it reads.
     pub fn hash(&self) -> SpaceHash {
         match &self.request {
-            Request::Pinned(read) if let Some(range) = read.range() => range.first,
+            Request::Pinned(read) if let Some(first) = read.shard() => first,
             _ => self.space.space_hash(),
         }
     }
 
     /// It reads a snapshot that was taken earlier, so its store need not hold the shard any more.
     pub fn is_of_kept_snapshot(&self) -> bool {
-        matches!(&self.request, Request::Pinned(read) if matches!(**read, PinnedRead::Docs(..) | PinnedRead::Rows(_) | PinnedRead::Renew(_)))
+        use PinnedRead::{Docs, Entries, Renew, Rows, Saved};
+        matches!(&self.request, Request::Pinned(read) if matches!(**read, Docs(..) | Rows(_) | Renew(_) | Entries(_) | Saved(..)))
     }
 }

@@ -6,6 +6,7 @@ pub mod caller;
 pub mod cluster;
 pub mod delta;
 pub mod feed;
+pub mod following;
 pub mod load;
 pub mod message;
 pub mod request;

@@ -357,6 +357,10 @@ pub enum Response {
     Upload(bytes::Bytes),
     /// The last document or name that it has dealt with, if the step was too much at once.
     Restored(Option<Text>),
+    /// With the shard's copies.
+    Marked(Box<(Pin, crate::following::Bookmark, Vec<NodeId>)>),
+    /// Empty if the copy lacks the first.
+    Entries(Vec<bytes::Bytes>),
 }
 
 /// Why a request got no [`Response`].

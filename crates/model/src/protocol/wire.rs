@@ -85,6 +85,7 @@ impl Label {
             Message::NearlyFull
             | Message::Succession(_)
             | Message::Reread(_)
+            | Message::Backup(_)
             | Message::Pinned { .. }
             | Message::Cluster(_) => Self::Store,
         }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use crate::following::ShardLog;
 use crate::{Millis, SpaceHash};
 
 /// Each table is ordered by key. Every key of a shard's tables starts with a space's hash, big-endian,
@@ -126,6 +127,11 @@ pub trait View {
     /// The same state for the keys of these scans alone, which can be kept for long at a cost of at most `bytes` of
     /// memory. `None` if there is no such view.
     fn narrowed(&self, _scans: &[Scan<'_>], _bytes: usize) -> Option<SharedView> {
+        None
+    }
+
+    /// The entries that have led to this state. Only a view for a continuous backup has them.
+    fn log(&self) -> Option<&dyn ShardLog> {
         None
     }
 }

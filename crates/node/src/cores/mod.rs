@@ -6,6 +6,7 @@
 //! `store_host`, which replicates it and is the output gate: it alone lets out what rests on those writes.
 
 mod arrivals;
+pub mod backups;
 pub mod delegation;
 pub mod handover;
 mod health;

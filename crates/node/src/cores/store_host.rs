@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tidewell_control::{Activity, Policy, ShardReport};
 use tidewell_model::cluster::{CONTROL_GROUP, ClusterMessage, MapChange};
+use tidewell_model::following::{BackupNotice, ShardLog};
 use tidewell_model::message::{CallId, ReadJob};
 use tidewell_model::request::Refusal;
 use tidewell_model::routing::Route;
@@ -17,9 +18,10 @@ use tidewell_model::storage::ReadError;
 use tidewell_model::time::TICK;
 use tidewell_model::wire::LaneId;
 use tidewell_model::{BootId, Leadership, Message, Millis, NodeId, ShardId, SpaceHash, mark};
-use tidewell_replica::{Engine, Event, GroupStatus, Log, Reluctance, Replicas, Role, WriteError};
+use tidewell_replica::{AppliedLog, Engine, Event, GroupStatus, Log, Reluctance, Replicas, Role, WriteError};
 use tidewell_store::{Action, AgeClock, Counters, HttpResult, HttpTicket, Stats};
 
+use super::backups::{WithLog, concerns_log, notice_of};
 use super::delegation::{Held, Item, LaneReadings, Layer, News, Proposal, Report, Session};
 use super::steering::Steering;
 use super::store_work::{StoreReadings, Work};
@@ -60,6 +62,7 @@ pub struct StoreHost<E: Engine> {
     succession: Succession,
     warmers: usize,
     delegated: BTreeMap<ShardId, Delegated>,
+    node: NodeId,
     boot: BootId,
     sessions: u64,
     rollbacks_noticed: u64,
@@ -78,12 +81,15 @@ pub struct StoreHost<E: Engine> {
     /// See [`Activity::room`].
     room: Option<u64>,
     reads: Vec<ReadJob>,
+    /// When the latest backup was cut, which may be before the start of the process.
+    backed_up_at: Option<i64>,
     work: Work<E::Snapshot>,
 }
 
 impl<E: Engine> StoreHost<E> {
     pub fn open(config: Config, log: Arc<dyn Log>, engine: E, now: Duration) -> Result<Self, ReadError> {
         Ok(Self {
+            node: config.replica.node,
             boot: config.replica.boot,
             steering: Steering::new(config.replica.node, config.placement),
             succession: Succession::new(config.lanes),
@@ -102,6 +108,7 @@ impl<E: Engine> StoreHost<E> {
             has_let_go: false,
             room: None,
             reads: Vec::new(),
+            backed_up_at: None,
             work: Work::default(),
         })
     }
@@ -161,6 +168,7 @@ impl<E: Engine> StoreHost<E> {
                 }
             }
             Message::Succession(message) => self.succession.receive(now, from, *message),
+            Message::Backup(notice) => self.on_backup(*notice),
             Message::Reread(job) => self.reads.push(*job),
             Message::Pinned { id, space, read } => self.reads.push(ReadJob::pinned(from, id, space, *read)),
             Message::Cluster(ClusterMessage::ToController(bytes)) => {
@@ -290,6 +298,7 @@ impl<E: Engine> StoreHost<E> {
                     && group.route.as_ref().is_none_or(|route| route.leader.is_none())
             }),
             damaged: count(|group| group.damaged),
+            backup_age: self.backed_up_at.map(|at| self.millis().saturating_sub_signed(at)),
             stored_bytes: groups.iter().map(|group| group.size_bytes).sum(),
         }
     }
@@ -474,14 +483,35 @@ impl<E: Engine> StoreHost<E> {
 
     /// A snapshot may answer only for ranges that this node holds at the moment it is taken.
     fn start_reads(&mut self) {
-        let (held, others): (Vec<_>, Vec<_>) = self
+        let (mut held, others): (Vec<_>, Vec<_>) = self
             .reads
             .drain(..)
             .partition(|job| job.is_of_kept_snapshot() || self.replicas.holds(job.hash()));
         others.into_iter().for_each(|job| self.redirect(job.asker, job.id, job.hash()));
+        for job in Vec::from_iter(held.extract_if(.., |job| concerns_log(job))) {
+            match self.replicas.applied_log(job.hash()) {
+                Some(log) => self.start_log_read(job, log),
+                None => held.push(job),
+            }
+        }
         if !held.is_empty() {
             self.work.reads.push((self.replicas.snapshot(), held));
         }
+    }
+
+    fn start_log_read(&mut self, job: ReadJob, log: AppliedLog) {
+        if let Some(notice) = notice_of(&job, &log) {
+            self.on_backup(notice);
+            let others = log.copies().into_iter().filter(|&node| node != self.node);
+            self.work.messages.extend(others.map(|node| (node, Message::Backup(Box::new(notice)))));
+        }
+        self.work.log_reads.push((WithLog { snapshot: self.replicas.snapshot(), log }, job));
+    }
+
+    fn on_backup(&mut self, BackupNotice { shard, claim, saved }: BackupNotice) {
+        claim.into_iter().for_each(|claim| self.replicas.keep_log(shard, claim));
+        let cut_at = saved.map(|age| self.millis().cast_signed().saturating_sub_unsigned(age));
+        self.backed_up_at = self.backed_up_at.max(cut_at);
     }
 
     /// A lane's old snapshot would keep a write buffer in memory, so each gets the new one, whatever has changed.

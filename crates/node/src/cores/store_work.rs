@@ -6,6 +6,7 @@ use tidewell_model::{Message, Millis, NodeId};
 use tidewell_replica::{LogBatch, SnapshotJob};
 use tidewell_store::{Counters, HttpJob, Stats};
 
+use super::backups::WithLog;
 use super::delegation::News;
 use super::succession::Warmup;
 
@@ -20,6 +21,8 @@ pub struct Work<Snapshot> {
     pub has_alarm: bool,
     /// To be answered by [`tidewell_store::serve`], each from the snapshot beside it.
     pub reads: Vec<(Snapshot, Vec<ReadJob>)>,
+    /// To be answered by [`tidewell_store::Pins`].
+    pub log_reads: Vec<(WithLog<Snapshot>, ReadJob)>,
     /// Each must be run, and its result reported.
     pub snapshot_jobs: Vec<SnapshotJob>,
     /// Each to be run on the snapshot beside it.
@@ -38,6 +41,7 @@ impl<Snapshot> Default for Work<Snapshot> {
             flush_engine: false,
             has_alarm: false,
             reads: Vec::new(),
+            log_reads: Vec::new(),
             snapshot_jobs: Vec::new(),
             warmups: Vec::new(),
             requests: Vec::new(),
@@ -62,6 +66,8 @@ pub struct StoreReadings {
     pub leaderless: u64,
     pub damaged: u64,
     pub stored_bytes: u64,
+    /// Of the latest backup that it has heard of.
+    pub backup_age: Option<Millis>,
 }
 
 impl StoreReadings {

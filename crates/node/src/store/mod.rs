@@ -242,6 +242,7 @@ impl Driver {
         work.news.into_iter().for_each(|(lane, news)| self.switchboard.parts().duty.lanes.tell(lane, news));
         self.switchboard.send_now(work.messages);
         work.reads.into_iter().for_each(|(snapshot, jobs)| self.inbox.readers.read(snapshot, jobs));
+        work.log_reads.into_iter().for_each(|(view, job)| self.inbox.readers.read(view, vec![job]));
         work.snapshot_jobs.into_iter().for_each(|job| self.snapshot_queue.put(job));
         work.warmups.into_iter().for_each(|job| self.warmers.send(job).expect("warmers never end"));
         work.requests.into_iter().for_each(|job| self.requester.start(job, &self.inbox));

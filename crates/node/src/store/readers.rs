@@ -172,7 +172,7 @@ impl Readers {
         (loaded, took)
     }
 
-    pub fn read(&self, snapshot: DiskSnapshot, jobs: Vec<ReadJob>) {
+    pub fn read(&self, snapshot: impl View + Send + Sync + 'static, jobs: Vec<ReadJob>) {
         let snapshot: Snapshot = Arc::new(snapshot);
         self.add(jobs.into_iter().map(|job| (snapshot.clone(), job)));
     }

@@ -122,6 +122,7 @@ impl<T> Group<T> {
             lost: self.lost,
             contents: self.record.contents,
             campaigns: self.leadership.is_some(),
+            followers: self.retention.followers.of_child(),
         };
         context.tickets.note_split(self.id, child);
         context.offspring.push((child, Offspring::Born(birth)));

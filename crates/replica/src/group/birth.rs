@@ -116,6 +116,7 @@ impl<T> Group<T> {
         self.record =
             Record { layout: birth.layout, applied: base.max(Position::BIRTH), splits: vec![], contents };
         self.lost &= birth.lost;
+        self.retention.followers = birth.followers;
         context.engine.record(self.id, &self.record);
         self.follow_record(context);
         if is_first {

@@ -1,17 +1,19 @@
-//! How much of the log is kept for other copies, and cutting the rest.
+//! How much of the log is kept for other copies and for backups, and cutting the rest.
 
 use std::collections::VecDeque;
 
+use tidewell_model::following::LogClaim;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{Millis, NodeId, mark};
 
 use super::Group;
-use crate::LogWrite;
 use crate::context::Context;
+use crate::followed::Followers;
 use crate::layout::Position;
 use crate::pace::HURRY_AT_PERCENT;
 use crate::window::Window;
 use crate::wire::Message;
+use crate::{AppliedLog, LogWrite};
 
 /// How many flushes' worth of log is kept for a member that lags...
 const FLUSHES_KEPT_FOR_LAG: usize = 8;
@@ -19,6 +21,8 @@ const FLUSHES_KEPT_FOR_LAG: usize = 8;
 const FLUSHES_KEPT_FOR_TRANSFER: usize = 32;
 /// It gets more, up to this many times the group's size: during another snapshot it would only fall as far behind.
 const SIZES_KEPT_FOR_TRANSFER: u64 = 4;
+/// A backup gets as much as a member that lags, or this many times the group's size: beyond that the rows are less to read.
+const SIZES_KEPT_FOR_BACKUP: u64 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Checkpoint {
@@ -39,6 +43,7 @@ pub(super) struct Retention {
     /// How much it needs, in percent of the log that may be kept for it.
     pub needed_percent: u64,
     held_at_last_flush: u64,
+    pub followers: Followers,
 }
 
 impl Retention {
@@ -55,12 +60,13 @@ impl Retention {
     }
 
     /// Where the log may be cut after a flush. `held` is the last entry that all members have, and raft-rs may
-    /// still read those after `told`. `size` measures the group, if it has rows.
+    /// still read those after `told`, as a backup may those after `followed`. `size` measures the group, if it has rows.
     fn after_flush<T>(
         &mut self,
         context: &Context<T>,
         held: u64,
         told: u64,
+        followed: Option<u64>,
         size: impl FnOnce() -> Option<u64>,
     ) -> Position {
         let is_in_use = context.now < self.needed_until;
@@ -70,14 +76,19 @@ impl Retention {
         self.held_at_last_flush = held;
         let most_kept = if is_in_use { FLUSHES_KEPT_FOR_TRANSFER } else { FLUSHES_KEPT_FOR_LAG };
         let unneeded = if is_in_use { 0 } else { held };
-        let bytes_kept = is_in_use.then(size).flatten().map(|size| SIZES_KEPT_FOR_TRANSFER * size);
+        let size = (is_in_use || followed.is_some()).then(size).flatten();
+        let bytes_kept = size.filter(|_| is_in_use).map(|size| SIZES_KEPT_FOR_TRANSFER * size);
         let mut base = Position::default();
         while self.checkpoints.len() > 1 {
             let oldest = self.checkpoints[0];
-            let is_small = bytes_kept.is_some_and(|most| self.applied_bytes - oldest.applied_bytes <= most);
+            let bytes = self.applied_bytes - oldest.applied_bytes;
+            let is_followed = followed.is_some_and(|after| oldest.applied.index > after)
+                && (self.checkpoints.len() <= FLUSHES_KEPT_FOR_LAG
+                    || size.is_some_and(|size| bytes <= SIZES_KEPT_FOR_BACKUP * size));
+            let is_small = bytes_kept.is_some_and(|most| bytes <= most);
             let is_needed =
                 oldest.applied.index > unneeded && (self.checkpoints.len() <= most_kept || is_small);
-            if is_needed || oldest.applied.index > told {
+            if is_needed || is_followed || oldest.applied.index > told {
                 break;
             }
             base = base.max(oldest.applied);
@@ -121,13 +132,24 @@ impl<T> Group<T> {
         let (held, claim) = (self.index_held_by_all(), self.claim());
         // raft-rs is told of an applied entry only once it is synced, and may read it until then.
         let told = self.raft.raft_log.applied;
-        let base = self.retention.after_flush(context, held, told, || claim.map(size_of));
+        let cut = self.log().base().index;
+        let followed =
+            self.retention.followers.want_after(cut, context.now).filter(|_| !context.is_nearly_full);
+        let base = self.retention.after_flush(context, held, told, followed, || claim.map(size_of));
         if base > self.log().base() {
             mark!("the log is cut");
             self.raft.mut_store().cut(base);
             context.log.push(self.id, LogWrite::CutBefore(base.index + 1));
             self.touch_log(context);
         }
+    }
+
+    pub fn keep_log_for(&mut self, context: &Context<T>, claim: LogClaim) {
+        self.retention.followers.note(claim, context.now);
+    }
+
+    pub fn applied_log(&self) -> Option<AppliedLog> {
+        self.is_active().then(|| self.log().applied(self.record.applied.index, &self.record.layout))
     }
 
     /// Only a leader knows of anyone who lags.

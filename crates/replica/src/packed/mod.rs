@@ -7,10 +7,12 @@ mod packer;
 
 use bytes::Bytes;
 use postcard::take_from_bytes;
+use tidewell_model::following::RowWrite;
 use tidewell_model::storage::{ReadError, Table};
 use tidewell_model::{SpaceHash, delta, mark};
 
 pub use self::packer::Packer;
+pub(crate) use self::packer::split_off_space;
 use crate::command::{Row, RowWriter, take_table};
 use crate::key::head_of;
 use crate::spoilt::SPOILT;
@@ -117,6 +119,26 @@ pub(crate) fn unpack(
         writer.push(Row { table, key: &key, value: Some(value.as_deref().unwrap_or(SPOILT)) });
     }
     writer.finish()
+}
+
+/// See [`crate::writes_in`]. Deltas stay as they are.
+pub(crate) fn writes_in_part(
+    entry: &Bytes,
+    part: &[u8],
+    visit: &mut impl FnMut(Table, &[u8], Bytes, RowWrite),
+) -> Option<()> {
+    for PackedRow { table, space, own_key, form, size, bytes } in
+        (PackedRows { rest: part, spaces: Vec::new() })
+    {
+        let write = match form {
+            DELETED => RowWrite::Delete,
+            LZ4 => RowWrite::Put(lz4_flex::block::decompress(bytes, size).ok()?.into()),
+            DELTA => RowWrite::Delta(size, entry.slice_ref(bytes)),
+            _ => RowWrite::Put(entry.slice_ref(bytes)),
+        };
+        visit(table, space, entry.slice_ref(own_key), write);
+    }
+    Some(())
 }
 
 struct PackedRow<'a> {

@@ -119,7 +119,7 @@ impl Packer {
 }
 
 /// A shard's keys start with a hash, and a name that ends with a zero byte.
-fn split_off_space(key: &[u8]) -> (&[u8], &[u8]) {
+pub(crate) fn split_off_space(key: &[u8]) -> (&[u8], &[u8]) {
     let name_len = key.iter().skip(size_of::<SpaceHash>()).position(|&byte| byte == 0);
     key.split_at(name_len.map_or(0, |len| size_of::<SpaceHash>() + len + 1))
 }

@@ -1,9 +1,10 @@
 //! What the cores above use to read and write.
 
+use tidewell_model::following::LogClaim;
 use tidewell_model::{Millis, ShardId, SpaceHash};
 
 use super::Replicas;
-use crate::{Claim, Clocks, Engine, Leader, Part, Referees};
+use crate::{AppliedLog, Claim, Clocks, Engine, Leader, Part, Referees};
 
 impl<E: Engine, T> Replicas<E, T> {
     /// `Some` from [`Leading`](crate::Event::Leading) until just before
@@ -96,6 +97,18 @@ impl<E: Engine, T> Replicas<E, T> {
     /// All that has been applied, which includes whatever a released item rests on.
     pub fn snapshot(&self) -> E::Snapshot {
         self.engine.snapshot()
+    }
+
+    /// The entries that have led to a [`Replicas::snapshot`] taken now, if this node [holds](Self::holds) the hash.
+    pub fn applied_log(&self, hash: SpaceHash) -> Option<AppliedLog> {
+        self.groups[&self.group_of(hash)?].applied_log()
+    }
+
+    /// Keeps the log of the hash's shard for a backup, within bounds and unless the disk is nearly full.
+    pub fn keep_log(&mut self, hash: SpaceHash, claim: LogClaim) {
+        if let Some(group) = self.group_of(hash).and_then(|id| self.groups.get_mut(&id)) {
+            group.keep_log_for(&self.context, claim);
+        }
     }
 
     /// A read of the group's rows has failed. The copy goes on serving what it can until it is replaced.

@@ -6,6 +6,7 @@
 mod changes;
 mod chaos;
 mod cluster;
+mod followers;
 mod fuzz;
 mod history;
 mod late_takeovers;

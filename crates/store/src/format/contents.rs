@@ -18,6 +18,8 @@ use crate::problem::{Problem, Result};
 pub enum Kind {
     /// The header of a space that is in use.
     Space,
+    /// That of one which is half restored.
+    Closed,
     /// That of one which was deleted, or has only been sent to.
     Tombstone,
     Document,
@@ -29,8 +31,11 @@ pub enum Kind {
 impl Kind {
     pub fn of(StoredRow { table, key, value }: &StoredRow) -> Self {
         match *table {
-            Table::Spaces if decode::<Header>(value).is_some_and(|it| it.cold.life.is_in_use) => Self::Space,
-            Table::Spaces => Self::Tombstone,
+            Table::Spaces => match decode::<Header>(value) {
+                Some(header) if header.cold.life.restoring.is_some() => Self::Closed,
+                Some(header) if header.cold.life.is_in_use => Self::Space,
+                _ => Self::Tombstone,
+            },
             table if DOCS.own_key(table, key).is_some() => Self::Document,
             table if SECRETS.own_key(table, key).or(CARRIED.own_key(table, key)).is_some() => Self::Secret,
             _ => Self::Other,
@@ -71,6 +76,13 @@ fn read<'a, K, R: Row>(family: &Family<K, R>, row: &'a StoredRow) -> Result<Opti
 }
 
 impl Contents {
+    /// A space's rows of these kinds must be given together. Any other means the same in whichever batch.
+    pub fn is_setup(StoredRow { table, key, .. }: &StoredRow) -> bool {
+        let tags = [DELETION_KEYS.tag, EARLY_TOKENS.tag, PROGRAMS.tag, UPGRADES.tag, CODE.tag, SECRETS.tag];
+        *table == Table::Spaces
+            || (*table == Table::Data && key.first().is_some_and(|tag| tags.contains(tag)))
+    }
+
     pub fn of(rows: Vec<StoredRow>) -> std::result::Result<Self, ApiError> {
         Self::gather(rows).map_err(Problem::into_error)
     }

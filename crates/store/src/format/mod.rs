@@ -15,6 +15,7 @@ mod old_requests;
 mod reader;
 #[cfg(test)]
 mod released;
+pub mod replay;
 pub mod rows;
 pub mod usage;
 

@@ -8,6 +8,7 @@ mod clients;
 mod faults;
 mod figures;
 mod loads;
+mod log_reads;
 mod near;
 mod pages;
 mod pending;
@@ -24,6 +25,7 @@ use tidewell_model::storage::{ReadError, View};
 use tidewell_model::{Message, Millis, NodeId, Now, mark};
 
 pub(crate) use self::clients::involves_derived_values;
+pub(crate) use self::log_reads::key_of_cut;
 pub(crate) use self::near::NearSnapshot;
 pub use self::pins::Pins;
 pub use self::rehearsal::rehearse;

@@ -11,7 +11,7 @@ use tidewell_model::storage::{HashRange, Scan, SharedView, Table, View};
 use tidewell_model::{ErrorCode, Message, Millis, Name, NodeId, Now};
 
 use super::uploads::Uploads;
-use super::{Notes, Served, Snapshot, rows};
+use super::{Notes, Served, Snapshot, log_reads, rows};
 use crate::format::rows::DOCS;
 use crate::format::{Reader, SpacePrefix, successor};
 use crate::problem::{Problem, Result};
@@ -70,6 +70,7 @@ impl Pins {
                 (Problem::Disk(_), PinnedRead::FirstDocs(_)) if !job.other_copies.is_empty() => {
                     Refusal::Unsure
                 }
+                (_, PinnedRead::Entries(_)) => Refusal::Unsure,
                 (problem, _) => problem.into_error().into(),
             }
         });
@@ -98,6 +99,21 @@ impl Pins {
             &PinnedRead::KeepShard(pin, range) => {
                 self.keep_for_backup(kept(pin, Subject::Shard(range), view));
                 Ok(Response::Pinned(pin))
+            }
+            &PinnedRead::KeepMarked(pin, range, _) => {
+                let first = self.keep_for_backup(kept(pin, Subject::Shard(range), view));
+                let log = first.as_ref().and_then(|view| view.log());
+                let marked = log.and_then(|log| Some((pin, log_reads::bookmark(log, pin.id)?, log.copies())));
+                Ok(Response::Marked(Box::new(marked.ok_or_else(lacks_entries)?)))
+            }
+            PinnedRead::Entries(cursor) => {
+                log_reads::page(view.log(), cursor).map(Response::Entries).ok_or_else(lacks_entries)
+            }
+            PinnedRead::Saved(pin, notice) => {
+                let is_its =
+                    |kept: &Kept| matches!(kept.subject, Subject::Shard(it) if it.first == notice.shard);
+                self.lock().retain(|kept| kept.pin != *pin || !is_its(kept));
+                Ok(Response::Done)
             }
             PinnedRead::Rows(cursor) => {
                 let shard = Subject::Shard(cursor.range);
@@ -141,15 +157,18 @@ impl Pins {
     }
 
     /// A cut that fails is tried again and again, and nobody reads its snapshots. So only the last two stay.
-    /// Those that have been read to their end go too.
-    fn keep_for_backup(&self, new: Kept) {
+    /// Those that have been read to their end go too. Returns the snapshot that the cut's reader will get.
+    fn keep_for_backup(&self, new: Kept) -> Option<SharedView> {
         let mut all = self.lock();
         all.iter_mut().filter(|kept| kept.is_finished).for_each(|kept| kept.view = None);
         let is_unread = |kept: &Kept| matches!(kept.subject, Subject::Shard(_)) && !kept.has_been_read;
         let other = all.iter().rfind(|kept| is_unread(kept) && kept.pin != new.pin).map(|kept| kept.pin);
         all.retain(|kept| !is_unread(kept) || kept.pin == new.pin || Some(kept.pin) == other);
         // A repeat may come after the cut has ended. The first one is the one that is found.
+        let first =
+            all.iter().find(|it| it.pin == new.pin && it.subject == new.subject).unwrap_or(&new).view.clone();
         all.push(new);
+        first
     }
 
     fn keep_for_export(&self, new: Kept) -> Result<()> {
@@ -194,6 +213,10 @@ impl Pins {
     fn lock(&self) -> MutexGuard<'_, Vec<Kept>> {
         self.kept.lock().expect("no holder of the lock panics")
     }
+}
+
+fn lacks_entries() -> Problem {
+    Problem::refused(ErrorCode::Unavailable, "this copy cannot read the newest entries of its log")
 }
 
 fn narrowed_to_documents(view: &dyn View, space: &Name) -> Option<SharedView> {

@@ -9,7 +9,7 @@ use crate::format::{MALFORMED_HEADER, Reader, SpacePrefix, encode, space_of_head
 use crate::problem::{Problem, Result};
 
 /// Small, since a page shares its link with commits.
-const PAGE_BYTES: usize = 512 << 10;
+pub(super) const PAGE_BYTES: usize = 512 << 10;
 
 pub(super) fn page(view: &dyn View, cursor: &Cursor) -> Result<RowPage> {
     let (mut page, mut room) = (RowPage::default(), PAGE_BYTES);
@@ -52,7 +52,8 @@ fn space_after(view: &dyn View, range: HashRange, last: Option<&Name>) -> Result
 /// Stops once `room` is used up.
 fn rows_of(space: Reader<'_>, after: Option<(Table, &Bytes)>, room: &mut usize) -> Result<Vec<StoredRow>> {
     let header = space.header()?;
-    if header.cold.life.restoring.is_some() {
+    // A continuous backup cannot wait, and has the space as it is: closed.
+    if header.cold.life.restoring.is_some() && space.view.log().is_none() {
         // Not a retryable error, since the snapshot will never have it otherwise.
         return Err(Problem::not_found(format!(
             "the snapshot has the space {:?} half restored",

@@ -7,11 +7,13 @@ use tidewell_model::backup::{CutStep, LONGEST_HOLD, Part, Pin, PinnedRead};
 use tidewell_model::era::Era;
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::{Refusal, Request, Response};
+use tidewell_model::storage::Table;
 use tidewell_model::{HashSet, Millis, wire::LaneId};
 
 use super::Shard;
 use super::write_barrier::Reason;
 use crate::context::Asker;
+use crate::serve::key_of_cut;
 use crate::{Action, Context, HttpResult, HttpTicket};
 
 #[derive(Debug, Default)]
@@ -43,10 +45,17 @@ impl Holds {
 impl Shard {
     pub(super) fn cut(&mut self, context: &mut Context<'_>, asker: Asker, step: CutStep) {
         // A late copy must not pin a later state.
-        if let CutStep::Pin(id) = step
+        if let CutStep::Pin(id) | CutStep::PinAndMark(id, _) = step
             && self.holds.is_on()
         {
-            let read = PinnedRead::KeepShard(Pin { node: self.config.node, id }, self.range);
+            let pin = Pin { node: self.config.node, id };
+            let read = match step {
+                CutStep::PinAndMark(_, follower) => {
+                    context.txn.delete(Table::History, &key_of_cut(self.range.first, id));
+                    PinnedRead::KeepMarked(pin, self.range, follower)
+                }
+                _ => PinnedRead::KeepShard(pin, self.range),
+            };
             return context.out.held.push(Action::Read(ReadJob::pinned(asker.node, asker.id, None, read)));
         }
         let era = Era::of(context.route.generation);

@@ -1,23 +1,30 @@
-//! A backup in a folder or a bucket: files of rows, and a manifest that is written last and holds their hashes.
+//! A backup's place, in a folder or a bucket: files of rows, and sealed ones that are written last and hold their hashes.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::Path as Folder;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures_util::TryStreamExt;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use parking_lot::Mutex;
 use rustix::fs::Mode;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewell_model::Json;
-use tidewell_model::backup::{GivenUp, Piece};
+use tidewell_model::backup::GivenUp;
 use tokio::runtime::Runtime;
 
 /// It rises with the format of the rows. Format 1 has those of stored formats 1 and 2, and format 2 those of 3.
 const FORMAT: u32 = 3;
-const MANIFEST: &str = "manifest.json";
+/// Points and layers, with the rows of stored format 4.
+pub const CONTINUOUS_FORMAT: u32 = 4;
+pub const MANIFEST: &str = "manifest.json";
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -31,19 +38,45 @@ pub struct Manifest {
     pub given_up: Vec<GivenUp>,
 }
 
-#[derive(Serialize, Deserialize)]
+/// The manifest of a continuous backup, which is written first.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct Continuous {
+    pub cluster: String,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct RowFile {
-    name: String,
+    pub name: String,
     pub bytes: u64,
     blake3: String,
 }
 
-/// What `manifest.json` holds.
+/// Reading it again would not help.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Damaged(pub String);
+
+/// What a manifest or a point holds.
 #[derive(Serialize, Deserialize)]
-struct Sealed<T> {
+pub struct Sealed<T = serde_json::Value> {
     format: u32,
     blake3: String,
     backup: T,
+    #[serde(skip)]
+    path: String,
+}
+
+impl Sealed {
+    pub fn is_continuous(&self) -> bool {
+        self.format == CONTINUOUS_FORMAT
+    }
+
+    pub fn open<T: Serialize + DeserializeOwned>(self) -> Result<T> {
+        let sound = serde_json::from_value(self.backup)
+            .ok()
+            .filter(|it| hash(Json::of(it).as_bytes()) == self.blake3);
+        Ok(sound.ok_or_else(|| Damaged(format!("{} is damaged", self.path)))?)
+    }
 }
 
 fn hash(bytes: &[u8]) -> String {
@@ -74,7 +107,7 @@ pub struct Archive {
 }
 
 impl Archive {
-    /// For a new backup, which must not replace another.
+    /// For writing.
     pub fn create(place: &str) -> Result<Self> {
         if !place.contains("://") {
             // The files hold every space's data, and the folder may be one that others can enter.
@@ -82,13 +115,17 @@ impl Archive {
             let made = make_folder(Folder::new(place), |parent| File::open(parent)?.sync_all());
             made.with_context(|| format!("cannot make the folder {place}"))?;
         }
-        let archive = Self::open(place)?;
-        match archive.get(MANIFEST) {
+        Self::open(place)
+    }
+
+    /// A single backup must not replace another.
+    pub fn check_is_free(&self) -> Result<()> {
+        match self.get(MANIFEST) {
             // Wrong keys fail the first write, and a manifest that is there fails the last.
             Err(error) if is_denied(&error) => {}
-            found => ensure!(found?.is_none(), taken(place)),
+            found => ensure!(found?.is_none(), taken(&self.place)),
         }
-        Ok(archive)
+        Ok(())
     }
 
     pub fn open(place: &str) -> Result<Self> {
@@ -96,7 +133,9 @@ impl Archive {
         let store: Box<dyn ObjectStore> = match place.split_once("://") {
             None => {
                 ensure!(Folder::new(place).is_dir(), "there is no folder {place}");
-                Box::new(LocalFileSystem::new_with_prefix(place)?.with_fsync(true))
+                Box::new(
+                    LocalFileSystem::new_with_prefix(place)?.with_fsync(true).with_automatic_cleanup(true),
+                )
             }
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
@@ -109,63 +148,85 @@ impl Archive {
         Ok(Self { place: place.into(), store, runtime })
     }
 
-    /// Adds a file to a backup that is being made.
-    pub fn add(&self, manifest: &mut Manifest, pieces: &[Piece]) -> Result<()> {
-        let bytes = postcard::to_stdvec(pieces)?;
-        let name = format!("{:013x}-{:06}.rows", manifest.id, manifest.files.len());
-        let file = RowFile { name, bytes: bytes.len() as u64, blake3: hash(&bytes) };
-        self.put(&file.name, bytes, PutMode::Overwrite)?;
-        manifest.files.push(file);
-        Ok(())
+    /// For files whose names begin so.
+    pub fn draft(&self, prefix: String) -> Draft<'_> {
+        Draft { archive: self, prefix, names: Mutex::default() }
     }
 
-    pub fn finish(&self, backup: &Manifest) -> Result<()> {
-        let sealed = Sealed { format: FORMAT, blake3: hash(Json::of(backup).as_bytes()), backup };
+    /// Ends a single backup.
+    pub fn finish(&self, backup: &Manifest, files: &Draft<'_>) -> Result<()> {
+        let is_ours = self.seal(MANIFEST, FORMAT, backup)?;
+        files.or_discard(|| if is_ours { Ok(()) } else { Err(taken(&self.place)) })
+    }
+
+    /// False if another file has the name.
+    pub fn seal(&self, name: &str, format: u32, backup: &impl Serialize) -> Result<bool> {
+        let sealed =
+            Sealed { format, blake3: hash(Json::of(backup).as_bytes()), backup, path: String::new() };
         let bytes = serde_json::to_vec_pretty(&sealed)?;
-        let Err(error) = self.put(MANIFEST, bytes.clone(), PutMode::Create) else { return Ok(()) };
-        match self.get(MANIFEST) {
-            // Only the answer was lost.
-            Ok(Some(found)) if found == bytes => Ok(()),
-            Ok(Some(_)) => self.discard(backup).and(Err(taken(&self.place))),
+        let Err(error) = self.put(name, bytes.clone(), PutMode::Create) else { return Ok(true) };
+        match self.get(name) {
+            // Perhaps only the answer was lost.
+            Ok(Some(found)) => Ok(found == bytes),
             _ => Err(error),
         }
     }
 
-    /// Deletes the files of an attempt that has failed.
-    pub fn discard(&self, manifest: &Manifest) -> Result<()> {
-        let delete = |file: &RowFile| self.runtime.block_on(self.store.delete(&file.name.as_str().into()));
-        Ok(manifest.files.iter().try_for_each(delete)?)
+    pub fn manifest(&self) -> Result<Sealed> {
+        let missing = "is missing, so this is no backup, or one that was never finished";
+        Ok(self.sealed(MANIFEST)?.ok_or_else(|| Damaged(format!("{} {missing}", self.path(MANIFEST))))?)
     }
 
-    pub fn manifest(&self) -> Result<Manifest> {
-        let bytes = self.get(MANIFEST)?.with_context(|| {
-            format!(
-                "{} is missing, so this is no backup, or one that was never finished",
-                self.path(MANIFEST)
-            )
-        })?;
-        let damaged = || format!("{} is damaged", self.path(MANIFEST));
-        let sealed: Sealed<serde_json::Value> = serde_json::from_slice(&bytes).with_context(damaged)?;
+    pub fn sealed(&self, name: &str) -> Result<Option<Sealed>> {
+        let (Some(bytes), path) = (self.get(name)?, self.path(name)) else { return Ok(None) };
+        let sealed: Sealed = serde_json::from_slice(&bytes).context(Damaged(format!("{path} is damaged")))?;
         let format = sealed.format;
         ensure!(
-            (1..=FORMAT).contains(&format),
-            "{} has format {format}, which this version cannot read",
-            self.path(MANIFEST)
+            (1..=CONTINUOUS_FORMAT).contains(&format),
+            "{path} has format {format}, which this version cannot read"
         );
-        let manifest = serde_json::from_value(sealed.backup).with_context(damaged)?;
-        ensure!(hash(Json::of(&manifest).as_bytes()) == sealed.blake3, damaged());
-        Ok(manifest)
+        Ok(Some(Sealed { path, ..sealed }))
     }
 
-    pub fn read(&self, file: &RowFile) -> Result<Vec<Piece>> {
-        let path = self.path(&file.name);
-        let bytes = self.get(&file.name)?.with_context(|| format!("{path} is missing"))?;
-        ensure!(bytes.len() as u64 == file.bytes, "{path} has {} bytes, and not {}", bytes.len(), file.bytes);
-        ensure!(hash(&bytes) == file.blake3, "{path} is damaged");
-        postcard::from_bytes(&bytes).with_context(|| format!("{path} is not a file of rows"))
+    pub fn read(&self, file: &RowFile) -> Result<Bytes> {
+        let damaged = |how: &str| Damaged(format!("{} {how}", self.path(&file.name)));
+        let bytes = self.get(&file.name)?.ok_or_else(|| damaged("is missing"))?;
+        ensure!(
+            bytes.len() as u64 == file.bytes,
+            damaged(&format!("has {} bytes, and not {}", bytes.len(), file.bytes))
+        );
+        ensure!(hash(&bytes) == file.blake3, damaged("is damaged"));
+        Ok(bytes)
     }
 
-    fn path(&self, name: &str) -> String {
+    pub fn has(&self, name: &str) -> Result<bool> {
+        Ok(self.get(name)?.is_some())
+    }
+
+    /// The names and sizes of all files below a folder.
+    pub fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
+        let files = self.runtime.block_on(async {
+            self.store
+                .list(Some(&folder.into()))
+                .map_ok(|file| (file.location.into(), file.size))
+                .try_collect()
+                .await
+        });
+        files.with_context(|| format!("cannot list {}", self.path(folder)))
+    }
+
+    pub fn delete(&self, name: &str) -> Result<()> {
+        match self.runtime.block_on(self.store.delete(&name.into())) {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            deleted => deleted.with_context(|| format!("cannot delete {}", self.path(name))),
+        }
+    }
+
+    pub fn place(&self) -> &str {
+        &self.place
+    }
+
+    pub fn path(&self, name: &str) -> String {
         format!("{}/{name}", self.place.trim_end_matches('/'))
     }
 
@@ -174,15 +235,42 @@ impl Archive {
         written.map(drop).with_context(|| format!("cannot write {}", self.path(name)))
     }
 
-    fn get(&self, name: &str) -> Result<Option<Vec<u8>>> {
+    fn get(&self, name: &str) -> Result<Option<Bytes>> {
         match self.runtime.block_on(async { self.store.get(&name.into()).await?.bytes().await }) {
-            Ok(bytes) => Ok(Some(bytes.into())),
+            Ok(bytes) => Ok(Some(bytes)),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error @ object_store::Error::PermissionDenied { .. }) => {
                 Err(error).context(format!("{} is missing, or these keys may not read it", self.path(name)))
             }
             Err(error) => Err(error).with_context(|| format!("cannot read {}", self.path(name))),
         }
+    }
+}
+
+/// The files of one attempt, which nothing lists yet.
+pub struct Draft<'a> {
+    archive: &'a Archive,
+    prefix: String,
+    names: Mutex<Vec<String>>,
+}
+
+impl Draft<'_> {
+    pub fn add(&self, extension: &str, bytes: Vec<u8>) -> Result<RowFile> {
+        let mut names = self.names.lock();
+        let name = format!("{}{:06}.{extension}", self.prefix, names.len());
+        names.push(name.clone());
+        drop(names);
+        let file = RowFile { name, bytes: bytes.len() as u64, blake3: hash(&bytes) };
+        self.archive.put(&file.name, bytes, PutMode::Overwrite).map(|()| file)
+    }
+
+    /// Deletes the files if `work` fails. Those of the next attempt have other names.
+    pub fn or_discard<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        work().inspect_err(|_| {
+            if let Err(error) = self.names.lock().iter().try_for_each(|name| self.archive.delete(name)) {
+                eprintln!("The files {}* are not needed, and could not be deleted: {error:#}", self.prefix);
+            }
+        })
     }
 }
 
@@ -202,8 +290,11 @@ mod tests {
             files: Vec::new(),
             given_up: Vec::new(),
         };
-        assert_eq!([1, 2, 1].map(|id| archive.finish(&backup(id)).is_ok()), [true, false, true]);
-        assert_eq!(archive.manifest().unwrap().id, 1);
+        assert_eq!(
+            [1, 2, 1].map(|id| archive.finish(&backup(id), &archive.draft(String::new())).is_ok()),
+            [true, false, true]
+        );
+        assert_eq!(archive.manifest().unwrap().open::<Manifest>().unwrap().id, 1);
     }
 
     #[test]

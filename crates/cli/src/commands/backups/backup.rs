@@ -1,23 +1,21 @@
 //! `tidewell backup`.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use indicatif::ProgressBar;
 use serde_json::json;
-use tidewell_model::backup::{Cursor, GivenUp, RowPage};
-use tidewell_store::Kind;
-use ureq::http::Method;
+use tidewell_model::backup::Cursor;
 
-use super::archive::{Archive, Manifest};
-use super::{fetch, post};
-use crate::client::{Client, NoAnswer, Request, is_refusal};
+use super::archive::{Archive, Draft, Manifest, RowFile};
+use super::continuous::{Settings, follow};
+use super::cut::{Reader, check_version, given_up, new_id, report_saved, side_by_side};
+use super::{Counts, fetch, post};
+use crate::client::{Client, NoAnswer, is_refusal};
 use crate::commands::connection::Connection;
 use crate::output;
 
-const RENEW: &str = "/v1/backup/renew";
 const FILE_BYTES: usize = 8 << 20;
 /// A backup that loses its snapshots is given up only after both.
 const ATTEMPTS: u32 = 5;
@@ -25,11 +23,22 @@ const PATIENCE: Duration = Duration::from_secs(3_600);
 const DAMAGE_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
-#[command(after_help = "Example: tidewell backup --to s3://backups/monday")]
+#[command(
+    after_help = "Examples:\n  tidewell backup --to s3://backups/monday\n  tidewell backup --to s3://backups/live --follow --keep 7d"
+)]
 pub struct Backup {
     /// A folder, or s3://BUCKET/PATH with the settings in AWS_* variables
     #[arg(long, value_name = "PLACE")]
     to: String,
+    /// Go on, and add a point to restore to every 20 s. Run again, it goes on where it stopped
+    #[arg(long)]
+    follow: bool,
+    /// How far back a restore can go, such as 36h or 7d [default: nothing is deleted]
+    #[arg(long, value_name = "TIME", requires = "follow", value_parser = humantime::parse_duration)]
+    keep: Option<Duration>,
+    /// A point can fail, and still no minute be lost. Tests shorten it
+    #[arg(long, hide = true, default_value = "20s", value_parser = humantime::parse_duration)]
+    every: Duration,
     /// A store drops snapshots that have lain idle for 120 s. Tests shorten both
     #[arg(long, hide = true, default_value = "20s", value_parser = humantime::parse_duration)]
     renew_every: Duration,
@@ -39,9 +48,13 @@ pub struct Backup {
 
 impl Backup {
     pub fn run(self) -> Result<()> {
-        let client = self.connection.open()?;
-        let manifest =
-            take(&client, &Archive::create(&self.to)?, self.renew_every).context("no backup was made")?;
+        if self.follow {
+            let settings = Settings { every: self.every, keep: self.keep, renew_every: self.renew_every };
+            return follow(&self.connection, &self.to, settings);
+        }
+        let (client, archive) = (self.connection.open()?, Archive::create(&self.to)?);
+        archive.check_is_free()?;
+        let manifest = take(&client, &archive, self.renew_every).context("no backup was made")?;
         let Manifest { taken_at, spaces, documents, files, .. } = manifest;
         let bytes: u64 = files.iter().map(|file| file.bytes).sum();
         output::line(match self.connection.json {
@@ -55,40 +68,33 @@ impl Backup {
     }
 }
 
-/// The manifest names this command's format, which must be that of the cluster's rows.
-fn check_version(client: &Client) -> Result<()> {
-    const OWN: &str = env!("CARGO_PKG_VERSION");
-    let health: serde_json::Value = client.call(&Request::new(Method::GET, "/healthz"))?.parse()?;
-    let version = health["version"].as_str().unwrap_or("a version before 0.4.0");
-    ensure!(
-        version == OWN,
-        "the cluster runs {version}, and this command is {OWN}; use the `tidewell` command of the cluster's own version"
-    );
-    Ok(())
-}
-
 fn take(client: &Client, archive: &Archive, renew_every: Duration) -> Result<Manifest> {
     check_version(client)?;
     let (mut attempts, began) = (1, Instant::now());
     loop {
-        let cursors: VecDeque<Cursor> = fetch(client, post("/v1/backup", &())?)?;
-        let taken_at = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
-        // It stays exact in any reader of JSON.
-        let id = rand::random::<u64>() >> 12;
-        let given_up = cursors.iter().filter(|it| it.era.first_tenant() > 0);
-        let given_up =
-            given_up.map(|it| GivenUp { first: it.range.first, last: it.range.last, era: it.era }).collect();
-        let mut manifest = Manifest { id, taken_at, spaces: 0, documents: 0, files: Vec::new(), given_up };
-        let Err(error) = copy(client, archive, cursors, &mut manifest, renew_every) else {
-            return archive.finish(&manifest).map(|()| manifest);
-        };
-        // The next attempt's files have other names.
-        if let Err(error) = archive.discard(&manifest) {
-            eprintln!(
-                "The files {:013x}-*.rows are not needed, and could not be deleted: {error:#}",
-                manifest.id
-            );
-        }
+        let cursors: Vec<Cursor> = fetch(client, post("/v1/backup", &())?)?;
+        let (taken_at, cut_at) =
+            (humantime::format_rfc3339_seconds(SystemTime::now()).to_string(), Instant::now());
+        let (id, progress) = (new_id(), output::progress("Backing up", None));
+        let draft = archive.draft(format!("{id:013x}-"));
+        let read = |reader: &Reader<'_>, cursors: &[Cursor]| copy(reader, cursors, &draft, &progress);
+        let error =
+            match draft.or_discard(|| side_by_side(client, &cursors, |it| vec![it], renew_every, read)) {
+                Ok(parts) => {
+                    let manifest = Manifest {
+                        id,
+                        taken_at,
+                        spaces: parts.iter().map(|(_, counts)| counts.spaces).sum(),
+                        documents: parts.iter().map(|(_, counts)| counts.documents).sum(),
+                        files: parts.into_iter().flat_map(|(files, _)| files).collect(),
+                        given_up: given_up(cursors.iter()),
+                    };
+                    archive.finish(&manifest, &draft)?;
+                    report_saved(client, cut_at, cursors.into_iter().map(|cursor| (cursor, None)).collect());
+                    return Ok(manifest);
+                }
+                Err(error) => error,
+            };
         let has_lost_a_snapshot = error.is::<NoAnswer>() || is_refusal(&error, "not_found");
         let may_go_on = match attempts < ATTEMPTS {
             // A damaged copy gives up its leadership, and another may be sound.
@@ -106,71 +112,31 @@ fn take(client: &Client, archive: &Archive, renew_every: Duration) -> Result<Man
     }
 }
 
-/// Takes the shards in turn, which spreads the reads over the stores.
 fn copy(
-    client: &Client,
-    archive: &Archive,
-    mut cursors: VecDeque<Cursor>,
-    manifest: &mut Manifest,
-    renew_every: Duration,
-) -> Result<()> {
-    let progress = output::progress("Backing up", None);
-    let (mut pieces, mut bytes) = (Vec::new(), 0);
-    let mut renewal = Renewal { client, every: renew_every, due_at: Instant::now() + renew_every };
-    while let Some(cursor) = cursors.pop_front() {
-        let page: RowPage = fetch(client, post("/v1/backup/rows", &cursor)?)?;
-        for row in page.pieces.iter().flat_map(|piece| &piece.rows) {
-            bytes += row.bytes();
-            manifest.spaces += u64::from(Kind::of(row) == Kind::Space);
-            manifest.documents += u64::from(Kind::of(row) == Kind::Document);
-        }
-        pieces.extend(page.pieces);
-        cursors.extend(page.next);
-        renewal.send_if_due(&cursors)?;
-        if bytes >= FILE_BYTES || cursors.is_empty() {
-            let pieces = std::mem::take(&mut pieces);
-            renewal.send_during(&cursors, || archive.add(manifest, &pieces))?;
-            bytes = 0;
-        }
-        progress.set_position(manifest.documents);
-    }
-    Ok(())
-}
-
-/// Keeps the snapshots that have yet to be read, however long an upload or a round of the shards takes.
-struct Renewal<'a> {
-    client: &'a Client,
-    every: Duration,
-    due_at: Instant,
-}
-
-impl Renewal<'_> {
-    fn send_if_due(&mut self, cursors: &VecDeque<Cursor>) -> Result<()> {
-        if Instant::now() >= self.due_at {
-            for cursor in BTreeMap::from_iter(cursors.iter().map(|it| (it.pin.node, it))).into_values() {
-                fetch::<()>(self.client, post(RENEW, cursor)?)?;
+    reader: &Reader<'_>,
+    cursors: &[Cursor],
+    draft: &Draft<'_>,
+    progress: &ProgressBar,
+) -> Result<(Vec<RowFile>, Counts)> {
+    let (mut files, mut counts, mut pieces, mut bytes) = (Vec::new(), Counts::default(), Vec::new(), 0);
+    for cursor in cursors {
+        reader.read_rows(cursor, |page| {
+            let before = counts.documents;
+            counts.add(&page);
+            progress.inc(counts.documents - before);
+            bytes += page.iter().flat_map(|piece| &piece.rows).map(|row| row.bytes()).sum::<usize>();
+            pieces.extend(page);
+            if bytes >= FILE_BYTES {
+                files.push(draft.add("rows", postcard::to_stdvec(&std::mem::take(&mut pieces))?)?);
+                bytes = 0;
             }
-            self.due_at = Instant::now() + self.every;
-        }
-        Ok(())
+            Ok(())
+        })?;
     }
-
-    fn send_during(
-        &mut self,
-        cursors: &VecDeque<Cursor>,
-        work: impl FnOnce() -> Result<()> + Send,
-    ) -> Result<()> {
-        let (done, outcome) = mpsc::channel();
-        std::thread::scope(|scope| {
-            scope.spawn(move || done.send(work()));
-            loop {
-                match outcome.recv_timeout(self.due_at.saturating_duration_since(Instant::now())) {
-                    Err(RecvTimeoutError::Timeout) => self.send_if_due(cursors)?,
-                    outcome => return outcome?,
-                }
-            }
-        })
+    if !pieces.is_empty() {
+        files.push(draft.add("rows", postcard::to_stdvec(&pieces)?)?);
     }
+    Ok((files, counts))
 }
 
 #[cfg(test)]

@@ -3,8 +3,12 @@
 mod archive;
 mod backup;
 mod bucket;
+mod continuous;
+mod cut;
+mod moment;
 mod one_space;
 mod restore;
+mod source;
 
 use anyhow::{Context, Result};
 use postcard::ser_flavors::Size;
@@ -12,6 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_model::Name;
 use tidewell_model::backup::{Piece, RestoreBatch, RestoreStep, StoredRow};
+use tidewell_store::Kind;
 use ureq::http::Method;
 
 pub use self::backup::Backup;
@@ -22,6 +27,26 @@ const STEPS_IN_A_BATCH: usize = 1_000;
 const BYTES_IN_A_BATCH: usize = 8 << 20;
 const BYTES_IN_A_STEP: usize = 1 << 20;
 const NOTHING: &str = "nothing was restored";
+
+#[derive(Default)]
+struct Counts {
+    spaces: u64,
+    documents: u64,
+}
+
+impl Counts {
+    fn add(&mut self, pieces: &[Piece]) {
+        for kind in pieces.iter().flat_map(|piece| &piece.rows).map(Kind::of) {
+            self.spaces += u64::from(kind == Kind::Space || kind == Kind::Closed);
+            self.documents += u64::from(kind == Kind::Document);
+        }
+    }
+}
+
+/// A copy that does not keep its whole file in memory.
+fn detached(StoredRow { table, key, value }: &StoredRow) -> StoredRow {
+    StoredRow { table: *table, key: key.to_vec().into(), value: value.to_vec().into() }
+}
 
 fn post(path: &str, body: &impl Serialize) -> Result<Request> {
     Ok(Request::new(Method::POST, path).body(postcard::to_stdvec(body)?).repeatable())

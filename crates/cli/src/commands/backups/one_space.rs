@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde_json::json;
 use tidewell_model::backup::{Piece, PutBack, RestoreStep, StoredRow, VALUES_ARE_CATCHING_UP};
 use tidewell_model::{DocId, Json, Name};
-use tidewell_store::Contents;
+use tidewell_store::{Contents, Kind};
 
-use super::{BYTES_IN_A_STEP, NOTHING, batches, request_for, steps_of, take_all};
+use super::source::Source;
+use super::{BYTES_IN_A_STEP, NOTHING, batches, detached, request_for, steps_of, take_all};
 use crate::client::{Client, NoAnswer, Refusal, is_refusal};
 use crate::commands::connection::InSpace;
 use crate::output;
@@ -23,6 +24,8 @@ const MAY_BE_CLOSED: &str =
 const HALF_RESTORED: &str = "the space is closed and only partly restored; run the command again, from any backup, or delete the space";
 const MAY_BE_OPEN: &str = "all was restored, but the space may still be closed; run the command again only if \
                            `tidewell status --space` says so, since that undoes later writes";
+const UNLISTED: &str =
+    "the space is restored and open, but the work that was pending in the backup could not be listed";
 const LOST: &str = "this restore has been cut off, and the space is no longer in its hands; see \
                     `tidewell status --space` before you run the command again";
 
@@ -32,30 +35,74 @@ struct Run<'a> {
     id: u64,
 }
 
-pub fn restore(place: &InSpace, contents: Contents, accepts_lost_secrets: bool) -> Result<()> {
+/// All of a space but what can be bulky: its documents, pending work and the keys of its webhooks.
+struct Outline {
+    setup: Contents,
+    documents: usize,
+    has_pending_work: bool,
+}
+
+pub fn restore(place: &InSpace, source: &mut Source, accepts_lost_secrets: bool) -> Result<()> {
+    let Outline { setup, documents, has_pending_work } = check(source, &place.space).context(NOTHING)?;
     let run = Run { client: place.connection.open()?, space: &place.space, id: rand::random() };
     if !accepts_lost_secrets {
-        run.send_rows(contents.secrets.values(), RestoreStep::Check).context(NOTHING)?;
+        run.send_rows(setup.secrets.values(), RestoreStep::Check).context(NOTHING)?;
     }
     run.inspect().context(NOTHING)?;
     run.close().map_err(|error| {
         let outcome = if error.is::<NoAnswer>() { MAY_BE_CLOSED } else { NOTHING };
         error.context(outcome)
     })?;
-    run.replace(&contents).map_err(|error| explain(error, HALF_RESTORED))?;
+    run.replace(&setup, source).map_err(|error| explain(error, HALF_RESTORED))?;
     run.step(PutBack::Open).map_err(|error| explain(error, MAY_BE_OPEN))?;
-    let Contents { documents, programs, secrets, pending, .. } = contents;
-    let (documents, programs, secrets) = (documents.len(), programs.len(), secrets.len());
+    let (programs, secrets, taken_at) = (setup.programs.len(), setup.secrets.len(), source.taken_at.clone());
+    let mut list_pending = |visit: &mut dyn FnMut(String) -> Result<()>| {
+        let list = |pieces| contents_of(pieces, drop)?.pending.into_iter().try_for_each(&mut *visit);
+        if has_pending_work { source.read("Listing pending work", list).context(UNLISTED) } else { Ok(()) }
+    };
     if place.connection.json {
-        return output::line(
-            json!({ "documents": documents, "programs": programs, "secrets": secrets, "notRun": pending }),
-        );
+        let mut pending = Vec::new();
+        list_pending(&mut |work| {
+            pending.push(work);
+            Ok(())
+        })?;
+        return output::line(json!({
+            "documents": documents, "programs": programs, "secrets": secrets, "notRun": pending, "takenAt": taken_at,
+        }));
     }
     output::line(format!(
-        "Restored {documents} documents, {programs} programs and {secrets} secrets into {}",
+        "Restored {documents} documents, {programs} programs and {secrets} secrets into {}, as of {taken_at}",
         place.space
     ))?;
-    pending.iter().try_for_each(|work| output::line(format!("Not run: {}", output::one_line(work))))
+    list_pending(&mut |work| output::line(format!("Not run: {}", output::one_line(&work))))
+}
+
+/// Reads all of the space.
+fn check(source: &mut Source, space: &Name) -> Result<Outline> {
+    let (mut setup, mut documents, mut has_pending_work) = (Vec::new(), 0, false);
+    source.read("Checking", |pieces| {
+        let bulk = contents_of(pieces, |row| setup.push(detached(&row)))?;
+        documents += bulk.documents.len();
+        has_pending_work |= !bulk.pending.is_empty();
+        Ok(())
+    })?;
+    let taken_at = &source.taken_at;
+    match setup.first().map(Kind::of) {
+        Some(Kind::Space) => Ok(Outline { setup: Contents::of(setup)?, documents, has_pending_work }),
+        Some(Kind::Closed) => {
+            bail!("{space:?} was itself being restored at {taken_at}; choose another time with --at")
+        }
+        // What a deletion has left, or has yet to erase, must not replace the name's next tenant.
+        _ => bail!("the backup has no space {space:?}, as of {taken_at}"),
+    }
+}
+
+/// What a batch of rows means by itself. The others are set aside.
+fn contents_of(pieces: Vec<Piece>, set_aside: impl FnMut(StoredRow)) -> Result<Contents> {
+    let (setup, bulk): (Vec<_>, _) =
+        pieces.into_iter().flat_map(|piece| piece.rows).partition(Contents::is_setup);
+    setup.into_iter().for_each(set_aside);
+    Ok(Contents::of(bulk)?)
 }
 
 /// `not_found` means that a deletion or another run has taken the space.
@@ -107,32 +154,43 @@ impl Run<'_> {
 
     fn replace(
         &self,
-        Contents { documents, programs, secrets, of_former_tenants, hook_keys, .. }: &Contents,
+        Contents { programs, secrets, of_former_tenants, .. }: &Contents,
+        source: &mut Source,
     ) -> Result<()> {
         let removal = PutBack::KeepOnly {
             programs: programs.iter().map(|program| program.name.clone()).collect(),
             secrets: secrets.keys().cloned().collect(),
         };
         while self.step(removal.clone())?.is_some() {}
-        let rows = secrets.values().chain(of_former_tenants).chain(hook_keys);
-        self.send_rows(rows, |rows| RestoreStep::PutBack(PutBack::Rows(rows)))?;
-        self.replace_documents(documents)?;
+        let put_back = |rows| RestoreStep::PutBack(PutBack::Rows(rows));
+        self.send_rows(secrets.values().chain(of_former_tenants), put_back)?;
+        let mut after = None;
+        source.read("Restoring", |pieces| {
+            let Contents { documents, hook_keys, .. } = contents_of(pieces, drop)?;
+            self.send_rows(hook_keys.iter(), put_back)?;
+            self.replace_documents(&mut after, &documents)
+        })?;
+        while let Some(stopped_at) =
+            self.step(PutBack::Documents { after, documents: Vec::new(), is_last: true })?
+        {
+            after = Some(DocId::new(&stopped_at)?);
+        }
         let deploys = programs.iter().map(|program| RestoreStep::PutBack(PutBack::Program(program.clone())));
         take_all(&self.client, self.id, deploys.map(|step| (self.space.clone(), step)))
     }
 
-    fn replace_documents(&self, saved: &BTreeMap<DocId, Json>) -> Result<()> {
-        let mut after = None;
+    /// Replaces those from `after` through the last of `saved`, and moves `after` there.
+    fn replace_documents(&self, after: &mut Option<DocId>, saved: &BTreeMap<DocId, Json>) -> Result<()> {
         loop {
             let rest =
                 saved.range((after.clone().map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
             let rest = rest.map(|(id, value)| (id.clone(), value.clone()));
-            let documents = batches(rest, DOCUMENTS_IN_A_STEP, BYTES_IN_A_STEP).next().unwrap_or_default();
+            let Some(documents) = batches(rest, DOCUMENTS_IN_A_STEP, BYTES_IN_A_STEP).next() else {
+                return Ok(());
+            };
             let last = documents.last().map(|(id, _)| id.clone());
-            let is_last = last.is_none() || last.as_ref() == saved.keys().next_back();
-            after = match self.step(PutBack::Documents { after, documents, is_last })? {
+            *after = match self.step(PutBack::Documents { after: after.take(), documents, is_last: false })? {
                 Some(stopped_at) => Some(DocId::new(&stopped_at)?),
-                None if is_last => return Ok(()),
                 None => last,
             };
         }

@@ -3,29 +3,33 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
+use jiff::Timestamp;
 use serde_json::json;
 use tidewell_model::Name;
 use tidewell_model::backup::{Occupancy, Piece, RestoreStep, Restoring, StoredRow, found};
 use tidewell_model::storage::Table;
-use tidewell_store::{Contents, Kind};
+use tidewell_store::Kind;
 use ureq::http::Method;
 
-use super::archive::{Archive, Manifest};
-use super::{NOTHING, one_space, steps_of, take_all, take_steps};
+use super::source::Source;
+use super::{Counts, NOTHING, detached, moment, one_space, steps_of, take_all, take_steps};
 use crate::client::{Client, Request, is_refusal};
 use crate::commands::connection::{Connection, InSpace};
 use crate::output;
 
-const UNFINISHED: &str = "the restore is unfinished; run it again";
 const UNFIT: &str = "a client has written to one of the backup's spaces first, and nothing was restored; \
                      found another cluster, and keep clients away until the restore is writing";
 
 #[derive(clap::Args)]
-#[command(after_help = "The whole backup is checked before anything is written.")]
+#[command(after_help = "All that is to be restored is checked before anything is written.")]
 pub struct Restore {
     /// A folder, or s3://BUCKET/PATH with the settings in AWS_* variables
     #[arg(long, value_name = "PLACE")]
     from: String,
+    /// The last point that is not after this time, such as "2027-03-01 14:30" in this machine's zone,
+    /// 2027-03-01T13:30:00Z or "10m ago" [default: the latest point]
+    #[arg(long, value_name = "TIME", value_parser = moment::parse)]
+    at: Option<Timestamp>,
     /// Only this space's documents, programs and secrets, into a cluster that is in use
     #[arg(long)]
     space: Option<Name>,
@@ -38,20 +42,29 @@ pub struct Restore {
 
 impl Restore {
     pub fn run(self) -> Result<()> {
-        let archive = Archive::open(&self.from).context(NOTHING)?;
-        let manifest = archive.manifest().context(NOTHING)?;
+        let mut source = Source::open(&self.from, self.at, self.space.clone()).context(NOTHING)?;
         if let Some(space) = self.space {
-            let contents = contents_of(&archive, &manifest, &space).context(NOTHING)?;
             let place = InSpace { space, connection: self.connection };
-            return one_space::restore(&place, contents, self.accept_lost_secrets);
+            return one_space::restore(&place, &mut source, self.accept_lost_secrets);
         }
-        let run = Run { client: self.connection.open()?, archive: &archive, manifest: &manifest };
-        let (headers, is_written) = run.prepare(self.accept_lost_secrets).context(NOTHING)?;
+        let taken_at = source.taken_at.clone();
+        let unfinished = format!(
+            "the restore is unfinished; run it again, with `--at {taken_at}` if there are later points by now"
+        );
+        let run = Run { client: self.connection.open()?, id: source.id, unfinished };
+        let mut counts = Counts::default();
+        let (headers, is_written) =
+            run.prepare(&mut source, &mut counts, self.accept_lost_secrets).context(NOTHING)?;
         if !is_written {
             run.begin(&headers)?;
         }
-        run.finish(&headers, is_written).context(UNFINISHED)?;
-        let Manifest { taken_at, spaces, documents, .. } = manifest;
+        run.finish(&mut source, &headers, is_written).context(run.unfinished.clone())?;
+        for (space, _) in headers.iter().filter(|(_, header)| Kind::of(header) == Kind::Closed) {
+            eprintln!(
+                "The space {space:?} was being restored at that time, and is closed until `restore --space` is run again"
+            );
+        }
+        let Counts { spaces, documents } = counts;
         output::line(match self.connection.json {
             true => json!({ "takenAt": taken_at, "spaces": spaces, "documents": documents }).to_string(),
             false => format!("Restored {spaces} spaces with {documents} documents, as of {taken_at}"),
@@ -59,49 +72,40 @@ impl Restore {
     }
 }
 
-/// Reads every file, and returns the rows that are wanted.
-fn check(
-    archive: &Archive,
-    manifest: &Manifest,
-    is_wanted: impl Fn(&Name, &StoredRow) -> bool,
-) -> Result<Vec<Piece>> {
-    let (progress, mut wanted) = (output::progress("Checking", Some(manifest.files.len())), Vec::new());
-    for file in progress.wrap_iter(manifest.files.iter()) {
-        for Piece { space, rows } in archive.read(file)? {
-            let rows = Vec::from_iter(rows.iter().filter(|row| is_wanted(&space, row)).cloned());
-            wanted.extend((!rows.is_empty()).then_some(Piece { space, rows }));
-        }
-    }
-    Ok(wanted)
-}
-
-fn contents_of(archive: &Archive, manifest: &Manifest, space: &Name) -> Result<Contents> {
-    let pieces = check(archive, manifest, |of, _| of == space)?;
-    let rows = Vec::from_iter(pieces.into_iter().flat_map(|piece| piece.rows));
-    // What a deletion has left, or has yet to erase, must not replace the name's next tenant.
-    ensure!(rows.iter().any(|row| Kind::of(row) == Kind::Space), "the backup has no space {space:?}");
-    Ok(Contents::of(rows)?)
-}
-
 /// The restore of a whole cluster.
-struct Run<'a> {
+struct Run {
     client: Client,
-    archive: &'a Archive,
-    manifest: &'a Manifest,
+    /// The backup's.
+    id: u64,
+    /// What a failure tells the operator.
+    unfinished: String,
 }
 
-impl Run<'_> {
+impl Run {
     /// Checks the backup and the cluster. Returns the spaces' headers, and whether an earlier run has written all rows.
-    fn prepare(&self, accepts_lost_secrets: bool) -> Result<(Vec<(Name, StoredRow)>, bool)> {
+    fn prepare(
+        &self,
+        source: &mut Source,
+        counts: &mut Counts,
+        accepts_lost_secrets: bool,
+    ) -> Result<(Vec<(Name, StoredRow)>, bool)> {
         self.check_has_room(Request::new(Method::GET, "/v1/restore"))?;
         let is_header = |row: &StoredRow| row.table == Table::Spaces;
-        let mut pieces = check(self.archive, self.manifest, |_, row| {
-            is_header(row) || (!accepts_lost_secrets && Kind::of(row) == Kind::Secret)
+        let is_wanted =
+            |row: &&StoredRow| is_header(row) || (!accepts_lost_secrets && Kind::of(row) == Kind::Secret);
+        let mut pieces = Vec::new();
+        source.read("Checking", |batch| {
+            counts.add(&batch);
+            for Piece { space, rows } in batch {
+                let rows = Vec::from_iter(rows.iter().filter(is_wanted).map(detached));
+                pieces.extend((!rows.is_empty()).then_some(Piece { space, rows }));
+            }
+            Ok(())
         })?;
         let firsts = pieces.iter().map(|piece| (piece.space.clone(), piece.rows[0].clone()));
         let headers = Vec::from_iter(firsts.filter(|(_, row)| is_header(row)));
         // A space that a client has begun by now may have versions of the old cluster. A later one cannot.
-        let given_up = serde_json::to_string(&self.manifest.given_up)?;
+        let given_up = serde_json::to_string(&source.given_up)?;
         let restoring =
             self.check_has_room(Request::new(Method::POST, "/v1/restore/begin").body(given_up).repeatable())?;
         let is_written = match restoring {
@@ -123,7 +127,7 @@ impl Run<'_> {
         let mut states = BTreeSet::new();
         for (space, _) in headers {
             let probe = vec![(space.clone(), RestoreStep::Probe)];
-            let Some(state) = take_steps(&self.client, self.manifest.id, probe)? else { return Ok(false) };
+            let Some(state) = take_steps(&self.client, self.id, probe)? else { return Ok(false) };
             states.insert(state);
         }
         Ok(states.contains(found::OPEN) && states.contains(found::WRITTEN))
@@ -134,9 +138,11 @@ impl Run<'_> {
         let Occupancy { spaces, restoring } = self.client.call(&question)?.parse()?;
         match restoring {
             // Clients may have begun other spaces since.
-            Some(Restoring::Begun(id) | Restoring::Sealed(id)) if id == self.manifest.id => {}
+            Some(Restoring::Begun(id) | Restoring::Sealed(id)) if id == self.id => {}
             Some(Restoring::Begun(_) | Restoring::Sealed(_)) => {
-                bail!("the cluster holds an unfinished restore of another backup")
+                bail!(
+                    "the cluster holds an unfinished restore of another backup, or of another point, which --at can name"
+                )
             }
             _ => ensure!(
                 spaces == 0,
@@ -149,25 +155,22 @@ impl Run<'_> {
     fn begin(&self, headers: &[(Name, StoredRow)]) -> Result<()> {
         self.take(headers.iter().map(|(space, _)| (space.clone(), RestoreStep::Begin))).map_err(|error| {
             let is_taken = is_refusal(&error, "bad_request") || is_refusal(&error, "not_found");
-            error.context(if is_taken { UNFIT } else { UNFINISHED })
+            error.context(if is_taken { UNFIT.into() } else { self.unfinished.clone() })
         })
     }
 
-    fn finish(&self, headers: &[(Name, StoredRow)], is_written: bool) -> Result<()> {
+    fn finish(&self, source: &mut Source, headers: &[(Name, StoredRow)], is_written: bool) -> Result<()> {
         let for_all = |step: fn(&StoredRow) -> RestoreStep| {
             self.take(headers.iter().map(|(space, header)| (space.clone(), step(header))))
         };
         if !is_written {
-            let files = &self.manifest.files;
-            for file in output::progress("Restoring", Some(files.len())).wrap_iter(files.iter()) {
-                self.take(steps_of(self.archive.read(file)?, RestoreStep::Write))?;
-            }
+            source.read("Restoring", |pieces| self.take(steps_of(pieces, RestoreStep::Write)))?;
         }
         for_all(|_| RestoreStep::Seal)?;
         for_all(|header| RestoreStep::Open(header.value.clone()))
     }
 
     fn take(&self, steps: impl Iterator<Item = (Name, RestoreStep)>) -> Result<()> {
-        take_all(&self.client, self.manifest.id, steps)
+        take_all(&self.client, self.id, steps)
     }
 }

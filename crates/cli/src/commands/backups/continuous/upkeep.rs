@@ -1,0 +1,83 @@
+//! What a follower does beside its points, without the cluster: it checks, merges and deletes files.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tidewell_model::storage::HashRange;
+
+use super::changes::surviving;
+use super::layers::{self, Index, Layer, RunWriter, merged};
+use super::points::{self, Point};
+use crate::commands::backups::archive::{Archive, Damaged};
+
+/// With more, a change is copied less often, and a restore reads more files at once.
+const LAYERS_IN_A_MERGE: usize = 16;
+/// Beyond this and `--keep`, the first layer is written anew, or it could hold deleted data for ever.
+const OLDEST_BASE: Duration = Duration::from_secs(7 * 86_400);
+
+/// Fails with [`Damaged`] if a file that the point needs is missing or has another size.
+pub fn check(archive: &Archive, point: &Point) -> Result<()> {
+    for layer in &point.layers {
+        let sizes = archive.list(&format!("{}/{}", layers::FOLDER, layer.name))?;
+        for file in layer.index(archive)?.runs.into_iter().flatten().map(|it| it.file) {
+            let is_there = sizes.get(&file.name) == Some(&file.bytes);
+            ensure!(is_there, Damaged(format!("{} is missing or damaged", archive.path(&file.name))));
+        }
+    }
+    Ok(())
+}
+
+/// The first of the point's layers that are due to become one. A layer is copied only with at least as much that is newer.
+pub fn due_merge(point: &Point, keep: Option<Duration>) -> Option<usize> {
+    let (layers, age) = (&point.layers, point.taken_at.duration_since(point.based_at).unsigned_abs());
+    if layers.len() > 1 && keep.is_some_and(|keep| age > keep.max(OLDEST_BASE)) {
+        return Some(0);
+    }
+    (0..=layers.len().checked_sub(LAYERS_IN_A_MERGE)?).find(|&at| {
+        let newer: u64 = layers[at + 1..].iter().map(|layer| layer.bytes).sum();
+        newer >= layers[at].bytes * if at == 0 { 1 } else { LAYERS_IN_A_MERGE as u64 / 2 }
+    })
+}
+
+/// Makes one layer of those from `first` on.
+pub fn merge(archive: &Archive, layers: &[Layer], first: usize, name: String) -> Result<Layer> {
+    let draft = layers::draft(archive, &name);
+    draft.or_discard(|| {
+        let (changes, mut run) = (merged(archive, &layers[first..], HashRange::ALL)?, RunWriter::new(&draft));
+        let mut whole = BTreeSet::new();
+        if first == 0 {
+            run.extend(surviving(changes))?;
+            whole.insert((HashRange::ALL.first, HashRange::ALL.last));
+        } else {
+            run.extend(changes)?;
+            for layer in &layers[first..] {
+                whole.extend(layer.index(archive)?.whole);
+            }
+        }
+        Index { whole: Vec::from_iter(whole), runs: Vec::from_iter(run.finish()?) }.save(&draft, name)
+    })
+}
+
+/// Deletes the points that no time within `keep` of the latest needs, and then the files that only they needed.
+///
+/// Whatever a later point lists, the oldest kept one lists too or is merging, unless it was begun after that one.
+pub fn sweep(archive: &Archive, latest: &Point, keep: Duration) -> Result<()> {
+    let Ok(reach) = latest.taken_at.checked_sub(keep) else { return Ok(()) };
+    let mut numbers = points::numbers(archive)?;
+    numbers.retain(|&number| number <= latest.number);
+    let Some(oldest) = points::last_sound(archive, &numbers, reach)? else { return Ok(()) };
+    // In order, so that a follower whose last point is still there knows that the next number was never used.
+    for number in numbers.into_iter().take_while(|&number| number < oldest.number) {
+        archive.delete(&points::name_of(number))?;
+    }
+    let needed =
+        BTreeSet::from_iter(oldest.layers.iter().map(|it| &*it.name).chain(oldest.merging.as_deref()));
+    let is_spent = |(layer, begun)| begun <= oldest.number && !needed.contains(layer);
+    for file in archive.list(layers::FOLDER)?.keys() {
+        if layers::layer_of(file).is_some_and(is_spent) {
+            archive.delete(file)?;
+        }
+    }
+    Ok(())
+}

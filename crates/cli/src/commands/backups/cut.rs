@@ -1,0 +1,111 @@
+//! Reading the shards of a cut side by side, while their snapshots are kept.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use serde::de::DeserializeOwned;
+use tidewell_model::backup::{Cursor, GivenUp, Piece, RowPage};
+use tidewell_model::following::{LogClaim, Saved};
+use ureq::http::Method;
+
+use super::{fetch, post};
+use crate::client::{Client, Request};
+
+const READERS: usize = 6;
+
+/// A backup names this command's format, which must be that of the cluster's rows.
+pub fn check_version(client: &Client) -> Result<()> {
+    const OWN: &str = env!("CARGO_PKG_VERSION");
+    let health: serde_json::Value = client.call(&Request::new(Method::GET, "/healthz"))?.parse()?;
+    let version = health["version"].as_str().unwrap_or("a version before 0.4.0");
+    ensure!(
+        version == OWN,
+        "the cluster runs {version}, and this command is {OWN}; use the `tidewell` command of the cluster's own version"
+    );
+    Ok(())
+}
+
+/// It stays exact in any reader of JSON.
+pub fn new_id() -> u64 {
+    rand::random::<u64>() >> 12
+}
+
+pub fn given_up<'a>(cursors: impl Iterator<Item = &'a Cursor>) -> Vec<GivenUp> {
+    let given_up = cursors.filter(|it| it.era.first_tenant() > 0);
+    given_up.map(|it| GivenUp { first: it.range.first, last: it.range.last, era: it.era }).collect()
+}
+
+/// The backup is whole whether or not the cluster hears of it.
+pub fn report_saved(client: &Client, cut_at: Instant, shards: Vec<(Cursor, Option<LogClaim>)>) {
+    let saved = Saved { age: cut_at.elapsed().as_millis() as u64, shards };
+    post("/v1/backup/saved", &saved).and_then(|request| fetch::<()>(client, request.impatient())).ok();
+}
+
+/// One thread's share of the work.
+pub struct Reader<'a> {
+    client: Client,
+    has_failed: &'a AtomicBool,
+}
+
+impl Reader<'_> {
+    pub fn fetch<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+        ensure!(!self.has_failed.load(Relaxed), "another shard could not be read");
+        fetch(&self.client, request)
+    }
+
+    /// All rows of a shard's snapshot, in order.
+    pub fn read_rows(&self, first: &Cursor, mut visit: impl FnMut(Vec<Piece>) -> Result<()>) -> Result<()> {
+        let mut next = Some(first.clone());
+        while let Some(cursor) = next {
+            let page: RowPage = self.fetch(post("/v1/backup/rows", &cursor)?)?;
+            next = page.next;
+            visit(page.pieces)?;
+        }
+        Ok(())
+    }
+}
+
+/// Gives each reader a stretch of `shards`, and returns their results in order, or the first error.
+pub fn side_by_side<Shard: Sync, T: Send>(
+    client: &Client,
+    shards: &[Shard],
+    cursors_of: impl Fn(&Shard) -> Vec<&Cursor>,
+    renew_every: Duration,
+    read: impl Fn(&Reader<'_>, &[Shard]) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let mut unread = BTreeMap::from_iter(shards.chunks(shards.len().div_ceil(READERS).max(1)).enumerate());
+    let (has_failed, read, (done, outcomes)) = (&AtomicBool::new(false), &read, mpsc::channel());
+    std::thread::scope(|scope| {
+        for (&at, &stretch) in &unread {
+            let (reader, done) = (Reader { client: client.clone(), has_failed }, done.clone());
+            scope.spawn(move || done.send((at, read(&reader, stretch))));
+        }
+        drop(done);
+        let (mut results, mut renews_at) = (BTreeMap::new(), Instant::now() + renew_every);
+        while !unread.is_empty() {
+            match outcomes.recv_timeout(renews_at.saturating_duration_since(Instant::now())) {
+                Err(RecvTimeoutError::Timeout) => {
+                    renew(client, unread.values().copied().flatten().flat_map(&cursors_of));
+                    renews_at = Instant::now() + renew_every;
+                }
+                outcome => {
+                    let (at, result) = outcome?;
+                    unread.remove(&at);
+                    results.insert(at, result.inspect_err(|_| has_failed.store(true, Relaxed))?);
+                }
+            }
+        }
+        Ok(results.into_values().collect())
+    })
+}
+
+/// Keeps the snapshots, however long an upload takes. If one that is still needed has ended, its reader finds that out.
+fn renew<'a>(client: &Client, cursors: impl Iterator<Item = &'a Cursor>) {
+    for cursor in BTreeMap::from_iter(cursors.map(|it| (it.pin.node, it))).into_values() {
+        post("/v1/backup/renew", cursor).and_then(|request| fetch::<()>(client, request.impatient())).ok();
+    }
+}

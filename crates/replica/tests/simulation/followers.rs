@@ -1,0 +1,58 @@
+//! The log that is kept for a continuous backup.
+
+use tidewell_model::following::{LogClaim, ShardLog};
+
+use crate::chaos::tiny;
+use crate::cluster::Cluster;
+
+const CLAIMED: usize = 1;
+const UNCLAIMED: usize = 2;
+
+fn claim(cluster: &mut Cluster, follower: u64) -> u64 {
+    let applied = cluster.core(CLAIMED).applied_log(0).unwrap().applied();
+    cluster.core(CLAIMED).keep_log(0, LogClaim { follower, after: Some(applied), latest_cut: applied });
+    applied + 1
+}
+
+fn has(cluster: &mut Cluster, node: usize, index: u64) -> bool {
+    !cluster.core(node).applied_log(0).unwrap().entries(index, index, 0).is_empty()
+}
+
+fn write_and_flush(cluster: &mut Cluster, flushes: usize) {
+    for _ in 0..flushes {
+        cluster.write_everywhere();
+        (0..3).for_each(|node| cluster.core(node).want_engine_flush());
+        cluster.run(2_000);
+    }
+}
+
+#[test]
+fn a_log_is_kept_for_the_slowest_follower_unless_the_disk_is_nearly_full() {
+    let cluster = &mut Cluster::new(1, 3, 1, |_| {});
+    write_and_flush(cluster, 1);
+    let wanted = claim(cluster, 1);
+    write_and_flush(cluster, 2);
+    claim(cluster, 2);
+    write_and_flush(cluster, 3);
+    assert!(has(cluster, CLAIMED, wanted) && !has(cluster, UNCLAIMED, wanted));
+    let later = claim(cluster, 1);
+    write_and_flush(cluster, 3);
+    assert!(has(cluster, CLAIMED, later) && !has(cluster, CLAIMED, wanted));
+    cluster.core(CLAIMED).set_nearly_full(true);
+    write_and_flush(cluster, 1);
+    assert!(!has(cluster, CLAIMED, later));
+}
+
+#[test]
+fn no_log_is_kept_for_a_follower_that_has_fallen_too_far_behind() {
+    let cluster = &mut Cluster::new(1, 3, 1, tiny);
+    write_and_flush(cluster, 1);
+    let wanted = claim(cluster, 1);
+    let is_cut = (0..500).any(|_| {
+        write_and_flush(cluster, 1);
+        !has(cluster, CLAIMED, wanted)
+    });
+    let recent = cluster.core(CLAIMED).applied_log(0).unwrap().applied();
+    write_and_flush(cluster, 3);
+    assert!(is_cut && !has(cluster, CLAIMED, recent));
+}
