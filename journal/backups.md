@@ -31,7 +31,7 @@ ahead of the commit is read.
 | A pinned snapshot on every copy (*reasoned*) | Outlives a crash, but needs an entry in the log. |
 | A pinned snapshot on the leader, read in pages by the command | Chosen. `export` uses the same pins. |
 
-The price is that a store's crash starts the backup again, and that one stream bounds its speed. A fleet in which some store fails during
+The price is that a store's crash starts the backup again, and that all rows pass through one machine, six shards at a time. A fleet in which some store fails during
 most backups needs the second option.
 
 ## Restoring
@@ -55,6 +55,9 @@ which have gone on.
 | With the hold taken out, three backups of 56 effects in constant flight were still consistent. The guess was that they would not be. | On loopback the snapshots are probably closer together than a delivery's two commits. So only the shard's own test guards the hold, and the simulator does not take backups yet. |
 | The S3 client turns on HTTP/2 in the HTTP client that programs' requests share. | Those are now held to HTTP/1 by name. |
 
-The measured run was to have 2 million documents, and ran out of disk. In the run at half that size, the median of each second's p99 was 14 ms
+One run of `tidewell-lab bench tidewell --scale 0.5 --doc-scale 0.05 --rate 2000` on loopback had 4,500 spaces, 150,000 programs and 1.2 million documents, in 1.3 GiB. The command then read one page at a time,
+and other work overloaded the machine. A backup of three nodes into a folder took 40 s, or 43 s with a node killed after 4 s. A restore into four nodes took 15 s, with the check of all files.
+
+That run was to have 2 million documents, and ran out of disk. In the run at half that size, the median of each second's p99 was 14 ms
 before the first backup, 38 ms during it, 79 ms between the two, 29 ms during the second and 24 ms afterwards. The worst stretch had no
 backup, so other work on the machine outweighs the backup's cost, and whether p99 stays within twice its usual value is not shown.

@@ -1,0 +1,51 @@
+# Continuous backup
+
+A disaster lost everything since the last [whole backup](backups.md), and a whole backup reads all data, so it cannot run every minute.
+The cut that makes one state of all shards is cheap, though. What was missing was a way to get what lies between two cuts.
+Options marked *reasoned* were not built.
+
+## What has changed
+
+| Option | Verdict |
+|---|---|
+| The shards' log entries | Chosen. Every copy writes them anyway, so the event path gains no work, and they outlast restarts and new leaders. |
+| The rows changed since the last cut, from a set of keys that each write adds to (*not built; estimated below*) | A set in memory is lost with its leader, and a stored one is a second log. Each row must then be read again, at random. |
+| The same, found by comparing versions (*reasoned*) | Reads every row of each space that changed, and keys and outcomes have no versions. |
+
+The command folds the entries to the last write of each row before it stores them. So the place holds what the second option would have put there, and only the link to the command carries more.
+Deltas of large documents stay deltas until a merge meets their base, and their hash checks that.
+
+## Never a wrong point
+
+| Danger | Rule |
+|---|---|
+| An index and a term recur in another cluster, or after disks are put back. | Each cut deletes a row that never exists, whose key is the cut's random id. A **bookmark** is the hash of the entries from that one to the snapshot. The next point must read the same entries again, or it takes the shard whole. |
+| A takeover or a shard that is given up changes rows without an entry. | A shard in a new era is taken whole. |
+| A new leader got its copy as a snapshot, and has no old entries. | Entries are asked of any copy. The leader tells all copies what to keep. |
+| A shard has split. | The parent keeps its first hash and its log, and a child's log begins at the split. So the logs are read in the order of their hashes. A child inherits what is wanted of its parent's log. |
+| Keys expire a period at a time, for a whole shard. | That entry is ignored. A merge drops the rows of periods that their space no longer lists, as a whole backup does. |
+| The log writes a header in parts, and a backup has it whole. | Layers have the parts, and a restore joins them. |
+| After a disaster, the command finds the new, empty cluster at the old address. | The manifest names the cluster. Otherwise that would be the latest point, and `--keep` would delete the rest. |
+| A space is being restored, perhaps for days after an interruption. | Points go on, and have it closed. To wait, as a single backup does, would leave all other spaces without a backup. |
+| The command is gone. | A copy keeps eight flushes' worth of log, as for a member that lags, or twice the shard's size, beyond which the rows are less to read. It forgets the command once its log has passed the last cut, or after six hours. |
+
+## The files
+
+| File | Content |
+|---|---|
+| `manifest.json` | Format 4, and the cluster's id. A restore does without it. |
+| `points/N.json` | Its time, each shard's bookmark, its layers with their indexes' hashes, and its own hash. Written last, and only if the number is free. |
+| `layers/N-RANDOM/K.json` | The index: the hashes that the layer has whole, and its runs, oldest first, as lists of files with their spans of hashes, sizes and BLAKE3 hashes. |
+| `layers/N-RANDOM/K.rows` | About 4 MiB of postcard records, sorted by hash, space, table and key: the space's name unless it is that of the record before, table, key, and a value, a deletion or a delta. |
+
+A restore merges a point's layers with one file of each in memory, and for one space reads only the files whose span has it. It still holds that space's programs and secrets, and with `--json` its list of pending work.
+
+The command merges too, on a thread of its own and without the cluster. Sixteen or more layers become one once the newer ones weigh eight times the oldest, or as much as it if it is the first.
+So a change is copied a few times, and the data only once as much has changed. With `--keep`, the first layer is also written anew after a week or that time, so that deleted data leaves the place.
+To take a new whole backup instead (*reasoned*) would stop the points for as long as that takes.
+
+`--keep` needs no list of references. A layer's name begins with the first point that may list it, and a point names the merge that is under way. So a file is spent if its layer was begun
+no later than the oldest kept point, and that point neither lists nor merges it. That also collects what a crash left.
+
+Two commands need no lock, which a crashed one would leave behind. Each writes the next number, and the one that finds it taken stops. One that was paused may find its number free again, since `--keep` has deleted it.
+So points are deleted in order, and a command whose last point is gone looks for later ones.
