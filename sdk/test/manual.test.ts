@@ -27,7 +27,12 @@ await run(join(ROOT, "scripts/package"), [dirname(BINARY), release]);
 
 class Reader {
   folder = scratchFolder();
-  #env: NodeJS.ProcessEnv = { ...ENV, PATH: `${dirname(BINARY)}:${ENV.PATH}` };
+  /** What the repository has installed is in npm's cache, so a registry that hangs holds nothing up. */
+  #env: NodeJS.ProcessEnv = {
+    ...ENV,
+    npm_config_prefer_offline: "true",
+    PATH: `${dirname(BINARY)}:${ENV.PATH}`,
+  };
   readonly #state = join(scratchFolder(), "state");
   readonly #services: Service[] = [];
   readonly #saved: string[] = [];

@@ -20,7 +20,7 @@ export const ENV = Object.fromEntries(
   Object.entries(process.env).filter(([name]) => !/^(TIDEWELL_|npm_|NODE_TEST)/.test(name)),
 );
 
-const scratch = mkdtempSync(join(tmpdir(), "tidewell-sdk-"));
+const scratch = mkdtempSync(join(process.env.TEST_RUN_FOLDER ?? tmpdir(), "tidewell-sdk-"));
 process.once("exit", () => rmSync(scratch, { recursive: true, force: true }));
 
 export function scratchFolder(): string {
@@ -73,7 +73,10 @@ export class Service {
         this.output += text;
       });
     }
-    const kill = () => this.child.kill();
+    const kill = (code: number) => {
+      if (code) console.error(`${command} ${args.join(" ")} has printed:\n${this.output.slice(-2000)}`);
+      this.child.kill();
+    };
     process.once("exit", kill);
     this.child.once("exit", () => process.off("exit", kill));
   }
@@ -112,7 +115,10 @@ export class Cluster {
     const folder = scratchFolder();
     const flags = `--stores ${stores} --executors ${executors} --threads 2 --port ${await reservePorts()}`;
     const service = new Service(BINARY, ["cluster", "up", "--dir", folder, ...flags.split(" "), ...more]);
-    await service.prints(/The cluster serves/);
+    await service.prints(/The cluster serves/).catch(async (error) => {
+      await service.stop();
+      throw error;
+    });
     const { token, nodes } = JSON.parse(readFileSync(join(folder, "cluster.json"), "utf8"));
     return new Cluster(service, folder, token, nodes);
   }

@@ -82,6 +82,14 @@ test("if both are killed, a later start removes that folder and no living engine
   assert.deepEqual([before.filter((name) => !after.includes(name)), after.length], [[abandoned], 2]);
 });
 
+test("closing ends an engine that hangs", async () => {
+  const cluster = await testCluster({ binary: BINARY, programs });
+  const [engine = assert.fail()] = tidewellsUnder(process.pid);
+  process.kill(engine, "SIGSTOP");
+  await cluster.close();
+  assert.equal(about(engine, "cmdline"), "");
+});
+
 test("clusters that run at once share neither data, time nor tokens", async (t) => {
   const use = async (now: number) => {
     const cluster = await testCluster({ binary: BINARY, programs, now });

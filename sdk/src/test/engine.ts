@@ -8,15 +8,23 @@ import { TidewellError } from "../errors.js";
 import { stringify } from "../json.js";
 
 const KEPT_LOG_CHARACTERS = 4_000;
+/** For an answer, beyond the time that the order itself allows. */
+const ANSWER_SECONDS = 120;
+const STOP_SECONDS = 5;
+
+type Waiter = { resolve(result: Untyped): void; reject(error: Error): void; deadline: number };
 
 export class Engine {
   readonly #child: ChildProcessWithoutNullStreams;
-  readonly #waiting = new Map<number, { resolve(result: Untyped): void; reject(error: Error): void }>();
+  readonly #waiting = new Map<number, Waiter>();
   readonly #ended: Promise<void>;
   #whyEnded: Error | undefined;
   #lastId = 0;
   #folder: string | undefined;
   #log = "";
+  /** What deadlines go by. A runner's fake timers do not move it, and a pause in a debugger counts as one second. */
+  #silentSeconds = 0;
+  #stopDeadline = Infinity;
 
   constructor(binary: string, now: number, requestPort: number) {
     // It ends with its input. In a group of its own, it survives a kill of the runner's for long enough to tidy up.
@@ -27,6 +35,7 @@ export class Engine {
     const { stdin, stdout, stderr } = this.#child;
     stdin.on("error", () => {});
     createInterface({ input: stdout }).on("line", (line) => this.#take(line));
+    (stdout as Socket).setTimeout(1000).on("timeout", () => this.#countSilence());
     stderr.setEncoding("utf8").on("data", (text) => {
       this.#log = (this.#log + text).slice(-KEPT_LOG_CHARACTERS);
     });
@@ -36,11 +45,12 @@ export class Engine {
     }).then((why) => this.#tidyUp(why));
   }
 
-  ask(order: unknown): Promise<Untyped> {
+  ask(order: unknown, allowedMs = 0): Promise<Untyped> {
     return new Promise((resolve, reject) => {
       if (this.#whyEnded) throw this.#whyEnded;
       this.#child.stdin.write(`${stringify([++this.#lastId, order])}\n`);
-      this.#waiting.set(this.#lastId, { resolve, reject });
+      const deadline = this.#silentSeconds + allowedMs / 1000 + ANSWER_SECONDS;
+      this.#waiting.set(this.#lastId, { resolve, reject, deadline });
       this.#holdRunner();
     });
   }
@@ -49,7 +59,18 @@ export class Engine {
     this.#whyEnded ??= new TidewellError("closed", "the test cluster has been closed");
     this.#holdRunner();
     this.#child.stdin.end();
+    this.#stopDeadline = Math.min(this.#stopDeadline, this.#silentSeconds + STOP_SECONDS);
     return this.#ended;
+  }
+
+  #countSilence(): void {
+    const deadlines = [this.#stopDeadline, ...[...this.#waiting.values()].map((it) => it.deadline)];
+    this.#silentSeconds++;
+    (this.#child.stdout as Socket).setTimeout(1000);
+    if (deadlines.every((deadline) => this.#silentSeconds <= deadline)) return;
+    const message = `the test engine has not answered in ${ANSWER_SECONDS} s, and was ended\n${this.#log}`;
+    this.#whyEnded ??= new TidewellError("engine_ended", message.trim());
+    this.#child.kill("SIGKILL");
   }
 
   #take(line: string): void {

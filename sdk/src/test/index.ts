@@ -161,7 +161,7 @@ class TestCluster {
     if (!(timeoutMs > 0)) throw new TypeError("`timeoutMs` must be above 0");
     await Promise.all(this.#deploys.values());
     const advance = { ms, timeoutMs: Math.min(Math.ceil(timeoutMs), 2 ** 40) };
-    const progress: Progress = await this.#engine.ask({ advance });
+    const progress: Progress = await this.#engine.ask({ advance }, timeoutMs);
     this.#now = progress.now;
     this.#outside.throwMistake();
     const trouble = progress.settled

@@ -1,0 +1,26 @@
+// Loaded into each test file's process, which it ends once that stands still. A watch retries for ever, by design.
+import { after, afterEach, beforeEach } from "node:test";
+
+/** Well above the patience of any one wait, which gives a better message. */
+const TEST_LIMIT_S = 300;
+const TIDYING_LIMIT_S = 20;
+
+function giveUp(why: string): never {
+  console.error(`Error: ${process.argv[1]}: ${why}`);
+  process.exit(1);
+}
+
+let stage = "its start";
+const timer = setTimeout(() => giveUp(`${stage} has taken ${TEST_LIMIT_S} s`), TEST_LIMIT_S * 1000).unref();
+
+function enter(next: string): void {
+  stage = next;
+  timer.refresh();
+}
+
+beforeEach((t) => enter(`the test "${t.name}"`));
+afterEach((t) => enter(`what follows the test "${t.name}"`));
+after(() => {
+  const check = () => process.exitCode && giveUp("a failed test has left something running");
+  setTimeout(check, TIDYING_LIMIT_S * 1000).unref();
+});
