@@ -1,8 +1,7 @@
-// The nodes and shards, and this node's traffic.
-import { badge, count, duration, figures, group, h, muted, note, row, table } from "./dom.js";
-import { between, type Interval, readSample, type Sample } from "./metrics.js";
-import { plot, SPAN_MS } from "./plot.js";
-import { Panel, polled, type View } from "./view.js";
+// The nodes and shards, as the control group knows them.
+import { badge, count, figures, group, h, muted, row, table } from "./dom.js";
+import { traffic } from "./traffic.js";
+import { polled, type View } from "./view.js";
 
 type Member = Record<"name" | "role" | "machine" | "url" | "liveness", string> &
   Record<"up" | "draining" | "awaited" | "control", boolean> &
@@ -61,31 +60,7 @@ function drawCluster({ nodes, shards, groups, short, unreported, changing }: Clu
   );
 }
 
-function drawTraffic(intervals: Interval[]) {
-  const line = (label: string, key: keyof Interval) => ({
-    label,
-    points: intervals.map((interval) => ({ at: interval.at, value: interval[key] })),
-  });
-  const rate = (value: number) => count(Number(value.toPrecision(3)));
-  const plots = [
-    plot("Requests per second", [line("all", "rate"), line("429 and 5xx", "errorRate")], rate),
-    plot("Latency", [line("median", "median"), line("99th percentile", "slowest")], duration),
-  ];
-  return group(
-    h("div", { class: "plots" }, ...plots),
-    note("Since this view was opened. A post that waits for its result counts that wait."),
-  );
-}
-
-export const cluster: View = (api) => {
-  const traffic = new Panel("Traffic at this node");
-  let intervals: Interval[] = [];
-  let last: Sample | undefined;
-  const measure = async () => {
-    const sample = readSample(await api.send("GET", "/metrics"), performance.now());
-    if (last) intervals = [...intervals.filter(({ at }) => at >= sample.at - SPAN_MS), between(last, sample)];
-    last = sample;
-    traffic.show(intervals, drawTraffic);
-  };
-  return [polled(api, "Nodes and shards", "/v1/cluster", drawCluster), traffic.repeat(api.signal, measure)];
-};
+export const cluster: View = (api) => [
+  traffic(api),
+  polled(api, "Nodes and shards", "/v1/cluster", drawCluster),
+];

@@ -4,7 +4,7 @@ import { h, svg } from "./dom.js";
 /** A point without a value breaks the line. */
 type Line = { label: string; points: { at: number; value?: number }[] };
 
-export const SPAN_MS = 120_000;
+const SPAN_MS = 900_000;
 const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [480, 190, 58, 474, 10, 164];
 
 /** The least of 1, 2, 5, 10, 20… that is not below `value`. */

@@ -938,6 +938,39 @@ paths:
       summary: A script, style sheet or image of the console
       security: []
       responses: { "200": { description: The file, content: { "*/*": { schema: *text } } }, default: *error }
+  /v1/cluster/traffic:
+    get:
+      operationId: getTraffic
+      summary: All nodes' traffic in the last 15 minutes, and which do not answer. It needs no majority
+      responses:
+        "200":
+          description: The sum over the nodes that have answered
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, nodes, unreachable, unasked, stepMs, boundsMs, steps]
+                properties:
+                  node: { type: [string, "null"], description: The node that has asked the others. Null while it joins }
+                  nodes: { type: integer }
+                  unreachable: { type: array, items: *text, description: They gave no answer within 1.5 s }
+                  unasked: { type: array, items: *text, description: No node was found to pass the question on to them }
+                  stepMs: { type: integer }
+                  boundsMs: { type: array, items: { type: number }, description: Where each bucket of `latencies` ends. One more has no end }
+                  steps:
+                    type: array
+                    description: The newest comes first
+                    items:
+                      type: object
+                      required: [requests, errors, events, cpuMs, latencies]
+                      properties:
+                        requests: { type: integer, description: Without those for monitoring }
+                        errors: { type: integer, description: Requests that got 429 or a 5xx }
+                        events: { type: integer, description: Events that their handlers completed or rejected }
+                        cpuMs: { type: integer }
+                        latencies: { type: array, items: { type: integer }, description: The requests in each bucket. A 429 is in none }
+        default: *error
+
   /metrics:
     get:
       operationId: metrics

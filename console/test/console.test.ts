@@ -2,7 +2,6 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, before, type TestContext, test } from "node:test";
 import { Cluster, eventually, ROOT } from "../../sdk/test/support.js";
-import { between, readSample } from "../metrics.js";
 import { browse, photograph, region, sees } from "./browser.js";
 import type Shop from "./shop.js";
 
@@ -49,9 +48,7 @@ test("it shows nothing without a good token, and then the nodes and their traffi
   const client = cluster.client("busy", { url: node });
   await eventually("the writes to be plotted", async () => {
     await client.put("noise", 1);
-    return /all [1-9].*median [\d.]+ m?s/.test(
-      (await region(page, "Traffic at this node").textContent()) ?? "",
-    );
+    return /all [1-9].*median [\d.]+ m?s/.test((await region(page, "Traffic").textContent()) ?? "");
   });
   await photograph(page, "cluster");
 });
@@ -250,22 +247,6 @@ test("the overview says what an event waits for", async (t) => {
   await sees(page, "Status", "Pending events1", "executor-1");
   await sees(page, "Waiting", "Events for shop", "stock/tea");
   await photograph(page, "overview");
-});
-
-test("rates and percentiles are those of the requests between two readings", () => {
-  const reading = (fast: number, slow: number) =>
-    [
-      `tidewell_http_requests_total{route="post",status="200"} ${fast}`,
-      `tidewell_http_requests_total{route="post",status="503"} ${slow}`,
-      `tidewell_http_requests_total{route="metrics",status="200"} ${fast}`,
-      `tidewell_http_request_duration_seconds_bucket{le="0.002",route="post"} ${fast}`,
-      `tidewell_http_request_duration_seconds_bucket{le="0.004",route="post"} ${fast + slow}`,
-      `tidewell_http_request_duration_seconds_bucket{le="+Inf",route="post"} ${fast + slow}`,
-    ].join("\n");
-  const earlier = readSample(reading(1000, 0), 0);
-  const expected = { at: 2000, rate: 50, errorRate: 10, median: 1.25, slowest: 3.9 };
-  assert.deepEqual(between(earlier, readSample(reading(1080, 20), 2000)), expected);
-  assert.deepEqual(between(earlier, readSample(reading(80, 20), 2000)), expected, "after a restart");
 });
 
 test("a program shows its rights and its limit, and that it is paused", async (t) => {

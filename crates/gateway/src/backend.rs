@@ -3,6 +3,7 @@
 use futures_util::future::BoxFuture;
 use tidewell_model::cluster::{Answer, Question};
 use tidewell_model::program::Code;
+use tidewell_model::traffic::Traffic;
 use tidewell_model::{ApiError, Message, Millis, Name, NodeId, Now, Text};
 
 pub trait Backend: Send + Sync + 'static {
@@ -25,6 +26,11 @@ pub trait Backend: Send + Sync + 'static {
     /// The gateway stops waiting after some seconds.
     fn ask_cluster(&self, question: Question) -> BoxFuture<'_, Result<Answer, ApiError>>;
 
+    /// Asks the nodes of the cached map, within some seconds. `None` if it knows of none to ask.
+    fn survey_traffic(&self) -> BoxFuture<'_, Option<TrafficSurvey>> {
+        Box::pin(std::future::ready(None))
+    }
+
     /// Why the node should not be sent requests, if it should not. Anyone may read the reason.
     fn readiness(&self) -> Result<(), String>;
 
@@ -35,6 +41,13 @@ pub trait Backend: Send + Sync + 'static {
 
     /// May block: it is called through [`Backend::run_blocking`].
     fn compile(&self, source: &str) -> Result<Code, CompileError>;
+}
+
+#[derive(Clone, Debug)]
+pub struct TrafficSurvey {
+    pub asker: NodeId,
+    pub nodes: usize,
+    pub traffic: Traffic,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -12,6 +12,7 @@ mod calls;
 mod compiler;
 mod floods;
 mod http;
+mod latencies;
 mod live;
 mod metrics;
 mod rest;
@@ -34,6 +35,7 @@ use tidewell_model::message::CallId;
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::subscription::Results;
+use tidewell_model::traffic::Tally;
 use tidewell_model::watch::Push;
 use tidewell_model::{BootId, NodeId};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -42,8 +44,9 @@ use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
 
 pub use auth::{Claims, Rights, TokenKey};
-pub use backend::{Backend, CompileError};
+pub use backend::{Backend, CompileError, TrafficSurvey};
 pub use http::{AllowedOrigin, Pairs, present};
+pub use latencies::Latencies;
 pub use live::HEARTBEAT;
 pub use rest::rest_after_refusals;
 
@@ -120,6 +123,11 @@ impl Gateway {
         while self.metrics.connections.get() > 0 {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
+    }
+
+    /// The requests that it has answered since its start.
+    pub fn tally(&self) -> Tally {
+        self.metrics.tally()
     }
 
     /// Like those below, it may be called on any thread, also from within [`Backend::send`].

@@ -10,13 +10,16 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelSet, EncodeMetri
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Registry, Unit};
+use tidewell_model::traffic::Tally;
 
+use crate::Latencies;
 use crate::live::Watches;
 
 /// The label of posts of events.
 pub const POST: &str = "post";
+/// These would otherwise be all the traffic that a quiet cluster shows.
+const MONITORING: [&str; 4] = ["metrics", "cluster", "health", "console"];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
 struct ByRoute {
@@ -32,10 +35,14 @@ struct ByStatus {
 pub struct Metrics {
     registry: Registry,
     requests: Family<ByStatus, Counter>,
-    durations: Family<ByRoute, Histogram>,
+    durations: Family<ByRoute, Latencies>,
     /// Of the commonest requests, so that those need no look-up.
     posts: [(StatusCode, Counter); 2],
-    post_durations: Histogram,
+    post_durations: Latencies,
+    /// Of all other routes but those for monitoring.
+    other_durations: Latencies,
+    refusals: Counter,
+    failures: Counter,
     pub connections: Gauge,
     updates: Counter,
     resets: Counter,
@@ -72,13 +79,12 @@ impl Collector for WatchMetrics {
 impl Metrics {
     pub fn new(mut registry: Registry, watches: Arc<Watches>) -> Self {
         let requests = Family::<_, Counter>::default();
-        let durations: Family<_, _> =
-            Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.000_25, 2.0, 17)));
+        let durations = Family::<_, Latencies>::default();
         let connections = Gauge::default();
         registry.register("tidewell_http_requests", "Requests answered", requests.clone());
         registry.register_with_unit(
             "tidewell_http_request_duration",
-            "Time from a request's head to its reply",
+            "Time from a request's head to its reply, unless that is 429",
             Unit::Seconds,
             durations.clone(),
         );
@@ -92,7 +98,20 @@ impl Metrics {
         };
         let posts = [StatusCode::OK, StatusCode::ACCEPTED].map(post);
         let post_durations = durations.get_or_create(&ByRoute { route: POST }).clone();
-        Self { registry, requests, durations, posts, post_durations, connections, updates, resets }
+        let (other_durations, refusals, failures) = Default::default();
+        Self {
+            registry,
+            requests,
+            durations,
+            posts,
+            post_durations,
+            other_durations,
+            refusals,
+            failures,
+            connections,
+            updates,
+            resets,
+        }
     }
 
     pub fn count_update(&self, reset: bool) {
@@ -105,10 +124,30 @@ impl Metrics {
     pub fn record(&self, route: &'static str, status: StatusCode, took: Duration) {
         if let Some((_, count)) = self.posts.iter().find(|(usual, _)| *usual == status && route == POST) {
             count.inc();
-            return self.post_durations.observe(took.as_secs_f64());
+            return self.post_durations.observe(took);
         }
         self.requests.get_or_create(&ByStatus { route, status: status.as_u16() }).inc();
-        self.durations.get_or_create(&ByRoute { route }).observe(took.as_secs_f64());
+        // A flood's quick refusals would make an overloaded cluster look fast.
+        if status == StatusCode::TOO_MANY_REQUESTS {
+            self.refusals.inc();
+            return;
+        }
+        self.durations.get_or_create(&ByRoute { route }).observe(took);
+        if !MONITORING.contains(&route) {
+            if status.is_server_error() {
+                self.failures.inc();
+            }
+            if route != POST {
+                self.other_durations.observe(took);
+            }
+        }
+    }
+
+    pub fn tally(&self) -> Tally {
+        let (posts, others) = (self.post_durations.counts(), self.other_durations.counts());
+        let (latencies, refusals) = (std::array::from_fn(|it| posts[it] + others[it]), self.refusals.get());
+        let requests = posts.iter().chain(&others).sum::<u64>() + refusals;
+        Tally { requests, errors: refusals + self.failures.get(), latencies, ..Tally::default() }
     }
 
     pub fn to_text(&self) -> String {

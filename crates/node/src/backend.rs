@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use tidewell_gateway::{Backend, CompileError};
+use tidewell_gateway::{Backend, CompileError, TrafficSurvey};
 use tidewell_model::cluster::{Answer, Question};
 use tidewell_model::program::Code;
 use tidewell_model::{ApiError, ErrorCode, Message, Millis, Name, NodeId, Now, Proven};
@@ -48,6 +48,12 @@ impl Backend for NodeBackend {
 
     fn ask_cluster(&self, question: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
         Box::pin(self.switchboard.parts().membership.ask(question))
+    }
+
+    fn survey_traffic(&self) -> BoxFuture<'_, Option<TrafficSurvey>> {
+        let parts = self.switchboard.parts();
+        let nodes = Some(parts.membership.nodes()).filter(|nodes| !nodes.is_empty());
+        Box::pin(async { Some(parts.surveyor.survey(nodes?).await) })
     }
 
     fn readiness(&self) -> Result<(), String> {

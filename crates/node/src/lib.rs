@@ -27,6 +27,7 @@ mod switchboard;
 mod test_engine;
 mod time_slice;
 mod timekeeping;
+mod traffic;
 mod usage;
 
 pub use allocator::Allocator;

@@ -6,11 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use tidewell_net::Counters;
 
 use crate::cores::store_work::StoreReadings;
+use crate::membership::inbox::Membership;
 use crate::store::inbox::StoreInbox;
 use crate::switchboard::{Duty, Switchboard};
 
@@ -33,6 +35,8 @@ impl Collector for NodeMetrics {
         write_rows(out, "tick", &[], &[("period_microseconds", "The least time between two ticks", period)])?;
         let Duty { role, store: inbox, lanes } = &parts.duty;
         inbox.iter().try_for_each(|inbox| store(out, &inbox.readings()))?;
+        inbox.iter().try_for_each(|inbox| disk(out, inbox))?;
+        inbox.iter().try_for_each(|inbox| copy_lags(out, &inbox.readings(), &parts.membership))?;
         inbox.iter().try_for_each(|inbox| scrub(out, inbox))?;
         if role.executes() { executor(out, &lanes.stats()) } else { Ok(()) }
     }
@@ -66,7 +70,10 @@ fn store(out: &mut DescriptorEncoder, readings: &StoreReadings) -> fmt::Result {
         )?;
     }
     let sum = |of: fn(&tidewell_store::Stats) -> u64| readings.shards.iter().map(of).sum();
+    let timer_wait = readings.shards.iter().map(|shard| shard.timer_wait).max().unwrap_or(0);
     let gauges = [
+        ("sync_wait_milliseconds", "How long the log has waited for a sync to end", readings.sync_wait),
+        ("timer_wait_milliseconds", "How long a space with due timers has waited for its turn", timer_wait),
         ("copies", "Copies of shards on this node", readings.activity.copies),
         ("recovering_copies", "Copies that have yet to catch up after a start", readings.recovering),
         ("leaderless_copies", "Copies that know no leader", readings.leaderless),
@@ -97,6 +104,31 @@ fn store(out: &mut DescriptorEncoder, readings: &StoreReadings) -> fmt::Result {
         ("cache_bytes", "Rows that leaders keep in memory", sum(|shard| shard.cache_bytes)),
     ];
     write_rows(out, "store", &readings.counters.named(), &gauges)
+}
+
+fn disk(out: &mut DescriptorEncoder, inbox: &StoreInbox) -> fmt::Result {
+    let (name, help) = ("tidewell_store_sync_duration_seconds", "Time to write to the log and sync it");
+    inbox.syncs.encode(out.encode_descriptor(name, help, None, MetricType::Histogram)?)?;
+    let Some(compaction) = &inbox.compaction else { return Ok(()) };
+    let stalled = inbox.time_stalled.lock().as_millis() as u64;
+    let counters =
+        [("stall_milliseconds", "Time for which new work waited for the disk to catch up", stalled)];
+    let gauges = [
+        ("debt_bytes", "Estimate of what compactions have yet to rewrite", compaction.debt_bytes()),
+        ("waiting_files", "New files that have yet to be compacted", compaction.waiting_files()),
+    ];
+    write_rows(out, "compaction", &counters, &gauges)
+}
+
+fn copy_lags(out: &mut DescriptorEncoder, readings: &StoreReadings, membership: &Membership) -> fmt::Result {
+    let help = "How long a peer's slowest copy has not kept up with this leader";
+    let mut family =
+        out.encode_descriptor("tidewell_store_copy_lag_milliseconds", help, None, MetricType::Gauge)?;
+    for (&node, &lag) in &readings.copy_lags {
+        let Some(name) = membership.name_of(node) else { continue };
+        ConstGauge::new(lag as i64).encode(family.encode_family(&[("peer", name.as_str())])?)?;
+    }
+    Ok(())
 }
 
 fn scrub(out: &mut DescriptorEncoder, inbox: &StoreInbox) -> fmt::Result {

@@ -10,7 +10,7 @@ use anyhow::Context;
 use prometheus_client::registry::Registry;
 use tidewell_gateway::{Gateway, TokenKey};
 use tidewell_model::cluster::{NodeInfo, Role};
-use tidewell_model::{BootId, limits, wire};
+use tidewell_model::{BootId, Message, limits, wire};
 use tidewell_net::{Handler, Transport};
 use tidewell_replica::WriteError;
 use tidewell_replica::disk::{DataFolder, Disk, DiskLog, OpenError};
@@ -36,6 +36,7 @@ use crate::stop::{Stop, abort_on_panic};
 use crate::switchboard::{Duty, Parts, Switchboard};
 use crate::test_engine::Fakes;
 use crate::timekeeping::{Timekeeper, keep_time};
+use crate::traffic::{Surveyor, keep_history};
 use crate::{Options, https, lanes, marker, store};
 
 const HANDOVER_POLL: Duration = Duration::from_millis(100);
@@ -136,18 +137,23 @@ impl Node {
         let transport = self.start_transport(membership.badge().to_bytes(), switchboard.clone())?;
         let timekeeper = Timekeeper::new(self.info.clone(), self.clock, options.data.as_deref());
         let sockets = tokio::runtime::Handle::current();
+        let sender = switchboard.clone();
+        let surveyor =
+            Surveyor::new(self.info.id(), move |to, it| sender.send(to, Message::Traffic(it.into())));
         switchboard.plug_in(Parts {
             transport,
             gateway: gateway.clone(),
             membership,
             duty,
             timekeeper,
+            surveyor,
             sockets,
         });
 
         let serving = tokio::spawn(gateway.clone().serve(listener, self.max_connections()?, tls));
         let membership_task = tokio::spawn(membership_task.run(switchboard.clone(), self.clock));
         tokio::spawn(keep_time(switchboard.clone()));
+        tokio::spawn(keep_history(switchboard.clone()));
         // A test waits for each commit in turn, so there is nothing to gather.
         if self.fakes.is_none() {
             tokio::spawn(keep_pace(switchboard.clone(), self.clock, options.cores()));

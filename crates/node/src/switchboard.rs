@@ -14,6 +14,7 @@ use crate::lanes::inbox::Lanes;
 use crate::membership::inbox::Membership;
 use crate::store::inbox::StoreInbox;
 use crate::timekeeping::Timekeeper;
+use crate::traffic::Surveyor;
 
 /// The threads that do this node's own job.
 pub(crate) struct Duty {
@@ -70,6 +71,7 @@ pub(crate) struct Parts {
     pub membership: Arc<Membership>,
     pub duty: Duty,
     pub timekeeper: Timekeeper,
+    pub surveyor: Arc<Surveyor>,
     pub sockets: tokio::runtime::Handle,
 }
 
@@ -139,7 +141,8 @@ impl Switchboard {
     /// Each thread is woken once, for all of its mail. `bytes` are what the mail holds together.
     /// False if one of them had no room.
     fn deliver(&self, from: NodeId, mail: impl Iterator<Item = Mail>, bytes: usize) -> bool {
-        let Some(Parts { gateway, membership, duty, timekeeper, sockets, .. }) = self.parts.get() else {
+        let Some(Parts { gateway, membership, duty, timekeeper, surveyor, sockets, .. }) = self.parts.get()
+        else {
             return true;
         };
         let (mut for_lanes, mut for_store, mut replies, mut count) = (Vec::new(), Vec::new(), Vec::new(), 0);
@@ -161,6 +164,7 @@ impl Switchboard {
                 _ => match mail.open(from) {
                     Some(Message::Time(message)) => timekeeper.receive(self, from, message),
                     Some(Message::Reply { id, result }) if from == self.me => replies.push((id, result)),
+                    Some(Message::Traffic(it)) => drop(sockets.spawn(surveyor.clone().receive(from, *it))),
                     Some(Message::Beat(beat)) => duty.lanes.on_beat(from, beat),
                     Some(message) => {
                         route(gateway, from, message).into_iter().for_each(|it| membership.receive(from, it))

@@ -1,6 +1,6 @@
 //! What a shard tells the node, for metrics, readiness and placement.
 
-use tidewell_model::SpaceHash;
+use tidewell_model::{Millis, SpaceHash};
 
 macro_rules! counters {
     ($($name:ident: $help:literal,)*) => {
@@ -43,6 +43,17 @@ counters! {
     leases_revoked: "Leases taken from their holders",
     overload_refusals: "Requests refused because of a backlog",
     rollbacks_noticed: "Times that a space was found to have lost commits",
+    timers_due: "Timers and schedules' ticks that have been taken up",
+    timers_late: "Those that were taken up over a second after they were due",
+    timer_lateness_milliseconds: "The sum of all their delays",
+}
+
+impl Counters {
+    pub(crate) fn count_timer(&mut self, lateness: Millis) {
+        self.timers_due += 1;
+        self.timers_late += u64::from(lateness > 1_000);
+        self.timer_lateness_milliseconds += lateness;
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -63,6 +74,8 @@ pub struct Stats {
     /// The first hash of the upper part of a split that would halve the load.
     pub split_at: Option<SpaceHash>,
     pub cache_bytes: u64,
+    /// As [`crate::Shard::timer_wait`] gives it.
+    pub timer_wait: Millis,
 }
 
 impl Stats {
@@ -89,6 +102,7 @@ impl Stats {
             load: sum(|part| part.load),
             split_at: median.map(|(hash, _)| hash),
             cache_bytes: sum(|part| part.cache_bytes),
+            timer_wait: parts.clone().map(|part| part.timer_wait).max().unwrap_or(0),
         }
     }
 }

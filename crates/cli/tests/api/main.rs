@@ -30,6 +30,7 @@ mod https;
 mod imported_files;
 mod indexes;
 mod log_output;
+mod monitoring;
 mod neighbours;
 mod operations;
 mod outsiders;

@@ -57,6 +57,7 @@ static SCRIPTS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
         "programs",
         "schedules",
         "spaces",
+        "traffic",
         "usage",
         "view",
         "watch"

@@ -21,6 +21,7 @@ mod secrets;
 mod snapshots;
 mod spaces;
 mod status;
+mod traffic;
 mod uploads;
 mod usage;
 mod versions;
@@ -219,6 +220,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Readiness => status::readiness(gateway),
         Route::Console(name) => console::file(name),
         Route::Metrics => status::metrics(gateway, &*admit()?),
+        Route::Traffic => Box::pin(traffic::of_cluster(gateway, &*admit()?)).await,
         Route::Cluster => Box::pin(cluster::status(gateway, &*admit()?)).await,
         Route::Spaces => Box::pin(spaces::list(gateway, &*admit()?, query)).await,
         Route::AllUsage => Box::pin(usage::of_all(gateway, &*admit()?, query)).await,

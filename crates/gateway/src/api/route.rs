@@ -11,6 +11,7 @@ pub enum Route<'a> {
     Health,
     Readiness,
     Metrics,
+    Traffic,
     /// What follows `/console`.
     Console(&'a str),
     Cluster,
@@ -116,6 +117,7 @@ impl<'a> Route<'a> {
             ("GET", "/healthz") => Self::Health,
             ("GET", "/readyz") => Self::Readiness,
             ("GET", "/metrics") => Self::Metrics,
+            ("GET", "/v1/cluster/traffic") => Self::Traffic,
             ("GET", "/v1/cluster") => Self::Cluster,
             ("POST", "/v1/cluster/init") => Self::Found,
             ("POST", "/v1/cluster/recover") => Self::Recover,
@@ -148,7 +150,7 @@ impl<'a> Route<'a> {
     pub fn label(self) -> &'static str {
         match self {
             Self::Health | Self::Readiness => "health",
-            Self::Metrics => "metrics",
+            Self::Metrics | Self::Traffic => "metrics",
             Self::Console(_) => "console",
             Self::Cluster | Self::Found | Self::Retire(_) | Self::Recover | Self::Resume | Self::GiveUp => {
                 "cluster"

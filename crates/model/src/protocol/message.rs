@@ -13,6 +13,7 @@ use crate::request::{Refusal, Request, Response, Selection};
 use crate::roster::Filter;
 use crate::subscription::{Order, Results};
 use crate::succession::SuccessionMessage;
+use crate::traffic::TrafficMessage;
 use crate::watch::Push;
 use crate::{BootId, Epoch, Millis, Name, NodeId, Seq, SpaceHash, Tenant, UnixMs};
 
@@ -100,6 +101,7 @@ pub enum Message {
     Cluster(ClusterMessage),
     Time(TimeMessage),
     Backup(Box<BackupNotice>),
+    Traffic(Box<TrafficMessage>),
 }
 
 /// For which of a name's tenants a call is made. Any other refuses it.

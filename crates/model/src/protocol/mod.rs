@@ -15,6 +15,7 @@ mod round_trip;
 pub mod routing;
 pub mod subscription;
 pub mod succession;
+pub mod traffic;
 pub mod usage;
 pub mod version;
 pub mod watch;

@@ -81,7 +81,9 @@ impl Label {
             Message::Reply { id, .. } => Self::Reply(id.lane),
             Message::Probe => Self::Probe,
             Message::Push(_) | Message::Results(_) => Self::Push,
-            Message::Cluster(ClusterMessage::ToMember(_)) | Message::Time(_) => Self::Member,
+            Message::Cluster(ClusterMessage::ToMember(_)) | Message::Time(_) | Message::Traffic(_) => {
+                Self::Member
+            }
             Message::NearlyFull
             | Message::Succession(_)
             | Message::Reread(_)

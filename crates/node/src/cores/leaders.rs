@@ -313,7 +313,8 @@ impl<S: View> Leaders<S> {
             self.readings_at = now + READINGS_INTERVAL;
             let stats = |led: &LedShard| {
                 let strained_spaces = self.around.admission.overloaded_spaces(led.route.range);
-                (led.session.group, Stats { strained_spaces, ..led.rules.stats() })
+                let timer_wait = led.rules.timer_wait(self.around.now);
+                (led.session.group, Stats { strained_spaces, timer_wait, ..led.rules.stats() })
             };
             let shards = Vec::from_iter(self.led.values().map(stats));
             let counters = shards.iter().fold(self.past_counters, |sum, (_, stats)| sum + stats.counters);

@@ -291,6 +291,8 @@ impl<E: Engine> StoreHost<E> {
             shards,
             delay: self.succession.health.delay(),
             is_disk_stuck: self.replicas.is_disk_stuck(),
+            sync_wait: self.replicas.sync_wait(),
+            copy_lags: self.replicas.copy_lags(),
             has_rejoined: self.steering.has_rejoined,
             recovering: count(|group| group.role == Role::Recovering),
             leaderless: count(|group| {

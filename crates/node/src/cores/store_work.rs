@@ -1,5 +1,7 @@
 //! What a store process's core asks of its driver, and tells about itself.
 
+use std::collections::BTreeMap;
+
 use tidewell_control::Activity;
 use tidewell_model::message::ReadJob;
 use tidewell_model::{Message, Millis, NodeId};
@@ -62,6 +64,8 @@ pub struct StoreReadings {
     /// How long work waits in its queues.
     pub delay: Millis,
     pub is_disk_stuck: bool,
+    pub sync_wait: Millis,
+    pub copy_lags: BTreeMap<NodeId, Millis>,
     pub recovering: u64,
     pub leaderless: u64,
     pub damaged: u64,

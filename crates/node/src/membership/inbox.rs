@@ -77,6 +77,10 @@ impl Membership {
         self.has_map.load(Ordering::Acquire)
     }
 
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.directory.read().keys().copied().collect()
+    }
+
     pub fn name_of(&self, node: NodeId) -> Option<Name> {
         self.directory.read().get(&node).map(|info| info.name.clone())
     }

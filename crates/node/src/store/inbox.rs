@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_control::Activity;
+use tidewell_gateway::Latencies;
 use tidewell_model::cluster::MapChange;
 use tidewell_model::{Millis, NodeId, ShardId};
-use tidewell_replica::disk::{DataFolder, ScrubCounts};
+use tidewell_replica::disk::{CompactionGauge, DataFolder, ScrubCounts};
 use tidewell_replica::{ChunkRead, GroupStatus, Intent, WriteError};
 use tidewell_store::{HttpResult, HttpTicket};
 
@@ -49,6 +50,10 @@ pub(crate) struct StoreInbox {
     pub folder: Option<Arc<DataFolder>>,
     pub(super) mailbox: Mailbox<Input>,
     pub readers: Readers,
+    pub syncs: Latencies,
+    pub compaction: Option<CompactionGauge>,
+    /// For how long its leaders have taken no new work, because the engine was behind.
+    pub time_stalled: Mutex<Duration>,
     pub(super) time_in_syncs: Mutex<Duration>,
     /// With the time at which they were taken; `None` until the core has had a map.
     pub(super) readings: Mutex<Option<(Millis, StoreReadings)>>,

@@ -12,12 +12,14 @@ mod warmers;
 mod wipe;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewell_model::Millis;
 use tidewell_model::time::TICK;
-use tidewell_replica::disk::{BadFiles, Disk, DiskEngine, DiskLog, Scrubber, Voucher, Wiper};
-use tidewell_replica::{LogBatch, SnapshotJob, WriteError};
+use tidewell_replica::disk::{
+    BadFiles, CompactionGauge, Disk, DiskEngine, DiskLog, Scrubber, Voucher, Wiper,
+};
+use tidewell_replica::{Engine, LogBatch, SnapshotJob, WriteError};
 use tidewell_sandbox::Sandbox;
 
 use self::inbox::{Input, StoreInbox};
@@ -52,14 +54,22 @@ pub(crate) fn start(
     let (scrub, folder) = (Arc::default(), Some(disk.log.folder()));
     let (scrubber, period) = (Scrubber::new(&disk, Arc::clone(&scrub)), options.scrub_every);
     let (bad_files, voucher) = (BadFiles::of(&disk), Voucher::of(&disk));
+    let compaction = Some(CompactionGauge::of(&disk));
     let wiper = Wiper::of(&disk, tidewell_store::holds_plain_secret)?;
     disk.engine.divide_among(config.lanes);
     let mut host = StoreHost::open(config, disk.log.clone(), disk.engine, clock.elapsed())?;
     let held_copies = host.replicas().holds_copies();
     let start_number = host.replicas().start_number();
     let mailbox = Mailbox::sharing(inbox_room);
-    let inbox =
-        Arc::new(StoreInbox { held_copies, start_number, mailbox, scrub, folder, ..StoreInbox::default() });
+    let inbox = Arc::new(StoreInbox {
+        held_copies,
+        start_number,
+        mailbox,
+        scrub,
+        folder,
+        compaction,
+        ..StoreInbox::default()
+    });
     // Readers mostly wait for the disk.
     readers::start(2 * options.cores() + 2, node, switchboard, &inbox, clock, options.snapshot_idle)?;
     let log_queue = Arc::new(Mailbox::default());
@@ -104,7 +114,9 @@ fn write_log(log: &DiskLog, queue: &Mailbox<LogBatch>, inbox: &StoreInbox) -> Re
     loop {
         queue.take(&mut batches, Duration::from_secs(3_600));
         let Some(last) = batches.last() else { continue };
+        let began = Instant::now();
         log.write(&batches)?;
+        inbox.syncs.observe(began.elapsed());
         inbox.mailbox.put(Input::LogSynced(last.token));
         let bytes: usize = batches.drain(..).map(|batch| batch.bytes()).sum();
         let before = std::mem::replace(&mut cpu_time, thread_cpu_time());
@@ -143,6 +155,7 @@ impl Driver {
         let (mut batch, mut readings_at, mut patience) = (Vec::new(), 0, TICK);
         let (mut measured_since, mut busy) = (self.clock.elapsed(), Duration::ZERO);
         let (mut vitals_at, mut delay) = (Duration::ZERO, Duration::ZERO);
+        let mut stalled_at = None;
         loop {
             let overdue = self.inbox.mailbox.take(&mut batch, patience);
             let woke = self.clock.elapsed();
@@ -157,6 +170,10 @@ impl Driver {
             patience = self.host.patience(ended);
             busy += ended - woke;
             delay = delay.max(overdue + ended - woke);
+            if let Some(since) = stalled_at {
+                *self.inbox.time_stalled.lock() += ended - since;
+            }
+            stalled_at = self.host.replicas().engine_mut().is_behind().then_some(ended);
             if ended >= vitals_at {
                 vitals_at = ended + vitals::INTERVAL;
                 crate::allocator::renew_spares();

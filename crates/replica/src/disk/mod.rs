@@ -40,6 +40,7 @@ pub use give_up::BadFiles;
 pub use layers::DiskSnapshot;
 pub use log::DiskLog;
 pub use panics::is_panic_caught;
+pub use rocks::CompactionGauge;
 pub use salvage::SalvageError;
 pub use scrub::{Copies, ScrubCounts, Scrubber};
 pub use vouch::Voucher;

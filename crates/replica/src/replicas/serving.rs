@@ -1,7 +1,9 @@
 //! What the cores above use to read and write.
 
+use std::collections::BTreeMap;
+
 use tidewell_model::following::LogClaim;
-use tidewell_model::{Millis, ShardId, SpaceHash};
+use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
 
 use super::Replicas;
 use crate::{AppliedLog, Claim, Clocks, Engine, Leader, Part, Referees};
@@ -66,6 +68,21 @@ impl<E: Engine, T> Replicas<E, T> {
     /// Then this node falls silent, since only a silent one is demoted and replaced.
     pub fn is_disk_stuck(&self) -> bool {
         self.context.log.unsynced_for > self.context.config.stall_ms()
+    }
+
+    /// For how long the log has waited for a sync to end.
+    pub fn sync_wait(&self) -> Millis {
+        self.context.log.unsynced_for
+    }
+
+    /// For each node, the lag of its slowest copy in the groups that this one leads.
+    pub fn copy_lags(&self) -> BTreeMap<NodeId, Millis> {
+        let mut lags = BTreeMap::new();
+        for (node, lag) in self.groups.values().flat_map(|group| group.follower_lags(self.context.now)) {
+            let worst = lags.entry(node).or_default();
+            *worst = lag.max(*worst);
+        }
+        lags
     }
 
     /// How far behind the quorum is of the quickest group that this node leads. It is zero below a heartbeat.

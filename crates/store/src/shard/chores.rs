@@ -149,6 +149,11 @@ impl Shard {
         }
     }
 
+    /// For how long the first of the spaces with due timers has waited for its turn.
+    pub fn timer_wait(&self, now: Now) -> Millis {
+        self.timers.iter().next().map_or(0, |(due, _)| now.wall.saturating_sub(*due))
+    }
+
     fn fire_timers(&mut self, context: &mut Context<'_>) {
         let now = context.now.floor();
         // Each has one turn, since a second batch would have to wait behind a marker.

@@ -3,6 +3,7 @@
 mod bad_files;
 mod emptied;
 mod frozen;
+mod gauge;
 mod headroom;
 mod keys;
 mod listener;
@@ -30,6 +31,7 @@ use tidewell_model::{ShardId, SpaceHash};
 
 use self::bad_files::BadFileList;
 pub use self::emptied::Shrinkage;
+pub use self::gauge::CompactionGauge;
 use self::keys::{NO_ROW, RECORDS, bounded, end_key, row_key};
 use self::new_file::{is_empty_range, read_into_page_cache, write_file};
 pub use self::scrub::{Rereader, read_records};

@@ -1,6 +1,6 @@
 //! A leader's heartbeats: watching its followers and its disk, and going quiet.
 
-use tidewell_model::{Millis, mark};
+use tidewell_model::{Millis, NodeId, mark};
 
 use super::Follower;
 use crate::context::Context;
@@ -75,6 +75,13 @@ impl<T> Group<T> {
     pub fn quorum_lag(&self) -> Option<Millis> {
         let leadership = self.leadership.as_ref().filter(|_| self.quiet_until.is_none())?;
         Some(Millis::MAX - leadership.reached_by_quorum(&self.record.layout, |it| Millis::MAX - it.lag))
+    }
+
+    /// For how long each follower has not kept up, if this copy leads.
+    pub fn follower_lags(&self, now: Millis) -> impl Iterator<Item = (NodeId, Millis)> {
+        self.leadership.iter().flat_map(|leadership| &leadership.followers).map(move |it| {
+            (it.node, if it.keeps_up { 0 } else { it.lag.max(now - it.kept_up_at.max(it.since)) })
+        })
     }
 
     /// The leader goes quiet after its followers, so none of them is left waiting for a heartbeat.

@@ -54,6 +54,8 @@ pub(super) struct Follower {
     pub lag: Millis,
     /// The last beat at which it kept up, or advanced within that distance. A far or busy one never gets nearer.
     pub kept_up_at: Millis,
+    /// When it became this leader's follower.
+    since: Millis,
     /// A map of this generation or a later one names it, unless it has retired.
     pub mapped_from: u64,
 }
@@ -130,6 +132,7 @@ impl<T> Leadership<T> {
                     matched: 0,
                     lag: 0,
                     kept_up_at: 0,
+                    since: context.now,
                     mapped_from: if layout.contenders().any(|it| it == node) { 0 } else { layout.generation },
                 });
             }

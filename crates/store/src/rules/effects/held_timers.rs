@@ -86,6 +86,6 @@ impl Edit<'_> {
                 self.put(&TIMER_KEYS, &name, &NamedTimer { timer_key, deadline });
             }
         }
-        self.take_up(due)
+        self.take_up(due, reading)
     }
 }

@@ -154,7 +154,7 @@ impl Edit<'_> {
         if let Some(floor) = self.header.cold.schedule.next_timer {
             let (due, next) = self.take_timers(floor..=now, |_| true, budget)?;
             self.header.cold.schedule.next_timer = next.filter(|&at| at < HELD);
-            self.take_up(due)?;
+            self.take_up(due, self.setting.now.wall)?;
         }
         if self.cache.has_no_orphans {
             return Ok(());
@@ -199,10 +199,11 @@ impl Edit<'_> {
         Ok((taken, next))
     }
 
-    /// Fires them, or puts them behind a marker.
-    pub(super) fn take_up(&mut self, due: Taken) -> Result<()> {
+    /// Fires them, or puts them behind a marker. `now` is by the clock that their keys go by.
+    pub(super) fn take_up(&mut self, due: Taken, now: u64) -> Result<()> {
         let mut markers = BTreeMap::new();
         for (place, (timer_key, timer)) in (0..).zip(due) {
+            self.counters.count_timer(now.saturating_sub(timer_key.0));
             if self.header.pending_events == 0 {
                 self.count_deleted_timer();
                 self.take_name(timer_key, &timer)?;

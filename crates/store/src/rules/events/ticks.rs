@@ -132,6 +132,7 @@ impl Edit<'_> {
             now + ((now - tick.due) / 8).clamp(SHORTEST_WAIT, LONGEST_WAIT)
         } else {
             mark!("a schedule ticks");
+            self.counters.count_timer(self.setting.now.wall.saturating_sub(tick.due));
             let payload = Json::from_compact(format!(r#"{{"dueAt":{}}}"#, tick.due));
             let stream = tick.schedule.stream.as_str().into();
             let event = self.new_event(tick.program.clone(), stream, payload, Source::Schedule);

@@ -1,0 +1,25 @@
+//! How far compaction is behind, for an operator.
+
+use std::sync::Arc;
+
+use rocksdb::properties;
+
+use super::Rocks;
+use crate::disk::Disk;
+
+/// Any thread may read it, so that the store's own need not.
+pub struct CompactionGauge(Arc<Rocks>);
+
+impl CompactionGauge {
+    pub fn of(disk: &Disk) -> Self {
+        Self(disk.engine.rocks.clone())
+    }
+
+    pub fn debt_bytes(&self) -> u64 {
+        self.0.count(properties::ESTIMATE_PENDING_COMPACTION_BYTES)
+    }
+
+    pub fn waiting_files(&self) -> u64 {
+        self.0.first_level_files()
+    }
+}
