@@ -27,7 +27,7 @@ await run(join(ROOT, "scripts/package"), [dirname(BINARY), release]);
 
 class Reader {
   folder = scratchFolder();
-  /** What the repository has installed is in npm's cache, so a registry that hangs holds nothing up. */
+  /** The registry is asked only for what npm's cache lacks. */
   #env: NodeJS.ProcessEnv = {
     ...ENV,
     npm_config_prefer_offline: "true",

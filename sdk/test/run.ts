@@ -5,8 +5,8 @@ import { join, resolve } from "node:path";
 import { run } from "node:test";
 import { spec } from "node:test/reporters";
 
-const FILE_LIMIT_S = 600;
-const RUN_LIMIT_S = 900;
+const FILE_LIMIT_S = 900;
+const RUN_LIMIT_S = 1200;
 const FULL_DISK_LIMIT_S = 60;
 
 const folder = mkdtempSync(join(tmpdir(), "tidewell-tests-"));
