@@ -718,7 +718,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [id, nodes, shards, groups, underReplicated, short, unreported, changing]
+                required: [id, nodes, shards, groups, underReplicated, short, unreported, changing, secret]
                 properties:
                   id: { type: [string, "null"], description: Null for a moment after the founding or an upgrade }
                   nodes:
@@ -739,12 +739,17 @@ paths:
                         shards: *count
                         leads: *count
                         spaces: *count
+                        secrets: { type: array, items: *text, description: "The ids of its secrets, its own first" }
                   shards: *count
                   groups: *count
                   underReplicated: *count
                   short: *count
                   unreported: *count
                   changing: *count
+                  secret:
+                    type: object
+                    description: How far a change of the cluster's secret has got
+                    properties: { state: { enum: [one, both, mixed, apart, waiting] }, message: *text }
         default: *error
 
   /v1/cluster/nodes/{name}:

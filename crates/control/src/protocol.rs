@@ -1,12 +1,12 @@
 //! What members, foremen and the controller say to each other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::{Answer, ClusterId, ClusterMessage, NodeInfo, Question, Role};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
-use tidewell_model::{ApiError, BootId, Message, NodeId, ShardId, SpaceHash, wire};
+use tidewell_model::{ApiError, BootId, Message, NodeId, ShardId, SpaceHash, Text, wire};
 
 use crate::atlas::Delta;
 use crate::census::Census;
@@ -281,6 +281,10 @@ pub struct Activity {
     pub busy: u16,
     /// How many shards a store is willing to lead, if it lags or has lately done so.
     pub most_leads: Option<u64>,
+    /// The ids of the cluster's secrets that open it, its own first.
+    pub secrets: Vec<Text>,
+    /// For each shard that it leads and has opened, the spaces whose secrets are not under just those.
+    pub spaces_to_reencrypt: BTreeMap<ShardId, u64>,
 }
 
 impl Activity {

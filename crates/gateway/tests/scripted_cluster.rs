@@ -73,8 +73,15 @@ impl Backend for Cluster {
 
     fn ask_cluster(&self, _: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
         let nodes = vec![member("store-1", Role::Store), member("executor-1", Role::Executor)];
-        let status =
-            ClusterStatus { id: None, nodes, shards: 1, under_replicated: 0, unreported: 0, changing: 0 };
+        let status = ClusterStatus {
+            id: None,
+            nodes,
+            shards: 1,
+            under_replicated: 0,
+            unreported: 0,
+            changing: 0,
+            spaces_to_reencrypt: None,
+        };
         Box::pin(async { Ok(Answer::Status(status)) })
     }
 
@@ -99,6 +106,7 @@ fn member(name: &str, role: Role) -> NodeStatus {
         shards: 0,
         leads: 0,
         spaces: 0,
+        secrets: Vec::new(),
     }
 }
 

@@ -37,6 +37,7 @@ impl Node {
             listen: ([127, 0, 0, 1], 0).into(),
             advertise: None,
             secret: vec![1; 32],
+            accepted_secret: None,
             wire_version: 1,
             badge: Vec::new(),
             max_message_bytes: 1 << 20,

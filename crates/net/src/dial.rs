@@ -13,7 +13,7 @@ use crate::accept::Standing;
 use crate::handshake::{self, Session, Side, shake_hands};
 use crate::peer::Peer;
 use crate::transport::Shared;
-use crate::{Error, connection};
+use crate::{Error, connection, tls};
 
 /// TCP repeats a lost SYN after one second and then ever more rarely. Starting afresh after two keeps the
 /// attempts a second apart, however long a partition lasts.
@@ -61,6 +61,10 @@ pub async fn dial(shared: &Shared, address: &str, peer: Option<&Peer>) -> Result
             Ok(socket) => {
                 return shake_hands(shared, socket, side).await.map_err(|error| match error {
                     Error::Io(_) | Error::Silent => Error::Busy(error.into()),
+                    Error::Tls(cause) if tls::is_of_another_secret(&cause) => {
+                        shared.handler.on_other_secret(address);
+                        Error::Tls(cause)
+                    }
                     refusal => refusal,
                 });
             }

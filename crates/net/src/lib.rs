@@ -42,6 +42,8 @@ pub struct Config {
     pub advertise: Option<String>,
     /// Random, and the same on all nodes of a cluster.
     pub secret: Vec<u8>,
+    /// A second one, while the cluster's is being changed. Two nodes link if they have one in common.
+    pub accepted_secret: Option<Vec<u8>>,
     /// Peers with another version are refused.
     pub wire_version: u16,
     /// Shown to each peer's [`Handler::admit`], until [`Transport::set_badge`] replaces it.
@@ -75,6 +77,9 @@ pub trait Handler: Send + Sync + 'static {
     /// The machine at `peer`'s address says that nothing listens there. A process that is only slow or paused
     /// is never reported so. Repeated for each attempt to connect.
     fn on_absent(&self, _peer: PeerId) {}
+
+    /// The node that was dialled at `address` has none of this node's secrets. Repeated for each attempt to connect.
+    fn on_other_secret(&self, _address: &str) {}
 
     /// The peer is alive, but messages to or from it wait behind others that take long to carry. Repeated several
     /// times a second while that lasts.

@@ -46,7 +46,7 @@ pub struct Shared {
 impl Transport {
     /// Starts to listen. Call it within a tokio runtime, whose threads will do the work.
     pub fn start(config: Config, handler: Arc<dyn Handler>) -> Result<Transport, Error> {
-        if config.secret.len() < MIN_SECRET_BYTES {
+        if config.accepted_secret.iter().chain([&config.secret]).any(|it| it.len() < MIN_SECRET_BYTES) {
             return Err(Error::ShortSecret);
         }
         let address = config.listen;
@@ -54,7 +54,7 @@ impl Transport {
         let bound = listener.local_addr()?;
         let shared = Arc::new(Shared {
             advertised: config.advertise.clone().unwrap_or_else(|| bound.to_string()),
-            tls: Tls::new(&config.secret),
+            tls: Tls::new(&config.secret, config.accepted_secret.as_deref()),
             badge: watch::Sender::new(config.badge.clone()),
             config,
             handler,

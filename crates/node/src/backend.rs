@@ -19,6 +19,21 @@ pub(crate) struct NodeBackend {
     pub sandbox: Sandbox,
 }
 
+impl NodeBackend {
+    fn readiness_of_parts(&self) -> Result<(), String> {
+        if self.name_of(self.me).is_none() {
+            return Err(
+                "this node has not joined a cluster yet; a new one needs `tidewell cluster init`".into()
+            );
+        }
+        let Duty { store, lanes, .. } = &self.switchboard.parts().duty;
+        if lanes.is_stuck() {
+            return Err("one of the threads that lead and run spaces is stuck".into());
+        }
+        store.as_ref().map_or(Ok(()), |store| store.readiness(self.clock.now().mono))
+    }
+}
+
 impl Backend for NodeBackend {
     fn send(&self, to: NodeId, message: Message) {
         self.switchboard.send(to, message);
@@ -57,16 +72,7 @@ impl Backend for NodeBackend {
     }
 
     fn readiness(&self) -> Result<(), String> {
-        if self.name_of(self.me).is_none() {
-            return Err(
-                "this node has not joined a cluster yet; a new one needs `tidewell cluster init`".into()
-            );
-        }
-        let Duty { store, lanes, .. } = &self.switchboard.parts().duty;
-        if lanes.is_stuck() {
-            return Err("one of the threads that lead and run spaces is stuck".into());
-        }
-        store.as_ref().map_or(Ok(()), |store| store.readiness(self.clock.now().mono))
+        self.readiness_of_parts().map_err(|reason| self.switchboard.mismatch.complaint().unwrap_or(reason))
     }
 
     fn compile(&self, source: &str) -> Result<Code, CompileError> {

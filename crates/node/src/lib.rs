@@ -21,6 +21,7 @@ mod options;
 mod pacing;
 mod run;
 mod salvage;
+mod secrets;
 mod stop;
 mod store;
 mod switchboard;

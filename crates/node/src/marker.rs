@@ -10,6 +10,8 @@ use memmap2::MmapRaw;
 use rustix::fs::{FallocateFlags, OFlags, fallocate};
 use tidewell_replica::{Marker, MarkerWords};
 
+use crate::secrets::Secrets;
+
 const FOLDER: &str = "/dev/shm";
 const KERNEL_BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
@@ -22,14 +24,24 @@ pub fn marker_path(secret: &[u8], store: &str) -> Result<PathBuf> {
 }
 
 /// A store is safe without one. Its restarts then wait, as after a loss of power.
-pub(crate) fn open(secret: &[u8], store: &str) -> Marker {
+pub(crate) fn open(secrets: &Secrets, store: &str) -> Marker {
     let map = |path: PathBuf| Mapping::of(&path).with_context(|| path.display().to_string());
-    marker_path(secret, store).and_then(map).map(Marker::new).unwrap_or_else(|error| {
+    take_over(secrets, store).and_then(map).map(Marker::new).unwrap_or_else(|error| {
         tracing::warn!(
             "this store has no marker, so each of its starts waits for all other voters: {error:#}"
         );
         Marker::default()
     })
+}
+
+/// The marker's path. One that is named after the former secret is moved there.
+fn take_over(secrets: &Secrets, store: &str) -> Result<PathBuf> {
+    let path = marker_path(&secrets.own, store)?;
+    if let Some(former) = &secrets.accepted {
+        // Only the first start with the new secret finds one.
+        let _ = fs::rename(marker_path(former, store)?, &path);
+    }
+    Ok(path)
 }
 
 struct Mapping {

@@ -33,7 +33,7 @@ impl Collector for NodeMetrics {
         network(out, parts.transport.counters())?;
         let period = parts.transport.period().as_micros() as u64;
         write_rows(out, "tick", &[], &[("period_microseconds", "The least time between two ticks", period)])?;
-        let Duty { role, store: inbox, lanes } = &parts.duty;
+        let Duty { role, store: inbox, lanes, .. } = &parts.duty;
         inbox.iter().try_for_each(|inbox| store(out, &inbox.readings()))?;
         inbox.iter().try_for_each(|inbox| disk(out, inbox))?;
         inbox.iter().try_for_each(|inbox| copy_lags(out, &inbox.readings(), &parts.membership))?;

@@ -52,7 +52,10 @@ pub struct Options {
     /// A file with the cluster's secret, the same on every node
     #[arg(long, value_name = "FILE")]
     pub secret_file: PathBuf,
-    /// The secret that the cluster had before, so that stores can encrypt programs' secrets under the new one
+    /// The former secret, while it is being changed. Its nodes and tokens are accepted too
+    #[arg(long, value_name = "FILE")]
+    pub accept_secret_file: Option<PathBuf>,
+    /// A secret that is withdrawn. It only lets stores read programs' secrets that were stored or backed up under it
     #[arg(long, value_name = "FILE")]
     pub old_secret_file: Option<PathBuf>,
     /// The physical machine, which copies of a shard never share. Needed unless --listen is on loopback

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use prometheus_client::registry::Registry;
-use tidewell_gateway::{Gateway, TokenKey};
+use tidewell_gateway::Gateway;
 use tidewell_model::cluster::{NodeInfo, Role};
 use tidewell_model::{BootId, Message, limits, wire};
 use tidewell_net::{Handler, Transport};
@@ -23,7 +23,6 @@ use crate::backend::NodeBackend;
 use crate::clock::Clock;
 use crate::cores::handover::Handover;
 use crate::cores::{leaders, store_host};
-use crate::files::read_secret;
 use crate::lanes::inbox::Lanes;
 use crate::mailbox::Room;
 use crate::membership::FENCED;
@@ -32,6 +31,7 @@ use crate::membership::fenced::stop_if_fenced;
 use crate::membership::saved::Saved;
 use crate::metrics::NodeMetrics;
 use crate::pacing::keep_pace;
+use crate::secrets::Secrets;
 use crate::stop::{Stop, abort_on_panic};
 use crate::switchboard::{Duty, Parts, Switchboard};
 use crate::test_engine::Fakes;
@@ -52,11 +52,11 @@ const FILES_IN_ADVANCE: u64 = 65_536;
 pub fn run(options: Options) -> anyhow::Result<()> {
     // Mistakes in the options are told first.
     options.info()?;
-    let secret = read_secret(&options.secret_file)?;
-    run_with(options, secret, None)
+    let secrets = Secrets::read(&options)?;
+    run_with(options, secrets, None)
 }
 
-pub(crate) fn run_with(options: Options, secret: Vec<u8>, fakes: Option<Fakes>) -> anyhow::Result<()> {
+pub(crate) fn run_with(options: Options, secrets: Secrets, fakes: Option<Fakes>) -> anyhow::Result<()> {
     abort_on_panic();
     keep_files_private();
     make_room_for_files().context("cannot raise the limit on open files")?;
@@ -68,7 +68,7 @@ pub(crate) fn run_with(options: Options, secret: Vec<u8>, fakes: Option<Fakes>) 
         .enable_all()
         .build()?;
     let data = options.data.clone().filter(|_| fakes.is_none());
-    let result = runtime.block_on(Node::new(options, secret, fakes)?.serve());
+    let result = runtime.block_on(Node::new(options, secrets, fakes)?.serve());
     runtime.shutdown_background();
     data.as_deref().into_iter().for_each(DiskLog::prepare_exit);
     match result {
@@ -99,7 +99,7 @@ fn make_room_for_files() -> std::io::Result<()> {
 struct Node {
     options: Options,
     info: NodeInfo,
-    secret: Vec<u8>,
+    secrets: Secrets,
     boot: BootId,
     clock: Clock,
     switchboard: Arc<Switchboard>,
@@ -107,10 +107,10 @@ struct Node {
 }
 
 impl Node {
-    fn new(options: Options, secret: Vec<u8>, fakes: Option<Fakes>) -> anyhow::Result<Self> {
+    fn new(options: Options, secrets: Secrets, fakes: Option<Fakes>) -> anyhow::Result<Self> {
         let info = options.info()?;
         let switchboard = Switchboard::new(info.id());
-        Ok(Self { options, info, secret, boot: rand::random(), clock: Clock::start(), switchboard, fakes })
+        Ok(Self { options, info, secrets, boot: rand::random(), clock: Clock::start(), switchboard, fakes })
     }
 
     async fn serve(self) -> anyhow::Result<()> {
@@ -197,11 +197,10 @@ impl Node {
     }
 
     fn start_sandbox(&self) -> anyhow::Result<Sandbox> {
-        let secret = blake3::derive_key("tidewell 2027-01 seeds of programs' random numbers", &self.secret);
         let threads = if self.options.role.executes() { self.lane_count() } else { 0 };
         let eighth = self.memory().1 / 8;
         Sandbox::new(tidewell_sandbox::Config {
-            secret,
+            secret: self.secrets.random_seed(),
             threads,
             code_cache_bytes: eighth + self.options.code_memory.as_u64() as usize,
             paused_bytes: 3 * eighth - self.trail_bytes(),
@@ -255,7 +254,7 @@ impl Node {
             let replica =
                 tidewell_replica::Config::new(self.info.id(), self.boot, rand::random()).within(for_store);
             // A test's engine never starts again, and a marker would outlive it.
-            let marker = self.fakes.is_none().then(|| marker::open(&self.secret, &self.info.name));
+            let marker = self.fakes.is_none().then(|| marker::open(&self.secrets, &self.info.name));
             let (marker, first_start_number) = (marker.unwrap_or_default(), self.clock.now().wall);
             let replica = tidewell_replica::Config { marker, first_start_number, ..replica };
             let (machine, pending_bytes) = (self.info.machine.clone(), replica.pending_bytes);
@@ -287,7 +286,7 @@ impl Node {
                 sandbox.drop_spare_machines();
             },
         )?;
-        Ok(Duty { role, store, lanes })
+        Ok(Duty { role, store, lanes, secrets: self.secrets.ids() })
     }
 
     fn shard_config(&self, data: &Path) -> anyhow::Result<tidewell_store::Config> {
@@ -295,8 +294,7 @@ impl Node {
         let space_bytes =
             self.options.space_size.map_or(volume.f_blocks * volume.f_frsize / 5, |it| it.as_u64());
         let retention = self.options.retention.as_millis() as u64;
-        let old_secret = self.options.old_secret_file.as_deref().map(read_secret).transpose()?;
-        let keyring = tidewell_store::Keyring::new(&self.secret, old_secret.as_deref());
+        let keyring = self.secrets.keyring();
         let config = tidewell_store::Config::new(self.info.id(), retention, self.memory().0 / 4, keyring);
         Ok(tidewell_store::Config { space_bytes, ..config })
     }
@@ -318,7 +316,7 @@ impl Node {
     fn new_gateway(&self, sandbox: Sandbox) -> Arc<Gateway> {
         let config = tidewell_gateway::Config {
             boot: self.boot,
-            token_key: TokenKey::from_cluster_secret(&self.secret),
+            token_key: self.secrets.token_key(),
             allow_faults: self.options.allow_faults,
             allowed_origins: self.options.allowed_origins.clone(),
         };
@@ -339,7 +337,8 @@ impl Node {
             boot: self.boot,
             listen: self.options.listen,
             advertise: Some(self.info.address.to_string()),
-            secret: self.secret.clone(),
+            secret: self.secrets.own.clone(),
+            accepted_secret: self.secrets.accepted.clone(),
             wire_version: wire::VERSION,
             badge,
             max_message_bytes: limits::MESSAGE_BYTES,

@@ -6,12 +6,13 @@ use tidewell_control::Activity;
 use tidewell_gateway::Gateway;
 use tidewell_model::cluster::{MapChange, Role};
 use tidewell_model::wire::{self, Label, Sealed};
-use tidewell_model::{Message, NodeId};
+use tidewell_model::{Message, NodeId, Text};
 use tidewell_net::{Admission, Batch, Handler, PeerId, Timing, Transport};
 
 use crate::cores::routing::{is_for_duty, route};
 use crate::lanes::inbox::Lanes;
 use crate::membership::inbox::Membership;
+use crate::secrets::Mismatch;
 use crate::store::inbox::StoreInbox;
 use crate::timekeeping::Timekeeper;
 use crate::traffic::Surveyor;
@@ -21,12 +22,18 @@ pub(crate) struct Duty {
     pub role: Role,
     pub store: Option<Arc<StoreInbox>>,
     pub lanes: Arc<Lanes>,
+    /// The ids of the cluster's secrets that this node has.
+    pub secrets: Vec<Text>,
 }
 
 impl Duty {
     pub fn activity(&self) -> Activity {
         let leases = self.lanes.stats().iter().map(|stats| stats.spaces).sum();
-        Activity::of_node(self.store.as_ref().map(|store| store.activity()), leases, self.lanes.is_stopping())
+        let store = self.store.as_ref().map(|store| store.activity());
+        Activity {
+            secrets: self.secrets.clone(),
+            ..Activity::of_node(store, leases, self.lanes.is_stopping())
+        }
     }
 
     /// Begins to hand leaderships and leases over to other nodes. A store tells the lanes once it has let go.
@@ -78,11 +85,12 @@ pub(crate) struct Parts {
 pub(crate) struct Switchboard {
     me: NodeId,
     parts: OnceLock<Parts>,
+    pub mismatch: Mismatch,
 }
 
 impl Switchboard {
     pub fn new(me: NodeId) -> Arc<Self> {
-        Arc::new(Self { me, parts: OnceLock::new() })
+        Arc::new(Self { me, parts: OnceLock::new(), mismatch: Mismatch::default() })
     }
 
     pub fn plug_in(&self, parts: Parts) {
@@ -219,6 +227,10 @@ impl Handler for Switchboard {
         }
         parts.gateway.on_unreachable(NodeId(peer));
         parts.duty.lanes.on_unreachable(NodeId(peer));
+    }
+
+    fn on_other_secret(&self, address: &str) {
+        self.mismatch.note(address);
     }
 
     fn on_clogged(&self, peer: PeerId) {

@@ -2,6 +2,9 @@
 //!
 //! SIV needs no random numbers, which the rules do not have. It shows only a value's length, and which values of
 //! one space are equal. Each value names its key, so a key that is missing is told from a row that is damaged.
+//!
+//! A node with two secrets encrypts under each. So every node that it can link to opens what it has written, and no
+//! node needs to know how far a change of the secret has got.
 
 use std::fmt;
 
@@ -16,6 +19,13 @@ use crate::problem::{Problem, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyId([u8; 4]);
+
+impl KeyId {
+    /// Names a pair of keys, in either order.
+    fn and(self, other: Self) -> Self {
+        Self(std::array::from_fn(|at| self.0[at] ^ other.0[at]))
+    }
+}
 
 impl fmt::Display for KeyId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -55,39 +65,73 @@ impl fmt::Debug for Key {
     }
 }
 
-/// The key that encrypts, and one more that only decrypts.
 #[derive(Clone, Copy, Debug)]
 pub struct Keyring {
-    current: Key,
+    own: Key,
+    /// It encrypts too.
+    accepted: Option<Key>,
+    /// It only decrypts.
     old: Option<Key>,
 }
 
 impl Keyring {
     pub fn new(cluster_secret: &[u8], old_secret: Option<&[u8]>) -> Self {
-        Self { current: Key::derive(cluster_secret), old: old_secret.map(Key::derive) }
+        Self { own: Key::derive(cluster_secret), accepted: None, old: old_secret.map(Key::derive) }
     }
 
+    pub fn accepting(self, secret: Option<&[u8]>) -> Self {
+        Self { accepted: secret.map(Key::derive), ..self }
+    }
+
+    /// Of the keys that encrypt, the node's own first.
+    pub fn ids(&self) -> impl Iterator<Item = KeyId> {
+        [&self.own].into_iter().chain(&self.accepted).map(|key| key.id)
+    }
+
+    /// Names the key that encrypts, or the pair.
     pub(crate) fn current(&self) -> KeyId {
-        self.current.id
+        self.accepted.as_ref().map_or(self.own.id, |accepted| self.own.id.and(accepted.id))
     }
 
-    /// The current one comes first.
+    /// Whether it is under the keys that encrypt, and no other.
+    pub(crate) fn is_current(&self, stored: &StoredSecret) -> bool {
+        match stored {
+            StoredSecret::Encrypted { key, .. } => *key == self.current(),
+            StoredSecret::Twice([(first, _), (second, _)]) => first.and(*second) == self.current(),
+            StoredSecret::Plain(_) => false,
+        }
+    }
+
+    /// The one in use comes first. A space keeps these where the accepted secret opens them, so the new one's must wait.
     pub(crate) fn fingerprint_keys(&self) -> Vec<blake3::Hash> {
-        [&self.current].into_iter().chain(&self.old).map(|key| key.for_fingerprints).collect()
+        let in_use = self.accepted.as_ref().unwrap_or(&self.own);
+        [in_use].into_iter().chain(&self.old).map(|key| key.for_fingerprints).collect()
     }
 
     pub(crate) fn encrypt(&self, space: &Name, secret: &Secret) -> StoredSecret {
-        let bytes = self.current.cipher().encrypt([space.as_bytes()], secret.0.as_bytes());
-        StoredSecret::Encrypted { key: self.current.id, bytes: bytes.expect("SIV takes one header") }
+        let under = |key: &Key| {
+            key.cipher().encrypt([space.as_bytes()], secret.0.as_bytes()).expect("SIV takes one header")
+        };
+        match &self.accepted {
+            None => StoredSecret::Encrypted { key: self.own.id, bytes: under(&self.own) },
+            Some(accepted) => StoredSecret::Twice([&self.own, accepted].map(|key| (key.id, under(key)))),
+        }
     }
 
     pub(crate) fn decrypt(&self, space: &Name, stored: &StoredSecret) -> Result<Secret> {
-        let (id, bytes) = match stored {
-            StoredSecret::Plain(secret) => return Ok(secret.clone()),
-            StoredSecret::Encrypted { key, bytes } => (*key, bytes),
-        };
-        let key =
-            self.old.iter().chain([&self.current]).find(|key| key.id == id).ok_or(Problem::NoKey(id))?;
+        match stored {
+            StoredSecret::Plain(secret) => Ok(secret.clone()),
+            StoredSecret::Encrypted { key, bytes } => self.open(space, *key, bytes),
+            StoredSecret::Twice([first, second]) => match self.open(space, first.0, &first.1) {
+                Err(Problem::NoKey(_)) => self.open(space, second.0, &second.1),
+                opened => opened,
+            },
+        }
+    }
+
+    fn open(&self, space: &Name, id: KeyId, bytes: &[u8]) -> Result<Secret> {
+        let mut keys = [&self.own].into_iter().chain(&self.accepted).chain(&self.old);
+        let key = keys.find(|key| key.id == id).ok_or(Problem::NoKey(id))?;
         let text =
             key.cipher().decrypt([space.as_bytes()], bytes).ok().and_then(|it| String::from_utf8(it).ok());
         text.map(Secret).ok_or(Problem::Malformed("secret"))

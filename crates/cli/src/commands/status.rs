@@ -29,6 +29,12 @@ struct Cluster {
     short: u64,
     unreported: u64,
     changing: u64,
+    secret: Secret,
+}
+
+#[derive(Deserialize)]
+struct Secret {
+    message: String,
 }
 
 #[derive(Default, Deserialize)]
@@ -76,6 +82,7 @@ fn print_cluster(cluster: Cluster) -> Result<()> {
         "\n{groups} groups ({shards} shards and the control group), {short} without three current copies, \
          {unreported}{changing} being split or moved"
     ))?;
+    output::line(cluster.secret.message)?;
     if awaited.is_empty() {
         return Ok(());
     }

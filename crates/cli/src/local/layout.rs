@@ -154,6 +154,6 @@ impl Layout {
     }
 }
 
-fn utf8(path: PathBuf) -> Result<String> {
+pub fn utf8(path: PathBuf) -> Result<String> {
     path.to_str().map(String::from).with_context(|| format!("the path {} is not UTF-8", path.display()))
 }

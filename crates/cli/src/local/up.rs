@@ -16,7 +16,7 @@ use tidewell_gateway::{AllowedOrigin, Claims};
 
 use super::cluster_file::{ClusterFile, Node};
 use super::folder::{DEFAULT_DIR, Folder};
-use super::layout::Layout;
+use super::layout::{Layout, utf8};
 use super::processes::Processes;
 use super::readiness::{self, EndedEarly};
 use crate::output;
@@ -67,6 +67,9 @@ pub struct Up {
     /// A host that programs may send HTTP requests to, on any port unless one is given; repeat it
     #[arg(long = "allow-host", value_name = "HOST[:PORT]")]
     allowed_hosts: Vec<String>,
+    /// The secret that the folder had before its file `secret` was replaced, or that a backup needs
+    #[arg(long, value_name = "FILE")]
+    old_secret_file: Option<PathBuf>,
     /// Let the admin token inject faults through /v1/faults
     #[arg(long)]
     allow_faults: bool,
@@ -129,12 +132,12 @@ impl Up {
             executors,
             zones: self.zones.or(usual.zones),
             port: self.port.unwrap_or(usual.port),
-            flags: self.node_flags(cores_of_a_node(nodes, stores + executors), &usual.flags),
+            flags: self.node_flags(cores_of_a_node(nodes, stores + executors), &usual.flags)?,
             ..usual
         })
     }
 
-    fn node_flags(&self, cores: usize, earlier: &[String]) -> Vec<String> {
+    fn node_flags(&self, cores: usize, earlier: &[String]) -> Result<Vec<String>> {
         // To fall back on the default for these would drop keys, or refuse a space's writes.
         let given_or_kept = |flag, given: Option<String>| {
             let kept = || earlier.iter().skip_while(|word| *word != flag).nth(1).cloned();
@@ -148,10 +151,14 @@ impl Up {
         flags.extend(self.allowed_origins.iter().map(|origin| ("--allow-origin", origin.to_string())));
         flags.extend(self.allowed_hosts.iter().map(|host| ("--allow-host", host.clone())));
         flags.extend(given_or_kept("--retention", self.retention.map(|retention| retention.to_string())));
+        if let Some(file) = &self.old_secret_file {
+            tidewell_node::read_secret(file)?;
+            flags.push(("--old-secret-file", utf8(std::path::absolute(file)?)?));
+        }
         let mut command = Vec::new();
         command.extend(flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]));
         command.extend(self.allow_faults.then(|| "--allow-faults".into()));
-        command
+        Ok(command)
     }
 
     fn supervise(

@@ -49,6 +49,7 @@ mod retries;
 mod rights;
 mod schedules;
 mod scrub;
+mod secret_change;
 mod secrets;
 mod shell;
 mod socket;

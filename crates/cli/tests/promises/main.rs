@@ -10,6 +10,7 @@ mod ledger;
 mod loads;
 mod restarts;
 mod restores;
+mod secret;
 mod under_load;
 mod watches;
 

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use tidewell_lab::chaos::{Clients, Fault, Injector, Load, Mock, Recorder, Round, Users, until};
 use tidewell_lab::check::check;
 use tidewell_lab::client::{Client, SpaceStatus};
+use tidewell_lab::local::LocalCluster;
 
 use crate::Layout;
 
@@ -53,10 +54,18 @@ pub fn keeps_every_promise_in_both_layouts(faults: impl AsyncFn(&mut Scene) -> R
 
 /// Plays the faults, then demands that everything drains and that the checker finds nothing.
 pub fn keeps_every_promise(layout: Layout, faults: impl AsyncFnOnce(&mut Scene) -> Result<()>) {
+    keeps_every_promise_to(Users::of, layout, faults);
+}
+
+pub fn keeps_every_promise_to(
+    users: fn(&LocalCluster) -> Result<Users>,
+    layout: Layout,
+    faults: impl AsyncFnOnce(&mut Scene) -> Result<()>,
+) {
     crate::with_cluster(layout, async |cluster| {
         let client = Client::new(&cluster.urls(), &cluster.token)?;
         let mut mock = Mock::bind().await?;
-        let trial = mock.start_trial(client, Users::of(cluster)?, LOAD, Recorder::in_memory()).await?;
+        let trial = mock.start_trial(client, users(cluster)?, LOAD, Recorder::in_memory()).await?;
         let clients = trial.clients.clone();
         let mut scene = Scene { injector: Injector::new(cluster, &clients), clients: &clients };
         scene.make_headway().await?;

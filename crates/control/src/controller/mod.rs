@@ -13,6 +13,7 @@ use tidewell_model::cluster::{
     Answer, CONTROL_GROUP, ClusterId, ClusterStatus, MapChange, NodeInfo, NodeStatus, Question,
 };
 use tidewell_model::era::Era;
+use tidewell_model::routing::Route;
 use tidewell_model::storage::{ReadError, Scan, Table, Txn};
 use tidewell_model::{BootId, Message, Millis, NodeId, mark};
 
@@ -312,6 +313,7 @@ impl Controller {
                 shards: activity.map_or(0, |activity| activity.copies),
                 leads: activity.and(leads.get(&info.id())).copied().unwrap_or(0),
                 spaces: activity.map_or(0, |activity| activity.spaces),
+                secrets: activity.map(|activity| activity.secrets.clone()).unwrap_or_default(),
             }
         };
         let is_whole = |group| self.planner.sound_copies(now, &self.roll, group) >= COPIES;
@@ -329,7 +331,15 @@ impl Controller {
             under_replicated,
             unreported: under_replicated - doubtful.iter().filter(is_short).count() as u64,
             changing: self.planner.changing() as u64,
+            spaces_to_reencrypt: self.spaces_to_reencrypt(now),
         }
+    }
+
+    fn spaces_to_reencrypt(&self, now: Millis) -> Option<u64> {
+        let of_shard = |route: &Route| {
+            self.roll.activity(now, route.leader?)?.spaces_to_reencrypt.get(&route.shard).copied()
+        };
+        self.atlas.routes().map(of_shard).sum::<Option<_>>().filter(|_| self.atlas.seams() == 0)
     }
 }
 

@@ -8,7 +8,7 @@ use serde_json::json;
 use tidewell_model::cluster::{self, CONTROL_GROUP, ClusterStatus, Liveness, NodeStatus, Question, Stranded};
 use tidewell_model::{ApiError, Name};
 
-use super::{Answer, ok};
+use super::{Answer, ok, secret_change};
 use crate::Gateway;
 use crate::auth::Claims;
 use crate::calls::{PATIENCE, unavailable, wrong_response};
@@ -59,7 +59,7 @@ pub async fn status(gateway: &Gateway, claims: &Claims) -> Answer {
     let mut status = ask_status(gateway).await?;
     status.nodes.sort_by(|a, b| a.info.name.cmp(&b.info.name));
     let show =
-        |NodeStatus { info, liveness, draining, awaited, control, shards, leads, spaces }: &NodeStatus| {
+        |NodeStatus { info, liveness, draining, awaited, control, shards, leads, spaces, secrets }: &NodeStatus| {
             json!({
                 "name": info.name,
                 "role": info.role,
@@ -74,6 +74,7 @@ pub async fn status(gateway: &Gateway, claims: &Claims) -> Answer {
                 "shards": shards,
                 "leads": leads,
                 "spaces": spaces,
+                "secrets": secrets,
             })
         };
     Ok(ok(&json!({
@@ -85,6 +86,7 @@ pub async fn status(gateway: &Gateway, claims: &Claims) -> Answer {
         "short": status.under_replicated - status.unreported,
         "unreported": status.unreported,
         "changing": status.changing,
+        "secret": secret_change::progress(&status),
     })))
 }
 

@@ -17,6 +17,7 @@ mod queue;
 mod reads;
 mod route;
 mod scope;
+mod secret_change;
 mod secrets;
 mod snapshots;
 mod spaces;

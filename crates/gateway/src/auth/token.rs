@@ -19,29 +19,37 @@ const LAST_SECOND: f64 = 1e11;
 /// Signs and checks tokens. The cluster's secret cannot be found from it, so an application's server
 /// may hold it without being able to pose as a node.
 #[derive(Clone)]
-pub struct TokenKey(String);
+pub struct TokenKey {
+    own: String,
+    /// That of a second secret, whose tokens hold too.
+    accepted: Option<String>,
+}
 
 impl TokenKey {
     /// White space around the secret is no part of it.
     pub fn from_cluster_secret(secret: &[u8]) -> Self {
         let key = blake3::derive_key("tidewell token key, version 1", secret.trim_ascii());
-        Self(blake3::Hash::from_bytes(key).to_string())
+        Self { own: blake3::Hash::from_bytes(key).to_string(), accepted: None }
+    }
+
+    pub fn accepting(self, secret: Option<&[u8]>) -> Self {
+        Self { accepted: secret.map(|secret| Self::from_cluster_secret(secret).own), ..self }
     }
 
     /// The HMAC key is this text itself, so that any JWT library takes it as it is.
     pub fn reveal(&self) -> &str {
-        &self.0
+        &self.own
     }
 
     pub fn sign(&self, claims: &Claims) -> String {
-        let key = EncodingKey::from_secret(self.0.as_bytes()).expect("the key is long enough");
+        let key = EncodingKey::from_secret(self.own.as_bytes()).expect("the key is long enough");
         jsonwebtoken::encode(&Header::new(Algorithm::HS256), claims, &key).expect("claims are plain JSON")
     }
 
     /// The claims of a token that this key signed, whatever their times say.
     pub(super) fn open(&self, token: &[u8]) -> Result<Claims, ApiError> {
-        let key = DecodingKey::from_secret(self.0.as_bytes()).expect("the key is long enough");
-        check_signature(token, &key)?;
+        let key = check_signature(token, &self.own)
+            .or_else(|refusal| check_signature(token, self.accepted.as_ref().ok_or(refusal)?))?;
         let mut validation = Validation::new(Algorithm::HS256);
         validation.validate_exp = false;
         let opened = jsonwebtoken::decode::<Claims>(token, &key, &validation);
@@ -54,13 +62,14 @@ impl TokenKey {
 }
 
 /// The library would parse the header first, and a stranger's could nest until the stack ends.
-fn check_signature(token: &[u8], key: &DecodingKey) -> Result<(), ApiError> {
+fn check_signature(token: &[u8], key: &str) -> Result<DecodingKey, ApiError> {
+    let key = DecodingKey::from_secret(key.as_bytes()).expect("the key is long enough");
     let is_signed = str::from_utf8(token).ok().and_then(|token| {
         let (message, signature) = token.rsplit_once('.')?;
-        jsonwebtoken::crypto::verify(signature, message.as_bytes(), key, Algorithm::HS256).ok()
+        jsonwebtoken::crypto::verify(signature, message.as_bytes(), &key, Algorithm::HS256).ok()
     });
     match is_signed {
-        Some(true) => Ok(()),
+        Some(true) => Ok(key),
         Some(false) => Err(unauthorized("the token was not signed for this cluster with HS256")),
         None => Err(unauthorized("the token is not valid: it is not a signed JWT")),
     }

@@ -10,7 +10,7 @@ use crate::local::LocalCluster;
 const NAMES: [&str; 3] = [ADMIN, "ada", "bob"];
 const ADMIN: &str = "@admin";
 /// In 2096, which no clock of a trial shows.
-const EXPIRES_AT_S: u64 = 4_000_000_000;
+pub(super) const EXPIRES_AT_S: u64 = 4_000_000_000;
 
 /// Without the cluster's key there is only the admin.
 #[derive(Debug, Default)]

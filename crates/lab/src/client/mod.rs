@@ -13,12 +13,13 @@ mod lookout;
 mod pool;
 mod request;
 mod socket;
+mod token;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::header::{AUTHORIZATION, HOST, HeaderValue};
@@ -34,6 +35,7 @@ pub use pool::Connector;
 use pool::Pool;
 pub use request::{Request, Response, TransportError, escape};
 pub use socket::{Mirror, Received, Socket};
+use token::Token;
 
 /// Under [`Carrier::Both`], so many attempts in a row take the same way, so that some share a message.
 const STINT: usize = 7;
@@ -89,8 +91,7 @@ pub struct Client {
     leaders: Option<Arc<Leaders>>,
     carrier: Carrier,
     attempts: Arc<AtomicUsize>,
-    token: Arc<String>,
-    authorization: HeaderValue,
+    token: Arc<Token>,
     limits: Limits,
 }
 
@@ -109,8 +110,7 @@ impl Client {
             leaders: None,
             carrier: Carrier::Http,
             attempts: Arc::default(),
-            token: Arc::new(token.to_owned()),
-            authorization: format!("Bearer {token}").parse().context("the token is not valid in a header")?,
+            token: Token::new(token)?.into(),
             limits: Limits::default(),
         })
     }
@@ -149,8 +149,12 @@ impl Client {
     /// For another user, on the same connections and in the same round of nodes. It keeps to HTTP, since a shared
     /// connection has one token.
     pub fn lent_to(&self, token: &str) -> anyhow::Result<Self> {
-        let Self { token, authorization, .. } = Self::of_pools(self.pools.clone(), token)?;
-        Ok(Self { token, authorization, ..self.over(Carrier::Http) })
+        Ok(Self { token: Token::new(token)?.into(), ..self.over(Carrier::Http) })
+    }
+
+    /// For this client and its clones. Open WebSockets keep the token that they have.
+    pub fn replace_token(&self, token: &str) -> anyhow::Result<()> {
+        Token::new(token).map(|token| self.token.replace(token))
     }
 
     /// A client of simulated nodes.
@@ -207,7 +211,7 @@ impl Client {
             false => pool.exchange(self.http_message(pool, request)?, cut_off).await,
             true => {
                 let fields = Fields::of(request).map_err(TransportError::unsent)?;
-                pool.exchange_shared(fields, &self.token, cut_off).await
+                pool.exchange_shared(fields, &self.token.latest().text, cut_off).await
             }
         };
         if let (Err(_), Some(homes)) = (&outcome, &self.homes) {
@@ -251,7 +255,7 @@ impl Client {
         *message.uri_mut() = request.uri().map_err(TransportError::unsent)?;
         let headers = message.headers_mut();
         headers.insert(HOST, pool.host().clone());
-        headers.insert(AUTHORIZATION, self.authorization.clone());
+        headers.insert(AUTHORIZATION, self.token.latest().authorization.clone());
         for (name, value) in &request.headers {
             headers.insert(*name, HeaderValue::from_str(value).map_err(TransportError::unsent)?);
         }

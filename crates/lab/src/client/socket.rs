@@ -62,7 +62,7 @@ impl Client {
     /// A WebSocket that has taken the client's token, under the id 0.
     pub async fn connect(&self, node: usize) -> Result<Socket> {
         let mut socket = self.open_socket(node).await?;
-        socket.send(json!({ "id": 0, "token": *self.token })).await?;
+        socket.send(json!({ "id": 0, "token": self.token.latest().text })).await?;
         let answer = socket.receive().await?;
         ensure!(answer.status == Some(200), "the token got {answer:?}");
         Ok(socket)

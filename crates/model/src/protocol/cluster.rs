@@ -130,6 +130,8 @@ pub struct ClusterStatus {
     pub unreported: u64,
     /// Groups that are being split or moved, or are about to be.
     pub changing: u64,
+    /// Spaces whose secrets are not under just the keys of their leader. `None` while a shard is not reported.
+    pub spaces_to_reencrypt: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,6 +160,8 @@ pub struct NodeStatus {
     pub leads: u64,
     /// The leases that an executor holds; the spaces in the shards that a store leads.
     pub spaces: u64,
+    /// The ids of the cluster's secrets that open it, its own first. None without a recent report.
+    pub secrets: Vec<Text>,
 }
 
 /// What an operator asks of the cluster. Asking again does no harm.

@@ -102,6 +102,7 @@ fn config(id: PeerId) -> Config {
         listen: "127.0.0.1:0".parse().unwrap(),
         advertise: None,
         secret: b"the secret of the test cluster".to_vec(),
+        accepted_secret: None,
         wire_version: 1,
         badge: Vec::new(),
         max_message_bytes: MAX_MESSAGE_BYTES,

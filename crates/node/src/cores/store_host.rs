@@ -274,6 +274,10 @@ impl<E: Engine> StoreHost<E> {
             let Stats { spaces, split_at, .. } = stats.get(&group.group).copied().unwrap_or_default();
             Some(ShardReport { bytes: group.size_bytes, spaces, load, split_at, ..members })
         };
+        let to_reencrypt = |(&group, stats): (&ShardId, &Stats)| {
+            let is_open = self.readings.iter().all(|lane| lane.shards.iter().any(|part| part.0 == group));
+            is_open.then_some((group, stats.spaces_to_reencrypt))
+        };
         let own = Counters { rollbacks_noticed: self.rollbacks_noticed, ..Counters::default() };
         StoreReadings {
             activity: Activity {
@@ -284,6 +288,7 @@ impl<E: Engine> StoreHost<E> {
                 stopping: self.succession.is_stopping(),
                 most_leads: self.succession.health.most_leads(),
                 room: self.room,
+                spaces_to_reencrypt: stats.iter().filter_map(to_reencrypt).collect(),
                 start_number: self.replicas.start_number(),
                 ..Activity::default()
             },

@@ -61,7 +61,11 @@ impl TestEngine {
 
     /// Runs it until SIGINT or SIGTERM, or until it cannot go on. It has yet to be founded.
     pub fn run(&self) -> anyhow::Result<()> {
-        crate::run::run_with(self.options.clone(), self.secret.into(), Some(self.fakes.clone()))
+        crate::run::run_with(
+            self.options.clone(),
+            crate::secrets::Secrets::only(self.secret.into()),
+            Some(self.fakes.clone()),
+        )
     }
 
     pub fn url(&self) -> String {

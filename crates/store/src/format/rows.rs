@@ -239,6 +239,8 @@ pub enum StoredSecret {
         key: KeyId,
         bytes: Vec<u8>,
     },
+    /// Under each of two keys, while the cluster's secret is being changed.
+    Twice([(KeyId, Vec<u8>); 2]),
     /// As format 1 had it. It is only ever read.
     #[serde(skip)]
     Plain(Secret),

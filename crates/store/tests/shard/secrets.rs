@@ -54,6 +54,33 @@ fn with_the_old_key_all_is_reencrypted_so_that_it_is_not_needed_again() {
     assert_carries_and_hides_its_secret(world);
 }
 
+fn lead_with_both(world: &mut World) {
+    world.keyring = Keyring::new(b"second", None).accepting(Some(b"first"));
+    world.reopen();
+    world.pass(100);
+    assert_eq!(world.shard.stats().spaces_to_reencrypt, 0);
+}
+
+#[test]
+fn after_a_leader_with_two_secrets_either_opens_all_and_then_the_other_nothing() {
+    for (kept, withdrawn) in [("first", "second"), ("second", "first")] {
+        let world = &mut requesting(1);
+        lead_with_both(world);
+        let write = crate::keys::secret("set meanwhile");
+        let answer = world.ok("a", write.clone());
+
+        restart_with(world, kept, None);
+        assert_eq!(world.ok("a", write), answer);
+        world.pass(10_000);
+        assert_carries_and_hides_its_secret(world);
+
+        restart_with(world, withdrawn, None);
+        world.emit("a", vec![request_without_reply()]);
+        world.pass(10_000);
+        assert_eq!((world.http.len(), world.shard.stats().spaces_to_reencrypt), (0, 1));
+    }
+}
+
 #[test]
 fn when_the_key_is_lost_a_secret_can_be_set_again_and_its_requests_retried() {
     let world = &mut requesting(0);

@@ -79,7 +79,10 @@ impl Args {
             flags: memory.chain(hosts).chain(injects.then(|| "--allow-faults".to_owned())).collect(),
             cores: self.server_cores.as_ref().map(Cores::list),
         })?;
-        if matches!(self.fault, Some(Fault::Neighbours | Fault::Throttle | Fault::Rolling | Fault::Move)) {
+        if matches!(
+            self.fault,
+            Some(Fault::Neighbours | Fault::Throttle | Fault::Rolling | Fault::Secret | Fault::Move)
+        ) {
             cluster.divide_cores(self.fault == Some(Fault::Move))?;
         }
         Ok(cluster)

@@ -60,6 +60,8 @@ pub enum Fault {
     Throttle,
     /// Restarts one node after another
     Rolling,
+    /// Changes the cluster's secret, in two rounds of restarts
+    Secret,
     /// Adds a store and removes another, so that shards split and move
     Move,
 }
@@ -89,6 +91,7 @@ impl Fault {
             Self::Neighbours => vec![Starvation::Neighbours.measure(run, plan, cluster?).await?],
             Self::Throttle => vec![Starvation::Quota.measure(run, plan, cluster?).await?],
             Self::Rolling => vec![Operation::RollingRestart.measure(run, plan, cluster?).await?],
+            Self::Secret => vec![Operation::NewSecret.measure(run, plan, cluster?).await?],
             Self::Move => vec![Operation::Replacement.measure(run, plan, cluster?).await?],
             Self::Loads => vec![waiters::measure(run, plan, scale).await?],
         })

@@ -10,8 +10,8 @@ use super::Finding;
 use super::starved::{sleep_until, waits};
 use crate::bench::stage::COMMIT_P99_MS;
 use crate::bench::{Plan, Run, Stage};
-use crate::chaos::until;
-use crate::client::{Client, Request};
+use crate::chaos::{change_secret, restart_each, until};
+use crate::client::Client;
 use crate::local::{LocalCluster, Role};
 
 const LONGEST_WAIT_MS: f64 = 250.0;
@@ -22,6 +22,7 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy)]
 pub enum Operation {
     RollingRestart,
+    NewSecret,
     Replacement,
 }
 
@@ -29,6 +30,7 @@ impl Operation {
     pub async fn measure(self, run: &Arc<Run>, plan: Plan, cluster: &mut LocalCluster) -> Result<Stage> {
         let story = match self {
             Self::RollingRestart => "each node is restarted in turn",
+            Self::NewSecret => "the cluster's secret is changed",
             Self::Replacement => "a new store takes the place of another",
         };
         let (start, stop) = (Instant::now() + plan.warm_up, plan.stop.clone());
@@ -57,6 +59,7 @@ impl Operation {
     async fn perform(self, client: &Client, cluster: &mut LocalCluster) -> Result<()> {
         match self {
             Self::RollingRestart => restart_each(client, cluster).await?,
+            Self::NewSecret => change_secret(client, cluster).await?,
             // The first step splits shards and moves some, and the second moves the rest.
             Self::Replacement => {
                 let old = cluster.names(Role::Store).remove(0);
@@ -67,20 +70,6 @@ impl Operation {
         }
         settle(client).await
     }
-}
-
-/// As the manual says.
-async fn restart_each(client: &Client, cluster: &mut LocalCluster) -> Result<()> {
-    for (index, node) in cluster.nodes.clone().into_iter().enumerate() {
-        until("three copies of all shards", async || Ok(client.cluster().await?.under_replicated == 0))
-            .await?;
-        cluster.stop(&node.name)?;
-        cluster.restart(&node.name)?;
-        let is_ready =
-            async || Ok(client.send(index, &Request::get("/readyz")).await.is_ok_and(|it| it.status == 200));
-        until("a node to be ready", is_ready).await?;
-    }
-    Ok(())
 }
 
 async fn settle(client: &Client) -> Result<()> {

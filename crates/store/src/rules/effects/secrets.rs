@@ -146,13 +146,13 @@ impl Edit<'_> {
         budget: &mut usize,
         lacking: &mut Option<KeyId>,
     ) -> Result<usize> {
-        let (stored, current, mut seen) = (self.stored, self.setting.keyring.current(), 0);
+        let (stored, mut seen) = (self.stored, 0);
         stored.scan(family, &Span::all(), |key, bytes| {
             seen += 1;
             let Some(mut row) = decode::<R>(bytes) else { return Ok(true) };
             let mut has_changed = false;
             for value in values_of(&mut row) {
-                if matches!(value, StoredSecret::Encrypted { key, .. } if *key == current) {
+                if self.setting.keyring.is_current(value) {
                     continue;
                 }
                 match self.decrypt(value) {
