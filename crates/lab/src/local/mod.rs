@@ -7,7 +7,7 @@ pub mod folder;
 mod members;
 mod own_cores;
 mod ports;
-pub(crate) mod process;
+pub mod process;
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
