@@ -72,7 +72,10 @@ impl Backend for NodeBackend {
     }
 
     fn readiness(&self) -> Result<(), String> {
-        self.readiness_of_parts().map_err(|reason| self.switchboard.mismatch.complaint().unwrap_or(reason))
+        self.readiness_of_parts().map_err(|reason| match self.switchboard.mismatch.complaint() {
+            Some(complaint) => format!("{complaint} ({reason})"),
+            None => reason,
+        })
     }
 
     fn compile(&self, source: &str) -> Result<Code, CompileError> {

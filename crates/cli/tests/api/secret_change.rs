@@ -109,7 +109,7 @@ fn a_node_that_skips_the_first_round_says_so_and_one_that_keeps_the_former_secre
         });
         assert_contains(fs::read_to_string(cluster.log_path("node-1")).unwrap(), "share no secret");
         let space = Space::on(cluster.into(), "caller");
-        await_status(&space, "The secret of node-1 is not known");
+        await_status(&space, "No secret is reported by node-1.");
         space
     };
     let space = assert_is_kept_out(space_with_a_secret(cluster_that_may_reach(&server)), NEW_AND_OLD);

@@ -55,7 +55,7 @@ fn judge<'a>(
     let wait = |reason| (State::Waiting, reason);
     match (silent, to_reencrypt, holders.into_keys().next().unwrap_or_default()) {
         (Some(names), ..) => wait(format!(
-            "The secret of {} is not known. If it runs, its /readyz says whether it has a wrong one.",
+            "No secret is reported by {}. If a node runs with a wrong one, its /readyz says so.",
             list(&names)
         )),
         (_, None, _) => wait("Some shards have yet to report which secret they need.".into()),
@@ -96,14 +96,14 @@ mod tests {
         for (nodes, to_reencrypt, state, words) in [
             (["a", "a", "a"], Some(0), State::One, "the secret a,"),
             (["ba", "a", "a"], Some(0), State::Mixed, "a on y, z; b and a on x."),
-            (["ba", "ba", ""], Some(0), State::Waiting, "of z is not known"),
+            (["ba", "ba", ""], Some(0), State::Waiting, "reported by z."),
             (["ba", "ba", "ba"], None, State::Waiting, "yet to report"),
             (["ba", "ba", "ba"], Some(1), State::Waiting, "encrypting"),
             (["ba", "ba", "ca"], Some(0), State::Mixed, "c and a on z"),
             (["ba", "ba", "ba"], Some(0), State::Both, "b and a"),
             (["b", "ba", "a"], Some(0), State::Apart, "--accept-secret-file"),
             (["b", "b", "ba"], Some(0), State::Mixed, "b and a on z"),
-            (["b", "b", ""], Some(0), State::Waiting, "of z is not known"),
+            (["b", "b", ""], Some(0), State::Waiting, "reported by z."),
             (["b", "b", "b"], Some(2), State::Waiting, "--old-secret-file"),
         ] {
             let found = verdict(nodes, to_reencrypt);
