@@ -37,4 +37,6 @@ Steps are matched by their age, and not by the time of day. That blurs an edge b
 | Copies | The leader's own measure of lag ends at two election timeouts, and a count of entries means little when one holds a tick's writes. So it is the time since the copy last kept up, by peer. |
 | Timers | Every edit copies the shard's counters, so there are three more of them and no histogram. They would miss timers that never fire, so a gauge gives the wait of the first in line. |
 
+The cost was too small to measure. Builds without and with all this ran the main job at once on the same six cores, at 4,000 events a second each. An event took 462, 518 and 531 µs without, and 451, 518 and 529 µs with. Runs in turn gave 195 and 212 µs against 212 and 257 µs, but compilers on the machine moved even the completed rate threefold between those.
+
 A wrong guess: that the library writes `f64::MAX` as `+Inf`. It wrote the number, which would have broken Prometheus's quantiles. The test that compares the cluster's sum with the nodes' own pages found it.

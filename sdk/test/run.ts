@@ -12,7 +12,7 @@ const FULL_DISK_LIMIT_S = 60;
 const folder = mkdtempSync(join(tmpdir(), "tidewell-tests-"));
 // Every process of the run inherits it, even one that has left its parent and its group.
 process.env.TEST_RUN_FOLDER = folder;
-process.execArgv.push("--import", new URL("watchdog.ts", import.meta.url).href);
+process.execArgv.push("--import", new URL("watchdog.js", import.meta.url).href);
 
 function endOwnProcesses(): void {
   for (const pid of readdirSync("/proc").map(Number).filter(Boolean)) {

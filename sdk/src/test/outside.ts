@@ -45,7 +45,9 @@ export class Outside {
   }
 
   close(): void {
-    this.#server.close().closeAllConnections();
+    // In Node.js 18, `close` returns nothing.
+    this.#server.close();
+    this.#server.closeAllConnections();
   }
 
   async #answer(message: IncomingMessage, reply: ServerResponse): Promise<void> {
