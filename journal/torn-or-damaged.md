@@ -62,9 +62,28 @@ By reading: a purge syncs several records at once, while a replay checks the ent
 
 For the failed `stat`, the start lists the names itself, and lets raft-engine read or create nothing until it has opened them all. Trying each `stat` beforehand would not do, since raft-engine's own can still fail.
 
+## Older files
+
+The note speaks of the log's end and of [its first files](bugs/a-missing-log-file-passed-for-a-purged-one.md). That left two losses for an only copy: an older file that is cut exactly between two records,
+and one that is deleted while there is no note, as before the first start after an upgrade.
+
+| Option | Verdict |
+|---|---|
+| Each file's length in the note, or in the next file's header | Reasoned about. Earlier releases wrote neither. |
+| Refuse a closed file under 32 MiB, or a gap in the numbers | Reasoned about. Rewrites and purges leave both in sound logs. |
+| **Judge what the replay has found** | Built. It adds nothing to a write. |
+
+The guess was that format 3 had recorded nothing to go by. But every batch already ends with a digest of all groups' states and last indexes, which proves a disk current. A copy with others recovers if that is wrong,
+or if it cannot read the entries that its rows lack. An only copy saw the same, recovered from nobody, and cleared its log. Now it makes both checks first, and refuses. That also covers a wrong byte in such an entry.
+A loss that passes both has taken nothing that is still needed. The price is reading those entries twice.
+
+A refused start must change nothing, or putting the file back would not help. Opening the log cut entries that it took for revived, and began a purge. The test found a third write: a new note,
+which named the empty file that raft-engine makes in place of a missing series. All three now follow the checks. Removing the note no longer overrides a refusal, so the file `ACCEPT_LOSS` does.
+
 ## Not covered
 
-The note speaks of the log's end and of [its first files](bugs/a-missing-log-file-passed-for-a-purged-one.md). An older file that is cut exactly between two records is noticed only if that leaves a hole in a group's entries or brings a replaced one back.
+A log without a note that has lost its end has the very bytes that it had earlier, when a loss of power could have left it so. A start must accept that one, so it accepts both. `known_issue_a_log_without_a_note_…` compares them.
+Version 0.1.0 wrote no digest, so there this holds for the end of each group's entries.
 
 The tests are in `disk_faults/tails.rs`, and on real processes in `api/scrub.rs`.
 

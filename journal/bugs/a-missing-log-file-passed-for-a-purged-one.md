@@ -13,6 +13,6 @@
 
 **Fix.** The note of the log's end also names the first file of each series. It is synced before a file is renamed or deleted, in the layer that all those calls pass. A purge raises it at once, so the write that reuses a file does not wait. Refusing every gap would have refused sound logs, and missed a lost first file.
 
-**Not covered.** A start without the note, such as the first after 0.3.0.
+A start without the note, such as the first after 0.3.0, goes by [what the log holds](../torn-or-damaged.md#older-files).
 
 **Tests.** `a_log_that_lacks_any_of_its_older_files_is_corrupt`, and on real processes the two `…_that_lacks_an_older_log_file_…`.

@@ -217,14 +217,16 @@ impl Node {
     }
 
     fn open_disk(&self, saved: &Saved, memory_bytes: usize) -> anyhow::Result<Disk> {
-        let reason_to_keep = if saved.has_an_only_copy(self.info.id())? {
+        let has_an_only_copy = saved.has_an_only_copy(self.info.id())?;
+        let reason_to_keep = if has_an_only_copy {
             "no other store has its data, so it is left as it is: mend it, or restore a backup into a new cluster"
         } else if saved.allegiance().is_ok_and(|it| it.unfenced().is_some()) {
             FENCED
         } else {
             return Ok(Disk::open_or_reset(&saved.0, memory_bytes)?);
         };
-        Disk::open(&saved.0, memory_bytes).map_err(|error| match error {
+        let open = if has_an_only_copy { Disk::open_only_copy } else { Disk::open };
+        open(&saved.0, memory_bytes).map_err(|error| match error {
             OpenError::Corrupt(_) => anyhow::anyhow!("{error}; {reason_to_keep}"),
             _ => error.into(),
         })

@@ -11,11 +11,23 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use serde::{Deserialize, Serialize};
+use tidewell_model::storage::ReadError;
 use tidewell_model::{BootId, ShardId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::StoredGroup;
+use crate::group_log::LogState;
+use crate::layout::decode_stored;
+use crate::starts::STARTS;
+use crate::tickets::TICKETS;
+
 /// The log keeps the stamp as the state of this group. No shard has an id just below 2^20.
 pub(crate) const STAMP: ShardId = (1 << 20) - 1;
+
+/// Whether the log has one of the store's own records under this id, and no Raft group.
+pub(crate) fn is_bookkeeping(group: ShardId) -> bool {
+    [STAMP, TICKETS, STARTS].contains(&group)
+}
 
 pub type MarkerWords = [AtomicU64; 2];
 
@@ -105,6 +117,26 @@ impl Stamper {
         self.digest ^= self.fingerprints.remove(&group).unwrap_or(0);
     }
 
+    /// Takes in a whole log, and returns its last stamp.
+    pub fn note_stored(&mut self, groups: &[StoredGroup]) -> Result<Option<Stamp>, ReadError> {
+        let mut stamp = None;
+        for &StoredGroup { group, ref state, last_index } in groups {
+            match group {
+                STAMP => stamp = Some(decode_stored(group, state)?),
+                TICKETS | STARTS => self.note_state(group, state, 0),
+                _ => {
+                    let base = decode_stored::<LogState>(group, state)?.base;
+                    self.note_state(group, state, last_index.unwrap_or(0).max(base.index));
+                }
+            }
+        }
+        Ok(stamp)
+    }
+
+    pub fn adds_up_to(&self, stamp: Stamp) -> bool {
+        stamp.digest == self.digest
+    }
+
     /// At the start, once all stored states have been noted.
     pub fn judge(&mut self, stored: Option<Stamp>) -> Verdict {
         let marked = self.marker.get();
@@ -113,7 +145,7 @@ impl Stamper {
                 || stamp.place.boot == marked.boot && stamp.place.token >= marked.token
         };
         match (stored, marked) {
-            (Some(stamp), _) if stamp.digest != self.digest => Verdict::Outdated,
+            (Some(stamp), _) if !self.adds_up_to(stamp) => Verdict::Outdated,
             (_, None) => Verdict::Unknown,
             (Some(stamp), Some(place)) if has_reached(stamp, place) => {
                 self.origin = marked;

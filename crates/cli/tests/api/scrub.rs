@@ -365,6 +365,73 @@ fn an_only_store_that_lacks_an_older_log_file_refuses_to_start_until_it_is_back(
     assert!(Space::once_ready(cluster, "cold").get("docs/doc").text == value(2));
 }
 
+fn assert_refuses_to_start(cluster: &mut LocalCluster) {
+    let count = |cluster: &LocalCluster, text: &str| {
+        fs::read_to_string(cluster.log_path(&cluster.nodes[0].name)).unwrap().matches(text).count()
+    };
+    let ends = |cluster: &LocalCluster| ["no other store has its data", " started "].map(|it| count(cluster, it));
+    let [refusals, starts] = ends(cluster);
+    cluster.restart_killed().unwrap();
+    let now = eventually("the start's end", || Some(ends(cluster)).filter(|it| *it != [refusals, starts]));
+    assert_eq!(now[1], starts, "it has started");
+    cluster.kill_all().unwrap();
+}
+
+/// Where each record begins. It has a header of 16 bytes, whose first seven are its length.
+fn record_starts(file: &[u8]) -> Vec<usize> {
+    let next = |&at: &usize| Some(at + (u64::from_be_bytes(*file[at..].first_chunk()?) >> 8) as usize);
+    std::iter::successors(Some(69), next).take_while(|&at| at < file.len()).collect()
+}
+
+#[test]
+fn an_only_store_notices_an_older_log_file_that_was_cut_between_two_records() {
+    let (mut cluster, older) = with_older_log_files(1);
+    let [first, _, rewritten] = &older[0];
+    for file in [first, rewritten] {
+        let whole = fs::read(file).unwrap();
+        fs::write(file, &whole[..*record_starts(&whole).last().unwrap()]).unwrap();
+        assert_refuses_to_start(&mut cluster);
+        fs::write(file, &whole[..record_starts(&whole)[0]]).unwrap();
+        assert_refuses_to_start(&mut cluster);
+        fs::write(file, whole).unwrap();
+    }
+    cluster.restart_killed().unwrap();
+    assert!(Space::once_ready(cluster, "cold").get("docs/doc").text == value(2));
+}
+
+#[test]
+fn an_only_store_notices_a_missing_older_log_file_without_a_note_as_after_an_upgrade() {
+    let (mut cluster, older) = with_older_log_files(1);
+    let data = cluster.nodes[0].data.clone();
+    fs::remove_file(data.join("log/SYNCED")).unwrap();
+    for file in &older[0] {
+        fs::rename(file, data.with_extension("aside")).unwrap();
+        assert_refuses_to_start(&mut cluster);
+        assert_refuses_to_start(&mut cluster);
+        fs::rename(data.with_extension("aside"), file).unwrap();
+    }
+    cluster.restart_killed().unwrap();
+    let space = Space::once_ready(cluster, "cold");
+    assert!(space.get("docs/doc").text == value(2) && space.get("docs/75").is(200) == json!(noise(75)));
+}
+
+/// The step of docs/data-folder.md.
+#[test]
+fn an_only_store_goes_on_without_a_log_file_once_its_operator_accepts_the_loss() {
+    let (mut cluster, older) = with_older_log_files(1);
+    let consent = cluster.nodes[0].data.join("ACCEPT_LOSS");
+    fs::remove_file(&older[0][1]).unwrap();
+    fs::write(&consent, "").unwrap();
+    cluster.restart_killed().unwrap();
+    let space = Space::once_ready(cluster, "cold");
+    space.put("after", 1);
+    assert!(!consent.exists());
+    let mut cluster = space.into_cluster();
+    cluster.kill_all().unwrap();
+    cluster.restart_killed().unwrap();
+    assert_eq!(Space::once_ready(cluster, "cold").get("docs/after").text, "1");
+}
+
 #[test]
 fn a_store_that_lacks_an_older_log_file_sets_its_log_aside_and_catches_up() {
     let (mut cluster, older) = with_older_log_files(3);

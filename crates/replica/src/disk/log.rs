@@ -61,9 +61,22 @@ impl DiskLog {
     pub(super) fn open(folder: &Arc<DataFolder>) -> Result<DiskLog, OpenError> {
         fs::create_dir_all(folder.log_path())?;
         let system = PatientFiles::for_replay_of(&folder.log_path())?;
-        Self::replay(folder, &system).map_err(|error| {
-            system.damage().map_or(error, |cause| OpenError::Corrupt(format!("log: {cause}")))
-        })
+        Self::replay(folder, &system).map_err(|error| explained(error, &system))
+    }
+
+    /// Notes the files that the replay has found, and drops what is of no use. It comes before the first write.
+    pub(super) fn tidy(&self) -> Result<(), OpenError> {
+        let Files { engine, system, folder, .. } = &*self.files;
+        let ended = system.end_replay(&folder.log_path(), &first_files(engine));
+        ended.map_err(|error| explained(error.into(), system))?;
+        self.files.drop_revived_entries().map_err(open_error)?;
+        // After a crash, the files that were waiting to be used again count as part of the log.
+        self.purger.give(());
+        Ok(())
+    }
+
+    pub(super) fn forget_note(folder: &DataFolder) -> io::Result<()> {
+        Note::remove_from(&folder.log_path())
     }
 
     /// For a process that ends without dropping the log in the folder `data`. Its last writes then cannot pass for torn ones.
@@ -90,7 +103,6 @@ impl DiskLog {
         });
         let engine = engine.map_err(open_panic)?.map_err(open_error)?;
         check_replacements(&engine)?;
-        system.end_replay(&path, &first_files(&engine))?;
         let files = Files {
             engine,
             system: system.clone(),
@@ -99,12 +111,9 @@ impl DiskLog {
             record: Mutex::default(),
             folder: folder.clone(),
         };
-        files.drop_revived_entries().map_err(open_error)?;
         let files = Arc::new(files);
         let purged = files.clone();
         let purger = Worker::start("log-purge", move |()| purged.purge())?;
-        // After a crash, the files that were waiting to be used again count as part of the log.
-        purger.give(());
         Ok(DiskLog {
             purger,
             _reclaimer: Reclaimer::start(path, std::time::Duration::ZERO, || u64::MAX)?,
@@ -150,7 +159,8 @@ impl Log for DiskLog {
         groups.sort_unstable();
         let stored = groups.into_iter().filter_map(|group| {
             let state = engine.get(group, STATE_KEY)?.into();
-            Some(StoredGroup { group, state, last_index: engine.last_index(group) })
+            let last_index = engine.last_index(group).filter(|&last| last == outline(engine, group).last);
+            Some(StoredGroup { group, state, last_index })
         });
         Ok(stored.collect())
     }
@@ -299,6 +309,10 @@ fn describe(error: &Error) -> String {
         Error::Io(error) => format!("{error}: {}", error.kind()),
         _ => error.to_string(),
     }
+}
+
+fn explained(error: OpenError, system: &PatientFiles) -> OpenError {
+    system.damage().map_or(error, |cause| OpenError::Corrupt(format!("log: {cause}")))
 }
 
 fn open_panic(message: String) -> OpenError {

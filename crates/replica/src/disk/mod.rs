@@ -17,6 +17,7 @@ mod label;
 mod layers;
 mod leisure;
 mod log;
+mod only_copy;
 mod outline;
 mod page_cache;
 mod panics;
@@ -59,6 +60,11 @@ pub struct Disk {
 impl Disk {
     /// Opens what the folder holds, or starts it empty. Caches and write buffers keep to about `memory_bytes`.
     pub fn open(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<Disk, OpenError> {
+        let disk = Disk::open_untidied(folder, memory_bytes)?;
+        disk.log.tidy().map(|()| disk)
+    }
+
+    fn open_untidied(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<Disk, OpenError> {
         let fresh = folder.is_fresh()?;
         folder.raise_format()?;
         let log = Arc::new(DiskLog::open(folder)?);

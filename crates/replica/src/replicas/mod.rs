@@ -15,10 +15,9 @@ use tidewell_model::{Millis, NodeId, ShardId, SpaceHash, mark};
 use self::succession::Rivalry;
 use crate::context::{Context, Offspring};
 use crate::group::Group;
-use crate::group_log::LogState;
 use crate::jobs::{ChunkRead, Job, Read, SnapshotJob};
 use crate::layout::{Contents, Layout, Record, Standing, decode_stored};
-use crate::marker::STAMP;
+use crate::marker::{STAMP, is_bookkeeping};
 use crate::peers::PeerChange;
 use crate::sources::{Sources, State};
 use crate::starts::STARTS;
@@ -51,25 +50,17 @@ impl<E: Engine, T> Replicas<E, T> {
         for (id, record) in engine.records()? {
             found.insert(id, (decode_stored(id, &record)?, None));
         }
-        let mut stamp = None;
-        for stored in log.groups()? {
-            let (id, stamper) = (stored.group, &mut context.log.stamper);
-            match id {
-                STAMP => stamp = Some(decode_stored(id, &stored.state)?),
+        let logged = log.groups()?;
+        let stamp = context.log.stamper.note_stored(&logged)?;
+        for stored in logged {
+            match stored.group {
+                STAMP => {}
                 TICKETS => {
-                    stamper.note_state(id, &stored.state, 0);
-                    context.tickets = decode_stored(id, &stored.state)?;
+                    context.tickets = decode_stored(TICKETS, &stored.state)?;
                     context.rumours = context.tickets.halts().clone();
                 }
-                STARTS => {
-                    stamper.note_state(id, &stored.state, 0);
-                    context.starts = decode_stored(id, &stored.state)?;
-                }
-                _ => {
-                    let base = decode_stored::<LogState>(id, &stored.state)?.base;
-                    stamper.note_state(id, &stored.state, stored.last_index.unwrap_or(0).max(base.index));
-                    found.entry(id).or_insert((Record::BLANK, None)).1 = Some(stored);
-                }
+                STARTS => context.starts = decode_stored(STARTS, &stored.state)?,
+                id => found.entry(id).or_insert((Record::BLANK, None)).1 = Some(stored),
             }
         }
         let verdict = context.log.stamper.judge(stamp);
@@ -138,7 +129,7 @@ impl<E: Engine, T> Replicas<E, T> {
             let is_misdelivered = is_for_another_start
                 && matches!(message, Message::Raft { .. })
                 && self.groups.get(&group).is_some_and(|group| group.is_active());
-            if !is_misdelivered && ![STAMP, TICKETS, STARTS].contains(&group) {
+            if !is_misdelivered && !is_bookkeeping(group) {
                 self.deliver(from, group, message);
             }
         }

@@ -164,6 +164,18 @@ fn a_log_opens_whole_without_a_sound_note_of_its_syncs_and_is_then_guarded_again
 }
 
 #[test]
+fn known_issue_a_log_without_a_note_that_has_lost_its_newest_file_is_just_as_it_once_was() {
+    let folder = logged(&[32 << 20]).0;
+    let folder = folder.path();
+    fs::remove_file(folder.join(SYNCED)).unwrap();
+    let earlier = image(folder);
+    append(&open(folder).log, 2, 1, 1);
+    [SYNCED, SECOND].into_iter().for_each(|file| fs::remove_file(folder.join(file)).unwrap());
+    assert!(image(folder) == earlier);
+    assert_eq!(last_index(folder).unwrap(), Some(1));
+}
+
+#[test]
 fn the_note_of_a_sync_reaches_the_disk_without_another_write() {
     let (folder, log) = logged(&[]);
     let syncs = || kernel::syncs_of(&folder.path().join(SYNCED));

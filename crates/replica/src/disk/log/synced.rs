@@ -153,6 +153,11 @@ impl Note {
         Ok(())
     }
 
+    pub fn remove_from(folder: &Path) -> io::Result<()> {
+        let path = folder.join(NAME);
+        if fs::exists(&path)? { fs::remove_file(path) } else { Ok(()) }
+    }
+
     /// Does nothing in a folder without a note.
     pub fn sync_in(folder: &Path) {
         File::open(folder.join(NAME)).iter().for_each(sync);

@@ -391,3 +391,26 @@ fn a_state_that_is_set_aside_leaves_its_records_behind() {
     assert_eq!(rocks.records().unwrap(), kept.map(|(group, contents)| (group, record(contents))));
     assert_eq!(rocks.size(HashRange::ALL), 0);
 }
+
+#[test]
+fn the_scrub_takes_no_file_for_damaged_that_is_deleted_and_shortened_under_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let rocks = Arc::new(open(dir.path()));
+    write_noise(&rocks, 0..100);
+    let shortenings = std::cell::Cell::new(0);
+    // As a compaction and then the reclaimer do, in three readings running.
+    let shorten = |_| {
+        if shortenings.get() < 3 {
+            let path = rocks.folder.state_path().join(&rocks.db.live_files().unwrap()[0].name[1..]);
+            let held = fs::File::options().write(true).open(&path).unwrap();
+            write_noise(&rocks, 0..100);
+            rocks.db.compact_range::<&[u8], &[u8]>(None, None);
+            wait_until("the file was deleted", || !path.exists());
+            held.set_len(100_000).unwrap();
+            shortenings.set(shortenings.get() + 1);
+        }
+    };
+    let territory = crate::command::Territory::of(1, HashRange::ALL);
+    assert!(Rereader::new(rocks.clone()).reread(territory, &shorten).is_ok());
+    assert_eq!((shortenings.get(), rocks.bad_file()), (3, None));
+}
