@@ -56,13 +56,25 @@ The only way found to spare them wholly is to let a spoiled run go on, and keep 
 |---|---|
 | Limit their nested prefixes at the deploy | Reasoned about. One trigger still fails the deletion of 40 documents of 1 MiB. |
 | List each event that does not fit, without its values | Reasoned about. 10,000 documents under 40 triggers do not fit as failures either. |
-| **The heaviest confined programs miss the commit, with one listed failure each** | Built. Runs are still split first, and a program's own run still fails. But a review by another model found that a lone program with one trigger then missed that deletion for good, where 0.3.0 had refused it and lost nothing. Any writer could so hide changes from an audit. |
-| **The same, but only for commits that change at most 4 MiB** | Kept. Larger ones are refused as before. A miss now takes many triggers for each document. |
-| Store each change once, and make its events later | Reasoned about. Only this would neither refuse nor miss a small commit. It needs a new kind of row, behind which that program's later events wait. |
+| The heaviest confined programs miss the commit, with one listed failure each | Built. Runs are still split first, and a program's own run still fails. But a review by another model found that a lone program with one trigger then missed that deletion for good, where 0.3.0 had refused it and lost nothing. Any writer could so hide changes from an audit. |
+| The same, but only for commits that change at most 4 MiB | Built. Larger ones are refused as before. A miss took many triggers for each document, but was still an exception to the promise. |
+| Queue each event at once, with a reference to one payload | Reasoned about. 10,000 small documents under 17 triggers still do not fit. |
+| **Store each change of such a commit once, and make its events later** | Kept. It neither refuses nor misses a small commit. |
+
+The commit stores its changes, and the triggers that are to hear of them, so a deploy in between changes nothing. Its leader then makes 256 KiB of events at a time, each time that the last have committed, and moves a cursor in the header in the same write.
+A program that is owed events gets those of later commits in the same way, which keeps their order. The other programs get theirs at once. What is owed counts as pending, also against the limit of a million.
+
+The first sketch had all of that program's later events wait too. But effects between two spaces arrive in order, so one that waited would hold up those for every other program. The promises order only a stream, so posts and effects may pass.
+Making events only as the program takes them would spare the disk, but needs a cursor for each program. A program can already queue as much by sending to itself.
+
+## Whose outbox
+
+The sample was the outbox's first 1,024 rows, which lie by target. So a program with 1,500 effects for early names was blamed for another's 500,000, and that one went free. A review by a model saw it, and a test confirmed it.
+Now each target is weighed by its row numbers and sampled evenly, 128 targets at each check. HTTP requests have no such numbers, and are all read, 4,096 at each check. Nobody is refused before the first count is whole.
 
 ## Planted faults
 
-`sim --crowded` caught each of these: the limit held against the whole space, an event left out of the counts, a long run that is not spoiled, missed events that are not listed, either rest of a long run never ending, a program dropped as it sits out, and all runs failed at the limit. It also caught a portion that is never renewed after waiting for its sends.
+`sim --crowded` caught each of these: the limit held against the whole space, an event left out of the counts, a long run that is not spoiled, either rest of a long run never ending, a program dropped as it sits out, and all runs failed at the limit. It also caught a portion that is never renewed after waiting for its sends.
 
 ## The rules in full
 

@@ -69,7 +69,7 @@ fn a_confined_program_sees_and_changes_nothing_beyond_the_rights_that_it_has_now
 fn programs_that_crowd_a_space_get_no_other_refused_or_failed() {
     let summary = run_all(0..10, tidewell_lab::sim::run_crowded);
     for what in
-        ["refusals of the flood", "failures of the flood", "long runs", "short runs", "missed changes"]
+        ["refusals of the flood", "failures of the flood", "long runs", "short runs", "deferred changes"]
     {
         assert!(summary.counts[what] > 50, "{summary}");
     }

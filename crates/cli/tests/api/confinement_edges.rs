@@ -9,6 +9,7 @@ const SENDER: &str = "on: {
     send: (ctx, options) => ctx.send('tracker/update', 1, options),
     _got: (ctx, reply) => ctx.set('replies', [reply]),
 }";
+const NOTE_LETTER: &str = "(ctx, it) => ctx.set('letters', [...ctx.get('letters') ?? [], it.after[0]])";
 
 fn confine(space: &Space, fields: &str, can: &[&str]) {
     space.send("PUT programs/p", json!({ "source": source(fields), "can": can })).is(200);
@@ -92,9 +93,13 @@ fn a_confined_programs_triggers_make_only_its_own_writes_too_large() {
     let write = |letter: &str| space.send(&format!("PUT docs/{id}"), json!(letter.repeat(500_000)));
     write("a").is(200);
     let triggers: String =
-        ("issues/".len()..=id.len()).map(|end| format!("'{}'() {{}},", &id[..end])).collect();
+        ("issues/".len()..=id.len()).map(|end| format!("'{}': {NOTE_LETTER},", &id[..end])).collect();
     let own_write = format!("on: {{ write: (ctx) => ctx.set('{id}', ctx.program.slice(0, 1).repeat(5e5)) }}");
-    confine(&space, &format!("{own_write}, onChange: {{ {triggers} }}"), &["read:issues/", "write:issues/"]);
+    confine(
+        &space,
+        &format!("{own_write}, onChange: {{ {triggers} }}"),
+        &["read:issues/", "write:issues/", "write:letters", "read:letters"],
+    );
     let modest = source(
         "onChange: { 'issues/': (ctx, it) => ctx.set('heard', [...ctx.get('heard') ?? [], it.after[0]]) }",
     );
@@ -103,10 +108,8 @@ fn a_confined_programs_triggers_make_only_its_own_writes_too_large() {
     write("b").is(200);
     space.send("POST programs/tracker/streams/write?wait=30", 0).is(200);
     assert_eq!(space.wait_for_items("heard", 2), json!(["b", "t"]));
-    for failure in space.wait_for_failures(2) {
-        assert_eq!((&failure["program"], &failure["error"]["code"]), (&json!("p"), &json!("limit_exceeded")));
-        assert_contains(space.send(&retry_of(&failure), "").fails(400, "bad_request"), "nothing is left");
-    }
+    assert_eq!(space.wait_for_items("letters", 74), json!([["b"; 37], ["t"; 37]].concat()));
+    assert_eq!(space.get("failures").is(200)["failures"], json!([]));
     assert_contains(
         &space.send("POST programs/p/streams/write?wait=30", 0).text,
         "onChange events of this run",
@@ -121,11 +124,15 @@ fn a_confined_programs_triggers_make_no_derived_value_too_large_until_it_is_set_
         &format!("derive: {{ '{}': (ctx) => (ctx.get('letter') ?? 'a').repeat(5e5) }}", &id[9..]),
     );
     space.get(&format!("docs/{id}")).is(200);
-    let triggers: String = (9..=id.len()).map(|end| format!("'{}'() {{}},", &id[..end])).collect();
-    confine(&space, &format!("onChange: {{ {triggers} }}"), &["read:@tracker/"]);
+    let triggers: String = (9..=id.len()).map(|end| format!("'{}': {NOTE_LETTER},", &id[..end])).collect();
+    confine(
+        &space,
+        &format!("onChange: {{ {triggers} }}"),
+        &["read:@tracker/", "write:letters", "read:letters"],
+    );
     space.send("PUT docs/letter", json!("b")).is(200);
     assert_contains(&space.get(&format!("docs/{id}")).text, "bbbb");
-    assert_eq!(space.wait_for_failures(1)[0]["program"], "p");
+    assert_eq!(space.wait_for_items("letters", 43), json!(["b"; 43][..]));
     space.send("PUT programs/p", json!({ "can": null })).is(200);
     assert_contains(&space.get(&format!("docs/{id}")).text, "onChange events of this value");
 }

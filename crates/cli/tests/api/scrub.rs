@@ -369,7 +369,8 @@ fn assert_refuses_to_start(cluster: &mut LocalCluster) {
     let count = |cluster: &LocalCluster, text: &str| {
         fs::read_to_string(cluster.log_path(&cluster.nodes[0].name)).unwrap().matches(text).count()
     };
-    let ends = |cluster: &LocalCluster| ["no other store has its data", " started "].map(|it| count(cluster, it));
+    let ends =
+        |cluster: &LocalCluster| ["no other store has its data", " started "].map(|it| count(cluster, it));
     let [refusals, starts] = ends(cluster);
     cluster.restart_killed().unwrap();
     let now = eventually("the start's end", || Some(ends(cluster)).filter(|it| *it != [refusals, starts]));

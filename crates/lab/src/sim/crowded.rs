@@ -34,6 +34,12 @@ const COUNTER: &str = "export default { on: { go(ctx, { id, reads }) {
     ctx.set(id, ctx.program === 'vain' ? 'x'.repeat(1_100_000) : count);
     return count;
 } } };";
+/// Each event has a place, by its change and its trigger. Those must rise.
+const HEAR: &str = "const hear = (trigger) => (ctx, { after }) => {
+    const { events, place } = ctx.get('heard') ?? { events: 0, place: 0 };
+    if (100 * after + trigger > place) ctx.set('heard', { events: events + 1, place: 100 * after + trigger });
+    else throw new Error('an event came twice, or late');
+};";
 const WATCHED: &str = "a-count-that-many-triggers-follow";
 /// Each program, what it counts, and how much else it reads. The first always ends at a limit.
 const COUNTERS: [(&str, &str, u32); 6] = [
@@ -94,9 +100,12 @@ impl Crowd<'_> {
             self.client.deploy(SPACE, program, &json!({ "source": COUNTER })).await?;
         }
         let triggers =
-            String::from_iter((1..WATCHED.len()).map(|end| format!("'{}'() {{}},", &WATCHED[..end])));
-        let source = format!("export default {{ onChange: {{ {triggers} }} }};");
-        self.client.deploy(SPACE, "confined", &json!({ "source": source, "can": ["read"] })).await.map(drop)
+            String::from_iter((1..WATCHED.len()).map(|end| format!("'{}': hear({end}),", &WATCHED[..end])));
+        let source = format!("{HEAR} export default {{ onChange: {{ {triggers} }} }};");
+        self.client
+            .deploy(SPACE, "confined", &json!({ "source": source, "can": ["read", "write:heard"] }))
+            .await
+            .map(drop)
     }
 
     fn count(&self, what: &str, times: u64) {
@@ -162,31 +171,33 @@ impl Crowd<'_> {
             ensure!(results.iter().zip(1..).all(|(got, count)| *got == Some(count)), "{id} went {results:?}");
             ensure!(self.client.get(SPACE, id).await? == results.len(), "{id} is not {}", results.len());
         }
-        let (mut missed, mut after) = (0, String::new());
+        let (mut failed, mut after) = (0, String::new());
         loop {
             let page = Request::in_space(Method::GET, SPACE, format!("failures?limit=1000{after}"));
             let page: Value = self.client.call(&page).await?;
-            let of = |program: &str| {
-                page["failures"]
-                    .as_array()
-                    .into_iter()
-                    .flatten()
-                    .filter(|it| it["program"] == program)
-                    .count()
-            };
-            missed += of("confined");
-            self.count("failures of the flood", of("flood") as u64);
+            let failures = page["failures"].as_array().into_iter().flatten();
+            let of = |program: &'static str| failures.clone().filter(move |it| it["program"] == program);
+            for failure in of("confined") {
+                ensure!(
+                    failure["error"]["code"] == "load_failed",
+                    "the confined program has failed: {failure}"
+                );
+                failed += 1;
+            }
+            self.count("failures of the flood", of("flood").count() as u64);
             if page["next"].is_null() {
                 break;
             }
             after = format!("&after={}", page["next"].to_string().trim_matches('"'));
         }
         let changes = results.get(WATCHED).map_or(0, Vec::len);
+        let heard = self.client.get(SPACE, "heard").await?["events"].as_u64().unwrap_or(0) as usize;
+        let due = changes * (WATCHED.len() - 1);
         ensure!(
-            missed == changes,
-            "the confined program has missed {changes} changes, and {missed} are listed"
+            heard + failed == due,
+            "of the confined program's {due} events, {heard} ran and {failed} failed"
         );
-        self.count("missed changes", missed as u64);
+        self.count("deferred changes", changes as u64);
         Ok(())
     }
 }

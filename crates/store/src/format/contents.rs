@@ -8,8 +8,8 @@ use tidewell_model::storage::Table;
 use tidewell_model::{ApiError, DocId, HashMap, Json, Name, SpaceHash};
 
 use super::rows::{
-    CARRIED, CODE, DELETION_KEYS, DOCS, DUE_TIMERS, EARLY_TOKENS, EVENTS, HOOK_KEYS, Installed, OUTBOX,
-    PROGRAMS, REQUESTS, SECRETS, StoredSecret, TIMERS, UPGRADES,
+    CARRIED, CODE, DEFERRED_CHANGES, DELETION_KEYS, DOCS, DUE_TIMERS, EARLY_TOKENS, EVENTS, HOOK_KEYS,
+    Installed, OUTBOX, PROGRAMS, REQUESTS, SECRETS, StoredSecret, TIMERS, UPGRADES,
 };
 use super::{Family, Header, Row, decode, name_in};
 use crate::problem::{Problem, Result};
@@ -137,6 +137,8 @@ fn describe_work(row: &StoredRow) -> Result<Option<String>> {
         format!("a delayed send {}", to(&timer.target, &timer.letter))
     } else if let Some((_, event)) = read(&EVENTS, row)? {
         format!("the event {} to {}/{}: {}", event.id, event.program, event.stream, event.payload)
+    } else if let Some((_, change)) = read(&DEFERRED_CHANGES, row)? {
+        format!("the onChange events of confined programs for {}", change.payload)
     } else if let Some((key, effect)) = read(&OUTBOX, row)? {
         let target = String::from_utf8_lossy(key.split(|&byte| byte == 0).next().unwrap_or_default());
         match effect.parcel {

@@ -85,6 +85,19 @@ pub struct SetupPart {
     pub has_had_gaps: bool,
     pub secrets: Secrets,
     pub has_faults: bool,
+    /// `None` if no program is owed an event: see `rules/direct/deferred.rs`.
+    pub deferral: Option<Deferral>,
+}
+
+/// The place of the next event that is to be made of a deferred change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deferral {
+    pub commit: u64,
+    pub change: u64,
+    /// Among those that match it, by prefix and program.
+    pub trigger: u64,
+    /// How many have been given a number.
+    pub commits: u64,
 }
 
 /// What a sweep will have to delete.

@@ -1,5 +1,6 @@
 //! Every family of rows, and the row types that the model does not already define.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,9 @@ use tidewell_model::storage::Period;
 use tidewell_model::storage::Table::{Data, History, Queues};
 use tidewell_model::time::{Doubt, Moment};
 use tidewell_model::wave::GraphNode;
-use tidewell_model::{Cause, CodeHash, DocId, Leadership, Millis, Name, Seq, ShortCause, Text, UnixMs};
+use tidewell_model::{
+    Cause, CodeHash, DocId, EventError, Json, Leadership, Millis, Name, Seq, ShortCause, Text, UnixMs,
+};
 
 use super::{Aging, Family};
 use crate::keyring::KeyId;
@@ -67,6 +70,14 @@ pub const FAULTS: Family<(), Vec<Fault>> = Family::new(Data, b'x', "list of inje
 
 pub const EVENTS: Family<Seq, Event> = Family::new(Queues, b'e', "event");
 pub const CHANGES: Family<Seq, Change> = Family::new(Queues, b'c', "change");
+/// By the number of their commit, and their place in it.
+pub const DEFERRED_CHANGES: Family<(u64, u64), ValueChange> = Family::new(Queues, b'd', "deferred change");
+/// By that number: the programs and prefixes that are to be told.
+pub const DEFERRED_TRIGGERS: Family<u64, Vec<(Name, Vec<Text>)>> =
+    Family::new(Queues, b'g', "list of deferred triggers");
+/// How many events are left to be made of those, by program.
+pub const OWED_EVENTS: Family<(), BTreeMap<Name, u64>> =
+    Family::new(Queues, b'n', "count of deferred events");
 /// By target and number.
 pub const OUTBOX: Family<(Name, u64), OutboxRow> = Family::new(Queues, b'o', "outbox row");
 pub const TIMERS: Family<TimerKey, Timer> = Family::new(Queues, b't', "delayed send");
@@ -117,6 +128,24 @@ pub struct GraphRow {
     /// The seq of the first wave that has found it stuck since it was last computed.
     pub stuck_at: Option<Seq>,
 }
+
+/// What a commit did to one document or derived value, as its triggers are told.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ValueChange {
+    pub id: DocId,
+    pub payload: Json,
+    pub hops: Hops,
+    pub cause: Cause,
+    /// Why its events are listed as failures, and not queued.
+    pub failure: Option<EventError>,
+    pub is_gap: bool,
+}
+
+impl super::Row for ValueChange {}
+
+impl super::Row for Vec<(Name, Vec<Text>)> {}
+
+impl super::Row for BTreeMap<Name, u64> {}
 
 /// Tells which derived values a deploy was the first to follow.
 #[derive(Clone, Debug, Serialize, Deserialize)]

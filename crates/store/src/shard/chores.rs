@@ -12,6 +12,7 @@ use crate::rules::{Edit, Sweep, due, next_expiry};
 
 const GRANTS_PER_TICK: usize = 512;
 const TIMERS_AT_ONCE: usize = 1_000;
+const DEFERRED_BYTES_PER_TICK: usize = 256 << 10;
 const SWEPT_ROWS_PER_TICK: usize = 2_000;
 /// What starting on a space costs, counted in rows.
 const COST_OF_A_SPACE: usize = 8;
@@ -38,6 +39,7 @@ impl Shard {
         self.nudge_quiet_spaces(context);
         self.tend_held_timers(context);
         self.start_http(context);
+        self.make_deferred_events(context);
         self.reencrypt_secrets(context);
         self.inquire(context);
         self.trim_overdue(context);
@@ -59,6 +61,7 @@ impl Shard {
             || self.alternation.any_waits()
             || self.turns.any_may_lapse()
             || self.deletions.any_is_under_way()
+            || self.deferrals.first_due(now.mono + span).is_some()
             || self.timers.first_due(now.floor() + span).is_some()
             || self.held_timers.first_due(now, span).is_some()
             || self.waiters.any_lapses_by(now.mono + span)
@@ -187,6 +190,25 @@ impl Shard {
         let result = self.bring_events(context, space, |edit| rule(edit, &mut budget));
         context.admission.on_timers(space, allowed - budget);
         Some(result)
+    }
+
+    fn make_deferred_events(&mut self, context: &mut Context<'_>) {
+        // Nothing else would hold them to the log's pace.
+        if context.layers.committed < self.deferred_in_layer {
+            return;
+        }
+        let (now, mut budget) = (context.now.mono, DEFERRED_BYTES_PER_TICK);
+        while let Some(space) = self.deferrals.first_due(now).filter(|_| budget > 0) {
+            let written = self.written_bytes;
+            let wait = match self.chore(context, &space, |edit| edit.make_deferred_events(&mut budget)) {
+                Some(has_more) => has_more.then_some(1),
+                None => Some(RETRY_AFTER),
+            };
+            self.deferrals.set(&space, wait.map(|wait| now + wait));
+            if self.written_bytes > written {
+                self.deferred_in_layer = context.layers.open;
+            }
+        }
     }
 
     fn tend_known_keys(&mut self, context: &mut Context<'_>) {

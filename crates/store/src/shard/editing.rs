@@ -247,6 +247,9 @@ impl Shard {
         if new.http.requests > old.http.requests || (new.http.requests == 0 && old.http.requests > 0) {
             self.outbound.agenda.set(space, (new.http.requests > 0).then_some(0));
         }
+        if old.setup.deferral.is_some() != new.setup.deferral.is_some() {
+            self.deferrals.set(space, new.setup.deferral.map(|_| 0));
+        }
         if old.setup.secrets != new.setup.secrets {
             self.track_secrets(space, old.setup.secrets, new.setup.secrets);
         }

@@ -118,6 +118,10 @@ pub struct Shard {
     drain: Drain,
     /// By the monotonic clock.
     reencryptions: Agenda,
+    /// By the monotonic clock: the spaces whose programs are owed events.
+    deferrals: Agenda,
+    /// The last in which such events were made.
+    deferred_in_layer: u64,
     inquiries: Vec<inquiries::Inquiry>,
     with_faults: BTreeSet<Name>,
     meter: Meter,
@@ -184,6 +188,8 @@ impl Shard {
             outbound: Outbound::default(),
             drain: Drain::default(),
             reencryptions: Agenda::default(),
+            deferrals: Agenda::default(),
+            deferred_in_layer: 0,
             inquiries: Vec::new(),
             with_faults: BTreeSet::new(),
             meter: Meter::new(now.mono),

@@ -33,7 +33,7 @@ impl Shard {
         outlook.next = next;
         let busy =
             || self.leases.any_busy().or(self.outbound.any_space()).or(self.drain.any_source()).cloned();
-        outlook.busy = outlook.busy.take().or_else(busy);
+        outlook.busy = outlook.busy.take().or_else(busy).or_else(|| self.deferrals.first_due(u64::MAX));
         outlook.failing.extend(self.roster.failing.iter().cloned());
     }
 }

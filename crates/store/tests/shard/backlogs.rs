@@ -68,7 +68,7 @@ fn a_full_outbox_refuses_only_the_program_that_has_filled_it() {
 }
 
 #[test]
-fn a_large_commit_is_refused_before_a_confined_program_misses_it() {
+fn only_a_large_commit_is_refused_for_the_triggers_of_confined_programs() {
     let world = &mut World::with_executors(Mode::Warm, 1);
     let docs = Vec::from_iter((0..40).map(|number| format!("doc/{number}")));
     docs.iter().for_each(|doc| _ = world.put("a", doc, &format!("{:?}", "x".repeat(1_000_000))));
@@ -87,4 +87,5 @@ fn a_large_commit_is_refused_before_a_confined_program_misses_it() {
     world.ok("a", deletion(1));
     assert_eq!(world.status("a").pending_events, 20);
     world.ok("a", deletion(4));
+    assert_eq!((world.status("a").pending_events, world.failures("a").len()), (80, 0));
 }

@@ -141,10 +141,11 @@ fn the_stored_format_has_not_changed() {
     crate::usage::fold_once(world, "c");
     // Starts the request that has a secret.
     world.pass(10);
+    crate::triggers::defer_a_change(world, "d");
 
     let rows = &world.disk.tables.0;
     let families: BTreeSet<_> = rows.keys().map(|(table, key)| (table, key.get(10))).collect();
-    assert_eq!(families.len(), 47, "the header's rows and every family of rows");
+    assert_eq!(families.len(), 50, "the header's rows and every family of rows");
     let mut dump = String::new();
     for ((table, key), row) in rows {
         writeln!(dump, "{table:?} {} {}", key.escape_ascii(), row.escape_ascii()).unwrap();

@@ -1,4 +1,6 @@
+use tidewell_model::bounds::{Bounds, BoundsChange, Can, Deployer};
 use tidewell_model::request::Request;
+use tidewell_model::storage::Table;
 use tidewell_model::wave::{Verdict, Write};
 use tidewell_model::{ErrorCode, EventErrorCode, limits};
 
@@ -103,4 +105,82 @@ fn runs_whose_triggers_are_too_many_together_commit_apart_and_lose_none() {
         }
         assert_eq!((world.status("a").pending_events, world.failures("a").len()), (40, 0));
     });
+}
+
+const LONG_ID: &str = "a-document-that-forty-triggers-follow-it";
+
+/// Leaves the program `heavy` owed 40 large events. `modest` gets its one at once.
+pub fn defer_a_change(world: &mut World, space: &str) {
+    world.trigger_bytes = 16 << 10;
+    world.reopen();
+    let prefixes = Vec::from_iter((1..=LONG_ID.len()).map(|end| &LONG_ID[..end]));
+    for (program, prefixes) in [("heavy", &prefixes[..]), ("modest", &prefixes[..1])] {
+        let mut request = deploy(program, code(program, &[], prefixes));
+        let Request::Deploy { bounds, .. } = &mut request else { panic!() };
+        let can = Can::parse(&["read"]).ok();
+        *bounds = BoundsChange::to(Bounds { can, ..Bounds::default() }, Deployer::Admin);
+        world.ok(space, request);
+    }
+    world.put(space, LONG_ID, &"1".repeat(world.trigger_bytes / 36));
+}
+
+fn deferred_rows(world: &World) -> usize {
+    ['d', 'g', 'n'].into_iter().map(|tag| world.keys(Table::Queues, "a", tag).len()).sum()
+}
+
+#[test]
+fn events_that_do_not_fit_anothers_commit_come_later_once_and_in_order_through_changes_of_leader() {
+    in_every_mode(|world| {
+        defer_a_change(world, "a");
+        world.put("a", "a2", "2");
+        world.commit_wave("a", |wave| wave.writes = vec![write("a3", "3")]);
+        assert_eq!((world.pending("a").len(), world.status("a").pending_events), (3, 45));
+        world.pass(10);
+        assert!((4..45).contains(&world.pending("a").len()));
+        world.change_leader();
+        world.put("a", "a4", "4");
+        world.pass(100);
+        assert_eq!((world.status("a").pending_events, deferred_rows(world)), (47, 0));
+        world.put("a", "a5", "5");
+
+        let (heavy, modest): (Vec<_>, _) = fired(world).into_iter().partition(|it| it.starts_with("heavy"));
+        let large = format!(r#"{{"id":"{LONG_ID}","after":{}}}"#, world.get("a", LONG_ID).unwrap());
+        let first = (1..=40).map(|end| format!("heavy {} {large}", &LONG_ID[..end]));
+        let later = (2..=5).map(|it| format!(r#"heavy a {{"id":"a{it}","after":{it}}}"#));
+        assert_eq!(heavy, Vec::from_iter(first.chain(later)));
+        assert_eq!((modest.len(), world.failures("a").len()), (5, 0));
+    });
+}
+
+#[test]
+fn a_deferred_change_goes_to_the_triggers_of_its_commit_and_to_no_later_one() {
+    let world = &mut World::new(Mode::Warm);
+    defer_a_change(world, "a");
+    world.ok("a", deploy("heavy", code("other", &[], &[""])));
+    world.pass(100);
+    let events = fired(world);
+    assert!(events.len() == 41 && !events.iter().any(|it| it.starts_with("heavy  ")));
+}
+
+#[test]
+fn a_deletion_leaves_no_deferred_change_for_the_next_tenant() {
+    let world = &mut World::new(Mode::Warm);
+    defer_a_change(world, "a");
+    world.ok("a", Request::Delete { tenant: None, seen: u64::MAX, key: None });
+    world.pass(1_000);
+    assert_eq!((world.status("a").pending_events, deferred_rows(world)), (0, 0));
+}
+
+#[test]
+fn a_malformed_deferred_row_is_listed_if_it_loses_events_and_holds_up_no_other() {
+    for (tag, events, failures) in [('d', 1, 1), ('g', 1, 1), ('n', 41, 0)] {
+        let world = &mut World::new(Mode::Warm);
+        defer_a_change(world, "a");
+        let key = world.keys(Table::Queues, "a", tag).remove(0);
+        let row = world.disk.tables.0.get_mut(&key).unwrap();
+        *row = row.slice(..2);
+        world.pass(100);
+        assert_eq!((world.status("a").pending_events, world.failures("a").len()), (events, failures));
+        assert_eq!(deferred_rows(world), 0);
+    }
 }

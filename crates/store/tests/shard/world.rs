@@ -109,6 +109,7 @@ pub struct World {
     pub keyring: Keyring,
     pub retention: Millis,
     pub space_bytes: u64,
+    pub trigger_bytes: usize,
     pub now: Now,
     pub disk: Disk,
     /// Followers that differ from the leader's disk.
@@ -166,6 +167,7 @@ impl World {
             keyring,
             retention: RETENTION,
             space_bytes: u64::MAX,
+            trigger_bytes: tidewell_model::limits::TRIGGER_BYTES,
             now,
             shard: Shard::open(config(mode, keyring), leadership(1), &Default::default(), range, &disk, now)
                 .unwrap(),
@@ -216,6 +218,7 @@ impl World {
             Config {
                 retention: self.retention,
                 space_bytes: self.space_bytes,
+                trigger_bytes: self.trigger_bytes,
                 ..config(self.mode, self.keyring)
             },
             leadership(self.route.term),

@@ -10,12 +10,12 @@ use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
 /// Twice what the write of one document can change.
-const MOST_MISSED_BYTES: usize = 4 * limits::DOC_BYTES;
+const MOST_DEFERRED_BYTES: usize = 4 * limits::DOC_BYTES;
 
 impl Firings {
-    /// Such a commit can be sent in parts, which loses nothing.
-    pub(super) fn are_too_large_to_miss(&self) -> bool {
-        !self.left_out.is_empty() && self.changed_bytes > MOST_MISSED_BYTES
+    /// Its log entry has no room for more. Such a commit can be sent in parts.
+    pub(super) fn are_too_large_to_defer(&self) -> bool {
+        !self.left_out.is_empty() && self.changed_bytes > MOST_DEFERRED_BYTES
     }
 }
 
@@ -41,14 +41,14 @@ impl Edit<'_> {
         let Some(room) = self.setting.trigger_bytes.checked_sub(firings.weight - theirs) else {
             return Ok(false);
         };
-        mark!("a confined program misses a commit's events");
+        mark!("a confined program's events are deferred");
         for (Reverse(weight), program) in confined {
             // With no slack, each further write could have all events weighed again.
             if theirs <= room - room / 4 {
                 break;
             }
             (theirs, firings.weight) = (theirs - weight, firings.weight - weight);
-            firings.left_out.insert(program);
+            firings.left_out.entry(program).or_default();
         }
         firings.drop_left_out();
         Ok(true)
@@ -61,12 +61,13 @@ impl Edit<'_> {
         user: &Text,
         key: Option<&Text>,
     ) -> Result<()> {
-        let mut free = Vec::new();
-        for program in BTreeSet::from_iter(firings.events(self.space()).map(|(program, _)| program)) {
+        let (mut free, owed) = (Vec::new(), self.owed_events()?);
+        let told = firings.events(self.space()).map(|(program, _)| program);
+        for program in BTreeSet::from_iter(told.chain(firings.left_out.keys())) {
             let limit = limits::PENDING_EVENTS_FOR_EFFECTS;
             if !self.is_confined(program)? {
                 free.push(program.clone());
-            } else if self.is_behind(program, limit) {
+            } else if self.is_behind(program, limit.saturating_sub(*owed.get(program).unwrap_or(&0))) {
                 let message =
                     format!("the program {program:?} has reached the limit of {limit} pending events");
                 return Err(Problem::refused(ErrorCode::Overloaded, message));

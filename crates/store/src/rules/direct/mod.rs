@@ -6,6 +6,7 @@ pub(super) mod barrier;
 pub mod changes;
 mod commit;
 mod confined_triggers;
+mod deferred;
 pub mod deploy;
 mod faults;
 mod fingerprints;

@@ -1,8 +1,9 @@
 //! `onChange`: the events that a commit causes, queued by that same commit.
 //!
-//! They are weighed before anything is written. A commit whose events do not fit its log entry is refused whole.
+//! They are weighed before anything is written. A commit whose events do not fit its log entry is refused whole,
+//! unless those of confined programs can be [deferred](super::deferred).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use tidewell_model::event::{Event, Source};
@@ -13,8 +14,9 @@ use tidewell_model::wave::{DerivedUpdate, ReadSet, Verdict, Wave};
 use tidewell_model::{Cause, DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text};
 
 use super::barrier::Telling;
+use super::deferred::Debt;
 use crate::format::Span;
-use crate::format::rows::{PROGRAMS, values_of};
+use crate::format::rows::{PROGRAMS, ValueChange, values_of};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -60,7 +62,7 @@ impl Triggers {
         }
     }
 
-    fn matching<'a>(&'a self, id: &'a str) -> impl Iterator<Item = &'a (Text, Name)> {
+    pub(super) fn matching<'a>(&'a self, id: &'a str) -> impl Iterator<Item = &'a (Text, Name)> {
         self.programs.selecting(id).flatten()
     }
 }
@@ -71,24 +73,27 @@ fn audience<'a>(triggers: impl Iterator<Item = &'a (Text, Name)>) -> Audience {
 
 /// The triggers that one change fires.
 struct Firing {
-    id: DocId,
-    /// Each prefix, and its program.
+    change: ValueChange,
+    /// Each prefix, and its program, that its own commit tells.
     triggers: Vec<(Text, Name)>,
-    payload: Json,
-    hops: Hops,
+    /// It has others, which are told later.
+    is_deferred: bool,
     /// The place of its writer among those of its commit. A derived value has none.
     writer: Option<u32>,
-    cause: Cause,
-    /// Why its events are listed as failures, and not queued.
-    failure: Option<EventError>,
-    is_gap: bool,
 }
 
 impl Firing {
     /// That of its events for these triggers.
     fn weight(&self, space: &Name, audience: Audience) -> usize {
-        let rows = if self.failure.is_some() { ROWS_OF_A_FAILURE } else { 1 };
-        audience.weight(space, rows, self.payload.byte_len())
+        let rows = if self.change.failure.is_some() { ROWS_OF_A_FAILURE } else { 1 };
+        audience.weight(space, rows, self.change.payload.byte_len())
+    }
+
+    fn leave_out(&mut self, debts: &mut BTreeMap<Name, Debt>) {
+        let all = self.triggers.len();
+        self.triggers
+            .retain(|(prefix, program)| debts.get_mut(program).map(|debt| debt.add(prefix)).is_none());
+        self.is_deferred |= self.triggers.len() < all;
     }
 }
 
@@ -99,13 +104,15 @@ pub(in crate::rules) struct Firings {
     pub(super) weight: usize,
     /// Of the values before and after, however many triggers they have.
     pub(super) changed_bytes: usize,
-    /// The confined programs that get none of their events.
-    pub(super) left_out: BTreeSet<Name>,
+    /// The programs whose events are deferred.
+    pub(super) left_out: BTreeMap<Name, Debt>,
 }
 
 impl Firings {
     pub fn attribute(&mut self, cause_of: impl Fn(u32) -> Option<Cause>) {
-        self.fired.iter_mut().for_each(|it| it.cause = it.writer.and_then(&cause_of).unwrap_or_default());
+        self.fired
+            .iter_mut()
+            .for_each(|it| it.change.cause = it.writer.and_then(&cause_of).unwrap_or_default());
     }
 
     /// The program and the weight of each.
@@ -118,10 +125,7 @@ impl Firings {
     }
 
     pub(super) fn drop_left_out(&mut self) {
-        self.fired.retain_mut(|firing| {
-            firing.triggers.retain(|(_, program)| !self.left_out.contains(program));
-            !firing.triggers.is_empty()
-        });
+        self.fired.iter_mut().for_each(|firing| firing.leave_out(&mut self.left_out));
     }
 }
 
@@ -142,7 +146,7 @@ impl Edit<'_> {
             let firing = self.firing(id, value.as_ref(), Hops::NONE, false)?;
             let firing = firing.map(|firing| Firing { writer: Some(0), ..firing });
             let fits = self.fits(firing, &mut firings) || self.shed(&mut firings, None)?;
-            if !fits || firings.are_too_large_to_miss() {
+            if !fits || firings.are_too_large_to_defer() {
                 let limit = self.setting.trigger_bytes >> 20;
                 let message = format!("one commit's onChange events exceed the limit of {limit} MiB");
                 return Err(Problem::refused(ErrorCode::LimitExceeded, message));
@@ -160,7 +164,7 @@ impl Edit<'_> {
             let firing = self.firing(&write.id, write.value.as_ref(), write.hops.through_change(), false)?;
             let firing = firing.map(|firing| Firing { writer: Some(write.run), ..firing });
             let fits = self.fits(firing, &mut firings) || self.shed_for_run(wave, &mut firings)?;
-            if !fits || firings.are_too_large_to_miss() {
+            if !fits || firings.are_too_large_to_defer() {
                 return Ok(Err(Verdict::TooLarge));
             }
         }
@@ -187,17 +191,18 @@ impl Edit<'_> {
                 continue;
             };
             if telling == Telling::Gap {
-                (firing.failure, firing.is_gap) =
+                (firing.change.failure, firing.change.is_gap) =
                     (Some(EventError::new(EventErrorCode::LoadFailed, GAP)), true);
             }
             // Only triggers that were installed since it was stored can make its `before` too much.
             let space = self.space();
             if self.is_too_much(&firing.triggers, |audience| firing.weight(space, audience))? {
-                firing.payload = Json::of(&Payload { id, before: None, after });
-                firing.failure = Some(EventError::new(EventErrorCode::LimitExceeded, OLD_VALUE_TOO_LARGE));
+                firing.change.payload = Json::of(&Payload { id, before: None, after });
+                firing.change.failure =
+                    Some(EventError::new(EventErrorCode::LimitExceeded, OLD_VALUE_TOO_LARGE));
             }
             let is_first = firings.fired.is_empty();
-            if !self.fits(Some(firing), &mut firings) {
+            if !self.fits(Some(firing), &mut firings) || firings.are_too_large_to_defer() {
                 if !is_first {
                     return Ok(Err(Verdict::TooManyValues { fitting: at }));
                 }
@@ -236,10 +241,10 @@ impl Edit<'_> {
     /// Adds a firing, and says whether all are still within the limit.
     fn fits(&self, firing: Option<Firing>, firings: &mut Firings) -> bool {
         if let Some(mut firing) = firing {
-            firings.changed_bytes += firing.payload.byte_len();
-            firing.triggers.retain(|(_, program)| !firings.left_out.contains(program));
+            firings.changed_bytes += firing.change.payload.byte_len();
+            firing.leave_out(&mut firings.left_out);
             firings.weight += firing.weight(self.space(), audience(firing.triggers.iter()));
-            firings.fired.extend((!firing.triggers.is_empty()).then_some(firing));
+            firings.fired.push(firing);
         }
         firings.weight <= self.setting.trigger_bytes
     }
@@ -268,37 +273,48 @@ impl Edit<'_> {
         let triggers: Vec<_> =
             matching.filter(|(_, program)| installed != Some(program.as_str())).cloned().collect();
         Ok((before != after && !triggers.is_empty()).then(|| Firing {
-            id: id.clone(),
+            change: ValueChange {
+                id: id.clone(),
+                payload: Json::of(&Payload { id, before, after }),
+                hops,
+                cause: Cause::NONE,
+                failure: hops.excess(false).map(|why| EventError::new(EventErrorCode::LimitExceeded, why)),
+                is_gap: false,
+            },
             triggers,
-            payload: Json::of(&Payload { id, before, after }),
-            hops,
+            is_deferred: false,
             writer: None,
-            cause: Cause::NONE,
-            failure: hops.excess(false).map(|why| EventError::new(EventErrorCode::LimitExceeded, why)),
-            is_gap: false,
         }))
     }
 
-    pub(in crate::rules) fn fire(&mut self, firings: Firings) -> Result<()> {
-        firings.left_out.into_iter().for_each(|program| self.list_missed_changes(program));
-        for Firing { id, triggers, payload, hops, cause, failure, is_gap, .. } in firings.fired {
-            for (prefix, program) in triggers {
-                if !is_gap {
-                    self.outdate_gaps(&program, &prefix, &id)?;
-                }
-                let event = Event {
-                    hops,
-                    cause: cause.clone(),
-                    ..self.new_event(program, prefix, payload.clone(), Source::Change)
-                };
-                match &failure {
-                    Some(error) if is_gap => self.list_gap(event, &id, error.clone())?,
-                    Some(error) => self.fail_unqueued(event, error.clone())?,
-                    None => self.accept(event)?,
-                }
-            }
+    pub(in crate::rules) fn fire(&mut self, mut firings: Firings) -> Result<()> {
+        if firings.fired.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        self.owed_events()?.into_keys().for_each(|program| _ = firings.left_out.entry(program).or_default());
+        firings.drop_left_out();
+        let mut deferred = Vec::new();
+        for Firing { change, triggers, is_deferred, .. } in firings.fired {
+            triggers.into_iter().try_for_each(|(prefix, program)| self.tell(&change, prefix, program))?;
+            deferred.extend(is_deferred.then_some(change));
+        }
+        self.defer(&deferred, firings.left_out)
+    }
+
+    pub(super) fn tell(&mut self, change: &ValueChange, prefix: Text, program: Name) -> Result<()> {
+        if !change.is_gap {
+            self.outdate_gaps(&program, &prefix, &change.id)?;
+        }
+        let event = Event {
+            hops: change.hops,
+            cause: change.cause.clone(),
+            ..self.new_event(program, prefix, change.payload.clone(), Source::Change)
+        };
+        match &change.failure {
+            Some(error) if change.is_gap => self.list_gap(event, &change.id, error.clone()),
+            Some(error) => self.fail_unqueued(event, error.clone()),
+            None => self.accept(event),
+        }
     }
 
     /// Those of the documents whose change may fire a trigger. Any may be what a derived value reads.

@@ -18,8 +18,6 @@ use crate::rules::Edit;
 
 /// Stands for the program of effects that a rollback has lost.
 const LOST: &str = "_lost";
-const MISSED_CHANGES: &str =
-    "this confined program got none of one commit's onChange events, which exceeded the limit";
 
 impl Edit<'_> {
     pub(super) fn list_failed_event(&mut self, event: &Event, error: &EventError) {
@@ -115,16 +113,6 @@ impl Edit<'_> {
         self.list_effect(failure, Again::Never, Cause::NONE);
     }
 
-    /// Stands for all the `onChange` events of a confined program that a commit had no room for.
-    pub(in crate::rules) fn list_missed_changes(&mut self, program: Name) {
-        let (seq, leadership) = (self.next_seq(), self.setting.leadership);
-        let id = EventId::Local { space: self.space().clone(), seq, leadership };
-        let error = EventError::new(EventErrorCode::LimitExceeded, MISSED_CHANGES);
-        let (stream, payload, failed_at) = (Text::default(), Json::NULL, self.setting.now.wall);
-        let failure = Failure { id, target: None, program, stream, payload, attempt: 1, failed_at, error };
-        self.list_effect(failure, Again::Never, Cause::NONE);
-    }
-
     pub(in crate::rules) fn list_failed_request(
         &mut self,
         seq: Seq,
@@ -215,16 +203,6 @@ impl Edit<'_> {
                     "the failure \"{id}\" is final, since its sender had lost the right to send it: dismiss it"
                 );
                 return Err(Problem::refused(ErrorCode::AlreadyReplied, message));
-            }
-            // Only a confined program's missed changes have that code, and neither stream nor payload.
-            Again::Never
-                if failure.error.code == EventErrorCode::LimitExceeded
-                    && stream.is_empty()
-                    && failure.target.is_none()
-                    && payload == Json::NULL =>
-            {
-                let message = format!("nothing is left of the events that \"{id}\" tells of: dismiss it");
-                return Err(Problem::refused(ErrorCode::BadRequest, message));
             }
             Again::IfForced(_) => {
                 let message = format!(

@@ -272,7 +272,8 @@ impl Shard {
                 epoch: edit.header.epoch,
                 leader,
                 replicas,
-                pending_events: edit.header.pending_events,
+                pending_events: edit.header.pending_events
+                    + edit.owed_events().unwrap_or_default().values().sum::<u64>(),
                 pending_effects: edit.header.pending_effects(),
                 oldest_pending_ms,
                 stuck: stuck || unreadable.is_some(),

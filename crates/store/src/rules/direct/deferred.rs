@@ -1,0 +1,112 @@
+//! Changes whose events did not fit their commit. Each is stored once, and its events are made later, in the order of the commits.
+//!
+//! A program that is *owed* events gets all those of later changes in the same way, so none overtakes another.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewell_model::{Name, Text, mark};
+
+use super::triggers::Triggers;
+use crate::format::Deferral;
+use crate::format::rows::{DEFERRED_CHANGES, DEFERRED_TRIGGERS, OWED_EVENTS, ValueChange};
+use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::rules::Edit;
+
+/// What one commit owes to one program.
+#[derive(Default)]
+pub(super) struct Debt {
+    prefixes: BTreeSet<Text>,
+    pub events: u64,
+}
+
+impl Debt {
+    pub fn add(&mut self, prefix: &Text) {
+        self.events += 1;
+        if !self.prefixes.contains(prefix) {
+            self.prefixes.insert(prefix.clone());
+        }
+    }
+}
+
+impl Edit<'_> {
+    pub fn owed_events(&mut self) -> Result<BTreeMap<Name, u64>> {
+        if self.header.cold.setup.deferral.is_none() {
+            return Ok(BTreeMap::new());
+        }
+        Ok(absent_if_malformed(self.get(&OWED_EVENTS, &()))?.unwrap_or_default())
+    }
+
+    pub(super) fn defer(&mut self, changes: &[ValueChange], debts: BTreeMap<Name, Debt>) -> Result<()> {
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let (mut owed, mut triggers) = (self.owed_events()?, Vec::new());
+        for (program, debt) in debts.into_iter().filter(|(_, debt)| debt.events > 0) {
+            *owed.entry(program.clone()).or_default() += debt.events;
+            triggers.push((program, Vec::from_iter(debt.prefixes)));
+        }
+        let deferral = self.header.cold.setup.deferral.get_or_insert_default();
+        let commit = deferral.commits;
+        deferral.commits += 1;
+        self.put(&OWED_EVENTS, &(), &owed);
+        self.put(&DEFERRED_TRIGGERS, &commit, &triggers);
+        (0..).zip(changes).for_each(|(at, change)| self.put(&DEFERRED_CHANGES, &(commit, at), change));
+        Ok(())
+    }
+
+    /// Makes the next events, for about `budget` bytes, and takes those off it. True if more are owed.
+    pub fn make_deferred_events(&mut self, budget: &mut usize) -> Result<bool> {
+        let Some(mut at) = self.header.cold.setup.deferral else { return Ok(false) };
+        // They take more room than their changes. Those that have been made give theirs back.
+        if self.header.pending_events > 0 && self.check_room().is_err() {
+            return Ok(true);
+        }
+        let (mut owed, limit) = (self.owed_events()?, self.setting.trigger_bytes.min(*budget));
+        while at.commit < at.commits && self.go_on_in_commit(&mut at, &mut owed, limit)? {
+            self.delete(&DEFERRED_TRIGGERS, &at.commit);
+            at = Deferral { commit: at.commit + 1, change: 0, ..at };
+        }
+        let has_more = at.commit < at.commits;
+        self.header.cold.setup.deferral = has_more.then_some(at);
+        self.write(&OWED_EVENTS, &(), has_more.then_some(&owed));
+        *budget = budget.saturating_sub(self.written_bytes());
+        Ok(has_more)
+    }
+
+    /// True if it has come to the end.
+    fn go_on_in_commit(
+        &mut self,
+        at: &mut Deferral,
+        owed: &mut BTreeMap<Name, u64>,
+        limit: usize,
+    ) -> Result<bool> {
+        let mut triggers = Triggers::default();
+        match self.stored.get(&DEFERRED_TRIGGERS, &at.commit) {
+            Err(Problem::Malformed(kind)) => self.report_loss(kind)?,
+            row => row?.iter().flatten().for_each(|(program, prefixes)| triggers.add(program, prefixes)),
+        }
+        loop {
+            match self.stored.get(&DEFERRED_CHANGES, &(at.commit, at.change)) {
+                Err(Problem::Malformed(kind)) => self.report_loss(kind)?,
+                row => {
+                    let Some(change) = row? else { return Ok(true) };
+                    let matching = BTreeSet::from_iter(triggers.matching(&change.id));
+                    for (prefix, program) in matching.into_iter().skip(at.trigger as usize) {
+                        if self.has_raised_seq() && self.written_bytes() >= limit {
+                            mark!("a deferred change's events are made in several steps");
+                            return Ok(false);
+                        }
+                        self.tell(&change, prefix.clone(), program.clone())?;
+                        at.trigger += 1;
+                        match owed.get_mut(program) {
+                            Some(events @ 2..) => *events -= 1,
+                            _ => drop(owed.remove(program)),
+                        }
+                    }
+                }
+            }
+            self.delete(&DEFERRED_CHANGES, &(at.commit, at.change));
+            (at.change, at.trigger) = (at.change + 1, 0);
+        }
+    }
+}
