@@ -57,6 +57,10 @@ pub enum HttpResult {
     Refused(String),
 }
 
+pub(crate) fn is_worth_repeating(status: u16) -> bool {
+    matches!(status, 408 | 429 | 500..=599)
+}
+
 /// A response's body, or why there is none.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HttpBody {

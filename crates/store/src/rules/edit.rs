@@ -91,6 +91,8 @@ pub struct Edit<'a> {
     pub needs_referees: bool,
     /// The first of the HTTP requests that it has queued.
     pub first_request: Option<RequestKey>,
+    /// One that it has put off for long, which need not wait if its host answers another.
+    pub dozing_request: Option<RequestKey>,
     /// What has shown this edit that the space has lost commits.
     pub(super) rollback: Option<String>,
     pub(super) before: &'a Header,
@@ -156,6 +158,7 @@ impl<'a> Edit<'a> {
             needs_count: false,
             needs_referees: false,
             first_request: None,
+            dozing_request: None,
             rollback: None,
             before,
             writes: Writes::new(),

@@ -22,7 +22,7 @@ pub use deletion::{Erasure, being_deleted};
 pub use direct::barrier::values_are_behind;
 pub use direct::deploy::no_such_program;
 pub use edit::{Edit, MAX_WRITTEN_BYTES, Setting};
-pub use effects::http::Due;
+pub use effects::http::{Due, SHORT_BACKOFF};
 pub use effects::outbox::Trim;
 pub use effects::secrets::Reencryption;
 pub use events::outcomes::{find_event, no_such_event};

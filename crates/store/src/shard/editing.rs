@@ -244,8 +244,10 @@ impl Shard {
         if old.schedule.stopwatch != new.schedule.stopwatch {
             self.held_timers.track(space, new.schedule.stopwatch);
         }
-        if new.http.requests > old.http.requests || (new.http.requests == 0 && old.http.requests > 0) {
-            self.outbound.agenda.set(space, (new.http.requests > 0).then_some(0));
+        if new.http.requests > old.http.requests {
+            self.outbound.agenda.set(space, Some(0));
+        } else if new.http.requests == 0 && old.http.requests > 0 {
+            self.outbound.on_emptied(space);
         }
         if old.setup.deferral.is_some() != new.setup.deferral.is_some() {
             self.deferrals.set(space, new.setup.deferral.map(|_| 0));

@@ -11,7 +11,8 @@ use super::Shard;
 use super::agenda::Agenda;
 use super::chores::RETRY_AFTER;
 use crate::format::rows::RequestKey;
-use crate::rules::Due;
+use crate::http::is_worth_repeating;
+use crate::rules::{Due, SHORT_BACKOFF};
 use crate::{Action, Context, Host, HttpResult, HttpSlot, HttpSlots, HttpTicket};
 
 const IN_FLIGHT_FOR_A_LANE: usize = 16;
@@ -31,6 +32,8 @@ pub struct Outbound {
     ready: BTreeMap<Host, VecDeque<Name>>,
     hosts: VecDeque<Host>,
     places: HttpSlots,
+    /// The requests that this leader has put off for long, each with when it may go early, by the monotonic clock.
+    dozing: BTreeMap<Name, BTreeMap<Host, BTreeMap<RequestKey, Millis>>>,
 }
 
 #[derive(Debug, Default)]
@@ -51,8 +54,8 @@ struct Lane {
 
 impl Default for Outbound {
     fn default() -> Self {
-        let (agenda, spaces, ready, hosts) = Default::default();
-        Self { agenda, spaces, ready, hosts, places: HttpSlots::new(PLACES) }
+        let (agenda, spaces, ready, hosts, dozing) = Default::default();
+        Self { agenda, spaces, ready, hosts, places: HttpSlots::new(PLACES), dozing }
     }
 }
 
@@ -62,6 +65,22 @@ impl Outbound {
         if let Some(lanes) = self.spaces.get_mut(space) {
             lanes.cursor = lanes.cursor.min(key);
         }
+    }
+
+    pub fn on_emptied(&mut self, space: &Name) {
+        self.agenda.set(space, None);
+        self.dozing.remove(space);
+    }
+
+    fn dozing_for(&mut self, space: &Name, host: Host) -> Option<&mut BTreeMap<RequestKey, Millis>> {
+        self.dozing.get_mut(space)?.get_mut(&host)
+    }
+
+    /// The host has answered one of the space's requests.
+    fn wake(&mut self, space: &Name, host: Host, now: Millis) {
+        let dozing = self.dozing_for(space, host).into_iter().flatten();
+        let rested = dozing.take_while(|(_, from)| **from <= now).map(|(&key, _)| (key, host)).collect();
+        self.line_up(space, rested);
     }
 
     /// One with a request that is due or in flight.
@@ -100,9 +119,9 @@ impl Outbound {
 
     fn line_up(&mut self, space: &Name, requests: Vec<(RequestKey, Host)>) {
         for (key, host) in requests {
+            self.dozing_for(space, host).and_then(|dozing| dozing.remove(&key));
             self.with_lane(space, host, |lane, known, _| {
-                known.insert(key);
-                lane.waiting.push_back(key);
+                lane.waiting.extend(known.insert(key).then_some(key));
             });
         }
     }
@@ -202,8 +221,19 @@ impl Shard {
             }
         });
         if self.range.contains(space.space_hash()) {
-            if self.chore(context, &space, |edit| edit.finish_request(key, result)).is_none() {
-                self.outbound.on_queued(&space, key);
+            if matches!(result, HttpResult::Response { status, .. } if !is_worth_repeating(status)) {
+                self.outbound.wake(&space, host, context.now.mono);
+            }
+            match self
+                .chore(context, &space, |edit| edit.finish_request(key, result).map(|()| edit.dozing_request))
+            {
+                None => self.outbound.on_queued(&space, key),
+                Some(None) => {}
+                Some(Some(next)) => {
+                    let dozing =
+                        self.outbound.dozing.entry(space.clone()).or_default().entry(host).or_default();
+                    dozing.insert(next, context.now.mono + SHORT_BACKOFF);
+                }
             }
             self.outbound.agenda.set(&space, Some(context.now.mono));
         }

@@ -163,6 +163,49 @@ fn a_failing_server_is_retried_with_backoff_for_an_hour() {
     );
 }
 
+/// Answers each attempt so, until one has come after `span`. Returns the longest wait between two.
+fn fail_for(world: &mut World, span: u64, status: u16, headers: &[(&str, &str)]) -> u64 {
+    let (end, mut last, mut longest) = (world.now.wall + span, world.now.wall, 0);
+    while last < end {
+        world.pass(50);
+        if !world.http.is_empty() {
+            (longest, last) = (longest.max(world.now.wall - last), world.now.wall);
+            answer_with(world, status, headers, HttpBody::Text(String::new()));
+        }
+    }
+    longest
+}
+
+#[test]
+fn a_minute_of_failures_makes_no_request_wait_over_eight_seconds() {
+    assert_eq!(fail_for(&mut requesting(1), 60_000, 503, &[]), 8_000);
+}
+
+#[test]
+fn a_long_wait_ends_when_the_host_answers_another_request_unless_it_has_asked_for_rest() {
+    for (status, headers, wakes) in
+        [(503, &[][..], true), (429, &[], false), (503, &[("retry-after", "50")], false)]
+    {
+        let world = &mut requesting(1);
+        assert_eq!(fail_for(world, 600_000, status, headers), 64_000);
+        let attempts_after = |world: &mut World, pause, other_status| {
+            world.pass(pause);
+            world.emit("a", vec![request_without_reply()]);
+            world.pass(10);
+            answer_with(world, other_status, &[("retry-after", "3000")], HttpBody::Text(String::new()));
+            world.pass(10);
+            world.http.len()
+        };
+        assert_eq!(attempts_after(world, 0, 200), 0, "it has only just failed");
+        assert_eq!(attempts_after(world, 8_000, 503), 0);
+        assert_eq!(attempts_after(world, 0, 200), usize::from(wakes));
+        world.pass(64_000);
+        assert_eq!(world.http.len(), 1);
+        answer_with(world, 200, &[], HttpBody::Text(String::new()));
+        assert_eq!((world.pending("a").len(), world.status("a").pending_effects), (1, 1));
+    }
+}
+
 #[test]
 fn a_request_without_its_secret_fails_visibly_and_can_be_retried_unless_it_had_a_reply() {
     in_every_mode(|world| {

@@ -23,6 +23,9 @@ use crate::{Host, HttpJob, HttpTicket};
 const FIRST_BACKOFF: Millis = 250;
 const MAX_DOUBLINGS: u32 = 8;
 const LONGEST_BACKOFF: Millis = FIRST_BACKOFF << MAX_DOUBLINGS;
+/// A wait is longer than this only as a part of the time for which its request has been failing.
+pub const SHORT_BACKOFF: Millis = 8_000;
+const AGE_PER_BACKOFF: Millis = 8;
 const WAIT_FOR_KEY: Millis = 10_000;
 const GIVE_UP_AFTER: Millis = 60 * 60 * 1_000;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
@@ -269,20 +272,23 @@ impl Edit<'_> {
         Ok(checked.map(|()| true).map_err(Into::into))
     }
 
-    /// `asked` is how long the server wants to be left alone.
+    /// `asked` is how long the server wants to be left alone, if it has said that it gets too many.
     pub(super) fn retry_request(
         &mut self,
         key: RequestKey,
         mut pending: PendingRequest,
         cause: &str,
-        asked: Millis,
+        asked: Option<Millis>,
     ) -> Result<()> {
+        let (may_wake, asked) = (asked.is_none(), asked.unwrap_or(0));
         if asked > GIVE_UP_AFTER {
             let cause =
                 format!("{cause}, and asked for a wait of {} s, which is over an hour", asked / 1_000);
             return self.give_up_request(key, pending, cause);
         }
-        pending.wait = asked.max(FIRST_BACKOFF << pending.tries.min(MAX_DOUBLINGS));
+        let longest =
+            SHORT_BACKOFF.max(self.setting.now.wall.saturating_sub(pending.since) / AGE_PER_BACKOFF);
+        pending.wait = asked.max(longest.min(FIRST_BACKOFF << pending.tries.min(MAX_DOUBLINGS)));
         let due = self.setting.now.wall + pending.wait;
         // The count of tries keeps a jump of the wall clock from ending them early.
         if pending.tries > MAX_DOUBLINGS && due > pending.since + GIVE_UP_AFTER {
@@ -292,6 +298,7 @@ impl Edit<'_> {
                 format!("no attempt succeeded within an hour: {cause}"),
             );
         }
+        self.dozing_request = (may_wake && pending.wait > SHORT_BACKOFF).then_some((due, key.1));
         pending.tries += 1;
         self.delete(&REQUESTS, &key);
         self.schedule_request((due, key.1), &pending);

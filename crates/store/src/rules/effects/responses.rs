@@ -13,6 +13,7 @@ use tidewell_model::{EventError, EventErrorCode, Json, Millis, UnixMs};
 
 use super::secrets::has_secret;
 use crate::format::rows::{PendingRequest, REQUESTS, RequestKey};
+use crate::http::is_worth_repeating;
 use crate::problem::Result;
 use crate::redaction::Redactor;
 use crate::rules::Edit;
@@ -46,18 +47,18 @@ impl Edit<'_> {
             }
             HttpResult::Failed(message) => {
                 let cause = network_error(&pending, message);
-                return self.retry_request(key, pending, &cause, 0);
+                return self.retry_request(key, pending, &cause, None);
             }
         };
         let answered = || format!("the server answered {status}");
-        if matches!(status, 408 | 429 | 500..=599) {
-            let asked = retry_after(&headers, self.setting.now.wall).unwrap_or(0);
+        if is_worth_repeating(status) {
+            let asked = retry_after(&headers, self.setting.now.wall).or((status == 429).then_some(0));
             return self.retry_request(key, pending, &answered(), asked);
         }
         match (pending.request.reply_to.is_some(), body) {
             (true, HttpBody::CutOff(message)) => {
                 let cause = network_error(&pending, message);
-                self.retry_request(key, pending, &cause, 0)
+                self.retry_request(key, pending, &cause, None)
             }
             (true, HttpBody::Unusable(fault)) => {
                 self.give_up_request(key, pending, format!("{}, with a body {}", answered(), redact(fault)))
