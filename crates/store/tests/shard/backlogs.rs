@@ -68,6 +68,18 @@ fn a_full_outbox_refuses_only_the_program_that_has_filled_it() {
 }
 
 #[test]
+fn a_full_outbox_is_not_blamed_on_the_program_whose_targets_come_first() {
+    let world = &mut with_two_programs();
+    world.put("a", "q", "0");
+    let few = (0..1_500).map(|number| send(&format!("b{}", number % 100), letter("p", "1")));
+    world.handle_next("a", Ok(json("1")), few.collect());
+    while world.status("a").pending_effects < limits::OUTBOX_ROWS_FOR_POSTS {
+        world.emit("a", vec![send("z", letter("p", "1")); 10_000]);
+    }
+    assert!(takes(world, "q") && !takes(world, "p"));
+}
+
+#[test]
 fn only_a_large_commit_is_refused_for_the_triggers_of_confined_programs() {
     let world = &mut World::with_executors(Mode::Warm, 1);
     let docs = Vec::from_iter((0..40).map(|number| format!("doc/{number}")));

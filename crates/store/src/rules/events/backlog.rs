@@ -8,12 +8,12 @@ use std::ops::Range;
 
 use tidewell_model::backlog::ahead;
 use tidewell_model::event::Event;
-use tidewell_model::outbox::Parcel;
 use tidewell_model::{ErrorCode, HashMap, Millis, Name, Seq, Text, UnixMs, limits, mark};
 
 use super::queue::decode_event;
+use super::senders::EffectTally;
 use crate::admission::Ticket;
-use crate::format::rows::{EVENTS, OUTBOX, REQUESTS};
+use crate::format::rows::EVENTS;
 use crate::format::{Span, number_in};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
@@ -25,8 +25,6 @@ const STANDS_AFTER: Millis = 1_500;
 /// Beside such a line, one that is younger and shorter than this is a burst.
 const BURST_TIME: Millis = 250;
 const BURST_EVENTS: u64 = 256;
-/// Deliveries do not say whose effects they take away, so a sample of the outbox gets old.
-const SAMPLE_LASTS: Millis = 60_000;
 
 #[derive(Clone, Copy, Debug)]
 struct LineCount {
@@ -78,13 +76,6 @@ impl EventTally {
     }
 }
 
-/// About how many undelivered effects each program has: its share of a sample, and all that it has sent since.
-#[derive(Debug)]
-struct EffectTally {
-    senders: HashMap<Name, u64>,
-    sampled_at: Millis,
-}
-
 #[derive(Debug, Default)]
 pub struct Tallies {
     events: Option<Box<EventTally>>,
@@ -94,12 +85,12 @@ pub struct Tallies {
 impl Tallies {
     pub fn bytes(&self) -> usize {
         let lines = self.events.as_ref().map_or(0, |it| it.lines.len());
-        (lines + self.effects.as_ref().map_or(0, |it| it.senders.len())) * size_of::<(Name, LineCount)>()
+        (lines + self.effects.as_ref().map_or(0, |it| it.programs())) * size_of::<(Name, LineCount)>()
     }
 
     pub fn on_effects(&mut self, sender: &Name, count: usize) {
         if let Some(tally) = self.effects.as_mut().filter(|_| count > 0) {
-            *tally.senders.entry(sender.clone()).or_default() += count as u64;
+            tally.add(sender, count as u64);
         }
     }
 }
@@ -165,40 +156,15 @@ impl Edit<'_> {
         pending >= events && self.event_tally().ahead_of(program, pending) >= events
     }
 
-    fn sample_effects(&self) -> EffectTally {
-        let (mut letters, mut requests, mut bytes) = (Vec::new(), Vec::new(), 0);
-        // What cannot be read is left out.
-        _ = self.stored.scan(&OUTBOX, &Span::all(), |_, row| {
-            if let Parcel::Letter { sender, .. } | Parcel::Retry { sender, .. } = OUTBOX.decode(row)?.parcel {
-                letters.push(sender);
-            }
-            bytes += row.len().max(BATCH_BYTES / BATCH_ROWS as usize);
-            Ok(bytes < BATCH_BYTES)
-        });
-        _ = self.stored.scan(&REQUESTS, &Span::all(), |_, row| {
-            requests.push(REQUESTS.decode(row)?.program);
-            bytes += row.len().max(BATCH_BYTES / BATCH_ROWS as usize);
-            Ok(bytes < 2 * BATCH_BYTES)
-        });
-        let mut senders = HashMap::default();
-        for (sample, all) in [(letters, self.header.outbox_rows), (requests, self.header.cold.http.requests)]
-        {
-            let each = all.div_ceil(sample.len().max(1) as u64);
-            sample.into_iter().for_each(|sender| *senders.entry(sender).or_default() += each);
-        }
-        EffectTally { senders, sampled_at: self.setting.now.mono }
-    }
-
     fn fills_outbox(&mut self, programs: &[Name]) -> bool {
-        let now = self.setting.now.mono;
-        self.cache.tallies.effects.take_if(|tally| now >= tally.sampled_at + SAMPLE_LASTS);
+        let (now, tally) = (self.setting.now.mono, &mut self.cache.tallies.effects);
         if self.header.pending_effects() < limits::OUTBOX_ROWS_FOR_POSTS {
+            tally.take_if(|tally| tally.is_old(now));
             return false;
         }
-        let tally = self.cache.tallies.effects.take().unwrap_or_else(|| Box::new(self.sample_effects()));
-        let senders = &self.cache.tallies.effects.insert(tally).senders;
-        let own = programs.iter().filter_map(|program| senders.get(program).copied()).max().unwrap_or(0);
-        ahead(own, senders.values().copied()) >= limits::OUTBOX_ROWS_FOR_POSTS.min(senders.values().sum())
+        let tally = tally.get_or_insert_default();
+        tally.count_on(self.stored, self.header.outbox_rows, now);
+        tally.blames(programs)
     }
 
     /// Refuses a client's request for events of these programs, if the backlog of any is already too long.

@@ -1,0 +1,100 @@
+//! Whose effects fill an outbox. Deliveries do not say whose they take away, so the leader counts now and then, a batch at each check.
+
+use tidewell_model::backlog::ahead;
+use tidewell_model::outbox::Parcel;
+use tidewell_model::{HashMap, Millis, Name, limits};
+
+use crate::format::rows::{OUTBOX, OUTBOX_ENDS, REQUESTS, RequestKey};
+use crate::format::{Reader, Span, pair_in};
+
+const COUNT_LASTS: Millis = 60_000;
+/// They lie evenly over the whole outbox, and each target has one at least.
+const SAMPLES: u64 = 128;
+const TARGETS_AT_ONCE: usize = 128;
+const REQUEST_BYTES_AT_ONCE: usize = 4 << 20;
+const LEAST_REQUEST_BYTES: usize = 1 << 10;
+
+type Senders = HashMap<Name, u64>;
+
+#[derive(Debug, Default)]
+pub(super) struct EffectTally {
+    /// About how many each program had at the last whole count, and all that it has sent since.
+    senders: Senders,
+    old_at: Millis,
+    next: Count,
+}
+
+#[derive(Debug, Default)]
+struct Count {
+    senders: Senders,
+    last_target: Option<Name>,
+    last_request: Option<RequestKey>,
+}
+
+impl EffectTally {
+    pub fn programs(&self) -> usize {
+        self.senders.len() + self.next.senders.len()
+    }
+
+    pub fn add(&mut self, sender: &Name, effects: u64) {
+        // Before the first count, a few new effects would pass for all.
+        if self.old_at > 0 {
+            *self.senders.entry(sender.clone()).or_default() += effects;
+        }
+    }
+
+    pub fn is_old(&self, now: Millis) -> bool {
+        now >= self.old_at
+    }
+
+    /// What cannot be read is left out.
+    pub fn count_on(&mut self, stored: Reader<'_>, outbox_rows: u64, now: Millis) {
+        if self.is_old(now) && self.next.add_letters(stored, outbox_rows) && self.next.add_requests(stored) {
+            (self.senders, self.old_at) = (std::mem::take(&mut self.next).senders, now + COUNT_LASTS);
+        }
+    }
+
+    pub fn blames(&self, programs: &[Name]) -> bool {
+        let own = programs.iter().filter_map(|program| self.senders.get(program).copied()).max().unwrap_or(0);
+        let limit = limits::OUTBOX_ROWS_FOR_POSTS.min(self.senders.values().sum());
+        self.old_at > 0 && ahead(own, self.senders.values().copied()) >= limit
+    }
+}
+
+impl Count {
+    /// True once it has seen all.
+    fn add_letters(&mut self, stored: Reader<'_>, outbox_rows: u64) -> bool {
+        let (stride, mut targets) = (outbox_rows / SAMPLES + 1, 0);
+        let heads = stored.outbox_heads(self.last_target.clone()).map_while(Result::ok);
+        for (target, first) in heads.take(TARGETS_AT_ONCE) {
+            let last =
+                stored.get(&OUTBOX_ENDS, &target).ok().flatten().map_or(first, |ends| ends.last.number);
+            let numbers = stored.outbox_numbers(&target, first..last + 1).unwrap_or_default();
+            let mut left: u64 = numbers.iter().map(|run| run.end - run.start).sum();
+            for number in numbers.into_iter().flatten().step_by(stride as usize) {
+                if let Ok(Some(row)) = stored.get(&OUTBOX, &(target.clone(), number))
+                    && let Parcel::Letter { sender, .. } | Parcel::Retry { sender, .. } = row.parcel
+                {
+                    *self.senders.entry(sender).or_default() += stride.min(left);
+                }
+                left = left.saturating_sub(stride);
+            }
+            (self.last_target, targets) = (Some(target), targets + 1);
+        }
+        targets < TARGETS_AT_ONCE
+    }
+
+    /// Their keys do not tell how many lie between two, so each is read.
+    fn add_requests(&mut self, stored: Reader<'_>) -> bool {
+        let mut bytes = 0;
+        _ = stored.scan(&REQUESTS, &Span::all().after(self.last_request.as_ref()), |key, row| {
+            if let Ok(pending) = REQUESTS.decode(row) {
+                *self.senders.entry(pending.program).or_default() += 1;
+            }
+            self.last_request = pair_in(key).or(self.last_request);
+            bytes += row.len().max(LEAST_REQUEST_BYTES);
+            Ok(bytes < REQUEST_BYTES_AT_ONCE)
+        });
+        bytes < REQUEST_BYTES_AT_ONCE
+    }
+}
