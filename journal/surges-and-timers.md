@@ -110,7 +110,6 @@ These are of refusals after 250 ms, and predate the last point of the next secti
 
 - A surge into one space alone passes the window, since one backlog counts for only 6 ms. It is limited after 3 s, as before, and its accepted events are slow.
 - In the model, a flood whose executor is 150 ms away has a p99 of up to 300 ms. The old controller kept it under 250. `known_issue_a_flood_far_from_its_executor_…` has that limit.
-- One space's backlog leaves no spare time, though the executor would give others their turns. Beside 20 s of its work, another space's 20,000 timers of five seconds were up to 11 s late, against 0.3 s before (one run each, on a busy machine).
 - In the model, the neighbour of 30 floods waits 20 ms in four seconds of forty. With refusals after 250 ms it never waited over 10. `known_issue_the_neighbour_of_floods_…` has that limit.
 - Usual rates go along with a planned move, but are lost when a leader fails.
 - Backlogs of effects and triggers are still paced by the executor (`scheduler/spare.rs`), and an executor without a store does not hold back its builds.

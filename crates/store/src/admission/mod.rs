@@ -48,6 +48,7 @@ const BULK_WEIGHT: usize = 128;
 /// However full the window is, excess work gets this part of what usual work takes, and a call this often unless it surges.
 const USUAL_PER_EXCESS: Micros = 32;
 const TRICKLE: Millis = 20;
+const LONG_BACKLOG: Micros = 1_000_000;
 
 /// What one edit has done to its space's events.
 #[derive(Clone, Copy, Debug, Default)]
@@ -247,6 +248,9 @@ impl Admission {
         self.window.hold(&mut account.held, account.unfinished, account.event_cost);
         if edit.events > 0 {
             self.spare.on_wave(edit.longest_wait.is_some(), edit.timers * account.timer_cost);
+            if pending * account.event_cost >= LONG_BACKLOG {
+                self.spare.on_wave_of_a_backlog(edit.events * account.event_cost);
+            }
             self.window.on_wave(edit);
             self.backlogs.on_wave(
                 self.now,

@@ -2,7 +2,7 @@
 //!
 //! It fills the lane up to a level that leaves clients' events short waits. A round's time includes the lane's waits for a
 //! core, so work on other threads counts too. However busy the lane is, background work gets a small share, and as many timers
-//! fire as clients' events set.
+//! fire as clients' events set. A long backlog takes whatever others leave, so background work may have as much as that gets.
 
 use tidewell_model::{Millis, mark};
 
@@ -17,6 +17,7 @@ const SATURATED: f32 = 0.95;
 const WAITS_COUNT_AGAIN: f32 = 2.5;
 const SLACK: f32 = 0.1;
 const LEAST_SHARE: f32 = 0.08;
+const MOST_BESIDE_BACKLOGS: f32 = 0.5;
 /// Estimates may be too high, and executors elsewhere.
 const MOST_SHARE: f32 = 4.0;
 /// Shares are means over about this time.
@@ -29,10 +30,12 @@ const ERRANDS_AT_LEAST_EVERY: Millis = 100;
 
 #[derive(Debug, Default)]
 pub struct Spare {
-    /// Of the lane's time: what its rounds take, how much of that is waiting, and what background work is charged.
+    /// Of the lane's time: what its rounds take, how much of that is waiting, what background work is charged, and what
+    /// long backlogs get.
     busy: f32,
     without_a_core: f32,
     charged: f32,
+    of_backlogs: f32,
     is_idle_enough: bool,
     clients_stay_for: Millis,
     /// In microseconds.
@@ -50,11 +53,13 @@ impl Spare {
         let kept = SPAN / (SPAN + passed as f32);
         (self.busy, self.charged) = (kept * self.busy, kept * self.charged);
         self.without_a_core *= kept;
+        self.of_backlogs *= kept;
         self.clients_stay_for = self.clients_stay_for.saturating_sub(passed);
         let unused = if self.clients_stay_for > 0 { LEVEL } else { 1.1 } - self.busy;
         self.is_idle_enough = keeps_up && unused > -MORE_FOR_BUILDS;
         let share = if keeps_up { self.charged + unused } else { 0.0 };
-        let per_ms = 1e3 * share.clamp(LEAST_SHARE, MOST_SHARE);
+        let per_ms =
+            1e3 * share.max(self.of_backlogs.min(MOST_BESIDE_BACKLOGS)).clamp(LEAST_SHARE, MOST_SHARE);
         self.balance =
             (self.balance + per_ms * passed as f32).min(per_ms * KEPT_FOR.max(passed.min(50)) as f32);
     }
@@ -79,6 +84,10 @@ impl Spare {
             self.clients_stay_for = CLIENTS_STAY;
         }
         self.earned = (self.earned + 2 * earned).min(1_000 * KEPT_FOR);
+    }
+
+    pub fn on_wave_of_a_backlog(&mut self, cost: Micros) {
+        self.of_backlogs += cost as f32 / (1e3 * SPAN);
     }
 
     pub fn left(&self) -> Micros {

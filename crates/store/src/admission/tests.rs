@@ -326,6 +326,44 @@ fn timers_take_what_clients_leave_but_never_starve_and_keep_up_with_those_that_c
 }
 
 #[test]
+fn timers_get_half_of_a_lane_that_another_spaces_backlog_would_fill() {
+    let [space, busy] = ["a", "busy"].map(|name| Name::new(name).unwrap());
+    let (mut admission, mut spent) = (Admission::default(), 0);
+    for now in (0..2_000).step_by(STEP as usize) {
+        admission.update(now);
+        let count = if admission.has_spare_time() { admission.timers_allowed(&space) } else { 0 };
+        (count > 0).then(|| admission.on_timers(&space, count));
+        let cost = count as Micros * admission.accounts.of(&space).timer_cost;
+        let events = STEP.saturating_sub(cost / 1_000);
+        let effort = Effort { micros: 1_000 * events as u32, waited: 0 };
+        let wave = Finished { events, longest_wait: Some(now), effort, ..Finished::default() };
+        admission.on_edit(&busy, wave, 20_000);
+        admission.time_round(Duration::from_millis(STEP), Duration::from_millis(STEP));
+        spent += if now >= 1_000 { cost } else { 0 };
+    }
+    assert!((400_000..600_000).contains(&spent), "{spent}");
+}
+
+#[test]
+fn known_issue_forged_webhooks_take_the_room_of_their_spaces_posts() {
+    use tidewell_model::hook::Delivery;
+
+    let refused_after = |forgeries: u64| {
+        let mut lane = Lane::new(1);
+        for key in 0..forgeries {
+            let (call, (headers, body)) = (lane.call(1, key, Json::NULL), Default::default());
+            let forged = Delivery { program: call.space.clone(), stream: call.space.clone(), headers, body };
+            lane.admission.offer(Arrival { request: Request::Hook(Box::new(forged)), ..call }, false);
+        }
+        while lane.admission.next_refusal().is_some() {}
+        [QUIET, 1].into_iter().for_each(|space| lane.post(space, 0));
+        lane.take_in();
+        lane.refused
+    };
+    assert_eq!([0, 20_000].map(refused_after), [[0, 0], [0, 1]]);
+}
+
+#[test]
 fn a_surge_gets_less_of_a_lane_that_has_to_wait_for_its_core() {
     let finished = |on_a_core: f32, usual: u64| {
         let mut lane = Lane::new(30);
