@@ -451,7 +451,7 @@ Each names its layout: nodes of both roles, or stores and executors apart.
 | Its `replyTo` gets exactly one of the answers that the server gave, with the secrets that any of its attempts carried [hidden](../docs/programs.md#secrets-in-answers). | `WrongReply` | |
 | Without a `replyTo`, a refusal is listed as a failure, and a success is not. | `RequestLost`, `NeedlessFailure` | |
 | It carries its space's secret, and none that was replaced before its run committed. | `WrongSecret` | |
-| `onChange` runs exactly once for each commit that changes a document, unless the commit [skips triggers](http-api.md#documents). A confined program whose events [do not fit](../docs/confinement.md#what-programs-still-share) another's commit of at most 4 MiB gets a listed failure in their place. | `WrongTrigger` | |
+| `onChange` runs exactly once for each commit that changes a document, unless the commit [skips triggers](http-api.md#documents). | `WrongTrigger` | |
 | [`onChange` on a derived value](../docs/programs.md#onchange-on-a-derived-value) tells of committed states only, in order, and of each stored change once. It tells of no commit that skips triggers. A change that may hold one is listed as a [gap](../docs/programs.md#gaps). | `WrongTrigger` | `followers::…`, `gaps::…`, `random::triggers_hear_…` |
 | A run whose `onChange` events do not fit one commit fails and writes nothing, and no other fails for that. | `EventDoubled`, `NeedlessFailure`, in the simulator | |
 | **4. A program's events are handled in acceptance order.** | `EventOrder`, `RealTimeOrder` | `loads::a_handler_waits_…` |
