@@ -10,7 +10,8 @@ export async function pretendNode(t: TestContext, onRequest?: RequestListener) {
   const sockets = new WebSocketServer({ server });
   t.after(() => {
     for (const socket of sockets.clients) socket.terminate();
-    server.close().closeAllConnections();
+    server.close();
+    server.closeAllConnections();
   });
   await once(server, "listening");
   return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, sockets };
