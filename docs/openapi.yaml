@@ -718,9 +718,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [id, nodes, shards, groups, underReplicated, short, unreported, changing, secret]
+                required: [id, version, nodes, shards, groups, underReplicated, short, unreported, changing, secret]
                 properties:
                   id: { type: [string, "null"], description: Null for a moment after the founding or an upgrade }
+                  version: { type: integer, description: That of the messages and rows in use }
                   nodes:
                     type: array
                     items:
@@ -733,6 +734,8 @@ paths:
                         url: *text
                         up: { type: boolean }
                         liveness: { enum: [up, down, unknown] }
+                        release: { type: [string, "null"], description: Null if the control group's leader has not heard from it }
+                        versions: { type: [object, "null"], properties: { oldest: *count, newest: *count } }
                         draining: { type: boolean }
                         awaited: { type: boolean }
                         control: { type: boolean }
@@ -770,6 +773,12 @@ paths:
       summary: Found the cluster, once, if every seed is empty
       description: >-
         Gives `{ status: "founded" }`. 503 while a seed is silent, 409 if one is not empty, and 400 if their lists of seeds differ.
+      responses: { "200": *object, default: *error }
+
+  /v1/cluster/finalize:
+    post:
+      operationId: finalizeCluster
+      summary: End a rolling upgrade, and give the cluster's `version`; 409 if a node is down or has the earlier release
       responses: { "200": *object, default: *error }
 
   /v1/cluster/resume:

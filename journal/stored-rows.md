@@ -107,7 +107,7 @@ A shard's **age clock** counts the milliseconds for which it has had a leader. I
 of the retention. Each period has one table for idempotency keys and one for outcomes. The first is named by the even
 second at which the period ends, and the other by the next.
 
-Each lane saves the clock with its writes, at most once a second, and before a split for the new shard. That row is in Data, under the shard's first hash,
+Each lane saves the clock and the shard's [version](rolling-upgrades.md) with its writes, at most once a second, and before a split for the new shard. That row is in Data, under the shard's first hash,
 a zero byte and the lane's number (2). A new leader goes on from the latest. Formats 1 to 3 have none, so there it first reads all headers, and takes their latest.
 
 - A key's digest is the first 16 bytes of BLAKE3 over the length of the user's name (2), that name and the key.

@@ -105,6 +105,8 @@ enum Cluster {
     Init(members::Init),
     /// Move a node's work to the others, and retire it for good
     Remove(members::Remove),
+    /// End a rolling upgrade. Afterwards no node can go back to the earlier release
+    Finalize(commands::finalize::Finalize),
     /// After a loss of power, go on without a store that does not return
     Resume(commands::resume::Resume),
     /// Bring back groups that have lost most of their copies. This may lose acknowledged writes
@@ -202,6 +204,7 @@ fn run(command: Command) -> Result<()> {
         Command::Cluster(Cluster::Add(command)) => command.run(),
         Command::Cluster(Cluster::Remove(command)) => command.run(),
         Command::Cluster(Cluster::Init(command)) => command.run(),
+        Command::Cluster(Cluster::Finalize(command)) => command.run(),
         Command::Cluster(Cluster::Resume(command)) => command.run(),
         Command::Cluster(Cluster::Recover(command)) => command.run(),
         Command::Cluster(Cluster::Salvage(command)) => command.run(),

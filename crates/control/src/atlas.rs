@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::{CONTROL_GROUP, ClusterId, MapChange, NodeInfo};
 use tidewell_model::era::Era;
 use tidewell_model::routing::Route;
+use tidewell_model::version::{FIRST, Version};
 use tidewell_model::wire::whole;
 use tidewell_model::{NodeId, ShardId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -30,6 +31,7 @@ pub(crate) enum Key {
     Era,
     Absence(NodeId),
     Fence(NodeId),
+    ClusterVersion,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +53,8 @@ pub(crate) enum Entry {
     Absence(NodeId, Absence),
     /// The latest around a store that a roll call did without.
     Fence(Fence),
+    /// Absent while it is the first.
+    ClusterVersion(Version),
 }
 
 /// A time in which a store was down and had no vote, so that no roll call need wait for it. The later is the greater.
@@ -73,7 +77,13 @@ impl Entry {
             Self::Era(_) => Key::Era,
             Self::Absence(node, _) => Key::Absence(*node),
             Self::Fence(fence) => Key::Fence(fence.store.id()),
+            Self::ClusterVersion(_) => Key::ClusterVersion,
         }
+    }
+
+    /// What a first map says of the cluster's version.
+    pub(crate) fn founded_at(version: Option<Version>) -> Option<Self> {
+        version.filter(|&version| version != FIRST).map(Self::ClusterVersion)
     }
 
     fn as_node(&self) -> Option<(&NodeInfo, bool)> {
@@ -165,6 +175,15 @@ impl Atlas {
     /// `None` for a cluster that has yet to get an id.
     pub fn cluster(&self) -> Option<ClusterId> {
         if let Some(Entry::Cluster(id)) = self.get(Key::Cluster) { Some(*id) } else { None }
+    }
+
+    /// That of messages and rows, and not of the map.
+    pub fn cluster_version(&self) -> Version {
+        if let Some(Entry::ClusterVersion(version)) = self.get(Key::ClusterVersion) {
+            *version
+        } else {
+            FIRST
+        }
     }
 
     pub(crate) fn era(&self) -> Option<Era> {
@@ -311,6 +330,7 @@ impl Atlas {
         let is_genesis = self.version == GENESIS_VERSION && self.cluster().is_some();
         let mut change = MapChange { is_genesis, ..MapChange::default() };
         change.replaces_routes = version == 0;
+        change.cluster_version = (version == 0).then_some(FIRST);
         for (_, entry) in self.newer_than(version) {
             match entry.clone() {
                 Entry::Node { info, .. } => change.nodes.push(info),
@@ -318,6 +338,7 @@ impl Atlas {
                 Entry::Shard(route) => change.routes.push(route),
                 Entry::Control(members) => change.control = Some(members),
                 Entry::ControlGeneration(generation) => change.control_generation = generation,
+                Entry::ClusterVersion(version) => change.cluster_version = Some(version),
                 Entry::Cluster(_) | Entry::Era(_) | Entry::Absence(..) | Entry::Fence(_) => {}
             }
         }

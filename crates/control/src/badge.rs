@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::ClusterId;
+use tidewell_model::version::{Version, Versions};
 use tidewell_model::{Name, NodeId};
 
 use crate::fence::{Fence, Ground, Packed};
@@ -20,6 +21,10 @@ pub struct Badge {
     pub(crate) is_store: bool,
     /// It has neither a map nor a copy of a group.
     pub(crate) is_empty: bool,
+    /// Those that its build supports.
+    pub(crate) versions: Versions,
+    /// By its map.
+    pub(crate) cluster_version: Version,
     /// The fences that it knows. One around its own name is here only if it held nothing on that ground when it
     /// heard of it, or has since been cut down to shards that nobody took over.
     #[serde(skip)]
@@ -52,6 +57,10 @@ pub enum Objection {
     OtherCluster { ours: ClusterId, theirs: ClusterId },
     #[error("{0} was named as lost, and has yet to show that it has no copy from before that")]
     Fenced(Name),
+    #[error(
+        "that node supports version {theirs}, and this one {ours}, in a cluster that has version {cluster}"
+    )]
+    Versions { ours: Versions, theirs: Versions, cluster: Version },
 }
 
 impl Badge {
@@ -59,6 +68,7 @@ impl Badge {
         postcard::to_stdvec(&(self, Packed::of(&self.fences))).expect("a badge encodes into memory")
     }
 
+    /// Badges cross before any version is known, so a later release may only append to one.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, postcard::Error> {
         let (badge, fences): (Self, Packed) = postcard::from_bytes(bytes)?;
         Ok(Self { fences: fences.unpack(), ..badge })
@@ -73,8 +83,20 @@ impl Badge {
         {
             return Some(Objection::OtherCluster { ours, theirs: other });
         }
+        let (ours, other) = (self.versions, theirs.versions);
+        let cluster = self.cluster_version.max(theirs.cluster_version);
+        if cluster.max(ours.oldest).max(other.oldest) > ours.newest.min(other.newest) {
+            return Some(Objection::Versions { ours, theirs: other, cluster });
+        }
         let fence = self.fence_around(peer, theirs).or_else(|| theirs.fence_around(me, self));
         fence.map(|fence| Objection::Fenced(fence.store.name.clone()))
+    }
+
+    /// The cluster's version, if `peer` shows one that this node lacks. An executor's may have outlived a restore.
+    pub fn is_outdated_by(&self, me: NodeId, peer: NodeId, theirs: &Self) -> Option<Version> {
+        let is_ours = !matches!(self.objection_to(me, peer, theirs), Some(Objection::OtherCluster { .. }));
+        Some(theirs.cluster_version)
+            .filter(|&version| is_ours && theirs.is_store && version > self.versions.newest)
     }
 
     /// Whether `me` must stop for good, on the word of `peer`. One that is itself kept out is believed only if
@@ -162,6 +184,24 @@ mod tests {
         .map(of);
         assert!(links(&unnamed, &unnamed) && links(&unnamed, &old) && links(&new, &new));
         assert!(!links(&unnamed, &new) && !links(&old, &new) && !links(&old, &other_old));
+    }
+
+    #[test]
+    fn a_release_is_linked_to_the_one_before_until_the_cluster_is_finalized_and_to_no_older() {
+        let build = |oldest, newest, cluster_version| Badge {
+            versions: Versions { oldest, newest },
+            cluster_version,
+            ..of(ClusterId::of_a_new_cluster(1))
+        };
+        let (old, new, finalized, too_new) = (build(4, 4, 4), build(4, 5, 4), build(4, 5, 5), build(5, 6, 4));
+        assert!(links(&old, &new) && links(&new, &finalized) && links(&finalized, &too_new));
+        assert!(!links(&old, &finalized) && !links(&old, &too_new));
+
+        let stops_old = |other: &Badge| old.is_outdated_by(store().id(), NodeId(2), other);
+        assert_eq!(stops_old(&finalized), Some(5));
+        let executor = Badge { is_store: false, ..finalized.clone() };
+        let stranger = Badge { cluster: Some(ClusterId::of_a_new_cluster(3)), ..finalized };
+        assert_eq!([new, too_new, executor, stranger].each_ref().map(stops_old), [None; 4]);
     }
 
     #[test]

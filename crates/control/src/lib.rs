@@ -5,6 +5,10 @@
 //! map and plans splits, moves and repairs. Every store runs a [`Foreman`], which turns the
 //! controller's orders into steps for the groups that the store leads. None of them does I/O.
 
+// Only the build in `lab/next` has this feature. It repeats no unit test.
+#![allow(unexpected_cfgs)]
+#![cfg(not(all(test, feature = "next")))]
+
 mod atlas;
 mod badge;
 mod census;
@@ -14,11 +18,13 @@ mod foreman;
 mod genesis;
 mod member;
 mod pace;
+mod pinned;
 mod planner;
 mod protocol;
 mod roll;
 mod salvage;
 mod tree;
+mod versions;
 
 pub use atlas::{Atlas, AtlasError};
 pub use badge::{Allegiance, Badge, Objection};
@@ -26,8 +32,10 @@ pub use census::Census;
 pub use controller::{Controller, call_roll, redirect};
 pub use foreman::{Errand, Foreman, Step};
 pub use member::{Member, MemberAction};
+pub use pinned::Pinned;
 pub use planner::Policy;
 pub use protocol::{Activity, Bequest, Holding, ShardReport};
+pub use versions::{VERSIONS, stop_for, why_unsupported};
 
 /// How many copies a shard has.
 const COPIES: usize = 3;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::{Answer, ClusterId, ClusterMessage, NodeInfo, Question, Role};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
+use tidewell_model::version::{Build, Version, Versions};
 use tidewell_model::{ApiError, BootId, Message, NodeId, ShardId, SpaceHash, Text, wire};
 
 use crate::atlas::Delta;
@@ -109,6 +110,7 @@ pub(crate) struct Unmapped {
     /// `None` until it has reached them all.
     pub seeds: Option<BTreeSet<NodeId>>,
     pub holds_copies: bool,
+    pub versions: Versions,
 }
 
 /// Orders what one start of a node has sent, which may arrive by different ways.
@@ -135,6 +137,9 @@ pub(crate) struct NodeReport {
     /// This start has yet to learn which version is current.
     pub is_first: bool,
     pub map_version: u64,
+    pub build: Build,
+    /// In its map, which a store has saved.
+    pub cluster_version: Version,
     pub activity: Activity,
 }
 
@@ -172,6 +177,12 @@ pub(crate) enum ToController {
         surveyed_at: u64,
         heir: NodeId,
         lost: Vec<NodeId>,
+    },
+    /// Takes the place of `Beat` in the next version. It stays last.
+    #[cfg(feature = "next")]
+    TimedBeat {
+        uptime: tidewell_model::Millis,
+        tidings: Tidings,
     },
 }
 

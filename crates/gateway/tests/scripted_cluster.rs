@@ -75,6 +75,7 @@ impl Backend for Cluster {
         let nodes = vec![member("store-1", Role::Store), member("executor-1", Role::Executor)];
         let status = ClusterStatus {
             id: None,
+            version: 4,
             nodes,
             shards: 1,
             under_replicated: 0,
@@ -100,6 +101,7 @@ fn member(name: &str, role: Role) -> NodeStatus {
     NodeStatus {
         info,
         liveness: Liveness::Up,
+        build: None,
         draining: false,
         awaited: false,
         control: false,

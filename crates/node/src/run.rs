@@ -209,7 +209,7 @@ impl Node {
 
     fn lock_folder(&self) -> anyhow::Result<Saved> {
         let data = self.options.data.as_deref().context("a store needs --data")?;
-        Ok(Saved(DataFolder::lock(data, &self.info.name).with_context(|| data.display().to_string())?.into()))
+        Saved::lock(data, &self.info.name).with_context(|| data.display().to_string())
     }
 
     fn trail_bytes(&self) -> usize {

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use tidewell_model::{Name, NodeId, ShardId};
-use tidewell_replica::disk::{DataFolder, Disk};
+use tidewell_replica::disk::Disk;
 
 use crate::membership::saved::Saved;
 
@@ -16,7 +16,7 @@ const MEMORY_BYTES: usize = 256 << 20;
 pub fn salvage(data: &Path, store: &Name, shards: &[ShardId]) -> Result<Vec<ShardId>> {
     crate::run::keep_files_private();
     std::fs::read_dir(data)?;
-    let saved = Saved(DataFolder::lock(data, store)?.into());
+    let saved = Saved::lock(data, store)?;
     let unfenced = saved.allegiance()?.unfenced();
     let unfenced = unfenced.context(
         "this store is not fenced; if it was named as lost, start it once, so that it hears of that",

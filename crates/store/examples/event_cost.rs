@@ -131,7 +131,7 @@ fn event(round: u64) -> [Request; 2] {
     ]
 }
 
-fn main() -> Result<(), ReadError> {
+fn main() -> Result<(), tidewell_store::CannotLead> {
     let (node, now, range, mut sink) = (NodeId(1), Now::default(), HashRange::ALL, Sink::default());
     let config = Config::new(node, 1, 256 << 20, tidewell_store::Keyring::new(b"secret", None));
     let mut shard = Shard::open(config, Leadership::NONE, &Default::default(), range, &sink, now)?;

@@ -9,6 +9,10 @@
 //! - `shard`: what the leader keeps in memory: leases to watch, held writes, waiters, and work that falls due.
 //! - `serve`: everything that only reads, answered from a snapshot on any thread.
 
+// Only the build in `lab/next` has this feature. It repeats no unit test.
+#![allow(unexpected_cfgs)]
+#![cfg(not(all(test, feature = "next")))]
+
 mod admission;
 mod context;
 mod courier;
@@ -17,6 +21,7 @@ mod format;
 mod http;
 mod keyring;
 mod known_keys;
+mod pinned;
 mod places;
 mod problem;
 mod redaction;
@@ -34,7 +39,8 @@ pub use format::replay::{header_in_parts, tables_listed_by, whole_header};
 pub use format::space_of_header_key;
 pub use http::{Host, HttpBody, HttpJob, HttpResult, HttpTicket};
 pub use keyring::Keyring;
+pub use pinned::Pinned;
 pub use places::{HttpSlot, HttpSlots};
 pub use serve::{Pins, Served, rehearse, serve};
-pub use shard::{AgeClock, Outlook, Shard};
+pub use shard::{AgeClock, CannotLead, Outlook, Shard};
 pub use stats::{Counters, Stats};

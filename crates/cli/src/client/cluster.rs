@@ -2,6 +2,7 @@
 
 use serde::Deserialize;
 use tidewell_model::cluster::Role;
+use tidewell_model::version::Versions;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -19,6 +20,8 @@ pub struct Node {
     pub url: String,
     pub up: bool,
     pub liveness: String,
+    pub release: Option<String>,
+    pub versions: Option<Versions>,
     pub draining: bool,
     pub awaited: bool,
     pub shards: u64,

@@ -6,6 +6,7 @@ mod connection;
 pub mod deploy;
 pub mod docs;
 pub mod failures;
+pub mod finalize;
 pub mod give_up;
 pub mod hook;
 pub mod logs;

@@ -5,6 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use serde::Deserialize;
 use tidewell_model::Name;
+use tidewell_model::version::Version;
 use ureq::http::Method;
 
 use super::connection::Connection;
@@ -23,6 +24,8 @@ pub struct Status {
 
 #[derive(Deserialize)]
 struct Cluster {
+    /// `None` from a release before 0.4.0.
+    version: Option<Version>,
     nodes: Vec<Node>,
     shards: u64,
     groups: u64,
@@ -68,13 +71,30 @@ impl Status {
 }
 
 fn print_cluster(cluster: Cluster) -> Result<()> {
-    let head = ["NODE", "ROLE", "MACHINE", "STATE", "SHARDS", "LEADS", "SPACES"].map(String::from);
+    let head = ["NODE", "ROLE", "MACHINE", "STATE", "SHARDS", "LEADS", "SPACES", "RELEASE", "VERSIONS"]
+        .map(String::from);
     let awaited =
         Vec::from_iter(cluster.nodes.iter().filter(|node| node.awaited).map(|node| &*node.name)).join(",");
-    let row = |Node { name, role, machine, liveness, draining, shards, leads, spaces, .. }| {
-        let state = format!("{liveness}{}", if draining { ", draining" } else { "" });
-        [name, role.name().into(), machine, state, shards.to_string(), leads.to_string(), spaces.to_string()]
-    };
+    let row =
+        |Node {
+             name, role, machine, liveness, draining, shards, leads, spaces, release, versions, ..
+         }| {
+            let [release, versions] =
+                [release, versions.map(|it| it.to_string())].map(|it| it.unwrap_or("?".into()));
+            let state = format!("{liveness}{}", if draining { ", draining" } else { "" });
+            [
+                name,
+                role.name().into(),
+                machine,
+                state,
+                shards.to_string(),
+                leads.to_string(),
+                spaces.to_string(),
+                release,
+                versions,
+            ]
+        };
+    let version = cluster.version.map(|version| describe_version(version, &cluster.nodes));
     output::table([head].into_iter().chain(cluster.nodes.into_iter().map(row)))?;
     let Cluster { shards, groups, short, unreported, changing, .. } = cluster;
     let unreported = if unreported > 0 { format!("{unreported} unreported, ") } else { String::new() };
@@ -82,6 +102,7 @@ fn print_cluster(cluster: Cluster) -> Result<()> {
         "\n{groups} groups ({shards} shards and the control group), {short} without three current copies, \
          {unreported}{changing} being split or moved"
     ))?;
+    version.map_or(Ok(()), output::line)?;
     output::line(cluster.secret.message)?;
     if awaited.is_empty() {
         return Ok(());
@@ -90,6 +111,17 @@ fn print_cluster(cluster: Cluster) -> Result<()> {
         "Some shards wait for {awaited}: start it, or if it is gone for good, run \
          `tidewell cluster resume --without {awaited}`"
     ))
+}
+
+fn describe_version(version: Version, nodes: &[Node]) -> String {
+    let ahead = nodes.iter().filter(|node| node.versions.is_some_and(|it| it.newest > version)).count();
+    match nodes.len() {
+        _ if ahead == 0 => format!("Cluster version {version}"),
+        all if ahead < all => format!("Cluster version {version}; {ahead} of {all} nodes support the next"),
+        _ => format!(
+            "Cluster version {version}; all nodes support the next, so `tidewell cluster finalize` can end the upgrade"
+        ),
+    }
 }
 
 fn print_space(space: Space) -> Result<()> {

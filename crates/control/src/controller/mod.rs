@@ -6,6 +6,7 @@
 //! once, so that the group of an idle cluster can go quiet.
 
 mod absences;
+mod finalize;
 mod give_up;
 mod retire;
 
@@ -17,6 +18,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::{ReadError, Scan, Table, Txn};
 use tidewell_model::{BootId, Message, Millis, NodeId, mark};
 
+use self::finalize::Builds;
 use crate::atlas::{self, Atlas, Entry};
 use crate::census::Census;
 use crate::pace::{gap_between_answers, report_interval};
@@ -47,6 +49,7 @@ pub struct Controller {
     next_version: u64,
     era: Era,
     roll: Roll,
+    builds: Builds,
     planner: Planner,
     plan_at: Millis,
     send_at: Millis,
@@ -90,6 +93,7 @@ impl Controller {
             next_version: (atlas.version() + 1).max(term << TERM_SHIFT),
             era: Era::of(term),
             roll: Roll::new(now, atlas.node_count()),
+            builds: Builds::default(),
             atlas,
             planner: Planner::new(policy),
             plan_at: now,
@@ -101,6 +105,7 @@ impl Controller {
             let nodes = genesis.nodes.iter().map(|info| Entry::Node { info: info.clone(), draining: false });
             let shards = genesis.routes.iter().cloned().map(Entry::Shard);
             let entries = nodes.chain(shards).chain(genesis.control.clone().map(Entry::Control));
+            let entries = entries.chain(Entry::founded_at(genesis.cluster_version));
             entries.for_each(|entry| controller.store(txn, entry));
         }
         if let Some(Census { copies, fences, .. }) = census {
@@ -128,7 +133,22 @@ impl Controller {
 
     /// Returns the answer if it need not be held.
     pub fn receive(&mut self, now: Millis, txn: &mut dyn Txn, from: NodeId, bytes: &[u8]) -> Option<Message> {
-        let answer = match crate::protocol::decode(from, bytes)? {
+        self.handle(now, txn, from, crate::protocol::decode(from, bytes)?)
+    }
+
+    fn handle(
+        &mut self,
+        now: Millis,
+        txn: &mut dyn Txn,
+        from: NodeId,
+        message: ToController,
+    ) -> Option<Message> {
+        let answer = match message {
+            #[cfg(feature = "next")]
+            ToController::TimedBeat { uptime, tidings } => {
+                tracing::info!(?from, uptime, "got a message of the next version");
+                return self.handle(now, txn, from, ToController::Beat(tidings));
+            }
             ToController::Ask { number, question } => {
                 let answer = match question {
                     Question::Status => Ok(Answer::Status(self.status(now))),
@@ -138,6 +158,7 @@ impl Controller {
                     | Question::Resume { .. }
                     | Question::GiveUp { .. } => return None,
                     Question::Retire(name) => self.drain(now, txn, &name),
+                    Question::Finalize => self.finalize(now, txn),
                 };
                 ToMember::Answer { number, answer }
             }
@@ -213,7 +234,17 @@ impl Controller {
     }
 
     fn hear(&mut self, now: Millis, txn: &mut dyn Txn, report: NodeReport) {
-        let NodeReport { info, stamp, relays, cluster, is_first, map_version, mut activity } = report;
+        let NodeReport {
+            info,
+            stamp,
+            relays,
+            cluster,
+            is_first,
+            map_version,
+            build,
+            cluster_version,
+            mut activity,
+        } = report;
         let node = info.id();
         let path = [vec![node], relays].concat();
         self.next_version = self.next_version.max(map_version.saturating_add(1));
@@ -245,6 +276,7 @@ impl Controller {
                 ToMember::Admitted { boot: stamp.boot, map_version: self.atlas.version() },
             );
         }
+        self.builds.hear(now, node, build, cluster_version);
         self.roll.hear(now, node, stamp, path, activity);
     }
 
@@ -307,6 +339,7 @@ impl Controller {
             NodeStatus {
                 info: info.clone(),
                 liveness: self.roll.liveness(now, info.id()),
+                build: self.builds.of(info.id()).cloned(),
                 draining,
                 awaited: awaited.contains(&info.id()),
                 control: self.atlas.control().contains(&info.id()),
@@ -326,6 +359,7 @@ impl Controller {
         let under_replicated = (doubtful.len() + self.atlas.seams()) as u64;
         ClusterStatus {
             id: self.atlas.cluster(),
+            version: self.atlas.cluster_version(),
             nodes: self.atlas.nodes().map(node_status).collect(),
             shards: self.atlas.routes().count() as u64,
             under_replicated,

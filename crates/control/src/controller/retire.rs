@@ -90,6 +90,7 @@ impl Controller {
         };
         for node in draining.into_iter().filter(is_empty).map(NodeInfo::id).collect::<Vec<_>>() {
             self.roll.forget(node);
+            self.builds.forget(node);
             self.store(txn, Entry::Retired(node));
         }
     }

@@ -57,6 +57,8 @@ impl Member {
         Badge {
             cluster: settled.or(self.atlas.cluster()),
             founders: self.atlas.nodes().take_while(|_| is_first).map(|(info, _)| info.id()).collect(),
+            versions: crate::VERSIONS,
+            cluster_version: self.atlas.cluster_version(),
             is_store: self.info.role.stores(),
             is_empty: !self.has_map() && !self.holds_copies,
             // A fenced store keeps its own fence for a salvage, and must not show it before.

@@ -10,6 +10,7 @@ use tidewell_model::cluster::{Answer, ClusterId, NodeInfo};
 use tidewell_model::{ApiError, ErrorCode, Millis, NodeId};
 
 use super::{Member, MemberAction};
+use crate::atlas::{Entry, GENESIS_VERSION};
 use crate::genesis;
 use crate::protocol::{ToMember, Unmapped};
 
@@ -79,7 +80,11 @@ impl Member {
         }
         let id = ClusterId::of_a_new_cluster(self.rng.random());
         tracing::info!(%id, "founding a cluster");
-        self.learn(genesis::lay_out(&stores_among(seeds), Some(id)).news_for(0));
+        let mut map = genesis::lay_out(&stores_among(seeds), Some(id));
+        if let Some(entry) = Entry::founded_at(seeds.iter().map(|seed| seed.versions.newest).min()) {
+            map.insert(GENESIS_VERSION, entry);
+        }
+        self.learn(map.news_for(0));
         for seed in seeds {
             self.send(seed.info.id(), ToMember::News(self.atlas.news_for(0)));
         }

@@ -165,7 +165,7 @@ impl Member {
         let answer = if !self.has_map() {
             let (info, seeds) = (self.info.clone(), self.all_seeds());
             ToMember::NoCluster(
-                Unmapped { info, seeds, holds_copies: self.holds_copies },
+                Unmapped { info, seeds, holds_copies: self.holds_copies, versions: crate::VERSIONS },
                 self.crowd(newcomer),
             )
         } else if let Some(other) = self.stand_in(newcomer, role) {

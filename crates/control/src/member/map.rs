@@ -10,6 +10,7 @@ use super::{Member, MemberAction};
 use crate::atlas::{Delta, Entry, GENESIS_VERSION};
 use crate::protocol::ToMember;
 use crate::tree::may_serve;
+use crate::{VERSIONS, why_unsupported};
 
 const FETCH_INTERVAL: Millis = 500;
 /// A large map is saved at most this often.
@@ -35,7 +36,7 @@ impl Member {
     }
 
     pub(super) fn learn(&mut self, news: Option<Delta>) {
-        let known = self.atlas.version();
+        let (known, cluster_version) = (self.atlas.version(), self.atlas.cluster_version());
         // A node that had no map may have asked nodes of two clusters for one.
         let settled = self.settled_cluster();
         let is_ours =
@@ -53,15 +54,27 @@ impl Member {
         if !(if replaces { self.atlas.replace(news) } else { self.atlas.apply(news) }) {
             return;
         }
+        if self.stop_if_unsupported() {
+            return;
+        }
         let badge = self.badge();
         self.atlas.fences.retain(|fence| badge.is_within(fence));
         self.show_badge();
-        // A founder must never forget that it has founded a cluster.
-        if known <= GENESIS_VERSION || self.is_small() {
+        // A founder must never forget that it has founded a cluster, and the folder's label must precede a version's rows.
+        if known <= GENESIS_VERSION || cluster_version != self.atlas.cluster_version() || self.is_small() {
             self.save();
         }
         // An executor may have outlived a restore.
         self.announce(if replaces || begins_era && !self.info.role.stores() { 0 } else { known });
+    }
+
+    /// Says whether it does. Such a map is neither saved nor used.
+    pub(super) fn stop_if_unsupported(&mut self) -> bool {
+        let version = self.atlas.cluster_version();
+        // A map that was redrawn from the seeds knows nothing of it.
+        let must_stop = !VERSIONS.contains(version) && self.atlas.cluster().is_some();
+        self.actions.extend(must_stop.then(|| MemberAction::Stop(why_unsupported(version))));
+        must_stop
     }
 
     pub(super) fn announce(&mut self, since: u64) {
@@ -182,6 +195,8 @@ mod tests {
             cluster: None,
             is_first: true,
             map_version: 0,
+            build: crate::versions::own_build(),
+            cluster_version: VERSIONS.oldest,
             activity,
         };
         let tidings = Tidings { map_version: 0, map_digest: None, reports: vec![report], silent: Vec::new() };
@@ -189,6 +204,22 @@ mod tests {
 
         assert!(matches!(sent(&mut member)[..], [ToMember::Relayed { news: None, .. }]));
         assert_eq!(member.uplink.reports[&from].activity.led, []);
+    }
+
+    #[test]
+    fn a_map_of_a_later_version_stops_the_node_before_it_is_saved_or_used() {
+        let (store, id) =
+            (info("store-1", Role::Store), tidewell_model::cluster::ClusterId::of_a_new_cluster(1));
+        let mut atlas = crate::genesis::lay_out(std::slice::from_ref(&store), Some(id));
+        let mut running = Member::new(store.clone(), 1, atlas.clone(), false, BOOT);
+        running.take_actions();
+        atlas.insert(2, Entry::ClusterVersion(VERSIONS.newest + 1));
+        running.learn(atlas.news_for(1));
+        for mut member in [running, Member::new(store, 1, atlas, true, BOOT)] {
+            assert!(
+                matches!(&member.take_actions()[..], [MemberAction::Stop(why)] if why.contains("finalized"))
+            );
+        }
     }
 
     /// A second restore of the same snapshots reaches no later generation than the first did.

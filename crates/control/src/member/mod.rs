@@ -146,7 +146,7 @@ impl Member {
         member.atlas.is_newcomer &= member.atlas.version() > crate::atlas::GENESIS_VERSION;
         member.atlas.is_newcomer |= !member.fencing.has_past && member.info.role.stores();
         member.shown_badge = member.badge();
-        if member.has_map() {
+        if member.has_map() && !member.stop_if_unsupported() {
             member.announce(0);
         }
         member

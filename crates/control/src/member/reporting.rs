@@ -119,6 +119,10 @@ impl Member {
             self.send(relay, ToMember::Beat { stamp, stays: true, tidings });
         } else if let Some(controller) = self.controller {
             self.uplink.unanswered = self.uplink.unanswered.saturating_add(1);
+            #[cfg(feature = "next")]
+            if self.atlas.cluster_version() >= crate::VERSIONS.newest {
+                return self.send(controller, ToController::TimedBeat { uptime: now, tidings });
+            }
             self.send(controller, ToController::Beat(tidings));
         }
     }
@@ -156,6 +160,8 @@ impl Member {
             cluster: self.atlas.cluster(),
             is_first: self.current_version.is_none(),
             map_version: self.atlas.version(),
+            build: crate::versions::own_build(),
+            cluster_version: self.atlas.cluster_version(),
             activity,
         }
     }

@@ -15,6 +15,7 @@ use crate::calls::{PATIENCE, unavailable, wrong_response};
 use crate::http::{Upload, bad_request, parse_object};
 
 const BODY_BYTES: usize = 1 << 20;
+const FINALIZE_POLL: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "camelCase", expecting = "an object")]
@@ -58,27 +59,40 @@ pub async fn status(gateway: &Gateway, claims: &Claims) -> Answer {
     claims.require_admin()?;
     let mut status = ask_status(gateway).await?;
     status.nodes.sort_by(|a, b| a.info.name.cmp(&b.info.name));
-    let show =
-        |NodeStatus { info, liveness, draining, awaited, control, shards, leads, spaces, secrets }: &NodeStatus| {
-            json!({
-                "name": info.name,
-                "role": info.role,
-                "machine": info.machine,
-                "zone": info.zone,
-                "url": info.url,
-                "up": *liveness == Liveness::Up,
-                "liveness": liveness,
-                "draining": draining,
-                "awaited": awaited,
-                "control": control,
-                "shards": shards,
-                "leads": leads,
-                "spaces": spaces,
-                "secrets": secrets,
-            })
-        };
+    let show = |NodeStatus {
+                    info,
+                    liveness,
+                    build,
+                    draining,
+                    awaited,
+                    control,
+                    shards,
+                    leads,
+                    spaces,
+                    secrets,
+                }: &NodeStatus| {
+        json!({
+            "name": info.name,
+            "role": info.role,
+            "machine": info.machine,
+            "zone": info.zone,
+            "url": info.url,
+            "up": *liveness == Liveness::Up,
+            "liveness": liveness,
+            "release": build.as_ref().map(|it| &it.release),
+            "versions": build.as_ref().map(|it| it.versions),
+            "draining": draining,
+            "awaited": awaited,
+            "control": control,
+            "shards": shards,
+            "leads": leads,
+            "spaces": spaces,
+            "secrets": secrets,
+        })
+    };
     Ok(ok(&json!({
         "id": status.id.map(|id| id.to_string()),
+        "version": status.version,
         "nodes": status.nodes.iter().map(show).collect::<Vec<_>>(),
         "shards": status.shards,
         "groups": status.shards + 1,
@@ -95,6 +109,24 @@ pub async fn found(gateway: &Gateway, claims: &Claims) -> Answer {
     match ask(gateway, Question::Found).await? {
         cluster::Answer::Founded => Ok(ok(&json!({ "status": "founded" }))),
         _ => Err(wrong_response()),
+    }
+}
+
+pub async fn finalize(gateway: &Gateway, claims: &Claims) -> Answer {
+    claims.require_admin()?;
+    let deadline = gateway.backend.mono() + PATIENCE;
+    loop {
+        let cluster::Answer::Finalizing { version, awaited } = ask(gateway, Question::Finalize).await? else {
+            return Err(wrong_response());
+        };
+        let Some(first) = awaited.first() else { return Ok(ok(&json!({ "version": version }))) };
+        if gateway.backend.mono() >= deadline {
+            let others = if awaited.len() > 1 { " and others" } else { "" };
+            return Err(unavailable(format!(
+                "the cluster has version {version}, and waits to hear from {first}{others}"
+            )));
+        }
+        tokio::time::sleep(FINALIZE_POLL).await;
     }
 }
 

@@ -226,6 +226,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Spaces => Box::pin(spaces::list(gateway, &*admit()?, query)).await,
         Route::AllUsage => Box::pin(usage::of_all(gateway, &*admit()?, query)).await,
         Route::Found => Box::pin(cluster::found(gateway, &*admit()?)).await,
+        Route::Finalize => Box::pin(cluster::finalize(gateway, &*admit()?)).await,
         Route::GiveUp => Box::pin(cluster::give_up(gateway, &*admit()?, body)).await,
         Route::Resume => Box::pin(cluster::resume(gateway, &*admit()?, body)).await,
         Route::Recover => Box::pin(cluster::recover(gateway, &*admit()?, body)).await,

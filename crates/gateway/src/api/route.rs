@@ -20,6 +20,7 @@ pub enum Route<'a> {
     Recover,
     Resume,
     GiveUp,
+    Finalize,
     Cut,
     BackupRows,
     BackupRenewal,
@@ -123,6 +124,7 @@ impl<'a> Route<'a> {
             ("POST", "/v1/cluster/recover") => Self::Recover,
             ("POST", "/v1/cluster/resume") => Self::Resume,
             ("POST", "/v1/cluster/give-up") => Self::GiveUp,
+            ("POST", "/v1/cluster/finalize") => Self::Finalize,
             ("POST", "/v1/backup") => Self::Cut,
             ("POST", "/v1/backup/rows") => Self::BackupRows,
             ("POST", "/v1/backup/renew") => Self::BackupRenewal,
@@ -152,9 +154,13 @@ impl<'a> Route<'a> {
             Self::Health | Self::Readiness => "health",
             Self::Metrics | Self::Traffic => "metrics",
             Self::Console(_) => "console",
-            Self::Cluster | Self::Found | Self::Retire(_) | Self::Recover | Self::Resume | Self::GiveUp => {
-                "cluster"
-            }
+            Self::Cluster
+            | Self::Found
+            | Self::Retire(_)
+            | Self::Recover
+            | Self::Resume
+            | Self::GiveUp
+            | Self::Finalize => "cluster",
             Self::InjectFault | Self::ClearFaults => "faults",
             Self::Cut
             | Self::BackupRows

@@ -1,6 +1,7 @@
 //! What an operator does to a running cluster.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
@@ -40,6 +41,14 @@ impl LocalCluster {
     pub fn stop(&mut self, name: &str) -> Result<()> {
         self.signal(name, Signal::TERM);
         self.wait_for_end(name)
+    }
+
+    /// Stops the node, and starts it from another binary. Does not wait for it to serve.
+    pub fn restart_with(&mut self, name: &str, binary: &Path) -> Result<()> {
+        self.stop(name)?;
+        let index = self.index(name);
+        self.nodes[index].command[0] = binary.display().to_string();
+        self.restart(name)
     }
 
     fn wait_for_end(&mut self, name: &str) -> Result<()> {

@@ -40,7 +40,7 @@ pub enum ErrorCode {
     NodeNeeded,
     /// A failure that its sender has had as its reply.
     AlreadyReplied,
-    /// A change that was listed as a failure, and whose trigger has since been told of a later one.
+    /// A change that was listed as a failure, and whose trigger has since been told of a later one. Or a node's release.
     Outdated,
     VersionMismatch,
     LimitExceeded,

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::routing::Route;
 use crate::time::{Bounds, Moment};
+use crate::version::{Build, Version};
 use crate::{Name, NodeId, ShardId, Text};
 
 /// The Raft group that holds the map.
@@ -107,6 +108,8 @@ pub struct MapChange {
     pub is_current_and_saved: bool,
     /// This is a new cluster's first map, so its founders create their copies of the first groups.
     pub is_genesis: bool,
+    /// From this change on, what that version has may be sent and stored.
+    pub cluster_version: Option<Version>,
 }
 
 impl MapChange {
@@ -122,6 +125,7 @@ impl MapChange {
 pub struct ClusterStatus {
     /// `None` until the control group has had its first report.
     pub id: Option<ClusterId>,
+    pub version: Version,
     pub nodes: Vec<NodeStatus>,
     pub shards: u64,
     /// Groups that are not known to have three caught-up copies: shards, and the control group.
@@ -148,6 +152,8 @@ pub enum Liveness {
 pub struct NodeStatus {
     pub info: NodeInfo,
     pub liveness: Liveness,
+    /// As it last told this controller.
+    pub build: Option<Build>,
     /// It is being emptied, and will then be retired.
     pub draining: bool,
     /// Restarted copies wait for its answer, and their shards with them.
@@ -189,6 +195,8 @@ pub enum Question {
         lost: Vec<Name>,
         accepts_loss: bool,
     },
+    /// Raises the cluster's version to the newest that all nodes support. It goes on only while it is repeated.
+    Finalize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -201,6 +209,11 @@ pub enum Answer {
         groups: Vec<Stranded>,
         /// The stores that the survivors fence as they go on.
         fenced: Vec<Name>,
+    },
+    /// It is done once no node is awaited.
+    Finalizing {
+        version: Version,
+        awaited: Vec<Name>,
     },
 }
 

@@ -24,6 +24,11 @@ pub struct Versions {
 impl Versions {
     pub const OF_THIS_RELEASE: Self = Self { oldest: 4, newest: 4 };
 
+    /// Those of the release that brings the next version.
+    pub const fn next(self) -> Self {
+        Self { oldest: self.newest, newest: self.newest + 1 }
+    }
+
     pub fn contains(self, version: Version) -> bool {
         (self.oldest..=self.newest).contains(&version)
     }

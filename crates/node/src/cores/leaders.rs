@@ -15,12 +15,13 @@ use tidewell_model::request::Request;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
+use tidewell_model::version::{FIRST, Version};
 use tidewell_model::wave::Wave;
 use tidewell_model::{BootId, DocId, Message, Millis, Name, NodeId, Now, SpaceHash, Text};
 use tidewell_replica::{Frozen, Packer};
 use tidewell_store::{
-    Action, Admission, AgeClock, Arrival, Counters, Courier, Executors, HttpResult, HttpTicket, Outlook,
-    Shard, Stats,
+    Action, Admission, AgeClock, Arrival, CannotLead, Counters, Courier, Executors, HttpResult, HttpTicket,
+    Outlook, Shard, Stats,
 };
 
 use super::delegation::{Item, LaneReadings, Layer, News, Proposal, Report, Session};
@@ -54,6 +55,7 @@ pub struct Leaders<S> {
     past_counters: Counters,
     is_behind: bool,
     first_to_tick: usize,
+    cluster_version: Version,
     pub(super) outgoing: Vec<(NodeId, Message)>,
     pub(super) addressees: Vec<NodeId>,
     pub(super) loads: Vec<Load<S>>,
@@ -93,6 +95,7 @@ impl<S: View> Leaders<S> {
             past_counters: Counters::default(),
             is_behind: false,
             first_to_tick: 0,
+            cluster_version: FIRST,
             outgoing: Vec::new(),
             addressees: Vec::new(),
             loads: Vec::new(),
@@ -108,6 +111,10 @@ impl<S: View> Leaders<S> {
     pub(super) fn on_map(&mut self, change: &MapChange) {
         self.around.executors.on_map(change);
         self.courier.on_map(change);
+        if let Some(version) = change.cluster_version {
+            self.cluster_version = version;
+            self.led.values_mut().for_each(|led| led.raise_version(&mut self.around, version));
+        }
     }
 
     pub(super) fn on_unreachable(&mut self, node: NodeId) {
@@ -182,12 +189,18 @@ impl<S: View> Leaders<S> {
             Ok(rules) => {
                 self.around.admission.on_new_shard();
                 let mut led = LedShard::new(session, rules, route);
+                led.raise_version(&mut self.around, self.cluster_version);
                 led.run(&mut self.around, Shard::end_inherited_leases);
                 let earlier = self.led.insert(led.route.range.first, led);
                 assert!(earlier.is_none(), "a shard's session begins before its last has ended");
             }
             Err(error) => {
-                self.reports.push(Report::ReadError(route.range.first, error));
+                match error {
+                    CannotLead::Disk(error) => self.reports.push(Report::ReadError(route.range.first, error)),
+                    CannotLead::Version(version) => {
+                        self.outgoing.push((self.config.node, tidewell_control::stop_for(version)))
+                    }
+                }
                 let layer = Layer { session, lane: self.around.lane, number: 0, is_awaited: false };
                 let sealed_at = self.around.now.mono;
                 self.around.proposals.push(Proposal {

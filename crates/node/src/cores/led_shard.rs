@@ -7,6 +7,7 @@ use tidewell_model::near::Standpoint;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
+use tidewell_model::version::Version;
 use tidewell_model::{DocId, Millis, Now};
 use tidewell_replica::{Claim, Draft, FULL_ENTRY_BYTES, Packer, Pending};
 use tidewell_store::{Admission, Context, Executors, Layers, Output, Shard};
@@ -71,6 +72,12 @@ impl LedShard {
         self.write(around, step);
         if self.pending.open_bytes() >= FULL_ENTRY_BYTES {
             self.propose(around, false);
+        }
+    }
+
+    pub fn raise_version<S: View>(&mut self, around: &mut Surroundings<S>, version: Version) {
+        if version > self.rules.version() {
+            self.run(around, |rules, context| rules.raise_version(context, version));
         }
     }
 

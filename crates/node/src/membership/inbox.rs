@@ -8,6 +8,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidewell_control::Badge;
 use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question};
+use tidewell_model::version::Version;
 use tidewell_model::{ApiError, ErrorCode, HashMap, Name, NodeId, Text};
 use tidewell_net::Admission;
 use tokio::sync::{mpsc, oneshot};
@@ -38,6 +39,8 @@ pub(super) enum Input {
     Message(NodeId, Bytes),
     Contact(NodeId),
     Shown(NodeId, Badge),
+    /// A store has shown that the cluster has this version.
+    Outdated(Version),
     Seed(usize, Result<NodeId, tidewell_net::Error>),
     Ask(Question, Asker),
 }
@@ -117,6 +120,9 @@ impl Membership {
             None if ours.matches(&theirs) => Admission::Lasting,
             None => Admission::Provisional,
         };
+        if let Some(version) = ours.is_outdated_by(me, peer, &theirs) {
+            let _ = self.inbox.try_send(Input::Outdated(version));
+        }
         if ours.has_fences() || theirs.has_fences() {
             let _ = self.inbox.try_send(Input::Shown(peer, theirs));
         }

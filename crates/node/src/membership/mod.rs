@@ -60,6 +60,8 @@ impl MembershipTask {
             member.recall(saved.allegiance()?);
             // That of an earlier release's folder is in the map alone.
             saved.write_allegiance(&member.allegiance())?;
+            // A label that was written anew lacks it.
+            saved.write_version(member.atlas().cluster_version())?;
         }
         anyhow::ensure!(!member.is_fenced(), FENCED);
         let own = seeds.iter().enumerate().filter(|(_, address)| **address == info.address);
@@ -99,6 +101,7 @@ impl MembershipTask {
                 }
                 Some(Input::Contact(node)) => self.member.contacted_by(now, node),
                 Some(Input::Shown(node, badge)) => self.member.shown(node, &badge),
+                Some(Input::Outdated(version)) => anyhow::bail!(tidewell_control::why_unsupported(version)),
                 Some(Input::Ask(question, asker)) => self.ask(now, question, asker),
                 None => self.questions.retain(|_, asker| asker.is_waiting()),
             }
@@ -133,8 +136,12 @@ impl MembershipTask {
             MemberAction::Save => {
                 if let Some(saved) = self.saved.clone() {
                     let (allegiance, map) = (self.member.allegiance(), self.member.atlas().to_bytes());
-                    let write =
-                        move || saved.write_allegiance(&allegiance).and_then(|()| saved.write_map(&map));
+                    let version = self.member.atlas().cluster_version();
+                    let write = move || {
+                        saved.write_allegiance(&allegiance)?;
+                        saved.write_version(version)?;
+                        saved.write_map(&map)
+                    };
                     tokio::task::spawn_blocking(write).await??;
                 }
             }

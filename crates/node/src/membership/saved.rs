@@ -1,12 +1,13 @@
 //! What a store keeps of the cluster in its data folder, so that it can start while the control group is down.
 
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use tidewell_control::{Allegiance, Atlas, AtlasError};
+use tidewell_control::{Allegiance, Atlas, AtlasError, VERSIONS};
 use tidewell_model::NodeId;
+use tidewell_model::version::Version;
 use tidewell_replica::disk::DataFolder;
 
 const MAP_FILE: &str = "map";
@@ -15,6 +16,10 @@ const MAP_FILE: &str = "map";
 pub(crate) struct Saved(pub Arc<DataFolder>);
 
 impl Saved {
+    pub fn lock(data: &Path, store: &str) -> Result<Self> {
+        Ok(Self(DataFolder::lock(data, store)?.supporting(VERSIONS)?.into()))
+    }
+
     fn map_file(&self) -> PathBuf {
         self.0.path().join(MAP_FILE)
     }
@@ -58,6 +63,10 @@ impl Saved {
                 .context("cannot write the folder's label")?;
         }
         Ok(())
+    }
+
+    pub fn write_version(&self, version: Version) -> Result<()> {
+        self.0.raise_format_to(version).context("cannot write the folder's label")
     }
 
     pub fn write_map(&self, bytes: &[u8]) -> Result<()> {

@@ -9,10 +9,11 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use atomic_write_file::AtomicWriteFile;
+use tidewell_model::version::{Version, Versions};
 use walkdir::WalkDir;
 
 use super::full::outlasting_a_full_disk;
-use super::label::{FORMAT, Label};
+use super::label::Label;
 use super::page_cache;
 
 const LABEL: &str = "LABEL";
@@ -31,7 +32,9 @@ const ASIDE_KEPT: usize = 3;
 pub enum OpenError {
     #[error("another process is using the data folder")]
     Locked,
-    #[error("the data folder has format {0}, and this version of tidewell writes format {FORMAT}")]
+    #[error(
+        "the data folder has format {0}, which this release of tidewell does not support; it is unchanged, so start the release that the cluster runs"
+    )]
     UnknownFormat(u32),
     #[error("the data folder belongs to the node {owner}, not to {name}")]
     OtherNode { owner: String, name: String },
@@ -64,6 +67,7 @@ pub struct DataFolder {
     path: PathBuf,
     name: String,
     handle: File,
+    versions: Versions,
 }
 
 impl DataFolder {
@@ -77,7 +81,21 @@ impl DataFolder {
             TryLockError::Error(error) => OpenError::Io(error),
         })?;
         [&path.join(LOG), &path.join(STATE), path].into_iter().try_for_each(page_cache::settle)?;
-        Ok(DataFolder { path: path.canonicalize()?, name: name.to_owned(), handle })
+        Ok(DataFolder {
+            path: path.canonicalize()?,
+            name: name.to_owned(),
+            handle,
+            versions: Versions::OF_THIS_RELEASE,
+        })
+    }
+
+    /// For a build with these versions. Fails if the label has another, before any file is taken for damaged.
+    pub fn supporting(mut self, versions: Versions) -> Result<Self, OpenError> {
+        self.versions = versions;
+        match self.read_label() {
+            Err(error @ OpenError::UnknownFormat(_)) => Err(error),
+            _ => Ok(self),
+        }
     }
 
     pub fn path(&self) -> &Path {
@@ -191,13 +209,19 @@ impl DataFolder {
         }
     }
 
-    /// Keeps earlier releases out. It comes before any other write, since they would open the log and cut it.
+    /// Keeps out the releases that this one cannot run beside. It comes before any other write, since they would open the log and cut it.
     pub(super) fn raise_format(&self) -> Result<(), OpenError> {
-        if let Some(earlier) = self.read_label()?.filter(|label| label.format != FORMAT) {
+        self.raise_format_to(self.versions.oldest)
+    }
+
+    /// Keeps out all that lack this version.
+    pub fn raise_format_to(&self, version: Version) -> Result<(), OpenError> {
+        let format = version.into();
+        if let Some(earlier) = self.read_label()?.filter(|label| label.format < format) {
             if earlier.may_cover_plain_secrets() {
                 self.write_durably(UNWIPED, "")?;
             }
-            self.write_durably(LABEL, &Label { format: FORMAT, ..earlier }.to_text())?;
+            self.replace(LABEL, Label { format, ..earlier }.to_text().as_bytes())?;
         }
         Ok(())
     }
@@ -215,7 +239,7 @@ impl DataFolder {
         // raft-engine syncs its folder when it rotates a file, but not when it creates the first.
         File::open(self.log_path())?.sync_all()?;
         self.handle.sync_all()?;
-        self.write_durably(LABEL, &Label::new(&self.name, None).to_text())?;
+        self.write_durably(LABEL, &self.first_label().to_text())?;
         self.path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
     }
 
@@ -234,7 +258,8 @@ impl DataFolder {
     /// The folder must have a label.
     pub fn set_allegiance(&self, line: &str) -> Result<(), OpenError> {
         self.raise_format()?;
-        Ok(self.replace(LABEL, Label::new(&self.name, Some(line.into())).to_text().as_bytes())?)
+        let label = self.read_label()?.unwrap_or_else(|| self.first_label());
+        Ok(self.replace(LABEL, Label { allegiance: Some(line.into()), ..label }.to_text().as_bytes())?)
     }
 
     /// Replaces a file of a running store, which waits a while for room rather than stop.
@@ -252,13 +277,18 @@ impl DataFolder {
             tracing::warn!("the folder's label is missing or damaged, and is written anew");
             // It may have been of an earlier format.
             self.write_durably(UNWIPED, "")?;
-            self.write_durably(LABEL, &Label::new(&self.name, None).to_text())?;
+            self.write_durably(LABEL, &self.first_label().to_text())?;
         }
         Ok(())
     }
 
+    /// Until the map tells the cluster's version.
+    fn first_label(&self) -> Label {
+        Label::new(self.versions.oldest.into(), &self.name, None)
+    }
+
     fn read_label(&self) -> Result<Option<Label>, OpenError> {
-        match self.read(LABEL)?.as_deref().map(Label::parse).transpose()? {
+        match self.read(LABEL)?.as_deref().map(|text| Label::parse(text, self.versions)).transpose()? {
             Some(Label { owner, .. }) if owner != self.name => {
                 Err(OpenError::OtherNode { owner, name: self.name.clone() })
             }

@@ -1,20 +1,21 @@
 //! The text that says whose a data folder is, and in which format.
 
+use tidewell_model::version::Versions;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::OpenError;
 
-/// That of the rows. A release refuses a folder of a format that it does not know, before it opens anything.
-pub(super) const FORMAT: u32 = 4;
 /// Releases 0.1.0 and 0.2.0 both wrote this.
 const FIRST_FORMAT: u32 = 1;
-const KNOWN_FORMATS: [u32; 3] = [FIRST_FORMAT, 3, FORMAT];
+/// Those of the releases that ran beside no other.
+const EARLY_FORMATS: [u32; 2] = [FIRST_FORMAT, 3];
 const FORMAT_PREFIX: &str = "tidewell data format ";
 const OWNER_PREFIX: &str = "node ";
 const ALLEGIANCE_PREFIX: &str = "of ";
 
 #[derive(Clone, PartialEq, Eq)]
 pub(super) struct Label {
+    /// The cluster's version. A release refuses one that it does not know, before it opens anything.
     pub format: u32,
     pub owner: String,
     /// One line from the node's member, which tells the data's cluster from others.
@@ -22,20 +23,22 @@ pub(super) struct Label {
 }
 
 impl Label {
-    pub fn new(owner: &str, allegiance: Option<String>) -> Self {
-        Self { format: FORMAT, owner: owner.into(), allegiance }
+    pub fn new(format: u32, owner: &str, allegiance: Option<String>) -> Self {
+        Self { format, owner: owner.into(), allegiance }
     }
 
-    pub fn parse(text: &str) -> Result<Self, OpenError> {
+    pub fn parse(text: &str, supported: Versions) -> Result<Self, OpenError> {
         let field = |prefix| text.lines().find_map(|line| line.strip_prefix(prefix));
         let format = field(FORMAT_PREFIX).and_then(|format| format.parse().ok());
-        if let Some(unknown) = format.filter(|format| !KNOWN_FORMATS.contains(format)) {
+        let is_known = |&format: &u32| {
+            EARLY_FORMATS.contains(&format) || format.try_into().is_ok_and(|it| supported.contains(it))
+        };
+        if let Some(unknown) = format.filter(|format| !is_known(format)) {
             return Err(OpenError::UnknownFormat(unknown));
         }
-        let label = format.zip(field(OWNER_PREFIX)).map(|(format, owner)| Self {
-            format,
-            ..Self::new(owner, field(ALLEGIANCE_PREFIX).map(Into::into))
-        });
+        let label = format
+            .zip(field(OWNER_PREFIX))
+            .map(|(format, owner)| Self::new(format, owner, field(ALLEGIANCE_PREFIX).map(Into::into)));
         let label = label.filter(|label| label.to_text() == text);
         label.ok_or_else(|| OpenError::Corrupt("its label is damaged".into()))
     }

@@ -26,7 +26,7 @@ use tidewell_model::schedule::Schedule;
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{CodeHash, DocId, Json, Name, Text};
 
-pub use renewal::Renewals;
+pub use renewal::{Renewals, STAMP};
 pub use worker::Workers;
 
 use crate::calls::{Job, Task};

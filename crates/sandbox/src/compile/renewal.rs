@@ -24,7 +24,7 @@ const PATIENCE: Duration = Duration::from_millis(1);
 const PAUSE_WITHOUT_A_WORKER: Duration = Duration::from_millis(200);
 
 /// Ends the JavaScript that this release makes. No source can cause it, since comments are not printed.
-/// Raise its number whenever the compiler's output changes in meaning.
+/// Output with another meaning needs another number, and a version of the cluster: see `docs/storage-format.md`.
 pub const STAMP: &str = "//# edition=3\n";
 
 #[derive(Default)]

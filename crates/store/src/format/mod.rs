@@ -9,6 +9,8 @@ mod header;
 mod header_rows;
 pub mod index_errors;
 mod keys;
+#[cfg(feature = "next")]
+pub mod next;
 mod old_header;
 mod old_programs;
 mod old_requests;
@@ -40,7 +42,7 @@ use crate::problem::{Problem, Result};
 /// The first byte of every row that is written.
 const VERSION: Version = 4;
 /// The latest format that this build can read.
-pub const NEWEST_FORMAT: Version = Versions::OF_THIS_RELEASE.newest;
+pub const NEWEST_FORMAT: Version = Versions::OF_THIS_RELEASE.newest + cfg!(feature = "next") as Version;
 
 /// What a family stores. Old rows are converted as they are read, and replaced when they are next written.
 pub trait Row: DeserializeOwned {
@@ -94,6 +96,8 @@ pub fn decode<T: Row>(bytes: &[u8]) -> Option<T> {
 /// `None` if the bytes are not such a row, in any released format.
 fn try_decode<T: Row>(bytes: &[u8]) -> Option<T> {
     match bytes.split_first()? {
+        #[cfg(feature = "next")]
+        (&NEWEST_FORMAT, row) => next::decode(row),
         (&VERSION, row) => whole(row),
         (3, row) => T::from_format_3(row),
         (2, row) => T::from_format_2(row),

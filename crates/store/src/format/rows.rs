@@ -122,6 +122,15 @@ pub fn values_of(id: &str) -> &'static Family<DocId, Versioned> {
 /// A trigger's program, the length of its prefix, and a derived value under that.
 pub type GapKey = (Name, (u16, DocId));
 
+/// The one row that is of no space. Its layout never changes, since it tells an earlier release to keep off.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShardRow {
+    pub age: Millis,
+    pub version: tidewell_model::version::Version,
+}
+
+impl super::Row for ShardRow {}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GraphRow {
     pub node: GraphNode,

@@ -33,6 +33,8 @@ pub struct Setting<'a> {
     pub now: Now,
     /// The shard's age clock: see the `periods` module.
     pub age: Millis,
+    /// No row may be written in a later format.
+    pub version: tidewell_model::version::Version,
     pub leadership: Leadership,
     pub era: Era,
     pub retention: Millis,
@@ -289,6 +291,15 @@ impl<'a> Edit<'a> {
         key: &impl KeyPart,
         row: Option<&impl Serialize>,
     ) {
+        #[cfg(feature = "next")]
+        if let Some(row) = row.and_then(|row| crate::format::next::encode(self.setting.version, family, row))
+        {
+            return self.writes.push_encoded(
+                family.table,
+                [&self.stored.prefix.key(family.tag, key), &[]],
+                &row,
+            );
+        }
         self.writes.push(family.table, |text| self.stored.prefix.write_key(family.tag, key, text), row);
     }
 }

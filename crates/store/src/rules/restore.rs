@@ -25,6 +25,9 @@ impl Edit<'_> {
         let is_vacant = is_begun || self.header.is_blank();
         let is_open = !is_vacant && !self.header.is_stand_in();
         let not_empty = |space| refusal(space, "is not empty, and a backup goes only into an empty cluster");
+        if let RestoreStep::Check(rows) | RestoreStep::Write(rows) = &step {
+            rows.iter().try_for_each(|row| self.check_version(&row.value))?;
+        }
         match step {
             RestoreStep::PutBack(step) => return self.put_back(backup, step),
             RestoreStep::Probe if is_begun => {
@@ -78,6 +81,16 @@ impl Edit<'_> {
         }
     }
 
+    /// A backup's rows are stored unread, and a node that is rolled back must be able to read them.
+    fn check_version(&self, row: &[u8]) -> Result<()> {
+        let version = self.setting.version;
+        let Some(format) = row.first().filter(|&&format| format > version) else { return Ok(()) };
+        let reason = format!(
+            "was saved at version {format}, and this cluster has {version}: upgrade it, and run `tidewell cluster finalize`"
+        );
+        Err(refusal(self.space(), &reason))
+    }
+
     fn check_secrets(&self, row: &StoredRow) -> Result<()> {
         let opened = secrets_in(row).and_then(|all| all.iter().try_for_each(|it| self.decrypt(it).map(drop)));
         opened.map_err(|problem| {
@@ -93,6 +106,7 @@ impl Edit<'_> {
     }
 
     pub(super) fn saved_header(&self, bytes: &[u8]) -> Result<Header> {
+        self.check_version(bytes)?;
         decode(bytes).ok_or_else(|| refusal(self.space(), "has a header that this version cannot read"))
     }
 

@@ -7,6 +7,7 @@ use tidewell_model::{Millis, Now, SpaceHash};
 
 use super::Shard;
 use crate::Context;
+use crate::format::rows::ShardRow;
 use crate::format::{decode, encode};
 
 /// The next leader's clock starts up to this far back, which only keeps rows for longer.
@@ -36,19 +37,21 @@ impl Reading {
     }
 }
 
-/// Each lane saves the clock in a row of its own, at the shard's first hash and under the empty name.
+/// Each lane saves the clock and the version in a row of its own, at the shard's first hash and under the empty name.
 fn key(first: SpaceHash, lane: u16) -> Vec<u8> {
     [&first.to_be_bytes()[..], &[0], &lane.to_be_bytes()].concat()
 }
 
-/// `None` if only earlier formats have been written to the shard.
-pub(super) fn saved_age(view: &dyn View, first: SpaceHash) -> Result<Option<Millis>, ReadError> {
-    let (start, end, mut latest) = (&key(first, 0), &key(first, u16::MAX), None);
+/// The highest of each. `None` if only earlier formats have been written to the shard.
+pub(super) fn saved(view: &dyn View, first: SpaceHash) -> Result<Option<ShardRow>, ReadError> {
+    let (start, end, mut rows) = (&key(first, 0), &key(first, u16::MAX), Vec::new());
     view.scan(Scan { table: Table::Data, start, end: Some(end), reverse: false }, &mut |_, row| {
-        latest = latest.max(decode(row));
+        rows.push(decode::<ShardRow>(row));
         true
     })?;
-    Ok(latest)
+    let rows: Option<Vec<_>> = rows.into_iter().collect();
+    let rows = rows.ok_or_else(|| ReadError("the row with a shard's version is malformed".into()))?;
+    Ok(rows.into_iter().reduce(|a, b| ShardRow { age: a.age.max(b.age), version: a.version.max(b.version) }))
 }
 
 impl Shard {
@@ -66,9 +69,14 @@ impl Shard {
     }
 
     /// For the shard that begins at this hash, or will after a split.
-    pub fn save_age(&self, context: &mut Context<'_>, first: SpaceHash) {
+    pub fn save_age(&mut self, context: &mut Context<'_>, first: SpaceHash) {
         let key = key(first, self.config.lane.index as u16);
-        context.txn.put(Table::Data, &key, &encode(&self.age(context.now)));
+        context.txn.put(
+            Table::Data,
+            &key,
+            &encode(&ShardRow { age: self.age(context.now), version: self.version }),
+        );
+        self.split_points.extend(Some(first).filter(|&at| at != self.range.first));
     }
 }
 

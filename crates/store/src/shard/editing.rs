@@ -74,6 +74,7 @@ impl Shard {
         let setting = Setting {
             now: context.now,
             age: self.age(context.now),
+            version: self.version,
             leadership: self.leadership,
             era: Era::of(context.route.generation),
             retention: self.config.retention,

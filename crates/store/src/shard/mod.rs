@@ -31,16 +31,18 @@ mod roster;
 mod turns;
 mod unreadable;
 mod usage;
+mod version;
 mod waiters;
 mod write_barrier;
 
 use std::collections::BTreeSet;
 
 use tidewell_model::request::Refusal;
-use tidewell_model::storage::{HashRange, Period, ReadError, View};
+use tidewell_model::storage::{HashRange, Period, View};
 use tidewell_model::succession::WorkingSet;
+use tidewell_model::version::{FIRST, Version};
 use tidewell_model::wire::LaneId;
-use tidewell_model::{Leadership, Message, Millis, Name, NodeId, Now, mark};
+use tidewell_model::{Leadership, Message, Millis, Name, NodeId, Now, SpaceHash, mark};
 
 pub use self::age::AgeClock;
 use self::agenda::Agenda;
@@ -62,10 +64,11 @@ use self::restores::Restores;
 use self::roster::Roster;
 use self::turns::Turns;
 use self::unreadable::Unreadable;
+pub use self::version::CannotLead;
 use self::waiters::Waiters;
 use self::write_barrier::WriteBarrier;
 use crate::context::Asker;
-use crate::format::Header;
+use crate::format::{Header, NEWEST_FORMAT};
 use crate::known_keys::KnownKeys;
 use crate::problem::{Problem, Result};
 use crate::rules::Sweep;
@@ -80,6 +83,9 @@ pub struct Shard {
     leadership: Leadership,
     intake: Intake,
     range: HashRange,
+    version: Version,
+    /// Where the shards will begin that are splitting off.
+    split_points: BTreeSet<SpaceHash>,
     opened_at: Millis,
     age_clock: age::Reading,
     /// The last age that was written down.
@@ -140,8 +146,12 @@ impl Shard {
         range: HashRange,
         view: &dyn View,
         now: Now,
-    ) -> std::result::Result<Self, ReadError> {
-        let saved_age = age::saved_age(view, range.first)?;
+    ) -> std::result::Result<Self, CannotLead> {
+        let saved = age::saved(view, range.first)?;
+        let (saved_age, version) = (saved.map(|it| it.age), saved.map_or(FIRST, |it| it.version));
+        if version > NEWEST_FORMAT {
+            return Err(CannotLead::Version(version));
+        }
         let most = if saved_age.is_some() { config.headers_per_tick } else { usize::MAX };
         let Slice { headers, rest } = read_slice(view, range, LaneId::ONLY, most)?;
         let last_write = headers.iter().map(|(_, header)| header.age).max().filter(|_| rest.is_none());
@@ -151,6 +161,8 @@ impl Shard {
             leadership,
             intake: Intake { unread: rest, ..Intake::default() },
             range,
+            version,
+            split_points: BTreeSet::new(),
             opened_at: now.mono,
             age_clock: age_clock.start(age, now.mono),
             age_recorded: age,

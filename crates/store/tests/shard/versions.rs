@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewell_model::ErrorCode;
+use tidewell_model::backup::RestoreStep;
 use tidewell_model::request::{Refusal, Request};
-use tidewell_model::storage::Table;
+use tidewell_model::storage::{HashRange, Table};
 use tidewell_model::version::Versions;
+use tidewell_store::{CannotLead, Config, Shard};
 
 use crate::shorthand::*;
 use crate::world::*;
@@ -66,4 +68,39 @@ fn a_later_timer_is_not_given_up_as_a_malformed_one_is() {
     world.pass(1_000);
     assert!(rows.iter().all(|(key, row)| world.disk.tables.0.get(key) == Some(row)));
     assert_eq!(world.failures("a"), []);
+}
+
+#[test]
+fn a_shard_and_one_that_is_splitting_off_record_their_version_and_no_earlier_release_leads_them() {
+    let (world, middle) = (&mut busy_space(), 1 << 63);
+    world.drive(|shard, context| shard.save_age(context, middle));
+    let open = |world: &World, first| {
+        let (config, range) =
+            (Config::new(STORE, RETENTION, 0, world.keyring), HashRange { first, last: u64::MAX });
+        Shard::open(config, leadership(2), &Default::default(), range, &world.disk, world.now)
+    };
+    assert!([0, middle].iter().all(|&first| open(world, first).is_ok()));
+    world.drive(|shard, context| shard.raise_version(context, LATER));
+    assert!([0, middle].iter().all(|&first| matches!(open(world, first), Err(CannotLead::Version(LATER)))));
+}
+
+#[test]
+fn a_backup_of_a_later_version_is_refused_before_a_row_of_it_is_stored() {
+    let mut old = World::new(Mode::Warm);
+    old.put("a", "x", "1");
+    let mut rows = crate::backups::rows_of(&mut old);
+    let document = rows.iter_mut().find(|row| row.key.starts_with(b"d")).unwrap();
+    document.value = in_later_format(&document.value);
+
+    let new = &mut World::new(Mode::Warm);
+    let restore = |step| Request::Restore(1, step);
+    new.ok("a", restore(RestoreStep::Begin));
+    for step in [RestoreStep::Check(rows.clone()), RestoreStep::Write(rows)] {
+        let answer = new.call("a", restore(step));
+        assert!(
+            matches!(&answer, Err(Refusal::Error(error)) if error.message.contains("finalize")),
+            "{answer:?}"
+        );
+    }
+    assert_eq!(new.keys(Table::Data, "a", 'd'), []);
 }

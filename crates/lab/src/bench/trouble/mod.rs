@@ -58,6 +58,8 @@ pub enum Fault {
     Neighbours,
     /// Lets a node run for 20 ms in every 100, as a container's CPU limit does
     Throttle,
+    /// Restarts each node with the `tidewell_next` beside the binary, goes back and forward again, and finalizes
+    Upgrade,
     /// Restarts one node after another
     Rolling,
     /// Changes the cluster's secret, in two rounds of restarts
@@ -90,6 +92,7 @@ impl Fault {
             Self::Loops => programs::loops(run, plan).await?,
             Self::Neighbours => vec![Starvation::Neighbours.measure(run, plan, cluster?).await?],
             Self::Throttle => vec![Starvation::Quota.measure(run, plan, cluster?).await?],
+            Self::Upgrade => vec![Operation::Upgrade.measure(run, plan, cluster?).await?],
             Self::Rolling => vec![Operation::RollingRestart.measure(run, plan, cluster?).await?],
             Self::Secret => vec![Operation::NewSecret.measure(run, plan, cluster?).await?],
             Self::Move => vec![Operation::Replacement.measure(run, plan, cluster?).await?],

@@ -21,6 +21,7 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub enum Operation {
+    Upgrade,
     RollingRestart,
     NewSecret,
     Replacement,
@@ -29,6 +30,7 @@ pub enum Operation {
 impl Operation {
     pub async fn measure(self, run: &Arc<Run>, plan: Plan, cluster: &mut LocalCluster) -> Result<Stage> {
         let story = match self {
+            Self::Upgrade => "all nodes are upgraded, rolled back and upgraded for good",
             Self::RollingRestart => "each node is restarted in turn",
             Self::NewSecret => "the cluster's secret is changed",
             Self::Replacement => "a new store takes the place of another",
@@ -58,6 +60,15 @@ impl Operation {
 
     async fn perform(self, client: &Client, cluster: &mut LocalCluster) -> Result<()> {
         match self {
+            Self::Upgrade => {
+                let (this, next) = (cluster.binary.clone(), cluster.binary.with_file_name("tidewell_next"));
+                anyhow::ensure!(next.is_file(), "{} is missing: build with `--workspace`", next.display());
+                for binary in [&next, &this, &next] {
+                    cluster.nodes.iter_mut().for_each(|node| node.command[0] = binary.display().to_string());
+                    restart_each(client, cluster).await?;
+                }
+                cluster.operate(&["finalize"])?;
+            }
             Self::RollingRestart => restart_each(client, cluster).await?,
             Self::NewSecret => change_secret(client, cluster).await?,
             // The first step splits shards and moves some, and the second moves the rest.

@@ -1,0 +1,38 @@
+//! `tidewell cluster finalize`.
+
+use anyhow::Result;
+use serde::Deserialize;
+use tidewell_model::version::Version;
+use ureq::http::Method;
+
+use super::connection::Connection;
+use crate::client::Request;
+use crate::output;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "It is refused unless every node is up and runs the new release. It cannot be undone."
+)]
+pub struct Finalize {
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Deserialize)]
+struct Cluster {
+    version: Version,
+}
+
+impl Finalize {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.open()?;
+        let before: Cluster = client.call(&Request::new(Method::GET, "/v1/cluster").repeatable())?.parse()?;
+        let reply = client.call(&Request::new(Method::POST, "/v1/cluster/finalize").repeatable())?;
+        let Cluster { version } = reply.parse()?;
+        output::line(match version > before.version {
+            _ if self.connection.json => reply.text,
+            true => format!("The cluster now has version {version}."),
+            false => format!("The cluster already has version {version}, and no node supports a later one."),
+        })
+    }
+}

@@ -1,0 +1,54 @@
+//! Pins the bytes of every variant of every message and row. A release must read and write what the one before does.
+
+mod samples;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewell_model::version::Versions;
+use tidewell_model::{Message, wire};
+
+fn compare(name: &str, now: String) {
+    let version = Versions::OF_THIS_RELEASE.newest;
+    let path = format!("{}/tests/pins/{name}-{version}.txt", env!("CARGO_MANIFEST_DIR"));
+    if std::env::var_os("TIDEWELL_RECORD_FORMAT").is_some() {
+        std::fs::write(&path, &now).unwrap();
+    }
+    let then = std::fs::read_to_string(&path).unwrap();
+    let first_difference = now.lines().zip(then.lines()).find(|(now, then)| now != then);
+    assert!(now == then, "see docs/storage-format.md before changing {path}: {first_difference:#?}");
+}
+
+fn lines_of<T: Serialize + DeserializeOwned>() -> String {
+    samples::describe(|sample: &T| {
+        let bytes = postcard::to_stdvec(sample).unwrap();
+        assert_eq!(postcard::to_stdvec(&wire::whole::<T>(&bytes).unwrap()).unwrap(), bytes);
+        // The first only tells which of the crate's types it is.
+        bytes[1..].to_vec()
+    })
+}
+
+#[test]
+fn the_wire_has_not_changed() {
+    let lines = samples::describe(|message: &Message| {
+        let mut frame = Vec::new();
+        wire::encode(message, &mut frame);
+        assert_eq!(Vec::from_iter(wire::decode(frame.clone().into())), [Ok(message.clone())]);
+        frame
+    });
+    compare("wire", lines + tidewell_sandbox::EDITION);
+}
+
+#[test]
+fn what_control_encodes_has_not_changed() {
+    compare("control", lines_of::<tidewell_control::Pinned>());
+}
+
+#[test]
+fn what_copies_encode_has_not_changed() {
+    compare("replica", lines_of::<tidewell_replica::Pinned>());
+}
+
+#[test]
+fn what_rows_can_hold_has_not_changed() {
+    compare("rows", lines_of::<tidewell_store::Pinned>());
+}

@@ -1,0 +1,48 @@
+//! All that this crate sends or stores through serde, for the test that pins its bytes.
+
+use serde::{Deserialize, Serialize};
+use tidewell_model::{event, feed, load, outbox, program, request};
+
+use crate::format::{self, rows, usage};
+
+#[derive(Serialize, Deserialize)]
+pub struct Pinned(Kind);
+
+#[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant)]
+enum Kind {
+    Header(format::Header),
+    ShardRow(rows::ShardRow),
+    Versioned(load::Versioned),
+    GraphRow(rows::GraphRow),
+    Joining(rows::Joining),
+    Installed(rows::Installed),
+    Upgraded(rows::Upgraded),
+    Previous(rows::Previous),
+    Code(program::Code),
+    CodeUse(rows::CodeUse),
+    Mark(outbox::Mark),
+    OutboxEnds(rows::OutboxEnds),
+    FailureRow(rows::FailureRow),
+    NamedTimer(rows::NamedTimer),
+    Orphans(rows::Orphans),
+    TickKey(rows::TickKey),
+    StoredSecret(rows::StoredSecret),
+    NextTenant(rows::NextTenant),
+    Size(rows::Size),
+    Fault(rows::Fault),
+    Event(event::Event),
+    Change(feed::Change),
+    OutboxRow(outbox::OutboxRow),
+    Timer(rows::Timer),
+    DueTimer(rows::DueTimer),
+    Tick(rows::Tick),
+    PendingRequest(rows::PendingRequest),
+    KeyUse(rows::KeyUse),
+    Conclusion(rows::Conclusion),
+    HookKey(rows::HookKey),
+    Receipt(rows::Receipt),
+    LogEntry(request::LogEntry),
+    Sheet(usage::Sheet),
+    ValueChange(rows::ValueChange),
+}

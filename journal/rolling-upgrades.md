@@ -1,0 +1,58 @@
+# Rolling upgrades
+
+**Problem.** Every upgrade so far stopped all nodes: the handshake demanded one wire version, and a release's first start raised the folder's label.
+Relaxing those alone would lose data. Some sixty places in the store pass over or replace a row that they cannot decode. That is right for a damaged row.
+But a later release's timer would have been deleted and listed as lost, and its program overwritten by the next deploy.
+
+## The design
+
+One number stands for messages, rows and the label. A build supports a range, the map names the one in use, and nothing newer is written. Followers only apply bytes, so rules need not agree.
+
+| Where the version is | What only that catches |
+|---|---|
+| The map | It is the decision. A node that gets a map beyond its range stops before it saves or uses it. |
+| The badge of each handshake | An executor, or a store with an empty or old folder. It might not even decode the map. Only a store's word stops it, since an executor can outlive a restore. |
+| The label, written before the node's lanes hear of the version | An earlier release that would open the log, and cut what it takes for damage. |
+| Each shard's log, in the row of its age clock | A new leader whose map is behind. It goes on in the shard's version, or stops if it lacks that. A shard that is splitting off gets the row too. |
+| A row's first byte | A backup of a later version, which a restore refuses, and a developer's mistake. |
+
+Finalizing counts only reports that come after the question. A node counts as up for two seconds after it has stopped, which is just when an operator would be rolling it back.
+One that is rolled back within the round trip still stops, as above.
+
+## Not understood is not absent
+
+Editing each of the sixty places would have left the next one to be written wrong. Instead the reader refuses a later format before any rule sees the row, with a problem of its own
+that no rule for damage matches. A damaged row of a known format is still passed over where [the manual](../docs/storage-format.md#malformed-rows) says so, since one bad row must not stop a space.
+
+The audit also found:
+
+- Postcard ignores bytes that are left over, so a field appended to a message, a map's entry or a group's record vanished in silence. That is now an error. Only a badge may grow so.
+- The member, the controller, the foreman and the copies dropped unknown messages without a word. All now log an error. The sender still only sees a loss.
+- A log entry of an unknown kind was applied as no rows. No peer can deliver one, but a later build can leave one in the node's own log. The node now stops there.
+- The leader told a full space by the text of the holder's error. Rewording it would have failed events for good in a space that had room again. It is a flag now.
+- Idempotency keys hashed the encoding of types that are also in messages. Posts and commits now hash only strings, numbers and bytes, to the same values.
+  A deploy's hash is of JSON that names variants, so a test pins that text.
+- RocksDB's file format and checksum, and the log's format, were the libraries' defaults. They are now named.
+
+The command still reads the texts of three errors, to choose a hint, to try a bundler and to wait longer in a restore. Those of RocksDB and raft-engine are read within one build.
+
+## The second build
+
+| Option | Why not |
+|---|---|
+| A flag or variable in the one binary | It ships, and the "earlier" build could decode everything. |
+| A feature, or a patched copy of the sources, with a second `cargo build` | It starts only when the first has ended, and compiles all that is above the change. Lints would not see it rot. |
+| Hooks that a second `main` fills | The product keeps seams that no real change would use. |
+| **Three more manifests over the same sources** | Chosen. Their lists of dependencies are copies, but a missing one fails the build. |
+
+Only the last was built. `control`, `store` and `node` compile twice, beside their originals and with the same libraries. The new message is one of `control`, since one of `model` would compile every crate twice.
+So the test has no new message on an event's path. `cargo test --lib` ignores `test = false`, so those crates are empty under it.
+
+## Pins
+
+A list of sample messages would miss the next variant. So the test plays a deserializer, which serde tells of every variant and field, and encodes a value for each.
+
+## Not done
+
+There is one compiler edition, so nothing selects one by version. It is pinned, and a release that adds another must keep both. An executor compiles anew whatever another edition has made, so this release needs nothing for that.
+The simulator runs one build.
