@@ -83,14 +83,13 @@ impl Followers {
 
 /// Visits the writes of an entry in order, each with its table, the start of its key through the space's name, and the
 /// rest. `None` if it is no entry that this version knows.
-pub fn writes_in(entry: &Bytes, visit: &mut impl FnMut(Table, &[u8], Bytes, RowWrite)) -> Option<()> {
+pub fn writes_in(entry: &[u8], visit: &mut impl FnMut(Table, &[u8], &[u8], RowWrite<&[u8]>)) -> Option<()> {
     if !is_valid(entry) {
         return None;
     }
     for Row { table, key, value } in Rows::of(entry).unwrap_or_default() {
         let (space, own_key) = split_off_space(key);
-        let write = value.map_or(RowWrite::Delete, |value| RowWrite::Put(entry.slice_ref(value)));
-        visit(table, space, entry.slice_ref(own_key), write);
+        visit(table, space, own_key, value.map_or(RowWrite::Delete, RowWrite::Put));
     }
-    Parts::of(entry).into_iter().flatten().try_for_each(|(_, part)| writes_in_part(entry, part, visit))
+    Parts::of(entry).into_iter().flatten().try_for_each(|(_, part)| writes_in_part(part, visit))
 }

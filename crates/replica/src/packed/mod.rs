@@ -123,20 +123,19 @@ pub(crate) fn unpack(
 
 /// See [`crate::writes_in`]. Deltas stay as they are.
 pub(crate) fn writes_in_part(
-    entry: &Bytes,
     part: &[u8],
-    visit: &mut impl FnMut(Table, &[u8], Bytes, RowWrite),
+    visit: &mut impl FnMut(Table, &[u8], &[u8], RowWrite<&[u8]>),
 ) -> Option<()> {
     for PackedRow { table, space, own_key, form, size, bytes } in
         (PackedRows { rest: part, spaces: Vec::new() })
     {
-        let write = match form {
-            DELETED => RowWrite::Delete,
-            LZ4 => RowWrite::Put(lz4_flex::block::decompress(bytes, size).ok()?.into()),
-            DELTA => RowWrite::Delta(size, entry.slice_ref(bytes)),
-            _ => RowWrite::Put(entry.slice_ref(bytes)),
-        };
-        visit(table, space, entry.slice_ref(own_key), write);
+        let mut visit = |write: RowWrite<&[u8]>| visit(table, space, own_key, write);
+        match form {
+            DELETED => visit(RowWrite::Delete),
+            LZ4 => visit(RowWrite::Put(&lz4_flex::block::decompress(bytes, size).ok()?)),
+            DELTA => visit(RowWrite::Delta(size, bytes)),
+            _ => visit(RowWrite::Put(bytes)),
+        }
     }
     Some(())
 }

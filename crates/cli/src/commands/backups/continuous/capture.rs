@@ -1,7 +1,7 @@
 //! Makes a layer of what lies between a point and a later cut.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use tidewell_replica::writes_in;
 use tidewell_store::{header_in_parts, space_of_header_key};
 
 use super::changes::{Change, Changes, folded};
+use super::follow::Settings;
 use super::layers::{Index, Run, RunWriter};
 use super::points::Shard;
 use crate::client::Client;
@@ -22,7 +23,7 @@ use crate::commands::backups::cut::{Reader, side_by_side};
 use crate::commands::backups::post;
 
 /// A reader sorts so much of a log at a time.
-const SORTED_BYTES: usize = 48 << 20;
+const SORTED_BYTES: usize = 32 << 20;
 
 /// The shards that one of the point's has become.
 struct Family<'a> {
@@ -49,15 +50,16 @@ pub fn capture(
     draft: &Draft<'_>,
     before: &[Shard],
     now: &[MarkedShard],
-    renew_every: Duration,
+    Settings { every, renew_every, .. }: Settings,
 ) -> Result<Index> {
     let (families, silent) = (families(before, now), &Mutex::default());
+    let (turn, hurries_at) = (&Mutex::new(()), Instant::now() + every / 4);
     let parts = side_by_side(
         client,
         &families,
         |family| family.shards.iter().map(|shard| &shard.cursor).collect(),
         renew_every,
-        |reader, families| Capture { reader, draft, silent }.read(families),
+        |reader, families| Capture { reader, draft, silent, turn, hurries_at }.read(families),
     )?;
     Ok(parts.into_iter().fold(Index::default(), |mut all, part| {
         all.whole.extend(part.whole);
@@ -71,17 +73,22 @@ struct Capture<'a> {
     draft: &'a Draft<'a>,
     /// The stores that have failed to answer, which no other shard is to wait for.
     silent: &'a Mutex<BTreeSet<NodeId>>,
+    /// Logs are read one at a time at first. Side by side, they would take a burst of the cluster's cores at each point.
+    turn: &'a Mutex<()>,
+    hurries_at: Instant,
 }
 
 impl Capture<'_> {
     fn read(&self, families: &[Family<'_>]) -> Result<Index> {
         let (mut index, mut newest) = (Index::default(), RunWriter::new(self.draft));
         for family in families {
+            let turn = self.turn.try_lock_until(self.hurries_at);
             if let Some((runs, rest)) = self.changes_of(family)? {
                 index.runs.extend(runs);
                 newest.extend(rest.sorted())?;
                 continue;
             }
+            drop(turn);
             for MarkedShard { cursor, .. } in family.shards {
                 index.whole.push((cursor.range.first, cursor.range.last));
                 self.reader.read_rows(cursor, |pieces| {
@@ -172,27 +179,27 @@ fn as_changes(Piece { space, mut rows }: Piece) -> Result<impl Changes> {
     }))
 }
 
-type Written = (Table, Bytes, RowWrite);
+type Written<'a> = (Table, &'a serde_bytes::Bytes, RowWrite<&'a serde_bytes::Bytes>);
 
-/// Writes in the order of their log.
+/// Writes in the order of their log. Those of a space lie together, so that sorting them stays within the caches.
 #[derive(Default)]
 struct Unsorted {
-    /// By the start of their keys.
-    spaces: HashMap<Vec<u8>, Vec<Written>>,
-    /// Of memory.
+    /// Encoded, by the start of their keys.
+    spaces: HashMap<Vec<u8>, Vec<u8>>,
     bytes: usize,
 }
 
 impl Unsorted {
-    fn add(&mut self, entry: &Bytes) -> Result<()> {
+    fn add(&mut self, entry: &[u8]) -> Result<()> {
         let known = writes_in(entry, &mut |table, space, key, write| {
-            let value =
-                if let RowWrite::Put(bytes) | RowWrite::Delta(_, bytes) = &write { bytes.len() } else { 0 };
-            self.bytes += size_of::<Written>() + key.len() + value;
-            match self.spaces.get_mut(space) {
-                Some(writes) => writes.push((table, key, write)),
-                None => _ = self.spaces.insert(space.into(), vec![(table, key, write)]),
-            }
+            let writes = match self.spaces.get_mut(space) {
+                Some(writes) => writes,
+                None => self.spaces.entry(space.into()).or_default(),
+            };
+            let (before, written): (_, Written<'_>) =
+                (writes.len(), (table, key.into(), write.map(|&it| it.into())));
+            postcard::to_io(&written, &mut *writes).expect("writes encode into memory");
+            self.bytes += writes.len() - before;
         });
         known.context("a shard's log has an entry that this version of `tidewell` cannot read")
     }
@@ -202,12 +209,27 @@ impl Unsorted {
         let named =
             self.spaces.into_iter().filter_map(|(key, writes)| Some((space_of_header_key(&key)?, writes)));
         let mut spaces = Vec::from_iter(named.map(|(space, writes)| (space.space_hash(), space, writes)));
-        spaces.sort_unstable_by(|a, b| (a.0, &a.1).cmp(&(b.0, &b.1)));
-        folded(spaces.into_iter().flat_map(|(hash, space, mut writes)| {
-            writes.sort_by(|a, b| (a.0, &a.1).cmp(&(b.0, &b.1)));
-            writes
-                .into_iter()
-                .map(move |(table, key, write)| Ok(Change { hash, space: space.clone(), table, key, write }))
+        spaces.sort_unstable();
+        folded(spaces.into_iter().flat_map(|(hash, space, writes)| {
+            let writes = Bytes::from(writes);
+            places_in_order(&writes).into_iter().map(move |at| {
+                let (table, key, write): Written<'_> = postcard::from_bytes(&writes[at..])?;
+                let (key, write) = (writes.slice_ref(key), write.map(|it| writes.slice_ref(it)));
+                Ok(Change { hash, space: space.clone(), table, key, write })
+            })
         }))
     }
+}
+
+/// Where each of a space's writes begins, by row and then by time.
+fn places_in_order(writes: &[u8]) -> Vec<usize> {
+    let (mut rows, mut rest) = (Vec::new(), writes);
+    while !rest.is_empty() {
+        let ((table, key, _), after): (Written<'_>, _) =
+            postcard::take_from_bytes(rest).expect("they were just encoded");
+        rows.push((table, key, writes.len() - rest.len()));
+        rest = after;
+    }
+    rows.sort_by_key(|&(table, key, _)| (table, key));
+    rows.into_iter().map(|(.., at)| at).collect()
 }

@@ -175,7 +175,7 @@ impl<'a> Follower<'a> {
         let name = layers::name_for(number);
         let draft = layers::draft(&self.archive, &name);
         let (index, layer) = draft.or_discard(|| {
-            let index = capture(client, &draft, before, shards, self.settings.renew_every)?;
+            let index = capture(client, &draft, before, shards, self.settings)?;
             // Otherwise its logs have proved which cluster it is.
             if index.is_whole() {
                 self.claim_place(client)?;
