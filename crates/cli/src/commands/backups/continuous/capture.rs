@@ -1,9 +1,9 @@
 //! Makes a layer of what lies between a point and a later cut.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewell_model::backup::{Piece, StoredRow};
@@ -14,7 +14,6 @@ use tidewell_replica::writes_in;
 use tidewell_store::{header_in_parts, space_of_header_key};
 
 use super::changes::{Change, Changes, folded};
-use super::follow::Settings;
 use super::layers::{Index, Run, RunWriter};
 use super::points::Shard;
 use crate::client::Client;
@@ -50,10 +49,10 @@ pub fn capture(
     draft: &Draft<'_>,
     before: &[Shard],
     now: &[MarkedShard],
-    Settings { every, renew_every, .. }: Settings,
+    hurries_at: Instant,
+    renew_every: Duration,
 ) -> Result<Index> {
-    let (families, silent) = (families(before, now), &Mutex::default());
-    let (turn, hurries_at) = (&Mutex::new(()), Instant::now() + every / 4);
+    let (families, silent, turn) = (families(before, now), &Mutex::default(), &Mutex::new(()));
     let parts = side_by_side(
         client,
         &families,
@@ -134,16 +133,13 @@ impl Capture<'_> {
         let (leader, last) = (shard.cursor.pin.node, shard.bookmark.last);
         let (mut next, mut hashes) = (since.first, [(since, 0), (shard.bookmark, 0)]);
         for node in [leader].into_iter().chain(shard.copies.iter().copied().filter(|&node| node != leader)) {
-            while next <= last && (node == leader || !self.silent.lock().contains(&node)) {
+            while next <= last && !self.silent.lock().contains(&node) {
                 let cursor = LogCursor { node, shard: shard.cursor.range.first, next, last };
-                let entries: Vec<Bytes> =
-                    match self.reader.fetch(post("/v1/backup/entries", &cursor)?.impatient()) {
-                        Err(_) if node != leader => {
-                            self.silent.lock().insert(node);
-                            break;
-                        }
-                        entries => entries?,
-                    };
+                let request = post("/v1/backup/entries", &cursor)?.impatient();
+                let Ok(entries) = self.reader.fetch::<Vec<Bytes>>(request) else {
+                    self.silent.lock().insert(node);
+                    break;
+                };
                 if entries.is_empty() {
                     break;
                 }
@@ -163,6 +159,11 @@ impl Capture<'_> {
                 }
             }
         }
+        // The next cut is cheaper than the whole shard.
+        ensure!(
+            next > last || !self.silent.lock().contains(&leader),
+            "a shard's leader has stopped answering"
+        );
         Ok(next > last && since.last < shard.bookmark.first)
     }
 }

@@ -172,10 +172,13 @@ impl<'a> Follower<'a> {
             Some(base) => (&base.shards[..], base.layers.clone(), base.based_at),
             None => (&[][..], Vec::new(), taken_at),
         };
+        let Settings { every, renew_every, .. } = self.settings;
+        let is_late = taken_at.duration_since(self.last.1).unsigned_abs() > every + every / 4;
+        let hurries_at = Instant::now() + if is_late { Duration::ZERO } else { every / 4 };
         let name = layers::name_for(number);
         let draft = layers::draft(&self.archive, &name);
         let (index, layer) = draft.or_discard(|| {
-            let index = capture(client, &draft, before, shards, self.settings)?;
+            let index = capture(client, &draft, before, shards, hurries_at, renew_every)?;
             // Otherwise its logs have proved which cluster it is.
             if index.is_whole() {
                 self.claim_place(client)?;
