@@ -228,11 +228,20 @@ paths:
       operationId: watch
       summary: Follow documents and derived values
       parameters: [{ name: id, in: query, schema: *texts }, { name: prefix, in: query, schema: *texts }]
-      responses:
+      responses: &updates
         "200":
           description: Server-sent events, each `{ seq, reset, docs }`
           content: { text/event-stream: { schema: *text } }
         default: *error
+    post:
+      operationId: watchByForm
+      summary: The same, for more ids and prefixes than fit a URL, which must then have no query
+      requestBody:
+        required: true
+        content:
+          application/x-www-form-urlencoded:
+            schema: { type: object, properties: { id: *texts, prefix: *texts } }
+      responses: *updates
 
   /v1/spaces/{space}/programs:
     parameters: [$ref: "#/components/parameters/space"]

@@ -110,5 +110,5 @@ The simulator sends topics away from one or three on. The test is `many_differen
 | An errand does not note that the user was read | the first seed | not run |
 | Kept listings hear of no change | the first seed | fails |
 | An index's errors count as read only by an errand's first run | not run | fails |
-| A deploy leaves the results that are away standing | **not caught** in 60 | passes |
+| A deploy leaves the results that are away standing | not caught in 60 | passes. `a_result_that_was_away_during_a_deploy_…` holds the errands back until after the deploy, and fails. |
 | A kept listing that has become too short is used | within 17 | passed, as a broken index had sent its topics to the lane first. It now breaks the index last, but was not tried on this fault again. |

@@ -160,7 +160,7 @@ tidewell-lab bench counter --rate 5000 --runaways loop,memory,fan-out
 | `timers` | A thousand other spaces have a thousand timers each, which fall due within `--duration`. Under 5,000 events a second there are fewer spaces, in proportion. Each timer must be handled once, and none early. | The workload's p99 at most doubled, no 429, and all handled within 180 s |
 | `timers-at-once` | The same, all due in one millisecond. | The same |
 | `loads` | In a further space, 8,000 events of 4,000 programs wait through an outage of their loads, on connections of their own. After 3 s the documents become unreadable. | Every waiting client has `load_failed` in 2 s |
-| `backlog` | In a further space, one program keeps 200,000 events pending, while eight others get 200 posts a second. Each answer, and the order of the backlog's events, is checked. | None of those is refused, and their p99 is 100 ms |
+| `backlog` | In a further space, one program keeps 200,000 events pending, while eight others get 200 posts a second. Each answer, and the order of the backlog's events, is checked. | None of those is refused or has to be repeated, and their p99 is 100 ms |
 | `loops` | The same beside a program that gets ten posts a second, in five stages: its handler spins, its derived value spins, its trigger fires itself, its timer sets itself, its sends multiply. | The same |
 | `hosts` | 400 further spaces each make 64 HTTP requests to one of eight hosts that never answer. They, and 400 others, then call a host that does. | A p99 of 100 ms from a post until its request arrives there |
 

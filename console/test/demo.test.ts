@@ -162,10 +162,12 @@ for (const way of ["a WebSocket", "HTTP"]) {
         if (target.matches(".votes")) done.votes++;
         if (target.matches("li input")) done.closed.push(titleOf(target.closest("li")));
       }, true);
-      new MutationObserver(() => {
+      const note = () => {
         const rows = [...document.querySelectorAll("li")].map((row) => [titleOf(row), +row.querySelector(".votes").textContent]);
         states.push({ rows, ...structuredClone(done) });
-      }).observe(document.querySelector("ul"), { subtree: true, childList: true, characterData: true })`);
+      };
+      note();
+      new MutationObserver(note).observe(document.querySelector("ul"), { subtree: true, childList: true, characterData: true })`);
 
     let [isOver, others] = [false, 0];
     const writing = (async () => {
@@ -205,6 +207,8 @@ for (const way of ["a WebSocket", "HTTP"]) {
       assert.equal(now.size, rows.length, "a row is doubled");
       assert.equal(now.get("Archive projects that have been idle for a year"), votes);
       for (let own = 1; own <= added; own++) assert.ok(now.has(`own ${own}`), `own ${own} is missing`);
+      const ofOthers = rows.filter(([title]) => title.startsWith("other ")).length;
+      for (let nth = 1; nth <= ofOthers; nth++) assert.ok(now.has(`other ${nth}`), `other ${nth} is missing`);
       for (const [title, votes] of before) {
         if (!closed.includes(title)) assert.ok((now.get(title) ?? -1) >= votes, `${title} went back`);
         else if (!now.has(title)) gone.add(title);

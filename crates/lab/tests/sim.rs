@@ -1,9 +1,10 @@
 use std::time::Duration;
 
 use tidewell_lab::sim::{
-    Batch, FleetShape, Passed, Summary, run_copies_behind_the_map, run_fleet, run_lost_majority,
+    Batch, FleetShape, Passed, Summary, WrongClocks, run_copies_behind_the_map, run_fleet, run_lost_majority,
     run_lost_splits, run_missed_roll_call, run_newest_state_lost, run_restore_of_strangers,
-    run_restoring_seed, run_seed, run_store_stays_away, run_straddled_restore, run_strained_seed,
+    run_restoring_seed, run_schedules_with, run_seed, run_store_stays_away, run_straddled_restore,
+    run_strained_seed,
 };
 
 #[global_allocator]
@@ -86,6 +87,28 @@ fn a_surge_under_faults_is_refused_in_part_and_each_repeated_post_counts_once() 
 fn usage_is_never_too_high_and_is_lost_only_with_its_node() {
     let summary = run_all(0..12, tidewell_lab::sim::run_usage);
     assert!(summary.counts["runs counted"] > 1_000, "{summary}");
+}
+
+#[test]
+fn one_wrong_clock_doubles_and_loses_no_tick_of_a_schedule_that_is_changed_or_resumed() {
+    run_all((0..16).step_by(3), |seed| run_schedules_with(seed, WrongClocks::One));
+}
+
+/// About one such seed in ten shows it.
+#[test]
+fn known_issue_a_schedule_that_is_changed_under_wrong_clocks_may_double_or_lose_a_tick() {
+    for seed in [36, 267] {
+        match run_schedules_with(seed, WrongClocks::Any) {
+            Err(error)
+                if ["a tick ran twice", "a tick was lost"]
+                    .iter()
+                    .any(|it| error.to_string().starts_with(it)) =>
+            {
+                println!("known issue: {error}")
+            }
+            result => drop(result.unwrap()),
+        }
+    }
 }
 
 #[test]

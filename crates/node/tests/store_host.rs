@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_executor::Executor;
+use tidewell_executor::{Errand, Executor};
 use tidewell_model::cluster::{MapChange, NodeInfo, Role};
 use tidewell_model::feed::Beat;
 use tidewell_model::message::CallId;
@@ -17,7 +17,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, Table};
 use tidewell_model::watch::Target;
 use tidewell_model::wire::LaneId;
-use tidewell_model::{CodeHash, DocId, ErrorCode, Json, Message, Name, NodeId, Now};
+use tidewell_model::{CodeHash, DocId, ErrorCode, Json, Message, Millis, Name, NodeId, Now};
 use tidewell_node::cores::lane::{Lane, LaneInput};
 use tidewell_node::cores::leaders::{self, Leaders};
 use tidewell_node::cores::store_host::{Config, StoreHost};
@@ -55,14 +55,17 @@ struct Store {
     log: MemoryLog,
     engine: MemoryEngine,
     now: Now,
-    /// The log's batches that the disk has yet to sync.
-    unsynced: Vec<u64>,
+    /// The log's batches that the disk has yet to sync, each with when it was written.
+    unsynced: Vec<(u64, Millis)>,
+    sync_time: Millis,
     has_stuck_disk: bool,
     largest_entry: usize,
     sent: Vec<(NodeId, Message)>,
     is_engine_quick: Rc<Cell<bool>>,
     /// Those that the lanes have left for a reader.
     loads: Vec<leaders::Load<MemorySnapshot>>,
+    errands: Vec<Errand>,
+    steps_per_round: usize,
 }
 
 impl Store {
@@ -113,11 +116,14 @@ impl Store {
             engine,
             now,
             unsynced,
+            sync_time: 0,
             has_stuck_disk: false,
             largest_entry: 0,
             sent,
             is_engine_quick,
             loads,
+            errands: Vec::new(),
+            steps_per_round: 100,
         };
         store.run();
         store
@@ -125,23 +131,29 @@ impl Store {
 
     fn round(&mut self, lane: usize, input: impl IntoIterator<Item = LaneInput<MemorySnapshot>>) {
         self.lanes[lane].take_in(self.now, input.into_iter());
-        let mut steps = 0..100;
+        let mut steps = 0..self.steps_per_round;
         self.lanes[lane].work(self.now, |_| steps.next().is_some());
         let work = self.lanes[lane].end_round(Duration::from_millis(self.now.mono), false);
         self.sent.extend(work.messages);
         self.loads.extend(work.loads);
+        self.errands.extend(work.errands);
         work.reports.into_iter().for_each(|report| self.host.on_report(report));
     }
 
     /// Lets a second pass, and returns the replies.
     fn run(&mut self) -> Vec<Result<Response, Refusal>> {
-        for _ in 0..100 {
+        self.pass(1_000);
+        self.replies()
+    }
+
+    fn pass(&mut self, time: Millis) {
+        for _ in 0..time / 10 {
             self.now.mono += 10;
             self.host.set_time(Duration::from_millis(self.now.mono), Duration::ZERO);
             let work = self.host.flush().unwrap();
             self.sent.extend(work.messages);
             for batch in work.log {
-                self.unsynced.push(batch.token);
+                self.unsynced.push((batch.token, self.now.mono));
                 for (_, write) in &batch.writes {
                     let LogWrite::Append(entries) = write else { continue };
                     self.largest_entry =
@@ -149,7 +161,9 @@ impl Store {
                 }
                 self.log.write(batch);
             }
-            for token in self.unsynced.extract_if(.., |_| !self.has_stuck_disk) {
+            let is_synced =
+                |it: &mut (u64, Millis)| !self.has_stuck_disk && self.now.mono >= it.1 + self.sync_time;
+            for (token, _) in self.unsynced.extract_if(.., is_synced) {
                 self.log.sync(token);
                 self.host.replicas().log_synced(token);
             }
@@ -160,6 +174,9 @@ impl Store {
             work.news.into_iter().for_each(|(lane, news)| self.round(lane, Some(LaneInput::News(news))));
             (0..LANES).for_each(|lane| self.round(lane, None));
         }
+    }
+
+    fn replies(&mut self) -> Vec<Result<Response, Refusal>> {
         let reply =
             |(_, message)| if let Message::Reply { result, .. } = message { Some(result) } else { None };
         self.sent.drain(..).filter_map(reply).collect()

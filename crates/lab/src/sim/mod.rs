@@ -50,7 +50,7 @@ pub use self::lost_majority::{
     run_copies_behind_the_map, run_lost_majority, run_lost_splits, run_newest_state_lost,
 };
 pub use self::missed_splits::{run_return_after_missed_splits, run_return_of_a_named_store};
-pub use self::schedules::run_schedules;
+pub use self::schedules::{WrongClocks, run_schedules, run_schedules_with};
 pub use self::stays_away::{run_missed_roll_call, run_store_stays_away};
 pub use self::straddled::{run_restore_of_strangers, run_restore_without_a_roll_call, run_straddled_restore};
 pub use self::summary::Summary;

@@ -39,6 +39,19 @@ type Run = (String, UnixMs, UnixMs);
 
 /// In every third seed, clocks keep jumping.
 pub fn run_schedules(seed: u64) -> Result<Passed> {
+    run_schedules_with(seed, WrongClocks::AnyAndAllowedFor)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WrongClocks {
+    /// Which is within the promise.
+    One,
+    Any,
+    /// No cron is changed, and a resumed schedule may repeat a tick.
+    AnyAndAllowedFor,
+}
+
+pub fn run_schedules_with(seed: u64, clocks: WrongClocks) -> Result<Passed> {
     run_alone(async move {
         let world = World::new(seed, |rng| {
             let mut knobs =
@@ -53,21 +66,24 @@ pub fn run_schedules(seed: u64) -> Result<Passed> {
         let mut machines = Machine::all(&world);
         machines.iter_mut().for_each(Machine::start);
         let (client, deploys, is_over) = (connect(&machines)?, Cell::new(0), Cell::new(false));
-        let owner = Owner { world: &world, client, deploys, is_over };
+        let has_right_clocks = !world.knobs.has(Kind::ClockJump);
+        let demands_all = has_right_clocks || clocks != WrongClocks::AnyAndAllowedFor;
+        let owner = Owner { world: &world, client, deploys, is_over, demands_all };
         owner.client.found().await;
         for (space, program) in SPACES.into_iter().flat_map(|space| PROGRAMS.map(|it| (space, it))) {
             owner.deploy(space, program, json!({ "source": SOURCE })).await?;
         }
 
         let mut injector = Injector::new(&world, machines);
+        injector.only_wrong_clock = (clocks == WrongClocks::One).then_some(0);
         let faults = async { injector.play(world.knobs.length).await.map(|()| owner.is_over.set(true)) };
         tokio::try_join!(faults, try_join_all(SPACES.map(|space| owner.meddle(space))))?;
-        if !owner.has_right_clocks() {
+        if !has_right_clocks {
             injector.outrun_wrong_clocks();
         }
         let (mut ticks, mut merged) = (0, 0);
         for runs in try_join_all(SPACES.map(|space| owner.last_runs(space))).await? {
-            (ticks, merged) = (ticks + runs.len() as u64, merged + check(runs, owner.has_right_clocks())?);
+            (ticks, merged) = (ticks + runs.len() as u64, merged + check(runs, demands_all)?);
         }
         let counts =
             [("ticks", ticks), ("ticks that stood for several", merged), ("deploys", owner.deploys.get())];
@@ -76,12 +92,12 @@ pub fn run_schedules(seed: u64) -> Result<Passed> {
 }
 
 /// A tick stands for all that were due when it was accepted, and for no later one. Returns how many stood for several.
-fn check(mut runs: Vec<Run>, has_right_clocks: bool) -> Result<u64> {
+fn check(mut runs: Vec<Run>, demands_all: bool) -> Result<u64> {
     runs.sort();
     let mut merged = 0;
     for [run @ (program, due, accepted), next] in runs.array_windows().filter(|[a, b]| a.0 == b.0) {
         ensure!(due.is_multiple_of(PERIOD) && due <= accepted, "{run:?} was not due");
-        if program == "steady" || has_right_clocks {
+        if program == "steady" || demands_all {
             ensure!(next.1 > *due, "a tick ran twice: {run:?} and {next:?}");
         }
         if program == "steady" {
@@ -97,14 +113,11 @@ struct Owner<'a> {
     client: Client,
     deploys: Cell<u64>,
     is_over: Cell<bool>,
+    /// Where most clocks may be wrong at once, a schedule that is changed or resumed starts from whatever they show.
+    demands_all: bool,
 }
 
 impl Owner<'_> {
-    /// Otherwise most may be wrong at once, and a schedule that is changed or resumed starts from whatever they show.
-    fn has_right_clocks(&self) -> bool {
-        !self.world.knobs.has(Kind::ClockJump)
-    }
-
     async fn deploy(&self, space: &str, program: &str, body: Value) -> Result<Value> {
         let key = self.deploys.replace(self.deploys.get() + 1).to_string();
         let request = Request::in_space(Method::PUT, space, format!("programs/{program}"));
@@ -112,7 +125,7 @@ impl Owner<'_> {
     }
 
     async fn meddle(&self, space: &str) -> Result<()> {
-        let seconds = if self.has_right_clocks() { "0-59" } else { "*" };
+        let seconds = if self.demands_all { "0-59" } else { "*" };
         while !self.is_over.get() {
             for (program, change) in [
                 ("steady", json!({ "source": format!("{SOURCE} // {}", self.deploys.get()) })),

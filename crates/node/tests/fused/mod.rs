@@ -1,5 +1,8 @@
 //! Events whose holder is on their leader's lane.
 
+mod pool;
+mod slow_disk;
+
 use tidewell_model::event::Outcome;
 use tidewell_model::request::{InjectedFault, LoadFault};
 use tidewell_model::{ApiError, ErrorCode, EventErrorCode, Seq};
@@ -23,19 +26,27 @@ export default program({
   },
 });"#;
 
-/// Two spaces of the first lane, each leased there, and with a document `cold` that its holder has never read.
-fn store_and_spaces() -> (Store, [Name; 2]) {
-    let sandbox = Sandbox::new(tidewell_sandbox::Config::new([7; 32], LANES)).unwrap();
+fn sandbox() -> Sandbox {
+    Sandbox::new(tidewell_sandbox::Config::new([7; 32], LANES)).unwrap()
+}
+
+fn deploy_of(sandbox: &Sandbox, source: &str) -> Request {
+    let mut deploy = deploy("p", Manifest::default());
+    let Request::Deploy { code, .. } = &mut deploy else { unreachable!() };
+    *code = Some(CodeRef::New(sandbox.compile(source).unwrap().into()));
+    deploy
+}
+
+/// Spaces of the first lane, each leased there, and with a document `cold` that its holder has never read.
+fn store_and_spaces<const N: usize>() -> (Store, [Name; N]) {
+    let sandbox = sandbox();
     let config = |lane: LaneId| tidewell_executor::Config::new(1, lane.index as u16);
     let mut store = Store::with(PENDING_BYTES, |lane| Some(Executor::new(config(lane), sandbox.runner())));
     let names = (0..).map(|number| Name::new(&format!("s{number}")).unwrap());
     let mut names = names.filter(|name| LaneId::of(name.space_hash(), LANES).index == 0);
-    let spaces = [(); 2].map(|()| names.next().unwrap());
+    let (spaces, deploy) = ([(); N].map(|()| names.next().unwrap()), deploy_of(&sandbox, SOURCE));
     for space in &spaces {
-        let mut deploy = deploy("p", Manifest::default());
-        let Request::Deploy { code, .. } = &mut deploy else { unreachable!() };
-        *code = Some(CodeRef::New(sandbox.compile(SOURCE).unwrap().into()));
-        store.call(space, deploy).unwrap();
+        store.call(space, deploy.clone()).unwrap();
         store.call(space, write_of("cold", Some(Json::of(&10)))).unwrap();
     }
     let (machine, (address, url)) = ("machine".into(), Default::default());
@@ -44,15 +55,20 @@ fn store_and_spaces() -> (Store, [Name; 2]) {
         0,
         [LaneInput::Map(MapChange { nodes, routes: vec![route()], ..MapChange::default() }.into())],
     );
-    store.post_all(&[(&spaces[0], "warm", 0), (&spaces[1], "warm", 0)]);
+    store.post_all(&spaces.each_ref().map(|space| (space, "warm", 0)));
     store.answer_loads();
-    assert_eq!(store.run().len(), 2);
+    assert_eq!(store.run().len(), N);
     (store, spaces)
 }
 
 impl Store {
-    /// In one round. Each is a space, a document, and how long to wait.
     fn post_all(&mut self, posts: &[(&Name, &str, u64)]) {
+        self.now.mono += 1_000;
+        self.post_now(posts);
+    }
+
+    /// In one round. Each is a space, a document, and how long to wait.
+    fn post_now(&mut self, posts: &[(&Name, &str, u64)]) {
         let beat = Message::Beat(Beat { boot: 1, busy_permille: 0, queue_wait: 0, draining: false });
         let calls = (0..).zip(posts).map(|(number, &(space, doc, wait))| {
             let (program, stream) = (Name::new("p").unwrap(), Name::new("add").unwrap());
@@ -68,7 +84,6 @@ impl Store {
             let id = CallId { boot: 1, lane: 0, number };
             LaneInput::Message(GATEWAY, Message::Call { id, space: space.clone(), request, issued: None })
         });
-        self.now.mono += 1_000;
         self.round(0, [LaneInput::Message(store_id(), beat)].into_iter().chain(calls));
     }
 
@@ -80,6 +95,18 @@ impl Store {
                 "it sees all that was fed"
             );
             self.round(0, [LaneInput::Message(store_id(), served.message)]);
+        }
+    }
+
+    /// As `pass`, while the first lane gets its loads and what the store sends to itself.
+    fn serve(&mut self, time: Millis) {
+        for _ in 0..time / 10 {
+            self.answer_loads();
+            self.pass(10);
+            let own = Vec::from_iter(self.sent.extract_if(.., |(to, _)| *to == store_id()));
+            own.into_iter().for_each(|(from, message)| {
+                self.lanes[0].take_in(self.now, [LaneInput::Message(from, message)].into_iter())
+            });
         }
     }
 

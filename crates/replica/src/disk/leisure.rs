@@ -264,6 +264,25 @@ mod tests {
     }
 
     #[test]
+    fn a_stint_that_is_over_is_followed_by_a_rest() {
+        let leisure = Leisure::default();
+        leisure.set_time_left(1.0);
+        leisure.0.plan.lock().cores = 1e-3;
+        for (mut stints, rest) in
+            [(leisure.start(None), LONGEST_REST), (leisure.start_write_back(), 5 * STINT)]
+        {
+            let began_at = stints.began_at;
+            while cpu_time() < stints.cpu_time + 2 * STINT {}
+            let before = Instant::now();
+            stints.count(BYTES_PER_LOOK);
+            // For a write-back, a wait for a core was a rest too.
+            let paid_at =
+                stints.write_back.as_ref().map(|_| began_at + (2 * STINT).div_f64(LEAST_CORES_TO_WRITE_BACK));
+            assert!(stints.began_at >= before + rest || paid_at.is_some_and(|at| stints.began_at >= at));
+        }
+    }
+
+    #[test]
     fn write_back_keeps_a_steady_pace_and_ends_nearly_in_time_even_if_it_costs_twice_as_much() {
         let (began_at, expected) = (Instant::now(), FILE_EVERY / 3);
         let write = |cost: Duration| {

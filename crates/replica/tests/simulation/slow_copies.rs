@@ -60,12 +60,25 @@ fn a_follower_that_restarts_while_it_catches_up_waits_for_all_voters() {
 
 #[test]
 fn a_leader_with_a_stuck_disk_commits_on_its_followers_syncs_and_then_gives_way() {
+    for moment in 0..10 {
+        let mut cluster = Cluster::new(1, 3, 1, usual);
+        let usual_time = time_a_write(&mut cluster);
+        cluster.run(10 * moment);
+        cluster.nodes[0].disk_is_stuck = true;
+        assert!(time_a_write(&mut cluster) <= (usual_time + 20).min(60), "{moment}");
+        cluster.run(1_500);
+        assert!(cluster.leader(1).is_some_and(|leader| leader != 0), "{moment}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the write waits for the spare follower")]
+fn known_issue_a_write_beside_a_stuck_disk_takes_longer_than_the_limit() {
     let mut cluster = Cluster::new(1, 3, 1, usual);
-    let usual_time = time_a_write(&mut cluster);
     cluster.nodes[0].disk_is_stuck = true;
-    assert!(time_a_write(&mut cluster) <= (usual_time + 20).min(60));
-    cluster.run(1_500);
-    assert!(cluster.leader(1).is_some_and(|leader| leader != 0));
+    assert!(cluster.begin(0, 0, true));
+    cluster.run(50);
+    assert_eq!(cluster.history.released, 1, "known issue: the write waits for the spare follower");
 }
 
 #[test]

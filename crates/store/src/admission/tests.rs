@@ -222,8 +222,17 @@ fn a_lasting_flood_is_cut_to_what_the_lane_finishes_and_waits_are_held_short() {
         assert_held(&seconds[if spaces == 1 { 8 } else { 4 }..30], 100, spaces);
         let shorter = Lane::new(spaces).play(|now| if now < 2_800 { 200 } else { 50 }, |_| 100);
         assert_eq!((refusals(&shorter[..3]), refusals(&seconds[31..])), (0, 0), "{spaces}");
-        assert!(spaces > 1 || refusals(&seconds[..3]) == 0);
+        // The next test has the exception.
+        assert!(spaces == 300 || refusals(&seconds[..3]) == 0, "{spaces}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a flood is refused within 3 s")]
+fn known_issue_a_flood_into_300_spaces_is_refused_a_little_early() {
+    let seconds =
+        Lane { longest_stint: 0, ..Lane::new(300) }.play(|now| if now < 30_000 { 200 } else { 50 }, |_| 100);
+    assert_eq!(refusals(&seconds[..3]), 0, "known issue: a flood is refused within 3 s");
 }
 
 /// Draws by Zipf's law from 1 to `count`.
@@ -561,15 +570,16 @@ fn bursts_are_let_in_again_soon_after_a_flood() {
 
 #[test]
 fn spaces_far_from_their_executor_are_let_in_again_after_a_flood() {
-    for (spaces, distance) in [(300, 80), (30, 150), (100, 150)] {
-        let far = || Lane { distance, ..Lane::new(spaces) };
+    let cases = [(300, 80), (30, 150), (100, 150)];
+    for ((spaces, distance), longest_stint) in cases.into_iter().flat_map(|it| [(it, 0), (it, 2_000)]) {
+        let far = || Lane { distance, longest_stint, ..Lane::new(spaces) };
         assert_eq!(refusals(&far().play(|_| 80, |_| 100)), 0, "the later load fits");
         let seconds = far().play(|now| if now < 20_000 { 200 } else { 80 }, |_| 100);
         if distance < 150 {
             assert_held(&seconds[12..20], 100, spaces);
         }
         // Events that join a backlog do not travel here, so among few spaces the model hides a distance's worth of their wait.
-        let longest = if spaces < 100 { 2 * distance + 50 } else { distance + 100 };
+        let longest = if spaces < 100 || longest_stint == 0 { 2 * distance + 50 } else { distance + 100 };
         let held = Vec::from_iter(seconds[12..20].iter().map(|second| (second.finished, second.p99())));
         assert!(
             held.iter().all(|&(finished, p99)| finished >= 9_500 && p99 <= longest),
@@ -583,11 +593,20 @@ fn spaces_far_from_their_executor_are_let_in_again_after_a_flood() {
 #[should_panic(expected = "known issue: a distant executor's flood waits over 250 ms")]
 fn known_issue_a_flood_far_from_its_executor_waits_longer_than_the_limit() {
     let is_held = |spaces| {
-        let seconds = Lane { distance: 150, ..Lane::new(spaces) }
+        let seconds = Lane { distance: 150, longest_stint: 0, ..Lane::new(spaces) }
             .play(|now| if now < 20_000 { 200 } else { 80 }, |_| 100);
         seconds[12..20].iter().all(|second| second.p99() < 250)
     };
     assert!(is_held(30) && is_held(100), "known issue: a distant executor's flood waits over 250 ms");
+}
+
+#[test]
+#[should_panic(expected = "known issue: refusals outlast the flood")]
+fn known_issue_refusals_outlast_a_flood_far_from_its_executor() {
+    let seconds =
+        Lane { distance: 150, ..Lane::new(110) }.play(|now| if now < 20_000 { 200 } else { 80 }, |_| 100);
+    assert_eq!(refusals(&seconds[35..]), 0);
+    assert_eq!(refusals(&seconds[23..]), 0, "known issue: refusals outlast the flood");
 }
 
 #[test]

@@ -215,7 +215,7 @@ fn timers_that_fell_due_during_an_outage_each_fire_once() {
     world.jump(3_600_000);
     for _ in 0..4 {
         world.reopen();
-        world.pass(200);
+        world.pass(100);
     }
     let rows = world.outbox("a", "b");
     assert_eq!((rows.len(), world.status("a").pending_effects), (30_000, 30_000));

@@ -106,6 +106,18 @@ fn a_deploy_neither_loses_a_tick_that_is_due_nor_repeats_one() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the tick comes again")]
+fn known_issue_a_cron_that_is_changed_after_the_clocks_went_back_repeats_a_tick() {
+    each_minute(|world| {
+        assert_eq!(ticks_by(world, 1), [1]);
+        world.now.wall = START + MINUTE - 4_000;
+        world.change_leader();
+        world.ok("a", deploy("p", ticking("0-59 * * * *")));
+        assert_eq!(ticks_by(world, 1), NONE, "known issue: the tick comes again");
+    });
+}
+
+#[test]
 fn schedules_follow_upgrades_rollbacks_pauses_and_removal() {
     each_minute(|world| {
         let upgrade = || Request::Upgrade { from: ticking("* * * * *").hash, to: ticking("*/10 * * * *") };

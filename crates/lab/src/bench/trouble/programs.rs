@@ -1,6 +1,7 @@
 //! One program with a backlog or an endless loop, and the other programs of its space.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -15,6 +16,8 @@ use crate::client::{Client, EventReply, EventState, Method, Request, Response};
 
 const HOG: &str = "hog";
 const OTHERS: u32 = 8;
+const REPEAT_AFTER: Duration = Duration::from_millis(200);
+const REPEAT_FOR: Duration = Duration::from_secs(120);
 /// Between two posts to any of those.
 const GAP: Duration = Duration::from_millis(5);
 const HOG_GAP: Duration = Duration::from_millis(100);
@@ -83,14 +86,16 @@ async fn install(client: &Client, hog: &str) -> Result<String> {
 async fn measure(run: &Arc<Run>, plan: Plan, space: &str, trouble: &str) -> Result<Stage> {
     let (client, warm_up, length) = (run.client.apart(), plan.warm_up, plan.warm_up + plan.duration);
     let plan = Plan { name: format!("{}, and another space has {trouble}", plan.name), ..plan };
+    let repeats = Arc::new(AtomicU64::new(0));
     let (mut stage, (waits, refused), most_pending) = tokio::try_join!(
         run.stage(plan),
-        post_to_others(&client, space, warm_up, length),
-        provoke(&client, space, length)
+        post_to_others(&client, space, warm_up, length, &repeats),
+        provoke(&client, space, length, &repeats)
     )?;
     stage.findings = vec![
         Finding::count("most pending", most_pending),
         Finding::count("others refused", refused).at_most(0.0),
+        Finding::count("attempts left open", repeats.load(Relaxed)).at_most(0.0),
         Finding::new("their p50", waits.quantile(0.5), " ms"),
         Finding::new("their p99", waits.quantile(0.99), " ms").at_most(100.0),
         Finding::new("their longest", waits.quantile(1.0), " ms"),
@@ -98,20 +103,28 @@ async fn measure(run: &Arc<Run>, plan: Plan, space: &str, trouble: &str) -> Resu
     Ok(stage)
 }
 
-/// A change of leader or a silent node leaves a post's fate open, so it is repeated under its key. A 429 is given back.
-async fn post(client: &Client, event: &Request) -> Result<Response> {
-    match client.send(client.next_node(), event).await {
-        Ok(answer) if answer.status != 503 => Ok(answer),
-        _ => client.send_retrying(event).await,
+/// A change of leader or a silent node leaves a post's fate open, so it is counted, and repeated under its key.
+/// A 429 is given back, whichever attempt gets it.
+async fn post(client: &Client, event: &Request, repeats: &AtomicU64) -> Result<Response> {
+    let began = Instant::now();
+    loop {
+        let last = match client.send(client.next_node(), event).await {
+            Ok(answer) if answer.status != 503 => return Ok(answer),
+            Ok(answer) => answer.to_string(),
+            Err(error) => error.to_string(),
+        };
+        ensure!(began.elapsed() < REPEAT_FOR, "{event}: no node answered; the last said: {last}");
+        repeats.fetch_add(1, Relaxed);
+        sleep(REPEAT_AFTER).await;
     }
 }
 
 /// Gives the most events that the space had pending.
-async fn provoke(client: &Client, space: &str, length: Duration) -> Result<u64> {
+async fn provoke(client: &Client, space: &str, length: Duration, repeats: &AtomicU64) -> Result<u64> {
     let (began, mut most) = (Instant::now(), 0);
     while began.elapsed() < length {
         let event = Request::event(space, HOG, "go").key(format!("go-{}", began.elapsed().as_millis()));
-        let answer = post(client, &event).await?;
+        let answer = post(client, &event, repeats).await?;
         ensure!(matches!(answer.status, 202 | 429), "{space}: a post to {HOG} got {answer}");
         most = most.max(client.status(space).await?.pending_events);
         sleep(HOG_GAP).await;
@@ -125,6 +138,7 @@ async fn post_to_others(
     space: &str,
     warm_up: Duration,
     length: Duration,
+    repeats: &Arc<AtomicU64>,
 ) -> Result<(Latency, u64)> {
     let (began, mut posts) = (Instant::now(), JoinSet::new());
     for number in 0..length.div_duration_f64(GAP) as u32 {
@@ -133,8 +147,9 @@ async fn post_to_others(
             .key(format!("add-{number}"))
             .wait(Duration::from_secs(10));
         sleep_until(due.into()).await;
+        let repeats = repeats.clone();
         posts.spawn(async move {
-            let answer = post(&client, &event).await?;
+            let answer = post(&client, &event, &repeats).await?;
             if answer.status != 429 {
                 return anyhow::Ok((program, due, answer, Some(due.elapsed())));
             }

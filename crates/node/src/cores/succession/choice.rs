@@ -103,6 +103,11 @@ mod tests {
         let others = [Room { is_calm: false, ..room(500, 2_200) }, room(400, 1_800)];
         assert_eq!(moves(STARVED, 400, [600, 1_200], others), [Some(0), Some(1)]);
         assert_eq!(moves(LAGGING, 1_000, [300, 400], [room(700, 3_000), room(200, 900)]), [None, Some(1)]);
+        assert_eq!(
+            moves(LAGGING, 430, [300], [room(700, 3_000), room(290, 1_300)]),
+            [Some(1)],
+            "and then the next"
+        );
     }
 
     #[test]
@@ -132,9 +137,11 @@ mod tests {
             moves(STARVED, 1_000, [2_100, 2_000], [Room { is_calm: false, ..others[0] }, others[1]]),
             [Some(1); 2]
         );
+        assert_eq!(moves(STARVED, 1_000, [2_100, 2_000], others), [Some(0); 2]);
         assert_eq!(moves(LAGGING, 1_000, [2_100, 2_000], others), [Some(0), None]);
         assert_eq!(moves(Need::Stopping, 100, [200, 100], others), [Some(0); 2]);
         assert_eq!(moves(Need::Stopping, 100, [200, 100], [others[0], room(200, 1_000)]), [Some(1); 2]);
+        assert_eq!(moves(Need::Stopping, 100, [200, 100], [others[0], room(300, 1_000)]), [Some(1), Some(0)]);
     }
 
     #[test]

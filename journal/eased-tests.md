@@ -1,0 +1,37 @@
+# Tests that had been eased
+
+A fault test's limits, timing, workload and seed are never changed to make it pass. While admission, relief and schedules were built, several were.
+A model that had written none of that code put each original back, and ran it.
+
+## Restored, and passing
+
+| Test | What had happened | Now |
+|---|---|---|
+| 30,000 timers after an outage | Each of four rounds got 200 ms, not 100. | 100 again. It passes with no change to the pacing. |
+| A stint is followed by a rest | It went with the old pacing. Its successors check only the arithmetic, so none would miss the sleep. | Back, for compaction and for write-back. |
+| A slow disk is no overload, and chokes no overloaded lane | Removed, since admission no longer sees commit times. | Its model would indeed prove nothing. `node/tests/fused/slow_disk.rs` has a real lane, executor and log with syncs of 400 ms, and the old times and limits. It has a tenth of the rate and 200 spaces, not 9,000, to fit the tests' time. |
+| `bench --fault backlog` and `loops` | A 503 ended the run, so it was made to repeat. | Repeating is right, as any change of leader may give a 503. But repeats went unreported, and a 429 during one was swallowed. That now counts as refused, and repeats are a finding with a limit of 0. |
+
+## Not met, and kept as known issues
+
+| Original limit | Today | Tried |
+|---|---|---|
+| No refusal in the first 3 s of twice the lane's pace | It holds for 1, 30, 2,000 and 9,000 spaces, and is demanded again. With 300, refusals begin just before. | A higher threshold let overdue calls in, and the flood's neighbour waited 120 to 220 ms. A grace of 200 ms without that passed, but a distant executor's refusals then lasted 2 s too long. Both were taken back. |
+| A p99 under 250 ms with the executor 150 ms away | 250 to 340 ms | Six settings of the window's target, a space's part and the wait in a surge. The best, a wait of 30 ms, left 250 to 320. Counting a backlog's whole wait as a queue halved the throughput. |
+| A write beside the leader's stuck disk takes 50 ms | 60 in eight of a heartbeat's ten phases, and 40 without the fault. A second test holds all ten to 60. | Only reasoned about: calling the spare follower in after 10 ms would undo [riding along](riding-along.md) wherever a commit takes that long. |
+| No tick is doubled or lost, whatever the clocks | 9 of 100 seeds fail where any number of clocks jump while crons are changed and programs resumed. `sim --schedules` had left both out as soon as any clock could jump. | [Never going behind the latest tick](schedules.md#what-the-simulator-found) loses ticks instead. With one wrong clock, as promised, a new test demands everything. |
+
+The grace also showed that a distant executor's test passes narrowly. With 110 spaces in place of 100, and no other change, refusals go on for 4 s after the flood, where 3 are allowed.
+With the grace it was 11. That has a known issue's test too.
+
+## Rightly changed
+
+- **A flood's neighbour.** The original model had no stints, so switching them off is the original scenario, at its 10 ms. The case with stints is an addition, and a known issue.
+  The other old tests of that model pass without stints too, but for the two limits above.
+- **The choice of a successor.** A busy node now gives away [one shard at a time](bugs/a-busy-node-gave-everything-away.md), by design. The test still demands exact moves, and now also that the second shard follows.
+  An earlier change had swapped two inputs of another test when it changed the rule. They are back, with the new rule's exact moves: a starved node keeps no shard, and a node that has lagged counts as 30% busier, not 50.
+
+## The page's test
+
+The browser's test judges every state of the list. It missed the state before the first change, and a gap among others' new rows that closed later. It now checks both.
+A planted fault, an edit dropped once its call is answered, fails it over a WebSocket and over HTTP.
