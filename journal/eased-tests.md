@@ -19,10 +19,17 @@ A model that had written none of that code put each original back, and ran it.
 | No refusal in the first 3 s of twice the lane's pace | It holds for 1, 30, 2,000 and 9,000 spaces, and is demanded again. With 300, refusals begin just before. | A higher threshold let overdue calls in, and the flood's neighbour waited 120 to 220 ms. A grace of 200 ms without that passed, but a distant executor's refusals then lasted 2 s too long. Both were taken back. |
 | A p99 under 250 ms with the executor 150 ms away | 250 to 340 ms | Six settings of the window's target, a space's part and the wait in a surge. The best, a wait of 30 ms, left 250 to 320. Counting a backlog's whole wait as a queue halved the throughput. |
 | A write beside the leader's stuck disk takes 50 ms | 60 in eight of a heartbeat's ten phases, and 40 without the fault. A second test holds all ten to 60. | Only reasoned about: calling the spare follower in after 10 ms would undo [riding along](riding-along.md) wherever a commit takes that long. |
-| No tick is doubled or lost, whatever the clocks | 9 of 100 seeds fail where any number of clocks jump while crons are changed and programs resumed. `sim --schedules` had left both out as soon as any clock could jump. | [Never going behind the latest tick](schedules.md#what-the-simulator-found) loses ticks instead. With one wrong clock, as promised, a new test demands everything. |
+| No tick is doubled or lost, whatever the clocks | Before the two fixes below, 9 of 100 seeds failed, and at least one still does, where any number of clocks jump while crons are changed and programs resumed. `sim --schedules` had left both out as soon as any clock could jump. | [Never going behind the latest tick](schedules.md#what-the-simulator-found) loses ticks instead. With one wrong clock, as promised, a new test demands everything. |
 
 The grace also showed that a distant executor's test passes narrowly. With 110 spaces in place of 100, and no other change, refusals go on for 4 s after the flood, where 3 are allowed.
 With the grace it was 11. That has a known issue's test too.
+
+## What the narrowed schedules had hidden
+
+With one wrong clock, one seed of 80 ran a tick twice after a change of its cron. A space notes when it last ticked, and ignores that note if it lies over a second ahead.
+
+- My guess was a slow clock in a doubt, to which a right note seems to lie ahead. A direct test showed that bug, but the seed still failed. The note now counts if its time may have come.
+- In the seed, a leader 2.7 s ahead fired rightly, by the doubt's earliest time, but noted its own reading. Once set right, it ignored the note. It now notes the time by which it fires.
 
 ## Rightly changed
 

@@ -148,6 +148,30 @@ fn a_schedule_that_was_armed_by_a_clock_far_ahead_starts_once_the_time_is_known(
 }
 
 #[test]
+fn a_cron_that_is_changed_by_a_slow_clock_in_a_doubt_repeats_no_tick() {
+    for doubt in [Doubt { later: 4_500, ..Doubt::NONE }, Doubt { proven: Proven::Neither, ..Doubt::NONE }] {
+        each_minute(|world| {
+            assert_eq!(ticks_by(world, 1), [1]);
+            (world.now.wall, world.now.doubt) = (START + MINUTE - 4_000, doubt);
+            world.ok("a", deploy("p", ticking("0-59 * * * *")));
+            (world.now.wall, world.now.doubt) = (START + MINUTE + 2_000, Doubt::NONE);
+            assert_eq!([1, 2].map(|by| ticks_by(world, by)), [vec![], vec![2]]);
+        });
+    }
+}
+
+#[test]
+fn a_tick_that_a_fast_clock_has_fired_in_a_doubt_is_not_repeated_by_a_changed_cron() {
+    each_minute(|world| {
+        (world.now.wall, world.now.doubt) = (START + MINUTE + 3_000, Doubt { earlier: 3_000, ..Doubt::NONE });
+        assert_eq!(ticks_by(world, 1), [1]);
+        (world.now.wall, world.now.doubt) = (START + MINUTE - 300, Doubt::NONE);
+        world.ok("a", deploy("p", ticking("0-59 * * * *")));
+        assert_eq!([1, 2].map(|by| ticks_by(world, by)), [vec![], vec![2]]);
+    });
+}
+
+#[test]
 fn a_tick_that_could_cancel_a_timer_waits_while_the_time_is_unknown_and_holds_up_no_timer() {
     each_minute(|world| {
         world.emit("a", vec![send_later("1", MINUTE, None), send_later("2", HOUR, Some("k"))]);

@@ -52,11 +52,15 @@ impl Edit<'_> {
         Ok(())
     }
 
-    /// It is not before the ticks of a leader whose clock was a little ahead, so none is repeated. Any later ones were
-    /// fired by wrong clocks, and must not hold a new schedule up.
+    /// It is not before the last tick, so none is repeated.
     fn arming_time(&self) -> UnixMs {
-        let (wall, ticked_at) = (self.setting.now.wall, self.header.cold.schedule.ticked_at);
-        if (wall..=wall + Doubt::TOLERANCE).contains(&ticked_at) { ticked_at } else { wall }
+        self.setting.now.wall.max(self.last_tick())
+    }
+
+    /// 0 if its time cannot have come, even nearly. Wrong clocks have then fired it, and must not hold a new schedule up.
+    fn last_tick(&self) -> UnixMs {
+        let (now, ticked_at) = (self.setting.now, self.header.cold.schedule.ticked_at);
+        if ticked_at.saturating_sub(Doubt::TOLERANCE) <= now.doubt.ceiling(now.wall) { ticked_at } else { 0 }
     }
 
     /// A tick that was found in a doubt may be far too late, so it is found again once the time is known.
@@ -138,7 +142,7 @@ impl Edit<'_> {
             let event = self.new_event(tick.program.clone(), stream, payload, Source::Schedule);
             tick.last_event = Some(event.seq);
             self.accept(event)?;
-            self.header.cold.schedule.ticked_at = self.arming_time();
+            self.header.cold.schedule.ticked_at = now.max(self.last_tick());
             // Its deploy has found a tick, so only damage leaves it without one.
             let Ok(due) = tick.schedule.next_after(now) else { return self.report_loss(TICKS.kind) };
             tick.due = due;
