@@ -63,6 +63,7 @@ The only way found to spare them wholly is to let a spoiled run go on, and keep 
 
 The commit stores its changes, and the triggers that are to hear of them, so a deploy in between changes nothing. Its leader then makes 256 KiB of events at a time, each time that the last have committed, and moves a cursor in the header in the same write.
 A program that is owed events gets those of later commits in the same way, which keeps their order. The other programs get theirs at once. What is owed counts as pending, also against the limit of a million.
+On one lane, a commit of 10,000 documents under 40 confined programs took 0.8 s. Its 400,000 events had each run once 17 s later, through a kill.
 
 The first sketch had all of that program's later events wait too. But effects between two spaces arrive in order, so one that waited would hold up those for every other program. The promises order only a stream, so posts and effects may pass.
 Making events only as the program takes them would spare the disk, but needs a cursor for each program. A program can already queue as much by sending to itself.

@@ -105,3 +105,7 @@ Stores do that one at a time. A store goes once all of this has held for three s
 Until then it serves what it can read. If each of its groups has three copies, it is not ready. Compactions that need the block fail and are repeated,
 so the store frees less disk, and its reads and writes slow down as files gather. With fewer than three copies that lasts: add stores, or [back up](../docs/backups.md) what can be read and restore it into a new cluster.
 If the bad block is in an only copy's table of spaces, its whole shard answers 503 after the next start, so take that backup before a restart.
+
+## Files that are shortened under it
+
+A reader feared that a deleted file, which is given back a little at a time, could pass for a damaged one. It cannot. A file of the log has lost its name by then, and one of rows counts only if it fails alike after a new opening, which no longer has it. `the_scrub_takes_no_file_for_damaged_…` does that three times running.

@@ -79,6 +79,7 @@ A loss that passes both has taken nothing that is still needed. The price is rea
 
 A refused start must change nothing, or putting the file back would not help. Opening the log cut entries that it took for revived, and began a purge. The test found a third write: a new note,
 which named the empty file that raft-engine makes in place of a missing series. All three now follow the checks. Removing the note no longer overrides a refusal, so the file `ACCEPT_LOSS` does.
+A folder that 0.3.0 had written was refused without either of its two older files, and had all 80 documents once they were back.
 
 ## Not covered
 

@@ -6,4 +6,6 @@
 
 **Fix.** Timers may have as much time as backlogs of over a second get, up to half of the lane. Counting all of that time as spare would let timers starve the backlog. A surge that is spread over many spaces waits before its acceptance, so it makes no such backlog.
 
+On one lane of a busy machine, the last of 20,000 timers was then 4.4 s late, against 11.3 s, when the backlog had ended (one run each, and the later with a slower build). That is not the 0.3 s of before: they still share the lane.
+
 **Test.** `timers_get_half_of_a_lane_that_another_spaces_backlog_would_fill`.

@@ -24,4 +24,4 @@ All groups lost their quorums together, two seconds after a repair had ended, an
 - Clients that pause for random times began their requests in clumps, within the same 3 ms, with gaps of up to 2 s between them.
 - An executor logged that its seed took connections but finished no handshake.
 
-So each message took up to seconds, which is a partition. All fifteen groups had leaders again within half a second of each other. Nothing was changed for it.
+So each message took up to seconds, which is a partition. All fifteen groups had leaders again within half a second of each other. Nothing was changed for it. In one more run of that seed, which passed, the same fault cost 0.6 s.
