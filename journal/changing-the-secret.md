@@ -39,3 +39,19 @@ Each node reports the ids of its secrets, and for each shard that it leads how m
 A silent node or shard makes the status wait. The first version looked for the shards in a list that the controller had already taken out of the report, and waited for ever.
 
 A node with a wrong secret does not exit, since it cannot tell which side is wrong. It logs an error, and `/readyz` gives that before any other reason.
+
+## Under load
+
+`tidewell-lab bench tidewell --scale 0.25 --doc-scale 0.02 --client shared --executors 0 --fault secret`, on three nodes of two cores each, in a build without LTO. The VM's other cores compiled and tested throughout,
+at load averages near 200, and shared its disk. In stages of 6 s without a fault, the six cores had a p99 of 45 ms at 12,000 events a second, and 54 ms at 16,000.
+These are all the runs. Every answer was right.
+
+| Events a second | p99 before the first restart | Both rounds took | Refused or cut off | Longest wait |
+|---|---|---|---|---|
+| 11,000 | 28 ms | 34 s | 0 of 460,000 | 0.44 s |
+| 8,000 | 124 ms, and refusals already | 37 s | 9 of 360,000 | 0.89 s |
+| 12,000 | 141 ms | 55 s | 53,595 of 795,000 | 5.1 s |
+| 12,000, with `--fault rolling`: one round, and the same secret | 41 ms | 27 s | 33 of 415,000 | 2.4 s |
+
+So no call failed in the one change that began on a healthy cluster, and no run kept its waits under 250 ms. Plain restarts have the same trouble.
+The likely cause is that three quarters of three nodes' peak is more than two nodes hold. That was not checked with more nodes.
