@@ -1,4 +1,4 @@
-//! Timers and cancels, judged by the true time, while a minority of clocks is wrong.
+//! Timers and cancels, judged by the true time, while no majority of clocks agrees on a wrong one.
 //! The checker of the ordinary runs knows only what clocks showed, and there any number of them may be wrong.
 
 use std::collections::BTreeMap;
@@ -162,9 +162,38 @@ pub fn run_restart_among_few(seed: u64) -> Result<Passed> {
         }
         machines[..2].iter_mut().for_each(Machine::start);
         post(&client, "cancel", json!("cancelled")).await?;
-        until("the timer", async || Ok(!rang(&client).await?.is_empty())).await?;
-        let (took, all) = (world.elapsed() - set_at, rang(&client).await?);
-        ensure!((DELAY..DELAY + 2_000).contains(&took) && all == ["kept"], "{all:?} fired after {took} ms");
-        Ok(Passed::of(&world, BTreeMap::new()))
+        demand_only_the_kept_timer(&world, &client, set_at).await
     })
+}
+
+/// Two of three clocks go back, each by another span. Timers are set, and then the middle clock is set right.
+pub fn run_scattered_clocks(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let (world, mut machines, client) = found(seed, 3, 0).await?;
+        machines.rotate_left(seed as usize % 3);
+        machines[0].conditions().clock_error_ms = -2 * DELAY as i64;
+        machines[1].conditions().clock_error_ms = -3 * DELAY as i64;
+        sleep(Duration::from_secs(1)).await;
+        let set_at = world.elapsed();
+        post(&client, "arm", json!(["kept", DELAY, "kept"])).await?;
+        post(&client, "arm", json!(["cancelled", DELAY, "cancelled"])).await?;
+        sleep(Duration::from_secs(1)).await;
+        machines[0].conditions().clock_error_ms = 0;
+        sleep(Duration::from_secs(1)).await;
+        post(&client, "cancel", json!("cancelled")).await?;
+        demand_only_the_kept_timer(&world, &client, set_at).await
+    })
+}
+
+async fn demand_only_the_kept_timer(world: &World, client: &Client, set_at: Millis) -> Result<Passed> {
+    until("the timer", async || Ok(!rang(client).await?.is_empty())).await?;
+    let (took, all) = (world.elapsed() - set_at, rang(client).await?);
+    ensure!((DELAY..DELAY + 2_000).contains(&took) && all == ["kept"], "{all:?} fired after {took} ms");
+    sleep(Duration::from_secs(3)).await;
+    let (all, failures) = (rang(client).await?, client.failures(SPACE).await?);
+    ensure!(
+        all == ["kept"] && failures.is_empty(),
+        "in the end, {all:?} have fired, and {failures:?} failed"
+    );
+    Ok(Passed::of(world, BTreeMap::new()))
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use tidewell_model::cluster::Sighting;
-use tidewell_model::time::Bounds;
+use tidewell_model::time::{Bounds, Origin};
 use tidewell_model::{Doubt, Millis, Text};
 
 /// The newest sighting of each machine's clock.
@@ -59,5 +59,15 @@ impl Proof {
             Vec::from_iter(clocks.iter().filter(|it| it.clock.latest <= latest).map(|it| it.after));
         let after = *moments.select_nth_unstable_by(wrong, |one, other| other.cmp(one)).1;
         Some(Self { bounds, after })
+    }
+
+    /// If over `wrong` clocks contradict it, too many are wrong for it to hold. It then does not rule out the time on
+    /// which they last `agreed`, while one still shows that.
+    pub fn unless_refuted(self, clocks: &[Sighting], wrong: usize, agreed: Origin) -> Self {
+        let agreed = Bounds::at(agreed);
+        let opposed = || clocks.iter().filter(|it| !it.clock.may_agree_with(self.bounds));
+        let is_refuted = !agreed.may_agree_with(self.bounds) && opposed().count() > wrong;
+        let keepers = opposed().filter(|it| is_refuted && it.clock.may_agree_with(agreed));
+        Self { bounds: keepers.fold(self.bounds, |bounds, it| bounds.join(it.clock)), ..self }
     }
 }

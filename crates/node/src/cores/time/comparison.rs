@@ -324,6 +324,9 @@ impl Comparison {
         } else {
             Proof::among(&clocks, machines / 2)
         };
+        let proof = proof.map(|it| {
+            self.agreed.map_or(it, |agreed| it.unless_refuted(&clocks, (machines - 1) / 2, agreed))
+        });
         self.lacks_answers = !proof.is_some_and(|it| it.bounds.is_tight());
         let is_unopposed = |origin| clocks.iter().all(|it| it.clock.may_agree_with(Bounds::at(origin)));
         if self.lacks_answers && self.verdict.is_sure() && self.proved_at.is_some_and(|at| mono <= at + GRACE)

@@ -243,6 +243,29 @@ fn three_clocks_that_all_differ_yield_to_their_median() {
 }
 
 #[test]
+fn a_median_that_most_clocks_contradict_does_not_overrule_one_that_has_kept_the_time() {
+    for (size, hours) in [(3, -1), (3, 1), (5, -1), (7, 1)] {
+        let mut fleet = Fleet::running(size, 1);
+        (0..=size / 2).for_each(|node| fleet.set_hours_ahead(node..node + 1, hours * (node as i64 + 1)));
+        fleet.pass(2_000);
+        fleet.pass_safely(20_000);
+        assert!(fleet.nows().all(|now| now.wall == fleet.time && now.doubt.is_wide()));
+        fleet.set_hours_ahead(0..1, 0);
+        fleet.pass_safely(4_000);
+        fleet.all_are_sure_of(0);
+    }
+}
+
+#[test]
+fn clocks_that_have_slowly_drifted_apart_raise_no_doubt() {
+    let mut fleet = Fleet::running(3, 0);
+    for _ in 0..200 {
+        (0..3).for_each(|node| fleet.machines[node].error += 20 * node as i64);
+        fleet.pass_checking(1_000, |fleet, node| assert!(!fleet.now(node).unwrap().doubt.is_wide()));
+    }
+}
+
+#[test]
 fn clocks_that_are_split_in_halves_leave_all_in_doubt() {
     for size in [2, 4] {
         let mut fleet = Fleet::running(size, 0);
