@@ -15,8 +15,9 @@ use serde::{Deserialize, Serialize};
 use tidewell_model::{BootId, NodeId, ShardId};
 
 use crate::layout::encode_stored;
-use crate::marker::Verdict;
+use crate::marker::{BatchId, Verdict};
 use crate::tickets::TICKETS;
+use crate::wire::Header;
 
 /// The log keeps the starts as the state of this group.
 pub(crate) const STARTS: ShardId = TICKETS - 1;
@@ -31,7 +32,7 @@ pub(crate) struct Start {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Latest {
     pub start: Start,
-    /// The one that was the latest before.
+    /// The one that was the latest before, once this one is known to have run after it.
     pub replaced: Option<BootId>,
 }
 
@@ -42,11 +43,22 @@ impl Latest {
     }
 }
 
+/// How a store's latest start became known to this process.
+#[derive(Clone, Copy)]
+struct Arrival {
+    /// The batch of this node's log that has noted it.
+    token: u64,
+    /// The start that it has outranked, and that one's token. Its envelopes may be late ones, from before that one began.
+    outranked: Option<(BootId, u64)>,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Starts {
     /// 0 in a log that has seen no start.
     own_number: u64,
     others: BTreeMap<NodeId, Latest>,
+    #[serde(skip)]
+    arrivals: BTreeMap<NodeId, Arrival>,
     #[serde(skip)]
     has_changed: bool,
 }
@@ -78,21 +90,40 @@ impl Starts {
         nodes.filter_map(|node| Some((node, *self.others.get(&node)?))).collect()
     }
 
-    /// What an envelope of this very start shows. Another node's word shows less: after a restore, the start that it
-    /// names may have ended before the one known here began.
-    pub fn heard_directly(&self, node: NodeId, start: Start) -> Latest {
-        let replaced = self.others.get(&node).map(|known| known.start.boot);
-        Latest { start, replaced: replaced.filter(|&boot| boot != start.boot) }
+    /// Notes what an envelope of this very start shows. Another node's word shows less: after a restore, the start that
+    /// it names may have ended before the one known here began.
+    ///
+    /// A start on an empty disk cannot show whom it has heard, but has waited until its store `was_silent`.
+    pub fn hear_directly(&mut self, node: NodeId, header: Header, next: BatchId, was_silent: bool) -> bool {
+        let Header { start, heard, .. } = header;
+        let earlier = self.others.get(&node).map(|known| known.start.boot).filter(|&boot| boot != start.boot);
+        let earlier = earlier.map(|boot| (boot, self.arrivals.get(&node).map_or(0, |it| it.token)));
+        let is_news = self.note(node, Latest { start, replaced: None }, next.token);
+        if let Some(Arrival { outranked, .. }) = self.arrivals.get_mut(&node) {
+            *outranked = earlier.or(*outranked);
+            let is_later = |token| {
+                if heard.boot == 0 { was_silent } else { heard.boot == next.boot && heard.token >= token }
+            };
+            if let Some((boot, _)) = outranked.take_if(|it| is_later(it.1)) {
+                self.others.insert(node, Latest { start, replaced: Some(boot) });
+                self.has_changed = true;
+            }
+        }
+        is_news
     }
 
-    /// True if it is news.
-    pub fn note(&mut self, node: NodeId, heard: Latest) -> bool {
+    /// True if it is news. `token` is that of the log's next batch.
+    pub fn note(&mut self, node: NodeId, heard: Latest, token: u64) -> bool {
         let known = self.others.get(&node);
         if known.is_some_and(|known| known.start.number >= heard.start.number) {
             return false;
         }
-        let replaced = known.filter(|known| known.start.boot == heard.start.boot).and_then(|it| it.replaced);
-        self.others.insert(node, Latest { replaced: heard.replaced.or(replaced), ..heard });
+        let same = known.filter(|known| known.start.boot == heard.start.boot).copied();
+        if same.is_none() {
+            self.arrivals.insert(node, Arrival { token, outranked: None });
+        }
+        self.others
+            .insert(node, Latest { replaced: heard.replaced.or(same.and_then(|it| it.replaced)), ..heard });
         self.has_changed = true;
         true
     }

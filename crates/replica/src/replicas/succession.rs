@@ -4,6 +4,7 @@ use rand::Rng;
 use tidewell_model::{Millis, NodeId, mark};
 
 use super::Replicas;
+use crate::marker::BatchId;
 use crate::starts::{Latest, STARTS, Start};
 use crate::wire::{Header, Message, Refusal};
 use crate::{Engine, Ousted};
@@ -33,15 +34,21 @@ impl<E: Engine, T> Replicas<E, T> {
     pub(super) fn admit(&mut self, from: NodeId, header: Header) -> bool {
         if self.context.log.is_beyond_this_start(header.heard) {
             self.give_way(Ousted::RolledBack);
-        } else if let Some(latest) = self.context.starts.rival_of(from, header.start) {
+            return false;
+        }
+        let since = self.context.now - self.lately();
+        if let Some(latest) = self.context.starts.rival_of(from, header.start) {
             mark!("an envelope is not from its sender's latest start");
-            let since = self.context.now - self.lately();
             let is_running = self.context.peers.has_heard_since(from, latest.start.boot, since);
             let refusal = Refusal { refused: header.start, latest, is_running };
             self.context.peers.send(from, STARTS, &Message::Refusal(refusal));
             return false;
         }
-        self.note_starts(&[(from, self.context.starts.heard_directly(from, header.start))]);
+        let next = BatchId { boot: self.boot(), token: self.context.log.token() };
+        let was_silent = self.context.peers.last_heard(from) <= since;
+        if self.context.starts.hear_directly(from, header, next, was_silent) {
+            self.on_later_start(from);
+        }
         self.ousted.is_none()
     }
 
@@ -51,10 +58,14 @@ impl<E: Engine, T> Replicas<E, T> {
 
     pub(super) fn note_starts(&mut self, starts: &[(NodeId, Latest)]) {
         for &(node, latest) in starts {
-            if node != self.context.me() && self.context.starts.note(node, latest) {
-                self.groups.values_mut().for_each(|group| group.on_later_start(&mut self.context, node));
+            if node != self.context.me() && self.context.starts.note(node, latest, self.context.log.token()) {
+                self.on_later_start(node);
             }
         }
+    }
+
+    fn on_later_start(&mut self, node: NodeId) {
+        self.groups.values_mut().for_each(|group| group.on_later_start(&mut self.context, node));
     }
 
     pub(super) fn take_refusal(&mut self, message: &Message) {

@@ -127,6 +127,37 @@ fn a_replaced_process_that_wakes_beside_a_peer_which_never_knew_it_recovers_as_f
     }
 }
 
+/// Nobody has heard the dead process's number, so the one on an empty disk takes a lower.
+#[test]
+fn late_envelopes_of_a_dead_process_do_not_oust_its_successor() {
+    for seed in 0..12 {
+        let mut cluster = without_demotions(seed, 3);
+        cluster.restart(0);
+        cluster.cuts.extend([(0, 1), (0, 2)]);
+        cluster.run(300);
+        if seed % 2 == 0 {
+            cluster.isolate(0);
+            cluster.run(300);
+        }
+        cluster.restart(0);
+        cluster.run(300);
+        cluster.cuts.clear();
+        cluster.parked = Some(Vec::new());
+        cluster.run(500);
+        let (late, number) = (cluster.parked.take(), cluster.core(0).start_number());
+        cluster.restart_with(0, Disk::default());
+        cluster.await_that("the emptied node", |cluster| cluster.has_rejoined(0));
+        assert!(cluster.core(0).start_number() < number);
+        for (_, to, envelope) in late.into_iter().flatten().filter(|&(from, ..)| from == 0) {
+            cluster.core(to).receive(id(0), envelope);
+        }
+        cluster.run(3_000);
+        assert_eq!(cluster.ousted, []);
+        assert!(cluster.core(0).start_number() > number);
+        cluster.check();
+    }
+}
+
 #[test]
 fn a_start_on_an_old_disk_gives_way_to_one_that_is_running() {
     let mut cluster = without_demotions(1, 3);

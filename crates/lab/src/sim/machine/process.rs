@@ -121,7 +121,9 @@ impl Process {
             self.keep_time();
             let worked = self.duty.work();
             self.note_marks();
-            let Ok(wake_at) = worked else { return tracing::info!("a write failed") };
+            let Ok(wake_at) = worked.inspect_err(|error| tracing::info!(%error, "the store stops")) else {
+                return;
+            };
             drop(span);
             let wake_at =
                 self.dialling.iter().map(|(at, ..)| *at).fold(wake_at.min(self.compares_at), Millis::min);
