@@ -64,12 +64,16 @@ impl Shard {
         if context.now.mono >= self.saves_age_at {
             let interval = LONGEST_UNSAVED.min(self.config.retention / LEAST_SAVES_PER_RETENTION);
             self.saves_age_at = context.now.mono + interval;
-            self.save_age(context, self.range.first);
+            self.save_age_for(context, self.range.first);
         }
     }
 
-    /// For the shard that begins at this hash, or will after a split.
-    pub fn save_age(&mut self, context: &mut Context<'_>, first: SpaceHash) {
+    /// For both halves of a split. If that is aborted, the upper one's row stays, and must not be ahead of a later leader's clock.
+    pub fn save_age(&mut self, context: &mut Context<'_>, split_at: SpaceHash) {
+        [self.range.first, split_at].into_iter().for_each(|first| self.save_age_for(context, first));
+    }
+
+    fn save_age_for(&mut self, context: &mut Context<'_>, first: SpaceHash) {
         let key = key(first, self.config.lane.index as u16);
         context.txn.put(
             Table::Data,

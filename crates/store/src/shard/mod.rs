@@ -154,8 +154,8 @@ impl Shard {
         }
         let most = if saved_age.is_some() { config.headers_per_tick } else { usize::MAX };
         let Slice { headers, rest } = read_slice(view, range, LaneId::ONLY, most)?;
-        let last_write = headers.iter().map(|(_, header)| header.age).max().filter(|_| rest.is_none());
-        let age = saved_age.max(last_write).unwrap_or(0);
+        // A header may be ahead of a clock that has gone back, and to catch up with it would age the keys written since.
+        let age = saved_age.or_else(|| headers.iter().map(|(_, header)| header.age).max()).unwrap_or(0);
         let mut shard = Self {
             config,
             leadership,

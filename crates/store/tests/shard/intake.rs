@@ -1,5 +1,6 @@
 //! A new leader of more spaces than it reads at once.
 
+use tidewell_model::event::EventId;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::roster::Filter;
 use tidewell_model::{Message, SpaceHash};
@@ -99,4 +100,47 @@ fn a_key_lasts_for_the_retention_though_the_first_headers_are_old() {
         world.pass(RETENTION / 2);
         assert_ne!(posted(&mut world), id);
     }
+}
+
+fn keyed_post(world: &mut World, space: &str) -> EventId {
+    expect!(Response::Event, world.ok(space, post("1", Some("k"), 0))).id
+}
+
+/// The split that succeeds writes no row, as when its leader has fewer lanes, or a stalled one.
+#[test]
+fn a_key_lasts_for_the_retention_though_an_aborted_split_has_left_a_later_age() {
+    let (mut world, spaces) = crowded();
+    let (space, at) = (spaces[SPACES - 1], name(spaces[SPACES / 4]).space_hash());
+    world.jump(10 * RETENTION);
+    world.pass(1_000);
+    world.drive(|shard, context| shard.save_age(context, at));
+    world.change_leader();
+    world.install(space);
+    let id = keyed_post(&mut world, space);
+    world.handle_next(space, Ok(json("7")), vec![]);
+    world.route.range.first = at;
+    world.change_leader();
+    world.pass(RETENTION - 100);
+    assert_eq!(keyed_post(&mut world, space), id);
+}
+
+/// The second split leaves so few spaces that a new leader reads all their headers at once.
+#[test]
+fn a_key_lasts_for_the_retention_though_an_aborted_split_has_left_an_earlier_age() {
+    let (mut world, spaces) = crowded();
+    let (space, neighbour) = (spaces[SPACES / 4], spaces[SPACES / 4 + 1]);
+    let at = name(space).space_hash();
+    world.drive(|shard, context| shard.save_age(context, at));
+    world.jump(10 * RETENTION);
+    world.pass(1_000);
+    world.install(neighbour);
+    world.route.range.first = at;
+    world.change_leader();
+    world.install(space);
+    let id = keyed_post(&mut world, space);
+    world.handle_next(space, Ok(json("7")), vec![]);
+    world.route.range.last = name(neighbour).space_hash();
+    world.change_leader();
+    world.pass(RETENTION - 100);
+    assert_eq!(keyed_post(&mut world, space), id);
 }

@@ -1,7 +1,7 @@
 //! Keeping idempotency keys and outcomes by age, and dropping them a period at a time.
 //!
-//! Time is the shard's age clock, never the wall clock. A leader starts that clock at the highest reading in
-//! any header and advances it with its own monotonic clock. So it never runs faster than real time, and nothing
+//! Time is the shard's age clock, never the wall clock. A leader starts that clock at the last reading that
+//! was saved, and advances it with its own monotonic clock. So it never runs faster than real time, and nothing
 //! expires early, whatever any wall clock does.
 //!
 //! A row goes into a table of the period in which it is written, and needs no stamp. A period is named by its
