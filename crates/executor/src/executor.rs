@@ -182,7 +182,7 @@ impl<R: Runner> Executor<R> {
     }
 
     pub fn tick(&mut self, now: Now) {
-        self.cx.now = now.mono;
+        (self.cx.now, self.cx.wall) = (now.mono, now.wall);
         if std::mem::take(&mut self.has_orphans) {
             self.cx.caller.retain(|(id, _)| *id == NO_SPACE || self.slots.contains_key(id));
         }

@@ -63,7 +63,7 @@ impl Space {
                 Wakeup::Query => self.drop_abandoned_queries(cx),
                 Wakeup::Watches => self.on_timer_of_watches(cx),
                 Wakeup::Stuck if is_due => self.graph.probe_stuck_nodes(&mut self.view),
-                Wakeup::Usage if is_due => self.report_usage(cx),
+                Wakeup::Usage if is_due => self.report_usage_if_old(cx),
                 Wakeup::Idle if is_due => {
                     self.last_active = cx.now;
                     self.release_if_idle(cx);

@@ -9,8 +9,8 @@ use tidewell_model::event::Source;
 use tidewell_model::outbox::Effect;
 use tidewell_model::request::{Docs, Request};
 use tidewell_model::trail::Needed;
-use tidewell_model::usage::{Counts, HOUR, Hour, Item, Report};
-use tidewell_model::{ApiError, ErrorCode, EventErrorCode, Json, Millis, Name, Seq, mark};
+use tidewell_model::usage::{Counts, HOUR, Hour, Item, REPORT_PATIENCE, Report};
+use tidewell_model::{ApiError, ErrorCode, EventErrorCode, Json, Millis, Name, Seq, UnixMs, mark};
 
 use super::Space;
 use super::scheduler::job::Task;
@@ -21,7 +21,8 @@ use crate::context::{Context, NO_SPACE, Purpose};
 const WITH_A_WAVE_AFTER: Millis = 11_000;
 const ALONE_AFTER: Millis = 13_000;
 const FIRST_WITH_A_WAVE_AFTER: Millis = 2_000;
-const GIVE_UP_AFTER: Millis = 60_000;
+/// Timeouts may run slow, so by then the wall clock is asked how long is left.
+const LOOK_AFTER: Millis = 9_000;
 const MERGED_FROM: usize = 32;
 
 #[derive(Default)]
@@ -30,6 +31,8 @@ pub struct Tally {
     items: Vec<Item>,
     hour: Hour,
     with_a_wave_at: Millis,
+    /// By whichever clock gets there first.
+    alone_at: (Millis, UnixMs),
     due_at: Option<Millis>,
 }
 
@@ -48,7 +51,9 @@ impl Tally {
         self.with_a_wave_at =
             cx.now + WITH_A_WAVE_AFTER - if self.with_a_wave_at == 0 { spread() } else { 0 };
         self.hour = cx.wall / HOUR;
-        self.due_at = Some(cx.now + ALONE_AFTER.min(HOUR - cx.wall % HOUR));
+        let wait = ALONE_AFTER.min(HOUR - cx.wall % HOUR);
+        self.alone_at = (cx.now + wait, cx.wall + wait);
+        self.due_at = Some(cx.now + wait.min(LOOK_AFTER));
     }
 
     fn add(&mut self, item: Item, committed: Seq) {
@@ -154,6 +159,14 @@ impl Space {
         self.count(cx, program.clone(), counts, seq);
     }
 
+    pub(super) fn report_usage_if_old(&mut self, cx: &mut Context) {
+        let (mono, wall) = self.tally.alone_at;
+        match mono.saturating_sub(cx.now).min(wall.saturating_sub(cx.wall)) {
+            0 => self.report_usage(cx),
+            left => self.tally.due_at = Some(cx.now + left),
+        }
+    }
+
     pub fn report_usage(&mut self, cx: &mut Context) {
         if self.tally.due_at.take().is_none() {
             return;
@@ -164,6 +177,6 @@ impl Space {
         let items = std::mem::take(&mut self.tally.items);
         let report = Report { epoch: self.epoch, number: cx.usage_reports, hour: self.tally.hour, items };
         let request = Request::ReportUsage(Arc::new(report));
-        cx.call(self.name.clone(), request, cx.now + GIVE_UP_AFTER, (NO_SPACE, Purpose::Report));
+        cx.call(self.name.clone(), request, cx.now + REPORT_PATIENCE, (NO_SPACE, Purpose::Report));
     }
 }

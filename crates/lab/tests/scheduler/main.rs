@@ -31,6 +31,7 @@ mod split_waves;
 mod stale;
 mod strained;
 mod told;
+mod usage;
 mod user;
 mod watched;
 mod watchers;

@@ -121,7 +121,7 @@ fn route() -> Route {
     }
 }
 
-fn clock(now: Millis) -> Now {
+pub fn clock(now: Millis) -> Now {
     Now { mono: now, wall: 1_800_000_000_000 + now, ..Now::default() }
 }
 

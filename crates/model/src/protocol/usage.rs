@@ -9,6 +9,8 @@ use crate::{Epoch, Millis, Name, Seq, Tenant, Text};
 /// Since 1970.
 pub type Hour = u64;
 pub const HOUR: Millis = 3_600_000;
+/// How long a holder tries to hand a report in.
+pub const REPORT_PATIENCE: Millis = 60_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewell_model::storage::Table;
 use tidewell_model::usage::{Counts, HOUR, Hour};
-use tidewell_model::{ApiError, Epoch, Name, Seq, Tenant, Text, UnixMs};
+use tidewell_model::{ApiError, Epoch, Millis, Name, Seq, Tenant, Text, UnixMs};
 
 use super::{Family, Reader, Row, Span, decode};
 use crate::problem::Result;
@@ -85,8 +85,8 @@ pub fn is_usage(table: Table, key: &[u8]) -> bool {
 /// Its part of the header.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UsagePart {
-    /// Of its last leases, the newest first.
-    pub accounts: [Option<Account>; 3],
+    /// Of the leases whose holders may still report, the newest last.
+    pub accounts: Vec<Account>,
     /// Those that have yet to be folded, and their programs.
     pub reports: u64,
     pub entries: u64,
@@ -98,8 +98,8 @@ pub struct UsagePart {
 pub struct Account {
     pub epoch: Epoch,
     pub tenant: Tenant,
-    /// The last seq under that lease, once it has ended.
-    pub ended_at: Option<Seq>,
+    /// Once that lease has ended: the last seq under it, and what the age clock showed.
+    pub ended_at: Option<(Seq, Millis)>,
     /// The two highest numbers of the reports that were taken, in order. A holder's last may overtake the one before.
     pub taken: [u64; 2],
 }

@@ -78,7 +78,7 @@ impl Edit<'_> {
         let key = old.life.deletion.and_then(|last| last.key);
         cold.life.deletion = Some(Deletion { stage: Stage::Erasing, seq, key, tenant: seq, tokens_from: 0 });
         cold.life.era = old.life.era;
-        cold.usage = UsagePart { failing: Vec::new(), ..old.usage };
+        cold.usage = UsagePart { failing: Vec::new(), ..old.usage.clone() };
         cold.setup.secrets = if key.is_some() { old.setup.secrets } else { Secrets::None };
         cold.expiry.periods = old.expiry.periods;
         cold.schedule.last_timer = old.schedule.last_timer;

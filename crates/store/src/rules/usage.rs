@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewell_model::usage::{Counts, HOUR, Hour, Item, Report};
+use tidewell_model::usage::{Counts, HOUR, Hour, Item, REPORT_PATIENCE, Report};
 use tidewell_model::{Millis, Name, mark};
 
 use super::Edit;
@@ -21,6 +21,10 @@ const PROGRAMS_IN_AN_HOUR: usize = 100_000;
 const OTHER_PROGRAMS: &str = "_others";
 const FAILING_PROGRAMS: usize = 16;
 const FAILED_QUERIES_SHOW_FOR: Millis = HOUR;
+/// After their leases' ends. A holder may learn of the end late, and then tries for long.
+const ACCOUNTS_KEPT_FOR: Millis = 2 * REPORT_PATIENCE;
+/// Of ended leases, however old, for a holder that has stood still.
+const LEAST_ACCOUNTS_KEPT: usize = 2;
 
 fn add_up(Sheet(sheet): &mut Sheet) {
     sheet.sort_by(|one, other| one.0.cmp(&other.0));
@@ -38,19 +42,24 @@ fn add_up(Sheet(sheet): &mut Sheet) {
 
 impl Edit<'_> {
     fn open_account(&mut self) -> &mut Account {
-        let (epoch, tenant) = (self.header.epoch, self.tenant());
+        let (epoch, tenant, age) = (self.header.epoch, self.tenant(), self.setting.age);
         let accounts = &mut self.header.cold.usage.accounts;
-        if accounts[0].is_some_and(|newest| newest.epoch != epoch) {
-            accounts.rotate_right(1);
-            accounts[0] = None;
+        if accounts.last().is_none_or(|newest| newest.epoch != epoch) {
+            // A restore brings ages from another clock.
+            let is_over =
+                |it: &Account| it.ended_at.is_none_or(|(_, at)| at.abs_diff(age) > ACCOUNTS_KEPT_FOR);
+            let older = &accounts[..accounts.len().saturating_sub(LEAST_ACCOUNTS_KEPT)];
+            let over = older.iter().take_while(|it| is_over(it)).count();
+            accounts.drain(..over);
+            accounts.push(Account { epoch, tenant, ended_at: None, taken: [0; 2] });
         }
-        accounts[0].get_or_insert(Account { epoch, tenant, ended_at: None, taken: [0; 2] })
+        accounts.last_mut().expect("this lease has one")
     }
 
     /// Comes before a lease ends or is replaced.
     pub(super) fn close_account(&mut self) {
         if self.header.lease.is_some() {
-            self.open_account().ended_at = Some(self.before.seq);
+            self.open_account().ended_at = Some((self.before.seq, self.setting.age));
         }
     }
 
@@ -61,7 +70,7 @@ impl Edit<'_> {
         let is_news = |it: &&mut Account| {
             it.epoch == report.epoch && report.number > it.taken[0] && report.number != it.taken[1]
         };
-        let Some(account) = self.header.cold.usage.accounts.iter_mut().flatten().find(is_news) else {
+        let Some(account) = self.header.cold.usage.accounts.iter_mut().find(is_news) else {
             mark!("a report of usage comes again, or too late");
             return Ok(());
         };
@@ -70,7 +79,7 @@ impl Edit<'_> {
         let Account { tenant, ended_at, .. } = *account;
         let mut sheet = Vec::with_capacity(report.items.len());
         for item in &report.items {
-            if ended_at.is_some_and(|end| item.rests_on > end) {
+            if ended_at.is_some_and(|(end, _)| item.rests_on > end) {
                 mark!("usage is reported for a wave that was lost");
                 continue;
             }

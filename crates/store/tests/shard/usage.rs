@@ -62,6 +62,29 @@ fn a_report_counts_once_also_after_its_lease_and_only_as_far_as_that_got() {
 }
 
 #[test]
+fn a_report_counts_however_many_leases_late_until_its_holder_must_have_given_up() {
+    in_every_mode(|world| {
+        let move_lease = |world: &mut World| {
+            world.ok("a", Request::InjectFault(InjectedFault::Evict));
+            lease(world, "a")
+        };
+        world.install("a");
+        let first = lease(world, "a");
+        let leases = Vec::from_iter((0..20).map(|_| move_lease(world)));
+        for &(epoch, seq) in leases.iter().chain(&leases) {
+            report(world, "a", (epoch, 1), &[("p", seq)]);
+        }
+        assert_eq!(runs(world, By::Program, 9), [20]);
+        world.jump(HOUR);
+        world.pass(1_000);
+        for (epoch, seq) in [move_lease(world), first, leases[0]] {
+            report(world, "a", (epoch, 1), &[("p", seq)]);
+            assert_eq!(runs(world, By::Program, 9), [21]);
+        }
+    });
+}
+
+#[test]
 fn folding_keeps_every_count_and_hours_expire_after_35_days() {
     in_every_mode(|world| {
         world.install("a");
