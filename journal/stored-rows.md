@@ -36,7 +36,7 @@ A leader rewrites those that are under its old key, or in plain text as in forma
 | Spaces | 4 | none | Schedule: count, floor and last number of timers, the stopwatch of held ones, the seq of its first timer with a key; floor and last number of schedules, and when one last ticked | when empty |
 | Spaces | 5 | none | HTTP: count and floor of requests | when empty |
 | Spaces | 6 | none | Trouble: last number and counts of failures, derived errors and indexes' errors | when empty |
-| Spaces | 7 | none | Usage: for each of its last three leases the tenant, the last seq and the last two reports' numbers; counts of unfolded reports and their entries; the oldest hour; programs with failed queries | when empty |
+| Spaces | 7 | none | Usage: for its last three leases and all of the last two minutes, the tenant, the last seq, the age clock at the end and the last two reports' numbers; counts of unfolded reports and their entries; the oldest hour; programs with failed queries | when empty |
 | Data | `d` | id | Document and version | by a write |
 | Data | `v` | id | Derived value or error, and version | by a wave |
 | Data | `i` | `@#program/#index/` and [the rest](../crates/executor/src/space/graph/index/rows.rs) | A row of an index, as JSON, and version | by a wave |
@@ -107,7 +107,7 @@ A shard's **age clock** counts the milliseconds for which it has had a leader. I
 of the retention. Each period has one table for idempotency keys and one for outcomes. The first is named by the even
 second at which the period ends, and the other by the next.
 
-Each lane saves the clock and the shard's [version](rolling-upgrades.md) with its writes, at most once a second, and before a split for the new shard. That row is in Data, under the shard's first hash,
+Each lane saves the clock and the shard's [version](rolling-upgrades.md) with its writes, at most once a second, and before a split for both halves. That row is in Data, under the shard's first hash,
 a zero byte and the lane's number (2). A new leader goes on from the latest. Formats 1 to 3 have none, so there it first reads all headers, and takes their latest.
 
 - A key's digest is the first 16 bytes of BLAKE3 over the length of the user's name (2), that name and the key.

@@ -1,0 +1,20 @@
+# A median of wrong clocks fired a timer ahead of its cancel
+
+**Found by** the simulator, with `--wrong-clocks` and seed 64000033 at commit `95055c20`. A send with a delay of 968 ms left after 143, and its cancel came after 148.
+
+**Cause.** Three clocks were off by 0, −2.5 and −3.8 s. A node takes the median, which is right if only one is wrong. So the leader was sure of the second, and gave
+the timer a date by it. When that clock was set right, 58 ms later, the date had passed. Two wrong clocks of three are beyond the fault model, but here the node could see it: no two agreed.
+
+**A wrong guess.** The first reading of the log blamed the leader's crash and its successor's clock. The timer had fired 660 ms before that crash.
+
+| Option | Verdict |
+|---|---|
+| Doubt whenever most clocks contradict the median | Three machines without NTP drift seconds apart, and would be in doubt for ever. |
+| Doubt when such a median leaves the time on which clocks last agreed | One of those machines would go by its old time for ever after a suspend. |
+| Never date a timer before its event's stamp and delay | A leader whose clock was days ahead would make it days late. |
+| **As the second, but only while some clock still shows the agreed time** | Built. The doubt spans both, and new timers go by a monotonic clock. |
+
+**What no rule can see.** If the two wrong clocks agree, all readings are those of a cluster whose clocks were all ahead, and of which two have been set right. Nodes must follow them.
+
+**Tests.** `two_of_three_clocks_that_go_wrong_differently_…` had timers of 30 s fire after 2. `a_median_that_most_clocks_contradict_…` has up to seven machines,
+and `clocks_that_have_slowly_drifted_apart_raise_no_doubt` rules out the first option.
