@@ -73,7 +73,7 @@ impl Shard {
         [self.range.first, split_at].into_iter().for_each(|first| self.save_age_for(context, first));
     }
 
-    fn save_age_for(&mut self, context: &mut Context<'_>, first: SpaceHash) {
+    pub(super) fn save_age_for(&mut self, context: &mut Context<'_>, first: SpaceHash) {
         let key = key(first, self.config.lane.index as u16);
         context.txn.put(
             Table::Data,

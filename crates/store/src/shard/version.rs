@@ -25,7 +25,7 @@ impl Shard {
     pub fn raise_version(&mut self, context: &mut Context<'_>, version: Version) {
         self.version = self.version.max(version);
         for first in self.split_points.clone().into_iter().chain([self.range.first]) {
-            self.save_age(context, first);
+            self.save_age_for(context, first);
         }
     }
 }
