@@ -15,6 +15,8 @@ the timer a date by it. When that clock was set right, 58 ms later, the date had
 | **As the second, but only while some clock still shows the agreed time** | Built. The doubt spans both, and new timers go by a monotonic clock. |
 
 **What no rule can see.** If the two wrong clocks agree, all readings are those of a cluster whose clocks were all ahead, and of which two have been set right. Nodes must follow them.
+With the fix, one of 900 seeds with `--wrong-clocks` failed so: in 71011218 two clocks were 1.6 and 2.2 s behind, and a timer was 739 ms early. The checker does not excuse that.
+`known_issue_two_of_three_clocks_that_go_wrong_alike_…` shows it.
 
 **Tests.** `two_of_three_clocks_that_go_wrong_differently_…` had timers of 30 s fire after 2. `a_median_that_most_clocks_contradict_…` has up to seven machines,
 and `clocks_that_have_slowly_drifted_apart_raise_no_doubt` rules out the first option.

@@ -325,5 +325,11 @@ fn a_seed_repeats_itself_message_for_message() {
 
 #[test]
 fn two_of_three_clocks_that_go_wrong_differently_fire_no_timer_before_its_cancel() {
-    run_all(0..6, tidewell_lab::sim::run_scattered_clocks);
+    run_all(0..6, |seed| tidewell_lab::sim::run_two_wrong_clocks(seed, 30_000));
+}
+
+#[test]
+#[should_panic(expected = r#"["cancelled", "kept"] fired after"#)]
+fn known_issue_two_of_three_clocks_that_go_wrong_alike_fire_a_timer_before_its_cancel() {
+    tidewell_lab::sim::run_two_wrong_clocks(0, 0).unwrap();
 }

@@ -56,7 +56,7 @@ pub use self::straddled::{run_restore_of_strangers, run_restore_without_a_roll_c
 pub use self::summary::Summary;
 pub use self::surge::run_surge;
 pub use self::tenants::run_tenants;
-pub use self::timing::{run_missed_suspend, run_restart_among_few, run_scattered_clocks};
+pub use self::timing::{run_missed_suspend, run_restart_among_few, run_two_wrong_clocks};
 pub use self::trial::{Passed, run_restoring_seed, run_seed, run_seed_with_wrong_clocks, run_strained_seed};
 pub use self::troubled_recovery::run_troubled_recovery;
 pub use self::usage::run_usage;

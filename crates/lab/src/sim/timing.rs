@@ -1,4 +1,4 @@
-//! Timers and cancels, judged by the true time, while no majority of clocks agrees on a wrong one.
+//! Timers and cancels, judged by the true time, while some clocks are wrong.
 //! The checker of the ordinary runs knows only what clocks showed, and there any number of them may be wrong.
 
 use std::collections::BTreeMap;
@@ -166,13 +166,13 @@ pub fn run_restart_among_few(seed: u64) -> Result<Passed> {
     })
 }
 
-/// Two of three clocks go back, each by another span. Timers are set, and then the middle clock is set right.
-pub fn run_scattered_clocks(seed: u64) -> Result<Passed> {
+/// Two of three clocks go back, and end so far `apart`. Timers are set, and then the middle clock is set right.
+pub fn run_two_wrong_clocks(seed: u64, apart: i64) -> Result<Passed> {
     run_alone(async move {
         let (world, mut machines, client) = found(seed, 3, 0).await?;
         machines.rotate_left(seed as usize % 3);
         machines[0].conditions().clock_error_ms = -2 * DELAY as i64;
-        machines[1].conditions().clock_error_ms = -3 * DELAY as i64;
+        machines[1].conditions().clock_error_ms = -2 * DELAY as i64 - apart;
         sleep(Duration::from_secs(1)).await;
         let set_at = world.elapsed();
         post(&client, "arm", json!(["kept", DELAY, "kept"])).await?;
