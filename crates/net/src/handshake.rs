@@ -114,3 +114,24 @@ async fn greet(
         Admission::Lasting | Admission::Provisional => Ok(theirs),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It carries the versions that a node supports, so none of them can change it.
+    #[test]
+    fn the_greeting_has_not_changed() {
+        let greeting = Greeting {
+            wire_version: 7,
+            id: 1,
+            boot: 2,
+            address: "a".into(),
+            wanted: Some(3),
+            badge: vec![4],
+        };
+        let mut frames = Frames::default();
+        frames.push(GREETING_BYTES, |bytes| bytes.extend(postcard::to_stdvec(&greeting).unwrap()));
+        assert_eq!(frames.bytes(), [9, 0, 0, 0, 7, 1, 2, 1, b'a', 1, 3, 1, 4]);
+    }
+}
