@@ -49,3 +49,36 @@ no later than the oldest kept point, and that point neither lists nor merges it.
 
 Two commands need no lock, which a crashed one would leave behind. Each writes the next number, and the one that finds it taken stops. One that was paused may find its number free again, since `--keep` has deleted it.
 So points are deleted in order, and a command whose last point is gone looks for later ones.
+
+## Measured
+
+Three nodes of two cores each ran on loopback, in an optimized build without LTO, under `tidewell-lab bench tidewell --scale 0.05 --doc-scale 0.05 --client shared`. The command shared their six cores, and wrote to a folder.
+Each row is one run, on a machine with other work. With no backup the nodes saturated at about 23,000 events a second.
+
+| Offered | Backup | Done | Nodes' CPU | Command's CPU | Cores that other work took, of eight |
+|---|---|---|---|---|---|
+| 26,000 for 40 s | no | 23,300 | 198 s | | 0.3 |
+| 26,000 for 40 s | yes | 19,600 | 175 s | 5.7 s | 1.6 |
+| 23,000 for 64 s | yes | 21,600 | 294 s | 12.0 s | 0.6 |
+| 17,500 for 45 s | yes | all | 202 s | 7.6 s | 0 |
+
+The rates follow the other work too closely to give the backup's cost, so that it is below a tenth of the rate is likely, and not shown. The command took 3 to 4% of the nodes' CPU time and at most 370 MiB, and their reader threads under 1% more than without it.
+In the third run, the seconds in which no point was being read did 21,300 events, against 21,600 for all. In the last, a second's p99 reached 170 ms while a point was read, and was mostly 30 to 60 ms otherwise.
+That run also had two stalls of a second when no point was under way, whose cause was not found.
+
+A point of 20 s at 17,500 a second has 115 to 120 MiB, or 350 bytes an event, and takes 7 to 8 s. One with no changes is a single small file.
+
+**The option that was not built.** Those points have 5.1 distinct rows for each event. A store's reader took 5.5 and 7.6 µs for each document that was asked for by id, warm and with its answer.
+That makes 28 to 39 µs an event, or 13 to 15% of the nodes' CPU time, before the set of keys is paid for. Deletions need no read, so it would be somewhat less.
+
+**A disaster.** At 17,500 a second, a node was killed, then the command for 10 s, and then another node, while the load split six shards into nine. No shard was read whole after the first point.
+A space of 5,000 documents was emptied, and `--at "1m ago"` put it back in 0.3 s. After 90 s all processes were killed and their folders deleted.
+The restore of 1.2 million documents took 9 s. Of 20,993 further events that each send an effect, it had the 16,471 that came first, each event and effect once. The oldest that it lacked was acknowledged 19.8 s before the end.
+
+**SeaweedFS 4.18.** A first point of 235 MiB, two commands on one place, `--keep`, `--at` and a restore into a new cluster gave the right results. Restoring a space of 234 MiB took 86 MiB of memory, against 389 before.
+
+| Wrong guess | What happened |
+|---|---|
+| Logs are best read side by side, like snapshots. | At 20,000 a second that took the cores in a burst, and the p99 rose from 0.2 to 2.6 s. Readers now take turns for the first 5 s, unless the point is late. |
+| Slices of the entries are the cheapest thing to sort. | A third of the command's time was page faults, and a fifth comparisons of scattered keys. Writes are now copied together by space. |
+| If a leader dies during a point, the next cut is soon enough. | In the first disaster that came right after the command's own kill, and the last point got over 54 s old. The point is now finished from the other copies. |
