@@ -39,7 +39,7 @@ impl Appetite {
 #[derive(Clone, Copy, Default)]
 pub struct Standing {
     pub appetite: Appetite,
-    /// Its events that have yet to start, if they are to count.
+    /// Its events that have yet to start, or wait for their derived values, if they are to count.
     pub backlog: usize,
 }
 

@@ -233,3 +233,26 @@ fn a_read_of_a_costly_value_gets_through_writers_that_never_pause() {
         world.finish();
     }
 }
+
+#[test]
+fn a_space_with_a_backlog_keeps_the_thread_for_the_values_that_its_events_wait_for() {
+    let mut world = World::new(Setup::default());
+    world.nodes[1].draining = true;
+    world.run_for(1_000);
+    let busy = (0..10).map(|number| format!("busy{number}"));
+    let programs = Vec::from_iter(busy.chain((0..30).map(|number| format!("s{number}:quiet"))));
+    programs.iter().for_each(|program| world.deploy(program, vec![("copy", vec![get("count")])]));
+    programs.iter().for_each(|program| _ = world.post(program, increment("count")));
+    world.settle();
+    world.take_started();
+
+    world.setup.steps_per_ms = 0;
+    programs.iter().for_each(|program| _ = world.post(program, increment("count")));
+    world.run_for(5);
+    world.setup.steps_per_ms = 1_000;
+    world.step();
+    let started = world.take_started();
+    assert_eq!(started.len(), 80, "{started:?}");
+    assert!(started[..20].iter().all(|run| run.contains("busy")), "{started:?}");
+    world.finish();
+}

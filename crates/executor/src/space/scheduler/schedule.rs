@@ -188,10 +188,8 @@ impl Space {
         if self.scheduler.has_long_run() {
             return Standing { appetite: Appetite(appetite.0.max(SLICE)), backlog: 0 };
         }
-        Standing {
-            appetite,
-            backlog: if self.scheduler.is_yielding() { 0 } else { self.scheduler.queue.len() },
-        }
+        let unfinished = self.scheduler.queue.len() + self.committer.journal().open.len();
+        Standing { appetite, backlog: if self.scheduler.is_yielding() { 0 } else { unfinished } }
     }
 
     fn step<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Progress {
