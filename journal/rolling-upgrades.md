@@ -45,12 +45,30 @@ The command still reads the texts of three errors, to choose a hint, to try a bu
 | Hooks that a second `main` fills | The product keeps seams that no real change would use. |
 | **Three more manifests over the same sources** | Chosen. Their lists of dependencies are copies, but a missing one fails the build. |
 
-Only the last was built. `control`, `store` and `node` compile twice, beside their originals and with the same libraries. The new message is one of `control`, since one of `model` would compile every crate twice.
+Only the last was built. `control`, `store` and `node` compile twice, beside their originals and with the same libraries: 163 s of CPU, and 121 MB without debug information. The new message is one of `control`, since one of `model` would compile every crate twice.
 So the test has no new message on an event's path. `cargo test --lib` ignores `test = false`, so those crates are empty under it.
 
 ## Pins
 
 A list of sample messages would miss the next variant. So the test plays a deserializer, which serde tells of every variant and field, and encodes a value for each.
+
+## Under load
+
+**The aim, no failed call at three quarters of the peak, is missed.** Every answer was right, and the rest of the 32-core host was busy with builds and tests. One run each:
+
+```sh
+tidewell-lab bench tidewell --doc-scale 0.02 --executors 0 --client shared --server-cores 24-29 --generator-cores 30-31 \
+  --rate 16000 --duration 15s --warm-up 5s --fault upgrade
+```
+
+| `--fault` | Events a second, of a peak of 21,500 | Restarts | Took | Refused or cut | Longest wait |
+|---|---|---|---|---|---|
+| `upgrade` | 16,000 | 9 | 102 s | 368,961 of 1,878,576 | 16.0 s |
+| `upgrade` | 10,500 | 9 | 95 s | 72,323 of 1,160,064 | 6.7 s |
+| `rolling`, with one build | 16,000 | 3 | 40 s | 168,864 of 784,060 | 18.7 s |
+
+So the restarts cost that, and not the mixing of builds. Each node has two cores of its own in these faults, so two nodes have two thirds of the CPU for three quarters of the load.
+The guess that half the peak would therefore pass was wrong, and the cause was not found. At 16,000/s the generator also ran out of connections.
 
 ## Not done
 
