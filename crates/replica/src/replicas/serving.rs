@@ -116,14 +116,19 @@ impl<E: Engine, T> Replicas<E, T> {
         self.engine.snapshot()
     }
 
-    /// The entries that have led to a [`Replicas::snapshot`] taken now, if this node [holds](Self::holds) the hash.
-    pub fn applied_log(&self, hash: SpaceHash) -> Option<AppliedLog> {
-        self.groups[&self.group_of(hash)?].applied_log()
+    /// The entries that have led to a [`Replicas::snapshot`] taken now, if this node [holds](Self::holds) that shard.
+    pub fn applied_log(&self, first: SpaceHash) -> Option<AppliedLog> {
+        self.groups[&self.group_from(first)?].applied_log()
     }
 
-    /// Keeps the log of the hash's shard for a backup, within bounds and unless the disk is nearly full.
-    pub fn keep_log(&mut self, hash: SpaceHash, claim: LogClaim) {
-        if let Some(group) = self.group_of(hash).and_then(|id| self.groups.get_mut(&id)) {
+    /// The shard that begins there. Its parent still has the hash on a copy that lags, but another log.
+    fn group_from(&self, first: SpaceHash) -> Option<ShardId> {
+        self.group_of(first).filter(|_| self.by_first_hash.contains_key(&first))
+    }
+
+    /// Keeps that shard's log for a backup, within bounds and unless the disk is nearly full.
+    pub fn keep_log(&mut self, first: SpaceHash, claim: LogClaim) {
+        if let Some(group) = self.group_from(first).and_then(|id| self.groups.get_mut(&id)) {
             group.keep_log_for(&self.context, claim);
         }
     }

@@ -4,6 +4,7 @@ use tidewell_model::following::{LogClaim, ShardLog};
 
 use crate::chaos::tiny;
 use crate::cluster::Cluster;
+use crate::history::hash;
 
 const CLAIMED: usize = 1;
 const UNCLAIMED: usize = 2;
@@ -55,4 +56,15 @@ fn no_log_is_kept_for_a_follower_that_has_fallen_too_far_behind() {
     let recent = cluster.core(CLAIMED).applied_log(0).unwrap().applied();
     write_and_flush(cluster, 3);
     assert!(is_cut && !has(cluster, CLAIMED, recent));
+}
+
+#[test]
+fn a_copy_that_has_yet_to_split_does_not_give_the_parents_log_for_the_childs() {
+    let cluster = &mut Cluster::new(1, 3, 1, |_| {});
+    cluster.write_everywhere();
+    cluster.isolate(2);
+    cluster.core(0).split(1, hash(8), 2).unwrap();
+    cluster.await_that("the child", |cluster| cluster.leader(2).is_some());
+    assert!(cluster.core(0).applied_log(hash(8)).is_some() && cluster.core(2).applied_log(0).is_some());
+    assert!(cluster.core(2).applied_log(hash(8)).is_none());
 }
