@@ -5,6 +5,7 @@
 use std::sync::{Mutex, MutexGuard};
 
 use tidewell_model::backup::{Pin, PinnedRead, snapshot_has_ended};
+use tidewell_model::following::FollowerId;
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::{Refusal, Response, Selection};
 use tidewell_model::storage::{HashRange, Scan, SharedView, Table, View};
@@ -36,6 +37,7 @@ enum Subject {
 struct Kept {
     pin: Pin,
     subject: Subject,
+    follower: Option<FollowerId>,
     /// Once it is gone the entry stays, so that a late repeat of the cut is never read in its place.
     view: Option<SharedView>,
     /// It keeps a write buffer in memory.
@@ -88,6 +90,7 @@ impl Pins {
         let kept = |pin, subject, view| Kept {
             pin,
             subject,
+            follower: None,
             view: Some(view),
             is_heavy: true,
             has_been_read: false,
@@ -100,8 +103,9 @@ impl Pins {
                 self.keep_for_backup(kept(pin, Subject::Shard(range), view));
                 Ok(Response::Pinned(pin))
             }
-            &PinnedRead::KeepMarked(pin, range, _) => {
-                let first = self.keep_for_backup(kept(pin, Subject::Shard(range), view));
+            &PinnedRead::KeepMarked(pin, range, follower) => {
+                let new = Kept { follower: Some(follower), ..kept(pin, Subject::Shard(range), view) };
+                let first = self.keep_for_backup(new);
                 let log = first.as_ref().and_then(|view| view.log());
                 let marked = log.and_then(|log| Some((pin, log_reads::bookmark(log, pin.id)?, log.copies())));
                 Ok(Response::Marked(Box::new(marked.ok_or_else(lacks_entries)?)))
@@ -161,6 +165,14 @@ impl Pins {
     fn keep_for_backup(&self, new: Kept) -> Option<SharedView> {
         let mut all = self.lock();
         all.iter_mut().filter(|kept| kept.is_finished).for_each(|kept| kept.view = None);
+        // A follower that cannot save what it reads leaves two as well: its new one, and perhaps a rival's for its place.
+        let is_former =
+            |kept: &Kept| new.follower.is_some() && kept.follower == new.follower && kept.pin != new.pin;
+        let rival =
+            all.iter().filter(|kept| is_former(kept)).max_by_key(|kept| kept.read_at).map(|kept| kept.pin);
+        all.iter_mut()
+            .filter(|kept| is_former(kept) && Some(kept.pin) != rival)
+            .for_each(|kept| kept.view = None);
         let is_unread = |kept: &Kept| matches!(kept.subject, Subject::Shard(_)) && !kept.has_been_read;
         let other = all.iter().rfind(|kept| is_unread(kept) && kept.pin != new.pin).map(|kept| kept.pin);
         all.retain(|kept| !is_unread(kept) || kept.pin == new.pin || Some(kept.pin) == other);

@@ -76,3 +76,19 @@ fn a_snapshot_that_has_been_read_to_its_end_repeats_its_last_page_only_until_the
     ask(world, pins, None, PinnedRead::KeepShard(pin(0), range)).unwrap();
     assert_eq!(code_of(ask(world, pins, None, read(0))), ErrorCode::NotFound);
 }
+
+#[test]
+fn points_that_cannot_be_saved_leave_two_snapshots_and_spare_another_followers() {
+    let (world, pins, range) = (&mut World::new(Mode::Warm), &Pins::new(STORE), HashRange::ALL);
+    (0..2).for_each(|doc| _ = world.put("a", &doc.to_string(), &format!("{:?}", "x".repeat(900_000))));
+    let views = [(0, 7), (1, 8), (2, 8), (3, 8), (4, 8)].map(|(id, follower)| {
+        let (pin, view) = (Pin { node: STORE, id }, Arc::new(world.disk.tables.clone()));
+        let keep = PinnedRead::KeepMarked(pin, range, follower);
+        let job = ReadJob::pinned(CLIENT, world.call_id(), None, keep.clone());
+        pins.serve(&job, &keep, view.clone(), world.now);
+        let read = PinnedRead::Rows(Cursor { pin, range, era: Default::default(), after: None });
+        ask(world, pins, None, read).unwrap();
+        view
+    });
+    assert_eq!(views.each_ref().map(Arc::strong_count), [2, 1, 1, 2, 2]);
+}
