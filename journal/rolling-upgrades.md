@@ -74,3 +74,11 @@ The guess that half the peak would therefore pass was wrong, and the cause was n
 
 There is one compiler edition, so nothing selects one by version. It is pinned, and a release that adds another must keep both. An executor compiles anew whatever another edition has made, so this release needs nothing for that.
 The simulator runs one build.
+
+## What a review found
+
+A model that had written none of it read the code, and followed the manual on four nodes. Finalizing was refused just after a node had stopped or gone back, and when one of the earlier release joined at that moment.
+A `backup --follow` of the earlier release lost no point throughout.
+
+Going back after finalizing had a trap. A restore checked only headers and secrets before it began, so the latest point's later documents were refused half way. The new cluster then held an unfinished restore,
+and refused the right backup too. Now one row of each format is checked first.

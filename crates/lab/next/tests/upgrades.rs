@@ -240,3 +240,35 @@ fn a_new_cluster_has_the_newest_version_that_all_its_founders_support() {
         Ok(())
     });
 }
+
+#[test]
+fn a_backup_from_after_finalizing_leaves_an_earlier_cluster_free_for_the_one_from_before() {
+    let places = tempfile::tempdir().unwrap();
+    let [before, after] = ["before", "after"].map(|name| places.path().join(name).display().to_string());
+    operate(0, async |operator| {
+        let back_up = async |operator: &Operator, value: u32, place: &str| {
+            operator.wait_until_ready().await?;
+            operator.run_until(&format!("put -s a doc {value}"), "Wrote").await?;
+            operator.run_until(&format!("backup --to {place}"), "Backed up").await
+        };
+        back_up(operator, 123456789, &before).await?;
+        operator.replace_all_at_once(Release::Next)?;
+        operator.wait_until_ready().await?;
+        operator.finalize().await?;
+        // A shard learns of the version a moment after its node.
+        until(NEW_ROW, async || {
+            operator.run("put -s a doc 2").and_then(|_| operator.run("get -s a doc"))?;
+            Ok(operator.has_logged(NEW_ROW))
+        })
+        .await?;
+        back_up(operator, 3, &after).await
+    });
+    operate(0, async |operator| {
+        operator.wait_until_ready().await?;
+        let refusal =
+            format!("nothing was restored: the space \"a\" was saved at version {}", VERSIONS.newest);
+        operator.run_until(&format!("restore --from {after}"), &refusal).await?;
+        operator.run_until(&format!("restore --from {before}"), "Restored 1 spaces").await?;
+        operator.run_until("get -s a doc", "123456789").await
+    });
+}

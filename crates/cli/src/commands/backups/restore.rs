@@ -91,13 +91,18 @@ impl Run {
     ) -> Result<(Vec<(Name, StoredRow)>, bool)> {
         self.check_has_room(Request::new(Method::GET, "/v1/restore"))?;
         let is_header = |row: &StoredRow| row.table == Table::Spaces;
-        let is_wanted =
-            |row: &&StoredRow| is_header(row) || (!accepts_lost_secrets && Kind::of(row) == Kind::Secret);
+        // One row of each format shows whether the cluster's version has it.
+        let mut formats = BTreeSet::new();
+        let mut is_wanted = |row: &&StoredRow| {
+            let is_secret = Kind::of(row) == Kind::Secret;
+            !(is_secret && accepts_lost_secrets)
+                && (formats.insert(row.value.first().copied()) || is_secret || is_header(row))
+        };
         let mut pieces = Vec::new();
         source.read("Checking", |batch| {
             counts.add(&batch);
             for Piece { space, rows } in batch {
-                let rows = Vec::from_iter(rows.iter().filter(is_wanted).map(detached));
+                let rows = Vec::from_iter(rows.iter().filter(&mut is_wanted).map(detached));
                 pieces.extend((!rows.is_empty()).then_some(Piece { space, rows }));
             }
             Ok(())
