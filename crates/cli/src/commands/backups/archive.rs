@@ -91,6 +91,11 @@ fn make_folder(folder: &Folder, sync: impl FnMut(&Folder) -> io::Result<()>) -> 
     folder.ancestors().skip(1).take(missing).try_for_each(sync)
 }
 
+/// A backup to `s3:/bucket` must not end up on this machine's disk.
+fn is_folder(place: &str) -> bool {
+    !place.contains("://") && !place.to_lowercase().starts_with("s3:")
+}
+
 fn taken(place: &str) -> anyhow::Error {
     anyhow::anyhow!("{place} holds a backup already; give each its own place")
 }
@@ -109,7 +114,7 @@ pub struct Archive {
 impl Archive {
     /// For writing.
     pub fn create(place: &str) -> Result<Self> {
-        if !place.contains("://") {
+        if is_folder(place) {
             // The files hold every space's data, and the folder may be one that others can enter.
             rustix::process::umask(Mode::RWXG | Mode::RWXO);
             let made = make_folder(Folder::new(place), |parent| File::open(parent)?.sync_all());
@@ -131,7 +136,7 @@ impl Archive {
     pub fn open(place: &str) -> Result<Self> {
         tidewell_node::install_cryptography();
         let store: Box<dyn ObjectStore> = match place.split_once("://") {
-            None => {
+            None if is_folder(place) => {
                 ensure!(Folder::new(place).is_dir(), "there is no folder {place}");
                 Box::new(
                     LocalFileSystem::new_with_prefix(place)?.with_fsync(true).with_automatic_cleanup(true),
@@ -142,7 +147,7 @@ impl Archive {
                 ensure!(!bucket.is_empty(), "{place} names no bucket");
                 Box::new(PrefixStore::new(super::bucket::open(bucket)?, Path::parse(prefix)?))
             }
-            Some(_) => bail!("{place} is neither a folder nor a URL such as s3://BUCKET/PATH"),
+            _ => bail!("{place} is neither a folder nor a URL such as s3://BUCKET/PATH"),
         };
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         Ok(Self { place: place.into(), store, runtime })
@@ -295,6 +300,13 @@ mod tests {
             [true, false, true]
         );
         assert_eq!(archive.manifest().unwrap().open::<Manifest>().unwrap().id, 1);
+    }
+
+    #[test]
+    fn a_bucket_that_lacks_a_slash_is_not_taken_for_a_folder() {
+        for place in ["s3:/bucket/live", "S3:bucket"] {
+            assert!(Archive::create(place).is_err_and(|it| it.to_string().contains("s3://BUCKET/PATH")));
+        }
     }
 
     #[test]
