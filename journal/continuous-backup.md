@@ -82,3 +82,19 @@ The restore of 1.2 million documents took 9 s. Of 20,993 further events that eac
 | Logs are best read side by side, like snapshots. | At 20,000 a second that took the cores in a burst, and the p99 rose from 0.2 to 2.6 s. Readers now take turns for the first 5 s, unless the point is late. |
 | Slices of the entries are the cheapest thing to sort. | A third of the command's time was page faults, and a fifth comparisons of scattered keys. Writes are now copied together by space. |
 | If a leader dies during a point, the next cut is soon enough. | In the first disaster that came right after the command's own kill, and the last point got over 54 s old. The point is now finished from the other copies. |
+
+## What a review found
+
+A model that had written none of it read the code, and followed the manual.
+
+| Found | Now |
+|---|---|
+| Points went by the command's clock. With that ten minutes slow, `--at` restored the mistake that it was to undo. One point from a clock 30 days ahead made `--keep 7d` delete all earlier ones but the last, and later points kept its date. | The cut carries the cluster's time. The command's reading counts only where that allows it. If most of the cluster's own clocks leap ahead, the same still happens. |
+| A log is asked for by its shard's first hash. A copy that had yet to apply a split gave its parent's. The bookmark proves only the last entries, so had the copy caught up between two pages, the point would have lacked changes. Seen in the copies' simulation, and not as a wrong point. | Only a shard that begins at that hash answers. |
+| A point that read a shard whole and could not be saved, as on a full disk, left its snapshots for two minutes. With an attempt every 10 s that is twelve, and each may hold a write buffer. | A store keeps two for each place. With one, two commands could take each other's for ever. |
+| `--to s3:/bucket` made a folder `s3:` on the machine, and reported success. | It is refused. |
+| A token made as the manual showed lasts a day, and then the command ends. | The manual says to make one that lasts, for Prometheus too. |
+
+A trial build also compared each point, row by row, with the snapshots of its own cut. The cluster began with 0.3.0's data, and had `--retention 15s` and `--keep 5s`. It went through deletions of spaces,
+a space's restore, an emptied store, splits from 6 to 12 or 13 shards, a retirement, and kills of the command and of all nodes. Of 310 points, 309 were equal.
+The other had 17 more rows. The two that were looked at were keys of an old period, which an expiry drops from older snapshots too.

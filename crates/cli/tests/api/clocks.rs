@@ -14,15 +14,19 @@ pub fn now() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64
 }
 
+/// The environment of a process whose clock is off by so much.
+pub fn wrong_clock(by: &str) -> [(&str, &str); 3] {
+    [
+        ("FAKETIME", by),
+        ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
+        ("LD_PRELOAD", "/usr/$LIB/faketime/libfaketime.so.1"),
+    ]
+}
+
 /// Takes effect at the node's next start. Returns its name.
 fn set_days_ahead(cluster: &mut LocalCluster, node: usize) -> String {
-    let faked = [
-        "env",
-        "FAKETIME=+3d",
-        "FAKETIME_DONT_FAKE_MONOTONIC=1",
-        "LD_PRELOAD=/usr/$LIB/faketime/libfaketime.so.1",
-    ];
-    cluster.nodes[node].command.splice(0..0, faked.map(String::from));
+    let faked = wrong_clock("+3d").map(|(name, value)| format!("{name}={value}"));
+    cluster.nodes[node].command.splice(0..0, ["env".into()].into_iter().chain(faked));
     cluster.nodes[node].name.clone()
 }
 

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::time::{Duration, SystemTime};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -12,6 +13,7 @@ use tidewell_model::backup::{PutBack, RestoreStep};
 use tidewell_model::cluster::Role;
 
 use crate::backups::{PROGRAM, back_up, new_space, run};
+use crate::clocks::wrong_clock;
 use crate::put_back::take_step;
 use crate::support::{Space, assert_contains, eventually, options, stderr, stdout};
 
@@ -81,10 +83,12 @@ fn time_of(point: &Value) -> String {
 
 /// Runs a follower for one point, and kills it.
 fn add_point(space: &Space, place: &TempDir) -> Value {
-    Follower::spawn(
-        space.command(&["backup", "--follow", "--json", "--every", "1h"]).arg("--to").arg(place.path()),
-    )
-    .point(0)
+    add_point_with(space, place, &[])
+}
+
+fn add_point_with(space: &Space, place: &TempDir, variables: &[(&str, &str)]) -> Value {
+    let mut command = space.command(&["backup", "--follow", "--json", "--every", "1h"]);
+    Follower::spawn(command.arg("--to").arg(place.path()).envs(variables.iter().copied())).point(0)
 }
 
 fn files_in(folder: &Path) -> Vec<PathBuf> {
@@ -203,6 +207,18 @@ fn a_log_of_another_history_is_not_taken_for_the_one_that_was_followed() {
     let new = new_space();
     stdout(&run(&new, "restore --from", place.path()));
     assert_eq!(exported(&new), exported(&Space::once_ready(cluster, "team")));
+}
+
+#[test]
+fn points_go_by_the_clusters_time_if_the_commands_clock_is_wrong() {
+    let (space, place) = (new_space(), TempDir::new().unwrap());
+    for error in ["-30d", "+30d"] {
+        let before = SystemTime::now();
+        let point = add_point_with(&space, &place, &wrong_clock(error));
+        let (taken_at, hour) =
+            (humantime::parse_rfc3339(&time_of(&point)).unwrap(), Duration::from_secs(3_600));
+        assert!((before - hour..SystemTime::now() + hour).contains(&taken_at), "{point}");
+    }
 }
 
 #[test]

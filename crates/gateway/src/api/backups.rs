@@ -14,7 +14,7 @@ use tidewell_model::backup::{
 };
 use tidewell_model::caller::Call;
 use tidewell_model::era::Era;
-use tidewell_model::following::{BackupNotice, LogCursor, MarkedShard, Saved};
+use tidewell_model::following::{BackupNotice, LogCursor, MarkedCut, MarkedShard, Saved};
 use tidewell_model::message::Issued;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::HashRange;
@@ -56,7 +56,8 @@ pub async fn marked_cut(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_
         }
         _ => Err(wrong_response()),
     };
-    encoded(&pinned.into_iter().map(marked).collect::<Result<Vec<_>, _>>()?)
+    let (shards, now) = (pinned.into_iter().map(marked).collect::<Result<_, _>>()?, gateway.backend.now());
+    encoded(&MarkedCut { shards, ended_at: now.wall, doubt: now.doubt })
 }
 
 /// Takes the step `pin` in every shard while all are held.

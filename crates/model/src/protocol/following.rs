@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::backup::Cursor;
-use crate::{Millis, NodeId, SpaceHash};
+use crate::time::Doubt;
+use crate::{Millis, NodeId, SpaceHash, UnixMs};
 
 /// Tells apart those who follow one cluster.
 pub type FollowerId = u64;
@@ -31,7 +32,23 @@ impl Bookmark {
     }
 }
 
-/// One shard in the answer to `POST /v1/backup/follow`.
+/// The answer to `POST /v1/backup/follow`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MarkedCut {
+    pub shards: Vec<MarkedShard>,
+    /// The cluster's time, once all were pinned.
+    pub ended_at: UnixMs,
+    pub doubt: Doubt,
+}
+
+impl MarkedCut {
+    /// The command's own reading counts only if the cluster's clocks allow it. So it settles their doubt.
+    pub fn time_given(&self, own: UnixMs) -> UnixMs {
+        let nearest = own.clamp(self.doubt.earliest(self.ended_at), self.doubt.latest(self.ended_at));
+        if nearest.abs_diff(own) <= Doubt::SLACK { own } else { self.ended_at }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MarkedShard {
     pub cursor: Cursor,

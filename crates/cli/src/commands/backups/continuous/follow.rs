@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use jiff::Timestamp;
 use serde_json::json;
-use tidewell_model::following::{FollowerId, LogClaim, MarkedShard};
+use tidewell_model::following::{FollowerId, LogClaim, MarkedCut, MarkedShard};
 use ureq::http::Method;
 
 use super::capture::capture;
@@ -137,9 +137,9 @@ impl<'a> Follower<'a> {
             self.claim_place(&client)?;
             self.has_claimed_place = true;
         }
-        let shards: Vec<MarkedShard> = fetch(&client, post("/v1/backup/follow", &self.id)?.impatient())?;
-        let cut_at = Instant::now();
-        let (point, bytes, whole) = self.make_point(&client, &shards)?;
+        let cut: MarkedCut = fetch(&client, post("/v1/backup/follow", &self.id)?.impatient())?;
+        let (cut_at, shards) = (Instant::now(), &cut.shards);
+        let (point, bytes, whole) = self.make_point(&client, &cut)?;
         self.write(&point)?;
         let claimed = shards.iter().map(|MarkedShard { cursor, bookmark, .. }| {
             let claim =
@@ -165,9 +165,10 @@ impl<'a> Follower<'a> {
     }
 
     /// Writes its layer. Returns it with the bytes of that, and the number of shards that were read whole.
-    fn make_point(&self, client: &Client, shards: &[MarkedShard]) -> Result<(Point, u64, usize)> {
-        let (number, now) = (self.last.0 + 1, Timestamp::now().max(self.last.1));
-        let taken_at = Timestamp::from_millisecond(now.as_millisecond() + 1)?;
+    fn make_point(&self, client: &Client, cut: &MarkedCut) -> Result<(Point, u64, usize)> {
+        let (number, shards) = (self.last.0 + 1, &cut.shards);
+        let now = cut.time_given(Timestamp::now().as_millisecond().cast_unsigned()).cast_signed();
+        let taken_at = Timestamp::from_millisecond(now.max(self.last.1.as_millisecond()) + 1)?;
         let (before, mut layers, mut based_at) = match &self.base {
             Some(base) => (&base.shards[..], base.layers.clone(), base.based_at),
             None => (&[][..], Vec::new(), taken_at),
