@@ -12,3 +12,4 @@ written down before any machine was started.
 | 2. What do three such machines hold for ten minutes, beside 0.3.0? Do they keep every promise through real losses of power? | Three servers, and a client |
 | 3. Do sixteen hold 100,000 a second? | Sixteen servers, and clients |
 | 4. Do a hundred of one core hold 150 a second each, keep every promise through faults, and recover from an overload? | A hundred. A thousand only if they do the last two. |
+| 5. Asked after the first three: the slow seconds came with changes of leader and of leases. Which of the rules that cause those help, and which harm? Nodes on one host all report the same busy share, so it cannot tell. | Six servers, with a twentieth of the documents |
