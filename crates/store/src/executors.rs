@@ -5,7 +5,8 @@
 //! that hold its leases, and a few more in an order of its own. A store of a large cluster leaves those few alone
 //! until its own machine's are saturated, and have a standing queue.
 //!
-//! A node that is an executor too keeps its leases, since they then need no message, unless it is saturated.
+//! A node that is an executor too keeps its leases, since they then need no message, unless it is saturated
+//! and a separate executor has room. Another store relieves it by leading a shard instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -35,6 +36,8 @@ const SILENT_PROBES: usize = 2;
 const MAX_WAIT_COST: Millis = 2_000;
 const REMOTE_COST: u32 = 100;
 const GRANT_COST: u32 = 5;
+/// More than any pressure. Stores that lend each other leases all get busier: see `journal/health.md`.
+const OTHER_STORE_COST: u32 = 10_000;
 const DOUBT_COST: u32 = 100_000;
 /// A holder this busy hands leases to an executor that costs at most two thirds as much. Below it, a
 /// warm cache is worth more than an even spread.
@@ -75,6 +78,7 @@ struct Peer {
     local: bool,
     /// It is this very process.
     is_own: bool,
+    stores: bool,
     beat: Option<Beat>,
     heard_at: Millis,
     /// Since its last beat, its address has been found without a process.
@@ -158,6 +162,7 @@ impl Executors {
             self.preference.remove(&self.rank(id));
             let peer = self.peers.entry(id).or_default();
             (peer.local, peer.is_own) = (info.machine == self.machine, id == self.node);
+            peer.stores = info.role.stores();
             self.preference.insert(self.rank(id));
             self.next_round = 0;
         }
@@ -315,9 +320,11 @@ impl Executors {
     }
 
     fn cheapest(&self, now: Millis, except: Option<NodeId>) -> Option<(Lessee, u32)> {
+        let executes = self.peers.get(&self.node).is_some_and(|own| own.offer(now).is_some());
         let offers = self.candidates.iter().filter(|&&node| Some(node) != except).filter_map(|&node| {
             let peer = &self.peers[&node];
-            peer.offer(now).map(|beat| (Lessee { node, boot: beat.boot }, peer.cost(beat, now)))
+            let extra = if executes && peer.stores && !peer.is_own { OTHER_STORE_COST } else { 0 };
+            peer.offer(now).map(|beat| (Lessee { node, boot: beat.boot }, peer.cost(beat, now) + extra))
         });
         offers.min_by_key(|&(_, cost)| cost)
     }

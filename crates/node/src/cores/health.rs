@@ -3,6 +3,8 @@
 //! That shows a busy neighbour, a quota and a weak machine alike. A node lags if its Raft thread does, or most of its lanes do.
 //! One space runs on one lane, so a space that is itself the load does not count. See `journal/health.md`.
 
+use std::time::Duration;
+
 use tidewell_model::{Millis, mark};
 
 use super::vitals::Vitals;
@@ -14,6 +16,8 @@ const LAGS_AFTER: Millis = 500;
 const LAGS_FOR_LONG: Millis = 3_000;
 /// A slow node whose lanes run for less of the time is not slow for its own work.
 const STARVED_PERMILLE: u16 = 300;
+/// Unless all its threads together get this much of a core for each lane. Lanes do under half of a healthy node's work.
+const FED_PERMILLE: u64 = 400;
 /// A busy node, too, loses its cores for a moment now and then.
 const STARVED_AFTER: Millis = 300;
 /// One reading stands for no more, so a single pause is no lag.
@@ -38,6 +42,9 @@ pub struct Health {
     /// In microseconds, over about the last second.
     mean_delay: u64,
     busy: u64,
+    /// The whole process's CPU time and when it was read, and the thousandths of a core that it has lately had.
+    cpu_time: (Duration, Millis),
+    cpu_permille: u64,
     starved_for: Millis,
     slow_for: Millis,
     troubled_at: Option<Millis>,
@@ -56,6 +63,12 @@ struct Probation {
 }
 
 impl Health {
+    pub fn note_cpu_time(&mut self, now: Millis, total: Duration) {
+        let (before, since) = std::mem::replace(&mut self.cpu_time, (total, now));
+        let permille = total.saturating_sub(before).as_micros() as u64 / (now - since).max(1);
+        self.cpu_permille = (6 * self.cpu_permille + 4 * permille) / 10;
+    }
+
     /// `copies` is the most that it could lead.
     pub fn observe(&mut self, now: Millis, raft_delay: Millis, lanes: &[Vitals], copies: u64) {
         let elapsed = (now - std::mem::replace(&mut self.now, now)).min(LONGEST_READING);
@@ -64,7 +77,8 @@ impl Health {
         self.delay = raft_delay.max(delays.into_iter().rev().nth(lanes.len() / 2).unwrap_or(0));
         self.mean_delay = self.mean_delay * (1_000 - elapsed) / 1_000 + self.delay * elapsed;
         self.busy = Vitals::mean(lanes, |it| it.busy_permille).into();
-        let runs_little = Vitals::mean(lanes, |it| it.cpu_permille) < STARVED_PERMILLE;
+        let runs_little = Vitals::mean(lanes, |it| it.cpu_permille) < STARVED_PERMILLE
+            && self.cpu_permille < FED_PERMILLE * lanes.len().max(1) as u64;
         self.starved_for = if runs_little { self.starved_for + elapsed } else { 0 };
         self.slow_for = match self.delay >= LAGGING {
             true => (self.slow_for + elapsed).min(LAGS_FOR_LONG),
@@ -170,6 +184,20 @@ mod tests {
             health.lags()
         });
         assert_eq!(lags_at, Some(3_000));
+    }
+
+    #[test]
+    fn a_node_whose_other_threads_use_its_cores_is_not_starved() {
+        let lags_at = |percent_of_a_core: u64| {
+            let mut health = Health::default();
+            let lanes = [Vitals { delay: 30, cpu_permille: 150, ..Vitals::default() }; 4];
+            (100..9_000).step_by(100).find(|&now| {
+                health.note_cpu_time(now, Duration::from_millis(now * percent_of_a_core / 100));
+                health.observe(now, 0, &lanes, 6);
+                health.lags()
+            })
+        };
+        assert_eq!([80, 240].map(lags_at), [Some(500), Some(3_000)]);
     }
 
     #[test]

@@ -142,9 +142,11 @@ impl<E: Engine> StoreHost<E> {
         self.has_let_go
     }
 
-    /// Several times a second. `own_delay` is as a lane's. True while the node rests after it has lagged.
-    pub fn note_vitals(&mut self, own_delay: Millis, lanes: &[Vitals]) -> bool {
+    /// Several times a second. `own_delay` is as a lane's, and `cpu_time` is the whole process's.
+    /// True while the node rests after it has lagged.
+    pub fn note_vitals(&mut self, own_delay: Millis, cpu_time: Duration, lanes: &[Vitals]) -> bool {
         let (now, copies) = (self.millis(), self.replicas.held().count() as u64);
+        self.succession.health.note_cpu_time(now, cpu_time);
         // Until then it is slow because it replays its log.
         if self.steering.has_rejoined {
             self.succession.health.observe(now, own_delay, lanes, copies);

@@ -37,7 +37,7 @@ use crate::stop::Stop;
 use crate::switchboard::Switchboard;
 use crate::test_engine::Fakes;
 use crate::time_slice;
-use crate::usage::thread_cpu_time;
+use crate::usage::{process_cpu_time, thread_cpu_time};
 
 const READINGS_INTERVAL: Millis = 200;
 
@@ -178,7 +178,11 @@ impl Driver {
                 vitals_at = ended + vitals::INTERVAL;
                 crate::allocator::renew_spares();
                 let (lanes, delay) = (&self.switchboard.parts().duty.lanes, std::mem::take(&mut delay));
-                lanes.set_resting(self.host.note_vitals(delay.as_millis() as Millis, &lanes.vitals()));
+                lanes.set_resting(self.host.note_vitals(
+                    delay.as_millis() as Millis,
+                    process_cpu_time(),
+                    &lanes.vitals(),
+                ));
                 if self.host.has_let_go() {
                     lanes.begin_stopping();
                 }

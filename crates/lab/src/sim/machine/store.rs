@@ -273,7 +273,7 @@ impl SimStore {
     }
 
     pub fn note_vitals(&mut self, lanes: &[Vitals]) -> bool {
-        self.host.note_vitals(0, lanes)
+        self.host.note_vitals(0, Duration::ZERO, lanes)
     }
 
     pub fn has_let_go(&self) -> bool {
