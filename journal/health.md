@@ -69,6 +69,33 @@ seen it idle before it heard why. It now drops such a plan, and the node decline
 
 Of the three seconds, noticing takes 0.5 to 0.8, [warming](warm-moves.md) 0.25, and the transfer 0.2 to 0.3, since each of its steps waits for the starved node. The rest drains the backlog on nodes that are opening the spaces.
 
+## On real machines, the cure was the illness
+
+All of the above was tuned on loopback. On [separate machines of four cores](service-on-machines.md), every long stretch of bad seconds came with changes of leader, and `status` showed some
+nodes leading nothing beside others with eight shards. Sixteen machines logged 61 handovers for lag and 4,162 batches of leases sent away in eight minutes, with no fault at all.
+
+- **"Starved" was true of healthy nodes.** Their lanes run for 20 to 35% of the time, since replication, compaction and the network take the rest. So half a second of delay made a node give
+  away all its shards, and stay on probation for one to sixteen minutes. Its takers then lagged in earnest. The whole process had 49 to 74% of its cores when it judged so.
+- **A lease that is lent to another store** loses the path through one edit, and costs both of them messages.
+
+One build with a switch for each rule ran on the same six machines and data, in this order, with a restart before each row: 25,000 events a second and 60,000 watchers for 120 s, after 40 s of warm-up.
+Every answer was right. Times are in ms. The client, on four cores, reported itself as a bottleneck in each.
+
+| Starved by the whole process's CPU | Leases stay | A node that merely lags | Relief | Changes of leader | p50 | p99 | Longest | Missed |
+|---|---|---|---|---|---|---|---|---|
+| Yes | Yes | keeps its shards | Off | 1 | 23 | 91 | 370 | 0 |
+| Yes | Yes | has a short probation | Moves no copy | 29 | 27 | 564 | | 0.25% |
+| No | No | as before | On | 12 | 30 | 88 | 235 | 0 |
+| **Yes** | **Yes** | as before | On | 16 | 29 | 103 | 1,032 | 0 |
+| Yes | Yes | as before | Off | 16 | 29 | 470 | 2,191 | 0 |
+| No | Yes | as before | On | over 80 | 52 | missed | | 7% |
+
+One run each cannot rank the first five: the old rules did well for as long as nothing tipped them, and the shards multiplied from row to row. The last row shows the tipping, with seven false verdicts of starvation.
+On three machines at 18,000 a second for ten minutes, the old rules missed 3.4% of the events, and the first row's missed none, with a p99 of 68 ms.
+
+The two rules that the logs had shown to be wrong were changed, and no others. A separate executor still takes a saturated node's leases. The trial's threshold was 30%, and the one that was kept is 40%,
+nearer the middle between a fifth of the cores and the least that was seen here. Whether handovers for mere lag, and relief, pay on such machines is open. The first row suggests that they do not.
+
 ## Not solved
 
 - The starved node still serves HTTP. A client sends each space's next request there once more before it learns of the new leader, so many rarely used spaces make a long tail.
@@ -79,7 +106,7 @@ Of the three seconds, noticing takes 0.5 to 0.8, [warming](warm-moves.md) 0.25, 
 
 A store judges itself by one figure, its **delay**: how long work waits in its own queues. That shows a container's CPU limit, a busy
 neighbour and a weak machine alike. It is the delay of the `raft` thread, or that of most lanes if that is more, so one busy space does not count.
-A store **lags** once its delay has been 20 ms or more for 3 s, or for 0.5 s if it is **starved**: its lanes have then had under 30% of a core each for 0.3 s. It does not lag in the 3 s after it has taken over a shard.
+A store **lags** once its delay has been 20 ms or more for 3 s, or for 0.5 s if it is **starved**: for 0.3 s its lanes have then had under 30% of a core each, and all its threads together under 40% of a core for each lane. It does not lag in the 3 s after it has taken over a shard.
 
 | Then | What happens |
 |---|---|

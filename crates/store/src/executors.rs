@@ -329,3 +329,32 @@ impl Executors {
         offers.min_by_key(|&(_, cost)| cost)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::cluster::{NodeInfo, Role};
+
+    use super::*;
+
+    #[test]
+    fn a_saturated_node_lends_its_leases_to_a_separate_executor_but_to_no_other_store() {
+        let judge = |role, draining| {
+            let nodes = [("own", Role::Both), ("other", role)].map(|(name, role)| {
+                let (address, url) = Default::default();
+                NodeInfo { name: name.parse().unwrap(), role, machine: name.into(), zone: None, address, url }
+            });
+            let [own, other] = nodes.each_ref().map(NodeInfo::id);
+            let mut executors = Executors::new(own, "own".into());
+            executors.on_map(&MapChange { nodes: nodes.into(), ..MapChange::default() });
+            let idle = Beat { boot: 1, busy_permille: 0, queue_wait: 0, draining: false };
+            executors.on_beat(10, own, Beat { busy_permille: 1_000, queue_wait: 500, draining, ..idle });
+            executors.on_beat(10, other, idle);
+            executors.tick(10);
+            let health = executors.health(Lessee { node: own, boot: 1 }, 10, 0);
+            (health == Health::Well, executors.choose(10, None).unwrap().node == own)
+        };
+        assert_eq!(judge(Role::Executor, false), (false, false));
+        assert_eq!(judge(Role::Both, false), (true, true));
+        assert_eq!(judge(Role::Both, true), (false, false));
+    }
+}
