@@ -307,3 +307,15 @@ async fn a_silent_holder_is_asked_once_and_waited_for_until_the_store_names_anot
     let targets: Vec<_> = rig.received().into_iter().map(|(to, _)| to).collect();
     assert_eq!(targets, [STORE, EXECUTOR, STORE, STORE, EXECUTOR]);
 }
+
+#[tokio::test]
+async fn traffic_counts_a_503_as_an_error_and_leaves_monitoring_out() {
+    let rig = Rig::new(false, [Err(Refusal::Unsure)]).await;
+    for (line, status) in
+        [(POST, "503"), ("GET /nothing", "404"), ("GET /metrics", "200"), ("GET /readyz", "503")]
+    {
+        assert_has(&rig.exchange(line, "").await, &[&format!("HTTP/1.1 {status}")]);
+    }
+    let tally = rig.cluster.gateway.get().unwrap().upgrade().unwrap().tally();
+    assert_eq!((tally.requests, tally.errors), (2, 1));
+}
