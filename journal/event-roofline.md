@@ -27,6 +27,18 @@ A client's event is 1.4 handlers and 1.2 derived values, and about 11 rows on ea
 
 State is at its roofline, and the sandbox and client I/O are 10 and 7 µs above. The distance is 50 µs around the scheduler and the rules, and 23 in replication.
 
+## What the later features cost
+
+They were allowed 2% of the main job together. **Their own functions take 0.9%,** with all that those call. That is from one profile of 30,214 samples with call stacks, of three nodes
+on six cores at 10,000 events a second, with a quarter of the spaces and no LTO. It misses what was inlined, the copying of their [bytes](usage.md#cost), and most folds of usage, which come later.
+
+| Feature | Samples | Share, % |
+|---|---|---|
+| Usage | 213 | 0.70 |
+| Causes | 47 | 0.16 |
+| Confinement | 13 | 0.04 |
+| Schedules and webhooks | 0 | 0 |
+
 ## Why the lanes stay above
 
 | Cause | Evidence | About |
@@ -50,4 +62,6 @@ None of these is built. Only the first is measured, and [gains have not added up
 | One table of spaces and programs for leader and holder, where there are at least six and two | About 5 | Ties the two crates together |
 | Keys and outcomes in one row | About 3 | A repeated key needs a second look-up |
 
-Together they would come to about 165. No single change that we know of closes the gap.
+Together they would come to about 165. No single change that we know of closes the gap. The second is doubtful: when 78% of visits ran at once in place of 36, the lanes took the same time.
+
+Near the peak, the tail depends less on this mean than on [the busiest lane's share of a core](a-core-for-each-lane.md).
