@@ -15,7 +15,8 @@ use tidewell_model::cluster::Role;
 use crate::backups::{PROGRAM, back_up, new_space, run};
 use crate::clocks::wrong_clock;
 use crate::put_back::take_step;
-use crate::support::{Space, assert_contains, eventually, options, stderr, stdout};
+use crate::requests::{Server, response};
+use crate::support::{BINARY, Space, assert_contains, eventually, options, stderr, stdout};
 
 pub const FOLLOW: &str = "backup --follow --json --every 200ms";
 
@@ -219,6 +220,28 @@ fn points_go_by_the_clusters_time_if_the_commands_clock_is_wrong() {
             (humantime::parse_rfc3339(&time_of(&point)).unwrap(), Duration::from_secs(3_600));
         assert!((before - hour..SystemTime::now() + hour).contains(&taken_at), "{point}");
     }
+}
+
+#[test]
+fn a_follower_that_starts_in_an_outage_waits_for_the_cluster() {
+    let cluster = LocalCluster::start(Options { stores: 1, ..options("") }).unwrap();
+    let (space, place) = (Space::once_ready(cluster, "team"), TempDir::new().unwrap());
+    let mut command = space.command(&Vec::from_iter(FOLLOW.split(' ')));
+    let mut cluster = space.into_cluster();
+    cluster.kill_all().unwrap();
+    let mut follower = Follower::spawn(command.arg("--to").arg(place.path()));
+    eventually("its complaint", || follower.text("err").contains('\n').then_some(()));
+    cluster.restart_killed().unwrap();
+    follower.point(0);
+}
+
+#[test]
+fn a_follower_does_not_wait_for_a_cluster_of_another_version() {
+    let node = Server::answering(|_| Some(response("200 OK", r#"{"status":"ok"}"#)));
+    let (url, place) = (format!("http://{}", node.address), TempDir::new().unwrap());
+    let mut command = Command::new(BINARY);
+    command.args(FOLLOW.split(' ')).args(["--url", &url, "--token", "any", "--to"]).arg(place.path());
+    assert_contains(Follower::spawn(&mut command).last_words(), "command of the cluster's own version");
 }
 
 #[test]

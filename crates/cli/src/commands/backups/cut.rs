@@ -16,16 +16,19 @@ use super::{fetch, post};
 use crate::client::{Client, Request};
 
 const READERS: usize = 6;
+const OWN_VERSION: &str = env!("CARGO_PKG_VERSION");
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the cluster runs {0}, and this command is {OWN_VERSION}; use the `tidewell` command of the cluster's own version"
+)]
+pub struct OtherVersion(String);
 
 /// A backup names this command's format, which must be that of the cluster's rows.
 pub fn check_version(client: &Client) -> Result<()> {
-    const OWN: &str = env!("CARGO_PKG_VERSION");
     let health: serde_json::Value = client.call(&Request::new(Method::GET, "/healthz"))?.parse()?;
     let version = health["version"].as_str().unwrap_or("a version before 0.4.0");
-    ensure!(
-        version == OWN,
-        "the cluster runs {version}, and this command is {OWN}; use the `tidewell` command of the cluster's own version"
-    );
+    ensure!(version == OWN_VERSION, OtherVersion(version.into()));
     Ok(())
 }
 

@@ -18,7 +18,7 @@ use super::upkeep;
 use crate::client::cluster::Cluster;
 use crate::client::{Client, Request, is_refusal};
 use crate::commands::backups::archive::{Archive, CONTINUOUS_FORMAT, Continuous, Damaged, MANIFEST};
-use crate::commands::backups::cut::{check_version, given_up, new_id, report_saved};
+use crate::commands::backups::cut::{OtherVersion, check_version, given_up, new_id, report_saved};
 use crate::commands::backups::{fetch, post};
 use crate::commands::connection::Connection;
 use crate::output;
@@ -64,7 +64,8 @@ struct Upkeep {
 
 /// Returns only if it cannot go on.
 pub fn follow(connection: &Connection, place: &str, settings: Settings) -> Result<()> {
-    check_version(&connection.open()?)?;
+    // Wrong options are not waited out.
+    connection.open()?;
     let mut follower = Follower::resume(connection, place, settings)?;
     let (mut told, mut pause) = (String::new(), RETRY_PAUSE);
     loop {
@@ -92,6 +93,7 @@ pub fn follow(connection: &Connection, place: &str, settings: Settings) -> Resul
 fn is_final(error: &anyhow::Error) -> bool {
     error.is::<Final>()
         || error.is::<Damaged>()
+        || error.is::<OtherVersion>()
         || is_refusal(error, "unauthorized")
         || is_refusal(error, "forbidden")
 }
@@ -134,6 +136,7 @@ impl<'a> Follower<'a> {
         // A local cluster's file may name other nodes by now.
         let client = self.connection.open()?;
         if !self.has_claimed_place {
+            check_version(&client)?;
             self.claim_place(&client)?;
             self.has_claimed_place = true;
         }
