@@ -40,6 +40,14 @@ A silent node or shard makes the status wait. The first version looked for the s
 
 A node with a wrong secret does not exit, since it cannot tell which side is wrong. It logs an error, and `/readyz` gives that before any other reason.
 
+## A review
+
+A model followed the manual on three nodes, with a skipped step, going back, a backup from before, and files that were missing, empty, short or the same. It found one bug.
+A store that has skipped a step has a marker under each secret, and the renaming put the stale one over the current one. Its sound disk then counted as old, and a snapshot from before the mistake would have counted as current.
+After going back it is the other one that is stale, so a store that finds two now trusts neither.
+
+A store that is given only a secret that it had before can still meet a stale marker, as in 0.3.0. It cannot tell its other marker from that of another cluster's store.
+
 ## Under load
 
 `tidewell-lab bench tidewell --scale 0.25 --doc-scale 0.02 --client shared --executors 0 --fault secret`, on three nodes of two cores each, in a build without LTO. The VM's other cores compiled and tested throughout,

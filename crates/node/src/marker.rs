@@ -38,8 +38,11 @@ pub(crate) fn open(secrets: &Secrets, store: &str) -> Marker {
 fn take_over(secrets: &Secrets, store: &str) -> Result<PathBuf> {
     let path = marker_path(&secrets.own, store)?;
     if let Some(former) = &secrets.accepted {
-        // Only the first start with the new secret finds one.
-        let _ = fs::rename(marker_path(former, store)?, &path);
+        let had_one = fs::exists(&path)?;
+        // Of two, either may be stale, and would prove an old disk current.
+        if fs::rename(marker_path(former, store)?, &path).is_ok() && had_one {
+            fs::remove_file(&path)?;
+        }
     }
     Ok(path)
 }

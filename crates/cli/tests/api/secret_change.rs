@@ -16,7 +16,8 @@ const BOTH: &[(&str, &str)] = &[("--secret-file", "new"), ("--accept-secret-file
 const NEW_AND_OLD: &[(&str, &str)] = &[("--secret-file", "new"), ("--old-secret-file", "secret")];
 
 fn space_with_a_secret(cluster: LocalCluster) -> Space {
-    fs::write(cluster.dir.join("new"), NEW).unwrap();
+    // Clusters with the same secret would share their markers.
+    fs::write(cluster.dir.join("new"), format!("{NEW} in {}", cluster.dir.display())).unwrap();
     let space = caller_on(cluster);
     space.send("PUT secrets/api", json!("Bearer hunter2")).is(200);
     space
@@ -114,6 +115,13 @@ fn a_node_that_skips_the_first_round_says_so_and_one_that_keeps_the_former_secre
     };
     let space = assert_is_kept_out(space_with_a_secret(cluster_that_may_reach(&server)), NEW_AND_OLD);
     let space = with_new_token(restarted(space, &[0, 1, 2], BOTH));
+    let verdict = |node| {
+        let log = fs::read_to_string(space.cluster.log_path(node)).unwrap();
+        log.rsplit("verdict=").next().unwrap().lines().next().unwrap().to_owned()
+    };
+    eventually("a marker to be taken over", || (verdict("node-2") == "Current").then_some(()));
+    // This one has written since it left a marker under the former secret.
+    assert_eq!(verdict("node-1"), "Unknown");
     let space = restarted(space, &[0, 1, 2], NEW_AND_OLD);
     let space = assert_is_kept_out(space, &[("--secret-file", "secret")]);
     assert_secret_is_sent(&restarted(space, &[0], NEW_AND_OLD), &server);
