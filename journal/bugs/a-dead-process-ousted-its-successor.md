@@ -17,5 +17,6 @@ takes a higher number and recovers. Safety rests on the numbers alone, as before
 | Let a refused start leap far ahead | One on an old disk may never be refused. |
 
 **What is left.** A dead start that had heard nothing from the peer still ousts a successor which is silent just as the envelope arrives. The peer sees the same when a stalled store is replaced.
+`known_issue_a_dead_process_ousts_…` shows it, and that a restart mends it.
 
 **Test.** `late_envelopes_of_a_dead_process_do_not_oust_its_successor`.

@@ -127,35 +127,56 @@ fn a_replaced_process_that_wakes_beside_a_peer_which_never_knew_it_recovers_as_f
     }
 }
 
-/// Nobody has heard the dead process's number, so the one on an empty disk takes a lower.
+/// Nobody has heard the dead process's number, so the one on an empty disk takes a lower. Returns that number, once the dead
+/// one's envelopes have arrived, after the successor has been cut off for `silence`.
+fn hear_a_dead_process(cluster: &mut Cluster, was_deaf: bool, silence: Millis) -> u64 {
+    cluster.restart(0);
+    cluster.cuts.extend([(0, 1), (0, 2)]);
+    cluster.run(300);
+    if was_deaf {
+        cluster.isolate(0);
+        cluster.run(300);
+    }
+    cluster.restart(0);
+    cluster.run(300);
+    cluster.cuts.clear();
+    cluster.parked = Some(Vec::new());
+    cluster.run(500);
+    let (late, number) = (cluster.parked.take(), cluster.core(0).start_number());
+    cluster.restart_with(0, Disk::default());
+    cluster.await_that("the emptied node", |cluster| cluster.has_rejoined(0));
+    assert!(cluster.core(0).start_number() < number);
+    if silence > 0 {
+        cluster.isolate(0);
+        cluster.run(silence);
+        cluster.cuts.clear();
+    }
+    for (_, to, envelope) in late.into_iter().flatten().filter(|&(from, ..)| from == 0) {
+        cluster.core(to).receive(id(0), envelope);
+    }
+    cluster.run(3_000);
+    number
+}
+
 #[test]
 fn late_envelopes_of_a_dead_process_do_not_oust_its_successor() {
     for seed in 0..12 {
         let mut cluster = without_demotions(seed, 3);
-        cluster.restart(0);
-        cluster.cuts.extend([(0, 1), (0, 2)]);
-        cluster.run(300);
-        if seed % 2 == 0 {
-            cluster.isolate(0);
-            cluster.run(300);
-        }
-        cluster.restart(0);
-        cluster.run(300);
-        cluster.cuts.clear();
-        cluster.parked = Some(Vec::new());
-        cluster.run(500);
-        let (late, number) = (cluster.parked.take(), cluster.core(0).start_number());
-        cluster.restart_with(0, Disk::default());
-        cluster.await_that("the emptied node", |cluster| cluster.has_rejoined(0));
-        assert!(cluster.core(0).start_number() < number);
-        for (_, to, envelope) in late.into_iter().flatten().filter(|&(from, ..)| from == 0) {
-            cluster.core(to).receive(id(0), envelope);
-        }
-        cluster.run(3_000);
+        let number = hear_a_dead_process(&mut cluster, seed % 2 == 0, 0);
         assert_eq!(cluster.ousted, []);
         assert!(cluster.core(0).start_number() > number);
         cluster.check();
     }
+}
+
+/// To its peers, this is the same as if it had stalled and been replaced.
+#[test]
+fn known_issue_a_dead_process_ousts_a_successor_that_is_silent_just_then() {
+    let mut cluster = without_demotions(0, 3);
+    hear_a_dead_process(&mut cluster, true, 2_000);
+    assert_eq!(cluster.ousted, [(0, Ousted::Replaced)]);
+    cluster.restart(0);
+    cluster.check();
 }
 
 #[test]
