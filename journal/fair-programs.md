@@ -68,6 +68,9 @@ On one lane, a commit of 10,000 documents under 40 confined programs took 0.8 s.
 The first sketch had all of that program's later events wait too. But effects between two spaces arrive in order, so one that waited would hold up those for every other program. The promises order only a stream, so posts and effects may pass.
 Making events only as the program takes them would spare the disk, but needs a cursor for each program. A program can already queue as much by sending to itself.
 
+A review found one wrong event. Triggers are stored for a whole commit, so a derived value's first change, which spares its own program, reached that one if another program was owed it. A change now says that it is a first.
+The review also made two tests wait for the queue to empty, since they would have missed a repeat of the last event.
+
 ## Whose outbox
 
 The sample was the outbox's first 1,024 rows, which lie by target. So a program with 1,500 effects for early names was blamed for another's 500,000, and that one went free. A review by a model saw it, and a test confirmed it.

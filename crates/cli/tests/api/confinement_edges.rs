@@ -108,7 +108,9 @@ fn a_confined_programs_triggers_make_only_its_own_writes_too_large() {
     write("b").is(200);
     space.send("POST programs/tracker/streams/write?wait=30", 0).is(200);
     assert_eq!(space.wait_for_items("heard", 2), json!(["b", "t"]));
-    assert_eq!(space.wait_for_items("letters", 74), json!([["b"; 37], ["t"; 37]].concat()));
+    space.wait_for_items("letters", 74);
+    space.wait_until_drained();
+    assert_eq!(space.get("docs/letters").is(200), json!([["b"; 37], ["t"; 37]].concat()));
     assert_eq!(space.get("failures").is(200)["failures"], json!([]));
     assert_contains(
         &space.send("POST programs/p/streams/write?wait=30", 0).text,
@@ -132,7 +134,9 @@ fn a_confined_programs_triggers_make_no_derived_value_too_large_until_it_is_set_
     );
     space.send("PUT docs/letter", json!("b")).is(200);
     assert_contains(&space.get(&format!("docs/{id}")).text, "bbbb");
-    assert_eq!(space.wait_for_items("letters", 43), json!(["b"; 43][..]));
+    space.wait_for_items("letters", 43);
+    space.wait_until_drained();
+    assert_eq!(space.get("docs/letters").is(200), json!(["b"; 43][..]));
     space.send("PUT programs/p", json!({ "can": null })).is(200);
     assert_contains(&space.get(&format!("docs/{id}")).text, "onChange events of this value");
 }

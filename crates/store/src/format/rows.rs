@@ -148,6 +148,15 @@ pub struct ValueChange {
     /// Why its events are listed as failures, and not queued.
     pub failure: Option<EventError>,
     pub is_gap: bool,
+    /// It is a derived value's first, which comes of its program's deploy.
+    pub is_initial: bool,
+}
+
+impl ValueChange {
+    /// Installing a program must not fire that program.
+    pub fn spares(&self, program: &Name) -> bool {
+        self.is_initial && self.id.derived_parts().is_some_and(|(own, _)| own == program.as_str())
+    }
 }
 
 impl super::Row for ValueChange {}

@@ -100,8 +100,9 @@ pub struct Account {
     pub tenant: Tenant,
     /// Once that lease has ended: the last seq under it, and what the age clock showed.
     pub ended_at: Option<(Seq, Millis)>,
-    /// The two highest numbers of the reports that were taken, in order. A holder's last may overtake the one before.
-    pub taken: [u64; 2],
+    /// The highest numbers of the reports that were taken, in order. While a holder repeats one, it sends five more at
+    /// their times, one at an hour's end and its last, and all may overtake it.
+    pub taken: [u64; 8],
 }
 
 /// Those of one program, since its last deploy.

@@ -51,7 +51,7 @@ impl Edit<'_> {
             let older = &accounts[..accounts.len().saturating_sub(LEAST_ACCOUNTS_KEPT)];
             let over = older.iter().take_while(|it| is_over(it)).count();
             accounts.drain(..over);
-            accounts.push(Account { epoch, tenant, ended_at: None, taken: [0; 2] });
+            accounts.push(Account { epoch, tenant, ended_at: None, taken: Default::default() });
         }
         accounts.last_mut().expect("this lease has one")
     }
@@ -68,7 +68,7 @@ impl Edit<'_> {
             self.open_account();
         }
         let is_news = |it: &&mut Account| {
-            it.epoch == report.epoch && report.number > it.taken[0] && report.number != it.taken[1]
+            it.epoch == report.epoch && report.number > it.taken[0] && !it.taken.contains(&report.number)
         };
         let Some(account) = self.header.cold.usage.accounts.iter_mut().find(is_news) else {
             mark!("a report of usage comes again, or too late");

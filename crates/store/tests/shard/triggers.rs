@@ -109,18 +109,21 @@ fn runs_whose_triggers_are_too_many_together_commit_apart_and_lose_none() {
 
 const LONG_ID: &str = "a-document-that-forty-triggers-follow-it";
 
+fn confine(world: &mut World, space: &str, program: &str, values: &[&str], prefixes: &[&str]) {
+    let mut request = deploy(program, code(program, values, prefixes));
+    let Request::Deploy { bounds, .. } = &mut request else { panic!() };
+    let can = Can::parse(&["read"]).ok();
+    *bounds = BoundsChange::to(Bounds { can, ..Bounds::default() }, Deployer::Admin);
+    world.ok(space, request);
+}
+
 /// Leaves the program `heavy` owed 40 large events. `modest` gets its one at once.
 pub fn defer_a_change(world: &mut World, space: &str) {
     world.trigger_bytes = 16 << 10;
     world.reopen();
     let prefixes = Vec::from_iter((1..=LONG_ID.len()).map(|end| &LONG_ID[..end]));
-    for (program, prefixes) in [("heavy", &prefixes[..]), ("modest", &prefixes[..1])] {
-        let mut request = deploy(program, code(program, &[], prefixes));
-        let Request::Deploy { bounds, .. } = &mut request else { panic!() };
-        let can = Can::parse(&["read"]).ok();
-        *bounds = BoundsChange::to(Bounds { can, ..Bounds::default() }, Deployer::Admin);
-        world.ok(space, request);
-    }
+    confine(world, space, "heavy", &[], &prefixes);
+    confine(world, space, "modest", &[], &prefixes[..1]);
     world.put(space, LONG_ID, &"1".repeat(world.trigger_bytes / 36));
 }
 
@@ -183,4 +186,21 @@ fn a_malformed_deferred_row_is_listed_if_it_loses_events_and_holds_up_no_other()
         assert_eq!((world.status("a").pending_events, world.failures("a").len()), (events, failures));
         assert_eq!(deferred_rows(world), 0);
     }
+}
+
+#[test]
+fn a_first_value_that_is_deferred_for_another_program_does_not_fire_its_own() {
+    let world = &mut World::new(Mode::Warm);
+    world.trigger_bytes = 16 << 10;
+    world.reopen();
+    let prefixes = Vec::from_iter((1..=LONG_ID.len()).map(|end| &LONG_ID[..end]).chain(["@own/"]));
+    confine(world, "a", "own", &["new", "old"], &prefixes);
+    confine(world, "a", "other", &[], &prefixes);
+    world.commit_wave("a", |wave| wave.derived = vec![derived("@own/old", "1")]);
+    fired(world);
+    world.put("a", LONG_ID, &"1".repeat(world.trigger_bytes / 36));
+    world.commit_wave("a", |wave| wave.derived = vec![derived("@own/new", "1"), derived("@own/old", "2")]);
+    world.pass(200);
+    let own = Vec::from_iter(fired(world).into_iter().filter(|it| it.starts_with("own @")));
+    assert_eq!(own, [r#"own @own/ {"id":"@own/old","before":1,"after":2}"#]);
 }

@@ -62,6 +62,18 @@ fn a_report_counts_once_also_after_its_lease_and_only_as_far_as_that_got() {
 }
 
 #[test]
+fn a_report_counts_though_all_that_its_holder_sends_meanwhile_overtake_it() {
+    in_every_mode(|world| {
+        world.install("a");
+        let (epoch, seq) = lease(world, "a");
+        for number in (1..=8).rev().chain(1..=12).chain(1..=12) {
+            report(world, "a", (epoch, number), &[("p", seq)]);
+        }
+        assert_eq!(runs(world, By::Program, 9), [12]);
+    });
+}
+
+#[test]
 fn a_report_counts_however_many_leases_late_until_its_holder_must_have_given_up() {
     in_every_mode(|world| {
         let move_lease = |world: &mut World| {

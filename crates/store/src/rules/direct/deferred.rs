@@ -90,8 +90,8 @@ impl Edit<'_> {
                 Err(Problem::Malformed(kind)) => self.report_loss(kind)?,
                 row => {
                     let Some(change) = row? else { return Ok(true) };
-                    let matching = BTreeSet::from_iter(triggers.matching(&change.id));
-                    for (prefix, program) in matching.into_iter().skip(at.trigger as usize) {
+                    let told = triggers.matching(&change.id).filter(|(_, program)| !change.spares(program));
+                    for (prefix, program) in BTreeSet::from_iter(told).into_iter().skip(at.trigger as usize) {
                         if self.has_raised_seq() && self.written_bytes() >= limit {
                             mark!("a deferred change's events are made in several steps");
                             return Ok(false);

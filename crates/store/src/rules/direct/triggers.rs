@@ -267,24 +267,20 @@ impl Edit<'_> {
         }
         let old = absent_if_malformed(stored.get(values_of(id), id))?;
         let before = old.as_ref().and_then(|old| old.value.as_ref().ok());
-        // Installing a program must not fire that program.
-        let installed =
-            id.derived_parts().filter(|_| is_initial && old.is_none()).map(|(program, _)| program);
-        let triggers: Vec<_> =
-            matching.filter(|(_, program)| installed != Some(program.as_str())).cloned().collect();
-        Ok((before != after && !triggers.is_empty()).then(|| Firing {
-            change: ValueChange {
-                id: id.clone(),
-                payload: Json::of(&Payload { id, before, after }),
-                hops,
-                cause: Cause::NONE,
-                failure: hops.excess(false).map(|why| EventError::new(EventErrorCode::LimitExceeded, why)),
-                is_gap: false,
-            },
-            triggers,
-            is_deferred: false,
-            writer: None,
-        }))
+        if before == after {
+            return Ok(None);
+        }
+        let change = ValueChange {
+            id: id.clone(),
+            payload: Json::of(&Payload { id, before, after }),
+            hops,
+            cause: Cause::NONE,
+            failure: hops.excess(false).map(|why| EventError::new(EventErrorCode::LimitExceeded, why)),
+            is_gap: false,
+            is_initial: is_initial && old.is_none(),
+        };
+        let triggers: Vec<_> = matching.filter(|(_, program)| !change.spares(program)).cloned().collect();
+        Ok((!triggers.is_empty()).then_some(Firing { change, triggers, is_deferred: false, writer: None }))
     }
 
     pub(in crate::rules) fn fire(&mut self, mut firings: Firings) -> Result<()> {
