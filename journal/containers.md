@@ -25,3 +25,6 @@ The test reads the manifest and starts its pods as processes, each at a loopback
 The nodes needed no change. They resolve a name at each attempt, and a handshake names the node that it wants, so a stale name that leads to another pod costs only time.
 
 The manifest passed `kubernetes-validate --strict` for version 1.37, and the Dockerfile `hadolint` 2.15. `.dockerignore` was compared with the compiler's list of the files that the build reads.
+
+A review followed the manual by hand in the same way, with its certificate: founding too early and twice, pods that change machines, growing, shrinking and changing the secret. All worked.
+The manual had left the secret readable by all, and not said that the certificate expires.

@@ -81,6 +81,9 @@ A refused start must change nothing, or putting the file back would not help. Op
 which named the empty file that raft-engine makes in place of a missing series. All three now follow the checks. Removing the note no longer overrides a refusal, so the file `ACCEPT_LOSS` does.
 A folder that 0.3.0 had written was refused without either of its two older files, and had all 80 documents once they were back.
 
+A review looked for false alarms, and found none. One node was killed 30 times while it took 1.7 GB and purged its log, and seven times just after a start. Version 0.3.0 wrote the first eight rounds. Every start was accepted.
+`cluster salvage` changes a log without a digest, but removes the old one.
+
 ## Not covered
 
 A log without a note that has lost its end has the very bytes that it had earlier, when a loss of power could have left it so. A start must accept that one, so it accepts both. `known_issue_a_log_without_a_note_…` compares them.
