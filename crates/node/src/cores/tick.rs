@@ -151,11 +151,6 @@ impl Period {
     }
 }
 
-/// Only a node that is short of CPU time keeps so long a period.
-pub fn is_crowded(period: Duration) -> bool {
-    period > HIGHEST_FLOOR + SHORTEST
-}
-
 /// From 0 at the start of the range to 1 at its end.
 fn rise(value: f32, range: Range<f32>) -> f32 {
     ((value - range.start) / (range.end - range.start)).clamp(0.0, 1.0)

@@ -2,7 +2,6 @@
 
 mod errands;
 pub mod inbox;
-mod seat;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,12 +17,11 @@ use tidewell_sandbox::Sandbox;
 
 use self::errands::Errands;
 use self::inbox::{Input, Lanes};
-use self::seat::Seat;
 use crate::allocator;
 use crate::cores::lane::{Lane, LaneInput};
 use crate::cores::leaders::{self, Leaders};
 use crate::cores::near::IfQuick;
-use crate::cores::{tick, vitals};
+use crate::cores::vitals;
 use crate::stop::Stop;
 use crate::switchboard::Switchboard;
 use crate::test_engine::FakeTime;
@@ -90,7 +88,6 @@ fn drive(
     let (mut ended, mut longest_sleep) = (measured_since, vitals::INTERVAL);
     let mut cpu_time = thread_cpu_time();
     let mut measured_cpu_time = cpu_time;
-    let mut seat = Seat::among("tidewell");
     loop {
         let overdue = match lane.rest(ended) {
             Some(rest) => thread.inbox.take_after_rest(&mut batch, rest),
@@ -130,10 +127,9 @@ fn drive(
         if ended - measured_since >= vitals::INTERVAL {
             allocator::renew_spares();
             let stats = lane.executor.as_ref().map(Executor::stats).unwrap_or_default();
+            let mut readings = thread.readings.lock();
             let cpu_before = std::mem::replace(&mut measured_cpu_time, cpu_time);
             let shares = [busy, cpu_time - cpu_before].map(|it| it.div_duration_f32(ended - measured_since));
-            seat.review(tick::is_crowded(switchboard.parts().transport.period()), shares);
-            let mut readings = thread.readings.lock();
             let vitals =
                 readings.0.next(clock.now().mono, shares, delay.as_millis() as Millis, stats.queue_wait);
             (*readings, longest_sleep) = ((vitals, stats), vitals.good_for());

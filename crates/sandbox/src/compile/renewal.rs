@@ -9,8 +9,6 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use rustix::process::getpid;
-use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use tidewell_model::program::Code;
 use tidewell_model::{CodeHash, HashMap};
 
@@ -65,8 +63,6 @@ impl Renewals {
 
     /// A deployed program never stops for a refusal: its values would turn absent, and their followers act on that.
     fn compile(&self, workers: &Workers, code: &Code) {
-        // The thread that started this one may be kept to one core, and a new worker would be for good.
-        sched_getaffinity(Some(getpid())).and_then(|cores| sched_setaffinity(None, &cores)).ok();
         let stripped = match strip(workers, &code.source) {
             // Earlier releases read it as TypeScript.
             Err(refusal) if refusal.message == AMBIGUOUS => {
