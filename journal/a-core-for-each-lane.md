@@ -5,6 +5,7 @@
 At `68beef8f`, three nodes on twelve quiet cores had a p99 of about 45 ms in a typical second at 40,000 events a second, and 94 over two minutes. At 35,000, four
 seconds in a row had 140 to 300 ms, and the rest 35.
 **The two changes below cut the slow events to about a third beside other busy processes. On a quiet machine, and in overload, they showed no gain. The bad stretches remain.**
+So seats, which are in commit `0585dc6b`, were taken out again. Only the second change stays.
 
 ## Method
 

@@ -31,3 +31,13 @@ beside a batch of the simulator at idle priority. It has not been timed on an id
 
 The build is now the larger part. RocksDB's C++ is its longest step, and Cranelift, which only the sandbox's build script uses, the next. Both are
 compiled at level 3, and a lower level would trade their time against slower tests.
+
+## A full disk, and a starved machine
+
+One run on a fresh clone never ended. The examples and the Rust tests failed, `npm test` waited for over an hour, and nothing was printed, since failures were shown only at the end.
+Its logs are lost. The disk had 14 GB free, and a later fresh build took 12 GB before any test had written data, so a full disk is the likely cause. `npm test` now has limits, and names the cause.
+
+At load averages of 200 and more, `a_join_and_a_rolling_restart_…` and `a_cluster_grows_to_twelve_stores_…` failed in two runs of two. Six copies of the first on three cores failed at least four times,
+each after nodes had said that they lag: such a node declines shards for [a minute or more](health.md#the-rules-in-040), and the test waits until every node leads one. The second's cause was not seen.
+At a load average of 500, five more tests of whole clusters failed, and their output was lost when that run was stopped.
+No test's limits were changed, nor was that rule. The runner now starts fewer clusters at once, and those two last. **So on a machine that is starved throughout, they still fail.**
