@@ -102,7 +102,7 @@ all nodes for one round, their idle work included.
 | Within the limits | p99 to commit at most 50 ms, p99 to effect and to update at most 100 ms, and backlog growth at most 1% of the rate. |
 | Per pinned core | Completed, divided by the number of `--server-cores`. |
 | Per used core | Completed, divided by the CPU time of all nodes, from `/proc`. Like peak memory, which is read once a second, it needs a cluster that the benchmark started. |
-| An event's CPU | The CPU time of all nodes, divided by Completed, and split by the [threads' names](../docs/architecture.md). So it includes effects, direct writes, the generator's reads and idle work. In JSON it is under `perEvent`, with the next row. |
+| An event's CPU | The CPU time of all nodes, divided by Completed, and split by the [threads' names](cores-and-drivers.md#the-threads-in-040). So it includes effects, direct writes, the generator's reads and idle work. In JSON it is under `perEvent`, with the next row. |
 | An event's bytes | Between nodes: the sums of `tidewell_net_sent_bytes_total`, `…_messages_sent_total` and `…_writes_total`, so without TCP's headers and acknowledgements. To disks: `write_bytes` of `/proc/PID/io`, which counts whole pages, and nothing on a file system in memory. |
 | Generator | Its CPU use, and how late it sent. The report calls it a bottleneck above 85% of its threads, 5 ms at p99, or 16,000 unanswered posts, each of which holds a connection over HTTP. Further ones wait in the generator, which counts as latency; beyond 200,000 they are misses and are never sent. |
 

@@ -77,7 +77,7 @@ Each store reads its whole log and all its rows from the disk, past all caches, 
 | Entries of a copy that cannot be read | The copy is replaced from the others, as after a failed read. |
 | Rows that cannot be read | The same, and then the store replaces [its whole state](../docs/data-folder.md#a-bad-file). |
 | Either, in an only copy | It is left as it is. Restore a [backup](../docs/backups.md). |
-| A file of the log that a start would refuse | The store writes its log anew, from memory and the sound entries. Its writes wait meanwhile. Without [room](../docs/data-folder.md#room-for-a-rewrite), it logs an error and tries again in the next pass. |
+| A file of the log that a start would refuse | The store writes its log anew, from memory and the sound entries. Its writes wait meanwhile. Without room for twice the log's live entries, it logs an error and tries again in the next pass. |
 | That it lacks the memory, open files, permission or direct I/O to read something | It logs an error, does not count the pass, and begins another within a 24th of the period. |
 
 An ordinary read that lacks one of those logs an error and waits for it, as on a slow disk. So does each read of the log, and a compaction stops the store.
