@@ -70,6 +70,8 @@ tidewell-lab bench tidewell --doc-scale 0.02 --executors 0 --client shared --ser
 So the restarts cost that, and not the mixing of builds. Each node has two cores of its own in these faults, so two nodes have two thirds of the CPU for three quarters of the load.
 The guess that half the peak would therefore pass was wrong, and the cause was not found. At 16,000/s the generator also ran out of connections.
 
+Later, on a quiet host at `0585dc6b` and 18,000 events a second, about half its peak, no call failed. The longest waits were 134 ms for `upgrade`, 670 for `rolling` and 1,686 for `secret`, in one run each.
+
 ## Not done
 
 There is one compiler edition, so nothing selects one by version. It is pinned, and a release that adds another must keep both. An executor compiles anew whatever another edition has made, so this release needs nothing for that.
