@@ -248,3 +248,129 @@ None of this was built or run.
 - Holding the spare follower's appends until the next heartbeat, unless the other is late. By arithmetic it saves 8% at 40/s.
 - Clients that keep one connection to a store for many requests. HTTP made a third of the packets at 150/s.
 - A measure of strain that still tells machines apart when all are saturated.
+
+## Figures before 0.4.0
+
+These were in the manual until [the runs of 0.4.0](service-on-machines.md) replaced them.
+
+Taken in release builds, one run each, on one-core AMD EPYC virtual machines with 4 GiB and a round trip of 2 ms or more.
+**Their network is a tunnel that runs on the same core.** With the host's share it leaves the nodes about a third of the core, so a
+machine is saturated when it is about 0.75 busy. Speeds differ by a factor of two between machines. Every answer that was checked was right.
+
+### Forming
+
+Seconds from the start of all nodes until `fleet wait` finds every node up, every copy in place and nothing changing.
+
+| Machines | Nodes on each | Shards | Started together | After power loss of all |
+|---|---|---|---|---|
+| 10 | one | 24 | 7 | |
+| 100 | one | 192 | 12 | at most 22, with one machine destroyed |
+| 1,000 | one | 3,072 | 35 | all copies back after 30, with three machines destroyed |
+| 1,000 | two stores, two executors | 6,144 | 68 | 28, idle and with 90,000 spaces |
+
+### Scaling
+
+Each machine has one node and 90 spaces, and nine in ten have a generator, with `--trial-rate 0`. The 10 and the 100 ran side by side at `c3826dd`,
+for 20 s at each rate. The 1,000 ran at `c19f61d`, for 60 s. Cells are commit p50 and p99 in ms; bold ones are within the limits.
+
+| Events a second for each machine | 10 machines | 100 | 1,000 |
+|---|---|---|---|
+| 50 | **9, 32** | **8, 30** | 12, 107 |
+| 100 | **12, 37** for two minutes | 13, 98 | 19, 467; 0.4% missed |
+| 140 | 13, 56 for two minutes | | |
+| 150 | 16, 2,097; 0.4% missed | 16, 262; 0.03% missed | |
+| 200 | 17, 84 | 25, 2,032; 0.7% missed | overloaded |
+| Most completed, in all | 3,016/s | 26,541/s | 99,687/s |
+| The busiest machine over the mean, at 50 and 100 | 1.36, 1.23 | 1.59, 1.47 | 1.54, 1.24 |
+| The control group's busiest over the mean | 1.22, 1.12 | 1.40, 0.94 | 0.59, 0.62 |
+
+**The goals of 300 a second on each of 10 machines, 80% of that on 100, and 200,000 a second on 1,000 are not met.**
+
+**The 1,000 did not recover from the overload.** Three minutes after it, 18 machines were still saturated, and most generators had a post that no node
+would answer. A restart of all nodes ended that. Only 100 of the 900 generators finished their checks, so the last column is no valid run.
+[The cause](bugs/a-saturated-node-never-regained-its-links.md) has been mended in tests of 300 links, and not tried on 1,000 machines.
+A related hang remains: a [simulated](../docs/simulator.md) fleet that is offered all it can do stays short of copies after a fault while that load lasts. At three quarters of it they come back.
+
+With two stores and two executors on each of 1,000 machines, 50,000 a second were offered and 41,679 completed. The p50 was 26 ms, 3.1% were missed, and most
+generators began late. The busiest machine was at 1.26 times the mean and the control group's busiest at 0.35. All answers were checked.
+
+### A node's costs
+
+Taken with `fleet rehearse --trial-rate 0 --space-rate 50 --doc-scale 0.005` on eight cores of one machine, with the data in memory, one run each. The 10 and the 100 had `--spaces 30`.
+The run of 100 was cut short before its checks, and is read from its logbooks. The 30 were at rest just after a load.
+
+| Nodes | 10 | 30 | 100 |
+|---|---|---|---|
+| At rest: socket writes a second; cores | 45; 0.019 | 58; 0.030 | 39; 0.014 |
+| At 10 posts a second each: writes for a post; cores | 9.3; 0.065 | 11.3; 0.066 | 9.8; 0.054 |
+| Links at that rate | 10 | 28 | 47, and rising |
+
+Links grow with the fleet, since effects go straight to their targets' leaders. One that is unused for two minutes closes.
+
+### Faults
+
+On 100 machines at `c3826dd`, under 5,000 events a second and `--trial-rate 3`: two nodes were killed, a machine was paused, one lost power, the controller's,
+which was a seed, was destroyed, and then all lost power. All 90 generators' histories kept every promise. That run has no waiting times, since its generators
+lost power too. On 1,000 machines no fault has been checked or timed under load. [Times from an earlier design](thousand-machines.md#faults) are in the journal.
+
+## The method in full
+
+[The manual](../docs/fleet.md#running-it) has the commands.
+
+`load` may be repeated on the same cluster with a new `START`. Each rate takes its warm-up, its duration and
+three seconds of rest, and does not wait for the last answers of the one before. A generator that is late shortens its warm-up first, and beyond that is reported as late.
+
+Generators may run on the servers or on machines of their own. Destroy only machines without one. That hides nothing: spaces are placed by the hash of their name,
+so every machine holds spaces of all sorts of generators. Each generator also has fixed nodes on four neighbouring machines,
+the first generator on the first four. A machine that acknowledges nothing for 2 s is passed over for ten.
+
+A generator writes each request of its recorded clients to `--dir` before it sends it. If it is killed, run the same `load` command again once
+the cluster is back: it then only checks that history against the promises. The answers to its measured load are lost with it, and
+the report says so. The history is not synced, so a fault must not drop what was written to that folder.
+
+| Command | Flag | Default | Meaning |
+|---|---|---|---|
+| all that take `--hosts` | `--hosts HOST[:PORT]…` | port 7400 | Two ports for each node, from that one up. A host that is given by name listens on all its addresses. The first three are the seeds. |
+| | `--stores`, `--executors` | none | Separate nodes on each machine, named like `m7-store-1`. Without these it has one with `--role both`, `m7-node`. |
+| `nodes` | `--memory`, `--cores` | its part of 2800MiB, 1 | Each node's budget, and a machine's cores. Flags after `--` go to `tidewell node`. |
+| | `--sample-every`, `--lifetime` | 5s, 2h | A node that ends is restarted after two seconds. All end with this command. |
+| `wait` | `--missing`, `--timeout` | 0, 9m | How many machines may fail to join. |
+| `prepare`, `load` | `--spaces`, `--doc-scale` | 90, 0.05 | Spaces for each server, and the factor on their documents. |
+| | `--partners`, `--space-rate` | 20, 250 | The spaces that each sends effects to, and the most events a second for one. |
+| `load` | `--rate`, `--warm-up`, `--duration` | 500, 10s, 30s | Events a second **for each server**; a list is run in turn. |
+| | `--trial-rate` | 10 | Recorded requests a second for each server. |
+| | `--under-way` | 256 | The most requests under way for each server. One that is due beyond it is a miss, and is not sent. |
+| `faults` | `--gap`, `--seed` | | The mean time between faults on this machine. Half are `kill -9`, and half two-second pauses. |
+
+### The load
+
+- Each generator has spaces of its own, and checks all their results, documents and effects as `bench` does.
+- Popularity is one Zipf ranking of the whole fleet's spaces, capped and dealt out to the generators.
+- A client goes to the store that `GET /v1/spaces/{space}` names as leader, and asks again every 15 seconds.
+  After a failure it tries the other copies, then a few fixed nodes, and avoids the failed one for ten seconds, or a silent one until it answers.
+  It keeps waiting for a node that is slow but answers other requests.
+  So a generator's connections follow its spaces, not the size of the fleet. Each node gets an equal share of 12,000 at most, and further requests wait for those.
+- On top of the rate, and not counted in it, [recorded clients](../docs/checker.md) work in four more spaces for each
+  server, through those fixed nodes. The generator holds their history against every promise.
+
+### The report
+
+It covers the latest run in the folders. It exits with 1, and the run does not count, if a generator's result is
+missing or unchecked, an answer was wrong, a promise was broken, or a node ended without being killed.
+
+| Figure | How it is taken |
+|---|---|
+| Completed, latencies, limits | As in [`bench`](../docs/benchmarks.md#method), with all generators' histograms added. Waits are rounded up by at most 3%. One effect a second is timed for each server. |
+| Per core | Completed, divided by `--cores` of all servers. Generators on the servers use those cores too. |
+| Per used core | Completed, divided by the CPU time of the nodes, and by that of the whole machines, which includes generators and the kernel. In a rehearsal the second means nothing. |
+| CPU of nodes, of machines | The mean over the machines, and the busiest one. |
+| Control group | The busiest of its machines, against the mean of all. |
+| Socket writes | Those to other nodes, from each node's metrics. An event's share includes all traffic at rest. TCP's own acknowledgements and the clients' traffic are not counted. |
+| Links of a node | Its open connections with other nodes, and how many a machine makes each second. |
+| Largest node | The most resident memory and open files, nearly all of them connections, of any node. |
+| Incident | Signs of a fault that are less than eight seconds apart: a kill, pause, stall or start in a machine's logbook, an event that missed or waited a second, a node that is down, a shard that lacks a copy. |
+| Served again | The longest wait of any event in the incident, from when it was due. Where a leader falls silent, that includes the second in which clients [notice it](../docs/sdk.md#silent-nodes). An event refused with 429 counts as missed, and has no wait. |
+| Three copies | From the incident's first sign until `underReplicated` is 0. The first generator reads it each second. |
+
+`--timeline` adds each second's completed and missed events, longest wait and backlog, and each change of the
+cluster's status. A machine's results take about 1.5 KB a minute, and a generator's a few KB for each rate.

@@ -1,7 +1,7 @@
 # A thousand machines
 
 The first release never formed on 1,000 machines that started together, and its control group collapsed at about 3,400 nodes. This is the first run
-at that size with the new control plane and with one node on each machine. [The manual](../docs/fleet.md#figures) has the tables and the method.
+at that size with the new control plane and with one node on each machine. [Another entry](fleet-runs.md#figures-before-040) has the tables and the method.
 
 ## The curve
 
