@@ -50,8 +50,19 @@ The rest of the machine, half a core to a whole one, is the tunnel, the kernel's
 Loading took 347 s, and left the six with 6 to 13 copies and 1 to 6 leaderships each. The run began at once, with two minutes of warm-up, and the planner never caught up:
 at every look, several of about 21 shards were changing. Watchers' updates had a p99 of 716 and a longest wait of 4,215.
 
-**The disks were too small for a fair answer.** Of 24 GB, 5 to 14 were free, and a store held back up to 9.7 for compactions. So five of the six were nearly full at some time, and fetches of copies stopped for lack of room.
+**The disks were too small for a fair answer.** Of 24 GB, 5 to 14 were free, and a store held back as much as 9 or 10 for compactions. So five of the six were nearly full at some time, and fetches of copies stopped for lack of room.
 The 101 seconds in or next to such a spell had 68% of the refusals. But disks are not the whole cause: in the other 500 seconds, 3% were refused, the median second's p99 was 142, and none was under 50.
+
+The same cluster then ran lower rates for two minutes each, with the watchers. Nothing missed, and neither rate was within the limits. Shards were still moving, 25 minutes after the loading.
+
+| Offered | Commit p50, p99, p99.9, longest | Effect p99 | Update p99 |
+|---|---|---|---|
+| 10,000 | 21, 70, 141, 412 | 130 | 92 |
+| 15,000 | 20, 78, 221, 799 | 147 | 88 |
+
+**The loss of a machine** came 23 s into 90 at 15,000. It had 13 copies and led 4 of 22 shards. The target's condition did not hold: eight shards were changing, and each second's p99 was already 62 to 436.
+The longest wait, repeats included, was 6.9 s, and 6.7 s for a watcher. 2,920 posts were cut off, and 21,453 were refused between the 5th and the 29th second, as overload: no disk was nearly full then.
+That is 2.3% from 5 s on, so the p99 is a miss. Three minutes after the loss, and two after the load had ended, four groups still lacked a copy. We did not wait for them.
 
 ### 2. Three machines: 16,000 shared and 12,000 over HTTP
 
@@ -65,7 +76,7 @@ Both are just within the limits, at a p99 of 48 and 49, with the machines 60 to 
 | 0.3.0, `a2ee685b` | 14,000 | Ten minutes | p50 33, p99 7,103, and 0.9% missed. The generator was marked as a bottleneck. |
 
 **Losses of power broke no promise.** The trial build ran for four minutes under `chaos --url`, beside 2,000 checked events a second. One server lost power, then two, all three, one, and all three, each time
-dropping what had not been synced. The check covered 24,136 accepted posts and 94,850 runs. With one server gone, the longest waits were 1.1 and 1.4 s. Otherwise commits resumed 3 to 4 s after the nodes were started again.
+dropping what had not been synced. The check covered 24,136 accepted posts and 94,850 runs. With one server gone, the longest waits were 1.1 and 1.4 s. Otherwise commits resumed 3 to 5 s after the nodes were started again.
 
 ### 3. Sixteen at 100,000: no
 
@@ -73,7 +84,7 @@ The four generators had four cores each. Two were marked as out of connections a
 
 ### 4. A hundred: promises yes, speed and recovery no
 
-**This is worse than [before](fleet-runs.md#scaling).** `c3826dd` had a p99 of 30 at 50 a second and 98 at 100, and missed 0.03% at 150. Those were runs of 20 s on other machines, with `--space-rate 250`, which was not run now.
+**This is worse than [before](fleet-runs.md#scaling).** `c3826dd` had a p99 of 30 at 50 a second and 98 at 100, and missed 0.03% at 150. Those were runs of 20 s on other machines, so the comparison is rough. `--space-rate 250` was not run now.
 
 Ninety-nine nodes logged that they lag, and most such warnings gave away four shards or more at once, which only a starved node does. A node counts as starved if its lanes get under 30% of a core and its process under 40%.
 Here the busiest process got 30%, since the tunnel, the generator and the host take their part. So a node that is slow for half a second gives away all that it leads, and its takers are slow in turn.
