@@ -103,7 +103,7 @@ tidewell-lab bench tidewell --scale 0.1 --doc-scale 0.05 --rate 500,10000,60000 
 ```
 
 Removing the poll was expected to save about 12% of an event's CPU, from an ablation. It did not: beside 0.3.0, `5413043` has about half the p99 at 25,000/s,
-but the same CPU there and the same rate at saturation ([the runs](../docs/performance.md#beside-030)). That commit has many other changes, and the echo is a
+but the same CPU there and the same rate at saturation ([later runs](fourth-release-figures.md#ten-seconds-flatter)). That commit has many other changes, and the echo is a
 new message for each tick. Which of them takes the saving back has not been measured.
 
 ## The rules in 0.4.0

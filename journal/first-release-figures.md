@@ -130,7 +130,7 @@ scripts/measure uniform zipf tidewell machine pause    # three rounds
 scripts/measure cold hot idle overload loads no-fault cold
 ```
 
-`scripts/plot-latency` draws the plot from their output.
+`scripts/plot-latency`, as it was at `37e8533`, draws the plot from their output.
 
 - **The runs are short:** 10 s at each rate, rising, after 12 s of load that warms the caches, or 23 s for uniform `counter`.
   A longer run meets more compactions. `tidewell` at 20,000/s had a p99 of 47 ms over 60 s, and of 53 ms over 105 s with a store and an executor more.

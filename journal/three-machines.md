@@ -1,7 +1,7 @@
 # Three machines
 
 The aim was `tidewell` at 25,000 events a second on three virtual machines of four cores, within the limits. **It was missed.**
-[Performance](../docs/performance.md#three-machines) has what holds. This entry says where the time goes and what was tried.
+[The second release's figures](second-release-figures.md#three-machines) have what held. This entry says where the time goes and what was tried.
 
 ## Method
 
