@@ -1,8 +1,15 @@
 # A compaction outgrew its room
 
-**Open.** Two tests fill a real engine on a pretended disk of 50 MB, and sample the size of its files. In one run of all checks, at a load average above 100, the files reached 52.1 MB.
-Once, on a busier machine, both tests instead found no room for 30 s, with 21 and 22 MB written. Neither came back in 80 runs side by side.
+Two tests fill a real engine on a pretended disk of 50 MB, and sample the size of its files. In two runs of all checks, the files reached 52 MB.
 
-The cause was not traced. The estimate allows for one compaction that writes while the files of the one before are being deleted. A slow disk may let more of them overlap.
+**Cause.** The store keeps room for a compaction of RocksDB's first level with its base level. As the state grows, RocksDB adds an empty base level above the old one, and the estimate then fell
+from about 18 MB to under 8. So the store took 6.5 MB more. But RocksDB can drop that empty level again, and the new file then met the old base's 14 MB.
+Listings of the files showed that compaction. The levels are inferred from it, and from the fix's effect.
 
-The tests and their limits are unchanged, but they now run at the end, beside fewer others. That makes the failure rarer, and mends nothing.
+**Fix.** An empty base level that may be dropped does not count, so the one below it does. Four copies side by side on a disk failed 3 of 12 runs before, and 0 of 24 after.
+
+**Wrong guesses.**
+- That a crowded machine caused it. Eighty runs side by side passed, as did 36 in memory. Moving the test to a quieter moment did not help.
+- That the new file sank too deep. Shielding every oversized file made 12 of 24 runs fail.
+
+**Still untraced:** once, on a very crowded machine and before the fix, both tests found no room for 30 s, with 21 and 22 MB written.

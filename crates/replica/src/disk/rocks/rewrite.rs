@@ -4,6 +4,16 @@ use rocksdb::{BottommostLevelCompaction, CompactOptions, LiveFile};
 
 use super::Rocks;
 
+/// RocksDB drops an empty base level once the next one's target is small enough, and new files then meet all of that one.
+/// The last level's target is the size of the largest, and each above has a tenth of the next.
+fn may_be_dropped(base: i32, files: &[LiveFile], limit: u64) -> bool {
+    const LAST: i32 = 6;
+    let bytes_in = |level| files.iter().filter(|it| it.level == level).map(|it| it.size as u64).sum::<u64>();
+    let largest = (1..=LAST).map(bytes_in).max().unwrap_or(0);
+    let next_target = (base + 1..LAST).fold(largest, |bytes, _| bytes / 10);
+    base < LAST && bytes_in(base) == 0 && next_target <= 2 * limit
+}
+
 /// The most that one file below the first level takes together with those under it. Files that were cut for larger
 /// compactions exceed the present limit. Each level is listed in the order of its keys.
 fn largest_overlap(files: &[LiveFile]) -> u64 {
@@ -32,6 +42,7 @@ impl Rocks {
     pub fn room_to_rewrite(&self) -> Option<u64> {
         let files = self.db.live_files().ok()?;
         let base = self.db.property_int_value("rocksdb.base-level").ok()?? as i32;
+        let base = base + i32::from(may_be_dropped(base, &files, self.scale().compaction_bytes()));
         let bytes_from = |level| files.iter().filter(|it| it.level >= level).map(|it| it.size as u64).sum();
         let (all, deeper): (u64, u64) = (bytes_from(0), bytes_from(base + 1));
         // The first two levels go in one compaction, which does not compress what may have been compressed.
