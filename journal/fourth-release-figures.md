@@ -44,3 +44,12 @@ These runs do not tell the two changes apart. The release keeps only the first.
 - With 40,000/s offered to 450 spaces on six cores, `0585dc6b` completed 34,592/s, and 31,714/s beside `backup --follow`, which shared those cores. Only its first point had ended in that time, so later points' cost is not shown in full.
 - `tenant` at `68beef8f`: two further indexes took 8.2 s, and the first read after a deploy 8 ms. No watch ran for a write that did not concern it. A listing after a purge took 2.75 times as long.
 - `--fault rolling` at `812a79a8`, with 8,000/s on six cores, had longest waits of 297, 107 and 181.
+
+## The last comparison
+
+[The table of p99s](latency.csv) has every stage, and `scripts/plot-latency` draws it. All lasted 10 s after 3 s of warm-up, but for 0.4.0's two minutes at 30,000/s.
+
+- That version's first run missed 801,243 events while it used only 8.2 cores. The host is suspected, but the cause was not found. The late change above is not ruled out.
+- Its short stages reopened the long run's folder, whereas the older versions had fresh ones. In the first round they wrote 19 to 58 KB to disks for an event, so compaction was probably still catching up. The saturated figures are therefore not like for like.
+- In the second round, our limit of 130 s ended those stages during the one at 60,000/s, with no figure and no check. The first round's had taken 113 s. We could not tell a slow start from a hang. The third round had no time for them.
+- 0.3.0 did not run for two minutes here, so there is no ratio of rates that held in turn.
