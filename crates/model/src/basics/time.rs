@@ -138,6 +138,11 @@ impl Doubt {
         self.proven != Proven::Both || self.earlier.max(self.later) > Self::SLACK
     }
 
+    /// Whether clocks that were heard leave more than this span open.
+    pub fn is_disputed_beyond(self, span: Millis) -> bool {
+        !self.is_unanimous && self.earlier.saturating_add(self.later) > span
+    }
+
     /// A time that had surely come at the reading.
     pub fn floor(self, reading: UnixMs) -> UnixMs {
         if self.proven == Proven::Neither { 0 } else { self.earliest(reading) }

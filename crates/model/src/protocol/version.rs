@@ -14,6 +14,8 @@ pub type Version = u8;
 
 /// That of a map or shard which names none.
 pub const FIRST: Version = 4;
+/// What release 0.5.0 adds to messages and rows is used only from this one on.
+pub const FIFTH: Version = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions {
@@ -22,7 +24,7 @@ pub struct Versions {
 }
 
 impl Versions {
-    pub const OF_THIS_RELEASE: Self = Self { oldest: 4, newest: 4 };
+    pub const OF_THIS_RELEASE: Self = Self { oldest: FIRST, newest: FIFTH };
 
     /// Those of the release that brings the next version.
     pub const fn next(self) -> Self {

@@ -2,14 +2,21 @@
 
 mod samples;
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_model::version::Versions;
 use tidewell_model::{Message, wire};
 
 fn compare(name: &str, now: String) {
-    let version = Versions::OF_THIS_RELEASE.newest;
-    let path = format!("{}/tests/pins/{name}-{version}.txt", env!("CARGO_MANIFEST_DIR"));
+    let Versions { oldest, newest } = Versions::OF_THIS_RELEASE;
+    let [released, path] =
+        [oldest, newest].map(|it| format!("{}/tests/pins/{name}-{it}.txt", env!("CARGO_MANIFEST_DIR")));
+    let lines = BTreeSet::from_iter(now.lines());
+    for line in std::fs::read_to_string(&released).unwrap().lines() {
+        assert!(lines.contains(line), "the release before needs this line of {released}: {line}");
+    }
     if std::env::var_os("TIDEWELL_RECORD_FORMAT").is_some() {
         std::fs::write(&path, &now).unwrap();
     }

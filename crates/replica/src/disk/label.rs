@@ -1,6 +1,6 @@
 //! The text that says whose a data folder is, and in which format.
 
-use tidewell_model::version::Versions;
+use tidewell_model::version::{FIRST, Versions};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::OpenError;
@@ -30,6 +30,9 @@ impl Label {
     pub fn parse(text: &str, supported: Versions) -> Result<Self, OpenError> {
         let field = |prefix| text.lines().find_map(|line| line.strip_prefix(prefix));
         let format = field(FORMAT_PREFIX).and_then(|format| format.parse().ok());
+        // A folder that has joined no cluster is bound to no earlier version.
+        let oldest = field(ALLEGIANCE_PREFIX).map_or(FIRST, |_| supported.oldest);
+        let supported = Versions { oldest, ..supported };
         let is_known = |&format: &u32| {
             EARLY_FORMATS.contains(&format) || format.try_into().is_ok_and(|it| supported.contains(it))
         };
