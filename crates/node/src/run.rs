@@ -217,11 +217,14 @@ impl Node {
     }
 
     fn open_disk(&self, saved: &Saved, memory_bytes: usize) -> anyhow::Result<Disk> {
+        saved.mend_label_from_map(self.info.id())?;
         let has_an_only_copy = saved.has_an_only_copy(self.info.id())?;
         let reason_to_keep = if has_an_only_copy {
             "no other store has its data, so it is left as it is: mend it, or restore a backup into a new cluster"
         } else if saved.allegiance().is_ok_and(|it| it.unfenced().is_some()) {
             FENCED
+        } else if saved.is_map_unreadable() {
+            "its map cannot be read either, so it is left as it is: mend the disk, or remove the file `map`"
         } else {
             return Ok(Disk::open_or_reset(&saved.0, memory_bytes)?);
         };

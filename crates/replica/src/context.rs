@@ -184,7 +184,8 @@ impl<T> Context<T> {
         let reasons = [
             (self.draining || self.is_stalled).then_some(Reluctance::Unable),
             was_full.then_some(Reluctance::Full),
-            (self.now < self.slow_until).then_some(Reluctance::Slow),
+            // Scans of a leader meet a bad block even among rows that have been replaced.
+            (self.now < self.slow_until || self.peers.has_own_bad_file()).then_some(Reluctance::Slow),
         ];
         reasons.into_iter().flatten().fold(self.host_reluctance, Ord::max)
     }

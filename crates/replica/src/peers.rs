@@ -142,6 +142,10 @@ impl Peers {
         self.own.condition.retractions = MAX_RETRACTIONS.min(self.own.condition.retractions + 1);
     }
 
+    pub fn has_own_bad_file(&self) -> bool {
+        self.own.condition.has_bad_file
+    }
+
     pub fn own_condition(&mut self) -> &mut Condition {
         &mut self.own.condition
     }

@@ -132,10 +132,26 @@ fn a_part_that_cannot_be_reached_is_not_taken_for_a_missing_one() {
 
 #[test]
 fn a_corrupt_folder_is_kept_aside_and_the_node_starts_empty() {
-    let damages: [fn(&Path); 8] = [
+    let damages: [fn(&Path); 3] = [
         |path| fs::remove_file(path.join("LABEL")).unwrap(),
         |path| edit(path.join("LABEL"), |bytes| bytes[30] ^= 1),
         |path| fs::remove_dir_all(path.join("log")).unwrap(),
+    ];
+    for (number, damage) in damages.into_iter().enumerate() {
+        let folder = filled_folder();
+        damage(folder.path());
+        let error = open(folder.path()).err();
+        assert!(matches!(error, Some(OpenError::Corrupt(_))), "damage {number} gave {error:?}");
+        let disk = Disk::open_or_reset(&lock(folder.path()), 0).unwrap();
+        assert_eq!(disk.log.groups().unwrap(), []);
+        assert_eq!(disk.engine.get(Table::Data, &[0; 8]), Ok(None));
+        assert!(fs::read_dir(folder.path().join("corrupt-1")).unwrap().count() >= 2);
+    }
+}
+
+#[test]
+fn a_corrupt_state_is_kept_aside_and_the_node_starts_with_its_log() {
+    let damages: [fn(&Path); 5] = [
         |path| fs::remove_dir_all(path.join("state")).unwrap(),
         |path| fs::remove_file(path.join("state/CURRENT")).unwrap(),
         |path| fs::write(path.join("state/CURRENT"), "noise").unwrap(),
@@ -148,9 +164,9 @@ fn a_corrupt_folder_is_kept_aside_and_the_node_starts_empty() {
         let error = open(folder.path()).err();
         assert!(matches!(error, Some(OpenError::Corrupt(_))), "damage {number} gave {error:?}");
         let disk = Disk::open_or_reset(&lock(folder.path()), 0).unwrap();
-        assert_eq!(disk.log.groups().unwrap(), []);
+        assert_eq!(disk.log.groups().unwrap()[0].last_index, Some(ENTRIES));
         assert_eq!(disk.engine.get(Table::Data, &[0; 8]), Ok(None));
-        assert!(fs::read_dir(folder.path().join("corrupt-1")).unwrap().count() >= 2);
+        assert_eq!(folder.path().join("corrupt-1/state").exists(), number > 0);
     }
 }
 

@@ -405,6 +405,9 @@ fn an_only_store_notices_a_missing_older_log_file_without_a_note_as_after_an_upg
     let (mut cluster, older) = with_older_log_files(1);
     let data = cluster.nodes[0].data.clone();
     fs::remove_file(data.join("log/SYNCED")).unwrap();
+    let label = fs::read_to_string(data.join("LABEL")).unwrap();
+    fs::write(data.join("LABEL"), format!("tidewell data format 3\n{}", label.split_once('\n').unwrap().1))
+        .unwrap();
     for file in &older[0] {
         fs::rename(file, data.with_extension("aside")).unwrap();
         assert_refuses_to_start(&mut cluster);
@@ -440,4 +443,16 @@ fn a_store_that_lacks_an_older_log_file_sets_its_log_aside_and_catches_up() {
     cluster.restart_killed().unwrap();
     let space = Space::once_ready(cluster, "cold");
     assert!(metric(&space, 1, FOLDERS) == 1 && space.get("docs/doc").text == value(2));
+}
+
+#[test]
+fn stores_whose_labels_are_damaged_while_they_are_down_keep_their_data() {
+    let space = scrubbed(options(""));
+    space.put("doc", value(1));
+    let mut cluster = space.into_cluster();
+    cluster.kill_all().unwrap();
+    cluster.nodes.iter().for_each(|node| fs::write(node.data.join("LABEL"), "noise").unwrap());
+    cluster.restart_killed().unwrap();
+    let space = Space::once_ready(cluster, "cold");
+    assert!(metric(&space, 0, FOLDERS) == 0 && space.get("docs/doc").text == value(1));
 }

@@ -1,6 +1,5 @@
 //! What a store keeps of the cluster in its data folder, so that it can start while the control group is down.
 
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -8,7 +7,7 @@ use anyhow::{Context, Result};
 use tidewell_control::{Allegiance, Atlas, AtlasError, VERSIONS};
 use tidewell_model::NodeId;
 use tidewell_model::version::Version;
-use tidewell_replica::disk::DataFolder;
+use tidewell_replica::disk::{DataFolder, Disk, OpenError};
 
 const MAP_FILE: &str = "map";
 
@@ -28,10 +27,14 @@ impl Saved {
     pub fn map(&self) -> Result<Atlas> {
         let file = self.map_file();
         let context = || format!("cannot read {}", file.display());
-        let bytes = match std::fs::read(&file) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Atlas::default()),
+        let bytes = match self.0.read_file(MAP_FILE) {
+            Err(OpenError::Corrupt(cause)) => {
+                tracing::warn!("ignoring {}: {cause}", file.display());
+                None
+            }
             read => read.with_context(context)?,
         };
+        let Some(bytes) = bytes else { return Ok(Atlas::default()) };
         match Atlas::from_bytes(&bytes) {
             Err(error @ AtlasError::WrongChecksum) => {
                 tracing::warn!("ignoring {}: {error}", file.display());
@@ -41,9 +44,25 @@ impl Saved {
         }
     }
 
-    /// Whether the map has a group that no other store could give back.
+    /// The whole disk may then be failing for a while, which is no reason to give anything up.
+    pub fn is_map_unreadable(&self) -> bool {
+        self.0.read_file(MAP_FILE).is_err()
+    }
+
+    /// The map has all that a damaged label had, so that costs no data.
+    pub fn mend_label_from_map(&self, store: NodeId) -> Result<()> {
+        if matches!(self.0.allegiance(), Err(OpenError::Corrupt(_))) && self.map()?.node(store).is_some() {
+            self.0.mend_label()?;
+        }
+        Ok(())
+    }
+
+    /// Whether it has a group that no other store could give back.
     pub fn has_an_only_copy(&self, store: NodeId) -> Result<bool> {
         let map = self.map()?;
+        if map.control().is_empty() {
+            return Ok(Disk::has_an_only_copy(&self.0, store));
+        }
         Ok(map
             .routes()
             .map(|route| &route.replicas[..])

@@ -36,6 +36,7 @@ pub(super) enum Input {
     Warmed(ShardId),
     ListCopies(mpsc::Sender<Vec<GroupStatus>>),
     Damaged(ShardId),
+    Readable(ShardId),
     Intent(Intent),
     FlushEngine,
 }

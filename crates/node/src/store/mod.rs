@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use tidewell_model::Millis;
 use tidewell_model::time::TICK;
 use tidewell_replica::disk::{
-    BadFiles, CompactionGauge, Disk, DiskEngine, DiskLog, Scrubber, Voucher, Wiper,
+    BadFiles, CompactionGauge, Disk, DiskEngine, DiskLog, Rechecker, Scrubber, Voucher, Wiper,
 };
 use tidewell_replica::{Engine, LogBatch, SnapshotJob, WriteError};
 use tidewell_sandbox::Sandbox;
@@ -53,7 +53,7 @@ pub(crate) fn start(
     let (node, warmers) = (config.replica.node, config.warmers());
     let (scrub, folder) = (Arc::default(), Some(disk.log.folder()));
     let (scrubber, period) = (Scrubber::new(&disk, Arc::clone(&scrub)), options.scrub_every);
-    let (bad_files, voucher) = (BadFiles::of(&disk), Voucher::of(&disk));
+    let (bad_files, voucher, mut rechecker) = (BadFiles::of(&disk), Voucher::of(&disk), Rechecker::of(&disk));
     let compaction = Some(CompactionGauge::of(&disk));
     let wiper = Wiper::of(&disk, tidewell_store::holds_plain_secret)?;
     disk.engine.divide_among(config.lanes);
@@ -79,6 +79,7 @@ pub(crate) fn start(
         clock,
         inbox: inbox.clone(),
         switchboard: switchboard.clone(),
+        log: disk.log.clone(),
         log_queue: log_queue.clone(),
         snapshot_queue: snapshot_queue.clone(),
         requester: Requester::new(options.allowed_hosts.clone(), fakes),
@@ -100,6 +101,10 @@ pub(crate) fn start(
     })?;
     let vouch_inbox = inbox.clone();
     stop.spawn("vouch", move || -> anyhow::Result<()> { voucher.watch(&*vouch_inbox) })?;
+    let recheck_inbox = inbox.clone();
+    stop.spawn("recheck", move || {
+        rechecker.watch(&*recheck_inbox, |group| recheck_inbox.mailbox.put(Input::Readable(group)))
+    })?;
     if let Some((wiper, inbox)) = wiper.zip(Some(inbox.clone())) {
         stop.spawn("wipe", move || wipe::wipe(wiper, &inbox, &reserve))?;
     }
@@ -140,6 +145,7 @@ struct Driver {
     clock: Clock,
     inbox: Arc<StoreInbox>,
     switchboard: Arc<Switchboard>,
+    log: Arc<DiskLog>,
     log_queue: Arc<Mailbox<LogBatch>>,
     snapshot_queue: Arc<Mailbox<SnapshotJob>>,
     requester: Arc<Requester>,
@@ -193,7 +199,7 @@ impl Driver {
                 self.host.replicas().set_busy((1e3 * busy.div_duration_f32(ended - measured_since)) as u16);
                 self.host.replicas().set_stalled(self.switchboard.parts().duty.lanes.is_stuck());
                 (measured_since, busy) = (ended, Duration::ZERO);
-                self.host.replicas().engine_mut().compact_unread();
+                self.host.replicas().engine_mut().retire_written()?;
                 if self.measure_room() == Some(0) {
                     patience = Duration::ZERO;
                 }
@@ -246,6 +252,7 @@ impl Driver {
             Input::ListCopies(answer) => drop(answer.send(self.host.replicas().status())),
             Input::FlushEngine => self.host.replicas().want_engine_flush(),
             Input::Intent(intent) => self.host.replicas().announce(intent),
+            Input::Readable(group) => self.host.replicas().report_readable(group),
             Input::Damaged(group) => self.host.replicas().report_corrupt(group),
         }
         Ok(())
@@ -257,6 +264,7 @@ impl Driver {
             *self.inbox.readings.lock() = Some((self.clock.now().mono, self.readings()));
         }
         if !work.log.is_empty() {
+            self.log.set_only_copy(self.host.replicas().is_an_only_voter());
             self.log_queue.put_all(work.log, Urgency::Now);
         }
         // A lane must know that it leads before a reply sends anyone to it.

@@ -1,4 +1,4 @@
-//! Tells whether a failed read speaks against the disk.
+//! Tells whether a failed read speaks against the disk, for a start, the scrub and an ordinary read alike.
 //!
 //! Disks and file systems have many names for damage: a bad sector is `EIO` through the page cache, and `ENODATA` past it.
 //! So this lists the causes that lie with the process or its setup, and all others are damage.
@@ -7,11 +7,13 @@ use std::fmt::Display;
 use std::io;
 use std::time::Duration;
 
-use libc::{EACCES, EAGAIN, EINTR, EINVAL, EMFILE, ENFILE, ENOMEM, EPERM};
+use libc::{EACCES, EAGAIN, EINTR, EINVAL, EISDIR, EMFILE, ENFILE, ENOMEM, EPERM};
 use tidewell_model::storage::ReadError;
 
 /// A file system without direct I/O gives `EINVAL`.
-const NOT_THE_DISKS: [i32; 8] = [ENOMEM, EMFILE, ENFILE, EAGAIN, EINTR, EACCES, EPERM, EINVAL];
+const NOT_THE_DISKS: [i32; 9] = [ENOMEM, EMFILE, ENFILE, EAGAIN, EINTR, EACCES, EPERM, EINVAL, EISDIR];
+/// Before each repetition of a read that the disk has failed, where a part of the folder or the process is at stake.
+pub(super) const PAUSES_BEFORE_A_LOSS_MS: &[u64] = &[10, 100, 1000, 2000];
 const PAUSE: Duration = Duration::from_millis(50);
 const ATTEMPTS_BETWEEN_ALARMS: u64 = 200;
 
@@ -53,6 +55,32 @@ pub(super) fn patiently<T, E: Display>(
                 std::thread::sleep(PAUSE);
             }
             result => return result,
+        }
+    }
+}
+
+/// Repeats it for a few seconds while it fails as `may_pass`.
+pub(super) fn outlasting<T, E: Display>(
+    mut read: impl FnMut() -> Result<T, E>,
+    may_pass: impl Fn(&E) -> bool,
+) -> Result<T, E> {
+    for &pause in PAUSES_BEFORE_A_LOSS_MS {
+        match read() {
+            Err(error) if may_pass(&error) => {
+                tracing::warn!(%error, "the disk has failed a read, which is repeated");
+                std::thread::sleep(Duration::from_millis(pause));
+            }
+            result => return result,
+        }
+    }
+    read()
+}
+
+impl From<io::Error> for Unread {
+    fn from(error: io::Error) -> Self {
+        match error.to_string() {
+            error if blames_the_disk(&error) => Self::Damaged(ReadError(error)),
+            error => Self::Hindered(error),
         }
     }
 }

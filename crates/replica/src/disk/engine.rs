@@ -186,7 +186,16 @@ impl DiskEngine {
 
     /// Lets go of the buffers that RocksDB has taken. Waits only if it is so far behind that memory would grow.
     pub fn retire_buffers(&mut self) -> Result<(), WriteError> {
-        while self.failure.is_none() && (self.is_beyond(1.0) || !self.written.is_empty()) {
+        self.retire(true)
+    }
+
+    /// The same without waiting, for a store that may write nothing. It would not hear of a failed write-back.
+    pub fn retire_written(&mut self) -> Result<(), WriteError> {
+        self.retire(false)
+    }
+
+    fn retire(&mut self, may_wait: bool) -> Result<(), WriteError> {
+        while self.failure.is_none() && (may_wait && self.is_beyond(1.0) || !self.written.is_empty()) {
             match self.written.recv().expect("the write-back thread has panicked") {
                 Ok((base, shrunk)) => {
                     let (oldest, _) = self.buffers.pop().expect("a written buffer is among the layers");
@@ -204,7 +213,7 @@ impl DiskEngine {
     }
 
     /// Has the deleted rows compacted that no snapshot can read any more.
-    pub fn compact_unread(&mut self) {
+    fn compact_unread(&mut self) {
         while self.bases.pop_front_if(|(base, _)| base.strong_count() == 0).is_some() {
             if let Some((_, shrunk)) = self.bases.front_mut().filter(|(_, shrunk)| !shrunk.is_empty()) {
                 self.compactor.give(std::mem::take(shrunk));

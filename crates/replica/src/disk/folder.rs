@@ -4,17 +4,21 @@
 //! aside. So a folder is whole if it has all three and fresh if it has none. Anything else is corrupt.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use atomic_write_file::AtomicWriteFile;
+use parking_lot::Mutex;
+use tempfile::TempDir;
 use tidewell_model::version::{Version, Versions};
 use walkdir::WalkDir;
 
+use super::blame::{Unread, blames_the_disk, outlasting};
 use super::full::outlasting_a_full_disk;
 use super::label::Label;
-use super::page_cache;
+use super::{DiskLog, page_cache};
 
 const LABEL: &str = "LABEL";
 /// Left by a node that met damage which opening the folder would not find again.
@@ -25,6 +29,9 @@ pub(super) const LOG: &str = "log";
 const STATE: &str = "state";
 /// Beside a state that was set aside while the log was kept, until its rows have been fetched anew.
 const REFETCHING: &str = "REFETCHING";
+/// Beside such a state, once it has turned out to be sound and needed. The next start moves it back.
+const NEEDED: &str = "NEEDED";
+const LINKS_PREFIX: &str = "scrub-links-";
 const ASIDE_PREFIX: &str = "corrupt-";
 const ASIDE_KEPT: usize = 3;
 
@@ -60,6 +67,11 @@ impl Damage {
             Self::InRows => "state: ",
         }
     }
+
+    /// Whether the error is about this part alone.
+    pub fn explains(self, error: &OpenError) -> bool {
+        matches!(error, OpenError::Corrupt(cause) if cause.starts_with(self.prefix()))
+    }
 }
 
 /// Locked against other processes while it lives.
@@ -68,6 +80,10 @@ pub struct DataFolder {
     name: String,
     handle: File,
     versions: Versions,
+    /// As it was last read whole or written, so that a running store does not depend on the file.
+    label: Mutex<Option<Label>>,
+    /// The files whose reads have already been repeated in vain.
+    unreadable: Mutex<BTreeSet<String>>,
 }
 
 impl DataFolder {
@@ -86,6 +102,8 @@ impl DataFolder {
             name: name.to_owned(),
             handle,
             versions: Versions::OF_THIS_RELEASE,
+            label: Mutex::default(),
+            unreadable: Mutex::default(),
         })
     }
 
@@ -107,6 +125,7 @@ impl DataFolder {
         // Only the log knows which groups they hold.
         self.keep_given_up()?;
         let aside = self.new_aside()?;
+        *self.label.lock() = None;
         self.move_parts(&[LABEL, LOG, STATE, DAMAGE_NOTE], &aside)?;
         Ok(aside)
     }
@@ -136,9 +155,43 @@ impl DataFolder {
         self.given_up()?.iter().try_for_each(|state| fs::remove_file(state.with_file_name(REFETCHING)))
     }
 
-    pub(super) fn has_only_damaged_rows(&self) -> Result<bool, OpenError> {
-        let is_noted = self.read(DAMAGE_NOTE)?.is_some_and(|note| note.starts_with(Damage::InRows.prefix()));
-        Ok(is_noted && self.read_label()?.is_some() && self.has(LOG)?)
+    /// Has the next start move back one of those states. The store must stop.
+    pub(super) fn want_back(&self, state: &Path) -> io::Result<()> {
+        File::create(state.with_file_name(NEEDED))?;
+        self.note_damage(Damage::InRows, "it lacks rows that an earlier one has");
+        Ok(())
+    }
+
+    /// The two states change places. Says whether they did.
+    pub(super) fn move_back_if_wanted(&self) -> io::Result<bool> {
+        let Some(old) = self.given_up()?.into_iter().find(|it| it.with_file_name(NEEDED).exists()) else {
+            return Ok(false);
+        };
+        // First, since a second exchange would undo the first.
+        fs::remove_file(old.with_file_name(NEEDED))?;
+        if self.has(DAMAGE_NOTE)? {
+            fs::remove_file(self.path.join(DAMAGE_NOTE))?;
+        }
+        let (here, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+        rustix::fs::renameat_with(here, &old, here, self.state_path(), flags)?;
+        self.keep_given_up()?;
+        self.handle.sync_all().map(|()| true)
+    }
+
+    /// For links to the files that the scrub reads.
+    pub(super) fn new_links(&self) -> io::Result<TempDir> {
+        TempDir::with_prefix_in(LINKS_PREFIX, &self.path)
+    }
+
+    /// Those of an earlier process.
+    pub(super) fn remove_links(&self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with(LINKS_PREFIX) && entry.file_type()?.is_dir() {
+                fs::remove_dir_all(entry.path())?;
+            }
+        }
+        Ok(())
     }
 
     pub fn count_set_aside(&self) -> io::Result<usize> {
@@ -150,7 +203,7 @@ impl DataFolder {
         path.join(DAMAGE_NOTE).exists()
     }
 
-    fn new_aside(&self) -> io::Result<PathBuf> {
+    pub(super) fn new_aside(&self) -> io::Result<PathBuf> {
         let mut earlier = self.aside_numbers()?;
         let aside = self.aside_path(earlier.iter().max().map_or(1, |last| last.saturating_add(1)));
         // The smallest go first: a disk that goes bad at every start must not push out the one with the data.
@@ -197,14 +250,13 @@ impl DataFolder {
     /// Whether the folder is fresh; false if it is whole and this node's.
     pub(super) fn is_fresh(&self) -> Result<bool, OpenError> {
         let label = self.read_label()?;
-        if let Some(note) = self.read(DAMAGE_NOTE)? {
-            return Err(OpenError::Corrupt(note));
-        }
         let parts = [(LABEL, label.is_some()), (LOG, self.has(LOG)?), (STATE, self.has(STATE)?)];
         let missing = Vec::from_iter(parts.iter().filter(|(_, is_there)| !is_there).map(|(part, _)| *part));
-        match missing.len() {
-            0 => Ok(false),
-            3 => Ok(true),
+        match (&missing[..], self.read(DAMAGE_NOTE)?) {
+            ([] | [STATE], Some(note)) => Err(OpenError::Corrupt(note)),
+            ([], None) => Ok(false),
+            ([_, _, _], None) => Ok(true),
+            ([STATE], None) => Err(OpenError::Corrupt("state: it is missing".into())),
             _ => Err(OpenError::Corrupt(format!("it lacks {}", missing.join(" and ")))),
         }
     }
@@ -221,7 +273,10 @@ impl DataFolder {
             if earlier.may_cover_plain_secrets() {
                 self.write_durably(UNWIPED, "")?;
             }
-            self.replace(LABEL, Label { format, ..earlier }.to_text().as_bytes())?;
+            if !earlier.promises_a_note() {
+                DiskLog::begin_note(self)?;
+            }
+            self.put_label(Label { format, ..earlier })?;
         }
         Ok(())
     }
@@ -239,7 +294,7 @@ impl DataFolder {
         // raft-engine syncs its folder when it rotates a file, but not when it creates the first.
         File::open(self.log_path())?.sync_all()?;
         self.handle.sync_all()?;
-        self.write_durably(LABEL, &self.first_label().to_text())?;
+        self.put_label(self.first_label())?;
         self.path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
     }
 
@@ -259,7 +314,25 @@ impl DataFolder {
     pub fn set_allegiance(&self, line: &str) -> Result<(), OpenError> {
         self.raise_format()?;
         let label = self.read_label()?.unwrap_or_else(|| self.first_label());
-        Ok(self.replace(LABEL, Label { allegiance: Some(line.into()), ..label }.to_text().as_bytes())?)
+        Ok(self.put_label(Label { allegiance: Some(line.into()), ..label })?)
+    }
+
+    fn put_label(&self, label: Label) -> io::Result<()> {
+        let mut known = self.label.lock();
+        self.replace(LABEL, label.to_text().as_bytes())?;
+        *known = Some(label);
+        Ok(())
+    }
+
+    /// Writes the label anew unless the disk has it right, and says whether it did.
+    pub(super) fn renew_label(&self) -> Result<bool, String> {
+        let known = self.label.lock();
+        let Some(text) = known.as_ref().map(Label::to_text) else { return Ok(false) };
+        match page_cache::bytes_on_disk(&self.path.join(LABEL)).map_err(Unread::from) {
+            Ok(bytes) if bytes == text.as_bytes() => Ok(false),
+            Err(Unread::Hindered(error)) => Err(error),
+            _ => self.write_durably(LABEL, &text).map(|()| true).map_err(|error| error.to_string()),
+        }
     }
 
     /// Replaces a file of a running store, which waits a while for room rather than stop.
@@ -277,7 +350,7 @@ impl DataFolder {
             tracing::warn!("the folder's label is missing or damaged, and is written anew");
             // It may have been of an earlier format.
             self.write_durably(UNWIPED, "")?;
-            self.write_durably(LABEL, &self.first_label().to_text())?;
+            self.put_label(self.first_label())?;
         }
         Ok(())
     }
@@ -288,17 +361,36 @@ impl DataFolder {
     }
 
     fn read_label(&self) -> Result<Option<Label>, OpenError> {
-        match self.read(LABEL)?.as_deref().map(|text| Label::parse(text, self.versions)).transpose()? {
-            Some(Label { owner, .. }) if owner != self.name => {
-                Err(OpenError::OtherNode { owner, name: self.name.clone() })
+        let mut known = self.label.lock();
+        if known.is_none() {
+            match self.read(LABEL)?.as_deref().map(|text| Label::parse(text, self.versions)).transpose()? {
+                Some(Label { owner, .. }) if owner != self.name => {
+                    return Err(OpenError::OtherNode { owner, name: self.name.clone() });
+                }
+                label => *known = label,
             }
-            label => Ok(label),
         }
+        Ok(known.clone())
     }
 
-    fn read(&self, part: &str) -> io::Result<Option<String>> {
-        let bytes = self.has(part)?.then(|| fs::read(self.path.join(part))).transpose()?;
-        Ok(bytes.map(|bytes| String::from_utf8_lossy(&bytes).into()))
+    fn read(&self, part: &str) -> Result<Option<String>, OpenError> {
+        Ok(self.read_file(part)?.map(|bytes| String::from_utf8_lossy(&bytes).into()))
+    }
+
+    /// `None` if it is missing. It is corrupt if the disk fails to read it for some seconds.
+    pub fn read_file(&self, name: &str) -> Result<Option<Vec<u8>>, OpenError> {
+        if !self.has(name)? {
+            return Ok(None);
+        }
+        let is_damage = |error: &io::Error| blames_the_disk(&error.to_string());
+        let may_pass = |error: &io::Error| is_damage(error) && !self.unreadable.lock().contains(name);
+        match outlasting(|| fs::read(self.path.join(name)), may_pass) {
+            Err(error) if is_damage(&error) => {
+                self.unreadable.lock().insert(name.into());
+                Err(OpenError::Corrupt(format!("the disk cannot read {name}: {error}")))
+            }
+            bytes => Ok(Some(bytes?)),
+        }
     }
 
     /// A link that leads nowhere, as to a volume that is not mounted, is an error and no absence.

@@ -62,6 +62,7 @@ fn may_give_up_state(copies: &impl Copies) -> bool {
     if copies.room() == Some(0) && listed.iter().any(|copy| !copy.has_state) {
         return listed.iter().all(|copy| is_sound_elsewhere(copy) && copy.others != Others::Away);
     }
+    // Its own copies may be damaged: a new one's scans can meet the old block, so waiting for them might never end.
     let are_caught_up = |copy: &GroupStatus| copy.copies.iter().all(|other| other.caught_up || !other.voter);
     listed.iter().all(|copy| is_one_of_three(copy) && copy.others == Others::Whole && are_caught_up(copy))
 }
@@ -138,6 +139,7 @@ mod tests {
             (Some(1), [sound.clone(), leaderless], false),
             (Some(1), [sound.clone(), beside_a_dead_voter], false),
             (Some(1), [sound.clone(), sound.clone()], true),
+            (Some(1), [sound.clone(), GroupStatus { damaged: true, ..sound.clone() }], true),
             (Some(0), [sound.clone(), replacing(false, 2)], true),
             (Some(1), [sound.clone(), replacing(false, 2)], false),
             (None, [sound.clone(), replacing(false, 2)], false),

@@ -51,6 +51,11 @@ impl Label {
         self.format == FIRST_FORMAT
     }
 
+    /// Whether the log beside it must have its note of syncs.
+    pub fn promises_a_note(&self) -> bool {
+        !EARLY_FORMATS.contains(&self.format)
+    }
+
     /// The checksum tells a damaged name from another node's.
     pub fn to_text(&self) -> String {
         let Self { format, owner, allegiance } = self;

@@ -9,6 +9,8 @@ mod synced;
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
@@ -20,7 +22,7 @@ use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
 
 use self::patient::PatientFiles;
-use self::synced::{Note, QUEUES};
+use self::synced::{Ends, Note, QUEUES};
 use super::entries::Entries;
 use super::folder::{Damage, LOG};
 use super::outline::Outline;
@@ -55,6 +57,7 @@ struct Files {
     /// Empty between writes, but it keeps its memory.
     record: Mutex<raft_engine::LogBatch>,
     folder: Arc<DataFolder>,
+    is_only_copy: AtomicBool,
 }
 
 impl DiskLog {
@@ -70,13 +73,32 @@ impl DiskLog {
         let ended = system.end_replay(&folder.log_path(), &first_files(engine));
         ended.map_err(|error| explained(error.into(), system))?;
         self.files.drop_revived_entries().map_err(open_error)?;
-        // After a crash, the files that were waiting to be used again count as part of the log.
         self.purger.give(());
         Ok(())
     }
 
     pub(super) fn forget_note(folder: &DataFolder) -> io::Result<()> {
         Note::remove_from(&folder.log_path())
+    }
+
+    /// Gives the log of an early release a note that claims nothing.
+    pub(super) fn begin_note(folder: &DataFolder) -> io::Result<()> {
+        let path = folder.log_path();
+        if path.exists() && Ends::read(&path)?.is_none() {
+            Note::start(&path, Ends::default())?;
+        }
+        Ok(())
+    }
+
+    /// Without its note, a log that has lost its end would pass for whole.
+    pub(super) fn check_note(folder: &DataFolder) -> Result<(), OpenError> {
+        let lack = "log: its note SYNCED is missing or damaged, so it may have lost its end";
+        Ends::read(&folder.log_path())?.map(drop).ok_or_else(|| OpenError::Corrupt(lack.into()))
+    }
+
+    /// While no other store has what this one logs, each write also waits until the note of it is synced.
+    pub fn set_only_copy(&self, is_only_copy: bool) {
+        self.files.is_only_copy.store(is_only_copy, Relaxed);
     }
 
     /// For a process that ends without dropping the log in the folder `data`. Its last writes then cannot pass for torn ones.
@@ -87,6 +109,7 @@ impl DiskLog {
     fn replay(folder: &Arc<DataFolder>, system: &PatientFiles) -> Result<DiskLog, OpenError> {
         let path = folder.log_path();
         system.check_none_is_missing(&path)?;
+        system.remove_purged(&path)?;
         let config = Config {
             dir: path.to_str().ok_or_else(|| io::Error::other("its path is not UTF-8"))?.to_owned(),
             recovery_mode: RecoveryMode::TolerateTailCorruption,
@@ -110,6 +133,7 @@ impl DiskLog {
             purges: Mutex::default(),
             record: Mutex::default(),
             folder: folder.clone(),
+            is_only_copy: false.into(),
         };
         let files = Arc::new(files);
         let purged = files.clone();
@@ -210,6 +234,9 @@ impl Files {
                 record.put(group, OUTLINE_KEY.to_vec(), outline.encode())?;
             }
             self.engine.write(record, true)?;
+        }
+        if self.is_only_copy.load(Relaxed) {
+            self.system.note().map_or(Ok(()), Note::sync)?;
         }
         Ok(())
     }

@@ -1,10 +1,9 @@
 //! The log and the engine on a real disk: raft-engine and RocksDB, in one data folder.
 //!
-//! Damage is found in one of three ways. What cannot be opened is [`OpenError::Corrupt`]. What fails its
-//! checksum later is a read error, never an absence, and the [`Scrubber`] looks for that in cold data. But a damaged end of
-//! RocksDB's manifest looks just like a write torn by a crash, and is cut off. So may the log's very last
-//! writes before a loss of power. The folder is then an older copy of itself,
-//! whose state may be ahead of its log or behind its start, and the replica's recovery must cover that.
+//! Damage is a wrong checksum, a missing file, or a read that [the disk keeps failing](blame). A start reports it as
+//! [`OpenError::Corrupt`] before it changes the part, and a read as an error, never an absence. The [`Scrubber`] makes
+//! the checks of both. Only a loss of power can make damage to the very last writes pass for a torn end. The folder is then
+//! an older copy of itself, whose state may be ahead of its log or behind its start, and the replica's recovery must cover that.
 
 mod blame;
 mod buffer;
@@ -22,6 +21,7 @@ mod outline;
 mod page_cache;
 mod panics;
 mod purge;
+mod recheck;
 mod reclaim;
 mod rocks;
 mod salvage;
@@ -41,12 +41,14 @@ pub use give_up::BadFiles;
 pub use layers::DiskSnapshot;
 pub use log::DiskLog;
 pub use panics::is_panic_caught;
+pub use recheck::Rechecker;
 pub use rocks::CompactionGauge;
 pub use salvage::SalvageError;
 pub use scrub::{Copies, ScrubCounts, Scrubber};
 pub use vouch::Voucher;
 pub use wipe::{Wipe, Wiper};
 
+use self::folder::Damage;
 use self::rocks::Rocks;
 use self::tuning::Budget;
 use crate::{EngineWrite, records_without_rows};
@@ -60,14 +62,22 @@ pub struct Disk {
 impl Disk {
     /// Opens what the folder holds, or starts it empty. Caches and write buffers keep to about `memory_bytes`.
     pub fn open(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<Disk, OpenError> {
-        let disk = Disk::open_untidied(folder, memory_bytes)?;
+        let disk = Disk::open_untidied(folder, memory_bytes, |_| Ok(()))?;
         disk.log.tidy().map(|()| disk)
     }
 
-    fn open_untidied(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<Disk, OpenError> {
+    /// `check` sees the log before the state is opened, which deletes the files that it does not know.
+    fn open_untidied(
+        folder: &Arc<DataFolder>,
+        memory_bytes: usize,
+        check: impl FnOnce(&Arc<DiskLog>) -> Result<(), OpenError>,
+    ) -> Result<Disk, OpenError> {
         let fresh = folder.is_fresh()?;
         folder.raise_format()?;
         let log = Arc::new(DiskLog::open(folder)?);
+        if !fresh {
+            check(&log)?;
+        }
         let engine = DiskEngine::open(folder, fresh, memory_bytes)?;
         if fresh {
             folder.write_label()?;
@@ -77,14 +87,18 @@ impl Disk {
 
     /// Like [`Disk::open`], but sets aside what is corrupt, and starts without it.
     pub fn open_or_reset(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<Disk, OpenError> {
-        let open = || {
-            if folder.has_only_damaged_rows()? {
-                Disk::reset_state(folder, memory_bytes)?;
+        if folder.move_back_if_wanted()? {
+            tracing::warn!("the state that was set aside is sound, and has been moved back");
+        }
+        let open = || match Disk::open(folder, memory_bytes) {
+            Err(error) if Damage::InRows.explains(&error) => {
+                Disk::reset_state(folder, memory_bytes, &error)?;
+                Disk::open(folder, memory_bytes)
             }
-            Disk::open(folder, memory_bytes)
+            result => result,
         };
         match open() {
-            Err(error @ OpenError::Corrupt(_)) => {
+            Err(error @ OpenError::Corrupt(_)) if !Damage::InRows.explains(&error) => {
                 let kept_in = folder.set_aside()?;
                 tracing::error!(%error, kept_in = %kept_in.display(), "starting empty");
                 Disk::open(folder, memory_bytes)
@@ -94,7 +108,11 @@ impl Disk {
     }
 
     /// The log holds all that the store has promised. So any number of stores may do this at once, while one has the rows.
-    fn reset_state(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<(), OpenError> {
+    fn reset_state(
+        folder: &Arc<DataFolder>,
+        memory_bytes: usize,
+        error: &OpenError,
+    ) -> Result<(), OpenError> {
         folder.raise_format()?;
         // Without its record a copy recovers too, but waits for all voters.
         let records = records_without_rows(rocks::read_records(folder));
@@ -103,7 +121,7 @@ impl Disk {
             let writes = records.iter().map(|(group, record)| EngineWrite::Record { group: *group, record });
             Ok(rocks.write(writes).map_err(std::io::Error::other)?)
         })?;
-        tracing::error!(kept_in = %kept_in.display(), "the state is corrupt, and will be fetched from the other copies");
+        tracing::error!(%error, kept_in = %kept_in.display(), "the state is corrupt, and will be fetched from the other copies");
         Ok(())
     }
 }

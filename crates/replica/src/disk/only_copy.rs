@@ -7,13 +7,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::{fs, io};
 
+use bytes::Bytes;
 use tidewell_model::storage::ReadError;
+use tidewell_model::{NodeId, ShardId};
 
-use super::{DataFolder, Disk, DiskLog, OpenError};
+use super::folder::Damage;
+use super::{DataFolder, Disk, DiskLog, OpenError, rocks};
+use crate::Log;
 use crate::group_log::{GroupLog, LogState};
-use crate::layout::{Record, decode_stored};
+use crate::layout::{Position, Record, decode_stored};
 use crate::marker::{Marker, Stamper, is_bookkeeping};
-use crate::{Engine, Log};
 
 /// An operator makes this file, and it counts for one start.
 const CONSENT: &str = "ACCEPT_LOSS";
@@ -24,29 +27,69 @@ impl Disk {
         match fs::remove_file(folder.path().join(CONSENT)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             removed => {
-                removed.and_then(|()| DiskLog::forget_note(folder))?;
+                removed?;
                 tracing::warn!("starting with whatever the log still has, as {CONSENT} allows");
-                return Disk::open(folder, memory_bytes);
+                return Disk::open_with_what_is_left(folder, memory_bytes);
             }
         }
-        let disk = Disk::open_untidied(folder, memory_bytes)?;
-        disk.check_log().map_err(|lack| OpenError::Corrupt(format!("log: {}", lack.0)))?;
+        if !folder.is_fresh()? {
+            folder.raise_format()?;
+            DiskLog::check_note(folder)?;
+        }
+        let disk = Disk::open_untidied(folder, memory_bytes, |log| {
+            let records = BTreeMap::from_iter(rocks::check_at_start(folder)?);
+            match check_log(log, &records).map_err(|lack| OpenError::Corrupt(format!("log: {}", lack.0)))? {
+                Some(id) => Err(OpenError::Corrupt(format!("state: it has lost rows of group {id}"))),
+                None => Ok(()),
+            }
+        })?;
         disk.log.tidy().map(|()| disk)
     }
 
-    fn check_log(&self) -> Result<(), ReadError> {
-        let (groups, mut stamper) = (self.log.groups()?, Stamper::new(Marker::default(), 0));
-        if stamper.note_stored(&groups)?.is_some_and(|stamp| !stamper.adds_up_to(stamp)) {
-            return Err(ReadError("it lacks records that were synced, so a file is missing or short".into()));
-        }
-        let records = BTreeMap::from_iter(self.engine.records()?);
-        for stored in groups.iter().filter(|stored| !is_bookkeeping(stored.group)) {
-            let (id, last_index) = (stored.group, stored.last_index.unwrap_or(0));
-            let base = decode_stored::<LogState>(id, &stored.state)?.base;
-            let record = records.get(&id).map_or(Ok(Record::BLANK), |record| decode_stored(id, record))?;
-            let applied = if record.applied.index < base.index { base } else { record.applied };
-            GroupLog::load(id, self.log.clone(), base, applied, last_index)?;
-        }
-        Ok(())
+    /// For a store without a map: whether its state knows of a group that has no other member.
+    pub fn has_an_only_copy(folder: &DataFolder, store: NodeId) -> bool {
+        let records = rocks::read_records(folder).into_iter().filter(|(id, _)| !is_bookkeeping(*id));
+        let mut records = records.flat_map(|(id, record)| decode_stored::<Record>(id, &record));
+        records.any(|record| record.has_state() && record.layout.nodes().eq([store]))
     }
+
+    /// Sets aside the log's damaged files, and then its oldest, until the rest can be replayed.
+    fn open_with_what_is_left(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<Disk, OpenError> {
+        if folder.state_path().exists() {
+            fs::create_dir_all(folder.log_path())?;
+        }
+        folder.is_fresh()?;
+        DiskLog::forget_note(folder)?;
+        let mut aside = None;
+        loop {
+            let error = match Disk::open(folder, memory_bytes) {
+                Err(error) if Damage::InLog.explains(&error) => error,
+                result => return result,
+            };
+            let Some(file) = DiskLog::file_to_do_without(folder)? else { return Err(error) };
+            let kept_in = aside.map_or_else(|| folder.new_aside(), Ok)?;
+            tracing::error!(%error, file, kept_in = %kept_in.display(), "doing without a file of the log");
+            fs::rename(folder.log_path().join(&file), kept_in.join(&file))?;
+            aside = Some(kept_in);
+        }
+    }
+}
+
+/// Returns a group whose rows are from before its log's start, if there is one.
+fn check_log(log: &Arc<DiskLog>, records: &BTreeMap<ShardId, Bytes>) -> Result<Option<ShardId>, ReadError> {
+    let (groups, mut stamper) = (log.groups()?, Stamper::new(Marker::default(), 0));
+    if stamper.note_stored(&groups)?.is_some_and(|stamp| !stamper.adds_up_to(stamp)) {
+        return Err(ReadError("it lacks records that were synced, so a file is missing or short".into()));
+    }
+    for stored in groups.iter().filter(|stored| !is_bookkeeping(stored.group)) {
+        let (id, last_index) = (stored.group, stored.last_index.unwrap_or(0));
+        let base = decode_stored::<LogState>(id, &stored.state)?.base;
+        let record = records.get(&id).map_or(Ok(Record::BLANK), |record| decode_stored(id, record))?;
+        let is_behind = record.applied.index < base.index;
+        if is_behind && base > Position::BIRTH && (record.has_state() || !records.contains_key(&id)) {
+            return Ok(Some(id));
+        }
+        GroupLog::load(id, log.clone(), base, if is_behind { base } else { record.applied }, last_index)?;
+    }
+    Ok(None)
 }

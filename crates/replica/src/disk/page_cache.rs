@@ -6,7 +6,10 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+
+use super::blame::patiently;
 
 /// Afterwards, whatever is read of the folder's own files and of their names is durable.
 pub(super) fn settle(folder: &Path) -> io::Result<()> {
@@ -33,6 +36,25 @@ pub(super) fn forget(file: &File) -> io::Result<()> {
         0 => Ok(()),
         errno => Err(io::Error::from_raw_os_error(errno)),
     }
+}
+
+/// Reads a file from the disk to its end, and hands each piece to `take`.
+pub(super) fn read_past(path: &Path, mut take: impl FnMut(&[u8])) -> io::Result<()> {
+    let (file, mut piece, mut at) = (File::open(path)?, vec![0; 256 << 10], 0);
+    forget(&file)?;
+    while let bytes @ 1.. =
+        patiently(|| file.read_at(&mut piece, at), |it| it.kind() == ErrorKind::OutOfMemory)?
+    {
+        take(&piece[..bytes]);
+        at += bytes as u64;
+    }
+    Ok(())
+}
+
+/// A small file, as the disk has it.
+pub(super) fn bytes_on_disk(path: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    read_past(path, |piece| bytes.extend(piece)).map(|()| bytes)
 }
 
 /// What is out of reach cannot be read either, and is for its reader to judge.

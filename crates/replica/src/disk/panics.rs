@@ -10,7 +10,8 @@ static CATCHING_ANYWHERE: AtomicUsize = AtomicUsize::new(0);
 
 /// For a hook that would end the process: whether the present panic is about to become an error.
 pub fn is_panic_caught() -> bool {
-    IS_CATCHING.get() || CATCHING_ANYWHERE.load(Ordering::SeqCst) > 0
+    IS_CATCHING.get()
+        || CATCHING_ANYWHERE.load(Ordering::SeqCst) > 0 && std::thread::current().name().is_none()
 }
 
 /// The error is the panic's message.
@@ -24,7 +25,7 @@ pub(super) fn catch<T>(work: impl FnOnce() -> T) -> Result<T, String> {
     })
 }
 
-/// For work that passes on the panics of threads of its own, before the node has started any.
+/// For work that passes on the panics of threads of its own. They have no names, unlike the node's.
 pub(super) fn catch_from_any_thread<T>(work: impl FnOnce() -> T) -> Result<T, String> {
     CATCHING_ANYWHERE.fetch_add(1, Ordering::SeqCst);
     let result = catch(work);

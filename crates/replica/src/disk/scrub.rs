@@ -17,6 +17,7 @@ use tidewell_model::storage::{HashRange, ReadError};
 
 use super::blame::Unread;
 use super::folder::bytes_in;
+use super::recheck::has_unlisted_copy;
 use super::rocks::{Rereader, Rocks};
 use super::{Disk, DiskLog};
 use crate::command::Territory;
@@ -89,7 +90,7 @@ impl Scrubber {
                 old.iter().try_for_each(std::fs::remove_dir_all)?;
                 break;
             }
-            if listed.iter().all(|copy| copy.has_state) {
+            if listed.iter().all(|copy| copy.has_state) && !has_unlisted_copy(&self.log, &listed) {
                 break;
             }
             std::thread::sleep(REPAIR_POLL);
@@ -106,11 +107,49 @@ impl Scrubber {
             counts.bytes.fetch_add(bytes, Relaxed);
             std::thread::sleep(Duration::from_secs_f64(bytes as f64 / rate));
         };
+        self.count_renewal("LABEL", self.rocks.folder.renew_label());
+        self.count_renewal("log/SYNCED", self.log.renew_note().map_err(|error| error.to_string()));
         self.scrub_log(copies, &pace)?;
-        self.scrub_state(copies, &pace);
+        let (failure, findings) = (self.scrub_opening()?, self.counts.findings.load(Relaxed));
+        if !self.rocks.has_bad_manifest() {
+            self.scrub_state(copies, &pace);
+            if self.rocks.has_bad_manifest() {
+                self.scrub_opening()?;
+            }
+        }
+        // A copy's rows have mostly shown the same.
+        if let Some(error) = failure.filter(|_| self.counts.findings.load(Relaxed) == findings) {
+            self.count("state", &error.0);
+        }
         let is_whole = !std::mem::take(&mut self.has_skipped);
         self.counts.passes.fetch_add(is_whole.into(), Relaxed);
         Ok(is_whole)
+    }
+
+    fn count_renewal(&mut self, part: &str, is_renewed: Result<bool, String>) {
+        match is_renewed {
+            Ok(false) => {}
+            Ok(true) => self.count(part, "it has been written anew"),
+            Err(error) => self.skip(part, &error),
+        }
+    }
+
+    /// Returns why a start would not open the state, unless a new manifest has mended that.
+    fn scrub_opening(&mut self) -> Result<Option<ReadError>, WriteError> {
+        let mut checked = self.rocks.check_opening();
+        if let Err(Unread::Damaged(error)) = &checked
+            && self.rocks.has_bad_manifest()
+        {
+            self.count("the state's manifest", &error.0);
+            self.rocks.renew_manifest()?;
+            checked = self.rocks.check_opening();
+        }
+        match checked {
+            Ok(()) => {}
+            Err(Unread::Damaged(error)) => return Ok(Some(error)),
+            Err(Unread::Hindered(error)) => self.skip("state", &error),
+        }
+        Ok(None)
     }
 
     fn scrub_log(&mut self, copies: &impl Copies, pace: &impl Fn(u64)) -> Result<(), WriteError> {
@@ -169,7 +208,15 @@ impl Scrubber {
             match rereader.reread(Territory::of(copy.group, route.range), pace) {
                 Ok(()) => {}
                 Err(Unread::Hindered(error)) => self.skip(&format!("group {}", copy.group), &error),
-                Err(Unread::Damaged(error)) if self.has_reported_rows => self.count(copy, &error),
+                // No new copy would mend the manifest.
+                Err(Unread::Damaged(error))
+                    if self.rocks.check_opening().is_err() && self.rocks.has_bad_manifest() =>
+                {
+                    return self.skip("state", &error.0);
+                }
+                Err(Unread::Damaged(error)) if self.has_reported_rows => {
+                    self.count(&format!("group {}", copy.group), &error.0)
+                }
                 Err(Unread::Damaged(error)) => {
                     self.has_reported_rows = copy.voters.len() > 1;
                     self.report(copies, copy, &error);
@@ -183,14 +230,14 @@ impl Scrubber {
         self.has_skipped = true;
     }
 
-    fn count(&self, copy: &GroupStatus, error: &ReadError) {
-        tracing::error!(group = copy.group, %error, "the scrub has found damage");
+    fn count(&self, part: &str, error: &str) {
+        tracing::error!(part, error, "the scrub has found damage");
         self.counts.findings.fetch_add(1, Relaxed);
     }
 
     /// An only copy is not replaced: it would wait for ever, and its node would not be ready.
     fn report(&self, copies: &impl Copies, copy: &GroupStatus, error: &ReadError) {
-        self.count(copy, error);
+        self.count(&format!("group {}", copy.group), &error.0);
         if copy.voters.len() > 1 {
             copies.replace(copy.group);
         }
@@ -198,12 +245,12 @@ impl Scrubber {
 }
 
 pub(super) fn is_sound_elsewhere(copy: &GroupStatus) -> bool {
-    is_one_of_three(copy) || (!copy.has_state && copy.sound_sources >= 2)
+    is_one_of_three(copy) && !copy.damaged || (!copy.has_state && copy.sound_sources >= 2)
 }
 
 pub(super) fn is_one_of_three(copy: &GroupStatus) -> bool {
     let takes_part = matches!(copy.role, Role::Follower | Role::Leader);
     // Two voters without a state are not silent, but they elect nobody.
     let is_led = copy.route.as_ref().is_some_and(|route| route.leader.is_some());
-    takes_part && is_led && !copy.damaged && copy.voters.len() >= 3
+    takes_part && is_led && copy.voters.len() >= 3
 }

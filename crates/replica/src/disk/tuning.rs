@@ -1,5 +1,6 @@
 //! RocksDB's options.
 
+use std::ffi::CStr;
 use std::ops::Range;
 
 use librocksdb_sys as ffi;
@@ -96,20 +97,31 @@ impl Scale {
 
     /// Says whether it did.
     pub fn set_in_open(self, db: &DB) -> bool {
-        let (name, jobs) = (c"max_background_jobs".as_ptr(), format!("{}\0", self.jobs()));
-        let mut error = std::ptr::null_mut();
-        // SAFETY: Both strings end in a zero and outlive the call, and `error` is ours to free. The binding lacks it.
-        unsafe {
-            ffi::rocksdb_set_db_options(db.as_raw_ptr(), 1, &name, &jobs.as_ptr().cast(), &mut error);
-            ffi::rocksdb_free(error.cast());
-        }
+        let has_jobs = set_db_option(db, c"max_background_jobs", self.jobs() as u64);
         let sized = db.set_options(&[
             ("target_file_size_base", &self.file_bytes.to_string()),
             ("max_bytes_for_level_base", &self.level_bytes().to_string()),
             ("max_compaction_bytes", &self.compaction_bytes().to_string()),
         ]);
-        error.is_null() && sized.is_ok()
+        has_jobs && sized.is_ok()
     }
+}
+
+/// Says whether it did.
+fn set_db_option(db: &DB, name: &CStr, value: u64) -> bool {
+    let (value, mut error) = (format!("{value}\0"), std::ptr::null_mut());
+    // SAFETY: Both strings end in a zero and outlive the call, and `error` is ours to free. The binding lacks it.
+    unsafe {
+        ffi::rocksdb_set_db_options(db.as_raw_ptr(), 1, &name.as_ptr(), &value.as_ptr().cast(), &mut error);
+        ffi::rocksdb_free(error.cast());
+    }
+    error.is_null()
+}
+
+/// Whether each change of the files writes a whole new manifest. Otherwise RocksDB's defaults hold.
+pub fn set_manifest_renewal(db: &DB, is_on: bool) {
+    set_db_option(db, c"max_manifest_file_size", if is_on { 0 } else { 1 << 30 });
+    set_db_option(db, c"max_manifest_space_amp_pct", if is_on { 0 } else { 500 });
 }
 
 pub fn database(budget: &Budget, create: bool) -> Options {

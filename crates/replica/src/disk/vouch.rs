@@ -13,9 +13,13 @@ use crate::command::Territory;
 
 /// In bytes a second, as much as a store reads for the snapshots that it sends.
 const RATE: f64 = (64 << 20) as f64;
-const POLL: Duration = Duration::from_secs(1);
+pub(super) const POLL: Duration = Duration::from_secs(1);
 /// Reads that fail take at most about this part of the time.
-const FAILING_SHARE: u32 = 10;
+pub(super) const FAILING_SHARE: u32 = 10;
+
+pub(super) fn pace(bytes: u64) {
+    std::thread::sleep(Duration::from_secs_f64(bytes as f64 / RATE));
+}
 
 pub struct Voucher(Arc<Rocks>);
 
@@ -36,7 +40,6 @@ impl Voucher {
         if rocks.bad_file().is_none() {
             return wasted;
         }
-        let pace = |bytes: u64| std::thread::sleep(Duration::from_secs_f64(bytes as f64 / RATE));
         for copy in copies.list().into_iter().filter(|copy| copy.has_state && !copy.damaged) {
             // With fewer copies, nobody gives up a state.
             let Some(route) = copy.route.filter(|route| route.replicas.len() >= 3) else { continue };

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use crossbeam_channel::{Receiver, Sender};
 use tidewell_model::storage::Table;
 
+use super::blame::outlasting;
 use super::buffer::Buffer;
 use super::full::outlasting_a_full_disk;
 use super::rocks::{Rocks, RocksSnapshot, Shrinkage};
@@ -41,10 +42,7 @@ impl WriteBack {
     fn run(&mut self, job: Job) {
         match (job, self.failure.clone()) {
             (Job::Write(buffer), failure) => {
-                let write = || match self.write(&buffer) {
-                    Err(_) if self.rocks.is_obstructed() => self.write(&buffer),
-                    result => result,
-                };
+                let write = || outlasting(|| self.write(&buffer), |error| self.rocks.may_get_past(error));
                 let result = failure.map_or_else(|| outlasting_a_full_disk(write), Err);
                 self.failure = result.as_ref().err().cloned();
                 self.written.send(result).ok();

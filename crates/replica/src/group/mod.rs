@@ -263,17 +263,29 @@ impl<T> Group<T> {
     }
 
     pub fn report_corrupt(&mut self, context: &mut Context<T>) {
-        let group = self.id;
-        if let Some(record) = self.record_of_kept_rows().filter(|it| it.contents == Contents::Whole) {
-            tracing::error!(group, "this copy is damaged and will be replaced");
+        if self.change_contents(context, Contents::Whole, Contents::Damaged) {
+            tracing::error!(group = self.id, "this copy is damaged and will be replaced");
             mark!("a copy is found damaged");
-            record.contents = Contents::Damaged;
-            context.engine.record(group, record);
-            self.wake(context);
-            self.mark_dirty(context);
-            if let Some(leader) = self.leader() {
-                self.send_probe(context, leader, None);
-            }
         }
+    }
+
+    pub fn report_readable(&mut self, context: &mut Context<T>) {
+        if self.change_contents(context, Contents::Damaged, Contents::Whole) {
+            tracing::info!(group = self.id, "all of this copy can be read again");
+        }
+    }
+
+    /// Says whether they were as `from`.
+    fn change_contents(&mut self, context: &mut Context<T>, from: Contents, to: Contents) -> bool {
+        let group = self.id;
+        let Some(record) = self.record_of_kept_rows().filter(|it| it.contents == from) else { return false };
+        record.contents = to;
+        context.engine.record(group, record);
+        self.wake(context);
+        self.mark_dirty(context);
+        if let Some(leader) = self.leader() {
+            self.send_probe(context, leader, None);
+        }
+        true
     }
 }

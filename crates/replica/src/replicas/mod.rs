@@ -39,6 +39,7 @@ pub struct Replicas<E: Engine, T> {
     sources: Sources,
     rivalry: Rivalry,
     ousted: Option<Ousted>,
+    is_an_only_voter: bool,
     last_tick: Millis,
     next_beat: Millis,
 }
@@ -87,6 +88,7 @@ impl<E: Engine, T> Replicas<E, T> {
             sources,
             rivalry: Rivalry::default(),
             ousted: None,
+            is_an_only_voter: false,
             last_tick: now,
             next_beat: 0,
         };
@@ -405,6 +407,8 @@ impl<E: Engine, T> Replicas<E, T> {
         if std::mem::take(&mut self.context.reshaped) {
             self.by_first_hash = self.claims().map(|(id, range)| (range.first, id)).collect();
             let live = self.groups.values().filter(|group| !group.is_dormant());
+            self.is_an_only_voter =
+                live.clone().any(|it| it.record().layout.voters().eq([self.context.me()]));
             let members = live.flat_map(|group| group.record().layout.nodes());
             let others = members.filter(|&node| node != self.context.me()).collect();
             self.context.peers.track(&others, self.context.now);

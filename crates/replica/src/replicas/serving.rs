@@ -133,6 +133,16 @@ impl<E: Engine, T> Replicas<E, T> {
         }
     }
 
+    /// Whether some group commits what this node alone has logged.
+    pub fn is_an_only_voter(&self) -> bool {
+        self.is_an_only_voter
+    }
+
+    /// All rows and entries of a copy that was reported as corrupt have been read since.
+    pub fn report_readable(&mut self, group: ShardId) {
+        self.groups.get_mut(&group).into_iter().for_each(|group| group.report_readable(&mut self.context));
+    }
+
     /// A read of the group's rows has failed. The copy goes on serving what it can until it is replaced.
     pub fn report_corrupt(&mut self, group: ShardId) {
         if let Some(group) = self.groups.get_mut(&group) {

@@ -18,7 +18,10 @@ struct Faults {
     read_errno: Option<c_int>,
     /// One for each of the next reads at `BAD_SECTOR_AT`.
     passing_errnos: Vec<c_int>,
-    fails_next_sync: bool,
+    /// No part of it can be read.
+    is_unreadable: bool,
+    /// Whether each of the next syncs fails, last first.
+    failing_syncs: Vec<bool>,
     /// What the disk has, while the real file plays the page cache.
     on_disk: Option<Vec<u8>>,
     syncs: usize,
@@ -47,7 +50,21 @@ pub fn fail_reads(file: &Path, errno: c_int, count: usize) -> usize {
 /// As on Linux, what is written until then stays readable from the cache, and later syncs succeed without writing it.
 pub fn fail_next_sync(file: &Path) {
     let on_disk = fs::read(file).unwrap();
-    with(file, |faults| (faults.fails_next_sync, faults.on_disk) = (true, Some(on_disk)));
+    with(file, |faults| (faults.failing_syncs, faults.on_disk) = (vec![true], Some(on_disk)));
+}
+
+/// After so many more, a sync reports an error although it has written everything.
+pub fn misreport_sync(file: &Path, after: usize) {
+    with(file, |faults| faults.failing_syncs = [vec![true], vec![false; after]].concat());
+}
+
+pub fn set_unreadable(file: &Path, is_unreadable: bool) {
+    with(file, |faults| faults.is_unreadable = is_unreadable);
+}
+
+fn is_unreadable(fd: c_int) -> bool {
+    let is_on_a_disk = path_of(fd).metadata().is_ok_and(|it| it.is_file() && it.created().is_ok());
+    is_on_a_disk && with(&path_of(fd), |faults| faults.is_unreadable)
 }
 
 pub fn syncs_of(file: &Path) -> usize {
@@ -77,7 +94,7 @@ fn fail(errno: c_int) -> c_int {
 fn sync(call: c_long, fd: c_int) -> c_int {
     let fails = with(&path_of(fd), |faults| {
         faults.syncs += 1;
-        std::mem::take(&mut faults.fails_next_sync)
+        faults.failing_syncs.pop() == Some(true)
     });
     // SAFETY: Both calls take only a descriptor.
     if fails { fail(libc::EIO) } else { unsafe { libc::syscall(call, fd) as c_int } }
@@ -104,7 +121,25 @@ extern "C" fn posix_fadvise(fd: c_int, offset: i64, length: i64, advice: c_int) 
 }
 
 #[unsafe(no_mangle)]
+unsafe extern "C" fn read(fd: c_int, buffer: *mut c_void, bytes: usize) -> isize {
+    if is_unreadable(fd) {
+        return fail(libc::EIO) as isize;
+    }
+    // SAFETY: The caller vouches for its buffer.
+    unsafe { libc::syscall(libc::SYS_read, fd, buffer, bytes) as isize }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread64(fd: c_int, buffer: *mut c_void, bytes: usize, at: i64) -> isize {
+    // SAFETY: It is another name for the same call.
+    unsafe { pread(fd, buffer, bytes, at) }
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "C" fn pread(fd: c_int, buffer: *mut c_void, bytes: usize, at: i64) -> isize {
+    if is_unreadable(fd) {
+        return fail(libc::EIO) as isize;
+    }
     let meets_it = (at..at + bytes as i64).contains(&BAD_SECTOR_AT);
     let errno = |faults: &mut Faults| faults.passing_errnos.pop().or(faults.read_errno);
     match meets_it.then(|| with(&path_of(fd), errno)).flatten() {

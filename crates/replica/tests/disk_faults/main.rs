@@ -2,6 +2,7 @@
 
 mod kernel;
 mod reads;
+mod starts;
 mod syncs;
 mod tails;
 

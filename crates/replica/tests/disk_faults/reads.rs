@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use tidewell_model::NodeId;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, Scan, Table, View};
-use tidewell_replica::disk::{Copies, DataFolder, Disk, OpenError, ScrubCounts, Scrubber};
+use tidewell_replica::disk::{Copies, DataFolder, Disk, OpenError, Rechecker, ScrubCounts, Scrubber};
 use tidewell_replica::{Engine, Entry, GroupStatus, Log, LogBatch, LogWrite, Others, Role};
 
 use crate::{file_in, kernel, open, write_rows};
@@ -56,7 +56,7 @@ fn filled(errno: Option<i32>) -> (TempDir, Disk, PathBuf) {
 }
 
 /// Each call makes a pass, and returns the counts of passes and findings.
-fn scrub_of(disk: &Disk) -> impl FnMut() -> (u64, u64) + use<> {
+pub fn scrub_of(disk: &Disk) -> impl FnMut() -> (u64, u64) + use<> {
     let counts = Arc::<ScrubCounts>::default();
     let mut scrubber = Scrubber::new(disk, counts.clone());
     move || {
@@ -222,5 +222,46 @@ fn a_file_of_rows_that_is_gone_or_cut_short_is_a_finding() {
         let (_folder, disk, file) = filled(None);
         harm(file).unwrap();
         assert_eq!((scrub_of(&disk)(), disk.engine.has_bad_file()), ((1, 1), true));
+    }
+}
+
+#[test]
+fn a_copy_and_its_file_are_acquitted_once_the_disk_reads_them_again_and_no_sooner() {
+    let (folder, disk, file) = filled(Some(libc::EIO));
+    assert_eq!(scrub_of(&disk)(), (1, 1));
+    drop(disk);
+    let disk = open(folder.path());
+    let (mut rechecker, copies) =
+        (Rechecker::of(&disk), [GroupStatus { damaged: true, ..OneCopy.list().remove(0) }]);
+    for _ in 0..2 {
+        assert!(rechecker.look(&copies).unwrap().is_empty() && disk.engine.has_bad_file());
+    }
+    kernel::set_bad_sector(&file, None);
+    assert!(rechecker.look(&copies).unwrap() == [1] && !disk.engine.has_bad_file());
+    drop((rechecker, disk));
+    assert!(!open(folder.path()).engine.has_bad_file());
+}
+
+#[test]
+fn a_state_that_a_start_cannot_read_is_set_aside_and_comes_back_if_nobody_else_has_its_rows() {
+    let (folder, disk, _) = logged();
+    let (locked, file) = (disk.log.folder(), file_in(folder.path().join("state"), ".sst"));
+    drop(disk);
+    kernel::set_unreadable(&file, true);
+    let disk = Disk::open_or_reset(&locked, 64 << 20).unwrap();
+    let row = |disk: &Disk| disk.engine.get(Table::Data, &[7, 0].map(u64::to_be_bytes).concat()).unwrap();
+    assert_eq!((disk.log.groups().unwrap()[0].last_index, row(&disk)), (Some(200), None));
+
+    let stops = |sound_sources| {
+        let copies = [GroupStatus { has_state: false, sound_sources, ..OneCopy.list().remove(0) }];
+        let mut rechecker = Rechecker::of(&disk);
+        (0..10).any(|_| rechecker.look(&copies).is_err())
+    };
+    assert!(!stops(0));
+    kernel::set_unreadable(&file_in(folder.path().join("corrupt-1/state"), ".sst"), false);
+    assert!(!stops(1) && stops(0) && DataFolder::is_noted_as_damaged(folder.path()));
+    drop(disk);
+    for _ in 0..2 {
+        assert!(row(&Disk::open_or_reset(&locked, 64 << 20).unwrap()).is_some());
     }
 }

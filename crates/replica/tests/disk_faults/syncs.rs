@@ -56,3 +56,33 @@ fn a_start_makes_the_names_that_it_finds_durable() {
     let _disk = open(folder.path());
     assert!(syncs().iter().zip(before).all(|(now, before)| *now > before), "{before:?}, {:?}", syncs());
 }
+
+#[test]
+fn a_state_opens_after_a_sync_of_its_list_of_files_that_reported_an_error_and_took_effect() {
+    for after in [0, 1] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut disk = open(folder.path());
+        write_rows(&mut disk, 2, 1).unwrap();
+        kernel::misreport_sync(&file_in(folder.path().join("state"), "MANIFEST"), after);
+        write_rows(&mut disk, 1, 2).unwrap_err();
+        disk.engine.retire_written().unwrap_err();
+        drop(disk);
+        for _ in 0..2 {
+            let row = open(folder.path()).engine.get(Table::Data, &[7, 1].map(u64::to_be_bytes).concat());
+            assert_eq!(row, Ok(Some(vec![7].into())));
+        }
+    }
+}
+
+#[test]
+fn an_only_copy_confirms_no_write_before_the_note_of_it_is_synced() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = open(folder.path());
+    disk.log.set_only_copy(true);
+    let syncs = || kernel::syncs_of(&folder.path().join("log/SYNCED"));
+    for index in 1..=20 {
+        let before = syncs();
+        append(&disk, index).unwrap();
+        assert!(syncs() > before);
+    }
+}

@@ -5,7 +5,7 @@
 //! file whose `stat` fails. So nothing is read or created until it has opened all that the folder lists.
 //! And it takes a missing file, with all before it, for purged. So none goes unless the note says that it may.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
@@ -19,11 +19,9 @@ use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteE
 use raft_engine::internals::{FileId, FileNameExt, LogQueue};
 
 use super::synced::{Ends, Note};
-use crate::disk::blame::{is_hindrance, patiently};
+use crate::disk::blame::{PAUSES_BEFORE_A_LOSS_MS, is_hindrance, patiently};
 
-/// Before each repetition of a read that the disk has failed. At a start, the whole folder is at stake.
-const PAUSES_AT_START_MS: &[u64] = &[10, 100, 1000, 2000];
-/// Later it is one copy, and other work waits.
+/// Before each repetition of a read that the disk has failed, after the start. One copy is at stake, and other work waits.
 const LATER_PAUSES_MS: &[u64] = &[10, 40];
 /// Of a file without records.
 const HEADER_BYTES: usize = 69;
@@ -43,6 +41,8 @@ struct Shared {
     /// There once the replay is over.
     note: OnceLock<Note>,
     damage: OnceLock<String>,
+    /// How far each file in use has been synced.
+    lengths: Mutex<BTreeMap<FileId, u64>>,
 }
 
 impl Shared {
@@ -61,7 +61,25 @@ impl Shared {
 impl PatientFiles {
     pub fn for_replay_of(folder: &Path) -> io::Result<Self> {
         let unopened = Mutex::new(list(folder)?.iter().map(|file| file.build_file_path(folder)).collect());
-        Ok(Self(Shared { synced_before: Ends::read(folder)?, unopened, ..Shared::default() }.into()))
+        let synced_before = Ends::read(folder)?.unwrap_or_default();
+        Ok(Self(Shared { synced_before, unopened, ..Shared::default() }.into()))
+    }
+
+    /// Those that waited to be used again. A replay would fail at their damage, and forget those before a gap.
+    pub fn remove_purged(&self, folder: &Path) -> io::Result<()> {
+        for file in list(folder)?.into_iter().filter(|&file| self.0.synced_before.has_purged(file)) {
+            self.0.unopened.lock().remove(&file.build_file_path(folder));
+            fs::remove_file(file.build_file_path(folder))?;
+        }
+        Ok(())
+    }
+
+    pub fn note(&self) -> Option<&Note> {
+        self.0.note.get()
+    }
+
+    pub fn synced_length(&self, file: FileId) -> u64 {
+        self.0.lengths.lock().get(&file).copied().unwrap_or(0)
     }
 
     pub fn check_none_is_missing(&self, folder: &Path) -> io::Result<()> {
@@ -76,7 +94,9 @@ impl PatientFiles {
     }
 
     fn release(&self, path: &Path) -> io::Result<()> {
-        id_of(path).map_or(Ok(()), |file| self.begin_at(FileId { seq: file.seq + 1, ..file }))
+        let Some(file) = id_of(path) else { return Ok(()) };
+        self.0.lengths.lock().remove(&file);
+        self.begin_at(FileId { seq: file.seq + 1, ..file })
     }
 
     /// What the replay has kept is durable, since locking the folder has synced it.
@@ -85,6 +105,7 @@ impl PatientFiles {
         first_files.iter().for_each(|&file| _ = found.begin_at(file));
         for file in list(folder)? {
             let bytes = fs::metadata(file.build_file_path(folder))?.len();
+            self.0.lengths.lock().insert(file, bytes);
             found.raise(file, if bytes > HEADER_BYTES as u64 { bytes } else { 0 });
         }
         if let Some(file) = self.0.synced_before.lacking_in(&found) {
@@ -155,7 +176,10 @@ impl Handle for File {
         self.plain.sync()?;
         match (self.shared.note.get(), self.id) {
             // A new file's header is synced before its name is.
-            (Some(note), Some(id)) if end > HEADER_BYTES as u64 => note.raise(id, end),
+            (Some(note), Some(id)) if end > HEADER_BYTES as u64 => {
+                self.shared.lengths.lock().insert(id, end);
+                note.raise(id, end)
+            }
             _ => Ok(()),
         }
     }
@@ -169,7 +193,7 @@ pub struct Reader {
 impl Read for Reader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let (file, shared) = (self.file.path.display(), &self.file.shared);
-        let mut pauses = if shared.note.get().is_some() { LATER_PAUSES_MS } else { PAUSES_AT_START_MS };
+        let mut pauses = if shared.note.get().is_some() { LATER_PAUSES_MS } else { PAUSES_BEFORE_A_LOSS_MS };
         loop {
             // Its text names only the call.
             let read = || self.plain.read(buffer).map_err(|error| error.kind());
@@ -264,7 +288,8 @@ impl FileSystem for PatientFiles {
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
         self.release(path.as_ref())?;
-        DefaultFileSystem.delete(path)
+        // The scrub has the log written anew for a file that is missing.
+        if fs::exists(&path)? { DefaultFileSystem.delete(path) } else { Ok(()) }
     }
 
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {

@@ -3,17 +3,21 @@
 //! A record has two checksums. A read of its entries checks one. Only a start checks the other, in every file, and
 //! gives the whole folder up for a mismatch. But all that those parts say is in memory, so they can be written again.
 
-use std::fs::{self, File};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
-use raft_engine::internals::{FileId, FileNameExt, LogQueue};
-use raft_engine::{Command, Engine, Error};
+use raft_engine::internals::{
+    FileId, FileNameExt, FilePipeLogBuilder, LogQueue, MemTableRecoverContextFactory,
+};
+use raft_engine::{Command, Config, Engine, Error, RecoveryMode};
 use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
 
+use super::synced::QUEUES;
 use super::{DiskLog, PatientFiles, patient};
-use crate::disk::blame::{Unread, blames_the_disk};
-use crate::disk::{page_cache, panics};
+use crate::disk::blame::Unread;
+use crate::disk::{DataFolder, page_cache, panics};
 use crate::{Entry, Log, WriteError};
 
 const STEP_BYTES: usize = 1 << 20;
@@ -35,23 +39,26 @@ impl DiskLog {
     ) -> Result<Vec<(PathBuf, Unread)>, WriteError> {
         let (engine, folder) = (&self.files.engine, self.files.folder.log_path());
         let newest = |queue| FileId { queue, seq: engine.file_span(queue).1 };
-        let mut closed = match patient::list(&folder) {
-            Ok(files) => files,
-            Err(error) => return Ok(vec![(folder, Unread::Hindered(error.to_string()))]),
-        };
-        closed.retain(|file| file.seq < newest(file.queue).seq);
+        if let Err(error) = patient::list(&folder) {
+            return Ok(vec![(folder, Unread::Hindered(error.to_string()))]);
+        }
+        let closed_in =
+            |queue| (engine.file_span(queue).0..newest(queue).seq).map(move |seq| FileId { queue, seq });
 
         let mut unread = Vec::new();
         let mut check = |file: FileId, fence, may_end_in_zeros| {
-            let path = file.build_file_path(&folder);
-            let result = read_records(&path, fence, may_end_in_zeros);
-            // One that has been used again meanwhile has another name.
-            if fs::exists(&path).unwrap_or(true) {
+            let (path, synced) = (file.build_file_path(&folder), self.files.system.synced_length(file));
+            let result = read_bytes(&path, synced).and_then(|()| match fence {
+                Some(fence) => read_up_to(&path, fence),
+                None => replay_alone(&self.files.folder, file, may_end_in_zeros),
+            });
+            // No start reads one that has been purged meanwhile.
+            if engine.file_span(file.queue).0 <= file.seq {
                 unread.extend(result.err().map(|why| (path.clone(), why)));
             }
             fs::metadata(path).map_or(0, |about| about.len())
         };
-        closed.into_iter().for_each(|file| pace(check(file, None, false)));
+        QUEUES.into_iter().flat_map(closed_in).for_each(|file| pace(check(file, None, false)));
 
         let no_purge = self.files.purges.lock();
         let bytes = check(newest(LogQueue::Rewrite), None, true);
@@ -66,6 +73,25 @@ impl DiskLog {
         drop(record);
         pace(check(file, Some(fence), false));
         Ok(unread)
+    }
+
+    /// Writes the note of syncs anew if it is missing or damaged, and says whether it did.
+    pub(in crate::disk) fn renew_note(&self) -> io::Result<bool> {
+        self.files.system.note().map_or(Ok(false), |note| note.renew(&self.files.folder.log_path()))
+    }
+
+    /// Of a log that does not open: the name of a file that no replay gets through, or else of the oldest.
+    pub(in crate::disk) fn file_to_do_without(folder: &DataFolder) -> io::Result<Option<String>> {
+        let mut files = patient::list(&folder.log_path())?;
+        files.sort_by_key(|file| (file.queue == LogQueue::Rewrite, file.seq));
+        let is_damaged = |&&file: &&FileId| {
+            // A replay cuts the newest at its damage.
+            let is_newest = files.iter().all(|it| it.queue != file.queue || it.seq <= file.seq);
+            let replay = |()| if is_newest { Ok(()) } else { replay_alone(folder, file, false) };
+            let read = read_bytes(&file.build_file_path(folder.log_path()), 0).and_then(replay);
+            matches!(read, Err(Unread::Damaged(_)))
+        };
+        Ok(files.iter().find(is_damaged).or(files.first()).map(FileId::build_file_name))
     }
 
     /// The first and the last index.
@@ -113,7 +139,7 @@ impl DiskLog {
         let (_no_purge, _no_write) = (self.files.purges.lock(), self.files.record.lock());
         let purger = self.files.engine.purge_manager();
         self.files.guard(|| {
-            // A purged file keeps its name, and is replayed after a crash, until a rotation uses it again.
+            // A purged file keeps its name and its bytes until a rotation uses it again.
             for _ in 0..fs::read_dir(self.files.folder.log_path())?.count() {
                 purger.must_rewrite_append_queue(None, None);
                 if damaged
@@ -129,30 +155,58 @@ impl DiskLog {
     }
 }
 
-/// Reads a file as a start would, up to a record of the group `fence`.
-fn read_records(path: &Path, fence: Option<ShardId>, may_end_in_zeros: bool) -> Result<(), Unread> {
-    // Or the kernel would answer with what was written, and not with what the disk has kept.
-    match File::open(path).and_then(|file| page_cache::forget(&file)).map_err(|error| error.to_string()) {
-        Err(error) if blames_the_disk(&error) => return Err(Unread::Damaged(ReadError(error))),
-        result => result.map_err(Unread::Hindered)?,
+/// Reads all of it from the disk, since a start reads ahead of what it needs.
+fn read_bytes(path: &Path, synced: u64) -> Result<(), Unread> {
+    let mut bytes = 0;
+    page_cache::read_past(path, |piece| bytes += piece.len() as u64)?;
+    if bytes < synced {
+        return Err(Unread::Damaged(ReadError(format!(
+            "it has {bytes} of the {synced} bytes that were synced"
+        ))));
     }
-    let read = || {
+    Ok(())
+}
+
+/// Runs a start's own replay on one file, which nothing may be writing. It cuts nothing off.
+fn replay_alone(folder: &DataFolder, file: FileId, may_end_in_zeros: bool) -> Result<(), Unread> {
+    let link = |links: tempfile::TempDir| {
+        symlink(file.build_file_path(folder.log_path()), file.build_file_path(links.path())).map(|()| links)
+    };
+    let links = folder.new_links().and_then(link).map_err(|error| Unread::Hindered(error.to_string()))?;
+    let config = Config {
+        dir: links.path().to_string_lossy().into(),
+        recovery_mode: RecoveryMode::AbsoluteConsistency,
+        ..Config::default()
+    };
+    let tables = MemTableRecoverContextFactory::new(&config);
+    let mut files = FilePipeLogBuilder::new(config, PatientFiles::default().into(), Vec::new());
+    files.scan().map_err(|error| Unread::Hindered(super::describe(&error)))?;
+    match judge(panics::catch_from_any_thread(|| files.recover(&tables).map(drop))) {
+        Err(Unread::Damaged(error)) if may_end_in_zeros && error.0.contains(ZEROS) => Ok(()),
+        result => result,
+    }
+}
+
+/// Reads the records of the file that is being written, up to one of the group `fence`.
+fn read_up_to(path: &Path, fence: ShardId) -> Result<(), Unread> {
+    judge(panics::catch(|| {
         for item in Engine::dump_with_file_system(path, PatientFiles::default().into())? {
-            if Some(item?.raft_group_id) == fence {
+            if item?.raft_group_id == fence {
                 break;
             }
         }
-        Ok::<_, Error>(())
-    };
-    let result = match panics::catch(read) {
+        Ok(())
+    }))
+}
+
+fn judge(result: Result<raft_engine::Result<()>, String>) -> Result<(), Unread> {
+    match result {
+        Ok(Ok(())) => Ok(()),
         // It has just been opened, so the process has run out of files or memory.
         Ok(Err(Error::Io(error))) if error.to_string() == "open" => {
-            return Err(Unread::Hindered(super::describe(&Error::Io(error))));
+            Err(Unread::Hindered(super::describe(&Error::Io(error))))
         }
-        result => result.and_then(|result| result.map_err(|error| super::describe(&error))),
-    };
-    match result {
-        Err(error) if may_end_in_zeros && error.contains(ZEROS) => Ok(()),
-        result => result.map_err(|error| Unread::Damaged(ReadError(error))),
+        Ok(Err(error)) => Err(Unread::Damaged(ReadError(super::describe(&error)))),
+        Err(panic) => Err(Unread::Damaged(ReadError(panic))),
     }
 }

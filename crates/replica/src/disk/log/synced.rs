@@ -11,11 +11,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use raft_engine::internals::{FileId, LogQueue};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::disk::blame::blames_the_disk;
+use crate::disk::blame::{blames_the_disk, outlasting};
 use crate::disk::worker::Worker;
 
 const NAME: &str = "SYNCED";
@@ -36,18 +36,18 @@ pub struct Ends {
 }
 
 impl Ends {
-    /// A note that is missing, as in an earlier release's log, claims nothing. Nor does a damaged one, which is removed.
-    pub fn read(folder: &Path) -> io::Result<Self> {
-        let path = folder.join(NAME);
-        match fs::read(&path).map(|bytes| Self::decode(&bytes)) {
-            Ok(Some(ends)) => Ok(ends),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
-            Err(error) if !blames_the_disk(&error.to_string()) => Err(error),
-            _ => {
-                tracing::warn!(file = %path.display(), "the note of the log's syncs is damaged, and is written anew");
-                fs::remove_file(path).map(|()| Self::default())
-            }
+    /// `None` if the note is missing or damaged.
+    pub fn read(folder: &Path) -> io::Result<Option<Self>> {
+        let is_damage = |error: &io::Error| blames_the_disk(&error.to_string());
+        let may_pass = |error: &io::Error| error.kind() != ErrorKind::NotFound && is_damage(error);
+        match outlasting(|| fs::read(folder.join(NAME)), may_pass) {
+            Err(error) if is_damage(&error) => Ok(None),
+            bytes => Ok(Self::decode(&bytes?)),
         }
+    }
+
+    pub fn has_purged(&self, file: FileId) -> bool {
+        file.seq < self.first[file.queue as usize]
     }
 
     /// Whether anything was synced from that place on.
@@ -101,7 +101,7 @@ impl Ends {
 }
 
 pub struct Note {
-    file: File,
+    file: RwLock<File>,
     ends: Mutex<Ends>,
     /// Has the first files as the disk is known to have them. Writes do not wait for its lock.
     durable: Mutex<Ends>,
@@ -113,16 +113,17 @@ pub struct Note {
 impl Note {
     /// The files must be durable up to `ends`.
     pub fn start(folder: &Path, ends: Ends) -> io::Result<Self> {
-        let file = File::options().write(true).create(true).truncate(false).open(folder.join(NAME))?;
-        file.write_all_at(&ends.encode(), 0)?;
-        file.sync_data()?;
-        File::open(folder)?.sync_all()?;
-        let ((_hurry, hurried), same_file) = (crossbeam_channel::bounded(0), file.try_clone()?);
+        if Ends::read(folder)?.is_none() {
+            Self::remove_from(folder)?;
+        }
+        let file = RwLock::new(write_durably(folder, &ends)?);
+        let ((_hurry, hurried), folder) = (crossbeam_channel::bounded(0), folder.to_owned());
         let mut took = Duration::ZERO;
         let syncer = Worker::start("log-note", move |()| {
             hurried.recv_timeout((took * WAIT_FACTOR).clamp(SHORTEST_WAIT, LONGEST_WAIT)).ok();
             let began = Instant::now();
-            sync(&same_file);
+            // Linux reports a failure once to each opening of a file, and a write that waits must hear of it too.
+            Self::sync_in(&folder);
             took = began.elapsed();
         })?;
         Ok(Self { file, ends: ends.into(), durable: ends.into(), _hurry, syncer })
@@ -131,7 +132,7 @@ impl Note {
     pub fn raise(&self, file: FileId, end: u64) -> io::Result<()> {
         let mut ends = self.ends.lock();
         ends.raise(file, end);
-        self.file.write_all_at(&ends.encode(), 0)?;
+        self.file.read().write_all_at(&ends.encode(), 0)?;
         if !self.syncer.has_backlog() {
             self.syncer.give(());
         }
@@ -145,12 +146,27 @@ impl Note {
         if raised.begin_at(file) {
             let mut ends = self.ends.lock();
             ends.begin_at(file);
-            self.file.write_all_at(&ends.encode(), 0)?;
+            self.file.read().write_all_at(&ends.encode(), 0)?;
             drop(ends);
-            self.file.sync_data()?;
+            self.sync()?;
             *durable = raised;
         }
         Ok(())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.read().sync_data()
+    }
+
+    /// Writes a new file if a start would not find this one whole, and says whether it did.
+    pub fn renew(&self, folder: &Path) -> io::Result<bool> {
+        let ends = self.ends.lock();
+        if Ends::read(folder)?.is_some_and(|found| found.encode() == ends.encode()) {
+            return Ok(false);
+        }
+        Self::remove_from(folder)?;
+        *self.file.write() = write_durably(folder, &ends)?;
+        Ok(true)
     }
 
     pub fn remove_from(folder: &Path) -> io::Result<()> {
@@ -162,6 +178,13 @@ impl Note {
     pub fn sync_in(folder: &Path) {
         File::open(folder.join(NAME)).iter().for_each(sync);
     }
+}
+
+fn write_durably(folder: &Path, ends: &Ends) -> io::Result<File> {
+    let file = File::options().write(true).create(true).truncate(false).open(folder.join(NAME))?;
+    file.write_all_at(&ends.encode(), 0)?;
+    file.sync_data()?;
+    File::open(folder)?.sync_all().map(|()| file)
 }
 
 /// After a failure the disk has an earlier note, which is still true.

@@ -1,8 +1,10 @@
 //! The files in which a read or a compaction has met a bad block. They outlast the repair of the copy, since RocksDB
 //! can neither compact nor drop them. Being listed here is the only way in which one comes to cost the state.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, io};
 
 use parking_lot::Mutex;
@@ -11,16 +13,27 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Rocks;
 use crate::WriteError;
-use crate::disk::DataFolder;
 use crate::disk::blame::blames_the_disk;
 use crate::disk::folder::Damage;
+use crate::disk::{DataFolder, page_cache};
 
 /// Among the state's files, so that it outlasts a restart and is set aside with them.
 const LIST: &str = "BAD_FILES";
+/// Ends a further line about a file whose bytes are not known to be wrong.
+const ONLY_UNREAD: &str = " could not be read";
+
+/// Only the first may pass.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fault {
+    FailedRead,
+    WrongBytes,
+}
 
 pub(super) struct BadFileList {
     folder: Arc<DataFolder>,
-    names: Mutex<BTreeSet<String>>,
+    names: Mutex<BTreeMap<String, Fault>>,
+    /// A start would fail, though at no file of rows. It would find that out by itself, so this is not stored.
+    has_manifest: AtomicBool,
     readable: Mutex<Readable>,
 }
 
@@ -34,11 +47,38 @@ struct Readable {
 
 impl BadFileList {
     pub fn read(folder: &Arc<DataFolder>) -> io::Result<Self> {
-        let names = match fs::read(folder.state_path().join(LIST)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => BTreeSet::new(),
-            bytes => String::from_utf8_lossy(&bytes?).lines().map(String::from).collect(),
+        let bytes = match fs::read(folder.state_path().join(LIST)) {
+            // The scrub finds them again.
+            Err(error) if blames_the_disk(&error.to_string()) => Vec::new(),
+            bytes => bytes?,
         };
-        Ok(Self { folder: folder.clone(), names: names.into(), readable: Mutex::default() })
+        let entry = |line: &str| match line.strip_suffix(ONLY_UNREAD) {
+            Some(name) => (name.to_owned(), Fault::FailedRead),
+            None => (line.to_owned(), Fault::WrongBytes),
+        };
+        let mut names = BTreeMap::new();
+        names.extend(String::from_utf8_lossy(&bytes).lines().map(entry));
+        let (has_manifest, readable) = Default::default();
+        Ok(Self { folder: folder.clone(), names: names.into(), has_manifest, readable })
+    }
+
+    fn save(&self, names: &BTreeMap<String, Fault>) {
+        let lines = names.iter().map(|(name, fault)| match fault {
+            Fault::FailedRead => format!("{name}\n{name}{ONLY_UNREAD}\n"),
+            Fault::WrongBytes => format!("{name}\n"),
+        });
+        let saved = if names.is_empty() {
+            fs::remove_file(self.folder.state_path().join(LIST))
+        } else {
+            self.folder.write_into_state(LIST, &String::from_iter(lines))
+        };
+        if let Err(error) = saved {
+            tracing::error!(%error, "cannot note the damaged files");
+        }
+    }
+
+    pub fn set_manifest(&self, is_bad: bool) {
+        self.has_manifest.store(is_bad, Relaxed);
     }
 
     /// Lists the file of rows that an error of RocksDB calls unreadable, and says whether there is one.
@@ -50,26 +90,37 @@ impl BadFileList {
         }
         drop(readable);
         let mut names = self.names.lock();
-        if names.insert(name.into()) {
+        let fault = if is_failed_read(error) { Fault::FailedRead } else { Fault::WrongBytes };
+        if names.get(name) < Some(&fault) {
             tracing::error!(error, "a file of the state is damaged");
-            let list = Vec::from_iter(names.iter().map(String::as_str)).join("\n");
-            if let Err(error) = self.folder.write_into_state(LIST, &list) {
-                tracing::error!(%error, "cannot note a damaged file");
-            }
+            names.insert(name.into(), fault);
+            self.save(&names);
         }
         true
     }
 }
 
-/// Judges an error of RocksDB for reads, compactions and the scrub alike. A failed write or sync says nothing against
+/// Judges an error of RocksDB for starts, reads, compactions and the scrub alike. A failed write or sync says nothing against
 /// the rows that are stored.
 pub(super) fn is_damage(error: &str) -> bool {
-    let is_of_a_read =
-        ["While pread", "While prefetching", "for random read"].iter().any(|it| error.contains(it));
-    error.starts_with("Corruption") || is_of_a_read && blames_the_disk(error)
+    const READS: [&str; 5] =
+        ["While pread", "While prefetching", "for random read", "sequentially", "stat a file"];
+    // It calls any failure to open a file of rows corruption, and a wrong version in a footer not implemented.
+    let is_corruption = ["Corruption", "Not implemented", "NotFound"].iter().any(|it| error.starts_with(it));
+    match error.split_once("IO error") {
+        Some((_, cause)) => {
+            (is_corruption || READS.iter().any(|it| cause.contains(it))) && blames_the_disk(cause)
+        }
+        None => is_corruption || error.contains("does not exist"),
+    }
 }
 
-fn unreadable_file(error: &str) -> Option<&str> {
+/// The kind of damage that may pass.
+pub(super) fn is_failed_read(error: &str) -> bool {
+    is_damage(error) && error.contains("IO error") && !error.contains("No such file")
+}
+
+pub(super) fn unreadable_file(error: &str) -> Option<&str> {
     let end = error.rfind(".sst").filter(|_| is_damage(error))?;
     let name = &error[error[..end].rfind('/')?..end + ".sst".len()];
     name[1..].starts_with(|first: char| first.is_ascii_digit()).then_some(name)
@@ -82,9 +133,37 @@ impl Rocks {
         if !names.is_empty()
             && let Ok(files) = self.db.live_files()
         {
-            names.retain(|name| files.iter().any(|file| file.name == *name));
+            names.retain(|name, _| files.iter().any(|file| file.name == *name));
         }
-        names.first().cloned()
+        names.keys().next().cloned().or_else(|| self.has_bad_manifest().then(|| "the manifest".into()))
+    }
+
+    pub fn has_bad_manifest(&self) -> bool {
+        self.bad_files.has_manifest.load(Relaxed)
+    }
+
+    pub(super) fn names_a_file_in_use(&self, error: &str) -> bool {
+        let files = self.db.live_files().unwrap_or_default();
+        unreadable_file(error).is_some_and(|name| files.iter().any(|file| file.name == name))
+    }
+
+    /// Takes the files off the list that the disk had failed to read, and reads whole again.
+    pub fn reread_bad_files(&self, pace: &impl Fn(u64)) {
+        let listed = self.bad_files.names.lock().clone();
+        for (name, _) in listed.iter().filter(|(_, fault)| **fault == Fault::FailedRead) {
+            let path = self.folder.state_path().join(name.trim_start_matches('/'));
+            let is_read = page_cache::read_past(&path, |piece| pace(piece.len() as u64)).is_ok();
+            let mut names = self.bad_files.names.lock();
+            if is_read && names.get(name) == Some(&Fault::FailedRead) {
+                tracing::info!(file = name, "a file of the state can be read again");
+                names.remove(name);
+                self.bad_files.save(&names);
+                *self.bad_files.readable.lock() = Readable::default();
+            }
+        }
+        if self.has_bad_manifest() {
+            self.check_opening().ok();
+        }
     }
 
     /// The copies that the known damage has been shown to spare.
@@ -113,6 +192,21 @@ impl Rocks {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_start_blames_the_disk_for_the_same_causes() {
+        for (error, is_the_disks) in [
+            ("IO error: While reading file sequentially: /a/CURRENT: Input/output error", true),
+            ("IO error: While opening a file for sequentially reading: /a/CURRENT: Permission denied", false),
+            (
+                "Corruption: IO error: While open a file for random read: /a/01.sst: Too many open files",
+                false,
+            ),
+            ("IO error: While appending to file: /a/MANIFEST-000005: No space left on device", false),
+        ] {
+            assert_eq!([is_damage(error), is_failed_read(error)], [is_the_disks; 2], "{error}");
+        }
+    }
 
     #[test]
     fn only_a_failed_read_makes_a_file_bad() {

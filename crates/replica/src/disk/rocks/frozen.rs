@@ -11,10 +11,9 @@ use std::{fs, io};
 use rocksdb::DB;
 use tempfile::TempDir;
 
-use crate::disk::DataFolder;
 use crate::disk::tuning::{self, Budget};
+use crate::disk::{DataFolder, page_cache};
 
-const PREFIX: &str = "scrub-links-";
 const OPEN_FILES: i32 = 128;
 
 pub struct Frozen {
@@ -22,54 +21,56 @@ pub struct Frozen {
     links: Links,
 }
 
-struct Links {
+pub struct Links {
     folder: TempDir,
     state: PathBuf,
 }
 
 impl Frozen {
     pub fn open(folder: &DataFolder) -> Result<Self, String> {
-        let links = Links::make(folder).map_err(|error| format!("cannot link the state's files: {error}"))?;
-        let db = open_unused(links.folder.path(), true).map_err(|error| links.describe(&error))?;
+        let links = Links::make(folder)?;
+        let db = open_unused(links.path(), true).map_err(|error| links.describe(error.as_ref()))?;
         Ok(Self { db, links })
     }
 
     /// As the engine would report it.
     pub fn describe(&self, error: &rocksdb::Error) -> String {
-        self.links.describe(error)
-    }
-
-    /// Those of an earlier process.
-    pub fn remove_leftovers(folder: &DataFolder) -> io::Result<()> {
-        for entry in fs::read_dir(folder.path())? {
-            let entry = entry?;
-            if entry.file_name().to_string_lossy().starts_with(PREFIX) && entry.file_type()?.is_dir() {
-                fs::remove_dir_all(entry.path())?;
-            }
-        }
-        Ok(())
+        self.links.describe(error.as_ref())
     }
 }
 
 impl Links {
-    fn make(data: &DataFolder) -> io::Result<Self> {
-        let (state, folder) = (data.state_path(), TempDir::with_prefix_in(PREFIX, data.path())?);
-        let current = fs::read_to_string(state.join("CURRENT"))?;
+    pub fn make(data: &DataFolder) -> Result<Self, String> {
+        let unlinked = |error: io::Error| format!("cannot link the state's files: {error}");
+        let (state, folder) = (data.state_path(), data.new_links().map_err(unlinked)?);
+        let copy = |name: &str| {
+            let bytes = page_cache::bytes_on_disk(&state.join(name));
+            let bytes = bytes.map_err(|error| format!("IO error: While pread {name}: {error}"))?;
+            fs::write(folder.path().join(name), bytes).map_err(unlinked)
+        };
+        let names = || -> io::Result<Vec<String>> {
+            fs::read_dir(&state)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+        };
+        copy("CURRENT")?;
         // It is only appended to, and a last record that is cut short counts as not written.
-        fs::copy(state.join(current.trim_end()), folder.path().join(current.trim_end()))?;
-        fs::write(folder.path().join("CURRENT"), current)?;
+        names()
+            .map_err(unlinked)?
+            .iter()
+            .filter(|it| it.starts_with("MANIFEST-"))
+            .try_for_each(|it| copy(it))?;
         // A file is there before the manifest names it.
-        for entry in fs::read_dir(&state)? {
-            let entry = entry?;
-            if entry.path().extension().is_some_and(|it| it == "sst") {
-                symlink(entry.path(), folder.path().join(entry.file_name()))?;
-            }
+        for name in names().map_err(unlinked)?.iter().filter(|it| it.ends_with(".sst")) {
+            symlink(state.join(name), folder.path().join(name)).map_err(unlinked)?;
         }
         Ok(Self { folder, state })
     }
 
-    fn describe(&self, error: &rocksdb::Error) -> String {
-        error.as_ref().replace(&*self.folder.path().to_string_lossy(), &self.state.to_string_lossy())
+    pub fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn describe(&self, error: &str) -> String {
+        error.replace(&*self.path().to_string_lossy(), &self.state.to_string_lossy())
     }
 }
 

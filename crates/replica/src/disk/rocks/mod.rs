@@ -8,6 +8,7 @@ mod headroom;
 mod keys;
 mod listener;
 mod new_file;
+mod opening;
 mod periods;
 mod rewrite;
 mod scrub;
@@ -30,12 +31,15 @@ use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
 use tidewell_model::{ShardId, SpaceHash};
 
 use self::bad_files::BadFileList;
+use self::bad_files::is_failed_read;
 pub use self::emptied::Shrinkage;
 pub use self::gauge::CompactionGauge;
 use self::keys::{NO_ROW, RECORDS, bounded, end_key, row_key};
 use self::new_file::{is_empty_range, read_into_page_cache, write_file};
+use self::opening::open_error;
+pub use self::opening::{check_at_start, is_sound};
 pub use self::scrub::{Rereader, read_records};
-use super::blame::{blames_the_disk, patiently};
+use super::blame::{blames_the_disk, outlasting, patiently};
 use super::leisure::Leisure;
 use super::tuning::{self, Budget};
 use super::{DataFolder, OpenError};
@@ -66,23 +70,33 @@ pub struct Rocks {
     headroom: headroom::Headroom,
     /// The last write failed at a bad block, as RocksDB looked for the level to put its file in.
     is_obstructed: AtomicBool,
+    /// RocksDB has failed to take the last file, which its manifest may name all the same.
+    is_in_doubt: AtomicBool,
+    writing: Mutex<()>,
 }
 
 impl Rocks {
     pub fn open(folder: &Arc<DataFolder>, fresh: bool, budget: &Budget) -> Result<Rocks, OpenError> {
+        if !fresh {
+            check_at_start(folder)?;
+        }
         Self::open_with(folder, tuning::database(budget, fresh))
     }
 
     fn open_with(folder: &Arc<DataFolder>, mut options: Options) -> Result<Rocks, OpenError> {
-        frozen::Frozen::remove_leftovers(folder)?;
+        folder.remove_links()?;
         let leisure = Leisure::default();
         options.set_compaction_filter_factory(leisure.clone());
         let bad_files = Arc::new(BadFileList::read(folder)?);
         listener::list_what_compactions_cannot_read(&mut options, bad_files.clone());
         let headroom = headroom::Headroom::at_start(&folder.state_path(), &mut options);
-        let db = DB::open(&options, folder.state_path()).map_err(open_error)?;
+        let open = || {
+            let db = DB::open(&options, folder.state_path())?;
+            Ok((periods::read_list(&db)?, db))
+        };
+        let (periods, db) = outlasting(open, |error: &String| is_failed_read(error)).map_err(open_error)?;
         let rocks = Rocks {
-            periods: periods::read_list(&db).map_err(open_error)?.into(),
+            periods: periods.into(),
             db,
             folder: folder.clone(),
             leisure,
@@ -93,23 +107,26 @@ impl Rocks {
             bad_files,
             headroom,
             is_obstructed: false.into(),
+            is_in_doubt: false.into(),
+            writing: Mutex::default(),
         };
-        // Other copies can stand in for a damaged row, but no group starts without its record.
-        record_rows(&rocks.db).try_for_each(|row| row.map(drop)).map_err(open_error)?;
         rocks.measure_headroom();
         Ok(rocks)
     }
 
     /// Applies one batch, durably. Its rows must be in order, and its range deletions spare them.
+    /// After a failure, only the same batch may follow.
     pub fn write<'a>(&self, writes: impl Iterator<Item = EngineWrite<'a>>) -> Result<(), WriteError> {
+        let _alone = self.writing.lock();
         let mut writes = writes.filter(|write| !is_empty_range(write)).peekable();
         if writes.peek().is_none() {
             return Ok(());
         }
         let io_error = |error: io::Error| WriteError(format!("state: {error}"));
         let path = self.folder.state_path().join(NEW_FILE);
+        let is_written = self.is_in_doubt.load(Relaxed);
         // One that a crash left may be a link to a file that is in use, and must not be written over.
-        if fs::exists(&path).map_err(io_error)? {
+        if !is_written && fs::exists(&path).map_err(io_error)? {
             fs::remove_file(&path).map_err(io_error)?;
         }
         let mut stints = self.leisure.start_write_back();
@@ -120,13 +137,18 @@ impl Rocks {
             }
         });
         let is_obstructed = self.is_obstructed.swap(false, Relaxed);
-        write_file(&path, writes, &self.encode_periods(), is_obstructed, &mut stints).map_err(write_error)?;
+        if is_written {
+            writes.for_each(drop);
+        } else {
+            write_file(&path, writes, &self.encode_periods(), is_obstructed, &mut stints)
+                .map_err(write_error)?;
+        }
         // Before the new file joins them, since it may hold rows that were written after the expiry.
         for (period, start, end) in expired {
             self.drop_files(period, start, end).map_err(write_error)?;
         }
         // The writer drops its file from the page cache, but these are the rows most likely to be read.
-        read_into_page_cache(&path, &mut stints).map_err(io_error)?;
+        read_into_page_cache(&path, &mut stints).ok();
         self.wait_for_compaction();
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
@@ -135,9 +157,13 @@ impl Rocks {
             self.shield_from_search().map_err(write_error)?;
         }
         self.db.ingest_external_file_opts(&options, vec![path]).map_err(|error| {
-            self.is_obstructed.store(self.bad_files.note(error.as_ref()), Relaxed);
+            let is_obstructed = self.bad_files.note(error.as_ref());
+            self.is_obstructed.store(is_obstructed, Relaxed);
+            self.is_in_doubt.fetch_or(!bad_files::is_damage(error.as_ref()), Relaxed);
             write_error(error)
         })?;
+        self.is_in_doubt.store(false, Relaxed);
+        self.note_sequence();
         self.errors_survived.store(errors, Relaxed);
         self.weigh_files();
         self.leisure.end_write_back(stints, self.compaction_lag());
@@ -146,9 +172,9 @@ impl Rocks {
         Ok(())
     }
 
-    /// Whether the last write failed for a bad block, which a repeat will get round.
-    pub fn is_obstructed(&self) -> bool {
-        self.is_obstructed.load(Relaxed)
+    /// Whether the last write failed for a bad block, which a repeat will get round, or for a read that may yet succeed.
+    pub fn may_get_past(&self, error: &WriteError) -> bool {
+        self.is_obstructed.load(Relaxed) || is_failed_read(&error.0)
     }
 
     /// RocksDB reads its files, newest first, until one has a key in the new file's range. This makes the newest one
@@ -337,12 +363,4 @@ fn group_of_record(key: &[u8]) -> Option<ShardId> {
 
 fn write_error(error: rocksdb::Error) -> WriteError {
     WriteError(format!("state: {error}"))
-}
-
-/// RocksDB reports a missing file as a bad argument or an I/O error.
-fn open_error(error: rocksdb::Error) -> OpenError {
-    let lacks = ["does not exist", "No such file"];
-    let damaged = matches!(error.kind(), ErrorKind::Corruption | ErrorKind::NotSupported)
-        || lacks.iter().any(|words| error.as_ref().contains(words));
-    if damaged { OpenError::Corrupt(format!("state: {error}")) } else { std::io::Error::other(error).into() }
 }

@@ -18,6 +18,7 @@ use super::{Rocks, group_of_record, record_rows};
 use crate::command::Territory;
 use crate::disk::DataFolder;
 use crate::disk::blame::Unread;
+use crate::spoilt::{self, SPOILT};
 
 const STEP_BYTES: u64 = 256 << 10;
 /// It then looks anew which files there are, and lets go of those that compaction has deleted.
@@ -31,7 +32,26 @@ pub fn read_records(folder: &DataFolder) -> Vec<(ShardId, Bytes)> {
         let decode = |(key, record): (Box<[u8]>, Box<[u8]>)| Some((group_of_record(&key)?, record.into()));
         record_rows(&db).map(|row| decode(row.ok()?)).collect()
     };
-    open_unused(&folder.state_path(), false).ok().and_then(read).unwrap_or_default()
+    // The binding would create the folder.
+    let state = Some(folder.state_path()).filter(|state| state.exists());
+    state.and_then(|state| open_unused(&state, false).ok()).and_then(read).unwrap_or_default()
+}
+
+/// Repeats a read of the linked files until it succeeds or meets the same damage again. A file that compaction has just
+/// deleted fails too, but not after the next opening.
+pub(super) fn confirmed<T>(mut read: impl FnMut() -> Result<T, String>) -> Result<T, Unread> {
+    let mut errors = Vec::new();
+    loop {
+        match read() {
+            Ok(value) => return Ok(value),
+            Err(error) if errors.contains(&error) && is_damage(&error) => {
+                return Err(Unread::Damaged(ReadError(error)));
+            }
+            Err(error) if errors.len() == ATTEMPTS => return Err(Unread::Hindered(error)),
+            Err(error) => errors.push(error),
+        }
+        std::thread::sleep(RETRY_PAUSE);
+    }
 }
 
 pub struct Rereader {
@@ -50,23 +70,11 @@ impl Rereader {
         for table in territory.tables(self.rocks.periods()) {
             let (mut next, end) =
                 (row_key(table, territory.start()).to_vec(), end_key(table, territory.end()));
-            let mut errors = Vec::new();
-            loop {
-                match self.read_on(&mut next, &end, pace) {
-                    Ok(true) => break,
-                    Ok(false) => errors.clear(),
-                    // A file that compaction has just deleted fails too, but not after the next opening.
-                    Err(error) if errors.contains(&error) && is_damage(&error) => {
-                        self.rocks.bad_files.note(&error);
-                        return Err(Unread::Damaged(ReadError(error)));
-                    }
-                    Err(error) if errors.len() == ATTEMPTS => return Err(Unread::Hindered(error)),
-                    Err(error) => {
-                        errors.push(error);
-                        std::thread::sleep(RETRY_PAUSE);
-                    }
+            while !confirmed(|| self.read_on(&mut next, &end, pace)).inspect_err(|why| {
+                if let Unread::Damaged(error) = why {
+                    self.rocks.bad_files.note(&error.0);
                 }
-            }
+            })? {}
         }
         Ok(())
     }
@@ -86,6 +94,9 @@ impl Rereader {
                 if bytes >= BYTES_PER_OPENING {
                     return Ok(false);
                 }
+            }
+            if value == SPOILT {
+                return Err(format!("Corruption: {}", spoilt::error().0));
             }
             bytes += (key.len() + value.len()) as u64;
             rows.next();

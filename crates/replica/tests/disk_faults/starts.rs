@@ -1,0 +1,148 @@
+//! A start and the scrub agree on what is damage, and a start deletes nothing for it.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tidewell_model::storage::{Table, View};
+use tidewell_replica::disk::{DataFolder, Disk, OpenError};
+use tidewell_replica::{Engine, Entry, Log, LogBatch, LogWrite};
+
+use crate::reads::scrub_of;
+use crate::{file_in, kernel, open, write_rows};
+
+const OLDEST: &str = "log/0000000000000001.raftlog";
+
+fn flip(file: &Path, at: usize, bit: u8) {
+    let byte = fs::read(file).unwrap()[at] ^ bit;
+    fs::File::options().write(true).open(file).unwrap().write_all_at(&[byte], at as u64).unwrap();
+}
+
+fn cut(file: &Path, bytes: u64) {
+    fs::File::options().write(true).open(file).unwrap().set_len(bytes).unwrap();
+}
+
+fn manifest(folder: &Path) -> PathBuf {
+    file_in(folder.join("state"), "MANIFEST")
+}
+
+/// Each begins with a checksum of four bytes, a length of two and a type of one.
+fn record_starts(manifest: &Path) -> Vec<usize> {
+    let bytes = fs::read(manifest).unwrap();
+    let next =
+        |&at: &usize| Some(at + 7 + usize::from(u16::from_le_bytes(*bytes.get(at + 4..)?.first_chunk()?)));
+    std::iter::successors(Some(0), next).take_while(|&at| at < bytes.len()).collect()
+}
+
+fn lock(folder: &Path) -> Arc<DataFolder> {
+    Arc::new(DataFolder::lock(folder, "store").unwrap())
+}
+
+/// With three files of rows, and a log whose older file has only an entry that was cut.
+fn filled(folder: &Path) -> Disk {
+    let mut disk = open(folder);
+    (1..=3).for_each(|bytes| write_rows(&mut disk, 10, bytes).unwrap());
+    for (index, bytes) in [(1, 32 << 20), (2, 1)] {
+        let entries = vec![Entry { index, term: 1, data: vec![7; bytes].into() }];
+        let writes = vec![(1, LogWrite::Append(entries)), (1, LogWrite::CutBefore(index))];
+        disk.log.write(&[LogBatch { token: index, writes }]).unwrap();
+    }
+    disk
+}
+
+fn assert_whole(disk: Disk) {
+    assert_eq!(
+        disk.engine.get(Table::Data, &[7, 0].map(u64::to_be_bytes).concat()),
+        Ok(Some(vec![7; 3].into()))
+    );
+    let log = disk.log.clone();
+    assert_eq!(
+        std::thread::spawn(move || log.entries(1, 2, 3, usize::MAX)).join().unwrap().unwrap().len(),
+        1
+    );
+}
+
+#[test]
+fn the_scrub_finds_and_mends_what_would_fail_a_start() {
+    let harms: [fn(&Path); 13] = [
+        |it| flip(&it.join(OLDEST), 20 << 20, 1),
+        |it| fs::remove_file(it.join(OLDEST)).unwrap(),
+        |it| cut(&it.join(OLDEST), 69),
+        |it| fs::remove_file(it.join("log/SYNCED")).unwrap(),
+        |it| flip(&it.join("LABEL"), 30, 1),
+        |it| fs::remove_file(it.join("LABEL")).unwrap(),
+        |it| kernel::set_unreadable(&it.join("LABEL"), true),
+        |it| flip(&it.join("state/CURRENT"), 12, 1),
+        |it| fs::remove_file(it.join("state/CURRENT")).unwrap(),
+        |it| flip(&manifest(it), 200, 1),
+        |it| flip(&manifest(it), record_starts(&manifest(it)).last().unwrap() + 5, 0x40),
+        |it| fs::remove_file(manifest(it)).unwrap(),
+        |it| kernel::set_unreadable(&manifest(it), true),
+    ];
+    for (number, harm) in harms.into_iter().enumerate() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = filled(folder.path());
+        harm(folder.path());
+        let mut scrub = scrub_of(&disk);
+        let passes = std::thread::spawn(move || [scrub(), scrub()]).join().unwrap();
+        assert_eq!((passes, disk.engine.has_bad_file()), ([(1, 1), (2, 1)], false), "harm {number}");
+        drop(disk);
+        assert_whole(Disk::open_only_copy(&lock(folder.path()), 0).unwrap());
+    }
+}
+
+#[test]
+fn no_wrong_length_in_the_manifest_passes_for_its_end() {
+    let folder = tempfile::tempdir().unwrap();
+    drop(filled(folder.path()));
+    let manifest = manifest(folder.path());
+    for at in record_starts(&manifest) {
+        flip(&manifest, at + 5, 0x40);
+        let error = Disk::open(&lock(folder.path()), 0).err();
+        assert!(matches!(error, Some(OpenError::Corrupt(_))), "at {at}: {error:?}");
+        flip(&manifest, at + 5, 0x40);
+    }
+    assert_whole(open(folder.path()));
+}
+
+#[test]
+fn a_file_that_the_disk_cannot_read_is_corrupt() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    drop(filled(folder));
+    for file in [folder.join("LABEL"), file_in(folder.join("state"), ".sst")] {
+        kernel::set_unreadable(&file, true);
+        let error = Disk::open(&lock(folder), 0).err();
+        assert!(matches!(error, Some(OpenError::Corrupt(_))), "{file:?}: {error:?}");
+        kernel::set_unreadable(&file, false);
+    }
+    assert_whole(open(folder));
+}
+
+#[test]
+fn an_only_copy_starts_with_an_incomplete_log_just_when_the_loss_is_accepted() {
+    let harms: [fn(&Path); 6] = [
+        |it| fs::remove_file(it.join("log/SYNCED")).unwrap(),
+        |it| flip(&it.join("log/SYNCED"), 10, 1),
+        |it| cut(&it.join(OLDEST), 20 << 20),
+        |it| cut(&it.join(OLDEST), 0),
+        |it| flip(&it.join(OLDEST), 20 << 20, 1),
+        |it| fs::remove_dir_all(it.join("log")).unwrap(),
+    ];
+    for (number, harm) in harms.into_iter().enumerate() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, start) = (folder.path(), || Disk::open_only_copy(&lock(folder.path()), 0));
+        drop(filled(folder));
+        harm(folder);
+        let has_log = folder.join("log").exists();
+        (0..2).for_each(|_| assert!(matches!(start(), Err(OpenError::Corrupt(_))), "harm {number}"));
+        fs::write(folder.join("ACCEPT_LOSS"), "").unwrap();
+        for _ in 0..2 {
+            let disk = start().unwrap_or_else(|error| panic!("harm {number}: {error}"));
+            if has_log {
+                assert_whole(disk);
+            }
+        }
+    }
+}
