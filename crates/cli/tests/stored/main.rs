@@ -52,6 +52,12 @@ async fn a_folder_of_format_3_opens_whole() {
 }
 
 #[tokio::test]
+async fn a_folder_of_format_4_opens_whole() {
+    let dir = unpack(4);
+    check_all_is_there(&start(Some(&dir))).await;
+}
+
+#[tokio::test]
 async fn fences_of_format_3_stop_the_lost_folders_and_not_those_that_started_empty() {
     let dir = unpack("3-fences");
     let options = Options { binary: Some(BINARY.into()), dir: Some(dir.path().into()), ..Options::default() };
@@ -78,6 +84,11 @@ async fn a_backup_of_format_2_restores_whole() {
 #[tokio::test]
 async fn a_backup_of_format_3_restores_whole() {
     restores_whole(3).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_format_4_restores_whole() {
+    restores_whole(4).await;
 }
 
 async fn restores_whole(format: u8) {
