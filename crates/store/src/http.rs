@@ -7,7 +7,7 @@ use tidewell_model::{Millis, Name, Seq, Text, UnixMs};
 use url::Url;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// One attempt at a request. The node must answer each with [`crate::Shard::on_http`], within a timeout
+/// One attempt at a request. The node must answer each with an [`crate::HttpAnswer`], within a timeout
 /// of its own. It must reach only allowed hosts, and follow no redirect.
 #[derive(Debug, PartialEq, Eq)]
 pub struct HttpJob {
@@ -30,6 +30,20 @@ pub struct HttpTicket {
     pub space: Name,
     pub host: Host,
     pub(crate) key: (UnixMs, Seq),
+    pub(crate) has_reply: bool,
+    /// All that the request's attempts had carried when this one began.
+    pub(crate) secrets: Vec<Secret>,
+}
+
+impl HttpTicket {
+    /// Whether a reply or a failure shows the headers or body of a response with this status.
+    pub fn shows(&self, status: u16) -> bool {
+        !is_worth_repeating(status) && (self.has_reply || !(200..300).contains(&status))
+    }
+
+    pub fn has_secrets(&self) -> bool {
+        !self.secrets.is_empty()
+    }
 }
 
 /// A URL's host and port, as a hash, since the URL may be a secret. The default stands for any that is not valid.
@@ -49,6 +63,8 @@ impl Host {
 pub enum HttpResult {
     /// Any status.
     Response { status: u16, headers: Vec<(String, String)>, body: HttpBody },
+    /// The node could not make the attempt yet, so it does not count.
+    Unsent,
     /// A network error or a timeout: worth another attempt.
     Failed(String),
     /// This host, with its port if the URL has one, is not allowed.

@@ -351,3 +351,29 @@ fn a_space_that_is_put_back_has_its_programs_bounds() {
     run(&["restore", "--space", &space.name, "--from"]);
     assert_eq!(space.get("programs/p").is(200), before);
 }
+
+#[test]
+fn a_delayed_send_that_was_forbidden_can_be_retried_while_its_program_has_the_right() {
+    let space = trier();
+    let can = space.get("programs/p").is(200)["can"].take();
+    eventually("a narrowing that is sooner than the timers", || {
+        set(&space, json!({ "can": can })).is(200);
+        for _ in 0..2 {
+            space.run("try", json!(["send", "tracker/update", "late", { "delayMs": 2_000 }]));
+        }
+        set(&space, json!({ "can": ["read:auto/", "write:auto/"] })).is(200);
+        space.get("timers").is(200)["timers"].get(1).map(drop)
+    });
+    let failures = space.wait_for_failures(2);
+    assert_eq!(failures[0]["replied"], false);
+    let retry = |index: usize| {
+        space.send(&format!("POST failures/{}/retry", failures[index]["id"].as_str().unwrap()), "")
+    };
+    retry(0).fails(403, "forbidden");
+    space.deploy("tracker", "on: { update: (ctx, word) => ctx.set('told', [word]) }");
+    set(&space, json!({ "can": can })).is(200);
+    retry(0).is(202);
+    assert_eq!(space.wait_for_items("told", 1), json!(["late"]));
+    space.delete("programs/p").is(200);
+    assert_contains(retry(1).fails(403, "forbidden"), "was removed");
+}

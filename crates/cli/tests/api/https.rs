@@ -8,7 +8,7 @@ use tidewell_lab::local::Ports;
 
 use crate::support::{BINARY, assert_contains, eventually, stderr, stdout};
 
-struct Node(Child);
+pub struct Node(pub Child);
 
 impl Drop for Node {
     fn drop(&mut self) {

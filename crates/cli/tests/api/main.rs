@@ -41,6 +41,7 @@ mod proxies;
 mod put_back;
 mod queries;
 mod queue;
+mod receivers;
 mod replies;
 mod requests;
 mod responses;

@@ -59,3 +59,18 @@ fn a_cancelled_request_is_answered_with_an_error_and_its_secret_is_never_shown()
     shell.prints("secrets delete hook");
     space.send_with("DELETE secrets/hook", &[("if-match", "*")], "").fails(412, "version_mismatch");
 }
+
+#[test]
+fn a_cancelled_timer_is_answered_with_an_error() {
+    let space = Shell::new().space;
+    space.deploy(
+        "p",
+        "on: { set: (ctx) => ctx.send('p/set', 1, { delayMs: 1e9, replyTo: '_got', context: 7 }),
+               _got(ctx, reply) { ctx.set('replies', [...(ctx.get('replies') ?? []), reply]); } }",
+    );
+    space.run("set", 1);
+    let timers = space.get("timers").is(200);
+    space.delete(&format!("timers/{}", timers["timers"][0]["id"].as_str().unwrap())).is(200);
+    let reply = space.wait_for_items("replies", 1)[0].take();
+    assert_eq!(json!([reply["context"], reply["error"]["code"]]), json!([7, "undeliverable"]));
+}

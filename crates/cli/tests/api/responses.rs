@@ -16,7 +16,7 @@ use crate::support::{Space, assert_contains, eventually, options};
 const TEXT: &str = "déjà vu, déjà vu, déjà vu";
 const IN_BROTLI: &[u8] = b"\x1b\x1e\x00\xf8\x1d\xa7\xc3\x1a\xf3\xf3\x9a\x25\x08\x99\x5a\xb3\xd8\x81\xa6\xaa\xba\xe1\x18\x2a\x02\xc8\xfe\x08";
 
-fn gzip(bytes: impl AsRef<[u8]>) -> Vec<u8> {
+pub fn gzip(bytes: impl AsRef<[u8]>) -> Vec<u8> {
     let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
     encoder.write_all(bytes.as_ref()).and_then(|()| encoder.finish()).unwrap()
 }
@@ -256,4 +256,20 @@ fn a_secret_is_hidden_in_a_replys_bytes() {
     let reply = &space.wait_for_items("replies", 1)[0];
     assert_eq!(reply["bodyBase64"], BASE64_STANDARD.encode(b"\xff\0[secret]\x80"));
     assert_eq!(reply["body"], "\u{fffd}\0[secret]\u{fffd}");
+}
+
+#[test]
+fn a_file_keeps_its_bytes_under_the_headers_that_real_servers_give_it() {
+    let all = Vec::from_iter(0..=255);
+    let chunked = [format!("{:x}\r\n", gzip(&all).len()).as_bytes(), &gzip(&all), b"\r\n0\r\n\r\n"].concat();
+    let replies = replies_to([
+        response("200 OK\r\ncontent-type: image/png\r\ncontent-encoding: aws-chunked", &all),
+        response(
+            "200 OK\r\ncontent-encoding: gzip\r\ntransfer-encoding: chunked\r\ntransfer-encoding: chunked",
+            chunked,
+        ),
+        response("200 OK\r\ncontent-type: application/vnd.ms-excel;charset=ISO-8859-1", &all),
+        response("200 OK\r\ncontent-type: application/vnd.rar;charset=ISO-8859-1", &all),
+    ]);
+    replies.iter().for_each(|reply| assert_eq!(reply["bodyBase64"], BASE64_STANDARD.encode(&all), "{reply}"));
 }

@@ -9,7 +9,7 @@ use tidewell_model::storage::ReadError;
 use tidewell_model::succession::WorkingSet;
 use tidewell_model::{Leadership, Millis, Name, NodeId, ShardId, SpaceHash};
 use tidewell_replica::{Claim, Part};
-use tidewell_store::{Action, AgeClock, Counters, HttpResult, HttpTicket, Stats};
+use tidewell_store::{Action, AgeClock, Counters, HttpAnswer, Stats};
 
 /// One spell for which this node serves a shard without a break. An election, a handover and a split each end one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +71,7 @@ pub enum Item {
         /// The longest that one of its proposals had waited.
         delay: Millis,
     },
-    Http(Box<(HttpTicket, HttpResult)>),
+    Http(Box<HttpAnswer>),
 }
 
 /// From a lane to the Raft thread.

@@ -20,8 +20,8 @@ use tidewell_model::wave::Wave;
 use tidewell_model::{BootId, DocId, Message, Millis, Name, NodeId, Now, SpaceHash, Text};
 use tidewell_replica::{Frozen, Packer};
 use tidewell_store::{
-    Action, Admission, AgeClock, Arrival, CannotLead, Counters, Courier, Executors, HttpResult, HttpTicket,
-    Outlook, Shard, Stats,
+    Action, Admission, AgeClock, Arrival, CannotLead, Counters, Courier, Executors, HttpAnswer, Outlook,
+    Shard, Stats,
 };
 
 use super::delegation::{Item, LaneReadings, Layer, News, Proposal, Report, Session};
@@ -173,9 +173,9 @@ impl<S: View> Leaders<S> {
     }
 
     /// If the shard has another leader by now, that one makes the request again.
-    fn on_http(&mut self, (ticket, result): (HttpTicket, HttpResult)) {
-        if let Some(led) = serving(&mut self.led, ticket.space.space_hash()) {
-            led.run(&mut self.around, |rules, context| rules.on_http(context, ticket, result));
+    fn on_http(&mut self, answer: HttpAnswer) {
+        if let Some(led) = serving(&mut self.led, answer.ticket.space.space_hash()) {
+            led.run(&mut self.around, |rules, context| rules.on_http(context, answer));
         }
     }
 

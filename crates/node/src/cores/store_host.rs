@@ -19,7 +19,7 @@ use tidewell_model::time::TICK;
 use tidewell_model::wire::LaneId;
 use tidewell_model::{BootId, Leadership, Message, Millis, NodeId, ShardId, SpaceHash, mark};
 use tidewell_replica::{AppliedLog, Engine, Event, GroupStatus, Log, Reluctance, Replicas, Role, WriteError};
-use tidewell_store::{Action, AgeClock, Counters, HttpResult, HttpTicket, Stats};
+use tidewell_store::{Action, AgeClock, Counters, HttpAnswer, Stats};
 
 use super::backups::{WithLog, concerns_log, notice_of};
 use super::delegation::{Held, Item, LaneReadings, Layer, News, Proposal, Report, Session};
@@ -217,9 +217,9 @@ impl<E: Engine> StoreHost<E> {
         }
     }
 
-    pub fn on_http(&mut self, ticket: HttpTicket, result: HttpResult) {
-        let lane = LaneId::of(ticket.space.space_hash(), self.news.len());
-        self.news[lane.index].push(Item::Http(Box::new((ticket, result))));
+    pub fn on_http(&mut self, answer: Box<HttpAnswer>) {
+        let lane = LaneId::of(answer.ticket.space.space_hash(), self.news.len());
+        self.news[lane.index].push(Item::Http(answer));
     }
 
     /// Ends a batch. After an error the process must stop.

@@ -3,13 +3,28 @@
 use std::io::{self, Read};
 
 use brotli_decompressor::Decompressor;
-use encoding_rs::Encoding;
 use flate2::bufread::{DeflateDecoder, GzDecoder, ZlibDecoder};
 use tidewell_model::limits::PAYLOAD_BYTES;
 
 pub(super) const ACCEPTED: &str = "gzip,deflate,br";
 /// Bounds the work. No server has a reason for more than two.
 const MOST_CODINGS: usize = 4;
+/// The other codings that change a body's bytes.
+const UNSUPPORTED: [&str; 13] = [
+    "zstd",
+    "compress",
+    "dcb",
+    "dcz",
+    "exi",
+    "aes128gcm",
+    "pack200-gzip",
+    "sdch",
+    "bzip2",
+    "xz",
+    "lzma",
+    "lz4",
+    "snappy",
+];
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
 
 pub(super) fn too_large() -> String {
@@ -17,11 +32,7 @@ pub(super) fn too_large() -> String {
 }
 
 /// `codings` are in lower case, in the order in which they were applied. An error is to follow "a body".
-pub(super) fn undo(
-    codings: &[String],
-    charset: &'static Encoding,
-    mut bytes: Vec<u8>,
-) -> Result<Vec<u8>, String> {
+pub(super) fn undo(codings: &[String], mut bytes: Vec<u8>) -> Result<Vec<u8>, String> {
     if codings.len() > MOST_CODINGS {
         return Err(format!("in more than {MOST_CODINGS} encodings"));
     }
@@ -39,10 +50,11 @@ pub(super) fn undo(
             "deflate" => up_to_the_limit(DeflateDecoder::new(&mut rest)),
             // With a larger buffer it would take bytes beyond its end.
             "br" => up_to_the_limit(Decompressor::new(&mut rest, 1)),
-            "identity" | "none" | "binary" => continue,
-            // Some servers put a charset or nonsense there, before plain text.
-            _ if Encoding::for_label(coding.as_bytes()).is_some() || is_text(rest, charset) => continue,
-            _ => return Err(format!("in the unsupported encoding {coding}")),
+            coding if UNSUPPORTED.contains(&coding.trim_start_matches("x-")) => {
+                return Err(format!("in the unsupported encoding {coding}"));
+            }
+            // Servers also put a charset, an upload's framing or nonsense there.
+            _ => continue,
         };
         bytes = match unpacked {
             Ok(unpacked) if unpacked.len() > PAYLOAD_BYTES => return Err(too_large()),
@@ -69,13 +81,6 @@ fn is_padding(bytes: &[u8]) -> bool {
     bytes.iter().all(|byte| *byte == 0 || byte.is_ascii_whitespace())
 }
 
-/// Any bytes are valid Latin-1, so only control characters tell compressed ones from text.
-fn is_text(bytes: &[u8], charset: &'static Encoding) -> bool {
-    let (text, _, is_malformed) = charset.decode(bytes);
-    let has_controls = text.contains(|it: char| it.is_control() && !it.is_whitespace());
-    str::from_utf8(bytes).is_ok() || !(is_malformed || has_controls)
-}
-
 /// RFC 1950, 2.2. Some servers leave it out.
 fn has_zlib_header(bytes: &[u8]) -> bool {
     bytes.first_chunk().is_some_and(|&head| head[0] & 0xf == 8 && u16::from_be_bytes(head).is_multiple_of(31))
@@ -88,7 +93,6 @@ fn up_to_the_limit(decoder: impl Read) -> io::Result<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
-    use encoding_rs::WINDOWS_1252;
     use flate2::Compression;
     use flate2::bufread::{GzEncoder, ZlibEncoder};
 
@@ -97,7 +101,7 @@ mod tests {
     const TEXT: &[u8] = b"tide";
 
     fn undone(codings: &str, parts: &[&[u8]]) -> Result<Vec<u8>, String> {
-        undo(&codings.split(',').map(String::from).collect::<Vec<_>>(), WINDOWS_1252, parts.concat())
+        undo(&codings.split(',').map(String::from).collect::<Vec<_>>(), parts.concat())
     }
 
     fn gzip(bytes: &[u8]) -> Vec<u8> {
@@ -126,7 +130,8 @@ mod tests {
     }
 
     #[test]
-    fn an_unknown_coding_passes_only_before_text() {
+    fn a_coding_that_changes_no_bytes_passes() {
+        assert_eq!(undone("aws-chunked", &[b"\0\xff"]).unwrap(), b"\0\xff");
         assert_eq!(undone("plain", &[b"mar\xe9e\n"]).unwrap(), b"mar\xe9e\n");
         assert!(undone("zstd", &[b"\x28\xb5\x2f\xfd\x04"]).is_err());
     }

@@ -82,7 +82,7 @@ pub(crate) fn start(
         log: disk.log.clone(),
         log_queue: log_queue.clone(),
         snapshot_queue: snapshot_queue.clone(),
-        requester: Requester::new(options.allowed_hosts.clone(), fakes),
+        requester: Requester::new(options.allowed_hosts.clone(), fakes, clock)?,
         warmers: warmers::start(warmers, &inbox, options.role.executes().then_some(sandbox))?,
         reserve: reserve.clone(),
         bad_files: bad_files.clone(),
@@ -246,7 +246,7 @@ impl Driver {
             }
             Input::ChunkRead(read) => self.host.replicas().chunk_read(read),
             Input::WriteFailed(error) => return Err(error),
-            Input::HttpDone(done) => self.host.on_http(done.0, done.1),
+            Input::HttpDone(done) => self.host.on_http(done),
             Input::HandOver => self.host.begin_stopping(),
             Input::Warmed(shard) => self.host.on_warmed(shard),
             Input::ListCopies(answer) => drop(answer.send(self.host.replicas().status())),

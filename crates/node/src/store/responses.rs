@@ -11,62 +11,90 @@ use http::{Response, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tidewell_model::limits;
-use tidewell_store::{HttpBody, HttpResult};
+use tidewell_store::{HttpBody, HttpResult, HttpTicket};
 
 use super::codings;
 use super::requests::{NotPublic, Patience};
 
 /// Leaves room for a body within the limit that compression has made larger.
 const CODED_BYTES: usize = 2 * limits::PAYLOAD_BYTES;
-/// Words of the subtypes of `application` that are no text.
-const BINARY_FORMATS: [&str; 15] = [
-    "octet",
-    "pdf",
-    "zip",
-    "gzip",
-    "zstd",
-    "bzip2",
-    "compressed",
-    "tar",
-    "wasm",
-    "protobuf",
-    "cbor",
-    "msgpack",
-    "msword",
-    "openxmlformats",
-    "opendocument",
+/// Words of the subtypes of `application` that are text.
+const TEXT_FORMATS: [&str; 14] = [
+    "json",
+    "ndjson",
+    "jsonl",
+    "xml",
+    "javascript",
+    "ecmascript",
+    "urlencoded",
+    "yaml",
+    "toml",
+    "csv",
+    "graphql",
+    "sql",
+    "jwt",
+    "sh",
 ];
 
-pub(super) async fn read(mut response: Response<Incoming>, patience: &Patience) -> HttpResult {
-    let mut headers = std::mem::take(response.headers_mut());
-    let named = [CONTENT_ENCODING, TRANSFER_ENCODING].into_iter().flat_map(|name| headers.get_all(name));
-    let named = named.map(text_of).collect::<Vec<_>>().join(",").to_ascii_lowercase();
-    let mut codings: Vec<_> =
-        named.split([',', ' ', '\t']).filter(|it| !it.is_empty()).map(String::from).collect();
-    let is_chunked = codings.pop_if(|last| last == "chunked").is_some();
-    // The client knows the length also where there can be no body, as after `HEAD`.
-    let is_framed =
-        is_chunked || headers.contains_key(CONTENT_LENGTH) || response.body().size_hint().exact().is_some();
-    let bytes = patience.wait_for(bytes(response.body_mut(), is_framed)).await;
-    let bytes = bytes.unwrap_or_else(|cause| Err(HttpBody::CutOff(cause)));
-    // A 205 can have none either, which the client does not know.
-    let may_be_empty = is_framed || response.status() == StatusCode::RESET_CONTENT;
-    if may_be_empty && bytes.as_ref().is_ok_and(Vec::is_empty) {
-        codings.clear();
+/// A response as it has crossed the network.
+pub(super) struct Received {
+    status: u16,
+    headers: HeaderMap,
+    /// Those to undo, in the order in which they were applied.
+    codings: Vec<String>,
+    bytes: Result<Vec<u8>, HttpBody>,
+}
+
+impl Received {
+    pub async fn read(mut response: Response<Incoming>, patience: &Patience, ticket: &HttpTicket) -> Self {
+        let (status, headers) = (response.status().as_u16(), std::mem::take(response.headers_mut()));
+        let named = [CONTENT_ENCODING, TRANSFER_ENCODING].into_iter().flat_map(|name| headers.get_all(name));
+        let named = named.map(text_of).collect::<Vec<_>>().join(",").to_ascii_lowercase();
+        let mut codings: Vec<_> =
+            named.split([',', ' ', '\t']).filter(|it| !it.is_empty()).map(String::from).collect();
+        let is_chunked = codings.pop_if(|last| last == "chunked").is_some();
+        // The client knows the length also where there can be no body, as after `HEAD`.
+        let is_framed = is_chunked
+            || headers.contains_key(CONTENT_LENGTH)
+            || response.body().size_hint().exact().is_some();
+        let bytes = patience.wait_for(bytes(response.body_mut(), is_framed)).await;
+        let bytes = bytes.unwrap_or_else(|cause| Err(HttpBody::CutOff(cause)));
+        if !ticket.shows(status) {
+            return Self { status, headers, codings: Vec::new(), bytes: bytes.map(|_| Vec::new()) };
+        }
+        // A 205 can have none either, which the client does not know.
+        let may_be_empty = is_framed || status == StatusCode::RESET_CONTENT;
+        if may_be_empty && bytes.as_ref().is_ok_and(Vec::is_empty) {
+            codings.clear();
+        }
+        Self { status, headers, codings, bytes }
     }
-    let charset = charset(&headers).unwrap_or(UTF_8);
-    let body = match bytes
-        .and_then(|bytes| codings::undo(&codings, charset, bytes).map_err(HttpBody::Unusable))
-    {
-        Ok(bytes) => body_of(bytes, charset, media_types(&headers).next().is_some_and(|it| is_binary(&it))),
-        Err(none) => none,
-    };
-    // They tell of bytes that the program does not get.
-    if headers.remove(CONTENT_ENCODING).is_some() {
-        headers.remove(CONTENT_LENGTH);
+
+    pub fn is_whole(&self) -> bool {
+        self.bytes.is_ok()
     }
-    let headers = headers.iter().map(|(name, value)| (name.to_string(), text_of(value))).collect();
-    HttpResult::Response { status: response.status().as_u16(), headers, body }
+
+    pub fn is_coded(&self) -> bool {
+        !self.codings.is_empty()
+    }
+
+    /// If it is coded, a server can make this take seconds.
+    pub fn decode(self) -> HttpResult {
+        let Self { status, mut headers, codings, bytes } = self;
+        let charset = charset(&headers).unwrap_or(UTF_8);
+        let body = match bytes.and_then(|bytes| codings::undo(&codings, bytes).map_err(HttpBody::Unusable)) {
+            Ok(bytes) => {
+                body_of(bytes, charset, media_types(&headers).next().is_some_and(|it| is_binary(&it)))
+            }
+            Err(none) => none,
+        };
+        // They tell of bytes that the program does not get.
+        if headers.remove(CONTENT_ENCODING).is_some() {
+            headers.remove(CONTENT_LENGTH);
+        }
+        let headers = headers.iter().map(|(name, value)| (name.to_string(), text_of(value))).collect();
+        HttpResult::Response { status, headers, body }
+    }
 }
 
 /// The result of an attempt that got no response's head.
@@ -122,7 +150,7 @@ fn is_binary(Mime { type_, subtype, .. }: &Mime) -> bool {
     match type_.as_str() {
         _ if subtype.ends_with("+xml") || subtype.ends_with("+json") => false,
         "image" | "audio" | "video" | "font" | "binary" => true,
-        "application" => subtype.split(['.', '-', '+']).any(|word| BINARY_FORMATS.contains(&word)),
+        "application" => !subtype.split(['.', '-', '+']).any(|word| TEXT_FORMATS.contains(&word)),
         _ => false,
     }
 }

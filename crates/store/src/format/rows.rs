@@ -273,7 +273,7 @@ pub enum Again {
     },
     /// The failure was its sender's one reply.
     Never,
-    /// Nobody can tell whether it was cancelled in time.
+    /// Its program lacked the right to send it, or nobody can tell whether it was cancelled in time.
     Timer(Box<Timer>),
     /// From format 1, which did not record whether the sender had a reply. It is only ever read.
     #[serde(skip)]

@@ -14,7 +14,7 @@ use super::Shard;
 use super::write_barrier::Reason;
 use crate::context::Asker;
 use crate::serve::key_of_cut;
-use crate::{Action, Context, HttpResult, HttpTicket};
+use crate::{Action, Context, HttpAnswer};
 
 #[derive(Debug, Default)]
 pub(super) struct Holds {
@@ -23,7 +23,7 @@ pub(super) struct Holds {
     /// Their rows are not kept, and are sent again: all at once they could outgrow a log entry.
     pub deliveries: Vec<Asker>,
     /// To programs' requests.
-    pub answers: Vec<(HttpTicket, HttpResult)>,
+    pub answers: Vec<HttpAnswer>,
 }
 
 impl Holds {
@@ -102,8 +102,8 @@ impl Shard {
         context.out.immediate.extend(askers.map(|asker| asker.reply(Err(Refusal::Unsure))));
         let writes = self.barrier.take_all(Reason::Cut);
         self.let_through(context, writes);
-        for (ticket, result) in std::mem::take(&mut self.holds.answers) {
-            self.on_http(context, ticket, result);
+        for answer in std::mem::take(&mut self.holds.answers) {
+            self.on_http(context, answer);
         }
     }
 }

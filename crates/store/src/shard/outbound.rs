@@ -13,7 +13,7 @@ use super::chores::RETRY_AFTER;
 use crate::format::rows::RequestKey;
 use crate::http::is_worth_repeating;
 use crate::rules::{Due, SHORT_BACKOFF};
-use crate::{Action, Context, Host, HttpResult, HttpSlot, HttpSlots, HttpTicket};
+use crate::{Action, Context, Host, HttpAnswer, HttpResult, HttpSlot, HttpSlots};
 
 const IN_FLIGHT_FOR_A_LANE: usize = 16;
 /// Beside their reserves. One host, or one space, gets half of them at most.
@@ -209,27 +209,27 @@ impl Shard {
     }
 
     /// Takes the end of an attempt that this shard, or an earlier leadership of it, has started.
-    pub fn on_http(&mut self, context: &mut Context<'_>, ticket: HttpTicket, result: HttpResult) {
+    pub fn on_http(&mut self, context: &mut Context<'_>, answer: HttpAnswer) {
         if self.holds.is_on() {
-            return self.holds.answers.push((ticket, result));
+            return self.holds.answers.push(answer);
         }
-        let HttpTicket { space, host, key } = ticket;
+        let (space, host, key) = (answer.ticket.space.clone(), answer.ticket.host, answer.ticket.key);
         self.outbound.with_lane(&space, host, |lane, known, places| {
             if let Some(place) = lane.in_flight.remove(&key) {
                 known.remove(&key);
-                places.give_back(&space, host, place, &result, context.now.mono);
+                places.give_back(&space, host, place, answer.result(), context.now.mono);
             }
         });
         if self.range.contains(space.space_hash()) {
-            if matches!(result, HttpResult::Response { status, .. } if !is_worth_repeating(status)) {
+            if matches!(answer.result, HttpResult::Response { status, .. } if !is_worth_repeating(status)) {
                 self.outbound.wake(&space, host, context.now.mono);
             }
-            match self
-                .chore(context, &space, |edit| edit.finish_request(key, result).map(|()| edit.dozing_request))
+            match self.chore(context, &space, |edit| Ok((edit.finish_request(answer)?, edit.dozing_request)))
             {
                 None => self.outbound.on_queued(&space, key),
-                Some(None) => {}
-                Some(Some(next)) => {
+                Some((false, _)) => self.outbound.line_up(&space, vec![(key, host)]),
+                Some((true, None)) => {}
+                Some((true, Some(next))) => {
                     let dozing =
                         self.outbound.dozing.entry(space.clone()).or_default().entry(host).or_default();
                     dozing.insert(next, context.now.mono + SHORT_BACKOFF);

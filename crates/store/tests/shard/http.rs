@@ -3,7 +3,7 @@ use tidewell_model::event::EventId;
 use tidewell_model::outbox::{Effect, HttpRequest, MaybeSecret};
 use tidewell_model::request::{Request, Response, Secret};
 use tidewell_model::storage::Table;
-use tidewell_store::{HttpBody, HttpJob, HttpResult};
+use tidewell_store::{HttpAnswer, HttpBody, HttpJob, HttpResult};
 
 use crate::damage::spoil;
 use crate::shorthand::*;
@@ -43,7 +43,7 @@ pub fn requesting(count: usize) -> World {
 pub fn answer(world: &mut World, job: HttpJob, status: u16) {
     let headers = vec![("Echo".into(), "hunter2".into()), ("echo".into(), "2".into())];
     let result = HttpResult::Response { status, headers, body: HttpBody::Text("got hunter2".into()) };
-    world.drive(|shard, context| shard.on_http(context, job.ticket, result));
+    world.drive(|shard, context| shard.on_http(context, HttpAnswer::new(job.ticket, result)));
 }
 
 #[test]
@@ -117,7 +117,9 @@ fn the_secret_of_a_later_attempt_stays_hidden_in_a_slow_answer() {
     let slow = world.http.remove(0);
     let result =
         HttpResult::Response { status: 200, headers: vec![], body: HttpBody::Text("got another".into()) };
-    world.drive(|shard, context| shard.on_http(context, slow.ticket, result));
+    world.drive(|shard, context| shard.on_http(context, HttpAnswer::new(slow.ticket, result)));
+    assert_eq!(world.pending("a"), []);
+    answer_with(world, 200, &[], HttpBody::Text("got another".into()));
     assert!(only_reply(world).ends_with(r#""body":"got [secret]"}"#));
 }
 
@@ -255,7 +257,7 @@ fn a_retry_does_not_wait_for_the_time_of_a_clock_that_was_wrong() {
 fn answer_with(world: &mut World, status: u16, headers: &[(&str, &str)], body: HttpBody) {
     let headers = headers.iter().map(|&(name, value)| (name.into(), value.into())).collect();
     let (job, result) = (world.http.remove(0), HttpResult::Response { status, headers, body });
-    world.drive(|shard, context| shard.on_http(context, job.ticket, result));
+    world.drive(|shard, context| shard.on_http(context, HttpAnswer::new(job.ticket, result)));
 }
 
 #[test]
@@ -534,4 +536,46 @@ fn known_issue_a_secret_that_was_set_after_a_snapshot_is_not_hidden_after_its_re
     let reply = only_reply(world);
     assert!(!reply.contains("hunter2"), "{reply}");
     assert!(!reply.contains("later value"), "known issue: an answer shows a secret that a restore has lost");
+}
+
+#[test]
+fn a_wait_that_ends_after_the_hour_is_followed_by_the_attempt_that_was_asked_for() {
+    let world = &mut requesting(1);
+    fail_for(world, 60_000, 503, &[]);
+    while world.http.is_empty() {
+        world.pass(1_000);
+    }
+    answer_with(world, 503, &[("retry-after", "3600")], HttpBody::Text(String::new()));
+    assert_eq!(world.pending("a"), []);
+    (0..361).for_each(|_| world.pass(10_000));
+    answer_with(world, 200, &[], HttpBody::Text(String::new()));
+    assert!(only_reply(world).contains(r#""status":200"#));
+}
+
+#[test]
+fn an_attempt_that_was_not_made_does_not_count() {
+    let world = &mut requesting(1);
+    for _ in 0..30 {
+        let job = world.http.remove(0);
+        world.drive(|shard, context| shard.on_http(context, HttpAnswer::new(job.ticket, HttpResult::Unsent)));
+        world.now.wall += 600_000;
+        world.pass(10);
+    }
+    answer_with(world, 200, &[], HttpBody::Text(String::new()));
+    assert!(only_reply(world).contains(r#""status":200"#));
+}
+
+#[test]
+fn nothing_is_signed_while_clocks_differ_by_minutes() {
+    let mut world = World::new(Mode::Warm);
+    world.install("a");
+    replace_secret(&mut world, "whsec_MDEyMzQ1Njc4OTAxMjM0NTY3ODkwMTIz");
+    let unsigned = crate::expect!(Effect::Request, request_without_reply());
+    world.now.doubt.later = 600_000;
+    world.emit("a", vec![Effect::Request(Box::new(HttpRequest { sign: Some(name("token")), ..*unsigned }))]);
+    world.pass(1_000);
+    assert_eq!(world.http, []);
+    world.now.doubt.later = 0;
+    world.pass(11_000);
+    assert_eq!(world.http.len(), 1);
 }

@@ -21,7 +21,7 @@ use tidewell_node::cores::tick::{Period, Spent};
 use tidewell_node::cores::vitals::Vitals;
 use tidewell_replica::memory::{MemoryEngine, MemorySnapshot};
 use tidewell_replica::{SnapshotJob, WriteError};
-use tidewell_store::{HttpBody, HttpJob, HttpResult, HttpTicket};
+use tidewell_store::{HttpAnswer, HttpBody, HttpJob, HttpResult, HttpTicket};
 
 use super::copies::Copies;
 use super::disk::Disk;
@@ -148,7 +148,7 @@ impl SimStore {
                 self.host.on_warmed(warmup.shard);
             }
             Operation::Send(to, message) => self.port.send(to, *message),
-            Operation::Request(ticket, result) => self.host.on_http(ticket, result),
+            Operation::Request(ticket, result) => self.host.on_http(HttpAnswer::new(ticket, result).into()),
         }
         Ok(())
     }

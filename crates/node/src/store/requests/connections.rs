@@ -1,4 +1,4 @@
-//! The connections that programs' requests go over. Each knows since when nothing has crossed it.
+//! The connections that programs' requests go over. Each has one owner, and closes when that drops it.
 
 use std::io;
 use std::pin::Pin;
@@ -6,67 +6,93 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use anyhow::Context as _;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use http::Uri;
 use http_body_util::Full;
+use hyper::client::conn::http1::{Builder, SendRequest};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::connect::{Connected, Connection, HttpConnector};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::client::legacy::connect::{Connected, Connection as Described, HttpConnector};
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use rustls::pki_types::UnixTime;
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::BuilderVerifierExt;
-use tidewell_model::limits;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, timeout};
 use tower_service::Service;
 
 use super::Reach;
+use crate::clock::Clock;
 use crate::https::cryptography;
 use crate::store::resolver::Resolver;
 
-/// A host that cannot be reached is not at work on an answer, so a request's longer timeout does not apply.
+/// For the look-up, TCP and TLS together. The host is not at work on an answer yet, so a request's timeout does not apply.
 const CONNECTING: Duration = Duration::from_secs(30);
-/// Ends a connection that no attempt waits for, such as one that was begun before another became free.
-const LONGEST_SILENCE: Duration = Duration::from_millis(limits::REQUEST_ATTEMPT_MS);
-const IDLE: Duration = Duration::from_secs(25);
 /// The system would take a whole body at once, and a slow upload would then look like silence.
 const UNSENT_BYTES: u32 = 16 << 10;
 const RESPONSE_HEADERS: usize = 1_000;
 
-/// It follows no redirect and uses no proxy.
-pub type Client = hyper_util::client::legacy::Client<HttpsConnector<Connector>, Full<Bytes>>;
+pub struct Connection {
+    pub sender: SendRequest<Full<Bytes>>,
+    pub silence: Silence,
+    task: AbortHandle,
+}
 
-pub fn new_client(is_secure: bool, reach: Reach) -> Result<Client, rustls::Error> {
-    let tls =
-        ClientConfig::builder_with_provider(cryptography().into()).with_safe_default_protocol_versions()?;
-    let tls = match is_secure {
-        true => tls.with_platform_verifier()?,
-        false => tls.with_root_certificates(RootCertStore::empty()),
-    };
-    let mut tcp = HttpConnector::new_with_resolver(Resolver::of_the_system(reach));
-    tcp.enforce_http(false);
-    tcp.set_nodelay(true);
-    let connector = HttpsConnectorBuilder::new()
-        .with_tls_config(tls.with_no_client_auth())
-        .https_or_http()
-        .enable_http1()
-        .wrap_connector(Connector(tcp));
-    Ok(hyper_util::client::legacy::Client::builder(TokioExecutor::new())
-        .pool_timer(TokioTimer::new())
-        .pool_idle_timeout(IDLE)
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+pub struct Dialler(HttpsConnector<Connector>);
+
+impl Dialler {
+    pub fn new(is_secure: bool, reach: Reach, clock: Clock) -> Result<Self, rustls::Error> {
+        let tls = ClientConfig::builder_with_details(cryptography().into(), Arc::new(clock))
+            .with_safe_default_protocol_versions()?;
+        let tls = match is_secure {
+            true => tls.with_platform_verifier()?,
+            false => tls.with_root_certificates(RootCertStore::empty()),
+        };
+        let mut tcp = HttpConnector::new_with_resolver(Resolver::of_the_system(reach));
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        let https = HttpsConnectorBuilder::new().with_tls_config(tls.with_no_client_auth());
+        Ok(Self(https.https_or_http().enable_http1().wrap_connector(Connector(tcp))))
+    }
+
+    pub async fn dial(&self, origin: Uri) -> anyhow::Result<Connection> {
+        let Ok(stream) = timeout(CONNECTING, self.0.clone().call(origin)).await else {
+            anyhow::bail!("connecting timed out");
+        };
+        let (stream, mut extras) = (stream.map_err(anyhow::Error::from_boxed)?, http::Extensions::new());
+        stream.connected().get_extras(&mut extras);
+        let silence = extras.remove().expect("each stream is watched");
         // A head that cannot be read is final, so take all that browsers do.
-        .http1_max_headers(RESPONSE_HEADERS)
-        .http1_allow_obsolete_multiline_headers_in_responses(true)
-        .http1_allow_spaces_after_header_name_in_responses(true)
-        .http1_ignore_invalid_headers_in_responses(true)
-        .build(connector))
+        let (sender, exchanges) = Builder::new()
+            .max_headers(RESPONSE_HEADERS)
+            .allow_obsolete_multiline_headers_in_responses(true)
+            .allow_spaces_after_header_name_in_responses(true)
+            .ignore_invalid_headers_in_responses(true)
+            .handshake(stream)
+            .await?;
+        Ok(Connection { sender, silence, task: tokio::spawn(exchanges).abort_handle() })
+    }
+}
+
+/// Certificates are judged by the cluster's time, and one that may have expired is refused.
+impl TimeProvider for Clock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_millis(self.now().latest())))
+    }
 }
 
 #[derive(Clone)]
-pub struct Connector(HttpConnector<Resolver>);
+struct Connector(HttpConnector<Resolver>);
 
 impl Service<Uri> for Connector {
     type Response = TokioIo<Watched>;
@@ -79,30 +105,21 @@ impl Service<Uri> for Connector {
 
     fn call(&mut self, uri: Uri) -> Self::Future {
         let connecting = self.0.call(uri);
-        Box::pin(async move {
-            let stream =
-                timeout(CONNECTING, connecting).await.ok().context("connecting timed out")??.into_inner();
-            Ok(TokioIo::new(Watched::new(stream)?))
-        })
+        Box::pin(async move { Ok(TokioIo::new(Watched::new(connecting.await?.into_inner())?)) })
     }
 }
 
-/// One timer for both directions, since the wait for an answer begins while its request is still being sent.
+/// One for both directions, since the wait for an answer begins while its request is still being sent.
 #[derive(Clone)]
-pub struct Silence(Arc<Mutex<Pin<Box<Sleep>>>>);
+pub struct Silence(Arc<Mutex<Instant>>);
 
 impl Silence {
     pub fn since(&self) -> Instant {
-        self.0.lock().deadline() - LONGEST_SILENCE
-    }
-
-    /// Fails the connection, even if it is stuck in a write.
-    pub fn give_up(&self) {
-        self.0.lock().as_mut().reset(Instant::now());
+        *self.0.lock()
     }
 }
 
-pub struct Watched {
+struct Watched {
     stream: TcpStream,
     silence: Silence,
 }
@@ -110,20 +127,18 @@ pub struct Watched {
 impl Watched {
     fn new(stream: TcpStream) -> io::Result<Self> {
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
-        Ok(Self { stream, silence: Silence(Arc::new(Mutex::new(Box::pin(sleep(LONGEST_SILENCE))))) })
+        Ok(Self { stream, silence: Silence(Arc::new(Mutex::new(Instant::now()))) })
     }
 
-    fn watch<T>(&mut self, context: &mut Context<'_>, poll: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
-        let mut timer = self.silence.0.lock();
+    fn watch<T>(&self, poll: Poll<T>) -> Poll<T> {
         if poll.is_ready() {
-            timer.as_mut().reset(Instant::now() + LONGEST_SILENCE);
-            return poll;
+            *self.silence.0.lock() = Instant::now();
         }
-        timer.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()))
+        poll
     }
 }
 
-impl Connection for Watched {
+impl Described for Watched {
     fn connected(&self) -> Connected {
         self.stream.connected().extra(self.silence.clone())
     }
@@ -136,7 +151,7 @@ impl AsyncRead for Watched {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
-        self.watch(context, poll)
+        self.watch(poll)
     }
 }
 
@@ -147,7 +162,7 @@ impl AsyncWrite for Watched {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let poll = Pin::new(&mut self.stream).poll_write(context, bytes);
-        self.watch(context, poll)
+        self.watch(poll)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

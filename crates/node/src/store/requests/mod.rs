@@ -3,121 +3,191 @@
 //! A URL or a header may hold a secret, so no message made here quotes either.
 
 mod connections;
+mod digestion;
+mod idle;
 mod patience;
 mod reach;
 mod stand_in;
 
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use http::header::{ACCEPT, ACCEPT_ENCODING, AUTHORIZATION, CONTENT_LENGTH, HeaderValue};
+use http::header::{ACCEPT, ACCEPT_ENCODING, AUTHORIZATION, CONTENT_LENGTH, HOST, HeaderValue};
 use http::{Method, Request};
 use http_body_util::Full;
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use tidewell_model::Millis;
-use tidewell_store::{HttpJob, HttpResult, HttpSlots};
+use tidewell_store::{HttpAnswer, HttpJob, HttpResult, HttpSlot, HttpSlots, HttpTicket};
 use tokio::runtime::Handle;
-use tokio::sync::OnceCell;
+use tokio::sync::{Notify, OnceCell};
+use tokio::time::{sleep, timeout};
 use url::{Position, Url};
 
-use self::connections::{Client, new_client};
+use self::connections::{Connection, Dialler};
+use self::digestion::Digestion;
+use self::idle::{Idle, Route};
 pub(super) use self::patience::Patience;
 pub use self::reach::AllowedHost;
 pub(super) use self::reach::{NotPublic, Reach};
+use super::codings;
 use super::inbox::{Input, StoreInbox};
-use super::{codings, responses};
+use super::responses::{self, Received};
+use crate::clock::Clock;
 use crate::test_engine::Fakes;
 
 /// For all shards, beside their reserves. One host, or one space, gets half of them at most.
-const PLACES: usize = 2_048;
+const PLACES: u64 = 2_048;
+/// With the reserves and the idle connections, requests then take an eighth of the open files.
+const FILES_PER_PLACE: u64 = 40;
+/// An attempt that cannot begin goes back to its shard after this, where its rights and secrets are looked up anew.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// A doubt about the time that may be why a certificate is refused.
+const DOUBT_OF_CERTIFICATES: Millis = 60_000;
 
 pub(super) struct Requester {
     allowed: Vec<AllowedHost>,
-    /// Made at the first request, because loading the system's certificates is slow. One for each [`Reach`], so that
-    /// no request gets a connection that it could not have made.
-    secure: [OnceCell<Client>; 2],
+    /// Made at the first request, because loading the system's certificates is slow. One for each [`Reach`].
+    secure: [OnceCell<Dialler>; 2],
     /// These need no certificates, which a machine may lack.
-    plain: [OnceCell<Client>; 2],
+    plain: [OnceCell<Dialler>; 2],
+    /// Each has at most one connection.
     places: Mutex<HttpSlots>,
+    place_freed: Notify,
+    idle: Arc<Idle>,
+    digestion: Digestion,
     runtime: Handle,
-    born: Instant,
+    clock: Clock,
     fakes: Option<Fakes>,
 }
 
 impl Requester {
-    pub fn new(allowed: Vec<AllowedHost>, fakes: Option<Fakes>) -> Arc<Self> {
-        let places = Mutex::new(HttpSlots::new(PLACES));
-        Arc::new(Self {
+    pub fn new(allowed: Vec<AllowedHost>, fakes: Option<Fakes>, clock: Clock) -> std::io::Result<Arc<Self>> {
+        let places = (rlimit::Resource::NOFILE.get_soft()? / FILES_PER_PLACE).clamp(1, PLACES) as usize;
+        Ok(Arc::new(Self {
             allowed,
             secure: Default::default(),
             plain: Default::default(),
-            places,
+            places: Mutex::new(HttpSlots::new(places)),
+            place_freed: Notify::new(),
+            idle: Idle::new(places),
+            digestion: Digestion::default(),
             runtime: Handle::current(),
-            born: Instant::now(),
+            clock,
             fakes,
-        })
+        }))
     }
 
     pub fn start(self: &Arc<Self>, job: HttpJob, inbox: &Arc<StoreInbox>) {
-        let (space, host, mut places) = (&job.ticket.space, job.ticket.host, self.places.lock());
-        let Some(place) = places.take(space, host, self.now()) else {
-            let result = HttpResult::Failed(
-                "the node has too many requests in flight to that host or for that space".into(),
-            );
-            return inbox.mailbox.put(Input::HttpDone(Box::new((job.ticket, result))));
-        };
         let (requester, inbox) = (self.clone(), inbox.clone());
-        self.runtime.spawn(async move {
-            let result = match &requester.fakes {
-                Some(fakes) => stand_in::attempt(fakes, &job).await,
-                None => requester.attempt(&job).await,
-            };
-            requester.places.lock().give_back(&job.ticket.space, host, place, &result, requester.now());
-            inbox.mailbox.put(Input::HttpDone(Box::new((job.ticket, result))));
-        });
+        self.runtime
+            .spawn(async move { inbox.mailbox.put(Input::HttpDone(requester.answer(job).await.into())) });
+    }
+
+    async fn answer(&self, job: HttpJob) -> HttpAnswer {
+        let Ok(place) = timeout(LONGEST_WAIT, self.place_for(&job.ticket)).await else {
+            return HttpAnswer::new(job.ticket, HttpResult::Unsent);
+        };
+        let received = self.attempt(&job).await;
+        let (space, host, ticket) = (job.ticket.space.clone(), job.ticket.host, job.ticket);
+        let is_costly = ticket.has_secrets() || received.as_ref().is_ok_and(Received::is_coded);
+        let digest = move || HttpAnswer::new(ticket, received.map_or_else(|none| none, Received::decode));
+        let answer = if is_costly { self.digestion.run(&space, host, digest).await } else { digest() };
+        self.places.lock().give_back(&space, host, place, answer.result(), self.now());
+        self.place_freed.notify_one();
+        answer
+    }
+
+    async fn place_for(&self, ticket: &HttpTicket) -> HttpSlot {
+        loop {
+            if let Some(place) = self.places.lock().take(&ticket.space, ticket.host, self.now()) {
+                return place;
+            }
+            self.place_freed.notified().await;
+        }
     }
 
     fn now(&self) -> Millis {
-        self.born.elapsed().as_millis() as Millis
+        self.clock.elapsed().as_millis() as Millis
     }
 
-    async fn attempt(&self, job: &HttpJob) -> HttpResult {
-        let (Ok(url), Ok(method)) = (Url::parse(&job.url.0), Method::from_str(&job.method)) else {
-            return HttpResult::Refused("the request's URL or method is not valid".into());
+    async fn attempt(&self, job: &HttpJob) -> Result<Received, HttpResult> {
+        let (route, mut request) = match &self.fakes {
+            Some(fakes) => stand_in::wrapped(fakes, job).map_err(refusal)?,
+            None => self.address(job)?,
         };
-        let Some(reach) = Reach::of(&self.allowed, &url, job.is_granted) else {
-            return HttpResult::Forbidden(url[Position::BeforeHost..Position::AfterPort].into());
-        };
-        if !reach.admits_host_of(&url) {
-            return HttpResult::Refused(NotPublic.to_string());
-        }
-        let is_secure = url.scheme() == "https";
-        let mut request = match request_for(job, method, url) {
-            Ok(request) => request,
-            Err(error) => return HttpResult::Refused(format!("{error:#}")),
-        };
-        let client = if is_secure { &self.secure } else { &self.plain };
-        let client = match client[reach as usize].get_or_try_init(async || new_client(is_secure, reach)).await
-        {
-            Ok(client) => client,
-            Err(error) => {
-                let cause = format!("the node cannot make requests: {error}");
-                tracing::warn!("{cause}");
-                return HttpResult::Failed(cause);
+        loop {
+            let (mut connection, is_new) = match self.idle.take(&route) {
+                Some(connection) => (connection, false),
+                None => (self.dial(&route).await?, true),
+            };
+            let patience = Patience::new(&connection.silence, job.timeout);
+            let head = patience.wait_for(connection.sender.try_send_request(request)).await;
+            match head.map_err(HttpResult::Failed)? {
+                Ok(response) => {
+                    let received = Received::read(response, &patience, &job.ticket).await;
+                    if received.is_whole() {
+                        self.idle.keep(route, connection);
+                    }
+                    return Ok(received);
+                }
+                Err(mut error) => match error.take_message().filter(|_| !is_new) {
+                    // The server had just closed that connection.
+                    Some(unsent) => request = unsent,
+                    None => return Err(responses::missing(error.into_error().into())),
+                },
             }
-        };
-        let patience = Patience::with(&mut request, job.timeout);
-        match patience.wait_for(client.request(request)).await {
-            Ok(Ok(response)) => responses::read(response, &patience).await,
-            Ok(Err(error)) => responses::missing(error.into()),
-            Err(cause) => HttpResult::Failed(cause),
         }
     }
+
+    fn address(&self, job: &HttpJob) -> Result<(Route, Request<Full<Bytes>>), HttpResult> {
+        let (Ok(url), Ok(method)) = (Url::parse(&job.url.0), Method::from_str(&job.method)) else {
+            return Err(HttpResult::Refused("the request's URL or method is not valid".into()));
+        };
+        let host = &url[Position::BeforeHost..Position::AfterPort];
+        let Some(reach) = Reach::of(&self.allowed, &url, job.is_granted) else {
+            return Err(HttpResult::Forbidden(host.into()));
+        };
+        if !reach.admits_host_of(&url) {
+            return Err(HttpResult::Refused(NotPublic.to_string()));
+        }
+        let addressed = request_for(job, method, url.clone()).and_then(|mut request| {
+            *request.uri_mut() = url[Position::BeforePath..Position::AfterQuery].parse()?;
+            request.headers_mut().try_insert(HOST, host.parse()?)?;
+            let origin = format!("{}://{host}", url.scheme()).parse()?;
+            Ok((Route { space: job.ticket.space.clone(), reach, origin }, request))
+        });
+        addressed.map_err(refusal)
+    }
+
+    async fn dial(&self, route: &Route) -> Result<Connection, HttpResult> {
+        let is_secure = route.origin.scheme_str() == Some("https");
+        let dialler = &(if is_secure { &self.secure } else { &self.plain })[route.reach as usize];
+        let dialler =
+            dialler.get_or_try_init(async || Dialler::new(is_secure, route.reach, self.clock)).await;
+        let dialler = dialler.map_err(|error| {
+            let cause = format!("the node cannot make requests: {error}");
+            tracing::warn!("{cause}");
+            HttpResult::Failed(cause)
+        })?;
+        match dialler.dial(route.origin.clone()).await.map_err(responses::missing) {
+            Err(HttpResult::Failed(_))
+                if is_secure && self.clock.now().doubt.is_disputed_beyond(DOUBT_OF_CERTIFICATES) =>
+            {
+                sleep(LONGEST_WAIT).await;
+                Err(HttpResult::Unsent)
+            }
+            dialled => dialled,
+        }
+    }
+}
+
+fn refusal(error: anyhow::Error) -> HttpResult {
+    HttpResult::Refused(format!("{error:#}"))
 }
 
 fn request_for(job: &HttpJob, method: Method, mut url: Url) -> anyhow::Result<Request<Full<Bytes>>> {

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use http::{Extensions, Request};
-use hyper_util::client::legacy::connect::{CaptureConnection, capture_connection};
 use tidewell_model::{Millis, limits};
 use tokio::time::{Instant, timeout_at};
 
@@ -14,13 +12,12 @@ const LONGEST_ATTEMPT: Duration = Duration::from_millis(limits::REQUEST_ATTEMPT_
 pub struct Patience {
     began: Instant,
     timeout: Duration,
-    connection: CaptureConnection,
+    silence: Silence,
 }
 
 impl Patience {
-    pub fn with<B>(request: &mut Request<B>, timeout: Millis) -> Self {
-        let connection = capture_connection(request);
-        Self { began: Instant::now(), timeout: Duration::from_millis(timeout), connection }
+    pub fn new(silence: &Silence, timeout: Millis) -> Self {
+        Self { began: Instant::now(), timeout: Duration::from_millis(timeout), silence: silence.clone() }
     }
 
     /// Waits for a part of the attempt, or says why no longer.
@@ -38,18 +35,10 @@ impl Patience {
                 Err(_) => {}
             }
         };
-        self.silence().inspect(Silence::give_up);
         Err(cause)
     }
 
     fn end_of_silence(&self) -> Instant {
-        self.silence().map_or(self.began, |silence| silence.since().max(self.began)) + self.timeout
-    }
-
-    /// `None` until the attempt has a connection.
-    fn silence(&self) -> Option<Silence> {
-        let mut extras = Extensions::new();
-        self.connection.connection_metadata().as_ref()?.get_extras(&mut extras);
-        extras.remove()
+        self.silence.since().max(self.began) + self.timeout
     }
 }

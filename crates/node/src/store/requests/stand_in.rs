@@ -1,38 +1,14 @@
 //! In a test's engine, takes each request to the test instead of its host. No name is looked up.
 
-use std::net::Ipv4Addr;
-
 use http::{Method, Request, Uri};
-use hyper_util::rt::TokioIo;
-use tidewell_store::{HttpJob, HttpResult};
-use tokio::net::TcpStream;
+use tidewell_store::HttpJob;
 use url::Url;
 
-use super::{Bytes, Full, Patience, request_for};
-use crate::store::responses;
+use super::{Bytes, Full, Reach, Route, request_for};
 use crate::test_engine::Fakes;
 
-pub(super) async fn attempt(fakes: &Fakes, job: &HttpJob) -> HttpResult {
-    let mut request = match wrapped(fakes, job) {
-        Ok(request) => request,
-        Err(error) => return HttpResult::Refused(format!("{error:#}")),
-    };
-    let patience = Patience::with(&mut request, job.timeout);
-    let exchange = async {
-        let stream = TcpStream::connect((Ipv4Addr::LOCALHOST, fakes.request_port)).await?;
-        let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-        tokio::spawn(connection);
-        anyhow::Ok(sender.send_request(request).await?)
-    };
-    match patience.wait_for(exchange).await {
-        Ok(Ok(response)) => responses::read(response, &patience).await,
-        Ok(Err(error)) => responses::missing(error),
-        Err(cause) => HttpResult::Failed(cause),
-    }
-}
-
 /// The request as its host would get it, but for its method and URL, which travel in a header.
-fn wrapped(fakes: &Fakes, job: &HttpJob) -> anyhow::Result<Request<Full<Bytes>>> {
+pub(super) fn wrapped(fakes: &Fakes, job: &HttpJob) -> anyhow::Result<(Route, Request<Full<Bytes>>)> {
     let url = Url::parse(&job.url.0).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
     let (Some(url), Ok(method)) = (url, job.method.parse()) else {
         anyhow::bail!("the request's URL or method is not valid");
@@ -45,5 +21,6 @@ fn wrapped(fakes: &Fakes, job: &HttpJob) -> anyhow::Result<Request<Full<Bytes>>>
         "now": fakes.time.wall(),
     });
     request.headers_mut().try_insert("tidewell-envelope", envelope.to_string().try_into()?)?;
-    Ok(request)
+    let origin = format!("http://127.0.0.1:{}", fakes.request_port).parse()?;
+    Ok((Route { space: job.ticket.space.clone(), reach: Reach::Any, origin }, request))
 }

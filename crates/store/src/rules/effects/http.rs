@@ -26,7 +26,9 @@ const LONGEST_BACKOFF: Millis = FIRST_BACKOFF << MAX_DOUBLINGS;
 /// A wait is longer than this only as a part of the time for which its request has been failing.
 pub const SHORT_BACKOFF: Millis = 8_000;
 const AGE_PER_BACKOFF: Millis = 8;
-const WAIT_FOR_KEY: Millis = 10_000;
+const PUT_OFF_BY: Millis = 10_000;
+/// Receivers refuse a signature for good if its time is five minutes off.
+const SIGNED_WITHIN: Millis = 120_000;
 const GIVE_UP_AFTER: Millis = 60 * 60 * 1_000;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
@@ -65,7 +67,7 @@ impl Edit<'_> {
                 request,
                 hops,
                 attempt,
-                since: now,
+                since: self.setting.now.latest(),
                 tries: 0,
                 wait: 0,
                 queued_at,
@@ -187,10 +189,14 @@ impl Edit<'_> {
                 moved.push((key, now));
                 continue;
             }
+            if pending.request.sign.is_some() && self.setting.now.doubt.is_disputed_beyond(SIGNED_WITHIN) {
+                self.put_off(key, pending);
+                continue;
+            }
             match self.prepare(host, key, &pending) {
                 Ok(Ok(job)) => jobs.push(job),
                 Ok(Err(forbidden)) => self.fail_request(key, pending, forbidden)?,
-                Err(Problem::NoKey(_)) => self.wait_for_key(key, pending),
+                Err(Problem::NoKey(_)) => self.put_off(key, pending),
                 Err(problem) => self.give_up_unless_disk_failed(key, pending, problem)?,
             }
         }
@@ -234,8 +240,8 @@ impl Edit<'_> {
                 self.sign(name, &id, request)?.into_iter().map(|(name, it)| (name.into(), Secret(it))),
             );
         }
-        self.record_carried(key.1, secrets)?;
-        let ticket = HttpTicket { space: self.space().clone(), host, key };
+        let (secrets, has_reply) = (self.record_carried(key.1, secrets)?, request.reply_to.is_some());
+        let ticket = HttpTicket { space: self.space().clone(), host, key, has_reply, secrets };
         let (method, body) = (request.method.clone(), request.body.clone());
         Ok(Ok(HttpJob { ticket, method, url, headers, body, timeout: request.timeout, is_granted }))
     }
@@ -288,10 +294,13 @@ impl Edit<'_> {
         }
         let longest =
             SHORT_BACKOFF.max(self.setting.now.wall.saturating_sub(pending.since) / AGE_PER_BACKOFF);
+        // Its last attempt comes once the hour has surely passed.
+        let left = (pending.since + GIVE_UP_AFTER).saturating_sub(self.setting.now.floor());
+        let longest = if left > 0 { longest.min(left) } else { longest };
         pending.wait = asked.max(longest.min(FIRST_BACKOFF << pending.tries.min(MAX_DOUBLINGS)));
         let due = self.setting.now.wall + pending.wait;
         // The count of tries keeps a jump of the wall clock from ending them early.
-        if pending.tries > MAX_DOUBLINGS && due > pending.since + GIVE_UP_AFTER {
+        if pending.tries > MAX_DOUBLINGS && left == 0 {
             return self.give_up_request(
                 key,
                 pending,
@@ -305,11 +314,11 @@ impl Edit<'_> {
         Ok(())
     }
 
-    /// A store that was started with the wrong secret must lose nothing, so this time does not count.
-    fn wait_for_key(&mut self, key: RequestKey, pending: PendingRequest) {
-        let now = self.setting.now.wall;
+    /// A store that has the wrong secret, or does not know the time, must lose nothing. So this time does not count.
+    fn put_off(&mut self, key: RequestKey, pending: PendingRequest) {
+        let (now, since) = (self.setting.now.wall, self.setting.now.latest());
         self.delete(&REQUESTS, &key);
-        self.schedule_request((now + WAIT_FOR_KEY, key.1), &PendingRequest { since: now, ..pending });
+        self.schedule_request((now + PUT_OFF_BY, key.1), &PendingRequest { since, ..pending });
     }
 
     /// Whether its program has been removed, even if another has taken the name since.

@@ -1,9 +1,7 @@
 //! What the end of an attempt means for its request: a reply, another attempt or a failure.
 
-use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use jiff::fmt::rfc2822::DateTimeParser;
 use serde::Serialize;
 use tidewell_model::event::Source;
@@ -14,29 +12,41 @@ use tidewell_model::{EventError, EventErrorCode, Json, Millis, UnixMs};
 use super::secrets::has_secret;
 use crate::format::rows::{PendingRequest, REQUESTS, RequestKey};
 use crate::http::is_worth_repeating;
+use crate::http_answer::Shown;
 use crate::problem::Result;
-use crate::redaction::Redactor;
 use crate::rules::Edit;
-use crate::{HttpBody, HttpResult};
+use crate::{HttpAnswer, HttpBody, HttpResult};
 
 impl Edit<'_> {
-    /// Records how an attempt ended, unless another's end has been recorded first.
-    pub fn finish_request(&mut self, key: RequestKey, result: HttpResult) -> Result<()> {
+    /// Records how an attempt ended, unless another's end has been recorded first. False if the request is still due, as it was.
+    pub fn finish_request(&mut self, HttpAnswer { ticket, result, shown }: HttpAnswer) -> Result<bool> {
+        let (key, is_sent) = (ticket.key, result != HttpResult::Unsent);
         let pending = self.stored.get(&REQUESTS, &key)?.filter(|_| !self.header.is_being_deleted());
-        let Some(pending) = pending else { return Ok(()) };
-        let redactor = match self.redactor(key.1, &pending.request) {
-            Ok(redactor) => redactor,
-            Err(problem) => return self.give_up_unless_disk_failed(key, pending, problem),
-        };
-        let redact = |text| redactor.redact(text);
+        let Some(pending) = pending else { return Ok(true) };
+        match self.has_carried_only(key.1, &pending.request, &ticket.secrets) {
+            Ok(true) => self.take_result(key, pending, result, shown).map(|()| is_sent),
+            // A later attempt has carried a value that this answer may quote.
+            Ok(false) => Ok(false),
+            Err(problem) => self.give_up_unless_disk_failed(key, pending, problem).map(|()| true),
+        }
+    }
+
+    fn take_result(
+        &mut self,
+        key: RequestKey,
+        pending: PendingRequest,
+        result: HttpResult,
+        shown: Shown,
+    ) -> Result<()> {
         // The network's errors may name the host.
         let network_error = |pending: &PendingRequest, message| match &pending.request.url {
             MaybeSecret::Secret(name) => format!("the request to the secret URL {name:?} failed"),
-            MaybeSecret::Plain(_) => redact(message),
+            MaybeSecret::Plain(_) => message,
         };
         let (status, headers, body) = match result {
             HttpResult::Response { status, headers, body } => (status, headers, body),
-            HttpResult::Refused(message) => return self.give_up_request(key, pending, redact(message)),
+            HttpResult::Unsent => return Ok(()),
+            HttpResult::Refused(message) => return self.give_up_request(key, pending, message),
             HttpResult::Forbidden(host) => {
                 let host = match &pending.request.url {
                     MaybeSecret::Secret(name) => format!("of the secret URL {name:?}"),
@@ -61,11 +71,11 @@ impl Edit<'_> {
                 self.retry_request(key, pending, &cause, None)
             }
             (true, HttpBody::Unusable(fault)) => {
-                self.give_up_request(key, pending, format!("{}, with a body {}", answered(), redact(fault)))
+                self.give_up_request(key, pending, format!("{}, with a body {fault}", answered()))
             }
-            (true, body) => {
+            (true, _) => {
                 self.remove_request(key, Some(&pending.request));
-                self.answer_request(key, &pending, Reply::new(&redactor, status, headers, &body))
+                self.answer_request(key, &pending, Reply { context: None, status, shown })
             }
             (false, _) if (200..300).contains(&status) => {
                 self.remove_request(key, Some(&pending.request));
@@ -77,10 +87,9 @@ impl Edit<'_> {
                     format!("{}; its body is not shown, since it may quote an earlier secret", answered());
                 self.give_up_request(key, pending, cause)
             }
-            (false, body) => {
-                let cause = match body.text().filter(|text| !text.trim().is_empty()) {
-                    // Redacted before it is cut, since the start of a secret would not be found.
-                    Some(text) => format!("{}: {}", answered(), excerpt(redact(text).trim())),
+            (false, _) => {
+                let cause = match shown.body.filter(|text| !text.trim().is_empty()) {
+                    Some(text) => format!("{}: {}", answered(), excerpt(text.trim())),
                     None => answered(),
                 };
                 self.give_up_request(key, pending, cause)
@@ -104,37 +113,12 @@ impl Edit<'_> {
 }
 
 #[derive(Serialize)]
-#[serde(rename_all = "camelCase")]
 struct Reply<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     context: Option<&'a Json>,
     status: u16,
-    headers: BTreeMap<String, String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    body: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    body_base64: Option<String>,
-}
-
-impl Reply<'_> {
-    fn new(redactor: &Redactor, status: u16, pairs: Vec<(String, String)>, body: &HttpBody) -> Self {
-        let body_base64 = match body {
-            HttpBody::Bytes { bytes, charset, .. } => {
-                Some(BASE64_STANDARD.encode(redactor.redact_bytes(bytes, charset)))
-            }
-            _ => None,
-        };
-        let in_headers = 2 * pairs.len();
-        let mut texts: Vec<_> = pairs.into_iter().flat_map(<[_; 2]>::from).chain(body.text()).collect();
-        redactor.redact_all(&mut texts);
-        let (body, mut headers) = (texts.split_off(in_headers).pop(), BTreeMap::<String, String>::new());
-        for [name, value] in texts.as_chunks().0 {
-            let all = headers.entry(name.to_ascii_lowercase()).or_default();
-            *all += if all.is_empty() { "" } else { ", " };
-            *all += value;
-        }
-        Self { context: None, status, headers, body, body_base64 }
-    }
+    #[serde(flatten)]
+    shown: Shown,
 }
 
 /// The wait that `Retry-After` asks for, in seconds or until a date.

@@ -13,7 +13,6 @@ use crate::format::rows::{CARRIED, FINGERPRINT_KEYS, SECRETS, StoredSecret};
 use crate::format::{Family, Row, Secrets, Span, decode};
 use crate::keyring::KeyId;
 use crate::problem::{Problem, Result};
-use crate::redaction::Redactor;
 use crate::rules::Edit;
 
 /// Bounds the record, and the work of redacting. It is more than an hour's attempts.
@@ -75,9 +74,10 @@ impl Edit<'_> {
         stored.as_ref().map(|all| all.iter().map(decrypt).collect()).transpose()
     }
 
-    pub(super) fn record_carried(&mut self, seq: Seq, secrets: Vec<Secret>) -> Result<()> {
+    /// Returns the whole record.
+    pub(super) fn record_carried(&mut self, seq: Seq, secrets: Vec<Secret>) -> Result<Vec<Secret>> {
         if secrets.is_empty() {
-            return Ok(());
+            return Ok(secrets);
         }
         let mut carried = self.carried(seq)?.unwrap_or_default();
         let known = carried.len();
@@ -98,15 +98,15 @@ impl Edit<'_> {
             let stored = carried.iter().map(|secret| self.encrypt(secret)).collect();
             self.put(&CARRIED, &seq, &stored);
         }
-        Ok(())
+        Ok(carried)
     }
 
     /// Fails if the record is lost, since no answer can then be shown.
-    pub(super) fn redactor(&self, seq: Seq, request: &HttpRequest) -> Result<Redactor> {
+    pub(super) fn has_carried_only(&self, seq: Seq, request: &HttpRequest, these: &[Secret]) -> Result<bool> {
         if !has_secret(request) {
-            return Ok(Redactor::new(Vec::new()));
+            return Ok(true);
         }
-        Ok(Redactor::new(self.carried(seq)?.ok_or_else(|| CARRIED.malformed())?))
+        Ok(self.carried(seq)?.ok_or_else(|| CARRIED.malformed())?.iter().all(|it| these.contains(it)))
     }
 
     /// `request` is `None` if it cannot be read.

@@ -13,7 +13,7 @@ use tidewell_model::bounds::Access;
 use tidewell_model::event::{Event, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Parcel;
-use tidewell_model::{Json, Millis, Name, Seq, Text, UnixMs, mark};
+use tidewell_model::{EventError, EventErrorCode, Json, Millis, Name, Seq, Text, UnixMs, mark};
 
 use crate::format::rows::{
     DUE_TIMERS, Deadline, DueTimer, HELD, NamedTimer, ORPHANS, Orphans, TIMER_KEYS, TIMERS, Timer, TimerKey,
@@ -129,6 +129,11 @@ impl Edit<'_> {
         let timer = self.stored.get(&TIMERS, &timer_key)?.ok_or_else(gone)?;
         self.take_name(timer_key, &timer)?;
         self.delete_timer(timer_key)?;
+        if !self.is_orphaned(&timer)? {
+            let error =
+                EventError::new(EventErrorCode::Undeliverable, "an operator cancelled the delayed send");
+            self.reply_for_timer(timer, error)?;
+        }
         Ok(self.next_seq())
     }
 
@@ -251,22 +256,32 @@ impl Edit<'_> {
         Ok(())
     }
 
-    pub(in crate::rules) fn fire_timer(
-        &mut self,
-        Timer { set_at, sender, target, letter, cause, .. }: Timer,
-    ) -> Result<()> {
-        let can = match self.program(&sender) {
-            Err(Problem::Malformed(_)) => None,
-            row => match row?.filter(|row| row.since < set_at) {
-                Some(row) => row.program.bounds.can.clone(),
-                None => return Ok(()),
-            },
-        };
-        if let Some(Err(lack)) =
-            can.map(|can| can.check(self.space(), &sender, Access::Send(&target, &letter)))
-        {
-            return self.fail_timer(sender, target, letter, cause, lack.into());
+    /// Whether its program has been removed, even if another has taken the name since.
+    pub(in crate::rules) fn is_orphaned(&mut self, timer: &Timer) -> Result<bool> {
+        match self.program(&timer.sender) {
+            Err(Problem::Malformed(_)) => Ok(false),
+            row => Ok(row?.is_none_or(|row| row.since >= timer.set_at)),
         }
+    }
+
+    /// Tells its `replyTo` that it will not be sent.
+    pub(in crate::rules) fn reply_for_timer(&mut self, timer: Timer, error: EventError) -> Result<()> {
+        let Some(to) = timer.letter.reply_to else { return Ok(()) };
+        self.accept_reply(None, Hops::AFTER_A_DELAY, timer.cause, timer.sender, to, &Err(Box::new(error)))
+    }
+
+    pub(in crate::rules) fn fire_timer(&mut self, timer: Timer) -> Result<()> {
+        if self.is_orphaned(&timer)? {
+            return Ok(());
+        }
+        let row = absent_if_malformed(self.program(&timer.sender))?;
+        if let Some(can) = row.and_then(|row| row.program.bounds.can.clone())
+            && let Err(lack) =
+                can.check(self.space(), &timer.sender, Access::Send(&timer.target, &timer.letter))
+        {
+            return self.fail_timer(timer, lack.into());
+        }
+        let Timer { sender, target, letter, cause, .. } = timer;
         mark!("a timer fires");
         self.send(&target, Hops::AFTER_A_DELAY, cause, Parcel::Letter { sender, attempt: 1, letter })?;
         Ok(())

@@ -55,18 +55,12 @@ impl Edit<'_> {
     }
 
     /// Lists a delayed send that its program no longer has the right to make.
-    pub(in crate::rules) fn fail_timer(
-        &mut self,
-        sender: Name,
-        target: Name,
-        letter: Letter,
-        cause: Cause,
-        error: EventError,
-    ) -> Result<()> {
-        let (reply_to, outcome) = (letter.reply_to.clone(), Err(Box::new(error.clone())));
-        self.list_timer(target, letter, error, Again::Never, cause.clone());
-        reply_to
-            .map_or(Ok(()), |to| self.accept_reply(None, Hops::AFTER_A_DELAY, cause, sender, to, &outcome))
+    pub(in crate::rules) fn fail_timer(&mut self, timer: Timer, error: EventError) -> Result<()> {
+        let Timer { target, letter, cause, .. } = timer.clone();
+        let again =
+            if letter.reply_to.is_some() { Again::Never } else { Again::Timer(Box::new(timer.clone())) };
+        self.list_timer(target, letter, error.clone(), again, cause);
+        self.reply_for_timer(timer, error)
     }
 
     /// Leaves it to an operator whether a delayed send was cancelled. Its sender gets no reply before it is sent.
@@ -236,6 +230,13 @@ impl Edit<'_> {
                 self.next_seq()
             }
             Again::Timer(timer) => {
+                if self.is_orphaned(&timer)? {
+                    let message = format!(
+                        "the program that set \"{id}\" was removed, and its delayed sends with it: dismiss it"
+                    );
+                    return Err(Problem::refused(ErrorCode::Forbidden, message));
+                }
+                self.check_may_send_again(&timer.sender, Access::Send(&timer.target, &timer.letter))?;
                 self.forget_outcome(&id)?;
                 self.fire_timer(*timer)?;
                 let seq = self.next_seq();

@@ -1,0 +1,75 @@
+//! The threads that decompress and redact answers. A server can make that take seconds, so nothing else waits for them.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use parking_lot::Mutex;
+use tidewell_model::Name;
+use tidewell_store::Host;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
+
+const THREADS: usize = 4;
+/// So all of them together weigh little more than one other thread.
+const NICENESS: i32 = 5;
+
+static POOL: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut pool = Builder::new_current_thread();
+    pool.max_blocking_threads(THREADS).thread_name("answers");
+    pool.on_thread_start(|| _ = rustix::process::nice(NICENESS)).build().expect("it needs no resource yet")
+});
+
+type Owner = (Option<Name>, Option<Host>);
+
+/// Shares the threads, so that no space or host has them all.
+#[derive(Default)]
+pub struct Digestion(Mutex<BTreeMap<Owner, Arc<Semaphore>>>);
+
+impl Digestion {
+    pub async fn run<T: Send + 'static>(
+        &self,
+        space: &Name,
+        host: Host,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (space, host) = (Some(space.clone()), Some(host));
+        let shares = [((space.clone(), host), 1), ((space, None), THREADS / 2), ((None, host), THREADS / 2)];
+        let mut turns = Vec::new();
+        for (owner, share) in &shares {
+            let line =
+                self.0.lock().entry(owner.clone()).or_insert_with(|| Semaphore::new(*share).into()).clone();
+            turns.push(line.acquire_owned().await);
+        }
+        let done = POOL.spawn_blocking(work).await;
+        drop(turns);
+        let mut lines = self.0.lock();
+        for (owner, _) in &shares {
+            if lines.get(owner).is_some_and(|line| Arc::strong_count(line) == 1) {
+                lines.remove(owner);
+            }
+        }
+        done.expect("the work does not panic")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn answers_that_never_end_hold_up_only_their_own_space() {
+        let (digestion, gate) = (Arc::new(Digestion::default()), Arc::new(std::sync::OnceLock::new()));
+        let mut stuck = tokio::task::JoinSet::new();
+        for _ in 0..2 * THREADS {
+            let (digestion, gate) = (digestion.clone(), gate.clone());
+            stuck.spawn(async move {
+                digestion.run(&Name::new("a").unwrap(), Host::default(), move || *gate.wait()).await
+            });
+        }
+        tokio::task::yield_now().await;
+        assert_eq!(digestion.run(&Name::new("b").unwrap(), Host::default(), || 7).await, 7);
+        gate.set(1).unwrap();
+        assert_eq!(stuck.join_all().await, [1; 2 * THREADS]);
+        assert!(digestion.0.lock().is_empty());
+    }
+}
