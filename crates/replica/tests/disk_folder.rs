@@ -579,3 +579,47 @@ fn frees_its_disk(deletion: fn(&[Vec<u8>]) -> Vec<EngineWrite<'_>>) {
         std::thread::sleep(Duration::from_millis(10));
     }
 }
+
+#[test]
+fn small_spaces_that_are_emptied_one_by_one_free_their_disk_together() {
+    let folder = tempfile::tempdir().unwrap();
+    let Disk { mut engine, .. } = open(folder.path()).unwrap();
+    let (table, value) = (Table::Data, &Vec::from_iter(rand::random_iter::<u8>().take(1_000_000)));
+    let keys = Vec::from_iter((0..5u64).map(|space| [space.to_be_bytes(); 2].concat()));
+    let puts = Vec::from_iter(keys.iter().map(|key| EngineWrite::Put { table, key, value }));
+    for batch in [puts].into_iter().chain(keys.iter().map(|key| vec![EngineWrite::Delete { table, key }])) {
+        let (done, flushed) = std::sync::mpsc::channel();
+        engine.write(&batch).unwrap();
+        engine.flush(move |result| done.send(result).unwrap());
+        flushed.recv().unwrap().unwrap();
+    }
+    wait_until(|| engine.retire_buffers().is_ok() && engine.size(HashRange::ALL) < 1 << 20);
+}
+
+#[track_caller]
+fn wait_until(mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < Duration::from_secs(60));
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn a_short_log_gives_its_disk_back_when_asked_and_goes_on() {
+    let folder = filled_folder();
+    let log = open(folder.path()).unwrap().log;
+    (1..=3).for_each(|more| append(&log, ENTRIES + more, LOG_FILE_BYTES).unwrap());
+    append(&log, ENTRIES + 4, 1).unwrap();
+    log.write(&[LogBatch { token: 0, writes: vec![(1, LogWrite::CutBefore(ENTRIES + 4))] }]).unwrap();
+    let held = [1, 2, 3].map(|number| fs::File::open(log_file(folder.path(), number)).unwrap());
+    log.shrink();
+    wait_until(|| held.iter().all(|file| file.metadata().unwrap().len() == 0));
+    (5..=6).for_each(|more| append(&log, ENTRIES + more, LOG_FILE_BYTES).unwrap());
+    drop(log);
+
+    // A purged file that a process has left, before a gap.
+    fs::write(log_file(folder.path(), 1), "old").unwrap();
+    assert_eq!(open(folder.path()).unwrap().log.groups().unwrap()[0].last_index, Some(ENTRIES + 6));
+    assert!(!log_file(folder.path(), 1).exists());
+}

@@ -217,6 +217,11 @@ impl Driver {
         if self.reserve.awaits_flush() && !has_asked_for_flush {
             self.host.replicas().want_engine_flush();
         }
+        if self.reserve.is_relief_due(self.clock.elapsed()) {
+            // Logs are cut, and deleted rows compacted, only after flushes, which refused writes do not bring.
+            self.host.replicas().want_engine_flush();
+            self.log.shrink();
+        }
         room
     }
 

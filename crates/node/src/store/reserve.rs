@@ -1,11 +1,14 @@
 //! The free disk that a store keeps: what its compactions need, and a reserve for its log and the work that it has accepted.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use tidewell_replica::disk::DiskEngine;
 
 const MOST_BY_DEFAULT: u64 = 4 << 30;
+const FIRST_RELIEF_WAIT: Duration = Duration::from_millis(250);
+const LONGEST_RELIEF_WAIT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
 struct Volume {
@@ -32,11 +35,20 @@ pub struct Reserve {
     room_to_fetch: u64,
     /// The disk is short only of what the write buffers claim.
     awaits_flush: bool,
+    /// While the disk is nearly full: when the store next frees what it can, and how long it waits after that.
+    relief: Option<(Duration, Duration)>,
 }
 
 impl Reserve {
     pub fn new(folder: &Path, bytes: Option<ByteSize>) -> Self {
-        Self { folder: folder.into(), bytes, is_touched: false, room_to_fetch: u64::MAX, awaits_flush: false }
+        Self {
+            folder: folder.into(),
+            bytes,
+            is_touched: false,
+            room_to_fetch: u64::MAX,
+            awaits_flush: false,
+            relief: None,
+        }
     }
 
     fn bytes_on(&self, volume: Volume) -> u64 {
@@ -79,6 +91,14 @@ impl Reserve {
         }
         self.awaits_flush = self.is_touched && free.saturating_sub(for_compactions) > reserve;
         Some(unclaimed.saturating_sub(reserve))
+    }
+
+    /// Whether the store should now free what it can. That is ever rarer while the disk stays nearly full.
+    pub fn is_relief_due(&mut self, now: Duration) -> bool {
+        let (at, wait) = self.relief.unwrap_or((now, FIRST_RELIEF_WAIT));
+        let next = if now >= at { (now + wait, LONGEST_RELIEF_WAIT.min(2 * wait)) } else { (at, wait) };
+        self.relief = self.is_touched.then_some(next);
+        self.is_touched && now >= at
     }
 
     /// The bytes that copies may take to catch up, as last measured.

@@ -26,7 +26,7 @@ use self::synced::{Ends, Note, QUEUES};
 use super::entries::Entries;
 use super::folder::{Damage, LOG};
 use super::outline::Outline;
-use super::purge::Purges;
+use super::purge::{Purges, live_bytes};
 use super::reclaim::Reclaimer;
 use super::worker::Worker;
 use super::{DataFolder, OpenError, panics};
@@ -58,6 +58,7 @@ struct Files {
     record: Mutex<raft_engine::LogBatch>,
     folder: Arc<DataFolder>,
     is_only_copy: AtomicBool,
+    must_shrink: AtomicBool,
 }
 
 impl DiskLog {
@@ -134,6 +135,7 @@ impl DiskLog {
             record: Mutex::default(),
             folder: folder.clone(),
             is_only_copy: false.into(),
+            must_shrink: false.into(),
         };
         let files = Arc::new(files);
         let purged = files.clone();
@@ -160,6 +162,12 @@ impl DiskLog {
             self.purger.give(());
         }
         Ok(())
+    }
+
+    /// For a disk that is short of room. Another thread frees all files that hold next to nothing in use, however few they are.
+    pub fn shrink(&self) {
+        self.files.must_shrink.store(true, Relaxed);
+        self.purger.give(());
     }
 
     pub fn folder(&self) -> Arc<DataFolder> {
@@ -245,8 +253,23 @@ impl Files {
         let mut purges = self.purges.lock();
         let purge = || {
             purges.run_if_due(&self.engine)?;
+            let must_shrink = self.must_shrink.swap(false, Relaxed);
+            // A forced purge does not spare the file of a write under way, and a write may take a purged file.
+            let _no_write = must_shrink.then(|| self.record.lock());
+            if must_shrink
+                && self.engine.get_used_size() as u64 > QUEUES.len() as u64 * FILE_BYTES
+                && live_bytes(&self.engine) <= DiskLog::SHORT_BYTES
+            {
+                self.engine.purge_manager().must_rewrite_append_queue(None, None);
+                self.engine.purge_manager().must_rewrite_rewrite_queue();
+            }
             // Or the write that uses a purged file again would wait for the note.
-            Ok(first_files(&self.engine).into_iter().try_for_each(|file| self.system.begin_at(file))?)
+            let first = first_files(&self.engine);
+            first.into_iter().try_for_each(|file| self.system.begin_at(file))?;
+            if must_shrink {
+                patient::free_files_before(first[0], &self.folder.log_path())?;
+            }
+            Ok(())
         };
         // The next write reports a failure.
         self.guard(purge).ok();

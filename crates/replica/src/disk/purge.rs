@@ -37,6 +37,12 @@ impl Purges {
     }
 }
 
+/// An estimate, for the entries that have not been cut.
+pub fn live_bytes(engine: &Engine<impl FileSystem>) -> u64 {
+    let spans = engine.raft_groups().into_iter().filter_map(|group| Span::of(engine, group));
+    spans.map(|span| span.bytes as u64).sum()
+}
+
 /// One group's log.
 struct Span {
     group: ShardId,

@@ -67,6 +67,10 @@ impl Scale {
         Scale { file_bytes: 1 << file_bytes.ilog2(), needs_several_cores: cores > 1.0 }
     }
 
+    pub fn file_bytes(self) -> u64 {
+        self.file_bytes
+    }
+
     /// Of each of the first two levels. The first is compacted at this size, so a small one wastes large buffers.
     fn level_bytes(self) -> u64 {
         20 * self.file_bytes

@@ -74,7 +74,8 @@ impl Retention {
             self.keep_log(context);
         }
         self.held_at_last_flush = held;
-        let most_kept = if is_in_use { FLUSHES_KEPT_FOR_TRANSFER } else { FLUSHES_KEPT_FOR_LAG };
+        let kept_for_lag = if context.is_nearly_full { 0 } else { FLUSHES_KEPT_FOR_LAG };
+        let most_kept = if is_in_use { FLUSHES_KEPT_FOR_TRANSFER } else { kept_for_lag };
         let unneeded = if is_in_use { 0 } else { held };
         let size = (is_in_use || followed.is_some()).then(size).flatten();
         let bytes_kept = size.filter(|_| is_in_use).map(|size| SIZES_KEPT_FOR_TRANSFER * size);

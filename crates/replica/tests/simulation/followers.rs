@@ -68,3 +68,18 @@ fn a_copy_that_has_yet_to_split_does_not_give_the_parents_log_for_the_childs() {
     assert!(cluster.core(0).applied_log(hash(8)).is_some() && cluster.core(2).applied_log(0).is_some());
     assert!(cluster.core(2).applied_log(hash(8)).is_none());
 }
+
+#[test]
+fn a_log_is_kept_for_a_dead_member_unless_the_disk_is_nearly_full() {
+    let cluster = &mut Cluster::new(1, 3, 1, |_| {});
+    write_and_flush(cluster, 1);
+    let leader = cluster.leader(1).unwrap();
+    cluster.isolate((leader + 1) % 3);
+    write_and_flush(cluster, 1);
+    let wanted = cluster.core(leader).applied_log(0).unwrap().applied();
+    write_and_flush(cluster, 3);
+    assert!(has(cluster, leader, wanted));
+    cluster.core(leader).set_nearly_full(true);
+    write_and_flush(cluster, 1);
+    assert!(!has(cluster, leader, wanted));
+}

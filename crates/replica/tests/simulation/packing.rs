@@ -247,6 +247,12 @@ fn a_base_that_no_copy_can_read_during_a_replay_is_whole_once_the_disks_are_mend
 }
 
 #[test]
+fn known_issue_edits_that_every_log_holds_are_lost_with_a_base_that_no_copy_can_read() {
+    let cluster = &mut cluster_without_a_base();
+    assert!((0..3).all(|node| !holds(cluster, node, 3)));
+}
+
+#[test]
 fn a_write_or_a_deletion_drops_the_deltas_that_wait_for_the_row() {
     for value in [Some(edition(0)), None] {
         let cluster = &mut cluster_without_a_base();

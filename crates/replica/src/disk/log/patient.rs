@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -144,6 +145,21 @@ impl PatientFiles {
 /// By their names alone.
 pub fn list(folder: &Path) -> io::Result<Vec<FileId>> {
     fs::read_dir(folder)?.filter_map(|entry| entry.map(|entry| id_of(&entry.path())).transpose()).collect()
+}
+
+/// Gives back the disk of the purged files, which raft-engine holds open to use them again.
+pub fn free_files_before(first: FileId, folder: &Path) -> io::Result<()> {
+    let purged = list(folder)?.into_iter().filter(|file| file.queue == first.queue && file.seq < first.seq);
+    for path in BTreeSet::from_iter(purged.map(|file| file.build_file_path(folder))) {
+        let file = fs::File::options().write(true).open(&path)?;
+        fs::remove_file(path)?;
+        // A loss of power must not bring back the name of an emptied file.
+        fs::File::open(folder)?.sync_all()?;
+        if file.metadata()?.nlink() == 0 {
+            file.set_len(0)?;
+        }
+    }
+    Ok(())
 }
 
 fn id_of(path: &Path) -> Option<FileId> {
@@ -295,6 +311,14 @@ impl FileSystem for PatientFiles {
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
         self.release(from.as_ref())?;
         DefaultFileSystem.rename(from, to)
+    }
+
+    fn reuse<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
+        if fs::exists(&from)? {
+            return self.rename(from, to);
+        }
+        self.release(from.as_ref())?;
+        fs::File::create(to).map(drop)
     }
 
     fn new_reader(&self, file: Arc<File>) -> io::Result<Reader> {

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use rocksdb::{CompactOptions, ReadOptions};
 use tidewell_model::SpaceHash;
 use tidewell_model::storage::{HashRange, Table};
@@ -15,7 +16,7 @@ use crate::EngineWrite;
 /// A compaction rewrites the whole first level, so it must free at least this much, and this part of the store.
 const LEAST_BYTES: u64 = 4 << 20;
 const LEAST_SHARE: u64 = 100;
-/// A space of which more is left has not been emptied.
+/// A space of which more than this or than half is left has not been emptied.
 const MOST_BYTES_LEFT: usize = 1 << 20;
 /// A start looks for deleted rows in pieces of up to this part of the store, and reads a little of each.
 const PIECES: u64 = 32;
@@ -82,14 +83,26 @@ impl Rocks {
         let shrunk = shrinkage.shrunk_spaces().map(|hash| HashRange { first: hash, last: hash });
         let pieces = if shrinkage.is_unknown { self.pieces() } else { Vec::new() };
         let sized = shrunk.map(|space| (space, self.measure(space))).chain(pieces);
-        let emptied = sized
-            .filter(|&(spaces, bytes)| bytes > 2 * MOST_BYTES_LEFT as u64 && self.is_nearly_empty(spaces));
-        let (emptied, sizes): (Vec<_>, Vec<u64>) = emptied.unzip();
-        let (mut ranges, bytes) = (shrinkage.ranges, sizes.iter().sum());
+        let emptied = sized.filter(|&(spaces, bytes)| bytes > 0 && self.is_nearly_empty(spaces, bytes));
+        let mut gathered = self.emptied.lock();
+        gathered.extend(emptied.map(|(spaces, bytes)| ((spaces.first, spaces.last), bytes)));
+        let (mut ranges, bytes) = (shrinkage.ranges, gathered.values().sum());
         // A compaction that fills the disk can stop the store, and must not do so again at every start.
         if self.is_worth_compacting(bytes) && (!shrinkage.is_unknown || self.has_room_to_drop(bytes)) {
             tracing::info!(bytes, "compacting the rows of emptied spaces");
-            ranges.extend(emptied.into_iter().map(span));
+            let spans = std::mem::take(&mut *gathered)
+                .into_keys()
+                .map(|(first, last)| span(HashRange { first, last }));
+            // Those that may share a file go together, or it would be rewritten for each.
+            let between = |end: &[u8], start: &[u8]| {
+                self.db.get_approximate_sizes(&[rocksdb::Range::new(end, start)])[0]
+            };
+            ranges.extend(spans.coalesce(|one, next| {
+                let are_near = next.0 <= one.1 || between(&one.1, &next.0) <= self.scale().file_bytes();
+                if are_near { Ok((one.0, one.1.max(next.1))) } else { Err((one, next)) }
+            }));
+        } else if shrinkage.is_unknown && self.is_worth_compacting(bytes) {
+            gathered.clear();
         }
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
@@ -130,16 +143,16 @@ impl Rocks {
         bytes >= LEAST_BYTES && bytes >= self.size(HashRange::ALL) / LEAST_SHARE
     }
 
-    fn is_nearly_empty(&self, spaces: HashRange) -> bool {
-        let (start, end) = span(spaces);
+    fn is_nearly_empty(&self, spaces: HashRange, stored_bytes: u64) -> bool {
+        let ((start, end), most) = (span(spaces), MOST_BYTES_LEFT.min(stored_bytes as usize / 2));
         let mut options = bounded(ReadOptions::default(), &start, &end);
         options.fill_cache(false);
         let (mut rows, mut bytes) = (self.db.raw_iterator_opt(options), 0);
         rows.seek_to_first();
-        while let Some((key, value)) = rows.item().filter(|_| bytes <= MOST_BYTES_LEFT) {
+        while let Some((key, value)) = rows.item().filter(|_| bytes <= most) {
             bytes += key.len() + value.len();
             rows.next();
         }
-        bytes <= MOST_BYTES_LEFT && rows.status().is_ok()
+        bytes <= most && rows.status().is_ok()
     }
 }

@@ -73,6 +73,8 @@ pub struct Rocks {
     /// RocksDB has failed to take the last file, which its manifest may name all the same.
     is_in_doubt: AtomicBool,
     writing: Mutex<()>,
+    /// The emptied spaces that are not yet worth a compaction, with their bytes.
+    emptied: Mutex<Sizes>,
 }
 
 impl Rocks {
@@ -109,6 +111,7 @@ impl Rocks {
             is_obstructed: false.into(),
             is_in_doubt: false.into(),
             writing: Mutex::default(),
+            emptied: Mutex::default(),
         };
         rocks.measure_headroom();
         Ok(rocks)

@@ -309,7 +309,8 @@ impl<T> Group<T> {
             // An only voter's log must hold all of a write, which a bad block of its state could otherwise take away.
             let data = packed::entry_of(handed_in, self.record.layout.quorum() > 1);
             unapplied.push_back((last + 1, std::mem::take(handed_in)));
-            brake.spend(data.len());
+            // As the log that is kept for a copy is counted.
+            brake.spend(packed::unpacked_bytes(&data));
             if let Some(claim) = claim.take() {
                 self.await_agreement(context, claim);
             }
