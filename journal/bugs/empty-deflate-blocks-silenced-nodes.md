@@ -9,3 +9,4 @@
 **Cost.** Two changes of thread for each compressed answer. It was not timed.
 
 **Test.** `events_go_on_while_costly_answers_are_decompressed`.
+It also passes on 0.4.0, so this bug still lacks a test that shows it. The tester's three-node script passes with the fix.
