@@ -9,11 +9,12 @@ use std::sync::Arc;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewell_lab::local::{LocalCluster, Node, Options};
-use tidewell_model::backup::{Cursor, Pin, RestoreBatch, RestoreStep, RowPage, StoredRow};
+use tidewell_model::backup::{Cursor, Cut, Pin, RestoreBatch, RestoreStep, RowPage, StoredRow};
 use tidewell_model::storage::{HashRange, Table};
 use tidewell_model::{Name, NodeId};
 use tidewell_store::Contents;
 
+use crate::clocks::wrong_clock;
 use crate::put_back::opened;
 use crate::requests::{Server, caller_on, cluster_that_may_reach, response};
 use crate::support::{BINARY, Space, assert_contains, each, eventually, options, stderr, stdout};
@@ -188,6 +189,27 @@ fn a_space_that_a_backup_has_as_deleted_does_not_replace_the_next_tenant() {
 }
 
 #[test]
+fn a_backup_goes_by_the_clusters_time_and_is_not_restored_for_an_earlier_moment() {
+    let space = new_space();
+    for error in ["-1h", "+0", "+1h"] {
+        let (before, place) = (jiff::Timestamp::now(), TempDir::new().unwrap());
+        space.put("doc", 1);
+        stdout(
+            &space
+                .command(&["backup"])
+                .arg("--to")
+                .arg(place.path())
+                .envs(wrong_clock(error))
+                .output()
+                .unwrap(),
+        );
+        let restore = |at| run(&space, &format!("restore --space team --at {at} --from"), place.path());
+        assert_contains(stderr(&restore(before)), "holds one backup");
+        stdout(&restore(jiff::Timestamp::now() + jiff::SignedDuration::from_mins(1)));
+    }
+}
+
+#[test]
 fn a_delayed_send_outlives_its_cluster() {
     let (old, new) = (new_space(), new_space());
     old.deploy("p", PROGRAM);
@@ -352,7 +374,10 @@ fn a_backup_starts_again_however_many_stores_fail() {
             0 => ("200 OK", Ok(json!({ "version": env!("CARGO_PKG_VERSION") }).to_string().into())),
             odd if odd % 2 == 1 => (
                 "200 OK",
-                postcard::to_stdvec(&vec![Cursor { pin, range, era: Default::default(), after: None }]),
+                postcard::to_stdvec(&Cut {
+                    cursors: vec![Cursor { pin, range, era: Default::default(), after: None }],
+                    ..Cut::default()
+                }),
             ),
             2 => ("500 Bad", Ok(br#"{"error":{"code":"load_failed","message":"a bad block"}}"#.into())),
             3..20 => ("404 Not Found", Ok(br#"{"error":{"code":"not_found","message":"gone"}}"#.into())),
@@ -368,7 +393,7 @@ fn a_backup_of_an_earlier_version_is_refused_and_leaves_its_place_empty() {
     let node = Server::answering(|requests| {
         Some(match requests.last()?.contains("/healthz") {
             true => response("200 OK", r#"{"status":"ok"}"#),
-            false => response("200 OK", postcard::to_stdvec(&Vec::<Cursor>::new()).unwrap()),
+            false => response("200 OK", postcard::to_stdvec(&Cut::default()).unwrap()),
         })
     });
     let folder = TempDir::new().unwrap();

@@ -263,3 +263,52 @@ fn a_backup_starts_again_in_a_bucket_that_cannot_delete() {
     assert_contains(&warnings, "could not be deleted");
     assert_contains(&warnings, "starts again");
 }
+
+#[test]
+fn a_backup_starts_again_although_no_node_listens_for_a_while() {
+    let ((uploading, has_begun), (killed, may_go_on)) = (mpsc::channel(), mpsc::channel());
+    let bucket = bucket_that_waits(move || {
+        uploading.send(()).unwrap();
+        may_go_on.recv().unwrap()
+    });
+    let space = new_space();
+    let mut backup = begin_backup_of_two_files(&space, &bucket, &[]);
+    has_begun.recv_timeout(Duration::from_secs(120)).unwrap();
+    let mut cluster = space.into_cluster();
+    cluster.kill_all().unwrap();
+    killed.send(()).unwrap();
+    let warnings = BufReader::new(backup.stderr.as_mut().unwrap()).lines().map_while(Result::ok);
+    assert_eq!(warnings.filter(|line| line.contains("starts again")).take(2).count(), 2);
+    cluster.restart_killed().unwrap();
+    warnings_of(backup);
+}
+
+#[test]
+fn an_upload_is_sent_again_if_it_stood_still_or_its_signature_has_grown_old() {
+    let (s3, space) = (S3::start(), new_space());
+    space.put("a", json!(1));
+    for (status, code) in
+        [("400 Bad", "RequestTimeout"), ("400 Bad", "ExpiredToken"), ("403 No", "RequestTimeTooSkewed")]
+    {
+        let mut refusal = Some(response(status, format!("<Error><Code>{code}</Code></Error>")));
+        let url = in_front_of(&s3, move |line, answer| {
+            refusal.take_if(|_| line.contains(".rows")).unwrap_or(answer)
+        });
+        stdout(&run_with_bucket(&url, &space, &format!("backup --to s3://bucket/{code}"), "secret"));
+    }
+}
+
+#[test]
+fn a_backup_that_cannot_read_its_manifest_back_does_not_deny_that_it_was_made() {
+    let (s3, space, mut lost) = (S3::start(), new_space(), false);
+    let url = in_front_of(&s3, move |line, answer| match line.starts_with("PUT") {
+        false => response("403 Forbidden", ""),
+        true if !line.contains("manifest.json") => answer,
+        true if std::mem::replace(&mut lost, true) => response("412 Precondition Failed", ""),
+        true => Vec::new(),
+    });
+    space.put("a", json!(1));
+    let said = stderr(&run_with_bucket(&url, &space, "backup --to s3://bucket/b", "secret"));
+    assert_contains(said, "the place may hold this backup");
+    stdout(&s3.run(&space, "restore --space team --from s3://bucket/b", "secret"));
+}

@@ -384,3 +384,117 @@ fn points_go_on_while_a_space_is_half_restored_and_have_it_closed() {
     stdout(&run(&new, "restore --space team --from", single.path()));
     assert_eq!(new.doc("doc"), 1);
 }
+
+#[test]
+fn a_wrong_byte_in_a_needed_file_is_found_at_the_start_and_later() {
+    let (space, place) = (new_space(), TempDir::new().unwrap());
+    let spoil_newest_layer = || {
+        let file = files_in(&place.path().join("layers"))
+            .into_iter()
+            .rfind(|it| it.ends_with("000000.rows"))
+            .unwrap();
+        let mut bytes = fs::read(&file).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(file, bytes).unwrap();
+    };
+    let wait_for_whole_point = |follower: Follower| {
+        eventually("a whole point", || {
+            follower.points().into_iter().find(|it| it["wholeShards"] == it["shards"])
+        });
+        assert_contains(follower.text("err"), "000000.rows");
+        drop(follower);
+        stdout(&run(&space, "restore --space team --from", place.path()));
+    };
+    space.put("doc", 1);
+    add_point(&space, &place);
+    spoil_newest_layer();
+    wait_for_whole_point(Follower::start(&space, &place, &[]));
+    let mut follower = Follower::start(&space, &place, &["--keep", "4s"]);
+    follower.point(2);
+    spoil_newest_layer();
+    wait_for_whole_point(follower);
+}
+
+#[test]
+fn a_lost_manifest_is_written_again_but_only_for_the_cluster_of_the_points() {
+    let (space, other, place) = (new_space(), new_space(), TempDir::new().unwrap());
+    let manifest = place.path().join("manifest.json");
+    space.put("doc", 1);
+    add_point(&space, &place);
+    fs::remove_file(&manifest).unwrap();
+    assert_contains(Follower::start(&other, &place, &[]).last_words(), "may be another cluster's");
+    assert_contains(stderr(&run(&other, "backup --to", place.path())), "holds a continuous backup");
+    let mut follower = Follower::start(&space, &place, &[]);
+    follower.point(0);
+    fs::remove_file(&manifest).unwrap();
+    follower.catch_up();
+    assert!(manifest.exists());
+}
+
+#[test]
+fn a_follower_adds_nothing_to_a_place_that_has_gone_to_another_cluster() {
+    let (old, new, place, aside) =
+        (new_space(), new_space(), TempDir::new().unwrap(), TempDir::new().unwrap());
+    old.put("doc", 1);
+    let mut follower = Follower::start(&old, &place, &["--keep", "0s"]);
+    follower.point(3);
+    let mut cluster = old.into_cluster();
+    cluster.kill_all().unwrap();
+    eventually("its complaint", || follower.text("err").contains("nothing listens").then_some(()));
+    fs::rename(&place, aside.path().join("old")).unwrap();
+    new.put("doc", 2);
+    let times = [(); 2].map(|()| time_of(&add_point(&new, &place)));
+    cluster.restart_killed().unwrap();
+    assert_contains(follower.last_words(), "the backup of another cluster");
+    for at in [String::new(), format!(" --at {}", times[0])] {
+        new.put("doc", 3);
+        stdout(&run(&new, &format!("restore --space team{at} --from"), place.path()));
+        assert_eq!(new.doc("doc"), 2);
+    }
+}
+
+#[test]
+fn old_points_and_half_written_files_go_although_no_point_can_be_written() {
+    let (space, place) = (new_space(), TempDir::new().unwrap());
+    space.put("doc", 1);
+    (0..3).for_each(|_| _ = add_point(&space, &place));
+    let left = place.path().join("layers/0000000002-00000000");
+    fs::create_dir(&left).and_then(|()| fs::write(left.join("000000.rows#1"), "half")).unwrap();
+    fs::create_dir(place.path().join("points/0000000004.json")).unwrap();
+    let follower = Follower::start(&space, &place, &["--keep", "0s"]);
+    eventually("the half-written file to go", || (!left.exists()).then_some(()));
+    assert!(!place.path().join("points/0000000002.json").exists() && follower.points().is_empty());
+}
+
+#[test]
+fn a_leap_of_all_clocks_deletes_no_point_and_leaves_no_date_ahead() {
+    let (mut space, place) = (new_space(), TempDir::new().unwrap());
+    let token = stdout(
+        &Command::new(BINARY)
+            .args(["token", "--admin", "--expires", "365d", "--dir"])
+            .arg(&space.cluster.dir)
+            .output()
+            .unwrap(),
+    );
+    let commands = Vec::from_iter(space.cluster.nodes.iter().map(|node| node.command.clone()));
+    let mut command = space.command(&Vec::from_iter(FOLLOW.split(' ')));
+    command.args(["--keep", "7d", "--token", token.trim(), "--to"]).arg(place.path());
+    space.put("doc", 1);
+    let first = time_of(&Follower::spawn(&mut command).point(0));
+    space.put("doc", 2);
+    let mut cluster = space.into_cluster();
+    let days_ahead = ["+0", "+30d", "+0"].map(|error| {
+        cluster.kill_all().unwrap();
+        for (node, command) in cluster.nodes.iter_mut().zip(&commands) {
+            let faked = wrong_clock(error).map(|(name, value)| format!("{name}={value}"));
+            node.command = [&["env".into()], &faked[..], command].concat();
+        }
+        cluster.restart_killed().unwrap();
+        let time = humantime::parse_rfc3339(&time_of(&Follower::spawn(&mut command).point(10))).unwrap();
+        (time + Duration::from_secs(3_600)).duration_since(SystemTime::now()).unwrap().as_secs() / 86_400
+    });
+    assert_eq!(days_ahead, [0, 30, 0]);
+    space = Space::once_ready(cluster, "team");
+    stdout(&run(&space, &format!("restore --space team --at {first} --from"), place.path()));
+    assert_eq!(space.doc("doc"), 1);
+}

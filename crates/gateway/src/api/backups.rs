@@ -9,8 +9,8 @@ use hyper::StatusCode;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_model::backup::{
-    Cursor, CutStep, GivenUp, LONGEST_HOLD, Occupancy, Part, PinnedRead, PutBack, RestoreBatch, RestoreStep,
-    Restoring, being_restored,
+    Cursor, Cut, CutStep, GivenUp, LONGEST_HOLD, Occupancy, Part, PinnedRead, PutBack, RestoreBatch,
+    RestoreStep, Restoring, being_restored,
 };
 use tidewell_model::caller::Call;
 use tidewell_model::era::Era;
@@ -40,7 +40,8 @@ pub async fn cut(gateway: &Gateway, claims: &Claims) -> Answer {
         Response::Pinned(pin) => Ok(Cursor { pin, range, era, after: None }),
         _ => Err(wrong_response()),
     };
-    encoded(&pinned.into_iter().map(cursor).collect::<Result<Vec<_>, _>>()?)
+    let (cursors, now) = (pinned.into_iter().map(cursor).collect::<Result<_, _>>()?, gateway.backend.now());
+    encoded(&Cut { cursors, ended_at: now.wall, doubt: now.doubt })
 }
 
 /// The same, with the place of that state in each shard's log. It does not wait for the restore of a single space.

@@ -17,7 +17,9 @@ use crate::following::{BackupNotice, FollowerId, LogCursor};
 use crate::program::Code;
 use crate::request::Selection;
 use crate::storage::{HashRange, Table};
-use crate::{ApiError, DocId, ErrorCode, Json, Leadership, Millis, Name, NodeId, SpaceHash, Text};
+use crate::{
+    ApiError, DocId, Doubt, ErrorCode, Json, Leadership, Millis, Name, NodeId, SpaceHash, Text, UnixMs,
+};
 
 pub const LONGEST_HOLD: Millis = 3_000;
 
@@ -119,6 +121,16 @@ impl PinnedRead {
             Self::FirstDocs(_) | Self::Docs(..) | Self::AddPart(..) | Self::TakeUpload => None,
         }
     }
+}
+
+/// The answer to `POST /v1/backup`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The first of each shard.
+    pub cursors: Vec<Cursor>,
+    /// The cluster's time, once all were pinned.
+    pub ended_at: UnixMs,
+    pub doubt: Doubt,
 }
 
 /// Where a shard's next page of rows begins.

@@ -41,14 +41,6 @@ pub struct MarkedCut {
     pub doubt: Doubt,
 }
 
-impl MarkedCut {
-    /// The command's own reading counts only if the cluster's clocks allow it. So it settles their doubt.
-    pub fn time_given(&self, own: UnixMs) -> UnixMs {
-        let nearest = own.clamp(self.doubt.earliest(self.ended_at), self.doubt.latest(self.ended_at));
-        if nearest.abs_diff(own) <= Doubt::SLACK { own } else { self.ended_at }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MarkedShard {
     pub cursor: Cursor,

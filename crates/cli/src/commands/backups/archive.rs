@@ -39,7 +39,7 @@ pub struct Manifest {
 }
 
 /// The manifest of a continuous backup, which is written first.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Continuous {
     pub cluster: String,
 }
@@ -55,6 +55,11 @@ pub struct RowFile {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Damaged(pub String);
+
+/// A write that failed may have arrived all the same.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} cannot be read back")]
+pub struct Unconfirmed(String);
 
 /// What a manifest or a point holds.
 #[derive(Serialize, Deserialize)]
@@ -77,6 +82,11 @@ impl Sealed {
             .filter(|it| hash(Json::of(it).as_bytes()) == self.blake3);
         Ok(sound.ok_or_else(|| Damaged(format!("{} is damaged", self.path)))?)
     }
+}
+
+fn sealed_bytes(format: u32, backup: &impl Serialize) -> Result<Vec<u8>> {
+    let sealed = Sealed { format, blake3: hash(Json::of(backup).as_bytes()), backup, path: String::new() };
+    Ok(serde_json::to_vec_pretty(&sealed)?)
 }
 
 fn hash(bytes: &[u8]) -> String {
@@ -166,15 +176,19 @@ impl Archive {
 
     /// False if another file has the name.
     pub fn seal(&self, name: &str, format: u32, backup: &impl Serialize) -> Result<bool> {
-        let sealed =
-            Sealed { format, blake3: hash(Json::of(backup).as_bytes()), backup, path: String::new() };
-        let bytes = serde_json::to_vec_pretty(&sealed)?;
+        let bytes = sealed_bytes(format, backup)?;
         let Err(error) = self.put(name, bytes.clone(), PutMode::Create) else { return Ok(true) };
         match self.get(name) {
             // Perhaps only the answer was lost.
             Ok(Some(found)) => Ok(found == bytes),
-            _ => Err(error),
+            Ok(None) => Err(error),
+            Err(_) => Err(error.context(Unconfirmed(self.path(name)))),
         }
+    }
+
+    /// Replaces a sealed file.
+    pub fn reseal(&self, name: &str, format: u32, backup: &impl Serialize) -> Result<()> {
+        self.put(name, sealed_bytes(format, backup)?, PutMode::Overwrite)
     }
 
     pub fn manifest(&self) -> Result<Sealed> {
@@ -210,21 +224,36 @@ impl Archive {
 
     /// The names and sizes of all files below a folder.
     pub fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
-        let files = self.runtime.block_on(async {
-            self.store
-                .list(Some(&folder.into()))
-                .map_ok(|file| (file.location.into(), file.size))
-                .try_collect()
-                .await
+        let files = self.ask(async || {
+            let files = self.store.list(Some(&folder.into()));
+            files.map_ok(|file| (file.location.into(), file.size)).try_collect().await
         });
         files.with_context(|| format!("cannot list {}", self.path(folder)))
     }
 
     pub fn delete(&self, name: &str) -> Result<()> {
-        match self.runtime.block_on(self.store.delete(&name.into())) {
+        match self.ask(async || self.store.delete(&name.into()).await) {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
             deleted => deleted.with_context(|| format!("cannot delete {}", self.path(name))),
         }
+    }
+
+    /// Deletes the folders in `parent` whose names are chosen, with all that they hold.
+    pub fn delete_folders(&self, parent: &str, is_chosen: impl Fn(&str) -> bool) -> Result<()> {
+        for file in self.list(parent)?.keys().filter(|file| file.split('/').nth(1).is_some_and(&is_chosen)) {
+            self.delete(file)?;
+        }
+        // No listing shows the half-written files that a crash has left on a disk.
+        let parent = Folder::new(&self.place).join(parent);
+        if is_folder(&self.place) && parent.exists() {
+            for folder in fs::read_dir(parent)? {
+                let folder = folder?;
+                if folder.file_name().to_str().is_some_and(&is_chosen) {
+                    fs::remove_dir_all(folder.path())?;
+                }
+            }
+        }
+        Ok(())
     }
 
     pub fn place(&self) -> &str {
@@ -235,13 +264,22 @@ impl Archive {
         format!("{}/{name}", self.place.trim_end_matches('/'))
     }
 
+    fn ask<T>(&self, request: impl AsyncFn() -> object_store::Result<T>) -> object_store::Result<T> {
+        match self.runtime.block_on(request()) {
+            Err(error) if super::bucket::is_signature_too_old(&error) => self.runtime.block_on(request()),
+            answer => answer,
+        }
+    }
+
     fn put(&self, name: &str, bytes: Vec<u8>, mode: PutMode) -> Result<()> {
-        let written = self.runtime.block_on(self.store.put_opts(&name.into(), bytes.into(), mode.into()));
+        let bytes = Bytes::from(bytes);
+        let written = self
+            .ask(async || self.store.put_opts(&name.into(), bytes.clone().into(), mode.clone().into()).await);
         written.map(drop).with_context(|| format!("cannot write {}", self.path(name)))
     }
 
     fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        match self.runtime.block_on(async { self.store.get(&name.into()).await?.bytes().await }) {
+        match self.ask(async || self.store.get(&name.into()).await?.bytes().await) {
             Ok(bytes) => Ok(Some(bytes)),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error @ object_store::Error::PermissionDenied { .. }) => {

@@ -1,17 +1,19 @@
 //! `tidewell backup`.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use serde_json::json;
-use tidewell_model::backup::Cursor;
+use tidewell_model::backup::{Cursor, Cut};
 
-use super::archive::{Archive, Draft, Manifest, RowFile};
-use super::continuous::{Settings, follow};
-use super::cut::{Reader, check_version, given_up, new_id, report_saved, side_by_side};
-use super::{Counts, fetch, post};
+use super::archive::{Archive, Draft, Manifest, RowFile, Unconfirmed};
+use super::continuous::{Settings, follow, numbers};
+use super::cut::{
+    Reader, check_version, given_up, latest_time, new_id, report_saved, side_by_side, timestamp,
+};
+use super::{Counts, Unreachable, fetch, post};
 use crate::client::{Client, NoAnswer, is_refusal};
 use crate::commands::connection::Connection;
 use crate::output;
@@ -20,7 +22,9 @@ const FILE_BYTES: usize = 8 << 20;
 /// A backup that loses its snapshots is given up only after both.
 const ATTEMPTS: u32 = 5;
 const PATIENCE: Duration = Duration::from_secs(3_600);
-const DAMAGE_PAUSE: Duration = Duration::from_secs(2);
+const PAUSE: Duration = Duration::from_secs(2);
+const UNCONFIRMED: &str = "all rows were written, but the place may hold this backup, an earlier one or none; \
+                           back up to another place to be sure";
 
 #[derive(clap::Args)]
 #[command(
@@ -54,7 +58,13 @@ impl Backup {
         }
         let (client, archive) = (self.connection.open()?, Archive::create(&self.to)?);
         archive.check_is_free()?;
-        let manifest = take(&client, &archive, self.renew_every).context("no backup was made")?;
+        // A single backup needs no right to list.
+        let has_points = numbers(&archive).is_ok_and(|it| !it.is_empty());
+        ensure!(!has_points, "{} holds a continuous backup; give each its own place", self.to);
+        let manifest = take(&client, &archive, self.renew_every).map_err(|error| {
+            let outcome = if error.is::<Unconfirmed>() { UNCONFIRMED } else { "no backup was made" };
+            error.context(outcome)
+        })?;
         let Manifest { taken_at, spaces, documents, files, .. } = manifest;
         let bytes: u64 = files.iter().map(|file| file.bytes).sum();
         output::line(match self.connection.json {
@@ -70,46 +80,50 @@ impl Backup {
 
 fn take(client: &Client, archive: &Archive, renew_every: Duration) -> Result<Manifest> {
     check_version(client)?;
-    let (mut attempts, began) = (1, Instant::now());
+    let cut = || fetch::<Cut>(client, post("/v1/backup", &())?);
+    // A cluster that gives no first cut is not waited for.
+    let (mut attempts, began, mut next) = (1, Instant::now(), Ok(cut()?));
     loop {
-        let cursors: Vec<Cursor> = fetch(client, post("/v1/backup", &())?)?;
-        let (taken_at, cut_at) =
-            (humantime::format_rfc3339_seconds(SystemTime::now()).to_string(), Instant::now());
-        let (id, progress) = (new_id(), output::progress("Backing up", None));
-        let draft = archive.draft(format!("{id:013x}-"));
-        let read = |reader: &Reader<'_>, cursors: &[Cursor]| copy(reader, cursors, &draft, &progress);
-        let error =
-            match draft.or_discard(|| side_by_side(client, &cursors, |it| vec![it], renew_every, read)) {
-                Ok(parts) => {
-                    let manifest = Manifest {
-                        id,
-                        taken_at,
-                        spaces: parts.iter().map(|(_, counts)| counts.spaces).sum(),
-                        documents: parts.iter().map(|(_, counts)| counts.documents).sum(),
-                        files: parts.into_iter().flat_map(|(files, _)| files).collect(),
-                        given_up: given_up(cursors.iter()),
-                    };
-                    archive.finish(&manifest, &draft)?;
-                    report_saved(client, cut_at, cursors.into_iter().map(|cursor| (cursor, None)).collect());
-                    return Ok(manifest);
-                }
-                Err(error) => error,
-            };
-        let has_lost_a_snapshot = error.is::<NoAnswer>() || is_refusal(&error, "not_found");
+        let error = match next.and_then(|cut| save(client, archive, cut, renew_every)) {
+            Ok(manifest) => return Ok(manifest),
+            Err(error) => error,
+        };
+        let (is_down, is_damaged) = (error.is::<Unreachable>(), is_refusal(&error, "load_failed"));
+        let has_lost_a_snapshot = is_down || error.is::<NoAnswer>() || is_refusal(&error, "not_found");
         let may_go_on = match attempts < ATTEMPTS {
             // A damaged copy gives up its leadership, and another may be sound.
-            true => has_lost_a_snapshot || is_refusal(&error, "load_failed"),
+            true => has_lost_a_snapshot || is_damaged,
             false => has_lost_a_snapshot && began.elapsed() < PATIENCE,
         };
         if !may_go_on {
             return Err(error);
         }
         eprintln!("The backup starts again: {error:#}");
-        if !has_lost_a_snapshot {
-            std::thread::sleep(DAMAGE_PAUSE * attempts);
+        if is_down || is_damaged {
+            std::thread::sleep(PAUSE * attempts.min(ATTEMPTS));
         }
-        attempts += 1;
+        (attempts, next) = (attempts + 1, cut());
     }
+}
+
+fn save(client: &Client, archive: &Archive, cut: Cut, renew_every: Duration) -> Result<Manifest> {
+    let Cut { cursors, ended_at, doubt } = cut;
+    let (taken_at, cut_at) = (timestamp(latest_time(ended_at, doubt) + 1)?.to_string(), Instant::now());
+    let (id, progress) = (new_id(), output::progress("Backing up", None));
+    let draft = archive.draft(format!("{id:013x}-"));
+    let read = |reader: &Reader<'_>, cursors: &[Cursor]| copy(reader, cursors, &draft, &progress);
+    let parts = draft.or_discard(|| side_by_side(client, &cursors, |it| vec![it], renew_every, read))?;
+    let manifest = Manifest {
+        id,
+        taken_at,
+        spaces: parts.iter().map(|(_, counts)| counts.spaces).sum(),
+        documents: parts.iter().map(|(_, counts)| counts.documents).sum(),
+        files: parts.into_iter().flat_map(|(files, _)| files).collect(),
+        given_up: given_up(cursors.iter()),
+    };
+    archive.finish(&manifest, &draft)?;
+    report_saved(client, cut_at, cursors.into_iter().map(|cursor| (cursor, None)).collect());
+    Ok(manifest)
 }
 
 fn copy(

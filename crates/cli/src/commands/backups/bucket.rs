@@ -38,6 +38,15 @@ fn configure(builder: AmazonS3Builder, setting: impl Fn(&str) -> Option<String>)
         .with_http_connector(Connector))
 }
 
+/// The library repeats a request with its first signature, which an outage can outlast.
+pub fn is_signature_too_old(error: &object_store::Error) -> bool {
+    ["ExpiredToken", "RequestTimeTooSkewed"].iter().any(|code| has_code(&error.to_string(), code))
+}
+
+fn has_code(answer: &str, code: &str) -> bool {
+    answer.contains(&format!("<Code>{code}</Code>"))
+}
+
 #[derive(Debug)]
 struct Connector;
 
@@ -66,7 +75,12 @@ impl Link {
     /// Reads the whole answer, so that one which is cut short is a failed attempt too.
     async fn exchange(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (head, body) = self.client.execute(request).await?.into_parts();
-        Ok(HttpResponse::from_parts(head, body.bytes().await?.into()))
+        let body = body.bytes().await?;
+        // The library repeats no 400.
+        if head.status == 400 && has_code(&String::from_utf8_lossy(&body), "RequestTimeout") {
+            return Err(HttpError::new_boxed(HttpErrorKind::Timeout, "an upload stood still".into()));
+        }
+        Ok(HttpResponse::from_parts(head, body.into()))
     }
 }
 

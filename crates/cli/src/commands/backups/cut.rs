@@ -7,9 +7,11 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use tidewell_model::backup::{Cursor, GivenUp, Piece, RowPage};
 use tidewell_model::following::{LogClaim, Saved};
+use tidewell_model::{Doubt, UnixMs};
 use ureq::http::Method;
 
 use super::{fetch, post};
@@ -35,6 +37,16 @@ pub fn check_version(client: &Client) -> Result<()> {
 /// It stays exact in any reader of JSON.
 pub fn new_id() -> u64 {
     rand::random::<u64>() >> 12
+}
+
+/// A cut has nothing that happened later. The command's own reading counts only if the cluster's agrees with it.
+pub fn latest_time(ended_at: UnixMs, doubt: Doubt) -> UnixMs {
+    let (latest, own) = (doubt.latest(ended_at), Timestamp::now().as_millisecond().cast_unsigned());
+    if own.abs_diff(latest) <= Doubt::SLACK { own.max(latest) } else { latest }
+}
+
+pub fn timestamp(time: UnixMs) -> Result<Timestamp> {
+    Ok(Timestamp::from_millisecond(time.try_into()?)?)
 }
 
 pub fn given_up<'a>(cursors: impl Iterator<Item = &'a Cursor>) -> Vec<GivenUp> {

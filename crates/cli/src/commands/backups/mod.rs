@@ -21,12 +21,16 @@ use ureq::http::Method;
 
 pub use self::backup::Backup;
 pub use self::restore::Restore;
-use crate::client::{Client, Request};
+use crate::client::{Client, NoAnswer, Refusal, Request};
 
 const STEPS_IN_A_BATCH: usize = 1_000;
 const BYTES_IN_A_BATCH: usize = 8 << 20;
 const BYTES_IN_A_STEP: usize = 1 << 20;
 const NOTHING: &str = "nothing was restored";
+
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster cannot be reached")]
+struct Unreachable;
 
 #[derive(Default)]
 struct Counts {
@@ -53,8 +57,10 @@ fn post(path: &str, body: &impl Serialize) -> Result<Request> {
 }
 
 fn fetch<T: DeserializeOwned>(client: &Client, request: Request) -> Result<T> {
-    postcard::from_bytes(&client.call(&request.binary())?.bytes)
-        .context("the answer is not as this version of `tidewell` expects it")
+    let reply = client.call(&request.binary()).map_err(|error| {
+        if error.is::<Refusal>() || error.is::<NoAnswer>() { error } else { error.context(Unreachable) }
+    });
+    postcard::from_bytes(&reply?.bytes).context("the answer is not as this version of `tidewell` expects it")
 }
 
 fn request_for(backup: u64, steps: Vec<(Name, RestoreStep)>) -> Result<Request> {

@@ -8,17 +8,19 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use jiff::Timestamp;
 use serde_json::json;
+use tidewell_model::Doubt;
 use tidewell_model::following::{FollowerId, LogClaim, MarkedCut, MarkedShard};
 use ureq::http::Method;
 
 use super::capture::capture;
+use super::dates::{Ages, Clock, take_back_leap};
 use super::layers::{self, Layer};
 use super::points::{self, Point, Shard};
 use super::upkeep;
 use crate::client::cluster::Cluster;
 use crate::client::{Client, Request, is_refusal};
 use crate::commands::backups::archive::{Archive, CONTINUOUS_FORMAT, Continuous, Damaged, MANIFEST};
-use crate::commands::backups::cut::{OtherVersion, check_version, given_up, new_id, report_saved};
+use crate::commands::backups::cut::{OtherVersion, check_version, given_up, new_id, report_saved, timestamp};
 use crate::commands::backups::{fetch, post};
 use crate::commands::connection::Connection;
 use crate::output;
@@ -27,12 +29,22 @@ const RETRY_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_UNCHECKED: Duration = Duration::from_secs(3_600);
 /// A sweep lists all files, so there are only so many in the time that points are kept.
 const SWEEPS: u32 = 20;
+const LONGEST_UNVERIFIED: Duration = Duration::from_secs(86_400);
+/// The same for reading all files.
+const VERIFICATIONS: u32 = 4;
 
 #[derive(Clone, Copy)]
 pub struct Settings {
     pub every: Duration,
     pub keep: Option<Duration>,
     pub renew_every: Duration,
+}
+
+impl Settings {
+    /// When something is next due that is done so many `times` while a point is kept.
+    fn next_turn(self, times: u32, longest: Duration) -> Instant {
+        Instant::now() + self.keep.map_or(longest, |keep| longest.min(keep / times))
+    }
 }
 
 /// Trying again would not help.
@@ -45,13 +57,21 @@ struct Follower<'a> {
     archive: Arc<Archive>,
     settings: Settings,
     id: FollowerId,
-    has_claimed_place: bool,
+    /// The cluster, once the place has proved to be its own.
+    owner: Option<Continuous>,
+    clock: Clock,
+    ages: Option<Ages>,
     /// The number and time of the place's last point.
     last: (u64, Timestamp),
+    /// That time is after the cluster's, and was not found to be wrong.
+    stays_ahead: bool,
     /// That point, unless it cannot be built on.
     base: Option<Point>,
+    /// The last cut has not become a point.
+    has_failed: bool,
     upkeep: Option<Upkeep>,
     checks_at: Instant,
+    verifies_at: Instant,
 }
 
 struct Upkeep {
@@ -59,6 +79,7 @@ struct Upkeep {
     point: Point,
     /// The first of the point's layers that it merges, and what they will be called.
     merge: Option<(usize, String)>,
+    verifies: bool,
     thread: JoinHandle<Result<Option<Layer>>>,
 }
 
@@ -111,10 +132,15 @@ impl<'a> Follower<'a> {
                 *blake3::hash(place.as_bytes()).as_bytes().first_chunk().expect("it has 32"),
             ),
             last: (number, sound.map_or(Timestamp::MIN, |it| it.taken_at)),
-            has_claimed_place: false,
+            owner: None,
+            clock: Clock::default(),
+            ages: settings.keep.map(|keep| Ages::new(keep, settings.every)),
+            stays_ahead: false,
             base: None,
+            has_failed: false,
             upkeep: None,
             checks_at: Instant::now(),
+            verifies_at: Instant::now(),
             archive: archive.clone(),
         };
         if number > 0 {
@@ -135,14 +161,19 @@ impl<'a> Follower<'a> {
         self.end_upkeep();
         // A local cluster's file may name other nodes by now.
         let client = self.connection.open()?;
-        if !self.has_claimed_place {
+        if self.owner.is_none() {
             check_version(&client)?;
-            self.claim_place(&client)?;
-            self.has_claimed_place = true;
+            // Otherwise only the logs can show whose the points are.
+            if self.base.is_none() || self.archive.has(MANIFEST)? {
+                self.claim_place(&client, false)?;
+            }
         }
         let cut: MarkedCut = fetch(&client, post("/v1/backup/follow", &self.id)?.impatient())?;
         let (cut_at, shards) = (Instant::now(), &cut.shards);
-        let (point, bytes, whole) = self.make_point(&client, &cut)?;
+        // Before anything is written, since the place may be full.
+        self.begin_upkeep(timestamp(cut.doubt.floor(cut.ended_at))?);
+        self.has_failed = true;
+        let (point, bytes, whole) = self.make_point(&client, &cut, cut_at)?;
         self.write(&point)?;
         let claimed = shards.iter().map(|MarkedShard { cursor, bookmark, .. }| {
             let claim =
@@ -152,7 +183,7 @@ impl<'a> Follower<'a> {
         report_saved(&client, cut_at, claimed.collect());
         let (taken_at, shards) = (point.taken_at, shards.len());
         self.last = (point.number, taken_at);
-        self.begin_upkeep(&point);
+        self.has_failed = false;
         self.base = Some(point);
         output::line(match (self.connection.json, whole) {
             (true, _) => {
@@ -168,31 +199,30 @@ impl<'a> Follower<'a> {
     }
 
     /// Writes its layer. Returns it with the bytes of that, and the number of shards that were read whole.
-    fn make_point(&self, client: &Client, cut: &MarkedCut) -> Result<(Point, u64, usize)> {
+    fn make_point(
+        &mut self,
+        client: &Client,
+        cut: &MarkedCut,
+        cut_at: Instant,
+    ) -> Result<(Point, u64, usize)> {
         let (number, shards) = (self.last.0 + 1, &cut.shards);
-        let now = cut.time_given(Timestamp::now().as_millisecond().cast_unsigned()).cast_signed();
-        let taken_at = Timestamp::from_millisecond(now.max(self.last.1.as_millisecond()) + 1)?;
-        let (before, mut layers, mut based_at) = match &self.base {
-            Some(base) => (&base.shards[..], base.layers.clone(), base.based_at),
-            None => (&[][..], Vec::new(), taken_at),
-        };
+        let now = timestamp(self.clock.time_of_cut(cut_at, cut.ended_at, cut.doubt))?;
         let Settings { every, renew_every, .. } = self.settings;
-        let is_late = taken_at.duration_since(self.last.1).unsigned_abs() > every + every / 4;
+        let is_late = now.duration_since(self.last.1).unsigned_abs() > every + every / 4;
         let hurries_at = Instant::now() + if is_late { Duration::ZERO } else { every / 4 };
-        let name = layers::name_for(number);
-        let draft = layers::draft(&self.archive, &name);
-        let (index, layer) = draft.or_discard(|| {
+        let (name, archive, base) = (layers::name_for(number), self.archive.clone(), self.base.clone());
+        let draft = layers::draft(&archive, &name);
+        let (index, layer, taken_at) = draft.or_discard(|| {
+            let before = base.as_ref().map_or(&[][..], |base| &base.shards);
             let index = capture(client, &draft, before, shards, hurries_at, renew_every)?;
-            // Otherwise its logs have proved which cluster it is.
-            if index.is_whole() {
-                self.claim_place(client)?;
-            }
+            self.claim_place(client, !index.is_whole())?;
             let is_empty = index.runs.is_empty() && index.whole.is_empty();
-            (!is_empty).then(|| index.save(&draft, name)).transpose().map(|layer| (index, layer))
+            let layer = (!is_empty).then(|| index.save(&draft, name)).transpose()?;
+            Ok((index, layer, self.next_date(now, cut.doubt)?))
         })?;
-        if index.is_whole() {
-            (layers, based_at) = (Vec::new(), taken_at);
-        }
+        let (mut layers, based_at) = base
+            .filter(|_| !index.is_whole())
+            .map_or((Vec::new(), taken_at), |it| (it.layers, it.based_at.min(taken_at)));
         let bytes = layer.as_ref().map_or(0, |layer| layer.bytes);
         layers.extend(layer);
         let marked = shards.iter().map(|MarkedShard { cursor, bookmark, .. }| Shard {
@@ -214,14 +244,44 @@ impl<'a> Follower<'a> {
         Ok((point, bytes, index.whole.len()))
     }
 
-    /// After a disaster, the empty cluster that answers at the old address must not become the latest point.
-    fn claim_place(&self, client: &Client) -> Result<()> {
-        let status: Cluster = client.call(&Request::new(Method::GET, "/v1/cluster").impatient())?.parse()?;
-        let own = Continuous { cluster: status.id.context("the cluster has no id yet")? };
-        if self.archive.sealed(MANIFEST)?.is_none() {
+    /// Times rise with the numbers, so one that was far ahead would be passed on to all later points.
+    fn next_date(&mut self, now: Timestamp, doubt: Doubt) -> Result<Timestamp> {
+        let is_ahead = !doubt.is_wide() && self.last.1 > now + Duration::from_millis(Doubt::TOLERANCE);
+        if is_ahead
+            && !self.stays_ahead
+            && take_back_leap(&self.archive, self.last.0, now, self.settings.every)?
+        {
+            self.last.1 = now;
+        }
+        self.stays_ahead = is_ahead && self.last.1 > now;
+        Ok(now.max(self.last.1) + Duration::from_millis(1))
+    }
+
+    /// After a disaster, the empty cluster that answers at the old address must not become the latest point. Nor
+    /// must the old one, if it comes back and its place has been given to another.
+    ///
+    /// `goes_on` if the cluster's logs have shown that it is the one of the last point.
+    fn claim_place(&mut self, client: &Client, goes_on: bool) -> Result<()> {
+        let place = self.archive.place();
+        let own = match &self.owner {
+            Some(owner) if goes_on => owner.clone(),
+            _ => {
+                let status: Cluster =
+                    client.call(&Request::new(Method::GET, "/v1/cluster").impatient())?.parse()?;
+                Continuous { cluster: status.id.context("the cluster has no id yet")? }
+            }
+        };
+        let found = self.archive.sealed(MANIFEST)?;
+        if found.is_none() {
+            ensure!(
+                goes_on || self.owner.as_ref() == Some(&own) || points::numbers(&self.archive)?.is_empty(),
+                Final(format!(
+                    "{place} has lost its {MANIFEST}, and its points may be another cluster's; use a new place"
+                ))
+            );
             self.archive.seal(MANIFEST, CONTINUOUS_FORMAT, &own)?;
         }
-        let (manifest, place) = (self.archive.manifest()?, self.archive.place());
+        let manifest = found.map_or_else(|| self.archive.manifest(), Ok)?;
         ensure!(
             manifest.is_continuous(),
             Final(format!("{place} holds a single backup; give each its own place"))
@@ -231,22 +291,24 @@ impl<'a> Follower<'a> {
             is_own,
             Final(format!("{place} holds the backup of another cluster; give each its own place"))
         );
+        self.owner = Some(own);
         Ok(())
     }
 
     fn write(&mut self, point: &Point) -> Result<()> {
+        let attempt = || {
+            let is_written = point.write(&self.archive)?;
+            let follows_on = self.archive.has(&points::name_of(point.number - 1))?;
+            anyhow::Ok((is_written, follows_on, is_written && !follows_on && self.has_rival(point)?))
+        };
         // A write that failed may have arrived, so no other point can be tried in its place.
-        let (is_written, follows_on) = loop {
-            let before = points::name_of(point.number - 1);
-            match point.write(&self.archive).and_then(|it| Ok((it, self.archive.has(&before)?))) {
+        let (is_written, follows_on, is_stale) = loop {
+            match attempt() {
                 Ok(found) => break found,
                 Err(error) => eprintln!("The command tries again: {error:#}"),
             }
             std::thread::sleep(self.settings.every);
         };
-        // While this command was paused, another may have used the number, and deleted it as too old.
-        let is_stale =
-            is_written && !follows_on && points::numbers(&self.archive)?.last() > Some(&point.number);
         if is_stale {
             self.archive.delete(&points::name_of(point.number))?;
         }
@@ -262,35 +324,62 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
+    /// While this command was paused, another may have used the point's number and deleted it as too old, or have
+    /// begun anew in a place that was emptied.
+    fn has_rival(&self, point: &Point) -> Result<bool> {
+        let mut others = points::numbers(&self.archive)?;
+        others.retain(|&number| number != point.number);
+        Ok(others.last() > Some(&point.number)
+            || points::last_sound(&self.archive, &others, Timestamp::MAX)?
+                .is_some_and(|it| it.taken_at > self.last.1))
+    }
+
     /// On a thread of its own, since a merge can take much longer than the time between two points.
-    fn begin_upkeep(&mut self, point: &Point) {
-        let (keep, checks) = (self.settings.keep, Instant::now() >= self.checks_at);
-        let merge = upkeep::due_merge(point, keep).map(|first| (first, layers::name_for(point.number + 1)));
-        if self.upkeep.is_some() || (merge.is_none() && !checks) {
+    ///
+    /// `passed` is a time that has surely come.
+    fn begin_upkeep(&mut self, passed: Timestamp) {
+        let Some(point) = self.base.clone().filter(|_| self.upkeep.is_none()) else { return };
+        let (keep, now) = (self.settings.keep, Instant::now());
+        let (checks, verifies) = (now >= self.checks_at, now >= self.checks_at.max(self.verifies_at));
+        let due = upkeep::due_merge(&point, keep).filter(|_| !self.has_failed);
+        let merge = due.map(|first| (first, layers::name_for(point.number + 1)));
+        if merge.is_none() && !checks {
             return;
         }
         if checks {
-            self.checks_at =
-                Instant::now() + keep.map_or(LONGEST_UNCHECKED, |it| LONGEST_UNCHECKED.min(it / SWEEPS));
+            self.checks_at = self.settings.next_turn(SWEEPS, LONGEST_UNCHECKED);
         }
+        // A full place gets no later point until old ones go.
+        let end = if self.has_failed { passed } else { passed.min(point.taken_at) };
+        let reach = keep.and_then(|keep| end.checked_sub(keep).ok());
+        let last_old = self.ages.as_mut().filter(|_| checks).map(|ages| ages.last_old(now, point.number));
         let (archive, latest, work) = (self.archive.clone(), point.clone(), merge.clone());
         let thread = std::thread::spawn(move || {
-            if checks {
+            if verifies {
+                upkeep::verify(&archive, &latest)?;
+            } else if checks {
                 upkeep::check(&archive, &latest)?;
-                if let Some(Err(error)) = keep.map(|keep| upkeep::sweep(&archive, &latest, keep)) {
-                    eprintln!("Old points could not be deleted: {error:#}");
-                }
+            }
+            if let Some((reach, last_old)) = reach.zip(last_old)
+                && let Err(error) = upkeep::sweep(&archive, &latest, reach, last_old)
+            {
+                eprintln!("Old points could not be deleted: {error:#}");
             }
             work.map(|(first, name)| upkeep::merge(&archive, &latest.layers, first, name)).transpose()
         });
-        self.upkeep = Some(Upkeep { point: point.clone(), merge, thread });
+        self.upkeep = Some(Upkeep { point, merge, verifies, thread });
     }
 
     fn end_upkeep(&mut self) {
-        let Some(Upkeep { point, merge, thread }) = self.upkeep.take_if(|it| it.thread.is_finished()) else {
+        let Some(Upkeep { point, merge, verifies, thread }) =
+            self.upkeep.take_if(|it| it.thread.is_finished())
+        else {
             return;
         };
         let outcome = thread.join().expect("the upkeep does not panic");
+        if verifies && outcome.is_ok() {
+            self.verifies_at = self.settings.next_turn(VERIFICATIONS, LONGEST_UNVERIFIED);
+        }
         // Unless the whole cluster has been taken since.
         let Some(base) = self.base.as_mut().filter(|base| base.layers.starts_with(&point.layers)) else {
             return;

@@ -53,10 +53,9 @@ pub fn name_for(point: u64) -> String {
     format!("{point:010}-{:08x}", rand::random::<u32>())
 }
 
-/// The layer that a file belongs to, and the number in its name.
-pub fn layer_of(file: &str) -> Option<(&str, u64)> {
-    let (name, _) = file.strip_prefix(FOLDER)?.strip_prefix('/')?.split_once('/')?;
-    Some((name, name.split_once('-')?.0.parse().ok()?))
+/// The number in a layer's name.
+pub fn first_point_of(name: &str) -> Option<u64> {
+    name.split_once('-')?.0.parse().ok()
 }
 
 pub fn draft<'a>(archive: &'a Archive, name: &str) -> Draft<'a> {

@@ -58,6 +58,10 @@ impl Point {
         archive.seal(&name_of(self.number), CONTINUOUS_FORMAT, self)
     }
 
+    pub(super) fn replace(&self, archive: &Archive) -> Result<()> {
+        archive.reseal(&name_of(self.number), CONTINUOUS_FORMAT, self)
+    }
+
     /// Its rows with these hashes.
     pub fn pieces<'a>(
         &self,

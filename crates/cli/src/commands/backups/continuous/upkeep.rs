@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use jiff::Timestamp;
 use tidewell_model::storage::HashRange;
 
 use super::changes::surviving;
@@ -24,6 +25,14 @@ pub fn check(archive: &Archive, point: &Point) -> Result<()> {
             let is_there = sizes.get(&file.name) == Some(&file.bytes);
             ensure!(is_there, Damaged(format!("{} is missing or damaged", archive.path(&file.name))));
         }
+    }
+    Ok(())
+}
+
+/// The same if one has a wrong byte. It reads them all.
+pub fn verify(archive: &Archive, point: &Point) -> Result<()> {
+    for layer in &point.layers {
+        layer.index(archive)?.runs.iter().flatten().try_for_each(|it| archive.read(&it.file).map(drop))?;
     }
     Ok(())
 }
@@ -59,13 +68,14 @@ pub fn merge(archive: &Archive, layers: &[Layer], first: usize, name: String) ->
     })
 }
 
-/// Deletes the points that no time within `keep` of the latest needs, and then the files that only they needed.
+/// Deletes the points that no time from `reach` on needs and that come before `last_old`, and then the files that
+/// only they needed.
 ///
 /// Whatever a later point lists, the oldest kept one lists too or is merging, unless it was begun after that one.
-pub fn sweep(archive: &Archive, latest: &Point, keep: Duration) -> Result<()> {
-    let Ok(reach) = latest.taken_at.checked_sub(keep) else { return Ok(()) };
+pub fn sweep(archive: &Archive, latest: &Point, reach: Timestamp, last_old: u64) -> Result<()> {
+    ensure!(Point::read(archive, latest.number)?.id == latest.id, "they are another command's");
     let mut numbers = points::numbers(archive)?;
-    numbers.retain(|&number| number <= latest.number);
+    numbers.retain(|&number| number <= last_old);
     let Some(oldest) = points::last_sound(archive, &numbers, reach)? else { return Ok(()) };
     // In order, so that a follower whose last point is still there knows that the next number was never used.
     for number in numbers.into_iter().take_while(|&number| number < oldest.number) {
@@ -73,11 +83,7 @@ pub fn sweep(archive: &Archive, latest: &Point, keep: Duration) -> Result<()> {
     }
     let needed =
         BTreeSet::from_iter(oldest.layers.iter().map(|it| &*it.name).chain(oldest.merging.as_deref()));
-    let is_spent = |(layer, begun)| begun <= oldest.number && !needed.contains(layer);
-    for file in archive.list(layers::FOLDER)?.keys() {
-        if layers::layer_of(file).is_some_and(is_spent) {
-            archive.delete(file)?;
-        }
-    }
-    Ok(())
+    archive.delete_folders(layers::FOLDER, |layer| {
+        layers::first_point_of(layer).is_some_and(|begun| begun <= oldest.number) && !needed.contains(layer)
+    })
 }
