@@ -333,9 +333,3 @@ fn two_of_three_clocks_that_go_wrong_differently_fire_no_timer_before_its_cancel
 fn known_issue_two_of_three_clocks_that_go_wrong_alike_fire_a_timer_before_its_cancel() {
     tidewell_lab::sim::run_two_wrong_clocks(0, 0).unwrap();
 }
-
-#[test]
-#[should_panic(expected = "while store-1 was Mute")]
-fn known_issue_a_shard_waits_for_a_silent_leader_if_its_only_other_current_copy_is_damaged() {
-    run_seed(81_007_000).unwrap();
-}

@@ -1,10 +1,11 @@
 //! Restarts beside a voter that stays away: those that need not wait for it, and those that must.
 
+use tidewell_model::storage::Table;
 use tidewell_replica::{Intent, LogBatch, LogWrite, Marker, Role};
 
 use crate::chaos::tiny;
 use crate::cluster::{Cluster, Disk, id};
-use crate::history::hash;
+use crate::history::{hash, key};
 use crate::serving::usual;
 
 fn with_power(seed: u64) -> Cluster {
@@ -175,6 +176,40 @@ fn known_issue_a_reboot_beside_a_store_that_has_just_died_stops_the_group() {
     cluster.restart(1);
     cluster.run(60_000);
     assert!(cluster.leader(1).is_some(), "known issue: two sound copies wait");
+}
+
+/// Node 2 misses more than the logs keep, and is back just as the leader falls silent.
+fn serves_without_its_leader(is_damaged: bool) -> bool {
+    let mut cluster = Cluster::new(1, 3, 1, |config| {
+        tiny(config);
+        config.demote_ms = 600_000;
+    });
+    (0..3).for_each(|_| cluster.write_everywhere());
+    cluster.isolate(2);
+    (0..100).for_each(|_| cluster.write_everywhere());
+    cluster.cuts.clear();
+    cluster.isolate(0);
+    if is_damaged {
+        cluster.nodes[1].disk.engine.fail_reads(Table::History, key(9, 1));
+        assert!(cluster.scrub(1));
+    }
+    let before = cluster.history.length(0);
+    for _ in 0..120 {
+        cluster.offer_write(0);
+        cluster.run(1_000);
+    }
+    let has_served = cluster.history.length(0) > before;
+    cluster.cuts.clear();
+    cluster.await_that("the repair", |cluster| !cluster.scrub(1));
+    cluster.check();
+    has_served
+}
+
+#[test]
+#[should_panic(expected = "known issue: the shard waits for its leader")]
+fn known_issue_a_shard_waits_for_a_silent_leader_if_its_only_other_current_copy_is_damaged() {
+    assert!(serves_without_its_leader(false));
+    assert!(serves_without_its_leader(true), "known issue: the shard waits for its leader");
 }
 
 /// A snapshot then takes several times as long as a silent voter keeps its vote.
