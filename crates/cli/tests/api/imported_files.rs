@@ -85,6 +85,13 @@ fn a_file_that_is_wrong_or_ambiguous_names_the_line_and_writes_nothing() {
         ("id,a\n1,\"x\n2,\"y\"\n", "", "line 2: a cell that starts with a quote"),
         ("id,a\n1,5\n2,\"1,234\"", "", "line 3: \"1,234\" in the column \"a\""),
         ("id;a\n1;1.234", "", "--decimal comma"),
+        ("id,stock\nbolt,1.250", "", "\"1.250\" in the column \"stock\""),
+        ("id\tstock\tprice\nbolt\t1.250\t1.234,50", "", "\"1.250\" in the column \"stock\""),
+        ("id;stock;release\nbolt;1.250;2.5", "", "\"1.250\" in the column \"stock\""),
+        ("id;a;b\nx;1,5;2.5", "", "\"1,5\" in the column \"a\"\nline 2: \"2.5\" in the column \"b\""),
+        ("id;a;b\nx;1,250;101,102,103", "", "column \"a\"\nline 2: \"101,102,103\" in the column \"b\""),
+        ("id;a\nx;1.250\ny;2.5", " --decimal comma", "do not fit that decimal mark"),
+        (",name\nID,Idaho\nMT,Montana", "", "line 1: there is no field \"id\""),
         ("{\"id\":1}\n{\"_id\":2}", "", "line 2: the record has no field \"id\""),
         ("{\"id\":null}", "", "line 1: the id in \"id\" must be"),
         ("{\"id\":\"a\",\"valeu\":1}\n{\"id\":\"b\",\"value\":1}", "", "line 1: unknown field `valeu`"),
@@ -103,4 +110,54 @@ fn a_cell_that_makes_text_of_a_column_of_numbers_is_named() {
     shell.write("a.csv", "id,n\na,1\nb,\u{2212}2\nc,#DIV/0!");
     assert_contains(String::from_utf8_lossy(&shell.run("import a.csv").stderr), "\"#DIV/0!\" on line 4");
     assert_eq!(shell.space.doc("a")["n"], "1");
+}
+
+#[test]
+fn ordinary_files_are_not_misread() {
+    let _keeps_the_cluster = Shell::new();
+    for (file, options, expected) in [
+        ("Bill\nBill;To\n1;North", "--id Bill", r#"1={"Bill":1,"To":"North"}"#),
+        ("id\nx", "", r#"x={"id":"x"}"#),
+        ("id\ta\tb\nx\t1.250\t1.234,50", "--decimal comma", r#"x={"id":"x","a":1250,"b":1234.50}"#),
+        ("id,a,b\nx,1.250,2.5", "", r#"x={"id":"x","a":1.250,"b":2.5}"#),
+        (
+            "id;a;b\nx;1,250;10.100.200.250",
+            "--decimal comma",
+            r#"x={"id":"x","a":1.250,"b":"10.100.200.250"}"#,
+        ),
+        ("id,a,b,c\nx,NULL,\\N,Null", "", r#"x={"id":"x","a":null,"b":null,"c":"Null"}"#),
+        ("id,a,b\nx,-.5,2.5E10", "", r#"x={"id":"x","a":-0.5,"b":2.5E10}"#),
+        ("id,a\nNULL,1", "", r#"NULL={"id":"NULL","a":1}"#),
+    ] {
+        assert_eq!(imported(file, options), [expected], "{file}");
+    }
+    assert_eq!(
+        imported("id,a\nx,True\ny,None", ""),
+        [r#"x={"id":"x","a":true}"#, r#"y={"id":"y","a":null}"#]
+    );
+}
+
+#[test]
+fn the_types_are_printed_with_what_makes_text_of_booleans() {
+    let shell = Shell::new();
+    shell.write("a.csv", "id,ok,n\na,true,1\nb,false,2\nc,maybe,3");
+    let said = String::from_utf8(shell.run("import a.csv").stderr).unwrap();
+    assert_contains(&said, "\"maybe\" on line 4 is neither true nor false");
+    assert_contains(&said, r#""id" (text), "ok" (text), "n" (number)"#);
+}
+
+#[test]
+fn a_resumed_import_writes_nothing_twice() {
+    let shell = Shell::new();
+    shell.write("a.csv", "id,n\na,1\nb,2\nc,3");
+    let stopped = stderr(&shell.run("import a.csv --triggers run --token wrong"));
+    let place = stopped.split("`--resume ").nth(1).unwrap().split('`').next().unwrap();
+    // As if `a` was written earlier, and the answer to the commit of `b` gets lost.
+    let resume = format!("import a.csv --resume 1:2:{}", place.strip_prefix("0:3:").unwrap());
+    shell.prints(&resume);
+    assert_eq!(shell.prints("list").lines().count(), 2);
+    shell.prints("put b 7");
+    shell.prints(&resume);
+    assert_eq!((shell.space.doc("b"), shell.space.doc("c")["n"].clone()), (7.into(), 3.into()));
+    assert_contains(stderr(&shell.run(&resume.replace(" 1:2:", " 1:9:"))), "--resume is of another file");
 }

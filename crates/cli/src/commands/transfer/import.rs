@@ -1,9 +1,12 @@
 //! `tidewell import`.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::fmt::{self, Display};
+use std::ops::Range;
 use std::path::PathBuf;
+use std::str::FromStr;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidewell_model::{DocId, HashSet, Json};
@@ -31,6 +34,9 @@ pub struct Import {
     /// Whether programs' onChange handlers hear of the documents. Needed only if one would
     #[arg(long)]
     triggers: Option<Triggers>,
+    /// Go on where an import of the same file stopped. Its error gives the value
+    #[arg(long, value_name = "PLACE")]
+    resume: Option<Batch>,
     #[command(flatten)]
     place: InSpace,
 }
@@ -44,49 +50,83 @@ enum Triggers {
     Skip,
 }
 
+/// The records of one commit, by their places in the file. Under its key it takes effect once.
+#[derive(Clone)]
+struct Batch {
+    records: Range<usize>,
+    key: String,
+}
+
+impl Batch {
+    fn new(records: Range<usize>) -> Self {
+        Self { records, key: fresh_key() }
+    }
+}
+
+impl Display for Batch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}:{}", self.records.start, self.records.end, self.key)
+    }
+}
+
+impl FromStr for Batch {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let [start, end, key] = Vec::from_iter(text.split(':'))[..] else {
+            bail!("copy it from the error of the import that stopped")
+        };
+        Ok(Self { records: start.parse()?..end.parse()?, key: key.parse::<uuid::Uuid>()?.to_string() })
+    }
+}
+
 impl Import {
     pub fn run(self) -> Result<()> {
         let nothing = || format!("nothing was imported from {}", self.file.display());
         let records =
             records::parse(&self.file, &input::text(&self.file)?, &self.shape).with_context(nothing)?;
+        let mut left = VecDeque::from_iter(self.resume.clone());
+        let is_in_file = |it: &Batch| records.get(it.records.clone()).is_some_and(|it| !it.is_empty());
+        ensure!(left.iter().all(is_in_file), "--resume is of another file, so {}", nothing());
+        left.extend(batches(&records, left.front().map_or(0, |it| it.records.end)));
         let client = self.place.connection.open()?;
         if self.triggers.is_none() {
-            batches(&records)
-                .try_for_each(|batch| self.check_fires_none(&client, batch))
+            left.iter()
+                .try_for_each(|batch| self.check_fires_none(&client, &records[batch.records.clone()]))
                 .with_context(nothing)?;
         }
-        self.write(&client, &records)?;
+        self.write(&client, &records, left)?;
         match self.place.connection.json {
             true => output::line(json!({ "imported": records.len() })),
             false => output::line(format!("Imported {} documents into {}", records.len(), self.place.space)),
         }
     }
 
-    fn write(&self, client: &Client, records: &[Record]) -> Result<()> {
+    fn write(&self, client: &Client, records: &[Record], mut left: VecDeque<Batch>) -> Result<()> {
         let progress = output::progress("Importing", Some(records.len()));
-        let mut left: VecDeque<_> = batches(records).collect();
-        let mut done = 0;
         while let Some(batch) = left.pop_front() {
-            let body = commit(batch, self.triggers.unwrap_or(Triggers::Run));
+            let Range { start, end } = batch.records;
+            let body = commit(&records[start..end], self.triggers.unwrap_or(Triggers::Run));
             let bytes = body.len();
             // Its triggers' events count too, and their size depends on what it replaces.
             let is_too_large = |error: &anyhow::Error| {
                 is_refusal(error, "limit_exceeded")
                     || is_refusal(error, "forbidden") && bytes > client.largest_body()
             };
-            match client.call(&self.place.request(Method::POST, "commit").body(body).key(fresh_key())) {
-                Ok(_) => done += batch.len(),
-                Err(error) if is_too_large(&error) && batch.len() > 1 => {
-                    let (first, second) = batch.split_at(batch.len() / 2);
-                    left.push_front(second);
-                    left.push_front(first);
+            match client.call(&self.place.request(Method::POST, "commit").body(body).key(batch.key.clone())) {
+                Ok(_) => progress.set_position(end as u64),
+                Err(error) if is_too_large(&error) && batch.records.len() > 1 => {
+                    left.push_front(Batch::new(start.midpoint(end)..end));
+                    left.push_front(Batch::new(start..start.midpoint(end)));
                 }
                 Err(error) => {
-                    let place = format!("stopped at line {}, after {done} documents", batch[0].line);
-                    return Err(error.context(place + "; it is safe to import the file again"));
+                    return Err(error.context(format!(
+                        "stopped at line {}, after {start} documents; to go on without writing any twice, \
+                         run it again with `--resume {batch}`",
+                        records[start].line
+                    )));
                 }
             }
-            progress.set_position(done as u64);
         }
         Ok(())
     }
@@ -126,8 +166,12 @@ impl Import {
     }
 }
 
-fn batches(mut rest: &[Record]) -> impl Iterator<Item = &[Record]> {
-    std::iter::from_fn(move || rest.split_off(..batch_len(rest)).filter(|batch| !batch.is_empty()))
+fn batches(records: &[Record], mut end: usize) -> impl Iterator<Item = Batch> {
+    std::iter::from_fn(move || {
+        let start = end;
+        end += batch_len(&records[start..]);
+        (start < end).then(|| Batch::new(start..end))
+    })
 }
 
 fn batch_len(records: &[Record]) -> usize {

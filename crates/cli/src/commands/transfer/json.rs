@@ -17,8 +17,7 @@ struct Wrapped<'a> {
     #[serde(borrow)]
     value: &'a RawValue,
     /// `tidewell list --json` prints it. The store gives out its own.
-    #[serde(rename = "version")]
-    _version: Option<u64>,
+    version: Option<u64>,
 }
 
 type Fields<'a> = BTreeMap<Text, &'a RawValue>;
@@ -30,6 +29,11 @@ pub(super) fn read(text: &str, shape: &Shape, records: &mut Records<'_>) -> Resu
         |raw: &&RawValue| object(raw).is_ok_and(|fields: Fields<'_>| fields.contains_key("value"));
     let are_wrapped =
         shape.id.is_none() && parts.iter().any(|raw| raw.get().contains("\"value\"") && has_value(raw));
+    if are_wrapped && object(parts[0]).is_ok_and(|first: Wrapped<'_>| first.version.is_some()) {
+        eprintln!(
+            "This is read as a listing, so only each \"value\" is stored. If each record is a whole document, add `--id id`"
+        );
+    }
     let mut id_field = None;
     for raw in parts {
         let line = lines.at(raw.get().as_ptr().addr() - text.as_ptr().addr());

@@ -20,9 +20,14 @@ impl Row<'_> {
         self.cells.iter().map(|cell| cell.trim()).collect()
     }
 
-    pub fn filled(&self) -> usize {
-        self.cells.iter().filter(|cell| !cell.trim_start().is_empty()).count()
+    /// Its filled cells. The first always counts, as a header may leave that column without a name.
+    pub fn width(&self) -> usize {
+        1 + filled(&self.cells[1..])
     }
+}
+
+fn filled(cells: &[Cow<'_, str>]) -> usize {
+    cells.iter().filter(|cell| !cell.trim_start().is_empty()).count()
 }
 
 /// Those that are not blank.
@@ -52,7 +57,7 @@ pub(super) fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Result<Row
             }
         }
     });
-    all.filter(|row| !row.as_ref().is_ok_and(|row| row.filled() == 0))
+    all.filter(|row| !row.as_ref().is_ok_and(|row| filled(&row.cells) == 0))
 }
 
 /// The library takes any quotes, so a stray one would swallow the rows after it unnoticed.

@@ -1,12 +1,13 @@
 //! Records in CSV: a header that names the fields, and a row for each document.
 
 use std::borrow::Cow;
+use std::cmp::Reverse;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use tidewell_model::ids::excerpt;
 use tidewell_model::{HashSet, Json};
 
-use super::cells::{Decimal, Guess, Type};
+use super::cells::{Guess, Notation, Type};
 use super::records::{Records, Shape, listed};
 use super::rows::{Row, rows};
 
@@ -31,25 +32,7 @@ pub(super) fn read(text: &str, shape: &Shape, records: &mut Records<'_>) -> Resu
         check_width(&cells, &names).map_err(|cause| anyhow!("line {line}: {cause}"))?;
         guesses.iter_mut().zip(&cells).for_each(|(guess, cell)| guess.see(cell, line));
     }
-    // Semicolons part the cells where the comma is the decimal mark.
-    let usual = if delimiter == b';' { Decimal::Comma } else { Decimal::Point };
-    let mut columns = Vec::new();
-    for (index, (name, guess)) in names.iter().zip(guesses).enumerate() {
-        let is_text = shape.text.iter().any(|it| it == name || it == "*");
-        let kind = match guess.conclude(name, shape.decimal, usual) {
-            _ if name.is_empty() && guess.is_blank() => continue,
-            _ if is_text => Type::Text,
-            Err(_) if index == id => Type::Text,
-            kind => kind?,
-        };
-        if let Some((line, cell)) = guess.odd_one_out().filter(|_| !is_text && index != id) {
-            eprintln!(
-                "The column {name:?} is kept as text, since {:?} on line {line} is no number",
-                excerpt(cell)
-            );
-        }
-        columns.push((index, Json::of(name), kind));
-    }
+    let columns = columns(&names, &guesses, id, delimiter, shape)?;
 
     // Where the header has spaces around its names, they are layout in the rows too.
     let is_padded = header.cells.iter().skip(1).all(|name| name.starts_with(' ')) && names.len() > 1;
@@ -70,29 +53,77 @@ pub(super) fn read(text: &str, shape: &Shape, records: &mut Records<'_>) -> Resu
     Ok(())
 }
 
-/// The header is the first row that names the id's column, with whichever delimiter shows that. Gives that column too.
+/// Each column's place, key and type. Prints the types.
+fn columns(
+    names: &[&str],
+    guesses: &[Guess],
+    id: usize,
+    delimiter: u8,
+    shape: &Shape,
+) -> Result<Vec<(usize, Json, Type)>> {
+    let is_text = |index: usize| shape.text.iter().any(|it| it == names[index] || it == "*");
+    let typed = (0..names.len()).filter(|&index| index != id && !is_text(index));
+    let notation = Notation::of(typed.map(|index| &guesses[index]), shape.decimal, delimiter);
+    let (mut columns, mut doubts) = (Vec::new(), Vec::new());
+    for (index, (name, guess)) in names.iter().zip(guesses).enumerate() {
+        let kind = match guess.conclude(notation) {
+            _ if name.is_empty() && guess.is_blank() => continue,
+            kind if is_text(index) || index == id && (kind.is_err() || guess.has_word_for_null()) => {
+                Type::Text
+            }
+            Ok(kind) => kind,
+            Err((line, cell)) => {
+                doubts.push(format!("line {line}: {:?} in the column {name:?}", excerpt(cell)));
+                continue;
+            }
+        };
+        if let Some(((line, cell), why)) = guess.odd_one_out().filter(|_| !is_text(index) && index != id) {
+            eprintln!("The column {name:?} is kept as text, since {:?} on line {line} {why}", excerpt(cell));
+        }
+        columns.push((index, Json::of(name), kind));
+    }
+    ensure!(
+        doubts.is_empty(),
+        "{}\n{}",
+        match shape.decimal {
+            None =>
+                "these can be read in more than one way. Add `--decimal point` or `--decimal comma` for the \
+                file, and `--text COLUMN` for each that holds no such numbers:",
+            Some(_) =>
+                "these columns have cells that do not fit that decimal mark. Mend them, or add \
+                `--text COLUMN` for each:",
+        },
+        doubts.join("\n")
+    );
+    let types =
+        columns.iter().map(|(index, _, kind)| format!("{:?} ({})", excerpt(names[*index]), kind.name()));
+    eprintln!("Columns: {}", Vec::from_iter(types).join(", "));
+    Ok(columns)
+}
+
+/// The header is the first row that names the id's column, with whichever delimiter shows that. A lone cell is a title
+/// if a wider row does so too. Gives that column as well.
 fn find_header<'a>(text: &'a str, shape: &Shape) -> Result<(u8, Row<'a>, usize)> {
     // A numbered row is wider than a header that leaves the numbers without a name, and `ID` may be among its values.
     let is_numbered = |row: &Row<'_>| row.line > 1 && row.cells[0].parse::<u64>().is_ok();
     let start = |delimiter| {
         rows(text, delimiter).take(ROWS_TO_THE_HEADER).map_while(Result::ok).filter(|row| !is_numbered(row))
     };
-    let find = |delimiter| {
+    let candidates = |delimiter| {
         // Only narrower rows are passed over, so no record is.
         let mut widest = 0;
-        start(delimiter).find_map(|row| {
-            let is_wider = row.filled() > widest;
-            widest = widest.max(row.filled());
+        start(delimiter).filter_map(move |row| {
+            let is_wider = row.width() > widest;
+            widest = widest.max(row.width());
             shape.find_id(&row.names()).filter(|_| is_wider).map(|id| (delimiter, row, id))
         })
     };
-    DELIMITERS.into_iter().filter_map(find).min_by_key(|(_, row, _)| row.line).ok_or_else(|| match DELIMITERS
-        .into_iter()
-        .flat_map(start)
-        .min_by_key(|row| std::cmp::Reverse(row.filled()))
-    {
-        Some(row) => anyhow!("line {}: {}", row.line, shape.no_id_among(&row.names())),
-        None => anyhow!("it has no header that names the columns"),
+    let rank = |(_, row, _): &(u8, Row<'_>, usize)| (row.width() == 1, row.line, Reverse(row.width()));
+    DELIMITERS.into_iter().flat_map(candidates).min_by_key(rank).ok_or_else(|| {
+        match DELIMITERS.into_iter().flat_map(start).min_by_key(|row| Reverse(row.width())) {
+            Some(row) => anyhow!("line {}: {}", row.line, shape.no_id_among(&row.names())),
+            None => anyhow!("it has no header that names the columns"),
+        }
     })
 }
 
