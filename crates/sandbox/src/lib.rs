@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 use tidewell_model::limits;
 use tidewell_model::program::Code;
 
-pub use compile::{CompileError, STAMP as EDITION};
+pub use compile::{CompileError, STAMP as EDITION, for_bundler};
 pub use runner::{Paused, SandboxRunner};
 
 const _: () = assert!(abi::VALUE_NESTING == limits::VALUE_NESTING);
@@ -46,7 +46,8 @@ pub struct Config {
     pub secret: [u8; 32],
     /// How many runners will be in use. They share `paused_bytes` equally.
     pub threads: usize,
-    /// The memory for evaluated modules. A small one takes about 10 KB, with its code.
+    /// The memory for evaluated modules. A small one takes about 10 KB, with its code. Those that take over a
+    /// sixteenth have as much again.
     pub code_cache_bytes: usize,
     /// No run starts while those that are paused hold more memory than this.
     pub paused_bytes: usize,

@@ -1,34 +1,31 @@
 //! The project's own esbuild.
 
 use std::collections::BTreeMap;
+use std::io::Seek;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
+use serde_json::{Value, json};
 
 use super::inputs::{note, note_complaint, own_file};
 use crate::input;
 
-/// The platform is a browser, which like the sandbox has none of Node's modules.
-const COMMON_FLAGS: [&str; 6] = [
-    "--bundle",
-    "--format=esm",
-    "--platform=browser",
-    "--sourcemap=inline",
-    "--log-level=error",
-    "--color=false",
-];
-/// A program has no DOM either, so it takes a package's build for workers where there is one. Naming any condition
-/// drops esbuild's own `module`.
-const PROGRAM_FLAGS: [&str; 4] = [
-    "--conditions=workerd,worker,production,module",
-    "--define:process.env.NODE_ENV=\"production\"",
-    "--external:tidewell",
-    "--sources-content=false",
-];
-/// Where npm has not run esbuild's install script, a wrapper adds a stack of its own to each error.
-const WRAPPER_STACK: &str = "\nnode:child_process:";
+const DRIVER: &str = include_str!("bundler.cjs");
+const TYPESCRIPT: [&str; 4] = ["ts", "tsx", "mts", "cts"];
+
+#[derive(Deserialize)]
+struct Bundle {
+    text: String,
+    inputs: BTreeMap<String, Input>,
+}
+
+#[derive(Deserialize)]
+struct Input {
+    #[serde(default)]
+    with: BTreeMap<String, String>,
+}
 
 pub struct Bundler {
     esbuild: PathBuf,
@@ -49,46 +46,52 @@ impl Bundler {
 
     /// One module that imports only "tidewell", with a map back to its files.
     pub fn program(&self) -> Result<String> {
-        self.run(&PROGRAM_FLAGS)
+        self.bundle(&json!({
+            // A program has no DOM, so it takes a package's build for workers where there is one. Naming any
+            // condition drops esbuild's own `module`.
+            "conditions": ["workerd", "worker", "production", "module"],
+            "define": { "process.env.NODE_ENV": "\"production\"" },
+            "external": ["tidewell"],
+            "keepNames": true,
+            "sourcesContent": false,
+        }))
     }
 
     pub fn page_script(&self) -> Result<String> {
-        self.run(&[])
+        self.bundle(&json!({}))
     }
 
-    /// esbuild reads the imports itself, and puts U+FFFD for bytes that are not UTF-8. It names them only in a run
-    /// that writes files, whose map would have other paths.
-    fn run(&self, flags: &[&str]) -> Result<String> {
-        #[derive(Deserialize)]
-        struct Metafile {
-            inputs: BTreeMap<String, Input>,
+    /// The first run names the files. If some have enums or namespaces, a second takes those as the compiler gives them.
+    fn bundle(&self, options: &Value) -> Result<String> {
+        let mut stand_ins = BTreeMap::new();
+        let bundle = self.run(options, &stand_ins)?;
+        let is_typescript =
+            |path: &&Path| path.extension().is_some_and(|it| TYPESCRIPT.iter().any(|ts| it == *ts));
+        for path in bundle.inputs.keys().map(Path::new).filter(is_typescript).filter(|path| path.is_file()) {
+            let lowered = tidewell_sandbox::for_bundler(path, &input::text(path)?)
+                .map_err(|it| anyhow!("{}:{}:{}: {}", path.display(), it.line, it.column, it.message))?;
+            stand_ins.extend(lowered.map(|text| (path, text)));
         }
-        #[derive(Deserialize)]
-        struct Input {
-            #[serde(default)]
-            with: BTreeMap<String, String>,
-        }
-        let (bundle, folder) = (self.esbuild(flags)?, tempfile::tempdir()?);
-        let metafile = folder.path().join("meta.json");
-        let files =
-            [format!("--outdir={}", folder.path().display()), format!("--metafile={}", metafile.display())];
-        self.esbuild(&[flags, &files.each_ref().map(String::as_str)].concat())?;
-        let Metafile { inputs } = serde_json::from_str(&input::text(&metafile)?)?;
-        let own: Vec<_> = inputs.iter().filter_map(|(name, input)| Some((own_file(name)?, input))).collect();
+        Ok(if stand_ins.is_empty() { bundle.text } else { self.run(options, &stand_ins)?.text })
+    }
+
+    /// esbuild reads the files that have no stand-in, and puts U+FFFD for bytes that are not UTF-8.
+    fn run(&self, options: &Value, stand_ins: &BTreeMap<&Path, String>) -> Result<Bundle> {
+        let mut order = tempfile::tempfile()?;
+        serde_json::to_writer(&order, &(&self.esbuild, &self.entry, options, stand_ins))?;
+        order.rewind()?;
+        let output =
+            Command::new("node").args(["--input-type=commonjs", "--eval", DRIVER]).stdin(order).output();
+        let output = output.context("cannot run Node.js, which bundling needs")?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        note_complaint(&complaint);
+        ensure!(output.status.success(), "esbuild failed:\n{}", complaint.trim());
+        let bundle: Bundle = serde_json::from_slice(&output.stdout)?;
+        let own =
+            Vec::from_iter(bundle.inputs.iter().filter_map(|(name, input)| Some((own_file(name)?, input))));
         own.iter().for_each(|(path, _)| note(path));
         let mut texts = own.iter().filter(|(_, input)| input.with.get("type").is_none_or(|it| it != "bytes"));
         texts.try_for_each(|(path, _)| input::require_utf_8(path))?;
         Ok(bundle)
-    }
-
-    fn esbuild(&self, flags: &[&str]) -> Result<String> {
-        let mut command = Command::new(&self.esbuild);
-        command.arg(&self.entry).args(COMMON_FLAGS).args(flags).stdin(Stdio::null());
-        let output = command.output().with_context(|| format!("cannot run {}", self.esbuild.display()))?;
-        let complaint = String::from_utf8_lossy(&output.stderr);
-        let complaint = complaint.split(WRAPPER_STACK).next().unwrap_or_default();
-        note_complaint(complaint);
-        ensure!(output.status.success(), "esbuild failed:\n{}", complaint.trim());
-        Ok(String::from_utf8(output.stdout)?)
     }
 }

@@ -200,62 +200,6 @@ fn the_list_of_timers_shows_any_date_and_any_payload() {
     assert_contains(&table, "[1e400,1180591620717411303424]");
 }
 
-fn shell_with_esbuild() -> Shell {
-    let shell = Shell::new();
-    let packages = concat!(env!("CARGO_MANIFEST_DIR"), "/../../node_modules");
-    std::os::unix::fs::symlink(packages, shell.folder.path().join("node_modules")).unwrap();
-    shell
-}
-
-#[test]
-fn a_file_that_is_imported_as_bytes_may_hold_any() {
-    let shell = shell_with_esbuild();
-    let (import, program) =
-        ("import table from './table.bin' with { type: 'bytes' };", source("on: { go: () => table.join() }"));
-    shell.write("table.bin", b"\xc3\x00\xfe\x80");
-    shell.write("p.ts", format!("{import}\n{program}"));
-    shell.prints("deploy p.ts");
-    assert_contains(shell.prints("post p/go"), "195,0,254,128");
-
-    shell.write("table.txt", b"\xc3\x00\xfe\x80");
-    let as_both = "import a from './table.txt' with { type: 'bytes' }; import table from './table.txt';";
-    shell.write("p.ts", format!("{as_both}\nconsole.log(a);\n{program}"));
-    assert_contains(stderr(&shell.run("deploy p.ts")), "table.txt, line 1: this is not UTF-8");
-}
-
-#[test]
-fn a_file_whose_only_import_is_a_call_is_bundled() {
-    let shell = shell_with_esbuild();
-    shell.write("word.ts", "export const word = 'found';");
-    shell.write("p.ts", source("on: { go: async () => (await import('./word')).word }"));
-    shell.prints("deploy p.ts");
-    assert_contains(shell.prints("post p/go"), "found");
-}
-
-#[test]
-fn an_imported_file_that_is_not_utf_8_is_refused() {
-    let shell = shell_with_esbuild();
-    shell.write("p.ts", format!("import word from './word.json';\n{}", source("on: { go: () => word }")));
-    shell.write("word.json", b"\n\"caf\xe9\"");
-    assert_contains(stderr(&shell.run("deploy p.ts")), "word.json, line 2: this is not UTF-8");
-    shell.write("word.json", "\"café\"");
-    shell.prints("deploy p.ts");
-    assert_contains(shell.prints("post p/go"), "café");
-}
-
-#[test]
-fn an_imported_text_is_checked_whatever_its_mark_or_suffix() {
-    let shell = shell_with_esbuild();
-    for (import, bytes) in [("./mail.txt", &b"\xff\xfeh\0i\0"[..]), ("./mail.txt?raw", b"caf\xe9")] {
-        shell.write("mail.txt", bytes);
-        shell.write("p.ts", format!("import mail from '{import}';\n{}", source("on: { go: () => mail }")));
-        assert_contains(stderr(&shell.run("deploy p.ts")), "mail.txt, line 1: this is not UTF-8");
-    }
-    shell.write("mail.txt", "\u{feff}café");
-    shell.prints("deploy p.ts");
-    assert_contains(shell.prints("post p/go"), "\"café\"");
-}
-
 #[test]
 fn a_closed_output_ends_only_the_commands_that_just_print() {
     let shell = Shell::new();

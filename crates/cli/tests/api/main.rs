@@ -4,6 +4,7 @@ mod backlog;
 mod backups;
 mod bad_input;
 mod buckets;
+mod bundles;
 mod causes;
 mod clocks;
 mod cluster_up;

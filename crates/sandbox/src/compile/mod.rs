@@ -7,6 +7,7 @@ mod language;
 mod nameless;
 mod namespaces;
 mod origin;
+mod parts;
 mod print;
 mod renewal;
 mod strip;
@@ -26,6 +27,7 @@ use tidewell_model::schedule::Schedule;
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{CodeHash, DocId, Json, Name, Text};
 
+pub use parts::for_bundler;
 pub use renewal::{Renewals, STAMP};
 pub use worker::Workers;
 

@@ -6,12 +6,13 @@ use std::path::Path;
 
 use oxc::allocator::Allocator;
 use oxc::ast::AstKind;
-use oxc::ast::ast::{Argument, ImportOrExportKind, StringLiteral};
+use oxc::ast::ast::{Argument, ImportOrExportKind, Program, StringLiteral};
 use oxc::ast_visit::{Visit, walk};
+use oxc::codegen::CodegenReturn;
 use oxc::diagnostics::Diagnostics;
 use oxc::semantic::SemanticBuilder;
 use oxc::span::{GetSpan, Span};
-use oxc::transformer::{TransformOptions, Transformer};
+use oxc::transformer::{JsxOptions, TransformOptions, Transformer};
 use serde::{Deserialize, Serialize};
 use tidewell_model::ids::excerpt;
 use tidewell_model::limits::SOURCE_NESTING;
@@ -45,10 +46,8 @@ pub fn strip(source: &str) -> Result<Stripped, CompileError> {
 }
 
 fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError> {
-    let path = Path::new(SOURCE_NAME);
     let arena = Allocator::default();
-    let refuse = |(span, message): Fault| error_at(source, span.start as usize, message.into());
-    let parsed = language::parse(&arena, source, origin).map_err(refuse)?;
+    let parsed = language::parse(&arena, source, origin).map_err(|fault| refusal(source, fault))?;
     first_error(source, &parsed.diagnostics)?;
     let mut program = parsed.program;
 
@@ -58,10 +57,22 @@ fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError
         return Err(error_at(source, span.start as usize, message));
     }
 
-    nameless::keep(&arena, &mut program);
+    let output = lower(&arena, &mut program, source)?;
+    let map = origin.extend(output.map.expect("a source map was asked for"));
+    Ok(Stripped { source_map: map.to_json_string(), javascript: output.code + renewal::STAMP })
+}
+
+/// Prints it without types, and with plain code for its enums and namespaces.
+pub fn lower<'a>(
+    arena: &'a Allocator,
+    program: &mut Program<'a>,
+    source: &str,
+) -> Result<CodegenReturn<'a>, CompileError> {
+    let refuse = |fault| refusal(source, fault);
+    nameless::keep(arena, program);
 
     let mut analysis =
-        SemanticBuilder::new_compiler().with_enum_eval(true).with_check_syntax_error(true).build(&program);
+        SemanticBuilder::new_compiler().with_enum_eval(true).with_check_syntax_error(true).build(program);
     let scoping = analysis.semantic.into_scoping();
     let declarations: HashSet<_> = scoping.symbol_ids().map(|it| scoping.symbol_span(it).start).collect();
     // Oxc says this of a mere read in a pattern's default too. The engine refuses the real assignments.
@@ -70,19 +81,21 @@ fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError
             || it.labels.iter().any(|label| declarations.contains(&label.offset()))
     });
     first_error(source, &analysis.diagnostics)?;
-    let members = MemberUses::find(&program, &scoping).map_err(refuse)?;
-    let unknowns = enums::Unknowns::find(&program).map_err(refuse)?;
-    let transformer = Transformer::new(&arena, path, &TransformOptions::default());
-    first_error(source, &transformer.build_with_scoping(scoping, &mut program).diagnostics)?;
-    members.qualify(&arena, &mut program);
-    unknowns.guard(&arena, &mut program);
-
-    let output = print(&arena, &mut program)?;
-    let map = origin.extend(output.map.expect("a source map was asked for"));
-    Ok(Stripped { source_map: map.to_json_string(), javascript: output.code + renewal::STAMP })
+    let members = MemberUses::find(program, &scoping).map_err(refuse)?;
+    let unknowns = enums::Unknowns::find(program).map_err(refuse)?;
+    let options = TransformOptions { jsx: JsxOptions::disable(), ..TransformOptions::default() };
+    let transformer = Transformer::new(arena, Path::new(SOURCE_NAME), &options);
+    first_error(source, &transformer.build_with_scoping(scoping, program).diagnostics)?;
+    members.qualify(arena, program);
+    unknowns.guard(arena, program);
+    print(arena, program)
 }
 
-fn first_error(source: &str, diagnostics: &Diagnostics) -> Result<(), CompileError> {
+fn refusal(source: &str, (span, message): Fault) -> CompileError {
+    error_at(source, span.start as usize, message.into())
+}
+
+pub fn first_error(source: &str, diagnostics: &Diagnostics) -> Result<(), CompileError> {
     let Some(error) = diagnostics.errors().next() else { return Ok(()) };
     let label = error.labels.iter().find(|label| label.primary()).or(error.labels.first());
     let message = &error.message[..error.message.floor_char_boundary(1024)];

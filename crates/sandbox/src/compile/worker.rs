@@ -22,7 +22,7 @@ use super::strip::{self, Stripped};
 
 const WORKER_VARIABLE: &str = "TIDEWELL_COMPILE_WORKER";
 const MAX_WORKERS: usize = 4;
-const STACK_BYTES: usize = 64 << 20;
+pub(super) const STACK_BYTES: usize = 64 << 20;
 const CPU_LIMIT: Duration = Duration::from_secs(3);
 const MEMORY_LIMIT_BYTES: u64 = 384 << 20;
 /// A worker that has grown beyond this is not kept.

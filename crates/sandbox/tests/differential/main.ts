@@ -58,6 +58,7 @@ if (topic === "language") {
     platform: "browser",
     conditions: ["workerd", "worker", "production", "module"],
     define: { "process.env.NODE_ENV": '"production"' },
+    keepNames: true,
     sourcemap: "inline",
     sourcesContent: false,
     write: false,

@@ -33,7 +33,14 @@ fn esbuild(folder: &Path) -> Arc<Code> {
     let packages = concat!(env!("CARGO_MANIFEST_DIR"), "/../../node_modules");
     let mut esbuild = Command::new(format!("{packages}/.bin/esbuild"));
     esbuild.current_dir(folder).env("NODE_PATH", packages);
-    esbuild.args(["entry.js", "--bundle", "--format=esm", "--sourcemap=inline", "--sources-content=false"]);
+    esbuild.args([
+        "entry.js",
+        "--bundle",
+        "--format=esm",
+        "--keep-names",
+        "--sourcemap=inline",
+        "--sources-content=false",
+    ]);
     compile(str::from_utf8(&esbuild.output().expect("this test needs `npm ci`").stdout).unwrap())
 }
 

@@ -1,0 +1,100 @@
+//! Programs of several files, which the command bundles.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::shell::Shell;
+use crate::support::{assert_contains, source, stderr, stdout};
+
+fn shell_with_esbuild() -> Shell {
+    let shell = Shell::new();
+    let packages = concat!(env!("CARGO_MANIFEST_DIR"), "/../../node_modules");
+    std::os::unix::fs::symlink(packages, shell.folder.path().join("node_modules")).unwrap();
+    shell
+}
+
+#[test]
+fn a_file_that_is_imported_as_bytes_may_hold_any() {
+    let shell = shell_with_esbuild();
+    let (import, program) =
+        ("import table from './table.bin' with { type: 'bytes' };", source("on: { go: () => table.join() }"));
+    shell.write("table.bin", b"\xc3\x00\xfe\x80");
+    shell.write("p.ts", format!("{import}\n{program}"));
+    shell.prints("deploy p.ts");
+    assert_contains(shell.prints("post p/go"), "195,0,254,128");
+
+    shell.write("table.txt", b"\xc3\x00\xfe\x80");
+    let as_both = "import a from './table.txt' with { type: 'bytes' }; import table from './table.txt';";
+    shell.write("p.ts", format!("{as_both}\nconsole.log(a);\n{program}"));
+    assert_contains(stderr(&shell.run("deploy p.ts")), "table.txt, line 1: this is not UTF-8");
+}
+
+#[test]
+fn a_file_whose_only_import_is_a_call_is_bundled() {
+    let shell = shell_with_esbuild();
+    shell.write("word.ts", "export const word = 'found';");
+    shell.write("p.ts", source("on: { go: async () => (await import('./word')).word }"));
+    shell.prints("deploy p.ts");
+    assert_contains(shell.prints("post p/go"), "found");
+}
+
+#[test]
+fn an_imported_file_that_is_not_utf_8_is_refused() {
+    let shell = shell_with_esbuild();
+    shell.write("p.ts", format!("import word from './word.json';\n{}", source("on: { go: () => word }")));
+    shell.write("word.json", b"\n\"caf\xe9\"");
+    assert_contains(stderr(&shell.run("deploy p.ts")), "word.json, line 2: this is not UTF-8");
+    shell.write("word.json", "\"café\"");
+    shell.prints("deploy p.ts");
+    assert_contains(shell.prints("post p/go"), "café");
+}
+
+#[test]
+fn an_imported_text_is_checked_whatever_its_mark_or_suffix() {
+    let shell = shell_with_esbuild();
+    for (import, bytes) in [("./mail.txt", &b"\xff\xfeh\0i\0"[..]), ("./mail.txt?raw", b"caf\xe9")] {
+        shell.write("mail.txt", bytes);
+        shell.write("p.ts", format!("import mail from '{import}';\n{}", source("on: { go: () => mail }")));
+        assert_contains(stderr(&shell.run("deploy p.ts")), "mail.txt, line 1: this is not UTF-8");
+    }
+    shell.write("mail.txt", "\u{feff}café");
+    shell.prints("deploy p.ts");
+    assert_contains(shell.prints("post p/go"), "\"café\"");
+}
+
+#[test]
+fn a_bundle_keeps_names_and_enums_and_the_lines_of_their_files() {
+    let shell = shell_with_esbuild();
+    shell.write("first.ts", "export const FIRST = 100; export type Id = string;");
+    let status = "import { FIRST, Id } from './first';\ntype Other = Id;\n
+        export enum Status { Open = FIRST, Paid }
+        export function fail() { throw new Error('no') }
+        export const unused = () => <b />;";
+    shell.write("the status.tsx", status);
+    let paid = "class Paid { static make() { return new Paid() } }";
+    let program = source("on: { go: () => [Status.Paid, Paid.make().constructor.name], fail }");
+    shell.write("p.ts", format!("import {{ Status, fail }} from './the status';\n{paid}\n{program}"));
+    shell.prints("deploy p.ts");
+    assert_eq!(shell.json("post p/go")["result"], json!([101, "Paid"]));
+    assert_contains(stderr(&shell.run("post p/fail")), "status.tsx:5:");
+}
+
+#[test]
+fn generated_programs_give_the_same_in_a_bundle_as_under_tsc_and_node() {
+    let shell = shell_with_esbuild();
+    shell.write("p.ts", "export { default } from './generated';");
+    for topic in ["typescript", "statements"] {
+        let mut node = Command::new(shell.folder.path().join("node_modules/.bin/tsx"));
+        node.args(["../sandbox/tests/differential/main.ts", topic, "1", "10"]).env("TZ", "UTC");
+        for line in stdout(&node.output().unwrap()).lines() {
+            let program: Value = serde_json::from_str(line).unwrap();
+            shell.write("generated.ts", program["source"].as_str().unwrap());
+            shell.prints("deploy p.ts");
+            let found = shell.json("post p/go 0");
+            for (at, expected) in program["runs"][0]["expected"].as_array().unwrap().iter().enumerate() {
+                assert_eq!(&found["result"][at], expected);
+            }
+        }
+    }
+}

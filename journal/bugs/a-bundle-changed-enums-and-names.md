@@ -1,0 +1,14 @@
+# A bundle changed enums and names
+
+**Found by** a tester of programs. Once a program imported anything, the members after `Open = FIRST` were `undefined`, and a class that mentioned itself was named `_Deposited`. Both were committed.
+
+**Cause.** esbuild stripped the types of bundled files, so the compiler's corrections never saw them. It also renames what would clash.
+
+**Fix.** The command gives esbuild the compiler's own output for each file with an enum or a namespace, and has it keep names. Other files are left to esbuild, so that `tsconfig.json` means what it did.
+Only esbuild's API takes such stand-ins, so a short script drives it. A page's script gets the same enums.
+
+**Cost.** Each bundle's hash changes once. Making a named function in a bundle takes one more call.
+
+**Still open.** esbuild turns a top-level `const` into `var`, so reading it too early gives `undefined` and no error.
+
+**Tests.** `a_bundle_keeps_names_and_enums_…`, and `generated_programs_give_the_same_in_a_bundle_…`, which sends the differential tests' programs through the command.
