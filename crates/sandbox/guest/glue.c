@@ -184,7 +184,11 @@ static int fixed_bytes(void *_, uint8_t *bytes, size_t length) {
 }
 
 // `Date` calls this, and the engine gets no other clock.
-static JSValue event_time(void) { return call_host(ctx, JS_UNDEFINED, 0, NULL, CallNow); }
+static JSValue event_time(void) {
+    JSValue now = call_host(ctx, JS_UNDEFINED, 0, NULL, CallNow);
+    int64_t ms;
+    return trial_ms && JS_IsNumber(now) && !JS_ToInt64(ctx, &ms, now) ? js_int64(ms + trial_ms) : now;
+}
 int gettimeofday(struct timeval *now, void *zone) { return *now = (struct timeval){1}, 0; }
 
 static JSValue evaluate(const char *source, const char *name, int kind) {
@@ -294,5 +298,7 @@ EXPORT(run) {
     checked(call_host(ctx, JS_UNDEFINED, 1, vc(&result), CallReturn));
     if (!JS_IsObject(idle_task) || JS_IsUndefined(entry)) return;
     int section = JS_VALUE_GET_INT(JS_GetPropertyUint32(ctx, entry, 0));
-    if ((has_returned = section == SectionOn || section == SectionOnChange)) run_jobs();
+    if (!(has_returned = section == SectionOn || section == SectionOnChange)) return;
+    run_jobs();
+    call_hook(HookFinish, 1, &result);
 }

@@ -35,6 +35,8 @@ static JSValue read_library(JSContext *realm, JSValueConst this, int count, JSVa
 static JSValue idle_task;
 // The handler has given its result, and the timers that it has left are being tried out.
 static bool has_returned;
+// How far the clock has moved for them.
+static int64_t trial_ms;
 
 static void refuse_if_lasting(int call) {
     if (call == CallSet || call == CallDelete || call == CallSend || call == CallCancel || call == CallRequest ||
@@ -42,8 +44,9 @@ static void refuse_if_lasting(int call) {
         checked(JS_ThrowTypeError(ctx, "a timer with a delay never fires, so this would be lost: use ctx.send with delayMs"));
 }
 
-// `whenIdle(task)` in the prelude.
+// `whenIdle(task, trial_ms)` in the prelude.
 static JSValue when_idle(JSContext *realm, JSValueConst this, int count, JSValueConst *arguments) {
     if (!JS_IsObject(idle_task)) idle_task = js_dup(arguments[0]);
+    if (count > 1) JS_ToInt64(ctx, &trial_ms, arguments[1]);
     return JS_UNDEFINED;
 }

@@ -2,8 +2,10 @@
 //!
 //! Each run behaves as if it evaluated its module afresh. If that evaluation asks nothing of the host,
 //! it must come out the same for every run in every space, and so a snapshot stands in for it.
+//! Only otherwise is the run charged for it, so that no outcome depends on what is cached.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use quick_cache::Weighter;
@@ -16,16 +18,20 @@ use tidewell_model::{CodeHash, DocId, EventError, Json, Name};
 use crate::Shared;
 use crate::calls::{Ending, Job, Task, exceeded};
 use crate::machine::{Export, Image, Loan, Machine, Pool, Snapshot};
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Mailbox, Stage};
 
 /// Copying in a snapshot of this size and undoing it costs about as much as changing machines.
 const MAX_COPIED_BYTES: usize = 48 << 10;
 
+const SHARDS: usize = 8;
+
 /// The sources that were used lately, ready to run.
 pub struct Modules {
-    cache: Cache<CodeHash, Module, ByBytes>,
-    /// A larger snapshot would push many others out.
-    max_snapshot_bytes: usize,
+    small: Cache<CodeHash, Module, ByBytes>,
+    /// Each of these would push many small ones out.
+    large: Cache<CodeHash, Module, ByBytes>,
+    /// Of each of the two.
+    bytes: usize,
 }
 
 struct Module {
@@ -46,8 +52,14 @@ impl Clone for Module {
 enum Prepared {
     Evaluated(Arc<Snapshot>),
     Resident(Arc<Image>),
-    /// Of a module that logs, reads the clock or draws random numbers as it is evaluated.
-    Bytecode(Bytes),
+    Bytecode(Bytecode),
+}
+
+#[derive(Clone)]
+struct Bytecode {
+    bytes: Bytes,
+    /// Set once it has logged, read the clock or drawn random numbers as it was evaluated.
+    needs_a_run: Arc<AtomicBool>,
 }
 
 #[derive(Clone)]
@@ -58,7 +70,7 @@ impl Weighter<CodeHash, Module> for ByBytes {
         let prepared = match &module.prepared {
             Prepared::Evaluated(snapshot) => snapshot.byte_len(),
             Prepared::Resident(image) => image.byte_len(),
-            Prepared::Bytecode(bytecode) => bytecode.len(),
+            Prepared::Bytecode(bytecode) => bytecode.bytes.len(),
         };
         (prepared + module.code.javascript.len() + module.code.source_map.len()) as u64
     }
@@ -66,16 +78,34 @@ impl Weighter<CodeHash, Module> for ByBytes {
 
 impl Modules {
     pub fn new(bytes: usize) -> Self {
-        const SHARDS: usize = 8;
-        let mut options = quick_cache::OptionsBuilder::new();
-        options.shards(SHARDS).estimated_items_capacity(8192).weight_capacity(bytes as u64);
-        let options = options.build().expect("all options are given");
-        let cache = Cache::with_options(options, ByBytes, Default::default(), Default::default());
-        Self { cache, max_snapshot_bytes: bytes / SHARDS / 2 }
+        let cache = |shards, items| {
+            let mut options = quick_cache::OptionsBuilder::new();
+            options.shards(shards).estimated_items_capacity(items).weight_capacity(bytes as u64);
+            let options = options.build().expect("all options are given");
+            Cache::with_options(options, ByBytes, Default::default(), Default::default())
+        };
+        Self { small: cache(SHARDS, 8192), large: cache(1, 2 * SHARDS), bytes }
+    }
+
+    fn get(&self, hash: &CodeHash) -> Option<Module> {
+        self.small.get(hash).or_else(|| self.large.get(hash))
+    }
+
+    fn keep(&self, job: &Job, prepared: Prepared) {
+        let Code { hash, javascript, source_map, manifest, .. } = &*job.code;
+        let (javascript, source_map, manifest) = (javascript.clone(), source_map.clone(), manifest.clone());
+        let code = Arc::new(Code { hash: *hash, source: String::new(), javascript, source_map, manifest });
+        let module = Module { code, prepared };
+        if ByBytes.weight(hash, &module) <= (self.bytes / SHARDS / 2) as u64 {
+            self.small.insert(*hash, module);
+        } else {
+            self.large.insert(*hash, module);
+            self.small.remove(hash);
+        }
     }
 
     pub fn code(&self, hash: &CodeHash) -> Option<Arc<Code>> {
-        let module = self.cache.get(hash)?;
+        let module = self.get(hash)?;
         // Whoever asks is about to run it.
         if let Prepared::Evaluated(snapshot) = &module.prepared {
             Needed::ByProgram.note_shared(&**snapshot);
@@ -133,7 +163,7 @@ async fn load(
     mailbox: Arc<Mailbox>,
 ) -> Result<(Loan<'_>, Prepared), Box<EventError>> {
     let modules = &pool.shared().modules;
-    let (code, prepared) = modules.cache.get(&job.code.hash).map(|it| (it.code, it.prepared)).unzip();
+    let (code, prepared) = modules.get(&job.code.hash).map(|it| (it.code, it.prepared)).unzip();
     // A stack must be read with the map of the code that ran.
     job.code = match code {
         Some(code) => code,
@@ -143,6 +173,9 @@ async fn load(
         if let Some(Prepared::Resident(image)) = &prepared { pool.lend_for(image) } else { pool.lend() };
     machine.begin(job, mailbox);
     let prepared = match prepared {
+        Some(Prepared::Bytecode(bytecode)) => {
+            Box::pin(evaluate_and_keep(&mut machine, modules, bytecode)).await?
+        }
         Some(prepared) => enter(&mut machine, &prepared).await.map(|()| prepared)?,
         None => Box::pin(prepare(&mut machine, modules)).await?,
     };
@@ -153,7 +186,7 @@ async fn enter(machine: &mut Machine, prepared: &Prepared) -> Result<(), Box<Eve
     match prepared.clone() {
         Prepared::Evaluated(snapshot) => machine.restore(snapshot).await,
         Prepared::Resident(image) => machine.hold(image).await,
-        Prepared::Bytecode(bytecode) => evaluate(machine, bytecode).await,
+        Prepared::Bytecode(bytecode) => evaluate(machine, &bytecode).await,
     }
 }
 
@@ -163,30 +196,46 @@ async fn perform(machine: &mut Machine) -> Ending {
 }
 
 async fn renew(shared: &Shared, code: Arc<Code>, mailbox: &Mailbox) -> Arc<Code> {
-    mailbox.lock().is_compiling = true;
+    mailbox.lock().stage = Stage::Compiling;
     shared.renewals.renew(&shared.workers, code).await
 }
 
-async fn evaluate(machine: &mut Machine, bytecode: Bytes) -> Result<(), Box<EventError>> {
-    machine.run().input = bytecode;
-    machine.call(Export::Load).await
+async fn evaluate(machine: &mut Machine, bytecode: &Bytecode) -> Result<(), Box<EventError>> {
+    let run = machine.run();
+    run.input = bytecode.bytes.clone();
+    if !bytecode.needs_a_run.load(Relaxed) {
+        run.module_needs_a_run = Some(bytecode.needs_a_run.clone());
+        run.mailbox.lock().stage = Stage::Evaluating;
+    }
+    machine.call(Export::Load).await?;
+    machine.run().module_needs_a_run = None;
+    machine.run().mailbox.lock().stage = Stage::Running;
+    Ok(())
 }
 
 /// Evaluates a module that is not in the cache, and puts it there.
 async fn prepare(machine: &mut Machine, modules: &Modules) -> Result<Prepared, Box<EventError>> {
-    let bytecode = compile(machine).await?;
-    evaluate(machine, bytecode.clone()).await?;
-    // The code of a source that is being described has no manifest yet, so it must not be handed out.
-    if matches!(machine.run().job.task, Task::Describe) {
-        return Ok(Prepared::Bytecode(bytecode));
+    // A deploy holds the top level to a run's limits. Its code has no manifest yet, so it must not be handed out.
+    let is_deploy = matches!(machine.run().job.task, Task::Describe);
+    let bytecode = Bytecode { bytes: compile(machine).await?, needs_a_run: Arc::new(is_deploy.into()) };
+    if !is_deploy {
+        // At once, since the evaluation may fail or be cut off.
+        modules.keep(&machine.run().job, Prepared::Bytecode(bytecode.clone()));
     }
-    // Each run's log has the lines of the top level.
-    let captured = if machine.run().has_logged { None } else { capture(machine, modules.max_snapshot_bytes) };
-    let prepared = captured.unwrap_or(Prepared::Bytecode(bytecode));
-    let Code { hash, javascript, source_map, manifest, .. } = &*machine.run().job.code;
-    let (javascript, source_map, manifest) = (javascript.clone(), source_map.clone(), manifest.clone());
-    let code = Arc::new(Code { hash: *hash, source: String::new(), javascript, source_map, manifest });
-    modules.cache.insert(*hash, Module { code, prepared: prepared.clone() });
+    evaluate_and_keep(machine, modules, bytecode).await
+}
+
+async fn evaluate_and_keep(
+    machine: &mut Machine,
+    modules: &Modules,
+    bytecode: Bytecode,
+) -> Result<Prepared, Box<EventError>> {
+    evaluate(machine, &bytecode).await?;
+    // A quarter is left for its code.
+    let captured =
+        if bytecode.needs_a_run.load(Relaxed) { None } else { capture(machine, modules.bytes / 4 * 3) };
+    let Some(prepared) = captured else { return Ok(Prepared::Bytecode(bytecode)) };
+    modules.keep(&machine.run().job, prepared.clone());
     Ok(prepared)
 }
 
@@ -203,10 +252,28 @@ fn capture(machine: &mut Machine, max_bytes: usize) -> Option<Prepared> {
 async fn compile(machine: &mut Machine) -> Result<Bytes, Box<EventError>> {
     let run = machine.run();
     run.input = [run.job.code.javascript.as_bytes(), b"\0"].concat().into();
-    run.mailbox.lock().is_compiling = true;
+    run.mailbox.lock().stage = Stage::Compiling;
     machine.call(Export::Compile).await?;
-    machine.run().mailbox.lock().is_compiling = false;
+    machine.run().mailbox.lock().stage = Stage::Running;
     // Keeps the parser's garbage out of the snapshot.
     machine.reset()?;
     Ok(machine.run().input.clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::run::Runner;
+
+    use super::*;
+    use crate::{Config, Sandbox};
+
+    #[test]
+    fn a_large_top_level_is_kept() {
+        let sandbox = Sandbox::new(Config { code_cache_bytes: 32 << 20, ..Config::new([0; 32], 1) }).unwrap();
+        let source =
+            "const table = new Uint8Array(12e6).fill(7); export default { on: { go: () => table[0] } }";
+        let code = Arc::new(sandbox.compile(source).unwrap());
+        sandbox.runner().prepare(&code);
+        assert!(matches!(sandbox.0.modules.get(&code.hash).unwrap().prepared, Prepared::Resident(_)));
+    }
 }

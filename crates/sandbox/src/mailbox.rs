@@ -59,7 +59,18 @@ pub struct Letters {
     pub held_bytes: usize,
     pub fiber_stack: FiberStack,
     pub size: Size,
-    pub is_compiling: bool,
+    pub stage: Stage,
+    /// The module's top level has turned out to be part of each run.
+    pub owes_evaluation: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    Compiling,
+    /// Of a top level that so far is the same for every run.
+    Evaluating,
+    #[default]
+    Running,
 }
 
 /// A runner lets one run at a time grow large, or runs that were admitted small could all grow at once.

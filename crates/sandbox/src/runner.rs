@@ -15,7 +15,7 @@ use tidewell_model::{CodeHash, HashSet};
 use crate::calls::{Ending, Job, Task, exceeded};
 use crate::cpu_meter::{CpuMeter, thread_cpu_time};
 use crate::machine::Pool;
-use crate::mailbox::{self, Mailbox, Size};
+use crate::mailbox::{self, Mailbox, Size, Stage};
 use crate::{Shared, abi, course, growth, ticker};
 
 /// A run gives way at the first tick after this long.
@@ -29,7 +29,7 @@ pub(crate) const CHEAP_RUN: Duration = Duration::from_micros(100);
 /// About what a small paused run keeps resident: its machine, and its fiber's stack.
 pub(crate) const PAUSED_RUN_BYTES: usize = 640 << 10;
 
-/// Compiling has a limit of its own, since only the run that finds the cache cold does it.
+/// Compiling, with a top level that can be reused, has a limit of its own, since only a run that finds the cache cold does it.
 const COMPILE_CPU: Duration = Duration::from_secs(20);
 
 pub struct SandboxRunner {
@@ -50,8 +50,9 @@ pub struct Paused {
     mailbox: Arc<Mailbox>,
     cpu_limit: Duration,
     cpu_used: Duration,
-    /// The part of that which went into compiling.
+    /// The parts of that which went into compiling, and into a top level that seemed to be reusable.
     compile_cpu: Duration,
+    evaluation_cpu: Duration,
     was_forgiven: bool,
     /// What deep calls have added to its stacks.
     stack_bytes: usize,
@@ -116,6 +117,7 @@ impl SandboxRunner {
                 cpu_limit,
                 cpu_used: Duration::ZERO,
                 compile_cpu: Duration::ZERO,
+                evaluation_cpu: Duration::ZERO,
                 was_forgiven: false,
                 stack_bytes: 0,
                 claim: None,
@@ -172,7 +174,7 @@ impl Runner for SandboxRunner {
             return Step::Preempted(run);
         }
         self.meter.begin(began, run.cpu_used, thread_cpu_time);
-        let (was_compiling, loaded_before) = (run.mailbox.lock().is_compiling, host.time_loading());
+        let (stage, loaded_before) = (run.mailbox.lock().stage, host.time_loading());
         let halt = self.shared.ticker.during(&self.flag, || run.advance(host, began + SLICE));
         let took = began.elapsed();
         self.time_spent += took;
@@ -182,10 +184,15 @@ impl Runner for SandboxRunner {
         // A question is put again after each wait, and how often depends on the cache and the loads. So only the
         // call that answers it counts, and the first, whose results the host may keep for the others.
         if !matches!(halt, Halt::StillBlocked) {
-            run.charge(cpu_took, was_compiling);
+            run.charge(cpu_took, stage);
         }
-        self.last_run_cpu = run.cpu_used - run.compile_cpu;
+        let owes = !run.evaluation_cpu.is_zero() && run.mailbox.lock().owes_evaluation;
+        let preparing = run.compile_cpu + if owes { Duration::ZERO } else { run.evaluation_cpu };
+        self.last_run_cpu = run.cpu_used - preparing;
+        let is_over = self.limits_cpu && self.last_run_cpu > run.cpu_limit;
         let pause = match halt {
+            // It would not have got this far, had it been charged from the start.
+            Halt::Ended(_) if owes && is_over => Step::Preempted,
             Halt::Ended(ending) => return run.finish(ending),
             Halt::Blocked | Halt::StillBlocked => {
                 run.mailbox.lock().size = Size::Small;
@@ -193,10 +200,10 @@ impl Runner for SandboxRunner {
             }
             Halt::Preempted => Step::Preempted,
         };
-        if self.limits_cpu && self.last_run_cpu > run.cpu_limit {
+        if is_over {
             let limit = format!("{} ms of CPU time", run.cpu_limit.as_millis());
             return run.finish(Err(exceeded(limit)));
-        } else if run.compile_cpu > COMPILE_CPU {
+        } else if preparing > COMPILE_CPU {
             return run.finish(Err(exceeded(format!("{} s of CPU time to compile", COMPILE_CPU.as_secs()))));
         }
         // A cheap run has had no time to touch many new pages.
@@ -211,14 +218,16 @@ impl Runner for SandboxRunner {
 }
 
 impl Paused {
-    fn charge(&mut self, mut cpu: Duration, was_compiling: bool) {
+    fn charge(&mut self, mut cpu: Duration, stage_before: Stage) {
         let most = (self.cpu_limit / FORGIVEN_BEYOND_ONE_IN).max(3 * SLICE);
         if cpu > most && !mem::replace(&mut self.was_forgiven, true) {
             cpu = most;
         }
         self.cpu_used += cpu;
-        if was_compiling || self.mailbox.lock().is_compiling {
-            self.compile_cpu += cpu;
+        match stage_before.min(self.mailbox.lock().stage) {
+            Stage::Compiling => self.compile_cpu += cpu,
+            Stage::Evaluating => self.evaluation_cpu += cpu,
+            Stage::Running => {}
         }
     }
 

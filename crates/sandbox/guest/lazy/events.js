@@ -167,11 +167,11 @@ class AbortSignal extends EventTarget {
   static abort(reason = undefined) {
     return abort(new AbortSignal(INTERNAL), reason);
   }
-  /** No time passes in a run, and such a timeout keeps nothing waiting. */
+  /** No time passes in a run, so even 1 ms is a delay. */
   static timeout(delay) {
     const signal = new AbortSignal(INTERNAL);
-    if (delay < 1)
-      setTimeout(() => abort(signal, new DOMException("The operation timed out", "TimeoutError")));
+    const expire = () => abort(signal, new DOMException("The operation timed out", "TimeoutError"));
+    setTimeout(expire, delay < 1 ? 0 : Math.max(delay, 2));
     return signal;
   }
   static any([...sources]) {

@@ -1,10 +1,14 @@
 // Timers and `performance`. Time stands still in a run, so a timer with no delay runs once the microtasks are done,
-// and any other is dropped. That must lose nothing, so it is first tried out, after the handler has given its result.
+// and any other is dropped. That must lose nothing, so it is first tried out, after the handler has given its result,
+// under a clock that moves.
 // glue.c fails the run if it then does anything that would outlast the run's memory.
 
 /** Node.js makes any shorter delay this one, so packages give it to mean none. */
 const NO_DELAY_MS = 1;
-const TRIAL_ROUNDS = 10;
+/** How many turns of an interval are tried out. Twice as many timers may each set the next. */
+const TRIAL_TURNS = 100;
+/** An interval's last turn is this much later, so that it sees any deadline pass and all that other timers did. */
+const YEAR_MS = 365 * 86_400_000;
 
 const due = new Map();
 /** Each has the error that it may fail the run with, which says where it was set. */
@@ -12,16 +16,35 @@ const waiting = new Map();
 let lastId = 0;
 let trials;
 
+/** The turns that are yet to be tried out, latest first, and the one that was tried last. */
+let agenda, tried;
+
 function* tryWaiting() {
-  for (let round = 0; round < TRIAL_ROUNDS; round++) {
-    for (const [id, { task, repeats }] of [...waiting]) {
-      if (!waiting.has(id)) continue;
-      if (!repeats) waiting.delete(id);
-      yield task();
-    }
+  agenda = Array.from(waiting, ([id, { delay }]) => ({ id, at: delay, turn: 1 }));
+  agenda.sort((a, b) => b.at - a.at || b.id - a.id);
+  while (agenda.length > 0) {
+    tried = agenda.pop();
+    const { id, at, turn } = tried;
+    const timer = waiting.get(id);
+    if (!timer) continue;
+    if (turn > 2 * TRIAL_TURNS) throw timer.error;
+    if (!timer.repeats) waiting.delete(id);
+    else if (turn < TRIAL_TURNS) plan(id);
+    whenIdle(runTask, at);
+    yield timer.task();
   }
-  // One that sets itself again and again, as a debounce does, may be waiting for the clock.
-  for (const { error, repeats } of waiting.values()) if (!repeats) throw error;
+}
+
+function plan(id) {
+  const [{ delay, repeats }, turn] = [waiting.get(id), tried.turn + 1];
+  const at = tried.at + delay + (repeats && turn === TRIAL_TURNS ? YEAR_MS : 0);
+  let [low, high] = [0, agenda.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    if (agenda[middle].at > at) low = middle + 1;
+    else high = middle;
+  }
+  agenda.splice(low, 0, { id, at, turn });
 }
 
 /** Says whether there was one. */
@@ -42,9 +65,12 @@ function schedule(callback, values, delay, repeats) {
   whenIdle(runTask);
   const timer = { task: () => callback(...values), repeats };
   const advice = "a run cannot wait for a timer: clear it before the run ends, or use ctx.send with delayMs";
-  if (delay > NO_DELAY_MS) waiting.set(++lastId, { ...timer, error: new TypeError(advice) });
-  else due.set(++lastId, timer);
-  return lastId;
+  const id = ++lastId;
+  if (delay > NO_DELAY_MS) {
+    waiting.set(id, { ...timer, delay: Math.min(delay, YEAR_MS), error: new TypeError(advice) });
+    if (tried) plan(id);
+  } else due.set(id, timer);
+  return id;
 }
 
 function clear(id) {
@@ -75,7 +101,7 @@ const exported = {
   clearInterval: clear,
   clearImmediate: clear,
   performance: {
-    now: () => 0,
+    now: () => tried?.at ?? 0,
     get timeOrigin() {
       return Date.now();
     },

@@ -17,6 +17,7 @@ mod web_url;
 
 use std::mem;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use tidewell_model::ids::excerpt;
@@ -45,7 +46,8 @@ pub struct Run {
     pub input: Bytes,
     /// The guest has neither learnt anything about this run nor done anything in it but log.
     pub is_untouched: bool,
-    pub has_logged: bool,
+    /// To be set if the module that is being evaluated logs or asks anything of this run.
+    pub module_needs_a_run: Option<Arc<AtomicBool>>,
     /// Its last call has blocked, and it may make no other before it has waited.
     pub must_wait: bool,
     /// Where the guest says that its heap ended when the module had been evaluated. `None` until then.
@@ -68,7 +70,7 @@ impl Run {
             mailbox,
             input: Bytes::new(),
             is_untouched: true,
-            has_logged: false,
+            module_needs_a_run: None,
             must_wait: false,
             heap_end: None,
             failure: None,
@@ -222,7 +224,10 @@ impl Run {
             return within(arguments.len(), text::CALL_BYTES, "bytes of text for a URL, a key or Intl");
         }
         self.is_untouched &= call == Log;
-        self.has_logged |= call == Log;
+        if let Some(needs_a_run) = self.module_needs_a_run.take() {
+            needs_a_run.store(true, Relaxed);
+            self.mailbox.lock().owes_evaluation = true;
+        }
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! Programs as their authors meet them.
 
+mod cold_runs;
 mod compiling;
 mod context;
 mod differential;

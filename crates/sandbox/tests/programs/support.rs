@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
+use tidewell_model::bounds::Bounds;
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::index::IndexQuery;
@@ -103,6 +104,7 @@ pub struct Space {
     pub docs: Documents,
     /// What the next handler gets.
     pub event: Event,
+    pub bounds: Bounds,
 }
 
 impl Space {
@@ -123,7 +125,13 @@ impl Space {
             reply_to: None,
             cause: Default::default(),
         };
-        Self { name: name("acme"), runner: SANDBOX.runner(), docs: Documents::default(), event }
+        Self {
+            name: name("acme"),
+            runner: SANDBOX.runner(),
+            docs: Documents::default(),
+            event,
+            bounds: Bounds::default(),
+        }
     }
 
     /// Its runs have no limit of CPU time.
@@ -148,7 +156,7 @@ impl Space {
             config,
             code,
             entry,
-            bounds: tidewell_model::bounds::Bounds::NONE,
+            bounds: &self.bounds,
         };
         self.runner.start(spec, &mut self.docs)
     }
@@ -182,7 +190,7 @@ impl Space {
             config: &Json::NULL,
             code,
             entry,
-            bounds: tidewell_model::bounds::Bounds::NONE,
+            bounds: Bounds::NONE,
         };
         let step = self.runner.start(spec, &mut self.docs);
         self.finish(step)

@@ -29,12 +29,20 @@ fn a_timer_with_a_delay_fails_its_run_if_anything_would_be_lost() {
         "setTimeout(() => ctx.request('https://a.example'), 50)",
         "setTimeout(() => ctx.reject('slow'), 50)",
         "setTimeout(() => console.log('later'), 50)",
-        "const end = Date.now() + 50; (function wait() { if (Date.now() < end) setTimeout(wait, 50) })()",
+        "const end = Date.now() + 50; (function wait() { Date.now() < end ? setTimeout(wait, 9) : ctx.set('a', 1) })()",
+        "(function again() { setTimeout(again, 50) })()",
+        "setTimeout(() => clearInterval(beat), 60000); const beat = setInterval(() => ctx.set('a', 1), 1000)",
+        "let rows = 0; setTimeout(() => rows && ctx.set('a', 1), 500); setTimeout(() => rows++, 100)",
+        "const due = Date.now() + 864e5; setInterval(() => Date.now() >= due && ctx.set('a', 1), 1000)",
+        "setInterval(() => performance.now() > 3000 && ctx.set('a', 1), 1000)",
+        "let turns = 0; setInterval(() => ++turns > 60 && ctx.delete('a'), 50)",
+        "AbortSignal.timeout(5000).onabort = () => ctx.set('a', 1)",
     ] {
         let error = space.error(body);
         assert!(error.message.contains("ctx.send with delayMs"), "{error:?}");
         assert!(error.stack.is_some_and(|stack| stack.contains("program.ts:1")), "{body}");
     }
+    assert_eq!(space.error("setTimeout(async () => { throw new Error('late') }, 50)").message, "late");
     let guarded = "const guard = setTimeout(() => ctx.reject('slow'), 9);
         return new Promise(setImmediate).then(() => clearTimeout(guard))";
     assert_eq!(space.result(guarded), "null");
@@ -58,6 +66,14 @@ fn timers_that_only_tend_memory_fail_nothing_and_change_no_result() {
         assert_eq!(space.handle(&code).outcome.unwrap().to_string(), r#"{"a":1}"#);
         assert_eq!(space.derive(&code).outcome.unwrap().to_string(), r#"{"a":1}"#);
     }
+}
+
+#[test]
+fn known_issue_an_interval_that_counts_over_a_hundred_turns_before_it_writes_is_dropped() {
+    assert_eq!(
+        Space::new().result("let turns = 0; setInterval(() => ++turns > 100 && ctx.set('a', 1), 50)"),
+        "null"
+    );
 }
 
 #[test]
