@@ -23,6 +23,7 @@ mod events;
 mod failed_restores;
 mod following;
 mod full_disk;
+mod full_space;
 mod globals;
 mod guards;
 mod handlers;

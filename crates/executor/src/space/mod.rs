@@ -63,6 +63,8 @@ pub struct Start {
     pub min_seq: Seq,
     /// The change rows up to `min_seq` cannot be read, so they may have changed anything.
     pub changes_lost: bool,
+    /// The store has refused derived values or rows of indexes for want of room.
+    pub lacks_room: bool,
 }
 
 /// A space's part of its executor's stats.
@@ -122,6 +124,9 @@ impl Space {
             committer: Committer::default(),
             tally: usage::Tally::default(),
         };
+        if start.lacks_room {
+            space.graph.stop_growing(cx.now);
+        }
         space.start_opening(start);
         space
     }

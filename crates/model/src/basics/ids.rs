@@ -145,6 +145,11 @@ impl DocId {
         self.starts_with(INDEX_ROWS)
     }
 
+    /// Whether this row of an index only says what is left to do. A new scan makes up for the loss of any of those.
+    pub fn is_note_of_index(&self) -> bool {
+        self.splitn(3, '/').nth(2).is_some_and(|rest| rest.starts_with(['s', 't']))
+    }
+
     pub fn is_derived(&self) -> bool {
         self.starts_with('@')
     }

@@ -33,6 +33,10 @@ impl IdRange {
             && self.below.as_ref().is_none_or(|below| id < below.as_str())
     }
 
+    pub fn text_bytes(&self) -> usize {
+        self.prefix.len() + self.above.iter().chain(&self.below).map(|bound| bound.len()).sum::<usize>()
+    }
+
     /// Whether a deploy of the program can add to a listing of this range, or take from it.
     pub fn may_hold_values_of(&self, program: &str) -> bool {
         let start = format!("@{program}/");
@@ -55,6 +59,15 @@ pub enum Input {
     /// A document, present or absent, or another derived value.
     Doc(DocId),
     Range(Box<IdRange>),
+}
+
+impl Input {
+    pub fn text_bytes(&self) -> usize {
+        match self {
+            Self::Doc(id) => id.len(),
+            Self::Range(range) => range.text_bytes(),
+        }
+    }
 }
 
 /// Everything that a wave's runs rest on, what they read through derived values included. If they write, the
@@ -89,6 +102,24 @@ pub struct Delta {
 
 /// What a derived value holds.
 pub type DerivedValue = Result<Json, Box<EventError>>;
+
+/// A derived value, or the list of its inputs, takes no more than its rows do anyway up to this size.
+const SMALL_VALUE_BYTES: usize = 256;
+/// A run's result or error of up to this size is kept even in a full space.
+const SMALL_OUTCOME_BYTES: usize = 4 << 10;
+
+/// The size of a derived value, or of an event's outcome.
+pub fn value_bytes(value: &DerivedValue) -> usize {
+    match value {
+        Ok(json) => json.byte_len(),
+        Err(error) => postcard::experimental::serialized_size(error).expect("errors encode"),
+    }
+}
+
+/// What it adds to a space when a derived value, or the list of its inputs, goes from one size to another.
+pub fn growth_of_value(old: usize, new: usize) -> i64 {
+    new.max(SMALL_VALUE_BYTES) as i64 - old.max(SMALL_VALUE_BYTES) as i64
+}
 
 /// A change to one stored derived value. What is `None` stays as it is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,6 +189,12 @@ pub struct Handled {
     pub was_parked: bool,
     /// It has failed only because the store had called the space full.
     pub lacked_room: bool,
+}
+
+/// Whether a run that sets no document needs room all the same.
+pub fn needs_room(outcome: &Outcome, effects: &[Effect]) -> bool {
+    value_bytes(outcome) > SMALL_OUTCOME_BYTES
+        || effects.iter().any(|it| !matches!(it, Effect::Cancel { .. }))
 }
 
 /// In place of a count of stale marks: they did not all fit the wave, so any derived value or index may be stale.
@@ -246,6 +283,11 @@ impl Wave {
         Some(wave)
     }
 
+    pub fn has_runs_that_add(&self) -> bool {
+        self.writes.iter().any(|write| write.value.is_some())
+            || self.handled.iter().any(|run| needs_room(&run.outcome, &run.effects))
+    }
+
     /// The updates and logs of derived values that could have been left for a later wave.
     pub fn derived_items(&self) -> usize {
         let updates = self.derived.iter().filter(|update| !matches!(update, DerivedUpdate::Row { .. }));
@@ -272,11 +314,11 @@ pub enum Verdict {
     /// With the triggers, replies and failures that follow from them, its runs are too much for one
     /// commit. The executor must send fewer. One run alone gets this only for its triggers, and must fail.
     TooLarge,
-    /// The space is over its limit of size, so only runs that fail can commit.
+    /// The space is over its limit of size, so only runs that add nothing can commit.
     Full,
     /// Beside its runs' triggers, there is room only for those of this many of its derived updates.
     TooManyValues { fitting: u32 },
-    /// No store gives this, but a header that 0.2.0 stored may hold it.
+    /// The space, or a disk, has no room for what its derived updates from this one on would add.
     ValueTooLarge { at: u32 },
     /// Its derived values, marks and logs make it too much for one commit. The executor must send fewer.
     TooMuchDerived,

@@ -233,7 +233,7 @@ pub struct OutboxEnds {
 pub struct Size {
     pub counted: u64,
     pub written: u64,
-    /// The outbox's share of `counted`.
+    /// The share of `counted` that goes only by being carried out: the outbox, HTTP requests and deferred changes.
     pub outbox: u64,
 }
 

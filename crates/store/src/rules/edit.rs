@@ -17,7 +17,7 @@ use tidewell_model::{DocId, ErrorCode, Leadership, Millis, Name, Now, Seq, limit
 
 use super::effects::outbox::Outgoing;
 use super::writes::Writes;
-use super::{Cache, Unwritten};
+use super::{Cache, CountFor, Overdraft, Unwritten};
 use crate::admission::{Finished, Seniority, Ticket};
 use crate::format::rows::RequestKey;
 use crate::format::{Family, Header, KeyPart, Reader, Row};
@@ -49,6 +49,8 @@ pub struct Setting<'a> {
     pub space_bytes: u64,
     /// The disk of one of the shard's copies is nearly full.
     pub lacks_disk: bool,
+    /// A count that may find the space full is under way.
+    pub is_being_counted: bool,
     pub keyring: &'a Keyring,
     pub executors: &'a Executors,
     pub is_watched: bool,
@@ -87,8 +89,11 @@ pub struct Edit<'a> {
     pub runs: Finished,
     /// The request that has asked for room in an overloaded space.
     pub applicant: Option<Ticket>,
-    /// The space may be over its limit of size, or under it again.
-    pub needs_count: bool,
+    pub needs_count: Option<CountFor>,
+    pub overdraft: Overdraft,
+    pub(super) has_asked_for_room: bool,
+    /// What noting the space's size has written, which is no growth.
+    pub(super) size_row_bytes: usize,
     /// See [`crate::Output::needs_referees`].
     pub needs_referees: bool,
     /// The first of the HTTP requests that it has queued.
@@ -157,7 +162,10 @@ impl<'a> Edit<'a> {
             nudge: false,
             runs: Finished::default(),
             applicant: None,
-            needs_count: false,
+            needs_count: None,
+            overdraft: Overdraft::default(),
+            has_asked_for_room: false,
+            size_row_bytes: 0,
             needs_referees: false,
             first_request: None,
             dozing_request: None,
@@ -172,6 +180,7 @@ impl<'a> Edit<'a> {
         let value = rule(self)?;
         self.flush_outbox()?;
         self.check_size(limits::EDIT_BYTES)?;
+        self.check_unasked_growth()?;
         self.note_growth().map(|()| value)
     }
 

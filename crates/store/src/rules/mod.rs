@@ -31,5 +31,5 @@ pub use events::post::Post;
 pub use events::queue::{decode_event, event_weight};
 pub use events::sweep::Sweep;
 pub use events::unwritten::Unwritten;
-pub use room::Count;
+pub use room::{Count, CountFor, Growth, Overdraft};
 pub use tenancy::{check_issued, check_tenant, may_be_former};

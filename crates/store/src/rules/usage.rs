@@ -64,6 +64,7 @@ impl Edit<'_> {
     }
 
     pub fn take_usage(&mut self, report: &Report) -> Result<()> {
+        self.needing_no_room();
         if self.header.is_leased_at(report.epoch) {
             self.open_account();
         }
@@ -121,6 +122,7 @@ impl Edit<'_> {
     }
 
     pub fn expire_usage(&mut self) -> Result<()> {
+        self.needing_no_room();
         let (now, stored) = (self.setting.now.floor(), self.stored);
         self.header.cold.usage.failing.retain(|it| it.shown_until > now);
         if self.header.cold.usage.sweep_at().is_none_or(|at| at > now) {

@@ -49,6 +49,11 @@ impl Writes {
         self.text.len()
     }
 
+    /// The same without the deletions.
+    pub fn put_bytes(&self) -> usize {
+        self.rows.iter().filter(|&&it| self.row(it).is_some()).map(|it| it.end - it.start).sum()
+    }
+
     /// `None` deletes.
     pub fn push(&mut self, table: Table, write_key: impl FnOnce(&mut Vec<u8>), row: Option<&impl Serialize>) {
         let start = self.text.len();

@@ -47,6 +47,7 @@ impl Shard {
         self.expire_usage(context);
         self.tend_known_keys(context);
         self.count_rows(context);
+        self.look_at_overdrafts(context);
         self.go_on_deleting(context);
         // Last, since any other chore closes the edits that it opens.
         self.fire_timers(context);
@@ -61,6 +62,7 @@ impl Shard {
             || self.alternation.any_waits()
             || self.turns.any_may_lapse()
             || self.deletions.any_is_under_way()
+            || self.counts.any_is_due_by(now.mono + span)
             || self.deferrals.first_due(now.mono + span).is_some()
             || self.timers.first_due(now.floor() + span).is_some()
             || self.held_timers.first_due(now, span).is_some()
@@ -187,7 +189,7 @@ impl Shard {
         }
         let allowed = context.admission.timers_allowed(space).min(TIMERS_AT_ONCE);
         let mut budget = allowed;
-        let result = self.bring_events(context, space, |edit| rule(edit, &mut budget));
+        let result = self.bring_events(context, space, |edit| rule(edit.needing_no_room(), &mut budget));
         context.admission.on_timers(space, allowed - budget);
         Some(result)
     }
@@ -201,8 +203,9 @@ impl Shard {
         while let Some(space) = self.deferrals.first_due(now).filter(|_| budget > 0) {
             let written = self.written_bytes;
             let wait = match self.chore(context, &space, |edit| edit.make_deferred_events(&mut budget)) {
-                Some(has_more) => has_more.then_some(1),
-                None => Some(RETRY_AFTER),
+                Some(false) => None,
+                Some(true) if self.written_bytes > written => Some(1),
+                _ => Some(RETRY_AFTER),
             };
             self.deferrals.set(&space, wait.map(|wait| now + wait));
             if self.written_bytes > written {

@@ -1,48 +1,108 @@
-//! Counts the rows of spaces that may be over their limit, one space at a time.
+//! Counts the rows of spaces, a step in each tick. Spaces take turns, and what the limit needs goes before what listings do.
 
-use std::collections::VecDeque;
-
-use tidewell_model::{Millis, Name};
+use tidewell_model::{HashMap, Millis, Name};
 
 use super::Shard;
+use super::agenda::Agenda;
 use crate::Context;
-use crate::rules::Count;
+use crate::rules::{Count, CountFor};
 
 const BYTES_PER_TICK: usize = 2 << 20;
-/// After a count comes a pause as long as it took, and at least this.
-const LEAST_PAUSE: Millis = 1_000;
+/// After its count a space rests for as long as that took, and at least this.
+const LEAST_REST: Millis = 1_000;
+/// Listings get one step in this while.
+const LISTINGS_PACE: Millis = 30;
+
+#[derive(Debug, Default)]
+struct Tally {
+    /// With its purpose, and the time at which it began.
+    under_way: Option<(Count, CountFor, Millis)>,
+    /// A count that has begun may have passed the rows that have changed since, so this asks for another.
+    next: Option<CountFor>,
+    rests_until: Millis,
+    has_failed: bool,
+}
+
+impl Tally {
+    fn purpose(&self) -> Option<CountFor> {
+        self.next.max(self.under_way.as_ref().map(|(_, purpose, _)| *purpose))
+    }
+}
 
 #[derive(Debug, Default)]
 pub struct Counts {
-    /// The first is being counted, or is next.
-    spaces: VecDeque<Name>,
-    /// With the time at which it began.
-    under_way: Option<(Count, Millis)>,
-    next_at: Millis,
+    /// Each is on one of the three agendas.
+    spaces: HashMap<Name, Tally>,
+    for_limits: Agenda,
+    for_listings: Agenda,
+    resting: Agenda,
+    next_listing_at: Millis,
 }
 
 impl Counts {
-    pub fn ask_for(&mut self, space: &Name) {
-        // A count that has begun may have passed the rows that have gone since.
-        if !self.spaces.iter().skip(usize::from(self.under_way.is_some())).any(|waiting| waiting == space) {
-            self.spaces.push_back(space.clone());
+    pub fn ask_for(&mut self, space: &Name, mut purpose: CountFor, now: Millis) {
+        let tally = self.spaces.entry(space.clone()).or_default();
+        let before = tally.purpose();
+        if let Some((_, present, _)) = &mut tally.under_way {
+            // Whether it is still urgent shows only when this one has ended.
+            (*present, purpose) = (purpose.max(*present), purpose.min(CountFor::Room));
         }
+        tally.next = tally.next.max(Some(purpose));
+        if tally.purpose() != before {
+            self.line_up(space, now);
+        }
+    }
+
+    /// Whether a count that may find the space full is going to end.
+    pub fn is_checking(&self, space: &Name) -> bool {
+        self.spaces.get(space).is_some_and(|it| it.purpose() == Some(CountFor::Limit) && !it.has_failed)
+    }
+
+    pub fn any_is_due_by(&self, time: Millis) -> bool {
+        self.for_limits.first_due(time).is_some()
+    }
+
+    fn line_up(&mut self, space: &Name, now: Millis) {
+        let tally = &self.spaces[space];
+        let goes_on = tally.under_way.is_some() || self.is_checking(space);
+        let (due, purpose) = (if goes_on { now } else { tally.rests_until.max(now) }, tally.purpose());
+        self.for_limits.set(space, (purpose > Some(CountFor::Listing)).then_some(due));
+        self.for_listings.set(space, (purpose == Some(CountFor::Listing)).then_some(due));
+        self.resting.set(space, purpose.is_none().then_some(due));
     }
 }
 
 impl Shard {
     pub(super) fn count_rows(&mut self, context: &mut Context<'_>) {
         let now = context.now.mono;
-        let Some(space) = self.counts.spaces.front().filter(|_| now >= self.counts.next_at).cloned() else {
-            return;
-        };
-        let (count, began) = self.counts.under_way.take().unwrap_or((Count::default(), now));
-        match self.chore(context, &space, |edit| edit.count(count, BYTES_PER_TICK)).flatten() {
-            Some(unfinished) => self.counts.under_way = Some((unfinished, began)),
-            None => {
-                self.counts.spaces.pop_front();
-                self.counts.next_at = now + LEAST_PAUSE.max(now - began);
+        while let Some(space) = self.counts.resting.first_due(now) {
+            self.counts.resting.set(&space, None);
+            self.counts.spaces.remove(&space);
+        }
+        if let Some(space) = self.counts.for_limits.first_due(now) {
+            self.count_on(context, &space);
+        }
+        if now >= self.counts.next_listing_at
+            && let Some(space) = self.counts.for_listings.first_due(now)
+        {
+            self.counts.next_listing_at = now + LISTINGS_PACE;
+            self.count_on(context, &space);
+        }
+    }
+
+    fn count_on(&mut self, context: &mut Context<'_>, space: &Name) {
+        let (now, tally) = (context.now.mono, self.counts.spaces.entry(space.clone()).or_default());
+        let (count, purpose, began) = (tally.under_way.take())
+            .unwrap_or_else(|| (Count::default(), tally.next.take().unwrap_or(CountFor::Listing), now));
+        let stepped = self.chore(context, space, |edit| edit.count(count, BYTES_PER_TICK));
+        let tally = self.counts.spaces.entry(space.clone()).or_default();
+        match stepped {
+            Some(Some(unfinished)) => tally.under_way = Some((unfinished, purpose, began)),
+            ended => {
+                (tally.rests_until, tally.has_failed) = (now + LEAST_REST.max(now - began), ended.is_none())
             }
         }
+        self.counts.line_up(space, now + 1);
+        self.end_overdraft_if_room(context, space);
     }
 }

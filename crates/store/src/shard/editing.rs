@@ -86,6 +86,7 @@ impl Shard {
             backlog_events: self.config.backlog_events,
             space_bytes: self.config.space_bytes,
             lacks_disk: context.now.mono < self.lacks_disk_until,
+            is_being_counted: self.counts.is_checking(space),
             keyring: &self.config.keyring,
             executors: context.executors,
             is_watched: self.channels.is_watched(space),
@@ -111,9 +112,14 @@ impl Shard {
         if edit.header.outbox_rows == 0 || !self.drain.may_have_own_rows(space) {
             edit.own_sends = self.config.own_sends;
         }
+        let overdraft = self.overdrafts.of(space);
+        edit.overdraft = overdraft;
         let result = edit.apply(rule);
-        if edit.needs_count {
-            self.counts.ask_for(space);
+        if result.is_ok() && edit.overdraft != overdraft {
+            self.overdrafts.set(space, edit.overdraft, context.now.mono);
+        }
+        if let Some(purpose) = edit.needs_count {
+            self.counts.ask_for(space, purpose, context.now.mono);
         }
         context.out.needs_referees |= edit.needs_referees;
         if let Some(key) = edit.first_request {

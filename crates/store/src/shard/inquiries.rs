@@ -30,7 +30,9 @@ impl Shard {
                 return self.inquiries.shrink_to_fit();
             };
             self.trim(context, &inquiry.space);
-            let after = self.chore(context, &inquiry.space, |edit| edit.inquire(inquiry.after.as_ref()));
+            let after = self.chore(context, &inquiry.space, |edit| {
+                edit.needing_no_room().inquire(inquiry.after.as_ref())
+            });
             self.inquiries.extend(after.flatten().map(|after| Inquiry { after: Some(after), ..inquiry }));
         }
     }

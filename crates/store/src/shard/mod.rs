@@ -24,6 +24,7 @@ mod meter;
 mod open_edits;
 mod outbound;
 mod outlook;
+mod overdrafts;
 mod reencryption;
 mod residents;
 mod restores;
@@ -59,6 +60,7 @@ use self::meter::Meter;
 use self::open_edits::OpenEdits;
 use self::outbound::Outbound;
 pub use self::outlook::Outlook;
+use self::overdrafts::Overdrafts;
 use self::residents::Residents;
 use self::restores::Restores;
 use self::roster::Roster;
@@ -115,6 +117,7 @@ pub struct Shard {
     /// The periods that this leadership has lately dropped.
     expired: BTreeSet<Period>,
     counts: Counts,
+    overdrafts: Overdrafts,
     /// Until then, some copy's disk counts as nearly full.
     lacks_disk_until: Millis,
     deletions: Deletions,
@@ -193,6 +196,7 @@ impl Shard {
             sweeping: None,
             expired: BTreeSet::new(),
             counts: Counts::default(),
+            overdrafts: Overdrafts::default(),
             lacks_disk_until: 0,
             deletions: Deletions::default(),
             restores: Restores::default(),

@@ -25,7 +25,9 @@ impl Shard {
         let now = context.now.mono;
         for _ in 0..SPACES_PER_TICK {
             let Some(space) = self.reencryptions.first_due(now) else { return };
-            let wait = match self.chore(context, &space, |edit| edit.reencrypt_secrets(BYTES_PER_STEP)) {
+            let wait = match self
+                .chore(context, &space, |edit| edit.needing_no_room().reencrypt_secrets(BYTES_PER_STEP))
+            {
                 Some(Reencryption::Done) => None,
                 Some(Reencryption::Unfinished) => Some(1),
                 Some(Reencryption::Lacks(key)) => {

@@ -1,7 +1,9 @@
 //! The limit on what a space stores.
 
 use tidewell_model::backup::{PutBack, RestoreStep};
-use tidewell_model::request::Request;
+use tidewell_model::bounds::BoundsChange;
+use tidewell_model::outbox::Letter;
+use tidewell_model::request::{Commit, Request, Response};
 use tidewell_model::{ErrorCode, EventErrorCode};
 
 use crate::shorthand::*;
@@ -94,4 +96,99 @@ fn documents_that_were_put_back_count_once_before_an_executor_has_seen_them() {
     world.pass(3_000);
     assert!(takes_a_write(world, "doc", 1));
     world.emit("a", vec![]);
+}
+
+fn fill(world: &mut World, space: &str) {
+    ["big/0", "big/1"].iter().for_each(|doc| _ = world.put(space, doc, &text(LIMIT * 6 / 10)));
+    world.pass(3_000);
+}
+
+fn empty(world: &mut World) {
+    world.ok("a", Request::Commit(commit(&[("big/0", None), ("big/1", None)])));
+    world.pass(15_000);
+}
+
+#[test]
+fn replies_requests_and_ticks_wait_for_room() {
+    let world = &mut limited(Mode::Warm);
+    crate::http::set_secret(world);
+    world.ok("a", deploy("q", crate::schedules::ticking("* * * * *")));
+    let asking = Letter { reply_to: reply_to(), ..letter("p", "1") };
+    world.emit("a", vec![send("b", asking), crate::http::request()]);
+    world.drain("a", "b");
+    world.handle_next("b", Ok(json("1")), vec![]);
+    fill(world, "a");
+    let (job, pending) = (world.http.remove(0), world.pending("a").len());
+    crate::http::answer(world, job, 503);
+    world.drain("b", "a");
+    world.pass(70_000);
+    assert_eq!((world.pending("a").len(), world.http.len(), world.outbox("b", "a").len()), (pending, 0, 1));
+
+    empty(world);
+    world.drain("b", "a");
+    assert_eq!((world.pending("a").len(), world.http.len(), world.outbox("b", "a").len()), (2, 1, 0));
+}
+
+#[test]
+fn a_full_space_keeps_only_so_many_answers_that_free_nothing() {
+    for writes in [&[][..], &[("absent", None)]] {
+        let world = &mut limited(Mode::Uncached);
+        fill(world, "a");
+        let keyed = |key: usize, writes| {
+            Request::Commit(Commit { key: Some(key.to_string().into()), ..commit(writes) })
+        };
+        let kept = (0..5_000).take_while(|&key| world.call("a", keyed(key, writes)).is_ok()).count();
+        assert!((500..2_500).contains(&kept), "{kept}");
+        world.ok("a", keyed(5_000, &[("big/0", None)]));
+    }
+}
+
+#[test]
+fn a_full_space_lets_its_program_be_paused_and_commits_runs_that_add_nothing() {
+    let world = &mut limited(Mode::Warm);
+    world.post("a");
+    fill(world, "a");
+    world.handle_next("a", Ok(json("1")), vec![]);
+    let (code, config, accept_from, annotation) = Default::default();
+    let bounds = BoundsChange { is_paused: Some(true), ..Default::default() };
+    world.ok("a", Request::Deploy { program: name("p"), code, config, accept_from, annotation, bounds });
+    assert!(!takes_a_write(world, "doc", 1));
+}
+
+#[test]
+fn spaces_that_are_full_only_with_their_letters_do_not_wait_for_each_other() {
+    let world = &mut limited(Mode::Warm);
+    for (source, target) in [("a", "b"), ("b", "a")] {
+        world.put(source, "doc", &text(LIMIT * 7 / 10));
+        world.emit(source, vec![send(target, letter("p", &text(LIMIT / 5))); 3]);
+    }
+    world.pass(3_000);
+    assert!(!takes_a_write(world, "more", 1));
+    world.drain("a", "b");
+    assert_eq!(world.pending("b").len(), 3);
+}
+
+#[test]
+fn a_listing_of_many_spaces_delays_no_count_that_the_limit_needs() {
+    let world = &mut limited(Mode::Warm);
+    for space in (0..200).map(|number| format!("s{number}")) {
+        world.put(&space, "doc", &text(20_000));
+        world.ok(&space, Request::Figures);
+    }
+    fill(world, "a");
+    assert!(!takes_a_write(world, "doc", 1));
+}
+
+#[test]
+fn a_space_far_over_its_limit_is_listed_with_its_size_as_it_shrinks() {
+    let world = &mut limited(Mode::Warm);
+    (0..12).for_each(|doc| _ = world.put("a", &doc.to_string(), &text(1_000_000)));
+    for megabytes in [12, 11] {
+        world.pass(3_000);
+        assert_eq!(
+            crate::expect!(Response::Figures, world.ok("a", Request::Figures)).bytes / 1_000_000,
+            megabytes
+        );
+        world.ok("a", Request::Commit(commit(&[("0", None)])));
+    }
 }

@@ -133,7 +133,7 @@ impl Committer {
 
 impl Space {
     pub(in crate::space) fn finish_handler(&mut self, cx: &mut Context, id: JobId, mut output: RunOutput) {
-        let lacked_room = output.outcome.is_ok() && self.lacks_room(id);
+        let lacked_room = self.fail_if_full(id, &mut output);
         if output.outcome.is_ok() && (self.yields_to_starved(id) || !self.check_quota(cx, id, &mut output)) {
             self.scheduler.count_withdrawn(1);
             return;

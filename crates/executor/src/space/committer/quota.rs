@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Effect;
 use tidewell_model::run::RunOutput;
+use tidewell_model::wave::needs_room;
 use tidewell_model::{EventError, EventErrorCode, Name, Seq, limits, mark};
 
 use crate::cache::JobId;
@@ -24,8 +25,10 @@ pub struct Quota {
     counted_at: u64,
     /// The rows that each program has asked for since the outbox was found half full.
     asked: BTreeMap<Name, u64>,
-    /// The store found the space full at this seq, so events up to it fail until it says otherwise.
+    /// The store found the space full at this seq, so events up to it that add to it fail until it says otherwise.
     pub full_at: Seq,
+    /// The store is of version 4, which refuses even the runs that add nothing.
+    pub refuses_all: bool,
 }
 
 impl Quota {
@@ -55,13 +58,9 @@ impl Committer {
 }
 
 impl Space {
-    /// Fails a run that does not fit the space or its outbox. The estimate knows nothing of deliveries, so
+    /// Fails a run that does not fit the space's queue or outbox. The estimate knows nothing of deliveries, so
     /// before the latter it puts the run off until the store has counted, and is then false.
     pub(super) fn check_quota(&mut self, cx: &Context, id: JobId, output: &mut RunOutput) -> bool {
-        if self.lacks_room(id) {
-            fail(output, limits::SPACE_IS_FULL.into());
-            return true;
-        }
         let limit = cx.config.backlog_events;
         if self.scheduler.queue.len() as u64 >= limit && self.multiplies_backlog(id, &output.effects, limit) {
             mark!("a run fails that would multiply a full backlog");
@@ -85,8 +84,18 @@ impl Space {
         true
     }
 
-    pub(super) fn lacks_room(&self, id: JobId) -> bool {
-        matches!(&self.scheduler[id].task, Task::Handle(event) if event.seq <= self.committer.quota.full_at)
+    /// True if it has failed the run.
+    pub(super) fn fail_if_full(&self, id: JobId, output: &mut RunOutput) -> bool {
+        let (job, quota) = (&self.scheduler[id], &self.committer.quota);
+        let lacks_room = matches!(&job.task, Task::Handle(event) if event.seq <= quota.full_at)
+            && match output.outcome {
+                Ok(_) if quota.refuses_all || job.attempt.writes.values().any(Option::is_some) => true,
+                _ => needs_room(&output.outcome, &output.effects),
+            };
+        if lacks_room {
+            fail(output, limits::SPACE_IS_FULL.into());
+        }
+        lacks_room
     }
 
     fn fits_outbox(&mut self, id: JobId, rows: u64) -> bool {

@@ -275,8 +275,7 @@ impl Space {
             | Verdict::TooLarge
             | Verdict::TooMuchDerived
             | Verdict::FollowedFirst
-            | Verdict::TooManyValues { .. }
-            | Verdict::ValueTooLarge { .. } => {
+            | Verdict::TooManyValues { .. } => {
                 mark!("a wave is refused");
                 cx.stats.conflicts += 1;
                 self.committer.journal.unsend();
@@ -293,12 +292,17 @@ impl Space {
                 }
                 if matches!(fate.verdict, Verdict::Full | Verdict::HasRoom) {
                     self.committer.quota.full_at = if fate.verdict == Verdict::Full { fate.seq } else { 0 };
+                    self.committer.quota.refuses_all = !flight.wave.has_runs_that_add();
                     self.keep_first_runs(cx, 0);
                 }
             }
+            Verdict::ValueTooLarge { .. } => {
+                let start = Start { min_seq: fate.seq, lacks_room: true, ..Start::default() };
+                self.ending = Some(Ending::Reopen(start));
+            }
             Verdict::Committed | Verdict::Invalid => {
                 tracing::error!(space = %self.name, ?fate, "the store and the executor disagree; reopening the space");
-                self.ending = Some(Ending::Reopen(Start { min_seq: fate.seq, changes_lost: false }));
+                self.ending = Some(Ending::Reopen(Start { min_seq: fate.seq, ..Start::default() }));
             }
         }
     }

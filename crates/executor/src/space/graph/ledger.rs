@@ -11,7 +11,6 @@ use tidewell_model::hops::Hops;
 use tidewell_model::wave::{ALL_STALE, DerivedUpdate, GraphNode, Input, Wave};
 use tidewell_model::{DocId, Seq, mark};
 
-use super::index::rows::Rows;
 use super::nearest;
 use crate::cache::{CellIx, Edge, Ledger, Status, StoredNode};
 use crate::size::Size;
@@ -83,7 +82,7 @@ impl Graph {
         part: &mut DerivedPart,
     ) -> Option<DerivedUpdate> {
         let cell = &mut view.cache[ix];
-        if cell.pending().is_some() && Rows::is_note(&cell.id) && !part.fits_mark(cell.id.size()) {
+        if cell.pending().is_some() && cell.id.is_note_of_index() && !part.fits_mark(cell.id.size()) {
             part.lacks_marks = true;
             self.keep_listed(ix, 0);
             return None;

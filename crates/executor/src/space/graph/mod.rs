@@ -5,12 +5,13 @@
 //! in the order in which it read them, and runs only if one of them turns out to have changed.
 //!
 //! An `index` is a derived value that is brought up to date in parts. `followers` and `newborn` know what triggers need,
-//! the latter through a `witness`, and `ledger` what the next wave must tell the store.
+//! the latter through a `witness`, and `ledger` what the next wave must tell the store. `no_room` stops what the space has no room for.
 
 mod followers;
 pub mod index;
 mod ledger;
 mod newborn;
+mod no_room;
 mod witness;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -73,6 +74,7 @@ pub struct Graph {
     stuck: BTreeSet<CellIx>,
     stuck_retries: u32,
     retry_at: Option<Millis>,
+    lacks_room_until: Millis,
     followers: followers::Followers,
     newborn: witness::Witness,
 }

@@ -382,6 +382,7 @@ impl Space {
         }
         match self.scheduler[id].task {
             Task::Handle(_) => self.finish_handler(cx, id, output),
+            Task::Derive(_) if self.outgrows_room(cx, id, &output.outcome) => self.fail_for_room(cx, id),
             Task::Derive(cell) => {
                 self.note_slow_value(id, cell, &output.outcome, cx.now);
                 let mut job = self.remove_job(id);

@@ -205,6 +205,11 @@ impl Space {
         }
     }
 
+    pub(in crate::space) fn fail_job(&mut self, cx: &mut Context, job: JobId, error: &EventError) {
+        let waiter = Waiter { job, ticket: self.scheduler[job].ticket };
+        self.fail_waiters(cx, vec![waiter], error, self.scheduler.last_job);
+    }
+
     /// Fails jobs for a load, and all that wait for them. A derived value keeps no trace of it.
     /// `last_job` was the newest when the load was sent.
     fn fail_waiters(
@@ -280,11 +285,11 @@ impl Space {
             self.want(other);
         }
         if self.scheduler.closes_a_ring(id, other) {
-            self.break_ring(id);
+            self.break_ring(cx, id);
         }
     }
 
-    fn break_ring(&mut self, id: JobId) {
+    fn break_ring(&mut self, cx: &mut Context, id: JobId) {
         mark!("derived values wait for each other in a ring");
         let ring = std::iter::successors(Some(id), |&member| {
             self.scheduler.awaited_by(member).filter(|&next| next != id)
@@ -293,6 +298,9 @@ impl Space {
         // A wait that rests on an outdated read proves nothing.
         if let Some(&outdated) = ring.iter().find(|&&member| self.scheduler[member].spoiled) {
             return self.wake(outdated, true);
+        }
+        if let Some(&large) = ring.iter().find(|&&member| self.outgrows_room(cx, member, &CYCLE)) {
+            return self.fail_for_room(cx, large);
         }
         let mut jobs: Vec<_> = ring.into_iter().map(|member| self.remove_job(member)).collect();
         for job in &mut jobs {

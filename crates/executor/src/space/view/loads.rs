@@ -231,7 +231,11 @@ impl Space {
             (Want::Changes { .. }, Loaded::Unreadable) if self.committer.waves().ended_with(snapshot.1) => {
                 tracing::error!(space = %self.name, "no copy can read a change row; recomputing all derived values");
                 let min_seq = self.view.seq.max(snapshot.0);
-                self.ending = Some(Ending::Reopen(Start { min_seq, changes_lost: true }));
+                self.ending = Some(Ending::Reopen(Start {
+                    min_seq,
+                    changes_lost: true,
+                    lacks_room: self.graph.lacks_room(cx.now),
+                }));
             }
             // Without its other records the space can only wait for a copy that can read them.
             (_, Loaded::Unreadable | Loaded::Unavailable) => {

@@ -4,14 +4,17 @@ use tidewell_model::feed::Change;
 use tidewell_model::load::Versioned;
 use tidewell_model::request::{Commit, Expect};
 use tidewell_model::wave::DerivedValue;
-use tidewell_model::{ApiError, Cause, DocId, ErrorCode, Seq};
+use tidewell_model::{ApiError, Cause, DocId, ErrorCode, Json, Seq};
 
 use super::guarded::miss;
 use super::triggers::Firings;
 use crate::format::rows::{DOCS, values_of};
 use crate::problem::{Problem, Result};
-use crate::rules::Edit;
 use crate::rules::events::idempotency::Claim;
+use crate::rules::{Edit, Growth};
+
+/// About what a kept seq takes.
+pub(super) const KEY_ROW_BYTES: i64 = 64;
 
 impl Edit<'_> {
     /// The inner error is a mismatch. It is remembered under the key like a success, so that a late
@@ -34,12 +37,13 @@ impl Edit<'_> {
             return Ok(Ok(self.header.seq));
         }
         self.check_change_backlog()?;
-        if writes.iter().any(|(_, value)| value.is_some()) {
-            self.check_room()?;
-        }
+        self.check_room_for_writes(&writes, claim.is_some())?;
         self.begin_change(skips_triggers)?;
         let seq = self.next_seq();
         let mut firings = if skips_triggers { Firings::default() } else { self.firings_of_commit(&writes)? };
+        if self.defer_copies_without_room(&mut firings)? {
+            self.check_room_for(Growth::Copies)?;
+        }
         self.check_backlogs_of(&firings, &user, key.as_ref())?;
         for (id, value) in &writes {
             self.write_value(id, value.clone().map(Ok), seq);
@@ -53,6 +57,16 @@ impl Edit<'_> {
         self.remember_answer(claim, Ok(seq));
         self.counters.direct_commits += 1;
         Ok(Ok(seq))
+    }
+
+    fn check_room_for_writes(&mut self, writes: &[(DocId, Option<Json>)], has_key: bool) -> Result<()> {
+        if writes.iter().any(|(_, value)| value.is_some()) {
+            return self.check_room();
+        }
+        let is_all_cost = has_key
+            && self.is_short_of_room()?
+            && writes.iter().all(|(id, _)| matches!(self.stored.get(&DOCS, id), Ok(None)));
+        self.check_room_for(Growth::Answer(if is_all_cost { KEY_ROW_BYTES } else { 0 }))
     }
 
     fn first_mismatch(&self, expect: &[(DocId, Expect)]) -> Result<Option<String>> {

@@ -54,6 +54,20 @@ impl Edit<'_> {
         Ok(true)
     }
 
+    /// A deferred change is stored only once. True if the space is short of room, and other programs' events still copy one.
+    pub(super) fn defer_copies_without_room(&mut self, firings: &mut Firings) -> Result<bool> {
+        if !self.is_short_of_room()? {
+            return Ok(false);
+        }
+        for program in firings.sharing_a_change() {
+            if self.is_confined(&program)? {
+                firings.left_out.entry(program).or_default();
+            }
+        }
+        firings.drop_left_out();
+        Ok(!firings.sharing_a_change().is_empty())
+    }
+
     /// A confined program's backlog holds writers back only once effects would wait for it too.
     pub(super) fn check_backlogs_of(
         &mut self,

@@ -10,7 +10,7 @@ use super::triggers::Triggers;
 use crate::format::Deferral;
 use crate::format::rows::{DEFERRED_CHANGES, DEFERRED_TRIGGERS, OWED_EVENTS, ValueChange};
 use crate::problem::{Problem, Result, absent_if_malformed};
-use crate::rules::Edit;
+use crate::rules::{Edit, Growth};
 
 /// What one commit owes to one program.
 #[derive(Default)]
@@ -57,8 +57,7 @@ impl Edit<'_> {
     /// Makes the next events, for about `budget` bytes, and takes those off it. True if more are owed.
     pub fn make_deferred_events(&mut self, budget: &mut usize) -> Result<bool> {
         let Some(mut at) = self.header.cold.setup.deferral else { return Ok(false) };
-        // They take more room than their changes. Those that have been made give theirs back.
-        if self.header.pending_events > 0 && self.check_room().is_err() {
+        if !self.has_room_for(Growth::Arrival)? {
             return Ok(true);
         }
         let (mut owed, limit) = (self.owed_events()?, self.setting.trigger_bytes.min(*budget));

@@ -1,6 +1,6 @@
 //! Installing, changing and removing programs. Code is stored while a program of the space uses it, or can go back to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewell_model::bounds::{Bounds, BoundsChange};
@@ -9,10 +9,11 @@ use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::CodeRef;
 use tidewell_model::{CodeHash, ErrorCode, Json, Name, Seq, Text};
 
+use super::commit::KEY_ROW_BYTES;
 use crate::format::Span;
 use crate::format::rows::{CODE, CODE_USES, CodeUse, Installed, PROGRAMS, Previous, UPGRADES, Upgraded};
 use crate::problem::{Problem, Result, absent_if_malformed};
-use crate::rules::Edit;
+use crate::rules::{Edit, Growth};
 
 pub fn no_such_program(name: &Name) -> Problem {
     Problem::not_found(format!("the space has no program {name:?}"))
@@ -75,7 +76,6 @@ impl Edit<'_> {
         mut annotation: Option<Text>,
         bounds: BoundsChange,
     ) -> Result<(CodeHash, Seq)> {
-        self.check_room()?;
         let old = absent_if_malformed(self.program(&name))?;
         let kept = old.as_ref().map(|old| &old.program);
         let (hash, manifest) = match (&code, kept) {
@@ -103,6 +103,7 @@ impl Edit<'_> {
             accept_from: accept_from.or(kept.map(|kept| kept.accept_from.clone())).unwrap_or_default(),
             bounds,
         };
+        self.check_room_for_deploy(&name, kept, &program, code.as_ref())?;
         if let Some(CodeRef::New(code)) = &code {
             self.store_code(code)?;
         }
@@ -115,6 +116,33 @@ impl Edit<'_> {
                 self.begin_joining(joining);
                 Ok((hash, version))
             }
+        }
+    }
+
+    /// A space without room must still be able to stop the program that fills it.
+    fn check_room_for_deploy(
+        &mut self,
+        name: &Name,
+        old: Option<&Program>,
+        new: &Program,
+        code: Option<&CodeRef>,
+    ) -> Result<()> {
+        let Some(old) = old else { return self.check_room() };
+        let (goes_back, accepted) =
+            (matches!(code, Some(CodeRef::Previous)), BTreeSet::from_iter(&old.accept_from));
+        let (was, is) = (&old.bounds, &new.bounds);
+        // A source that does not fit the new rights has to go in the same deploy.
+        let must_change_source = self.check_code(name, is, &old.manifest).is_err();
+        if new.code != old.code && !goes_back && !must_change_source
+            || new.config != old.config && !goes_back
+            || new.accept_from.iter().any(|entry| !accepted.contains(entry))
+        {
+            self.check_room()
+        } else if is.is_paused && !was.is_paused || (&is.can, is.cpu_ms) != (&was.can, was.cpu_ms) {
+            self.needing_no_room();
+            Ok(())
+        } else {
+            self.check_room_for(Growth::Answer(KEY_ROW_BYTES))
         }
     }
 

@@ -37,6 +37,16 @@ impl Edit<'_> {
     }
 
     fn carry_out(&mut self, write: Request) -> Result<FirstAnswer> {
+        let frees_or_moves = match &write {
+            Request::Deploy { .. } | Request::Upgrade { .. } => false,
+            Request::SetSecret { name, value } => {
+                value.is_none() && !matches!(self.stored.get(&SECRETS, name), Ok(None))
+            }
+            _ => true,
+        };
+        if frees_or_moves {
+            self.needing_no_room();
+        }
         Ok(match write {
             Request::Deploy { program, code, config, accept_from, annotation, bounds } => {
                 let (code, seq) = self.deploy(program, code, config, accept_from, annotation, bounds)?;

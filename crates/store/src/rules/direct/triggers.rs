@@ -101,7 +101,7 @@ impl Firing {
 #[derive(Default)]
 pub(in crate::rules) struct Firings {
     fired: Vec<Firing>,
-    pub(super) weight: usize,
+    pub weight: usize,
     /// Of the values before and after, however many triggers they have.
     pub(super) changed_bytes: usize,
     /// The programs whose events are deferred.
@@ -122,6 +122,12 @@ impl Firings {
             triggers
                 .map(move |(prefix, program)| (program, firing.weight(space, Audience::one(prefix, program))))
         })
+    }
+
+    /// The programs that are told of a change along with another trigger, so that it is stored several times.
+    pub(super) fn sharing_a_change(&self) -> BTreeSet<Name> {
+        let shared = self.fired.iter().filter(|firing| firing.triggers.len() > 1);
+        shared.flat_map(|firing| &firing.triggers).map(|(_, program)| program.clone()).collect()
     }
 
     pub(super) fn drop_left_out(&mut self) {
@@ -287,6 +293,7 @@ impl Edit<'_> {
         if firings.fired.is_empty() {
             return Ok(());
         }
+        self.defer_copies_without_room(&mut firings)?;
         self.owed_events()?.into_keys().for_each(|program| _ = firings.left_out.entry(program).or_default());
         firings.drop_left_out();
         let mut deferred = Vec::new();

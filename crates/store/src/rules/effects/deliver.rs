@@ -17,14 +17,15 @@ use tidewell_model::{Cause, EventError, EventErrorCode, Json, Name, limits, mark
 use super::outbox::GAP;
 use crate::format::rows::{Installed, MARKS, OLD_MARKS};
 use crate::problem::{Problem, Result, absent_if_malformed};
-use crate::rules::Edit;
+use crate::rules::{Edit, Growth};
 
 const UNTOLD: &str =
     "the event failed; a confined or removed program is not told why, but the list of failures is";
 
 impl Edit<'_> {
     pub fn deliver(&mut self, source: &Name, mut after: RowPlace, rows: Vec<OutboxRow>) -> Result<Mark> {
-        let mut mark = self.mark_of(source)?;
+        // A bounce only brings back what the space had stored, and must not fill the space that refused it.
+        let mut mark = self.needing_no_room().mark_of(source)?;
         let (old_head, mut earlier) = (mark.head(), Vec::new());
         for row in rows {
             let is_in_turn = row.follows() == mark.head();
@@ -40,6 +41,7 @@ impl Edit<'_> {
                 Parcel::Letter { letter, .. } | Parcel::Retry { letter, .. } => {
                     self.must_wait(source, letter)?
                 }
+                Parcel::Reply { .. } => !self.has_room_for(Growth::Arrival)?,
                 _ => false,
             };
             if after != mark.head() || must_wait {
@@ -67,9 +69,8 @@ impl Edit<'_> {
     fn must_wait(&mut self, source: &Name, letter: &Letter) -> Result<bool> {
         // All the space's sends to itself would wait behind it, so its holder fails the runs that multiply well before that.
         let limit = limits::PENDING_EVENTS_FOR_EFFECTS * if source == self.space() { 2 } else { 1 };
-        let lacks_room = !self.header.is_being_deleted()
-            && (self.setting.lacks_disk || self.is_behind(&letter.program, limit));
-        Ok(lacks_room || self.holds_letters_back()?)
+        let is_behind = !self.header.is_being_deleted() && self.is_behind(&letter.program, limit);
+        Ok(is_behind || !self.has_room_for(Growth::Arrival)?)
     }
 
     pub(super) fn mark_of(&mut self, source: &Name) -> Result<Mark> {

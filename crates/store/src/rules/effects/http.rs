@@ -17,7 +17,7 @@ use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Leadership, M
 use crate::format::rows::{PendingRequest, REQUESTS, RequestKey};
 use crate::format::{Span, pair_in};
 use crate::problem::{Problem, Result};
-use crate::rules::Edit;
+use crate::rules::{Edit, Growth};
 use crate::{Host, HttpJob, HttpTicket};
 
 const FIRST_BACKOFF: Millis = 250;
@@ -79,13 +79,14 @@ impl Edit<'_> {
     fn schedule_request(&mut self, key: RequestKey, pending: &PendingRequest) {
         self.header.cold.http.request_floor = self.header.cold.http.request_floor.min(key.0);
         self.first_request = Some(self.first_request.map_or(key, |first| first.min(key)));
-        self.put(&REQUESTS, &key, pending);
+        self.needing_no_room().put(&REQUESTS, &key, pending);
     }
 
     pub(super) fn remove_request(&mut self, key: RequestKey, request: Option<&HttpRequest>) {
         self.forget_carried(key.1, request);
         self.header.cold.http.requests = self.header.cold.http.requests.saturating_sub(1);
-        self.delete(&REQUESTS, &key);
+        // An answer that has come is taken, or its request would be made again.
+        self.needing_no_room().delete(&REQUESTS, &key);
     }
 
     /// For an operator. A program that awaits the reply gets an error. An attempt under way may still arrive.
@@ -172,6 +173,7 @@ impl Edit<'_> {
         if self.header.is_being_deleted() {
             return Ok((jobs, moved));
         }
+        self.needing_no_room();
         for &key in keys {
             let pending = match self.stored.get(&REQUESTS, &key) {
                 Err(Problem::Malformed(kind)) => {
@@ -184,6 +186,10 @@ impl Edit<'_> {
             if pending.request.reply_to.is_some() {
                 // Otherwise it would be sent again and again, for an answer that is refused.
                 self.check_events_can_be_timed()?;
+                if !self.has_room_for(Growth::Arrival)? {
+                    self.put_off(key, pending);
+                    continue;
+                }
             }
             if let Some(now) = self.host_of(&pending.request.url).filter(|&now| now != host) {
                 moved.push((key, now));

@@ -8,7 +8,7 @@ use tidewell_model::{Doubt, ErrorCode, Json, Millis, Name, UnixMs, mark};
 use crate::format::rows::{TICK_KEYS, TICKS, Tick, TickKey};
 use crate::format::{Span, name_in, number_in, pair_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
-use crate::rules::Edit;
+use crate::rules::{Edit, Growth};
 
 /// A tick that has to wait is looked at again after an eighth of its delay so far, within these bounds.
 const SHORTEST_WAIT: Millis = 100;
@@ -152,7 +152,10 @@ impl Edit<'_> {
         Ok(())
     }
 
-    fn tick_must_wait(&self, tick: &Tick) -> Result<bool> {
+    fn tick_must_wait(&mut self, tick: &Tick) -> Result<bool> {
+        if !self.has_room_for(Growth::New)? {
+            return Ok(true);
+        }
         let may_be_pending = |&seq: &u64| self.header.pending_events > 0 && seq >= self.header.first_event;
         if let Some(seq) = tick.last_event.filter(may_be_pending)
             && self.stored_event(seq)?.is_some()

@@ -80,16 +80,13 @@ impl Edit<'_> {
         if self.must_wait_for_followed_values(wave)? {
             return Ok(Err(Verdict::FollowedFirst));
         }
-        if wave.handled.iter().any(|handled| handled.outcome.is_ok()) && self.is_full()? {
-            return Ok(Err(Verdict::Full));
-        }
-        if wave.handled.iter().any(|handled| handled.lacked_room) && !self.is_full()? {
-            return Ok(Err(Verdict::HasRoom));
-        }
         let firings = match self.firings_of_wave(wave)? {
             Ok(firings) => firings,
             Err(verdict) => return Ok(Err(verdict)),
         };
+        if let Some(verdict) = self.room_for_wave(wave, firings.weight)? {
+            return Ok(Err(verdict));
+        }
         let seqs: Vec<Seq> = wave.handled.iter().map(|handled| handled.seq).collect();
         Ok(self.take_events(&seqs)?.map(|events| (events, firings)).ok_or(Verdict::Invalid))
     }

@@ -79,7 +79,7 @@ impl Shard {
         // If the events cannot be read either, their waiters are still released.
         let have_failed = *held_up == HeldUp::All
             && self
-                .edit(call.context, call.space, |edit| edit.fail_unrunnable_events(&cause))
+                .edit(call.context, call.space, |edit| edit.needing_no_room().fail_unrunnable_events(&cause))
                 .unwrap_or(false);
         if !have_failed {
             self.waiters.turn_away(call.space, held_up, &cause, &mut call.context.out.held);

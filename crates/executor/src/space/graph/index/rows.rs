@@ -103,11 +103,6 @@ impl Rows {
         Self([INDEX_ROWS, program, "/", name, "/"].concat())
     }
 
-    /// Whether it is an `s` or a `t` row. A new scan makes up for the loss of any of those.
-    pub fn is_note(row: &DocId) -> bool {
-        row.splitn(3, '/').nth(2).is_some_and(|rest| rest.starts_with(['s', 't']))
-    }
-
     pub fn row(&self, section: Section, rest: &str) -> DocId {
         DocId::index_row(&[&self.0, ["s", "t", "d", "k", "n", "e"][section as usize], rest].concat())
     }

@@ -192,11 +192,20 @@ impl Space {
             scanned.inspect_err(|_| _ = (!was_scanning).then(|| first_to_do(host, &rows, &goal)))
         });
         self.scheduler[id].is_scanning = self.follow_state(index, code, scanned.ok()?);
+        let may_not_grow = self.graph.lacks_room(cx.now) && goal.range.is_some();
         if self.scheduler[id].is_scanning {
-            self.step_build(cx, runner, id, index);
+            if may_not_grow {
+                self.fail_for_room(cx, id)
+            } else {
+                self.step_build(cx, runner, id, index)
+            }
             return None;
         }
         let batch = self.read_for(cx, id, |host| pick_batch(host, &rows, &goal)).ok()?;
+        if may_not_grow && batch.docs.iter().any(|(_, value)| value.is_some()) {
+            self.fail_for_room(cx, id);
+            return None;
+        }
         if !batch.docs.is_empty() && self.graph.rows.bytes >= cx.config.derived_bytes {
             self.spoil(id);
             self.stall(id, index);

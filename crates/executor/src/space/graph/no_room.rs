@@ -1,0 +1,53 @@
+//! Derived values and indexes in a space that has no room for more of them.
+//!
+//! The store refuses the wave that would add too much. An index's rows cannot be taken back, so the space is opened afresh.
+//! From then on whatever would grow is stuck, as on a failed load: it stays marked stale, and its readers fail. So nothing
+//! wrong is stored or told to triggers. Once there is room the store ends the lease, and the next holder catches up.
+
+use tidewell_model::wave::{DerivedValue, growth_of_value, value_bytes};
+use tidewell_model::{EventError, EventErrorCode, Millis};
+
+use crate::cache::{Edge, JobId};
+use crate::context::Context;
+use crate::space::scheduler::job::Task;
+use crate::space::{Graph, Space};
+
+/// After this the store is asked again, which also has it count the space.
+const ASK_AGAIN_AFTER: Millis = 60_000;
+
+impl Graph {
+    pub fn stop_growing(&mut self, now: Millis) {
+        self.lacks_room_until = now + ASK_AGAIN_AFTER;
+    }
+
+    pub fn lacks_room(&self, now: Millis) -> bool {
+        now < self.lacks_room_until
+    }
+}
+
+impl Space {
+    /// Whether the job's result, or the list of what it has read, would take more room than there is.
+    pub(in crate::space) fn outgrows_room(&self, cx: &Context, id: JobId, value: &DerivedValue) -> bool {
+        let (job, cache) = (&self.scheduler[id], &self.view.cache);
+        let (&Task::Derive(ix), true) = (&job.task, self.graph.lacks_room(cx.now)) else { return false };
+        let bytes = |edge: &Edge| match edge {
+            Edge::Cell(input) => cache[*input].id.len(),
+            Edge::Range(range) => range.text_bytes(),
+        };
+        let old_inputs = cache[ix].node.iter().flat_map(|node| &node.inputs).map(bytes).sum();
+        let inputs = job.attempt.reads.iter().chain(job.needs.front()).map(bytes).sum();
+        let old = cache[ix].visible().and_then(Option::as_ref).map_or(0, value_bytes);
+        growth_of_value(old, value_bytes(value)) > 0 || growth_of_value(old_inputs, inputs) > 0
+    }
+
+    /// Ends the job of a derived value or index, and fails all that wait for it.
+    pub(in crate::space) fn fail_for_room(&mut self, cx: &mut Context, id: JobId) {
+        let Task::Derive(ix) = self.scheduler[id].task else { unreachable!("no other job stores a value") };
+        let (program, name) = self.view.names_of(ix);
+        let kind = if self.view.cache[ix].is_index() { "index" } else { "derived value" };
+        let message = format!(
+            "the {kind} {name:?} of {program:?} has no room to grow: the space is full, or a store's disk nearly is"
+        );
+        self.fail_job(cx, id, &EventError::new(EventErrorCode::LimitExceeded, message));
+    }
+}

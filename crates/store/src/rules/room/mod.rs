@@ -1,0 +1,147 @@
+//! The one check for room: within the space's limit of [`size`], and above the disks' reserve.
+//!
+//! A rule says what kind of [`Growth`] it brings. One that says nothing is judged by what it wrote, so none can forget to ask.
+//! `waves` finds the kinds that a wave has.
+
+mod size;
+mod waves;
+
+use tidewell_model::{ErrorCode, limits};
+
+pub use self::size::{Count, CountFor};
+use super::Edit;
+use crate::format::{Header, period_of_keys};
+use crate::problem::{Problem, Result};
+
+/// What a rule may put without asking: marks, counters and the like.
+const BOOKKEEPING_BYTES: usize = 4 << 10;
+const LEAST_ALLOWANCE: u64 = 1 << 20;
+const MOST_ALLOWANCE_OF_DISK: u64 = 32 << 20;
+/// Kept answers have this part of the allowance.
+const ANSWERS_ONE_IN: u64 = 16;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Growth {
+    /// New work or data: a client's, or a schedule's tick.
+    New,
+    /// What can wait where it is stored: a letter, a reply, a request for one, or a deferred event.
+    Arrival,
+    /// An answer that is kept under its key, though its request frees nothing.
+    Answer(i64),
+    /// What the runs of accepted events add.
+    Runs(i64),
+    /// What derived values and indexes add.
+    Derived(i64),
+    /// A deletion that has several events for one document, each with a copy.
+    Copies,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Lack {
+    Disk,
+    Size,
+}
+
+/// What a space has added since it ran short of room. Only its leader remembers it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Overdraft {
+    answers: u64,
+    runs: u64,
+    derived: u64,
+    /// A holder has been told to let no derived value or index grow, which holds until its lease ends.
+    pub has_stopped_derived: bool,
+}
+
+/// Charges what frees room, or still fits.
+fn spend(spent: &mut u64, bytes: i64, allowance: u64) -> bool {
+    let total = spent.saturating_add_signed(bytes);
+    let fits = bytes <= 0 || total <= allowance;
+    if fits {
+        *spent = total;
+    }
+    fits
+}
+
+impl Edit<'_> {
+    /// What keeps this growth out, if anything.
+    fn lack(&mut self, growth: Growth) -> Result<Option<Lack>> {
+        self.has_asked_for_room = true;
+        // A restore may shrink the space, and must not stop half-way.
+        let is_full = self.header.cold.life.restoring.is_none() && self.is_full()?;
+        let (lacks_disk, limit) = (self.setting.lacks_disk, self.setting.space_bytes);
+        let (lack, allowance) = match (lacks_disk, is_full) {
+            (true, _) => (Lack::Disk, MOST_ALLOWANCE_OF_DISK.min(limit / 64).max(LEAST_ALLOWANCE)),
+            (false, true) => (Lack::Size, (limit / 8).max(LEAST_ALLOWANCE)),
+            (false, false) => return Ok(None),
+        };
+        let size = self.size()?;
+        let is_far_over = size.counted / 2 > limit;
+        // Each new leader grants it anew.
+        let allowance = if is_far_over { LEAST_ALLOWANCE } else { allowance };
+        let spent = &mut self.overdraft;
+        let fits = match growth {
+            Growth::New => false,
+            // It waits only for rows that the space's owner can delete, so never for another space or for itself.
+            Growth::Arrival => {
+                self.header.is_being_deleted() || !lacks_disk && size.counted - size.outbox <= limit
+            }
+            Growth::Answer(bytes) => spend(&mut spent.answers, bytes, allowance / ANSWERS_ONE_IN),
+            Growth::Runs(_) if is_full => return Ok(Some(Lack::Size)),
+            Growth::Runs(bytes) => spend(&mut spent.runs, bytes, allowance),
+            Growth::Derived(bytes) => spend(&mut spent.derived, bytes, allowance),
+            Growth::Copies => !is_far_over || self.header.failures() == 0,
+        };
+        Ok((!fits).then_some(lack))
+    }
+
+    fn refusal(&self, lack: Lack, growth: Growth) -> Problem {
+        if lack == Lack::Disk {
+            let message = "the disk of a store that holds the space is nearly full, so it takes no new data";
+            return Problem::refused(ErrorCode::Overloaded, message);
+        }
+        let mut message = format!("{} of {} MiB", limits::SPACE_IS_FULL, self.setting.space_bytes >> 20);
+        if matches!(growth, Growth::Copies) {
+            message += ", and this deletion's onChange events would add to it: dismiss failures first, or skip triggers";
+        }
+        Problem::refused(ErrorCode::LimitExceeded, message)
+    }
+
+    pub fn has_room_for(&mut self, growth: Growth) -> Result<bool> {
+        Ok(self.lack(growth)?.is_none())
+    }
+
+    pub(super) fn check_room_for(&mut self, growth: Growth) -> Result<()> {
+        self.lack(growth)?.map_or(Ok(()), |lack| Err(self.refusal(lack, growth)))
+    }
+
+    /// Comes before all that a client adds to the space.
+    pub(super) fn check_room(&mut self) -> Result<()> {
+        self.check_room_for(Growth::New).map(|()| self.take_into_use())
+    }
+
+    /// For a rule that frees room, stops growth, or only moves or finishes what the space has taken on.
+    pub fn needing_no_room(&mut self) -> &mut Self {
+        self.has_asked_for_room = true;
+        self
+    }
+
+    pub fn is_short_of_room(&mut self) -> Result<bool> {
+        Ok(self.setting.lacks_disk || self.size()?.counted > self.setting.space_bytes)
+    }
+
+    /// Comes after every rule.
+    pub(super) fn check_unasked_growth(&mut self) -> Result<()> {
+        let is_closed = |header: &Header| header.is_being_deleted() || header.is_off_limits();
+        if self.has_asked_for_room || is_closed(&self.header) || is_closed(self.before) {
+            return Ok(());
+        }
+        let bytes = self.writes.put_bytes();
+        if self.accepted_bytes > 0 || bytes > BOOKKEEPING_BYTES {
+            self.check_room_for(Growth::New)
+        } else if self.writes.puts().any(|(table, _)| period_of_keys(table).is_some()) {
+            self.check_room_for(Growth::Answer(bytes as i64))
+        } else {
+            Ok(())
+        }
+    }
+}

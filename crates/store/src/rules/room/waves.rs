@@ -1,0 +1,93 @@
+//! What a wave adds to its space. That takes a read of each row that it replaces, so it is measured only near the limits.
+
+use tidewell_model::version::FIFTH;
+use tidewell_model::wave::{DerivedUpdate, GraphNode, Input, Verdict, Wave, growth_of_value, value_bytes};
+use tidewell_model::{DocId, ErrorCode, Json, mark};
+
+use super::{Growth, Lack};
+use crate::format::encoded_size;
+use crate::format::rows::{GRAPH, values_of};
+use crate::problem::{Problem, Result};
+use crate::rules::Edit;
+
+/// A wave that adds less never waits for a count.
+const NOTABLE_BYTES: i64 = 64 << 10;
+
+impl Edit<'_> {
+    /// The verdict on a wave that lacks room. One that is to wait gets an error, and its holder sends it again.
+    pub(in crate::rules) fn room_for_wave(&mut self, wave: &Wave, fired: usize) -> Result<Option<Verdict>> {
+        self.needing_no_room();
+        if wave.handled.iter().any(|run| run.lacked_room) && !self.is_full()? {
+            return Ok(Some(Verdict::HasRoom));
+        }
+        let outruns_its_count = self.outruns_its_count()?;
+        if !outruns_its_count && !self.is_short_of_room()? {
+            return Ok(None);
+        }
+        let (mut by_runs, derived) = (0, self.growth_of_derived(&wave.derived));
+        // An executor of version 4 fails only runs that succeed.
+        let can_fail = self.setting.version >= FIFTH || wave.handled.iter().any(|run| run.outcome.is_ok());
+        if wave.has_runs_that_add() && can_fail {
+            by_runs = self.growth_of_runs(wave)? + fired as i64;
+            match self.lack(Growth::Runs(by_runs))? {
+                Some(Lack::Size) => return Ok(Some(Verdict::Full)),
+                Some(lack) => return Err(self.refusal(lack, Growth::Runs(by_runs))),
+                None => {}
+            }
+        }
+        if !self.has_room_for(Growth::Derived(derived))? {
+            mark!("derived values or indexes find no room");
+            self.overdraft.has_stopped_derived = true;
+            return Ok(Some(Verdict::ValueTooLarge { at: 0 }));
+        }
+        if outruns_its_count && by_runs + derived > NOTABLE_BYTES {
+            return Err(Problem::refused(ErrorCode::Overloaded, "the space's size is being counted"));
+        }
+        Ok(None)
+    }
+
+    /// What cannot be read counts as large, so that it can be replaced.
+    fn stored_bytes(&self, id: &DocId) -> Option<usize> {
+        let found = self.stored.get(values_of(id), id);
+        found.map_or(Some(tidewell_model::limits::DOC_BYTES), |row| row.map(|row| value_bytes(&row.value)))
+    }
+
+    fn growth_of_runs(&self, wave: &Wave) -> Result<i64> {
+        let mut bytes = 0;
+        for write in &wave.writes {
+            let row = |value: Option<usize>| value.map_or(0, |value| (write.id.len() + value) as i64);
+            bytes += row(write.value.as_ref().map(Json::byte_len)) - row(self.stored_bytes(&write.id));
+        }
+        for run in &wave.handled {
+            bytes += (encoded_size(&run.effects) + value_bytes(&run.outcome)) as i64;
+            if run.outcome.is_ok() {
+                bytes -= self.stored_event(run.seq)?.map_or(0, |event| encoded_size(&event)) as i64;
+            }
+        }
+        Ok(bytes)
+    }
+
+    /// Nothing that a holder still sends once it has been stopped may count: see its `no_room`.
+    fn growth_of_derived(&self, updates: &[DerivedUpdate]) -> i64 {
+        let inputs = |node: &GraphNode| node.inputs.iter().map(Input::text_bytes).sum();
+        let growth = |update: &DerivedUpdate| match update {
+            DerivedUpdate::Set { id, value, node, .. } if !id.is_index() => {
+                let of_value = |new| growth_of_value(self.stored_bytes(id).unwrap_or(0), value_bytes(new));
+                let of_node = |new| match self.stored.get(&GRAPH, id) {
+                    Ok(old) => growth_of_value(old.map_or(0, |old| inputs(&old.node)), inputs(new)),
+                    Err(_) => 0,
+                };
+                value.as_ref().map_or(0, of_value) + node.as_ref().map_or(0, of_node)
+            }
+            DerivedUpdate::Row { id, value } if !id.is_note_of_index() => {
+                match (self.stored_bytes(id), value) {
+                    (None, Some(new)) => (id.len() + new.byte_len()) as i64,
+                    (Some(old), None) => -((id.len() + old) as i64),
+                    _ => 0,
+                }
+            }
+            _ => 0,
+        };
+        updates.iter().map(growth).sum()
+    }
+}

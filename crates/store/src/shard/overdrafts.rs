@@ -1,0 +1,56 @@
+//! What spaces have added while they were short of room, kept until they have room again.
+
+use tidewell_model::{HashMap, Millis, Name};
+
+use super::agenda::Agenda;
+use super::{Shard, report};
+use crate::Context;
+use crate::rules::Overdraft;
+
+const LOOK_EVERY: Millis = 500;
+const LOOKS_PER_TICK: usize = 16;
+
+#[derive(Debug, Default)]
+pub struct Overdrafts {
+    by_space: HashMap<Name, Overdraft>,
+    looks: Agenda,
+}
+
+impl Overdrafts {
+    pub fn of(&self, space: &Name) -> Overdraft {
+        self.by_space.get(space).copied().unwrap_or_default()
+    }
+
+    pub fn set(&mut self, space: &Name, overdraft: Overdraft, now: Millis) {
+        if self.by_space.insert(space.clone(), overdraft).is_none() {
+            self.looks.set(space, Some(now + LOOK_EVERY));
+        }
+    }
+}
+
+impl Shard {
+    pub(super) fn look_at_overdrafts(&mut self, context: &mut Context<'_>) {
+        for _ in 0..LOOKS_PER_TICK {
+            let Some(space) = self.overdrafts.looks.first_due(context.now.mono) else { return };
+            self.overdrafts.looks.set(&space, Some(context.now.mono + LOOK_EVERY));
+            self.end_overdraft_if_room(context, &space);
+        }
+    }
+
+    pub(super) fn end_overdraft_if_room(&mut self, context: &mut Context<'_>, space: &Name) {
+        let Some(&overdraft) = self.overdrafts.by_space.get(space) else { return };
+        if self.range.contains(space.space_hash()) {
+            if self.chore(context, space, |edit| edit.is_short_of_room()) != Some(false) {
+                return;
+            }
+            if overdraft.has_stopped_derived
+                && let Err(problem) = self.revoke(context, space)
+            {
+                report(context, space, problem);
+                return;
+            }
+        }
+        self.overdrafts.by_space.remove(space);
+        self.overdrafts.looks.set(space, None);
+    }
+}
