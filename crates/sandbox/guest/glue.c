@@ -76,6 +76,7 @@ static size_t exchange(int call, const void *arguments, size_t length) {
     return host_call(CallTakeReply, NULL, 0, reply.bytes, reply.capacity);
 }
 
+#include "last_match.h"
 #include "lazy.h"
 
 // The host answers this with a trap, so no catch or finally block runs.
@@ -220,6 +221,7 @@ EXPORT(initialize) {
     JS_AddIntrinsicAToB(ctx);
     make_characters();
     define_unopened();
+    define_last_match();
 
     JSValue natives[] = {JS_NewCFunction(ctx, bind_call, "host", 1), JS_NewCFunction(ctx, encode_utf8, "utf8", 1),
                          JS_NewCFunction(ctx, copy_properties, "copyProperties", 4),

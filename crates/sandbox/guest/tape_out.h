@@ -172,7 +172,10 @@ static int put_object(JSValueConst value, const Parent *parent) {
     case JS_CLASS_OBJECT:
     case JS_CLASS_ARRAY: break;
     case JS_CLASS_NUMBER:
-    case JS_CLASS_STRING:
+    case JS_CLASS_STRING: {
+        JSValue inner = class == JS_CLASS_NUMBER ? JS_ToNumber(ctx, value) : JS_ToString(ctx, value);
+        return JS_IsException(inner) ? Threw : put_value(inner, JS_ATOM_empty_string, parent);
+    }
     case JS_CLASS_BOOLEAN:
     case JS_CLASS_BIG_INT: return put_primitive(self.object->u.object_data);
     case JS_CLASS_RAWJSON:

@@ -4,13 +4,18 @@ const { readFileSync, realpathSync } = require("node:fs");
 const { createRequire } = require("node:module");
 const { resolve } = require("node:path");
 
-const [esbuild, entry, options, standIns] = JSON.parse(readFileSync(0, "utf8"));
-const texts = new Map(Object.entries(standIns).map(([path, text]) => [resolve(path), text]));
+const [esbuild, entry, options, changes] = JSON.parse(readFileSync(0, "utf8"));
+const texts = new Map(Object.entries(changes.texts).map(([path, text]) => [resolve(path), text]));
+const scripts = new Set(changes.scripts.map((path) => resolve(path)));
 
-const load = ({ path, with: attributes }) =>
-  texts.has(path) && !attributes?.type
-    ? { contents: texts.get(path), loader: path.endsWith("x") ? "tsx" : "ts" }
-    : undefined;
+function load({ path, with: attributes }) {
+  if (attributes?.type) return;
+  if (texts.has(path)) return { contents: texts.get(path), loader: "default" };
+  if (!scripts.has(path) || !/\.c?js$/.test(path)) return;
+  // Latin-1 keeps every byte. The sandbox's engine knows this directive, and others pass over it.
+  const text = readFileSync(path, "latin1").replace(/^#!/, "//");
+  return { contents: Buffer.from(`"use sloppy";${text}`, "latin1"), loader: "default" };
+}
 
 createRequire(realpathSync(esbuild))("esbuild")
   .build({
@@ -24,7 +29,7 @@ createRequire(realpathSync(esbuild))("esbuild")
     color: false,
     metafile: true,
     write: false,
-    plugins: [{ name: "tidewell", setup: (build) => build.onLoad({ filter: /\.[cm]?tsx?$/, namespace: "file" }, load) }],
+    plugins: [{ name: "tidewell", setup: (build) => build.onLoad({ filter: /./, namespace: "file" }, load) }],
     ...options,
   })
   .then(

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::inputs::{note, note_complaint, own_file};
@@ -25,6 +25,16 @@ struct Bundle {
 struct Input {
     #[serde(default)]
     with: BTreeMap<String, String>,
+    format: Option<String>,
+}
+
+/// Where a bundle is to differ from the files on the disk.
+#[derive(Default, PartialEq, Serialize)]
+struct Changes<'a> {
+    /// Those with enums or namespaces, as the compiler gives them.
+    texts: BTreeMap<&'a Path, String>,
+    /// These must not become strict by being put into a module.
+    scripts: Vec<&'a str>,
 }
 
 pub struct Bundler {
@@ -61,24 +71,26 @@ impl Bundler {
         self.bundle(&json!({}))
     }
 
-    /// The first run names the files. If some have enums or namespaces, a second takes those as the compiler gives them.
+    /// The first run names the files. If some need changes, there is a second.
     fn bundle(&self, options: &Value) -> Result<String> {
-        let mut stand_ins = BTreeMap::new();
-        let bundle = self.run(options, &stand_ins)?;
+        let mut changes = Changes::default();
+        let bundle = self.run(options, &changes)?;
+        let scripts = bundle.inputs.iter().filter(|(_, input)| input.format.as_deref() == Some("cjs"));
+        changes.scripts.extend(scripts.map(|(name, _)| name.as_str()));
         let is_typescript =
             |path: &&Path| path.extension().is_some_and(|it| TYPESCRIPT.iter().any(|ts| it == *ts));
         for path in bundle.inputs.keys().map(Path::new).filter(is_typescript).filter(|path| path.is_file()) {
             let lowered = tidewell_sandbox::for_bundler(path, &input::text(path)?)
                 .map_err(|it| anyhow!("{}:{}:{}: {}", path.display(), it.line, it.column, it.message))?;
-            stand_ins.extend(lowered.map(|text| (path, text)));
+            changes.texts.extend(lowered.map(|text| (path, text)));
         }
-        Ok(if stand_ins.is_empty() { bundle.text } else { self.run(options, &stand_ins)?.text })
+        Ok(if changes == Changes::default() { bundle.text } else { self.run(options, &changes)?.text })
     }
 
-    /// esbuild reads the files that have no stand-in, and puts U+FFFD for bytes that are not UTF-8.
-    fn run(&self, options: &Value, stand_ins: &BTreeMap<&Path, String>) -> Result<Bundle> {
+    /// esbuild reads the files itself, and puts U+FFFD for bytes that are not UTF-8.
+    fn run(&self, options: &Value, changes: &Changes<'_>) -> Result<Bundle> {
         let mut order = tempfile::tempfile()?;
-        serde_json::to_writer(&order, &(&self.esbuild, &self.entry, options, stand_ins))?;
+        serde_json::to_writer(&order, &(&self.esbuild, &self.entry, options, changes))?;
         order.rewind()?;
         let output =
             Command::new("node").args(["--input-type=commonjs", "--eval", DRIVER]).stdin(order).output();

@@ -98,3 +98,25 @@ fn generated_programs_give_the_same_in_a_bundle_as_under_tsc_and_node() {
         }
     }
 }
+
+#[test]
+fn a_commonjs_file_is_strict_only_if_it_says_so() {
+    let shell = shell_with_esbuild();
+    let most = "module.exports = function (first) { first = 5; return Math.max(...arguments) }";
+    shell.write("old.cjs", format!("#!/usr/bin/env node\n{most}; for (at = 0; at < 2; at++);"));
+    shell.write("strict.cjs", format!("\u{feff}// A licence.\n'use strict'\n{most}"));
+    let program = source("on: { go: () => [old(0, 3), strict(0, 3), (function () { return !this })()] }");
+    shell
+        .write("p.ts", format!("import old from './old.cjs'; import strict from './strict.cjs';\n{program}"));
+    shell.prints("deploy p.ts");
+    assert_eq!(shell.json("post p/go")["result"], json!([5, 3, true]));
+}
+
+#[test]
+fn known_issue_a_bundled_constant_that_is_read_too_early_is_undefined() {
+    let shell = shell_with_esbuild();
+    shell.write("early.ts", "export const early = typeof (() => late)(); const late = [];");
+    shell.write("p.ts", format!("import {{ early }} from './early';\n{}", source("on: { go: () => early }")));
+    shell.prints("deploy p.ts");
+    assert_eq!(shell.json("post p/go")["result"], "undefined");
+}

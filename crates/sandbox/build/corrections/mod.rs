@@ -14,6 +14,7 @@ pub const ALL: &[&[(&str, &str)]] = &[
     sloppy::WITH_AND_EVAL,
     sloppy::BLOCK_FUNCTIONS,
     sloppy::CLASSES,
+    sloppy::DIRECTIVE,
     variables::DECLARATIONS,
     variables::CONSTANTS,
     syntax::GRAMMAR,
@@ -22,4 +23,6 @@ pub const ALL: &[&[(&str, &str)]] = &[
     runtime::SORTING,
     runtime::DATES,
     runtime::STACK,
+    runtime::LAST_MATCH,
+    runtime::ARGUMENTS,
 ];

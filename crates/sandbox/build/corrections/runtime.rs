@@ -136,3 +136,22 @@ pub const STACK: &[(&str, &str)] = &[
         "$0 if (js_check_stack_overflow(ctx->rt, 0)) return *pdone = false, JS_ThrowStackOverflow(ctx);",
     ),
 ];
+
+/// See `guest/last_match.h`.
+pub const LAST_MATCH: &[(&str, &str)] = &[
+    ("static JSValue js_regexp_exec(", "static void note_match(JSString *, uint8_t **, int);\n$0"),
+    ("if (rc != 1) {", "if (rc == 1) note_match(str, capture, lre_get_capture_count(re_bytecode)); $0"),
+    (
+        "str_buf, last_index, str->len, shift, ctx);",
+        "$0 if (ret == 1) note_match(str, capture, lre_get_capture_count(re_bytecode));",
+    ),
+];
+
+/// A call takes a few more than in Node.js, in place of 65,535.
+pub const ARGUMENTS: &[(&str, &str)] = &[
+    ("uint16_t arg_count;\n    bool is_strict_mode;", "uint32_t arg_count; bool is_strict_mode;"),
+    (
+        "if (len > JS_MAX_LOCAL_VARS) {",
+        r#"if (len > 1 << 17) return JS_ThrowRangeError(ctx, "a call has too many arguments"), NULL; if (false) {"#,
+    ),
+];

@@ -1,4 +1,10 @@
-//! What only sloppy code can do, as from `new Function`.
+//! What only sloppy code can do, as from `new Function` or a CommonJS file.
+
+/// The bundler marks a CommonJS file so, since it becomes a function within a module.
+pub const DIRECTIVE: &[(&str, &str)] = &[(
+    r#"if (!strcmp(str, "use strict")) {"#,
+    r#"if (!strcmp(str, "use sloppy")) s->cur_func->is_strict_mode = s->cur_func->has_use_strict; $0"#,
+)];
 
 pub const WITH_AND_EVAL: &[(&str, &str)] = &[
     // Inside a `with`, too, a variable cannot be assigned before its declaration.

@@ -70,6 +70,10 @@ class Locale {
   minimize() {
     return new Locale(canonical(this, "minimize"));
   }
+  getWeekInfo() {
+    const [, , firstDay, ...weekend] = describeLocale(join(this.#parts), "maximize");
+    return { firstDay, weekend: weekend.sort() };
+  }
   toString() {
     return join(this.#parts);
   }

@@ -390,3 +390,43 @@ fn short_cuts_for_hashing_and_splicing_give_what_the_long_way_does() {
         try { 'ab'[0]() } catch { return [wrong, list, 3 in list, Object.keys(fixed)] }";
     assert_eq!(Space::new().result(steps), r#"[[],[1,4,5],false,["0","1"]]"#);
 }
+
+#[test]
+fn rarer_forms_give_what_they_do_in_node() {
+    let date = |locale, options, time| {
+        format!("return new Intl.DateTimeFormat('{locale}', {{ {options} }}).format(new Date('{time}'))")
+    };
+    for (body, expected) in [
+        (
+            "/(a)(x)?(é€)/.test('-aé€+'); /no/.test('yes'); new Intl.Locale('de');
+            return ['$1', '$2', '$3', '$4', '$&', '$+', 'leftContext', 'rightContext', 'input'].map((it) => RegExp[it])",
+            r#"["a","","é€","","aé€","é€","-","+","-aé€+"]"#,
+        ),
+        ("return [RegExp.$1, 'a1b2'.replace(/(\\d)/g, ''), RegExp.$1]", r#"["","ab","2"]"#),
+        ("const a = Array(120000).fill(3); return [Math.max(...a), ((...it) => it.length)(...a)]", "[3,120000]"),
+        ("return (async function () { await 0; return arguments.length })(...Array(70000).fill({}))", "70000"),
+        ("return new (class extends Number { valueOf() { return 5 } })(500)", "5"),
+        ("return [new (class extends String { toString() { return 'b' } })('a')]", r#"["b"]"#),
+        ("return new Intl.Locale('he').getWeekInfo()", r#"{"firstDay":7,"weekend":[5,6]}"#),
+        ("return new Intl.Locale('de').getWeekInfo()", r#"{"firstDay":1,"weekend":[6,7]}"#),
+        (&date("de", "weekday: 'long', hour: 'numeric'", "2027-02-05T15:00Z"), r#""Freitag, 15 Uhr""#),
+        (&date("en", "dateStyle: 'full', timeZone: 'Asia/Tokyo'", "9999-12-31T12:00Z"), r#""Friday, December 31, 9999""#),
+    ] {
+        assert_eq!(Space::unhurried().result(body), expected, "{body}");
+    }
+}
+
+#[test]
+fn known_issue_a_generator_that_ends_within_a_loops_pattern_leaves_its_iterator_open() {
+    let body = "let closed = false;
+        function* rows() { try { yield {} } finally { closed = true } }
+        const asking = (function* () { for (const { n = yield } of rows()); })();
+        asking.next(); asking.return(); return closed";
+    assert_eq!(Space::new().result(body), "false");
+}
+
+#[test]
+fn known_issue_parameter_properties_fail_if_super_is_called_within_try() {
+    let body = "return new (class extends Object { constructor(public n: number) { try { super() } finally {} } })(2)";
+    assert!(Space::new().error(body).message.contains("ReferenceError"));
+}

@@ -175,6 +175,17 @@ fn by_fields(options: &Options, skeleton: &Skeleton, sample: &Moment) -> Result<
             break;
         }
     }
+    // ICU4X joins a weekday and a bare hour on a clock of twelve hours, whatever the locale's is.
+    if skeleton.has_any("E") && skeleton.has_any("j") && !skeleton.has_any("GyMdms") {
+        let mut time = fields.clone();
+        time.date_fields = None;
+        let time = nearest(options, time, sample)?;
+        let clock = |items: &[PatternItem]| fields_in(items).find(|it| it.0 == 'j').map(|it| it.1.symbol);
+        if clock(&items) != clock(&time) {
+            items.retain(|it| field_of(it).is_some_and(|it| it.0 == 'E'));
+            items.extend(", ".chars().map(PatternItem::Literal).chain(time));
+        }
+    }
     if !skeleton.has_any("j") {
         let place =
             |letters: &str| items.iter().position(|it| field_of(it).is_some_and(|it| letters.contains(it.0)));

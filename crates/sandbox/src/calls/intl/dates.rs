@@ -43,8 +43,7 @@ impl DateTimeFormat {
         let (zone, name) = Zone::find(options.text("timeZone").unwrap_or("UTC"))?;
         options.resolve("timeZone", name);
         // ICU4X shortens only years near ours, so one fixed moment makes the pattern the same for all.
-        let pattern =
-            date_pattern::choose(options, &zone.at(Timestamp::constant(1_700_000_000, 0))?, is_iso)?;
+        let pattern = date_pattern::choose(options, &zone.at(1_700_000_000_000)?, is_iso)?;
         let mut names = FixedCalendarDateTimeNames::try_new((&options.locale).into()).map_err(no_data)?;
         names.include_for_pattern(&pattern).map_err(no_data)?;
         Ok(Self { zone, pattern, names })
@@ -54,9 +53,8 @@ impl DateTimeFormat {
 impl Service for DateTimeFormat {
     fn apply(&self, args: &mut Arguments<'_>) -> Result<Answer, Refusal> {
         let millis = args.string("a time")?.parse().map_err(|_| range_error("Invalid time value"))?;
-        let instant = Timestamp::from_millisecond(millis).map_err(|_| unsupported("years beyond 9999"))?;
         let mut parts = Parts::default();
-        let formatted = self.names.with_pattern_unchecked(&self.pattern).format(&self.zone.at(instant)?);
+        let formatted = self.names.with_pattern_unchecked(&self.pattern).format(&self.zone.at(millis)?);
         formatted.try_write_to_parts(&mut parts).map_err(no_data)?.map_err(no_data)?;
         // Browsers and Node write a plain space before "PM" too, for code that parses it again.
         for (_, text) in &mut parts.list {
@@ -89,14 +87,20 @@ impl Zone {
         Ok((Self { rules, id: icu_time::TimeZone::from_iana_id(&name) }, name))
     }
 
-    fn at(&self, instant: Timestamp) -> Result<Moment, Refusal> {
+    fn at(&self, millis: i64) -> Result<Moment, Refusal> {
+        // jiff's instants end a day before the year 9999 does, and the calendar repeats every 400 years.
+        const CYCLE_MS: i64 = 146_097 * 86_400_000;
+        let cycles = if Timestamp::from_millisecond(millis).is_ok() { 0 } else { millis.signum() };
+        let too_far = || unsupported("years beyond 9999");
+        let instant = Timestamp::from_millisecond(millis - cycles * CYCLE_MS).map_err(|_| too_far())?;
         let offset = self.rules.to_offset(instant);
         let local = offset.to_datetime(instant);
         let [month, day, hour, minute, second] =
             [local.month(), local.day(), local.hour(), local.minute(), local.second()].map(i8::cast_unsigned);
         let zone = self.id.with_offset(UtcOffset::try_from_seconds(offset.seconds()).ok());
         Ok(ZonedDateTime {
-            date: Date::try_new_gregorian(local.year().into(), month, day).map_err(no_data)?,
+            date: Date::try_new_gregorian(i32::from(local.year()) + 400 * cycles as i32, month, day)
+                .map_err(|_| too_far())?,
             time: Time::try_new(hour, minute, second, local.subsec_nanosecond().cast_unsigned())
                 .map_err(no_data)?,
             zone: zone.with_zone_name_timestamp(ZoneNameTimestamp::from_epoch_seconds(instant.as_second())),

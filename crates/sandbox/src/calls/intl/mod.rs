@@ -103,7 +103,10 @@ pub fn describe_locale(args: &mut Arguments<'_>, reply: &mut Reply<'_>) -> Resul
     }
     reply.string(&locale.to_string());
     reply.int(locale::is_available(&locale).into());
-    reply.array(2);
+    let week = icu_calendar::week::WeekInformation::try_new((&locale).into()).map_err(no_data)?;
+    reply.int(week.first_weekday as i32);
+    week.weekend().for_each(|day| reply.int(day as i32));
+    reply.array(3 + week.weekend().count());
     Ok(())
 }
 
