@@ -140,6 +140,7 @@ paths:
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
         - { name: snapshot, in: query, description: "`new`, or the `snapshot` of the page before", schema: *text }
+        - { name: mustExist, in: query, description: Gives 404 for a space that is deleted or has never been written, schema: { type: boolean } }
       responses: { "200": &docs { $ref: "#/components/responses/Documents" }, default: *error }
 
   /v1/spaces/{space}/docs/{id}:

@@ -120,7 +120,6 @@ impl List {
 
 #[derive(Deserialize)]
 pub struct Page {
-    pub seq: Seq,
     pub docs: Vec<Doc>,
     next: Option<String>,
     snapshot: Option<String>,

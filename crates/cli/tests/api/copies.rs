@@ -124,7 +124,8 @@ fn a_space_that_does_not_exist_cannot_be_exported_but_an_empty_one_can() {
 
     Space::on(shell.space.cluster.clone(), &format!("{name}-b")).put("a", 1);
     shell.prints(&format!("spaces delete {name} --yes"));
-    for line in ["export", "export --no-snapshot"] {
+    let reader = shell.space.token(&["--space", name, "--user", "ada", "--can", "read:a"]);
+    for line in ["export", "export --no-snapshot", &format!("export --prefix a --token {reader}")] {
         assert_contains(stderr(&shell.run(line)), "there is no space");
     }
     shell.space.present_tenant().put("a", 2);

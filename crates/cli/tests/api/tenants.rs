@@ -189,3 +189,37 @@ fn the_commands_watch_does_not_reconnect_to_the_next_tenant() {
     assert_eq!(shown, None);
     assert_contains(String::from_utf8_lossy(&watch.wait_with_output().unwrap().stderr), "wrong_tenant");
 }
+
+#[tokio::test]
+async fn no_error_of_a_watch_tells_a_former_tenant_of_the_next() {
+    let space = Space::alone();
+    let token = space.token(&["--space", &space.name, "--user", "ada", "--can", "read"]);
+    let next = delete(&space);
+    (0..10).for_each(|n| _ = next.put(&format!("large/{n}"), json!("x".repeat(1_000_000))));
+    next.as_user("bob", "read").get("watch?prefix=large/").fails(413, "limit_exceeded");
+    space.with_token(&token).get("watch?prefix=large/").fails(401, "unauthorized");
+    let mut socket = Client::new(&space.cluster.urls(), &token).unwrap().connect(0).await.unwrap();
+    socket.send(&json!({ "id": 1, "watch": { "space": space.name, "prefixes": ["large/"] } })).await.unwrap();
+    assert_eq!(socket.receive().await.unwrap().status, Some(401));
+}
+
+#[tokio::test]
+async fn a_former_tenants_token_renews_no_watch_of_the_next() {
+    let space = Space::new();
+    let sign = || space.token(&["--space", &space.name, "--user", "ada", "--can", "read,query"]);
+    let former = sign();
+    let next = delete(&space);
+    next.deploy("p", "query: { q: (ctx) => ctx.get('doc') ?? 0 }");
+    let of_doc = json!({ "space": space.name, "ids": ["doc"] });
+    let of_query = json!({ "space": space.name, "program": "p", "query": "q" });
+    let cases = [(sign(), &of_doc), (sign(), &of_query), (space.cluster.token.clone(), &of_doc)];
+    for ((token, watch), value) in cases.into_iter().zip(1..) {
+        let mut socket = Client::new(&space.cluster.urls(), &token).unwrap().connect(0).await.unwrap();
+        socket.send(&json!({ "id": 1, "watch": watch })).await.unwrap();
+        assert_eq!(socket.receive().await.unwrap().status, None);
+        socket.send(&json!({ "id": 2, "token": former })).await.unwrap();
+        assert_eq!(socket.receive().await.unwrap().id, Some(2));
+        next.put("doc", value);
+        assert_eq!(socket.receive().await.unwrap().status, Some(401), "{watch}");
+    }
+}

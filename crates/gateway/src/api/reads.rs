@@ -10,12 +10,14 @@ use tidewell_model::wave::IdRange;
 use tidewell_model::{ApiError, DocId, ErrorCode, EventError, Json, Seq, Text, limits};
 
 use super::snapshots::read_on;
+use super::spaces::require_listed;
 use super::versions::read_version;
 use super::{Answer, Scope, ok};
 use crate::auth::Right;
 use crate::calls::wrong_response;
 use crate::http::{
-    JSON, Reply, Upload, bad_request, error_reply_with, page_limit, parse_object, query_params, reply_of,
+    JSON, Reply, Upload, bad_request, error_reply_with, page_limit, parse_object, parse_param, query_params,
+    reply_of,
 };
 use crate::shown_doc::ShownDoc;
 
@@ -54,8 +56,9 @@ pub async fn get(scope: &Scope<'_>, id: Option<&str>) -> Answer {
 }
 
 pub async fn list(scope: &Scope<'_>) -> Answer {
-    let [prefix, after, limit, snapshot] =
-        query_params(scope.query, ["prefix", "after", "limit", "snapshot"])?;
+    let [prefix, after, limit, snapshot, must_exist] =
+        query_params(scope.query, ["prefix", "after", "limit", "snapshot", "mustExist"])?;
+    let must_exist = parse_param("mustExist", must_exist, "`true` or `false`")?.unwrap_or(false);
     let prefix = prefix.unwrap_or_default();
     // A wider list is refused, not filtered: a filtered one would look complete, and its `next` leak.
     scope.claims.require(Right::Read, &prefix)?;
@@ -68,6 +71,9 @@ pub async fn list(scope: &Scope<'_>) -> Answer {
         Some(snapshot) => list_pinned(scope, &snapshot, selection).await?,
         None => (scope.select(selection).await?, None),
     };
+    if must_exist && docs.docs.is_empty() {
+        require_listed(&scope.gateway.calls, &scope.space).await?;
+    }
     let next = docs.docs.last().filter(|_| docs.more).map(|(id, _)| id);
     Ok(ok(&Shown { next: Some(next), snapshot: pin.map(|pin| pin.to_string()), ..Shown::from(&docs) }))
 }

@@ -90,6 +90,15 @@ pub async fn survey_all(calls: &Calls, filter: &Filter) -> Result<Vec<Listed>, A
     Ok(best)
 }
 
+/// A deleted space keeps its seq, and so reads like one that holds no documents.
+pub async fn require_listed(calls: &Calls, space: &Name) -> Result<(), ApiError> {
+    let filter = Filter { prefix: space.as_str().into(), limit: 1, ..filter_of("")? };
+    if survey(calls, space.space_hash(), &filter).await?.spaces.iter().any(|listed| listed.name == *space) {
+        return Ok(());
+    }
+    Err(ApiError::new(ErrorCode::NotFound, format!("there is no space {space:?}")))
+}
+
 async fn survey(calls: &Calls, hash: SpaceHash, filter: &Filter) -> Result<Surveyed, ApiError> {
     match calls.call(Call::Survey(hash, filter.clone()), calls.deadline()).await? {
         Response::Spaces(surveyed) if surveyed.layout.0 >= hash => Ok(surveyed),

@@ -40,8 +40,11 @@ pub async fn serve(
     ids.retain(|id| !id.is_empty());
     let targets = targets(ids, prefixes)?;
     require_rights(&claims, &space, &targets)?;
-    let watch =
-        Watch { watcher: Watcher::new(gateway, space.clone(), targets)?, gateway: gateway.clone(), claims };
+    let watch = Watch {
+        watcher: Watcher::new(gateway, space.clone(), targets, issued)?,
+        gateway: gateway.clone(),
+        claims,
+    };
     let first = watch.next().await?;
     gateway.calls.check_issued(&space, issued).await?;
     let rest = stream::unfold(Some(watch), |watch| async {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use tidewell_model::watch::{ChannelId, Position, Push, Target, TargetMap};
-use tidewell_model::{ApiError, DocId, ErrorCode, HashMap, Name, NodeId, Seq, mark};
+use tidewell_model::{ApiError, DocId, ErrorCode, HashMap, Name, NodeId, Seq, Tenant, mark};
 use tokio::sync::Notify;
 
 use super::line::Lines;
@@ -18,6 +18,8 @@ const TARGET_BYTES: usize = 192;
 const READER_BYTES: usize = 512;
 
 pub type TopicId = u64;
+/// Watchers share a topic only if they name the same tenant.
+type TopicKey = (Option<Tenant>, Arc<[Target]>);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counts {
@@ -33,6 +35,8 @@ pub struct Counts {
 pub struct Errand {
     pub id: TopicId,
     pub space: Name,
+    /// The tenant that its watchers have named.
+    named: Option<Tenant>,
     pub targets: Arc<[Target]>,
     /// There may be something to do.
     pub nudge: Notify,
@@ -56,7 +60,7 @@ pub struct Slot {
 
 struct Space {
     /// Those that have not ended.
-    topics: BTreeMap<Arc<[Target]>, TopicId>,
+    topics: BTreeMap<TopicKey, TopicId>,
     by_target: TargetMap<BTreeSet<TopicId>>,
     /// The topics that wait for a settled push.
     holding: BTreeSet<TopicId>,
@@ -108,14 +112,14 @@ impl Hub {
         self.upkeep.take().into_iter().for_each(Waker::wake);
     }
 
-    pub fn join(&mut self, space: &Name, targets: Arc<[Target]>) -> Result<(TopicId, ReaderId), ApiError> {
+    pub fn join(&mut self, space: &Name, key: TopicKey) -> Result<(TopicId, ReaderId), ApiError> {
         let known = self.spaces.get(space);
         if self.counts.bytes >= MAX_BYTES || known.is_some_and(|space| space.bytes >= SPACE_BYTES) {
             return Err(overloaded());
         }
-        let shared = known.and_then(|space| space.topics.get(&targets)).copied();
+        let shared = known.and_then(|space| space.topics.get(&key)).copied();
         let shared = shared.filter(|id| !self.slots[id].topic.has_ended());
-        let id = shared.unwrap_or_else(|| self.add_topic(space, targets));
+        let id = shared.unwrap_or_else(|| self.add_topic(space, key));
         let reader = self.next_number();
         self.counts.watchers += 1;
         self.slot(id).topic.join(reader);
@@ -139,7 +143,7 @@ impl Hub {
         }
     }
 
-    fn add_topic(&mut self, name: &Name, targets: Arc<[Target]>) -> TopicId {
+    fn add_topic(&mut self, name: &Name, (named, targets): TopicKey) -> TopicId {
         let id = self.next_number();
         let space = self.spaces.entry(name.clone()).or_insert_with(|| Space {
             topics: BTreeMap::new(),
@@ -148,12 +152,13 @@ impl Hub {
             lines: Arc::default(),
             bytes: 0,
         });
-        space.topics.insert(targets.clone(), id);
+        space.topics.insert((named, targets.clone()), id);
         for target in targets.iter() {
             space.by_target.entry(target).insert(id);
         }
-        let (topic, lines) = (Topic::new(targets.clone()), space.lines.clone());
-        let errand = Arc::new(Errand { id, space: name.clone(), targets, nudge: Notify::new(), lines });
+        let (topic, lines) = (Topic::new(named, targets.clone()), space.lines.clone());
+        let errand =
+            Arc::new(Errand { id, space: name.clone(), named, targets, nudge: Notify::new(), lines });
         self.slots
             .insert(id, Slot { topic, errand: errand.clone(), channel: None, is_in_doubt: false, bytes: 0 });
         self.counts.topics += 1;
@@ -166,8 +171,9 @@ impl Hub {
         self.detach(id);
         let Slot { errand, bytes, .. } = self.slots.remove(&id).expect("a topic is removed once");
         let space = self.spaces.get_mut(&errand.space).expect("a topic has its space");
-        if space.topics.get(&errand.targets) == Some(&id) {
-            space.topics.remove(&errand.targets);
+        let key = (errand.named, errand.targets.clone());
+        if space.topics.get(&key) == Some(&id) {
+            space.topics.remove(&key);
         }
         space.holding.remove(&id);
         space.bytes -= bytes;

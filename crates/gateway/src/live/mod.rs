@@ -36,8 +36,9 @@ use std::time::Duration;
 
 use futures_util::future::join3;
 use parking_lot::Mutex;
+use tidewell_model::message::Issued;
 use tidewell_model::subscription::WatchId;
-use tidewell_model::{ApiError, ErrorCode, Seq};
+use tidewell_model::{ApiError, ErrorCode, Name, Seq};
 
 use crate::Gateway;
 use crate::calls::{Calls, unavailable};
@@ -54,11 +55,18 @@ fn out_of_touch() -> ApiError {
     unavailable(format!("the space could not be reached for {PATIENCE:?}"))
 }
 
-/// A watch names the tenant that it began with, but its watcher may be welcome to the present one.
-fn name_a_deletion(error: ApiError) -> ApiError {
-    match error.code {
-        ErrorCode::WrongTenant => unavailable("the space has been deleted or restored since the watch began"),
-        _ => error,
+/// What a watcher is told of the error that ended its watch. One of another tenant is refused as any of its requests
+/// would be, and the admin's may begin again with the present one.
+async fn explain(calls: &Calls, space: &Name, issued: Option<Issued>, error: ApiError) -> ApiError {
+    if error.code == ErrorCode::Unavailable {
+        return error;
+    }
+    match calls.check_issued(space, issued).await {
+        Err(refusal) => refusal,
+        Ok(()) if error.code == ErrorCode::WrongTenant => {
+            unavailable("the space has been deleted or restored since the watch began")
+        }
+        Ok(()) => error,
     }
 }
 

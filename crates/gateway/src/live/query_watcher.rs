@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::subscriber::RETRY_PAUSE;
 use super::watcher::{Framing, ROOM_RETRY, hold_rendered};
-use super::{PATIENCE, Reach, name_a_deletion, out_of_touch};
+use super::{PATIENCE, Reach, explain, out_of_touch};
 use crate::Gateway;
 
 pub struct QueryWatcher {
@@ -47,11 +47,14 @@ impl QueryWatcher {
         };
         let (queries, mut patience) = (self.gateway.watches.queries(), PATIENCE);
         loop {
-            let (update, digest) =
-                match poll_fn(|context| queries.lock().poll(self.id, context.waker())).await {
-                    Ok(next) => next,
-                    Err(error) => return Err(Box::pin(self.explain(error)).await),
-                };
+            let (update, digest) = match poll_fn(|context| queries.lock().poll(self.id, context.waker()))
+                .await
+            {
+                Ok(next) => next,
+                Err(error) => {
+                    return Err(Box::pin(explain(&self.gateway.calls, &self.space, self.issued, error)).await);
+                }
+            };
             match hold_rendered(&self.gateway, &self.space, tenant, &update, framing) {
                 Err(_) if !patience.is_zero() => patience = patience.saturating_sub(ROOM_RETRY),
                 held => return held.inspect(|_| queries.lock().on_told(self.id, update.seq, digest)),
@@ -74,15 +77,6 @@ impl QueryWatcher {
         };
         self.gateway.watches.queries().lock().admit(self.id, tenant);
         Ok(*self.tenant.insert(tenant))
-    }
-
-    /// A watcher who has named the former tenant is refused as any of their requests would be.
-    async fn explain(&self, error: ApiError) -> ApiError {
-        if error.code != ErrorCode::WrongTenant {
-            return error;
-        }
-        let refusal = self.gateway.calls.check_issued(&self.space, self.issued).await.err();
-        refusal.unwrap_or_else(|| name_a_deletion(error))
     }
 }
 

@@ -97,7 +97,7 @@ pub struct Topic {
     /// Sorted.
     pub targets: Arc<[Target]>,
     pub has_derived: bool,
-    /// From its first subscription. All its later calls name it, so that no reader sees another's documents.
+    /// From its watchers, or else its first subscription. Its calls name it, so that no reader learns of another.
     pub tenant: Option<Tenant>,
     seq: Seq,
     state: Entries<()>,
@@ -120,11 +120,11 @@ pub struct Topic {
 }
 
 impl Topic {
-    pub fn new(targets: Arc<[Target]>) -> Self {
+    pub fn new(tenant: Option<Tenant>, targets: Arc<[Target]>) -> Self {
         Self {
             has_derived: targets.iter().any(Target::is_derived),
             targets,
-            tenant: None,
+            tenant,
             seq: 0,
             state: Entries::default(),
             is_following: false,

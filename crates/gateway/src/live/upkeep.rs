@@ -16,7 +16,7 @@ use super::line::Terms;
 use super::party::{Answer, MOST_TOPICS, Need, Outcome, State, TOPICS_OF_A_READ, call_in_turn};
 use super::topic::Topic;
 use super::writers::wake_for;
-use super::{PATIENCE, name_a_deletion, out_of_touch};
+use super::{PATIENCE, out_of_touch};
 use crate::Gateway;
 
 const RENEW_EVERY: Duration = Duration::from_secs(1);
@@ -137,7 +137,7 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
 
 fn end(gateway: &Gateway, errand: &Errand, error: ApiError) {
     let mut hub = gateway.watches.0.lock();
-    hub.slot(errand.id).topic.end(name_a_deletion(error));
+    hub.slot(errand.id).topic.end(error);
     hub.account(errand.id);
 }
 

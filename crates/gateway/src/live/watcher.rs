@@ -7,12 +7,13 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewell_model::message::Issued;
 use tidewell_model::watch::Target;
 use tidewell_model::{ApiError, Name, Tenant};
 
 use super::hub::TopicId;
 use super::topic::{ReaderId, Update};
-use super::{PATIENCE, Reach};
+use super::{PATIENCE, Reach, explain};
 use crate::Gateway;
 
 /// How long a stream or a WebSocket stays silent at most, so that both ends and any proxy know that it lives.
@@ -31,15 +32,21 @@ pub enum Framing {
 pub struct Watcher {
     gateway: Arc<Gateway>,
     space: Name,
+    issued: Option<Issued>,
     topic: TopicId,
     reader: ReaderId,
 }
 
 impl Watcher {
     /// `targets` are sorted, and not empty.
-    pub fn new(gateway: &Arc<Gateway>, space: Name, targets: Arc<[Target]>) -> Result<Self, ApiError> {
-        let (topic, reader) = gateway.watches.0.lock().join(&space, targets)?;
-        Ok(Self { gateway: gateway.clone(), space, topic, reader })
+    pub fn new(
+        gateway: &Arc<Gateway>,
+        space: Name,
+        targets: Arc<[Target]>,
+        issued: Option<Issued>,
+    ) -> Result<Self, ApiError> {
+        let (topic, reader) = gateway.watches.0.lock().join(&space, (issued.map(Issued::tenant), targets))?;
+        Ok(Self { gateway: gateway.clone(), space, issued, topic, reader })
     }
 
     pub fn reach(&self) -> Reach {
@@ -57,7 +64,12 @@ impl Watcher {
                 let taken = topic.take(self.reader, context.waker())?.zip(topic.tenant);
                 taken.map_or(Poll::Pending, |taken| Poll::Ready(Ok::<_, ApiError>(taken)))
             });
-            let (update, tenant) = update.await?;
+            let (update, tenant) = match update.await {
+                Ok(next) => next,
+                Err(error) => {
+                    return Err(Box::pin(explain(&self.gateway.calls, &self.space, self.issued, error)).await);
+                }
+            };
             match hold_rendered(&self.gateway, &self.space, tenant, &update, framing) {
                 Err(_) if !patience.is_zero() => patience = patience.saturating_sub(ROOM_RETRY),
                 held => return held,

@@ -72,21 +72,39 @@ impl<'a, T: 'a, Note> Running<'a, T, Note> {
     }
 }
 
-enum Watched {
-    Targets(Name, Arc<[Target]>),
-    Query(Name, Box<QueryCall>),
+enum Subject {
+    Targets(Arc<[Target]>),
+    Query(Box<QueryCall>),
+}
+
+struct Watched {
+    space: Name,
+    subject: Subject,
+    /// `None` while only the admin has had it, and has named no tenant.
+    tenant: Option<Tenant>,
+    /// A token that the store has yet to take. The client hears nothing of the watch before it has.
+    unchecked: Option<Issued>,
 }
 
 impl Watched {
-    fn require_rights(&self, claims: &Claims) -> Result<(), ApiError> {
-        match self {
-            Self::Targets(space, targets) => require_rights(claims, space, targets),
-            Self::Query(_, call) if call.user != *claims.user_name() => {
-                Err(ApiError::new(ErrorCode::Forbidden, "the query is watched for another user"))
+    /// For the token that it begins with, and for each later one.
+    fn admit(&mut self, claims: &Claims) -> Result<(), ApiError> {
+        match &self.subject {
+            Subject::Targets(targets) => require_rights(claims, &self.space, targets)?,
+            Subject::Query(call) if call.user != *claims.user_name() => {
+                return Err(ApiError::new(ErrorCode::Forbidden, "the query is watched for another user"));
             }
-            Self::Query(space, call) => {
-                claims.require_space(space).and_then(|()| require_query(claims, &call.program, &call.name))
+            Subject::Query(call) => {
+                claims.require_space(&self.space)?;
+                require_query(claims, &call.program, &call.name)?;
             }
+        }
+        self.unchecked = claims.issued();
+        match self.unchecked.map(Issued::tenant) {
+            Some(named) if *self.tenant.get_or_insert(named) != named => Err(unauthorized(format!(
+                "the token is for the tenant {named}, but the watch is for another"
+            ))),
+            _ => Ok(()),
         }
     }
 }
@@ -188,11 +206,11 @@ impl<'a> Session<'a> {
                 self.start_request(id, claims.clone(), head, body)
             }
             (Ok(Wish::Watch(space, targets, tenant)), Some(claims)) => {
-                self.start_watch(id, &claims.clone(), tenant, Watched::Targets(space, targets))
+                self.start_watch(id, &claims.clone(), tenant, space, Subject::Targets(targets))
             }
             (Ok(Wish::WatchQuery(space, mut call, tenant)), Some(claims)) => {
                 call.user = claims.user_name().clone();
-                self.start_watch(id, &claims.clone(), tenant, Watched::Query(space, call))
+                self.start_watch(id, &claims.clone(), tenant, space, Subject::Query(call))
             }
             (Err(error), _) => Err(error),
         };
@@ -202,9 +220,11 @@ impl<'a> Session<'a> {
 
     pub fn admit(&mut self, id: u64, claims: Arc<Claims>) {
         self.answers.push_back(wire::message(id, json_reply(StatusCode::OK, &serde_json::json!({}))));
-        let uncovered = self.watches.by_id.iter().filter_map(|(&id, (_, (watched, _)))| {
-            watched.require_rights(&claims).err().map(|error| (id, error))
-        });
+        let uncovered = self
+            .watches
+            .by_id
+            .iter_mut()
+            .filter_map(|(&id, (_, (watched, _)))| watched.admit(&claims).err().map(|error| (id, error)));
         for (id, error) in uncovered.collect::<Vec<_>>() {
             self.watches.stop(id);
             self.answers.push_back(wire::refusal(id, &error));
@@ -237,38 +257,28 @@ impl<'a> Session<'a> {
         id: u64,
         claims: &Claims,
         tenant: Option<Tenant>,
-        watched: Watched,
+        space: Name,
+        subject: Subject,
     ) -> Result<(), ApiError> {
-        watched.require_rights(claims)?;
         let issued = api::issued(claims, tenant, false)?;
+        let mut watched = Watched { space: space.clone(), subject, tenant, unchecked: None };
+        watched.admit(claims)?;
         self.watches.check_room(MAX_WATCHES, "watches")?;
-        let watcher = match &watched {
-            Watched::Targets(space, targets) => {
-                Source::Targets(Watcher::new(self.gateway, space.clone(), targets.clone())?)
+        let watcher = match &watched.subject {
+            Subject::Targets(targets) => {
+                Source::Targets(Watcher::new(self.gateway, space, targets.clone(), issued)?)
             }
-            Watched::Query(space, call) => Source::Query(Box::new(QueryWatcher::new(
-                self.gateway,
-                space.clone(),
-                (**call).clone(),
-                issued,
-            )?)),
+            Subject::Query(call) => {
+                // It asks the store before it runs anything.
+                watched.unchecked = None;
+                Source::Query(Box::new(QueryWatcher::new(self.gateway, space, (**call).clone(), issued)?))
+            }
         };
-        let unchecked = match &watched {
-            Watched::Targets(space, _) => Some((space.clone(), issued)),
-            Watched::Query(..) => None,
-        };
-        self.await_update(id, watched, watcher, unchecked);
+        self.await_update(id, watched, watcher);
         Ok(())
     }
 
-    fn await_update(
-        &mut self,
-        id: u64,
-        watched: Watched,
-        mut watcher: Source,
-        unchecked: Option<(Name, Option<Issued>)>,
-    ) {
-        let calls = &self.gateway.calls;
+    fn await_update(&mut self, id: u64, watched: Watched, mut watcher: Source) {
         let reach = match &watcher {
             Source::Targets(watcher) => watcher.reach(),
             Source::Query(watcher) => watcher.reach(),
@@ -279,12 +289,7 @@ impl<'a> Session<'a> {
                 // Boxed, so that the other watches stay small.
                 Source::Query(watcher) => Box::pin(watcher.next(Framing::Message { id })).await,
             };
-            match (unchecked, update) {
-                (Some((space, issued)), Ok(first)) => {
-                    (watcher, Box::pin(calls.check_issued(&space, issued)).await.map(|()| first))
-                }
-                (_, update) => (watcher, update),
-            }
+            (watcher, update)
         });
     }
 
@@ -322,10 +327,20 @@ impl<'a> Session<'a> {
     }
 
     fn next_update(&mut self, context: &mut Context<'_>) -> Option<Bytes> {
-        let (id, (watched, _), (watcher, update)) = self.watches.next_finished(context)?;
-        if update.is_ok() && !self.ends_watches_at_once {
-            self.await_update(id, watched, watcher, None);
+        loop {
+            let (id, (mut watched, reach), (watcher, update)) = self.watches.next_finished(context)?;
+            let tells_nothing = update.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable);
+            if let Some(issued) = watched.unchecked.take().filter(|_| !tells_nothing) {
+                let (calls, space) = (&self.gateway.calls, watched.space.clone());
+                self.watches.start(id, (watched, reach), async move {
+                    (watcher, calls.tenancy(&space, Some(issued)).await.and(update))
+                });
+                continue;
+            }
+            if update.is_ok() && !self.ends_watches_at_once {
+                self.await_update(id, watched, watcher);
+            }
+            return Some(update.unwrap_or_else(|error| wire::refusal(id, &error)));
         }
-        Some(update.unwrap_or_else(|error| wire::refusal(id, &error)))
     }
 }

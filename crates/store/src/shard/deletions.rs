@@ -75,10 +75,22 @@ impl Shard {
         request: &Request,
         issued: Option<Issued>,
     ) -> Result<()> {
-        if self.deletions.under_way.contains_key(space) && !goes_on_during_a_deletion(request) {
+        let is_shut_out = self.deletions.under_way.contains_key(space) && !goes_on_during_a_deletion(request);
+        if is_shut_out {
+            // The admin is told of the deletion, whichever tenant was meant.
+            self.check_caller(context, space, issued.filter(|it| matches!(it, Issued::Token(..))))?;
             return Err(being_deleted(space));
         }
         self.restores.check(space, request, context.now.mono)?;
+        self.check_caller(context, space, issued)
+    }
+
+    fn check_caller(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        issued: Option<Issued>,
+    ) -> Result<()> {
         let (ever, era) = (&self.deletions.ever, Era::of(context.route.generation));
         let is_first = || era.first_tenant() == 0 && (ever.is_empty() || !ever.contains(&space.space_hash()));
         match issued {

@@ -156,3 +156,15 @@ fn a_leader_that_doubts_the_time_deletes_and_tells_the_tenants_apart() {
         }
     }
 }
+
+#[test]
+fn a_token_is_refused_as_a_former_tenants_from_the_start_of_a_deletion() {
+    in_every_mode(|world| {
+        world.install("a");
+        world.emit("a", vec![send("b", letter("p", "1"))]);
+        assert!(!delete(world, "a", "key"));
+        for request in [read(&["doc"]), post("1", None, 0), Request::CheckIssued] {
+            assert_eq!(code_of(call_as(world, Issued::Token(0, 0), request)), ErrorCode::Unauthorized);
+        }
+    });
+}

@@ -7,11 +7,10 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 
 use anyhow::{Context, Result, ensure};
-use serde_json::Value;
 use tidewell_model::Json;
 use ureq::http::Method;
 
-use crate::client::{NoAnswer, Request, is_refusal};
+use crate::client::{NoAnswer, encode, is_refusal};
 use crate::commands::connection::InSpace;
 use crate::commands::docs::{Page, each_page};
 use crate::output;
@@ -68,31 +67,16 @@ impl Export {
     fn each_page(&self, snapshot: Option<String>, mut visit: impl FnMut(&Page) -> Result<()>) -> Result<()> {
         let (progress, mut is_empty) = (output::progress("Exporting", None), true);
         each_page(&self.place, &self.prefix, None, usize::MAX, snapshot, |page| {
-            ensure!(
-                page.seq > 0,
-                "there is no space {:?}: nothing has ever been written to it",
-                self.place.space
-            );
             is_empty &= page.docs.is_empty();
             progress.inc(page.docs.len() as u64);
             progress.suspend(|| visit(page))
         })?;
-        if is_empty { self.require_listed() } else { Ok(()) }
+        if is_empty { self.require_space() } else { Ok(()) }
     }
 
-    /// A deleted space keeps its seq, and so reads like one that holds no documents.
-    fn require_listed(&self) -> Result<()> {
-        let space = &self.place.space;
-        let request = Request::new(Method::GET, format!("/v1/spaces?prefix={space}&limit=1"));
-        let listing: Value = match self.place.connection.open()?.call(&request) {
-            // Only the admin may list, and only the admin's token outlasts a deletion.
-            Err(error) if is_refusal(&error, "forbidden") => return Ok(()),
-            reply => {
-                reply.context("found no documents, and cannot tell whether the space exists")?.parse()?
-            }
-        };
-        ensure!(listing["spaces"][0]["name"] == space.as_str(), "there is no space {space:?}");
-        Ok(())
+    fn require_space(&self) -> Result<()> {
+        let path = format!("docs?prefix={}&limit=1&mustExist=true", encode(&self.prefix));
+        self.place.connection.open()?.call(&self.place.request(Method::GET, path)).map(drop)
     }
 }
 
