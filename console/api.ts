@@ -60,8 +60,7 @@ export class Api {
         clearTimeout(timer);
         timer = wait();
       }
-      if (!response.ok) throw new ApiError(JSON.parse(text).error);
-      return text;
+      return checkedAnswer(method, response, text);
     } finally {
       clearTimeout(timer);
     }
@@ -70,4 +69,16 @@ export class Api {
   async get<Body>(path: string): Promise<Body> {
     return parse(await this.send("GET", path));
   }
+}
+
+/** Only such text goes into a path. Escapes would not do: a proxy may decode them, and then resolve `..`. */
+export const isEventId = (text: string) => /^(\w[\w.-]*~){1,2}[\w-]+$/.test(text);
+
+/** A proxy's own page may have any status, whatever the node has done. */
+function checkedAnswer(method: string, { ok, status, headers }: Response, text: string): string {
+  const [isJson, isRead] = [headers.get("content-type")?.startsWith("application/json"), method === "GET"];
+  if (isJson && ok && (isRead || JSON.parse(text)?.seq !== undefined)) return text;
+  const error = isJson && !ok && JSON.parse(text)?.error;
+  if (typeof error?.retryable === "boolean") throw new ApiError(error);
+  throw new Error(`HTTP ${status}, not from tidewell`);
 }

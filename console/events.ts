@@ -1,6 +1,6 @@
 // One event, and the chain of events that has led to it.
 import { address } from "./address.js";
-import { type Api, ApiError, type Problem } from "./api.js";
+import { type Api, ApiError, isEventId, type Problem } from "./api.js";
 import { badge, type Child, code, empty, group, h, muted, note } from "./dom.js";
 import { json } from "./json.js";
 import { searchBox } from "./pager.js";
@@ -43,7 +43,7 @@ function drawLink({ id, status, result, error, cause }: Link) {
 }
 
 async function chainOf(api: Api, space: string, id: string): Promise<Link[]> {
-  const find = (space: string, id: string) => api.get<Link>(`${space}/events/${encodeURIComponent(id)}`);
+  const find = (space: string, id: string) => api.get<Link>(`${space}/events/${id}`);
   const chain = [await find(space, id)];
   while (chain.length < LONGEST_CHAIN) {
     const id = chain.at(-1)?.cause?.parent;
@@ -73,8 +73,7 @@ export const causes: View = (api, space, name) => {
     location.hash = address("Causes", name, { event });
   });
   const panel = new Panel("Causes", box);
-  // Anything else, such as `..`, might lead to another request.
-  if (id?.includes("~"))
+  if (id && isEventId(id))
     return [panel.repeat(api.signal, async () => panel.show(await chainOf(api, space, id), drawChain))];
   panel.show(id, () =>
     empty(

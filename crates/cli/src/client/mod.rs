@@ -14,14 +14,17 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use tidewell_gateway::HEARTBEAT;
+use jiff::Timestamp;
+use jiff::fmt::rfc2822::DateTimeParser;
+use tidewell_gateway::{Claims, HEARTBEAT};
+use tidewell_model::UnixMs;
 use ureq::Agent;
 use ureq::http::{Method, Uri};
 use ureq::tls::{RootCerts, TlsConfig};
 
 use self::lookout::{Lookout, Silent};
 pub use self::reply::{NoAnswer, Refusal, Reply, is_refusal};
-pub use self::request::{Request, encode, fresh_key};
+pub use self::request::{Request, encode, fresh_key, plain_id};
 use self::tenants::Tenants;
 use crate::output;
 
@@ -45,6 +48,7 @@ pub struct Client {
     agent: Agent,
     urls: Vec<String>,
     authorization: String,
+    token_expires_at: Option<UnixMs>,
     /// The node that last answered, or the next to try.
     current: Cell<usize>,
     /// Lowered by each that a proxy refuses.
@@ -94,6 +98,7 @@ impl Client {
             agent: config.build().into(),
             urls,
             authorization,
+            token_expires_at: Claims::stated_expiry(token),
             current: Cell::new(0),
             largest_body: Cell::new(usize::MAX),
             tenants: Tenants::new(token),
@@ -135,6 +140,7 @@ impl Client {
         // The last two are of nodes that never got the request, and of those that may have.
         let (mut refusals, mut obstacle, mut last_failure) = (0, None, None);
         let (mut first_to_refuse_token, mut moves) = (None, 0);
+        let mut may_have_been_repeated = false;
         loop {
             // One attempt can outlast all patience, so that starts only with the last node's turn.
             unasked = unasked.saturating_sub(1);
@@ -144,9 +150,10 @@ impl Client {
             let url = &self.urls[self.current.get()];
             let outcome = self.carry(url, request, request.may_repeat() && moves < MOST_MOVES);
             let witness = outcome.as_ref().err().and_then(Silent::in_error).map(|silent| silent.witness);
+            may_have_been_repeated |= outcome.as_ref().is_ok_and(|reply| reply.is_open);
             let failure = match outcome {
                 // A node whose clock is wrong refuses good tokens, so it takes another to agree.
-                Ok(reply @ Reply { status: 401, .. })
+                Ok(reply @ Reply { status: 401, is_from_node: true, .. })
                     if self.urls.iter().any(|other| other != url)
                         && *first_to_refuse_token.get_or_insert(url) == url =>
                 {
@@ -156,8 +163,8 @@ impl Client {
                     });
                     None
                 }
-                Ok(reply) if !matches!(reply.status, 429 | 502..=504) => {
-                    let is_open = last_failure.is_some() || matches!(reply.status, 408 | 500..);
+                Ok(reply) if reply.is_final() => {
+                    let is_open = last_failure.is_some() || may_have_been_repeated || reply.status >= 500;
                     return Ok(Reply { is_open: is_open && !request.is_settled_by(reply.status), ..reply });
                 }
                 Ok(reply) => reply.success().err().map(|error| error.context(url.clone())),
@@ -203,8 +210,9 @@ impl Client {
                 refusals += 1;
                 if refusals == self.urls.len() {
                     let urls = self.urls.join(", ");
-                    return Err(obstacle
-                        .unwrap_or_else(|| anyhow!("nothing listens at {urls}; is the cluster running?")));
+                    let error = obstacle
+                        .unwrap_or_else(|| anyhow!("nothing listens at {urls}; is the cluster running?"));
+                    return Err(if may_have_been_repeated { error.context(NoAnswer) } else { error });
                 }
             }
         }
@@ -261,13 +269,12 @@ impl Client {
             config.timeout_per_write(limit).timeout_recv_response(limit).timeout_per_read(limit).build();
         let (agent, suspect) = (self.agent.clone(), may_move.then(|| self.current.get()));
         let lookout = Lookout { agent: agent.clone(), urls: self.urls.clone(), suspect };
+        let sent_at = Instant::now();
         let (head, mut body) = lookout.run(move || agent.run(sent))?;
         let status = head.status.as_u16();
-        let version = head
-            .headers
-            .get("etag")
-            .and_then(|tag| tag.to_str().ok()?.trim_matches(['W', '/', '"']).parse().ok());
-        let event = head.headers.get("tidewell-event").and_then(|id| id.to_str().ok()).map(String::from);
+        let header = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
+        let version = header("etag").and_then(|tag| tag.trim_matches(['W', '/', '"']).parse().ok());
+        let event = header("tidewell-event").map(String::from);
         let mut reply = Reply {
             status,
             version,
@@ -276,6 +283,7 @@ impl Client {
             bytes: Vec::new(),
             stream: None,
             is_open: false,
+            is_from_node: false,
         };
         match status {
             200 if request.is_endless => reply.stream.insert(body).rest = HEARTBEAT,
@@ -286,7 +294,21 @@ impl Client {
                 reply.text = String::from_utf8_lossy(&text).into_owned();
             }
         }
+        reply.is_from_node = reply.fits(request, header("content-type").unwrap_or_default());
+        // Proxies send a request again unasked when a connection breaks, so this may be the refusal of a second copy.
+        reply.is_open = status == 401
+            && request.key.is_some()
+            && reply.text.contains("has expired")
+            && self.was_token_young(sent_at, header("date"));
         Ok(reply)
+    }
+
+    /// By this machine's clock, or by the answer's `date`.
+    fn was_token_young(&self, at: Instant, date: Option<&str>) -> bool {
+        let theirs = date.and_then(|date| DateTimeParser::new().parse_timestamp(date).ok());
+        let now = theirs.into_iter().fold(Timestamp::now(), Timestamp::min);
+        let then = (now.as_millisecond() as u64).saturating_sub(at.elapsed().as_millis() as u64);
+        self.token_expires_at.is_some_and(|end| then < end)
     }
 }
 

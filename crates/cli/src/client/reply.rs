@@ -1,12 +1,15 @@
 //! A node's answer, and the errors that it or its absence stands for.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use tidewell_model::Seq;
+use ureq::http::Method;
 
+use super::Request;
 use super::lookout::Arriving;
 
 /// A node's answer that is not to be retried.
@@ -23,25 +26,58 @@ pub struct Reply {
     pub stream: Option<Arriving>,
     /// It refuses a write, but an attempt that got no answer may take effect all the same.
     pub is_open: bool,
+    /// A proxy's own page may have any status, whatever the node has done.
+    pub(super) is_from_node: bool,
 }
 
 impl Reply {
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T> {
-        serde_json::from_str(&self.text)
-            .with_context(|| format!("the answer (HTTP {}) does not look like tidewell's", self.status))
+        serde_json::from_str(&self.text).with_context(|| self.strangeness())
     }
 
-    /// A node's own refusals are JSON.
+    fn strangeness(&self) -> String {
+        format!("the answer (HTTP {}) does not look like tidewell's", self.status)
+    }
+
+    /// Whether it has the form of a node's answer to the request.
+    pub(super) fn fits(&self, request: &Request, media_type: &str) -> bool {
+        let has = |field| self.parse::<BTreeMap<String, IgnoredAny>>().is_ok_and(|it| it.contains_key(field));
+        let path = request.path.split('?').next().unwrap_or_default();
+        match self.status {
+            300.. => self.parse::<serde_json::Value>().is_ok_and(|body| {
+                body["error"]["retryable"].is_boolean()
+                    || (body["status"] == "failed" && body["seq"].is_u64())
+            }),
+            _ if request.is_endless => media_type.starts_with("text/event-stream"),
+            _ if request.is_binary => media_type.starts_with("application/octet-stream"),
+            _ if self.event.is_some() => true,
+            _ if request.method == Method::GET && request.path.contains("/doc?") => self.version.is_some(),
+            _ if request.method == Method::POST && path == "/v1/restore" => {
+                self.parse::<Option<String>>().is_ok()
+            }
+            _ => request.field_of_success().map_or_else(|| self.parse::<IgnoredAny>().is_ok(), has),
+        }
+    }
+
+    /// Whether asking again would tell no more. What is too large is refused before it is passed on.
+    pub(super) fn is_final(&self) -> bool {
+        match self.is_from_node {
+            true => !matches!(self.status, 429 | 503),
+            false => matches!(self.status, 413 | 414 | 431),
+        }
+    }
+
     pub(super) fn is_too_large_for_a_proxy(&self) -> bool {
-        self.status == 413 && self.parse::<Failure>().is_err()
+        self.status == 413 && !self.is_from_node
     }
 
     /// Fails with the [`Refusal`] that it holds, if any.
     pub fn success(self) -> Result<Self> {
-        if self.status < 300 {
-            return Ok(self);
-        }
-        let error = self.parse::<Failure>().map_or_else(|error| error, |body| body.error.into());
+        let error = match self.status {
+            _ if !self.is_from_node => anyhow::Error::msg(self.strangeness()),
+            ..300 => return Ok(self),
+            _ => self.parse::<Failure>().map_or_else(|error| error, |body| body.error.into()),
+        };
         Err(if self.is_open { error.context(NoAnswer) } else { error })
     }
 }

@@ -90,6 +90,26 @@ impl Request {
         self.key.is_none() || matches!(status, ..300 | 412 | 422) || (status == 404 && keeps_404)
     }
 
+    /// A field that a node's answer has if this succeeds.
+    pub(super) fn field_of_success(&self) -> Option<&'static str> {
+        let parts: Vec<_> = self.path.split('?').next()?.strip_prefix("/v1/")?.split('/').collect();
+        Some(match (self.method.as_str(), &parts[..]) {
+            (_, ["spaces", _]) => "tenant",
+            (_, ["spaces", _, "triggers"]) => "ids",
+            (_, ["spaces", _, "hooks", ..]) => "challenge",
+            (_, ["spaces", _, "queue"]) => "programs",
+            ("GET", ["spaces", _, "programs", _]) => "code",
+            ("GET", ["spaces" | "usage"] | ["spaces", _, _]) => "next",
+            (_, ["spaces", ..]) => "seq",
+            (_, ["cluster"]) => "nodes",
+            (_, ["cluster", "init"]) => "status",
+            (_, ["cluster", "finalize"]) => "version",
+            (_, ["cluster", "nodes", _]) => "name",
+            (_, ["cluster", "recover" | "resume" | "give-up"]) => "groups",
+            _ => return None,
+        })
+    }
+
     pub(super) fn may_repeat(&self) -> bool {
         self.method == Method::GET || self.key.is_some() || self.is_repeatable
     }
@@ -99,7 +119,18 @@ pub fn fresh_key() -> String {
     uuid::Uuid::now_v7().to_string()
 }
 
-/// Text as one part of a path or query.
+/// The id of an event, a timer or a request, as one part of a path. Escapes would not do there: a proxy may decode
+/// them, and then resolve `..`.
+pub fn plain_id(text: &str) -> anyhow::Result<String> {
+    let is_plain = |it: char| it.is_ascii_alphanumeric() || "_.~-".contains(it);
+    anyhow::ensure!(
+        text.starts_with(|it| it != '.') && text.chars().all(is_plain),
+        "it is not an id as listed"
+    );
+    Ok(text.into())
+}
+
+/// Text as a value in a query.
 pub fn encode(text: &str) -> impl Display {
     utf8_percent_encode(text, NON_ALPHANUMERIC)
 }

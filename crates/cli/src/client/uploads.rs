@@ -39,7 +39,7 @@ impl Client {
         for (index, part) in request.body.chunks(size).enumerate() {
             let path = format!("/v1/uploads/{hash}?offset={}", index * size);
             let reply = self.exchange(url, &Request::new(Method::PUT, path).body(part), None, may_move)?;
-            if reply.status != 200 {
+            if reply.status != 200 || !reply.is_from_node {
                 return Ok(reply);
             }
         }

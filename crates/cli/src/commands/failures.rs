@@ -9,7 +9,7 @@ use tidewell_model::{Name, UnixMs};
 use ureq::http::Method;
 
 use super::connection::InSpace;
-use crate::client::{Client, Refusal, Request, encode, fresh_key};
+use crate::client::{Client, Refusal, Request, fresh_key, plain_id};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -19,6 +19,7 @@ pub struct Failures {
     #[arg(requires = "ids")]
     action: Option<Action>,
     /// Failures' ids, as listed
+    #[arg(value_parser = plain_id)]
     ids: Vec<String>,
     /// Retry an effect or a request that failed under 0.1.0, if you know that it had no `replyTo`
     #[arg(long, requires = "action")]
@@ -75,7 +76,7 @@ impl Failures {
             Action::Retry => (Method::POST, "/retry", "Queued again:"),
             Action::Dismiss => (Method::DELETE, "", "Dismissed"),
         };
-        let request = self.place.request(method, format!("failures/{}{ending}", encode(id))).key(fresh_key());
+        let request = self.place.request(method, format!("failures/{id}{ending}")).key(fresh_key());
         let reply = client.call(&request).with_context(|| id.to_owned())?;
         output::line(if self.place.connection.json { reply.text } else { format!("{done} {id}") })
     }

@@ -6,7 +6,7 @@ use ureq::http::Method;
 
 use super::connection::InSpace;
 use super::pages::{self, cell};
-use crate::client::{Client, encode, fresh_key};
+use crate::client::{Client, fresh_key, plain_id};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -15,7 +15,7 @@ pub struct Queue {
     /// What to list [default: a summary of all that waits]
     kind: Option<Kind>,
     /// Cancel these, by their ids as listed
-    #[arg(long, value_name = "ID", num_args = 1.., requires = "kind")]
+    #[arg(long, value_name = "ID", num_args = 1.., requires = "kind", value_parser = plain_id)]
     cancel: Vec<String>,
     #[command(flatten)]
     place: InSpace,
@@ -67,7 +67,7 @@ impl Queue {
     }
 
     fn cancel(&self, client: &Client, field: &str, id: &str) -> Result<()> {
-        let request = self.place.request(Method::DELETE, format!("{field}/{}", encode(id))).key(fresh_key());
+        let request = self.place.request(Method::DELETE, format!("{field}/{id}")).key(fresh_key());
         let reply = client.call(&request).with_context(|| id.to_owned())?;
         output::line(if self.place.connection.json { reply.text } else { format!("Cancelled {id}") })
     }

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use crate::connections::{over_tls, read_head};
 use crate::https::write_certificate;
-use crate::requests::response;
 use crate::support::{BINARY, Space, assert_contains, stderr, stdout};
 
 pub fn address_of(serve: impl Fn(TcpStream, usize) + Send + 'static) -> String {
@@ -26,6 +25,11 @@ pub fn command_at(urls: &str, arguments: &[&str]) -> Command {
     command
 }
 
+/// With the `ETag` that a node gives a document.
+pub fn response(status: &str, body: impl AsRef<[u8]>) -> Vec<u8> {
+    crate::requests::response(&format!("{status}\r\netag: \"1\""), body)
+}
+
 fn get_from(urls: &str) -> Command {
     command_at(urls, &["get", "--space", "s", "a"])
 }
@@ -35,7 +39,7 @@ fn a_refusal_after_an_unanswered_attempt_is_not_called_final() {
     let node = address_of(|mut stream, number| {
         read_head(&stream);
         if ![0, 3, 5].contains(&number) {
-            let refusal = r#"{"error":{"code":"not_found","message":"no such program"}}"#;
+            let refusal = r#"{"error":{"code":"not_found","message":"no such program","retryable":false}}"#;
             stream.write_all(&response("404 Not Found", refusal)).unwrap();
             stream.shutdown(Shutdown::Write).unwrap();
             let _ = std::io::copy(&mut stream, &mut std::io::sink());
@@ -78,7 +82,9 @@ fn one_nodes_refusal_of_the_token_is_not_final() {
         });
         format!("http://{address}")
     };
-    let refusing = || node("401 Unauthorized", r#"{"error":{"code":"unauthorized","message":"expired"}}"#);
+    let refusing = || {
+        node("401 Unauthorized", r#"{"error":{"code":"unauthorized","message":"expired","retryable":false}}"#)
+    };
     let run = |urls: [String; 2]| get_from(&urls.join(",")).output().unwrap();
     assert_eq!(stdout(&run([refusing(), node("200 OK", "2")])), "2\n");
     assert_contains(stderr(&run([refusing(), refusing()])), "expired");
@@ -148,7 +154,9 @@ fn a_slow_answer_of_a_node_that_answers_probes_is_waited_for() {
 
 #[test]
 fn a_watch_leaves_a_node_that_falls_silent() {
-    let (silent, _) = node_that(|head| (!is_probe(head)).then(|| response("200 OK", r#"{"tenant":0}"#)));
+    let (silent, _) = node_that(|head| {
+        (!is_probe(head)).then(|| response("200 OK\r\ncontent-type: text/event-stream", r#"{"tenant":0}"#))
+    });
     let (good, heads) = node_that(|_| Some(response("200 OK", "")));
     let mut watch = command_at(&format!("{silent},{good}"), &["watch", "--space", "s"]).spawn().unwrap();
     let heads = [(); 2].map(|()| heads.recv_timeout(Duration::from_secs(60)).map(|head| is_probe(&head)));
@@ -183,9 +191,11 @@ fn a_first_node_that_uses_up_all_patience_is_left_for_the_next() {
             let _ = std::io::copy(&mut stream, &mut std::io::sink());
         })
     };
-    let good = || node("200 OK", r#"{"seq":1}"#);
-    let refusing =
-        node("503 Service Unavailable", r#"{"error":{"code":"unavailable","message":"no majority"}}"#);
+    let good = || node("200 OK", r#"{"seq":1,"nodes":[]}"#);
+    let refusing = node(
+        "503 Service Unavailable",
+        r#"{"error":{"code":"unavailable","message":"no majority","retryable":true}}"#,
+    );
     let mut document = tempfile::NamedTempFile::new().unwrap();
     write!(document, "\"{}\"", "x".repeat(220_000)).unwrap();
     let put = ["put", "--json", "--space", "s", "a", &format!("@{}", document.path().display())];
@@ -200,6 +210,6 @@ fn a_first_node_that_uses_up_all_patience_is_left_for_the_next() {
         start(refusing, stalled(), &status),
     ]
     .map(|child| child.wait_with_output().unwrap());
-    assert_eq!([stdout(&put), stdout(&status)], ["{\"seq\":1}\n"; 2]);
+    assert_eq!([stdout(&put), stdout(&status)], ["{\"seq\":1,\"nodes\":[]}\n"; 2]);
     assert_contains(stderr(&refused), "no majority");
 }

@@ -110,7 +110,11 @@ fn a_deletion_of_the_command_that_first_arrives_late_spares_the_next_tenant() {
         let line = head.next().unwrap();
         head.for_each(drop);
         let is_read = line.starts_with("GET");
-        let answer = if is_read { response("200 OK", &*status) } else { response("400 Bad Request", "") };
+        let answer = if is_read {
+            response("200 OK", &*status)
+        } else {
+            response("400 Bad Request", r#"{"error":{"retryable":false}}"#)
+        };
         held.send(line).unwrap();
         stream.write_all(&answer).unwrap();
     });

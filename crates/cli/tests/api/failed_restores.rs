@@ -32,7 +32,7 @@ fn node(spaces: u64, is_refused: fn(&RestoreStep) -> bool, code: &'static str) -
         let (status, body) = match postcard::from_bytes::<RestoreBatch>(&body) {
             Err(_) => ("200 OK", json!({ "spaces": if head.contains("/begin") { spaces } else { 0 } })),
             Ok(batch) if is_refused(&batch.steps[0].1) => {
-                ("400 Bad Request", json!({ "error": { "code": code, "message": "no" } }))
+                ("400 Bad Request", json!({ "error": { "code": code, "message": "no", "retryable": false } }))
             }
             Ok(_) => ("200 OK", json!(null)),
         };

@@ -1,16 +1,15 @@
 //! The commands behind nginx and through `HTTPS_PROXY`, and bodies that come in parts.
 
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 
 use serde_json::json;
 use tidewell_lab::local::Ports;
 
-use crate::command_links::{address_of, command_at};
+use crate::command_links::{address_of, command_at, response};
 use crate::connections::{over_tls, read_head};
-use crate::requests::response;
 use crate::shell::Shell;
 use crate::support::{Space, assert_contains, eventually, source, stderr, stdout};
 
@@ -192,4 +191,54 @@ fn a_command_goes_through_the_proxy_of_its_urls_scheme_unless_its_host_is_exempt
     let refused = stderr(&get(&secure, &[("HTTPS_PROXY", &format!("http://ada:wrong@{proxy}"))]));
     assert!(refused.contains(&proxy) && refused.contains("407") && !refused.contains("wrong"), "{refused}");
     assert_contains(stderr(&get(&secure, &[("ALL_PROXY", &format!("socks5://{proxy}"))])), "NO_PROXY");
+}
+
+#[test]
+fn no_id_becomes_another_path_behind_an_nginx_that_tidies_paths() {
+    let (nginx, other) = (Nginx::before(Shell::new(), ""), Space::new());
+    other.put("a", "1");
+    for line in ["queue timers --cancel", "queue requests --cancel", "failures dismiss", "failures retry"] {
+        let output = nginx.command(&format!("{line} ../../{}", other.name)).output().unwrap();
+        assert_eq!(other.doc("a"), 1, "{line}");
+        assert_contains(String::from_utf8_lossy(&output.stderr), "not an id");
+    }
+}
+
+#[test]
+fn a_proxys_own_page_settles_nothing() {
+    const PAGES: [(&str, &str); 6] = [
+        ("200 OK", "<p>Back soon.</p>"),
+        ("200 OK", r#"{"message":"Back soon."}"#),
+        ("302 Found", ""),
+        ("401 Unauthorized", "<p>Sign in.</p>"),
+        ("404 Not Found", "<p>No error page.</p>"),
+        ("404 Not Found", r#"{"error":{"code":"NotFound","message":"no backend"}}"#),
+    ];
+    for line in ["put --json --space s a 1", "get --space s a"] {
+        let proxy = address_of(|mut stream, number| {
+            read_head(&stream);
+            let page = PAGES.get(number).map(|(status, body)| crate::requests::response(status, body));
+            stream.write_all(&page.unwrap_or_else(|| response("200 OK", r#"{"seq":7}"#))).unwrap();
+            stream.shutdown(Shutdown::Write).unwrap();
+            let _ = std::io::copy(&mut stream, &mut std::io::sink());
+        });
+        let output =
+            command_at(&format!("http://{proxy}"), &Vec::from_iter(line.split(' '))).output().unwrap();
+        assert_contains(stdout(&output), "7");
+    }
+}
+
+#[test]
+fn a_token_that_expires_on_the_way_leaves_the_outcome_open() {
+    let token = Space::new().token(&["--space", "s", "--user", "ada", "--can", "write"]);
+    let proxy = address_of(|mut stream, _| {
+        read_head(&stream);
+        let refusal =
+            r#"{"error":{"code":"unauthorized","message":"the token has expired","retryable":false}}"#;
+        stream.write_all(&response("401 Unauthorized", refusal)).unwrap();
+        stream.shutdown(Shutdown::Write).unwrap();
+        let _ = std::io::copy(&mut stream, &mut std::io::sink());
+    });
+    let mut put = command_at(&format!("http://{proxy}"), &["put", "--space", "s", "a", "1"]);
+    assert_contains(stderr(&put.env("TIDEWELL_TOKEN", token).output().unwrap()), "may or may not");
 }

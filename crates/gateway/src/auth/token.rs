@@ -136,6 +136,12 @@ impl Claims {
         jsonwebtoken::dangerous::insecure_decode::<Self>(token).is_ok_and(|data| data.claims.admin)
     }
 
+    /// The same of its end.
+    pub fn stated_expiry(token: &str) -> Option<UnixMs> {
+        let claims = jsonwebtoken::dangerous::insecure_decode::<Self>(token).ok()?.claims;
+        Some((claims.exp.as_f64()? * 1000.0) as UnixMs)
+    }
+
     pub fn issued_at(self, seconds: u64) -> Self {
         Self { iat: Some(seconds.into()), ..self }
     }
