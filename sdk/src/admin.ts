@@ -6,12 +6,12 @@ import type { Untyped } from "./context.js";
 import type { Deployment, ListedProgram } from "./deployment.js";
 import { ConflictError, UnavailableError } from "./errors.js";
 import { stringify } from "./json.js";
-import { checkedName } from "./names.js";
+import { checkedId, checkedName } from "./names.js";
 import { Nodes } from "./nodes.js";
 import { defaults } from "./platform.js";
 import { Lookout } from "./silence.js";
 import { checkedTenant, statusOf, Tenants } from "./tenants.js";
-import { Tokens } from "./tokens.js";
+import { type Caller, Tokens } from "./tokens.js";
 import { type CallOptions, Transport, type WriteOptions } from "./transport.js";
 import type { UsageBy, UsageOptions } from "./usage.js";
 
@@ -69,7 +69,6 @@ const programAt = (space: string, name: string) => `${pathOf(space)}/programs/${
 /** Spaces need the admin token. For timers, requests and schedules, the right `operate` will do, and for programs `deploy`. */
 export class Admin {
   readonly #transport: Transport;
-  readonly #timeoutMs: number;
   readonly #tenants = new Tenants();
   /** The `seen` of deletions that have not succeeded, for a repeat under the caller's own key. */
   readonly #seen = new Map<string, string>();
@@ -82,8 +81,8 @@ export class Admin {
       new Carrier("", fetch, undefined),
       this.#tenants,
       new Lookout(nodes, { fetch, Socket: undefined }),
+      options.timeoutMs,
     );
-    this.#timeoutMs = options.timeoutMs ?? 30_000;
   }
 
   /** In order of name. */
@@ -111,8 +110,8 @@ export class Admin {
   async deleteSpace(space: string, options: TenantOptions = {}): Promise<number> {
     let tenant = checkedTenant(options.tenant);
     const path = pathOf(space);
-    const deadline = Date.now() + (options.timeoutMs ?? this.#timeoutMs);
-    const ask = (request: Request) => this.#transport.request(request, deadline, options.signal);
+    const terms = this.#transport.terms(options);
+    const ask = (request: Request) => this.#transport.request(request, terms);
     // An error's key carries `seen` after this mark, so that a repeat from any process means the same tenant.
     const mark = `~${space}~seen~`;
     const [key = v7(), carried] = options.key?.split(mark) ?? [];
@@ -129,7 +128,7 @@ export class Admin {
         }
       }
       const query = seen === undefined ? "" : `?${new URLSearchParams({ seen })}`;
-      const request = { method: "DELETE", path: path + query, key, tenant } as const;
+      const request = { method: "DELETE", path: path + query, key, tenant, gives: "tenant" } as const;
       for (; ; isOpen = true) {
         const answer = await ask(request);
         if (answer.status !== "deleted") continue;
@@ -164,7 +163,7 @@ export class Admin {
     name: string,
     options: CallOptions = {},
   ): Promise<ListedProgram & { source: string; previous?: { code: string; config: unknown } }> {
-    return this.#request({ path: programAt(space, name) }, options);
+    return this.#request({ path: programAt(space, name), gives: "source" }, options);
   }
 
   programs(space: string, options: CallOptions = {}): AsyncGenerator<ListedProgram> {
@@ -198,10 +197,7 @@ export class Admin {
   }
 
   async #cancel(list: string, id: string, options: TenantOptions): Promise<void> {
-    // In a path, these would lead to another request.
-    if (/^\.{0,2}$/.test(id)) throw new TypeError(`${JSON.stringify(id)} is not an id`);
-    const path = `${list}/${encodeURIComponent(id)}`;
-    await this.#write({ method: "DELETE", path }, options);
+    await this.#write({ method: "DELETE", path: `${list}/${checkedId(id)}` }, options);
   }
 
   #write(request: Request, options: TenantOptions): Promise<Untyped> {
@@ -212,17 +208,20 @@ export class Admin {
   }
 
   async *#pages(path: string, field: string, query: Record<string, string>, options: CallOptions) {
+    let caller: Caller | undefined;
     for (let after: string | null = ""; after !== null; ) {
-      const page: Untyped = await this.#request(
-        { path: `${path}?${new URLSearchParams({ ...query, after })}` },
-        options,
+      const terms = this.#transport.terms(options, caller);
+      caller = terms.caller;
+      const page: Untyped = await this.#transport.request(
+        { path: `${path}?${new URLSearchParams({ ...query, after })}`, gives: field },
+        terms,
       );
       yield* page[field];
       after = page.next;
     }
   }
 
-  #request(request: Request, { timeoutMs = this.#timeoutMs, signal }: CallOptions): Promise<Untyped> {
-    return this.#transport.request(request, Date.now() + timeoutMs, signal);
+  #request(request: Request, options: CallOptions): Promise<Untyped> {
+    return this.#transport.request(request, this.#transport.terms(options));
   }
 }

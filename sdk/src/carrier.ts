@@ -2,9 +2,11 @@
 //
 // A link costs a handshake and outlives its last request by a moment, so a client that makes a few
 // requests is better off without. Reads always use HTTP, where a large answer holds up no other.
+
+import { type Answer, verdictOf } from "./answers.js";
 import { readText } from "./body.js";
 import { parse } from "./json.js";
-import { type Answer, Link, REQUESTS_AT_ONCE } from "./link.js";
+import { Link, REQUESTS_AT_ONCE } from "./link.js";
 import { headersOf, newAborter } from "./platform.js";
 import { openSocket, type WebSocketClass } from "./socket.js";
 import { type Stop, within } from "./timing.js";
@@ -23,8 +25,10 @@ export interface Request {
   /** In place of the one that the client keeps. */
   tenant?: number;
   asksForTenant?: boolean;
+  /** A field that a node's answer has if it succeeds, and a proxy's page has not. The default is `seq`. */
+  gives?: string;
   /** It is not sent until then. */
-  after?: Promise<void>;
+  after?: Promise<unknown>;
 }
 
 export interface Attempt {
@@ -109,7 +113,7 @@ export class Carrier {
   async #fetch(
     method: string,
     target: string,
-    { body, key, traceparent }: Request,
+    { body, key, traceparent, gives }: Request,
     attempt: Attempt,
     stop: Stop,
   ) {
@@ -139,6 +143,7 @@ export class Carrier {
         body: isJson ? parse(text) : undefined,
         leader: response.headers.get("tidewell-leader") ?? undefined,
         retryAfterMs: Number(response.headers.get("retry-after")) * 1000 || 0,
+        date: response.headers.get("date") ?? "",
       };
     };
     this.#fetches++;
@@ -147,7 +152,9 @@ export class Carrier {
       const { length } = body ?? "";
       const answer = await (length < LARGE_BODY
         ? within(attempt.patienceMs, stop, exchange)
-        : this.#uploads.carry(attempt.patienceMs + length / SLOWEST_LINK, stop, exchange, isConclusive));
+        : this.#uploads.carry(attempt.patienceMs + length / SLOWEST_LINK, stop, exchange, (it) =>
+            isConclusive(it, gives),
+          ));
       isUp = answer.status < 500;
       return answer;
     } finally {
@@ -158,6 +165,6 @@ export class Carrier {
 }
 
 /** The others can come at once, and say nothing of a copy that is still on its way. */
-function isConclusive({ status }: Answer): boolean {
-  return status < 500 && ![401, 408, 429].includes(status);
+function isConclusive(answer: Answer, gives: string | undefined): boolean {
+  return verdictOf(answer, gives) !== "open" && answer.status !== 401;
 }

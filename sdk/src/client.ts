@@ -1,6 +1,6 @@
 import { Carrier, type Request } from "./carrier.js";
 import type { Untyped } from "./context.js";
-import { call, eventRequest, follow, type Waiting } from "./events.js";
+import { type Done, eventRequest, follow } from "./events.js";
 import { parse, stringify } from "./json.js";
 import { Live } from "./live.js";
 import { checkedName } from "./names.js";
@@ -49,13 +49,11 @@ export interface VersionOptions extends WriteOptions {
   ifVersion?: number;
 }
 
-const DEFAULT_TIMEOUT_MS = 30_000;
 const MOST_KEPT_PROGRAMS = 10_000;
 
 /** One space of a cluster, as one user sees it. */
 export class Client {
   readonly space: string;
-  readonly #timeoutMs: number;
   readonly #carrier: Carrier;
   readonly #transport: Transport;
   readonly #live: Live;
@@ -72,13 +70,12 @@ export class Client {
     const fetch = options.fetch ?? defaults.fetch();
     const Socket = options.WebSocket ?? globalThis.WebSocket;
     this.space = checkedName(options.space);
-    this.#timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
     this.#carrier = new Carrier(this.space, fetch, options.fetch ? undefined : Socket);
     const tenants = new Tenants(this.space, options.tenant);
     const lookout = new Lookout(nodes, { fetch, Socket });
-    this.#transport = new Transport(nodes, tokens, this.#carrier, tenants, lookout);
-    this.#live = new Live(nodes, tokens, tenants, { fetch, Socket }, lookout, this.#timeoutMs);
-    this.#optimism = new Optimism(this.#transport, this.#live);
+    this.#transport = new Transport(nodes, tokens, this.#carrier, tenants, lookout, options.timeoutMs);
+    this.#live = new Live(nodes, tokens, tenants, { fetch, Socket }, lookout, this.#transport.timeoutMs);
+    this.#optimism = new Optimism(this.#transport, this.#live, (seq) => this.#onCommit(seq));
   }
 
   /** A deployed program. Give `typeof` its default export, from an `import type`, to have it typed. */
@@ -114,7 +111,7 @@ export class Client {
 
   /** Waits for the result of an accepted event. */
   async result<Value = Untyped>(eventId: string, options: CallOptions = {}): Promise<Value> {
-    return (await follow(this.#transport, eventId, undefined, this.#waiting(options))).result;
+    return this.#resultOf(await follow(this.#transport, eventId, undefined, this.#transport.terms(options)));
   }
 
   /** A document or derived value, or `undefined` if it does not exist. */
@@ -134,11 +131,12 @@ export class Client {
     options: CallOptions & { after?: string; pageSize?: number } = {},
   ): AsyncGenerator<{ id: string; version: number; value: Value }> {
     let after: string | null = options.after ?? "";
+    const { caller } = this.#transport.terms(options);
     while (after !== null) {
       const query: string = `prefix=${encodeURIComponent(prefix)}&after=${encodeURIComponent(after)}&limit=${options.pageSize ?? ""}`;
-      const page: { docs: Doc[]; next: string | null } = await this.#request(
+      const page: { docs: Doc[]; next: string | null } = await this.#transport.request(
         { path: `docs?${query}` },
-        options,
+        this.#transport.terms(options, caller),
       );
       for (const doc of page.docs) yield { id: doc.id, version: doc.version, value: valueIn(doc) };
       after = page.next;
@@ -226,16 +224,13 @@ export class Client {
     this.#carrier.closeIdleLinks();
   }
 
-  #deadline({ timeoutMs = this.#timeoutMs }: CallOptions): number {
-    return Date.now() + timeoutMs;
-  }
-
-  #waiting(options: CallOptions): Waiting {
-    return { deadline: this.#deadline(options), signal: options.signal };
-  }
-
   #request(request: Request, options: CallOptions): Promise<Untyped> {
-    return this.#transport.request(request, this.#deadline(options), options.signal);
+    return this.#transport.request(request, this.#transport.terms(options));
+  }
+
+  #resultOf({ result, commitSeq }: Done): Untyped {
+    this.#onCommit(commitSeq);
+    return result;
   }
 
   async #post(
@@ -245,9 +240,12 @@ export class Client {
     options: PostOptions = {},
   ): Promise<Accepted> {
     const request = eventRequest(program, stream, payload, options);
-    const { id, seq } = await this.#request(request, options);
-    const result = async (options: CallOptions = {}) =>
-      (await follow(this.#transport, id, { id, status: "accepted" }, this.#waiting(options))).result;
+    const terms = this.#transport.terms(options);
+    const { id, seq } = await this.#transport.request(request, terms);
+    const result = async (options: CallOptions = {}) => {
+      const waiting = this.#transport.terms(options, terms.caller);
+      return this.#resultOf(await follow(this.#transport, id, { id, status: "accepted" }, waiting));
+    };
     return { id, seq, key: request.key, result };
   }
 
@@ -257,13 +255,11 @@ export class Client {
     payload: unknown,
     options: EventOptions = {},
   ): Promise<Untyped> {
-    const [request, waiting] = [eventRequest(program, stream, payload, options), this.#waiting(options)];
-    if (options.optimistic) this.#optimism.begin(program, request, options.optimistic);
-    const { result, commitSeq } = await (this.#optimism.has(request)
-      ? this.#optimism.call(request, waiting)
-      : call(this.#transport, request, waiting));
-    this.#onCommit(commitSeq);
-    return result;
+    const [request, terms] = [
+      eventRequest(program, stream, payload, options),
+      this.#transport.terms(options),
+    ];
+    return this.#resultOf(await this.#optimism.call(program, request, options.optimistic, terms));
   }
 
   #watchValue(

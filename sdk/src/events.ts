@@ -3,10 +3,10 @@ import type { Request } from "./carrier.js";
 import type { EventError, Untyped } from "./context.js";
 import { EventFailedError, PendingError, RejectedError } from "./errors.js";
 import { stringify } from "./json.js";
-import { checkedName } from "./names.js";
+import { checkedId, checkedName } from "./names.js";
 import { newKey } from "./platform.js";
 import type { PostOptions } from "./remote.js";
-import type { Transport } from "./transport.js";
+import type { Terms, Transport } from "./transport.js";
 
 export type EventRequest = Request & { key: string };
 
@@ -18,9 +18,7 @@ export interface Done {
 
 type EventState = { id: string } & ({ status: "accepted" } | Done | { status: "failed"; error: EventError });
 
-export interface Waiting {
-  deadline: number;
-  signal?: AbortSignal;
+export interface Waiting extends Terms {
   /** Is asked before each request how long the node may hold it. */
   nextSliceMs?(): number;
   /** The last request found the event unfinished. */
@@ -46,13 +44,12 @@ export function eventRequest(
 }
 
 export async function call(transport: Transport, request: EventRequest, waiting: Waiting): Promise<Done> {
-  const { deadline, signal } = waiting;
   // The node answers in time for the caller to learn that the event is accepted.
   request.waitMs = Math.max(
     0,
-    Math.min(waiting.nextSliceMs?.() ?? WAIT_SLICE_MS, (deadline - Date.now()) / 2),
+    Math.min(waiting.nextSliceMs?.() ?? WAIT_SLICE_MS, (waiting.deadline - Date.now()) / 2),
   );
-  const state = await transport.request(request, deadline, signal);
+  const state = await transport.request(request, waiting);
   if (state.status === "accepted") waiting.onUnfinished?.();
   return state.status === "done" ? state : follow(transport, state.id, state, waiting);
 }
@@ -63,10 +60,8 @@ export async function follow(
   known: EventState | undefined,
   waiting: Waiting,
 ): Promise<Done> {
-  // In a path, these would lead to another request.
-  if (/^\.{0,2}$/.test(id)) throw new TypeError(`${JSON.stringify(id)} is not an event's id`);
-  const path = `events/${encodeURIComponent(id)}`;
-  const ask = (waitMs?: number) => transport.request({ path, waitMs }, waiting.deadline, waiting.signal);
+  const path = `events/${checkedId(id, "an event's id")}`;
+  const ask = (waitMs?: number) => transport.request({ path, waitMs }, waiting);
   let state: EventState = known ?? (await ask());
   while (state.status === "accepted") {
     // Any other error would invite the caller to post the event again.

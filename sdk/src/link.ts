@@ -2,18 +2,10 @@
 //
 // A link has one node and one token. It sends nothing until the token is accepted, so a failure before
 // that leaves no outcome open. It closes soon after its last answer, and so keeps no process alive.
-import type { Untyped } from "./context.js";
+import type { Answer } from "./answers.js";
 import { parse } from "./json.js";
 import { answerOfClose, BAD_TOKEN, DOUBTED_TOKEN, hangUp, type WebSocketClass } from "./socket.js";
 import { type Stop, TimeoutError } from "./timing.js";
-
-export interface Answer {
-  status: number;
-  body: Untyped;
-  /** The URL of the space's leader, if that is another node. */
-  leader?: string | undefined;
-  retryAfterMs?: number;
-}
 
 export interface Errand {
   /** The request's fields as JSON, without an id and braces. */

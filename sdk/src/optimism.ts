@@ -1,15 +1,19 @@
-// Calls that edit watched values at once, from the call until its outcome is known.
+// Calls that edit watched values at once, from the call until its outcome is known. They run in order.
 //
-// Calls that overlap may be accepted in any order. So one whose edit gives another result if it overtakes the
-// others is sent only once those are accepted.
+// A call that has ended without an outcome may still arrive, so it keeps its turn. The client pursues it while
+// a watch shows its edit or another call waits, and else lets it rest until the next call.
 import { Edit } from "./edit.js";
-import { PendingError, RequestError, UnavailableError } from "./errors.js";
-import { call, type Done, type EventRequest, follow, WAIT_SLICE_MS, type Waiting } from "./events.js";
+import { EventFailedError, PendingError, RequestError, UnavailableError } from "./errors.js";
+import { call, type Done, type EventRequest, follow, WAIT_SLICE_MS } from "./events.js";
 import type { Live } from "./live.js";
+import { Order, type Turn } from "./order.js";
 import { newAborter } from "./platform.js";
+import { Recent } from "./recent.js";
+import { finalRefusals } from "./refusal.js";
 import type { Optimistic } from "./remote.js";
 import { backoffMs, Stop, sleep } from "./timing.js";
-import type { Transport } from "./transport.js";
+import type { Caller } from "./tokens.js";
+import type { Terms, Transport } from "./transport.js";
 import type { Watch } from "./watch.js";
 
 /** Watches wait to hear whether the event has committed, so the node is asked to say soon, also if it has not. */
@@ -17,87 +21,122 @@ const FIRST_SLICE_MS = 150;
 const SLICE_GROWTH = 1.2;
 /** A pursuit looks this often whether anything is still watched. */
 const ROUND_MS = 10_000;
+const MOST_COMMITTED_KEYS = 10_000;
 
 interface Open {
-  edit: Edit;
   request: EventRequest;
-  /** Once the event is accepted, or will not be sent any more. */
-  placed: Promise<void>;
-  onPlaced(): void;
-  stopPursuit?: () => void;
+  caller: Caller;
+  turn: Turn;
+  /** While it shows. */
+  edit: Edit | undefined;
+  /** The application's calls that wait for it. */
+  waiters: number;
+  /** The application has been told that the outcome is unknown. */
+  isLeft?: boolean;
+  /** It must not be sent again. */
+  isWithdrawn?: boolean;
+  isAccepted?: boolean;
+  eventId?: string;
+  stopPursuit?: (() => void) | undefined;
 }
 
 export class Optimism {
   /** By key, so that a repeat of a call adds no second edit. */
   readonly #open = new Map<string, Open>();
+  /** Those of them for which no call waits. */
+  readonly #left = new Set<Open>();
+  readonly #committed = new Recent<true>(MOST_COMMITTED_KEYS);
+  readonly #order = new Order();
+  /** Edits that have yet to reach every watch. */
+  readonly #arriving: Edit[] = [];
 
   constructor(
     private readonly transport: Transport,
     private readonly live: Live,
+    private readonly onUnheardCommit: (seq: number) => void,
   ) {}
 
   /** A watch's first state has every commit that is known by now, so it needs only the open edits. */
   welcome(watch: Watch): void {
-    for (const { edit } of [...this.#open.values()]) watch.addEdit(edit);
+    for (const { edit } of [...this.#open.values()]) if (edit) watch.addEdit(edit);
   }
 
-  has({ key }: EventRequest): boolean {
-    return this.#open.has(key);
+  call(
+    program: string,
+    request: EventRequest,
+    optimistic: Optimistic | undefined,
+    terms: Terms,
+  ): Promise<Done> {
+    const open = this.#open.get(request.key);
+    if (open?.request.path === request.path && open.request.body === request.body)
+      return this.#await(open, terms);
+    if (open || !optimistic || this.#committed.has(request.key)) return call(this.transport, request, terms);
+    return this.#await(this.#begin(program, request, optimistic, terms), terms);
   }
 
-  /** Under a key of the caller's own, the event may have committed long ago. Its edit then shows until the answer. */
-  begin(program: string, request: EventRequest, optimistic: Optimistic): void {
-    if (this.has(request)) return;
+  /** Calls that are under way go on, in their order. */
+  close(): void {
+    for (const open of this.#open.values()) this.#hide(open);
+    this.#tend();
+  }
+
+  /** Under a key from elsewhere, the event may have committed long ago. Its edit then shows until the answer. */
+  #begin(program: string, request: EventRequest, optimistic: Optimistic, { caller }: Terms): Open {
     const edit = new Edit(program, optimistic, this.live.newestSeq);
-    const earlier = [...this.#open.values()];
-    let [onPlaced, mustFollow] = [() => {}, false];
-    const placed = new Promise<void>((resolve) => {
-      onPlaced = resolve;
-    });
-    this.#open.set(request.key, { edit, request, placed, onPlaced });
-    this.live.each((watch) => {
-      if (watch.addEdit(edit)) mustFollow = true;
-    });
-    if (!mustFollow) return;
-    edit.absentThrough = Infinity;
-    request.after = Promise.all(earlier.map(({ placed }) => placed)).then(() => {
+    const [turn, mayHaveRun] = [this.#order.join(program), this.transport.isOpen(request.key)];
+    const open: Open = { request, caller, turn, edit: mayHaveRun ? undefined : edit, waiters: 0 };
+    this.#open.set(request.key, open);
+    if (turn.comes) edit.absentThrough = Infinity;
+    request.after = turn.comes?.then(() => {
       edit.absentThrough = this.live.newestSeq;
     });
+    if (open.edit) this.#show(open.edit);
+    return open;
   }
 
-  async call(request: EventRequest, waiting: Waiting): Promise<Done> {
-    const open = this.#open.get(request.key);
-    if (open?.request.path !== request.path || open.request.body !== request.body) {
-      return call(this.transport, request, waiting);
-    }
+  /** A listener may make a call, whose edit must not overtake this one in the other watches. */
+  #show(edit: Edit): void {
+    this.#arriving.push(edit);
+    this.live.each((watch) => {
+      for (const edit of [...this.#arriving]) watch.addEdit(edit);
+    });
+    this.#arriving.pop();
+  }
+
+  async #await(open: Open, terms: Terms): Promise<Done> {
+    open.stopPursuit?.();
+    open.isWithdrawn = false;
+    open.waiters++;
+    this.#left.delete(open);
+    this.#tend();
     try {
-      return await this.#settle(open, undefined, waiting);
+      return await this.#settle(open, { ...terms, caller: open.caller });
     } catch (error) {
-      // Whoever aborts wants nothing more to be sent.
-      const isWithdrawn = waiting.signal?.aborted && !(error instanceof PendingError);
-      if (isWithdrawn || !leavesOpen(error)) this.#end(open);
-      else if (!open.stopPursuit) void this.#pursue(open, error);
+      open.isLeft ||= error instanceof UnavailableError || error instanceof PendingError;
+      // Another call under its key may yet succeed.
+      if (open.waiters === 1) this.#judge(open, error, terms.signal?.aborted || !open.isLeft);
       throw error;
+    } finally {
+      if (--open.waiters === 0 && this.#isOpen(open)) this.#left.add(open);
+      this.#tend();
     }
   }
 
-  close(): void {
-    for (const open of this.#open.values()) this.#end(open);
-  }
-
-  async #settle(open: Open, id: string | undefined, { deadline, signal }: Waiting): Promise<Done> {
-    const { edit, request } = open;
+  async #settle(open: Open, terms: Terms): Promise<Done> {
+    const { eventId: id, request } = open;
     let [slices, seqAtAsking] = [0, 0];
     const nextSliceMs = () => {
       seqAtAsking = this.live.newestSeq;
       return Math.min(FIRST_SLICE_MS * SLICE_GROWTH ** slices++, WAIT_SLICE_MS / 3);
     };
     const onUnfinished = () => {
-      open.onPlaced();
+      const { edit } = open;
+      open.turn.onAccepted();
+      if (!edit) return;
       edit.absentThrough = Math.max(edit.absentThrough, seqAtAsking);
       this.live.each((watch) => watch.review(edit));
     };
-    const waiting = { deadline, signal, nextSliceMs, onUnfinished };
+    const waiting = { ...terms, nextSliceMs, onUnfinished };
     const done = await (id === undefined
       ? call(this.transport, request, waiting)
       : follow(this.transport, id, { id, status: "accepted" }, waiting));
@@ -105,43 +144,99 @@ export class Optimism {
     return done;
   }
 
-  /** The caller has given up, but the edit still shows. Only the outcome can make that true, or end it. */
-  async #pursue(open: Open, firstError: unknown): Promise<void> {
+  /** Only a node's last word ends a call, or the application's, if it `givesUp` one that is not accepted. */
+  #judge(open: Open, error: unknown, givesUp = false): void {
+    if (error instanceof PendingError) [open.isAccepted, open.eventId] = [true, error.eventId];
+    if (error instanceof EventFailedError) this.#end(open);
+    else if (isRefusal(error) || (givesUp && !open.isAccepted)) {
+      open.isWithdrawn = true;
+      if (open.isAccepted || !this.transport.isOpen(open.request.key)) this.#end(open);
+      else this.#hide(open);
+    }
+  }
+
+  #isWanted({ edit }: Open): boolean {
+    return this.#open.size > this.#left.size || (!this.live.isEmpty && (!!edit || this.#showsAny()));
+  }
+
+  #showsAny(): boolean {
+    for (const { edit } of this.#left) if (edit) return true;
+    return false;
+  }
+
+  #tend(some: Iterable<Open> = this.#left): void {
+    for (const open of some) {
+      if (!this.#isWanted(open)) this.#rest(open);
+      else if (!open.stopPursuit) void this.#pursue(open);
+    }
+  }
+
+  #rest(open: Open): void {
+    // A pursuit that is stopped may just have sent it.
+    const mayRun = open.stopPursuit || open.isAccepted || this.transport.isOpen(open.request.key);
+    open.stopPursuit?.();
+    if (mayRun) this.#hide(open);
+    else this.#end(open);
+  }
+
+  async #pursue(open: Open): Promise<void> {
     const [aborter, pause] = [newAborter(), new Stop()];
     open.stopPursuit = () => {
+      open.stopPursuit = undefined;
       aborter.abort();
       pause.stop(undefined);
     };
-    for (let [error, failures] = [firstError, 0]; leavesOpen(error); failures++) {
+    for (let failures = 0; !pause.isStopped; failures++) {
       await sleep(backoffMs(failures), pause);
-      if (this.#open.get(open.request.key) !== open || this.live.isEmpty) break;
+      const terms = this.transport.terms({ timeoutMs: ROUND_MS, signal: aborter.signal }, open.caller);
       try {
-        const id = error instanceof PendingError ? error.eventId : undefined;
-        return void (await this.#settle(open, id, {
-          deadline: Date.now() + ROUND_MS,
-          signal: aborter.signal,
-        }));
-      } catch (next) {
-        error = next;
+        pause.throwIfStopped();
+        if (open.isWithdrawn) await this.#bar(open, terms);
+        else this.onUnheardCommit((await this.#settle(open, { ...terms, isUnheard: true })).commitSeq);
+      } catch (error) {
+        if (!pause.isStopped) this.#judge(open, error);
       }
+      if (this.#left.has(open)) this.#tend([open]);
     }
-    this.#end(open);
+  }
+
+  /** Uses its key up with an empty commit, so that it cannot run after a later call. */
+  async #bar(open: Open, terms: Terms): Promise<void> {
+    try {
+      await this.transport.request({ path: "commit", body: "{}", key: open.request.key }, terms);
+    } catch (error) {
+      if (!isRefusal(error)) throw error;
+      open.isAccepted = error instanceof RequestError && error.code === "key_reused";
+    }
+    // A repeat of one that has been accepted only asks for its outcome.
+    if (open.isAccepted) open.isWithdrawn = false;
+    else this.#end(open);
+  }
+
+  #isOpen(open: Open): boolean {
+    return this.#open.get(open.request.key) === open;
+  }
+
+  #hide(open: Open, commitSeq?: number): void {
+    const { edit } = open;
+    if (!edit) return;
+    [open.edit, edit.commitSeq] = [undefined, commitSeq];
+    this.live.each((watch) => (commitSeq === undefined ? watch.dropEdit(edit) : watch.review(edit)));
   }
 
   #end(open: Open, commitSeq?: number): void {
-    const { edit, request } = open;
-    if (this.#open.get(request.key) !== open) return;
-    this.#open.delete(request.key);
+    if (!this.#isOpen(open)) return;
+    this.#open.delete(open.request.key);
+    this.#left.delete(open);
+    if (commitSeq !== undefined) this.#committed.set(open.request.key, true);
     open.stopPursuit?.();
-    open.onPlaced();
-    edit.commitSeq = commitSeq;
-    this.live.each((watch) => (commitSeq === undefined ? watch.dropEdit(edit) : watch.review(edit)));
+    open.turn.onEnd();
+    this.#hide(open, commitSeq);
   }
 }
 
-/** Whether asking again can tell more. It cannot once the node refuses the question. */
-function leavesOpen(error: unknown): boolean {
-  if (!(error instanceof PendingError || error instanceof UnavailableError)) return false;
-  const { cause } = error;
-  return !(cause instanceof RequestError) || cause.status >= 500 || [408, 429].includes(cause.status);
+/** Whether asking again would tell no more. */
+function isRefusal(error: unknown): boolean {
+  if (error instanceof PendingError || error instanceof UnavailableError) return isRefusal(error.cause);
+  return error instanceof RequestError && finalRefusals.has(error);
 }

@@ -22,7 +22,7 @@ export const DOUBTED_TOKEN = 4503;
 /** What HTTP would answer in place of one of those. */
 export function answerOfClose(code: number, message: string): { status: number; body: Untyped } {
   const [status, name] = code === BAD_TOKEN ? [401, "unauthorized"] : [503, "unavailable"];
-  return { status, body: { error: { code: name, message } } };
+  return { status, body: { error: { code: name, message, retryable: status === 503 } } };
 }
 
 export function openSocket(Socket: WebSocketClass, nodeUrl: string): InstanceType<WebSocketClass> {

@@ -72,7 +72,10 @@ export class Tenants {
   }
 }
 
-export const statusOf = (space: string): Request => ({ path: `/v1/spaces/${space}`, asksForTenant: true });
+export const statusOf = (space: string): Request => ({
+  path: `/v1/spaces/${space}`,
+  asksForTenant: true,
+});
 
 export function checkedTenant<Given extends number | undefined>(tenant: Given): Given {
   if (tenant === undefined || (Number.isSafeInteger(tenant) && tenant >= 0)) return tenant;

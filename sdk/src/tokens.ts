@@ -15,6 +15,8 @@ export interface Token {
 
 /** Keeps the current token. Callers that need a new one at the same time share one renewal. */
 export class Tokens {
+  /** The last that the source gave. */
+  last: Token | undefined;
   #current: { token: Promise<Token>; renewAt: number; text?: string } | undefined;
 
   constructor(private readonly source: TokenSource) {}
@@ -27,6 +29,7 @@ export class Tokens {
     current.token.then(
       (token) => {
         Object.assign(current, token);
+        this.last = token;
         // Later calls of a slow source take as long, so the first to end stands in for them.
         if (this.#current?.text === undefined) this.#current = current;
       },
@@ -48,6 +51,42 @@ export class Tokens {
   }
 }
 
+/** For whom one call is made: the user and tenant of its first token. Under another's, its key would be a new one. */
+export class Caller {
+  readonly #former: Token | undefined;
+  #own: Token | undefined;
+
+  constructor(private readonly tokens: Tokens) {
+    this.#former = tokens.last;
+  }
+
+  /** The current one, unless that is somebody else's. */
+  async token(): Promise<Token> {
+    const token = await this.tokens.get();
+    const own = this.#own?.text ?? token.text;
+    if (own !== token.text && holderOf(own) !== holderOf(token.text)) return { text: own, renewAt: Infinity };
+    this.#own = token;
+    return token;
+  }
+
+  /** If no token has come in the call's time, a much later one does not show who made it. */
+  fix(): void {
+    this.#own ??= this.#former;
+  }
+}
+
+function holderOf(token: string): string {
+  return `${tenantOf(token)} ${claimsOf(token).sub}`;
+}
+
+export function expiryOf(token: string): number {
+  try {
+    return (claimsOf(token).exp ?? 0) * 1000;
+  } catch {
+    return 0;
+  }
+}
+
 /** `undefined` for the admin's, which serves every tenant. */
 export function tenantOf(token: string): number | undefined {
   try {
@@ -59,7 +98,7 @@ export function tenantOf(token: string): number | undefined {
   }
 }
 
-function claimsOf(token: string): { exp?: number; admin?: boolean; tidewell_tenant?: number } {
+function claimsOf(token: string): { sub?: string; exp?: number; admin?: boolean; tidewell_tenant?: number } {
   try {
     return { ...JSON.parse(decode(token.split(".")[1] ?? "")) };
   } catch (cause) {

@@ -4,19 +4,21 @@
 // `RequestError` promises that the call changed nothing, so once an attempt has gone unanswered, a
 // refusal that was made without looking at the key is reported as an unknown outcome instead. That
 // also holds for this client's other calls under the same key.
+
+import { type Answer, hasExpiredOnTheWay, verdictOf } from "./answers.js";
 import { type Carrier, LONGEST_SHARED_BODY, type Request } from "./carrier.js";
 import type { Untyped } from "./context.js";
 import { RequestError, UnavailableError } from "./errors.js";
-import type { Answer } from "./link.js";
 import type { Nodes } from "./nodes.js";
 import { hasFewConnections } from "./platform.js";
 import { Rebuffs } from "./rebuffs.js";
-import { refusal } from "./refusal.js";
+import { Recent } from "./recent.js";
+import { finalRefusals, refusal } from "./refusal.js";
 import { RetryBudget } from "./retries.js";
 import { type Lookout, SilenceError } from "./silence.js";
 import { statusOf, type Tenants } from "./tenants.js";
 import { after, backoffMs, LOST_MS, Stop, sleep, within } from "./timing.js";
-import { type Tokens, tenantOf } from "./tokens.js";
+import { Caller, expiryOf, type Tokens, tenantOf } from "./tokens.js";
 import { type Place, placeForUpload } from "./uploads.js";
 
 export interface CallOptions {
@@ -31,6 +33,16 @@ export interface WriteOptions extends CallOptions {
   key?: string;
 }
 
+/** What all requests of one call share. */
+export interface Terms {
+  deadline: number;
+  signal: AbortSignal | undefined;
+  caller: Caller;
+  /** The application will not hear the outcome, so for it the key stays open. */
+  isUnheard?: boolean;
+}
+
+const DEFAULT_TIMEOUT_MS = 30_000;
 /** A call that is moved more often may itself be what keeps its node from being heard. */
 const MOST_MOVES = 2;
 /** Refusals that the key's record settles, so that an earlier attempt which arrives late gets them too. */
@@ -43,8 +55,8 @@ const MOST_OPEN_KEYS = 100_000;
 
 export class Transport {
   readonly #retries = new RetryBudget();
-  /** The keys of calls that ended with their outcome unknown, oldest first, each with its trail's token. */
-  readonly #openKeys = new Map<string, string | undefined>();
+  /** The keys of calls that ended with their outcome unknown, each with its caller. */
+  readonly #openKeys = new Recent<Caller>(MOST_OPEN_KEYS);
   #underWay = 0;
 
   constructor(
@@ -53,14 +65,29 @@ export class Transport {
     private readonly carrier: Carrier,
     private readonly tenants: Tenants,
     private readonly lookout: Lookout,
+    readonly timeoutMs = DEFAULT_TIMEOUT_MS,
   ) {}
 
+  /** For a call that begins now. A repeat under an open key is made for the first call's user and tenant. */
+  terms({ timeoutMs = this.timeoutMs, signal, key = "" }: WriteOptions, caller?: Caller): Terms {
+    return {
+      deadline: Date.now() + timeoutMs,
+      signal,
+      caller: caller ?? this.#openKeys.get(key) ?? new Caller(this.tokens),
+    };
+  }
+
+  /** Whether an earlier call under this key may have taken effect, or may yet. */
+  isOpen(key: string): boolean {
+    return this.#openKeys.has(key);
+  }
+
   /** The body of the final answer. */
-  async request(request: Request, deadline: number, signal: AbortSignal | undefined): Promise<Untyped> {
+  async request(request: Request, { deadline, signal, caller, isUnheard = false }: Terms): Promise<Untyped> {
     checkKey(request);
     if (signal?.aborted) throw reasonOf(signal);
     const { key } = request;
-    const trail: Trail = { unanswered: false, token: key && this.#openKeys.get(key) };
+    const trail: Trail = { unanswered: false, caller };
     const outer = new Stop();
     const abort = () => outer.stop(reasonOf(signal));
     signal?.addEventListener("abort", abort);
@@ -71,9 +98,10 @@ export class Transport {
         throw refusal(429, { code: "overloaded", message });
       }
       const body = await within(deadline - Date.now(), outer, (stop) => this.#repeat(request, trail, stop));
-      trail.unanswered = false;
+      trail.unanswered = isUnheard;
       return body;
     } catch (error) {
+      caller.fix();
       // Another call may have left the key open before this one began, or since.
       trail.unanswered ||= key !== undefined && this.#openKeys.has(key);
       if (signal?.aborted && !trail.unanswered) throw error;
@@ -82,23 +110,16 @@ export class Transport {
       if (!trail.unanswered || key === undefined) throw error;
       throw new UnavailableError(key, error);
     } finally {
-      if (key !== undefined) this.#note(key, trail);
+      if (key !== undefined && trail.unanswered) this.#openKeys.set(key, caller);
+      else if (key !== undefined) this.#openKeys.delete(key);
       this.#underWay--;
       signal?.removeEventListener("abort", abort);
     }
   }
 
-  #note(key: string, { unanswered, token }: Trail): void {
-    this.#openKeys.delete(key);
-    if (unanswered) this.#openKeys.set(key, token);
-    if (this.#openKeys.size <= MOST_OPEN_KEYS) return;
-    const [oldest = key] = this.#openKeys.keys();
-    this.#openKeys.delete(oldest);
-  }
-
   /** Places belong to the whole page, so none is kept while a token function takes long. */
-  async #placeAndToken(stop: Stop): Promise<Turn> {
-    await this.#token(stop);
+  async #placeAndToken(caller: Caller, stop: Stop): Promise<Turn> {
+    await this.#token(caller, stop);
     for (;;) {
       const place = await placeForUpload(this.nodes, stop);
       let isKept = true;
@@ -106,16 +127,16 @@ export class Transport {
         isKept = false;
         place.leave();
       });
-      const turn = await this.#token(stop, place).finally(cancel);
+      const turn = await this.#token(caller, stop, place).finally(cancel);
       if (isKept) return turn;
     }
   }
 
   /** Leaves `place` unless it gives a token. */
-  async #token(stop: Stop, place?: Place): Promise<Turn> {
+  async #token(caller: Caller, stop: Stop, place?: Place): Promise<Turn> {
     stop.listener = place?.leave;
     try {
-      const { text, renewAt } = await this.tokens.get();
+      const { text, renewAt } = await caller.token();
       stop.throwIfStopped();
       return { place, token: checkedToken(text), renewAt };
     } catch (error) {
@@ -126,29 +147,30 @@ export class Transport {
 
   async #learnTenant(space: string, trail: Trail, stop: Stop): Promise<void> {
     const ask = async (stop: Stop) => (await this.#repeat(statusOf(space), trail, stop)).tenant;
-    if (tenantOf((await this.tokens.get()).text) === undefined) await this.tenants.learn(space, stop, ask);
+    if (tenantOf((await trail.caller.token()).text) === undefined) await this.tenants.learn(space, stop, ask);
     else this.tenants.keep(space, 0);
   }
 
   async #repeat(request: Request, trail: Trail, stop: Stop): Promise<Untyped> {
+    const { caller } = trail;
     const space = this.tenants.unknownFor(request);
     if (space) await this.#learnTenant(space, trail, stop);
-    const named = this.tenants.of(request);
-    if (request.after) await request.after;
+    const tenant = this.tenants.of(request);
+    // Its first token settles for whom it is made, which must not wait for its turn.
+    if (request.after) await Promise.all([caller.token(), request.after]);
+    stop.throwIfStopped();
     let [attemptMs, moves] = [LOST_MS, 0];
     let rebuffs: Rebuffs | undefined;
     const needsPlace = (request.body ?? "").length > LONGEST_SHARED_BODY && hasFewConnections();
     for (let failures = 0; ; failures++) {
-      const { place, token, renewAt } = await (needsPlace ? this.#placeAndToken(stop) : this.#token(stop));
+      const { place, token, renewAt } = await (needsPlace
+        ? this.#placeAndToken(caller, stop)
+        : this.#token(caller, stop));
       // A stop may have come during that `await`, and the caller was then told that nothing was sent.
       stop.throwIfStopped();
       const url = place?.url ?? this.nodes.current;
-      const { unanswered: wasUnanswered, token: firstToken } = trail;
-      if (request.key !== undefined) trail.token ??= token;
+      const [wasUnanswered, startedAt] = [trail.unanswered, Date.now()];
       const patienceMs = attemptMs + (request.waitMs ?? 0);
-      // A renewed token may be the next tenant's.
-      const tenant =
-        named ?? (trail.token && trail.token !== token ? changedTenant(trail.token, token) : undefined);
       let copies = 0;
       const onSent = () => {
         copies++;
@@ -166,19 +188,21 @@ export class Transport {
       });
       place?.leave();
       if (answer?.leader) this.nodes.follow(answer.leader);
-      if (answer?.body && (answer.status < 300 || answer.body.status === "failed")) {
+      const verdict = answer && verdictOf(answer, request.gives);
+      if (answer && verdict === "answered") {
         this.#retries.onAnswer();
         return answer.body;
       }
-      if (answer && !leavesOpen(answer)) {
+      if (answer && verdict === "refused") {
         this.#retries.onAnswer();
-        if (copies < 2) [trail.unanswered, trail.token] = [wasUnanswered, firstToken];
-        if (answer.status !== 401) throw refusal(answer.status, answer.body?.error);
+        if (copies < 2 && !hasExpiredOnTheWay(answer, expiryOf(token), Date.now() - startedAt))
+          trail.unanswered = wasUnanswered;
+        if (answer.status !== 401) throw finalRefusal(answer);
         rebuffs ??= new Rebuffs(this.nodes, this.tokens);
         // A token that grew old in a queue or on a slow link says nothing of the next.
         if (Date.now() >= renewAt) rebuffs.allowRenewal();
         const next = rebuffs.add(url, token);
-        if (next === "final") throw refusal(answer.status, answer.body?.error);
+        if (next === "final") throw finalRefusal(answer);
         if (next === "renew") continue;
       } else {
         rebuffs?.allowRenewal();
@@ -207,14 +231,14 @@ interface Turn {
 /** What the attempts so far have left open. */
 interface Trail {
   unanswered: boolean;
-  /** Of a write's first attempt that got no final answer. */
-  token: string | undefined;
+  caller: Caller;
   failure?: unknown;
 }
 
-/** The first token's tenant, if the second has another. */
-function changedTenant(first: string, second: string): number | undefined {
-  return tenantOf(first) === tenantOf(second) ? undefined : tenantOf(first);
+function finalRefusal({ status, body }: Answer): RequestError {
+  const error = refusal(status, body?.error);
+  finalRefusals.add(error);
+  return error;
 }
 
 function checkKey({ key }: Request): void {
@@ -228,11 +252,6 @@ function checkKey({ key }: Request): void {
 function checkedToken(token: string): string {
   if (/[^ -~]/.test(token)) throw new TypeError("the token must be one line of ASCII");
   return token;
-}
-
-/** Whether the request may have taken effect or not. A proxy's failures count too. */
-function leavesOpen({ status, body }: Answer): boolean {
-  return body?.error?.retryable ?? (status === 408 || status === 429 || status >= 500);
 }
 
 function isTimeout(error: unknown): boolean {

@@ -118,20 +118,13 @@ export class Watch {
     if (!wasLive) shielded(() => this.options.onStatus?.(true));
   }
 
-  /** Says whether it matters here that the edit comes after the others. */
-  addEdit(edit: Edit): boolean {
+  addEdit(edit: Edit): void {
     const [changes, state, before] = [edit.changesTo(this.#subject), this.#committed, this.#edited];
-    if (changes.length === 0 || this.#edits.has(edit)) return false;
-    const others = [...this.#edits.keys()];
+    if (changes.length === 0 || this.#edits.has(edit)) return;
     this.#edits.set(edit, changes);
-    if (!state) return false;
+    if (!state) return;
     const edited = this.#apply(state, before, [edit]);
-    const open = others.filter(({ commitSeq }) => commitSeq === undefined);
-    const overtaking = () =>
-      this.#apply(state, [], [...others.filter((it) => it.commitSeq !== undefined), edit, ...open]);
-    const matters = open.length > 0 && before.length + edited.length > 0 && !areAlike(edited, overtaking());
     if (!areAlike(before, edited)) this.#show(state, edited);
-    return matters;
   }
 
   /** More is known of the edit. */

@@ -57,7 +57,10 @@ test("an admin lists spaces, cancels a timer and deletes a space", async (t) => 
 test("a deletion that has begun is not said to have changed nothing when its token runs out", async () => {
   const signed = new UnsecuredJWT({}).encode();
   for (const canRenew of [true, false]) {
-    const answers = [Response.json({ seq: 5 }), Response.json({ status: "deleting" }, { status: 202 })];
+    const answers = [
+      Response.json({ seq: 5 }),
+      Response.json({ status: "deleting", tenant: 6 }, { status: 202 }),
+    ];
     const expired = { error: { code: "unauthorized", message: "the token has expired", retryable: false } };
     const fetch = async () => answers.shift() ?? Response.json(expired, { status: 401 });
     const token = () => (canRenew || answers.length > 0 ? signed : Promise.reject(new Error("no token")));
@@ -77,7 +80,7 @@ test("every repeat of a deletion has the first call's key and tenant", async () 
       if (init?.method !== "DELETE") return Response.json({ seq: seq++ });
       deletions.add(`${url} ${new Headers(init.headers).get("idempotency-key")}`);
       if (isDown) throw controller.abort();
-      return Response.json({ status: "deleted" });
+      return Response.json({ status: "deleted", tenant: 6 });
     };
     const fresh = () => new Admin({ url: "http://127.0.0.1:1", token: "t", fetch });
     const fail = (admin: Admin, key: string | undefined) => {

@@ -44,6 +44,13 @@ test("what JSON would lose is refused", () => {
     new Set([1]),
     Promise.resolve(),
     () => 1,
+    new Blob(["text"]),
+    new ArrayBuffer(1),
+    new URLSearchParams("a=1"),
+    Object.assign(new Error("lost"), { code: 1 }),
+    new Map([[1, 2]]).values(),
+    /pattern/,
+    { at: new Date(NaN) },
   ]) {
     assert.throws(() => stringify(value), TypeError);
   }

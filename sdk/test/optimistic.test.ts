@@ -187,19 +187,31 @@ for (const lost of ["request", "answer"]) {
   });
 }
 
-test("calls keep their order where their edits depend on it, and overtake each other elsewhere", async (t) => {
-  const { sample, link } = await open(t);
-  let [posts, release] = [0, () => {}];
-  const held = new Promise<void>((resolve) => {
-    release = resolve;
-  });
-  link.post = (send) => (++posts === 1 ? held.then(send) : send());
-  const first = sample.call("add", { by: 1 }, { optimistic: adding(1) });
-  assert.equal(await sample.call("add", { by: 2 }, { optimistic: adding(2) }), 2);
-  const last = sample.call("add", { by: 3 }, { optimistic: { documents: { count: (count) => 2 * count } } });
-  await sleep(200);
-  release();
-  assert.deepEqual([await first, await last], [3, 6]);
+test("a repeat adds no edit after the client has pursued the call to its end", async (t) => {
+  const { sample, other, link, allShow, hasShown } = await open(t);
+  link.post = () => Promise.reject(new Error("lost"));
+  const optimistic = adding(5);
+  const { key } = await sample.call("add", { by: 5 }, { optimistic, timeoutMs: 300 }).catch((error) => error);
+  link.post = (send) => send();
+  await eventually("the event", async () => (await other.get("count")) === 5);
+  await other.put("count", 7);
+  await allShow(7);
+  assert.equal(await sample.call("add", { by: 5 }, { optimistic, key }), 5);
+  await hasShown(0, 5, 7);
+});
+
+test("the edit of a listener's call follows the one that the listener was shown", async (t) => {
+  const { client, sample } = await open(t);
+  const append = (letter: string) =>
+    sample.call("nothing", null, { optimistic: { documents: { text: (text = "") => text + letter } } });
+  const [calls, shown] = [[] as unknown[], [] as unknown[]];
+  await new Promise((resolve) =>
+    client.watch({ ids: ["text"] }, (state) => resolve(state.get("text") === "a" && calls.push(append("b")))),
+  );
+  client.watch({ ids: ["text"] }, (state) => shown.push(state.get("text")));
+  await eventually("the first state", () => shown.length > 0);
+  await Promise.all([append("a"), ...calls]);
+  assert.deepEqual(shown.slice(0, 3), [undefined, "a", "ab"]);
 });
 
 test("an abort takes the edit back, and nothing more is sent", async (t) => {

@@ -101,10 +101,13 @@ test("a lost write does not follow its renewed token to the next tenant, but a n
   isLosing = true;
   const { key } = await client.put("doc", 2, { signal: controller.signal }).catch((error) => error);
   const repeated = await client.put("doc", 2, { key }).catch((error) => error);
-  assert.deepEqual([lost.cause?.code, repeated.cause?.code], ["wrong_tenant", "wrong_tenant"]);
+  assert.deepEqual([lost.cause?.code, repeated.cause?.code], ["unauthorized", "unauthorized"]);
   assert.equal(await cluster.client(space).get("doc"), undefined);
   tenant = await newAdmin().deleteSpace(space);
-  await client.put("doc", 3);
+  // This one begins under the former tenant's token too.
+  await assert.rejects(client.put("doc", 3), { name: "AuthError" });
+  assert.equal(await cluster.client(space).get("doc"), undefined);
+  await client.put("doc", 4);
 });
 
 test("an admin's watches end with their tenant, and its client then writes to no other", async (t) => {

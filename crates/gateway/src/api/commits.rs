@@ -60,8 +60,14 @@ pub async fn delete(scope: &Scope<'_>, id: Option<&str>) -> Answer {
 }
 
 pub async fn commit(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
-    scope.claims.require_any(Right::Write)?;
-    let text = body.read("the commit", limits::COMMIT_BYTES).await?;
+    let text = match scope.claims.require_any(Right::Write) {
+        Ok(()) => body.read("the commit", limits::COMMIT_BYTES).await?,
+        // An empty commit only uses up its key, which bars a post under that key that is still on its way.
+        Err(refusal) if scope.claims.has_any(Right::Post) && scope.idempotency_key()?.is_some() => {
+            body.read_bytes("the commit", 2).await.ok().filter(|text| text[..] == *b"{}").ok_or(refusal)?
+        }
+        Err(refusal) => return Err(refusal),
+    };
     let key = scope.idempotency_key()?;
     let (expect, writes, triggers) = if text.len() <= INLINE_BYTES {
         parse(&text)?

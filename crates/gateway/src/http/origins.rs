@@ -64,7 +64,7 @@ impl Origins {
             );
             set(header::ACCESS_CONTROL_MAX_AGE, "7200");
         } else {
-            set(header::ACCESS_CONTROL_EXPOSE_HEADERS, "ETag, Retry-After, Tidewell-Leader");
+            set(header::ACCESS_CONTROL_EXPOSE_HEADERS, "Date, ETag, Retry-After, Tidewell-Leader");
         }
     }
 }

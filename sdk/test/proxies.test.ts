@@ -1,0 +1,59 @@
+// What a proxy does to paths, and what it answers in a node's place.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { Admin, signToken } from "tidewell/server";
+import { startNginx } from "./nginx.js";
+import { Cluster, ROOT } from "./support.js";
+
+const cluster = await Cluster.start(1, 1);
+after(() => cluster.stop());
+
+test("the manual's nginx passes paths on unchanged", async (t) => {
+  const [, server = ""] =
+    /\nserver \{(.*?)\n\}/s.exec(readFileSync(join(ROOT, "docs/proxies.md"), "utf8")) ?? [];
+  const url = `http://127.0.0.1:${await startNginx(t, cluster, server.replace("//tidewell", "//nodes"))}/db`;
+  const client = cluster.client(await cluster.space(), { url });
+  t.after(() => client.close());
+  const init = { method: "PUT", body: "1", headers: { authorization: `Bearer ${cluster.token}` } };
+  for (const id of ["links/https://a.test/b", "a/../b", "../../../../../c", "%41?#é +"]) {
+    await fetch(`${url}/v1/spaces/${client.space}/docs/${encodeURIComponent(id)}`, init);
+    assert.equal((await client.list(id).next()).value?.id, id);
+  }
+  await new Promise((resolve, onError) => client.watch({ ids: ["a"] }, resolve, { onError }));
+});
+
+test("no id becomes another path behind an nginx that tidies paths", async (t) => {
+  const url = `http://127.0.0.1:${await startNginx(t, cluster, "location /db/ { proxy_pass http://nodes/; }")}/db`;
+  const [admin, other] = [new Admin({ url, token: cluster.token }), cluster.client("other")];
+  await other.put("a", 1);
+  await assert.rejects(admin.cancelTimer("own", "../../other"), TypeError);
+  await assert.rejects(admin.cancelRequest("own", "x/../../../other"), TypeError);
+  await assert.rejects(cluster.client("own", { url }).result("../../other/docs/a"), TypeError);
+  assert.equal(await other.get("a"), 1);
+});
+
+test("a proxy's own page settles nothing", async () => {
+  const pages = [
+    ...[200, 401, 403, 404].map((status) => new Response("<p>Sorry.</p>", { status })),
+    Response.json({ message: "Back soon." }),
+    Response.json({ error: { code: "NotFound", message: "no backend" } }, { status: 404 }),
+  ];
+  const client = cluster.client(await cluster.space(), {
+    tenant: 0,
+    fetch: async (url, init) => (init?.body && pages.pop()) || fetch(url, init),
+  });
+  await client.put("a", 1);
+  assert.deepEqual([pages.length, await client.get("a")], [0, 1]);
+});
+
+test("the 401 of a copy that the client did not send leaves the outcome open", async () => {
+  const [signingKey, space] = [await cluster.command("token", "--signing-key"), await cluster.space()];
+  const error = { code: "unauthorized", message: "the token has expired", retryable: false };
+  const client = cluster.client(space, {
+    token: await signToken({ signingKey, space, user: "ada", can: ["write"] }),
+    fetch: (url, init) => fetch(url, init).then(() => Response.json({ error }, { status: 401 })),
+  });
+  await assert.rejects(client.put("a", 1), { name: "UnavailableError" });
+});
