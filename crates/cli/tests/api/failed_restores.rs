@@ -95,7 +95,7 @@ fn a_restore_that_is_run_again_after_its_seal_checks_the_secrets_and_not_the_ope
                     "secrets: {:?}",
                     Vec::from_iter(rows.iter().map(|row| Kind::of(row) == Kind::Secret))
                 );
-                (400, json!({ "error": { "code": "bad_request", "message": message } }))
+                (400, json!({ "error": { "code": "bad_request", "message": message, "retryable": false } }))
             }
             _ => (200, json!(null)),
         },
@@ -114,7 +114,10 @@ fn closing_a_space_waits_for_derived_values_for_longer_than_for_any_other_answer
         let RestoreBatch { steps, .. } = postcard::from_bytes(body).unwrap();
         let closes = steps[0].1 == RestoreStep::PutBack(PutBack::Close);
         match closes && first_try.get_or_init(Instant::now).elapsed() < Duration::from_secs(32) {
-            true => (503, json!({ "error": { "code": "unavailable", "message": VALUES_ARE_CATCHING_UP } })),
+            true => (
+                503,
+                json!({ "error": { "code": "unavailable", "message": VALUES_ARE_CATCHING_UP, "retryable": true } }),
+            ),
             false => (200, json!(null)),
         }
     });

@@ -5,13 +5,14 @@ use serde_json::json;
 use crate::support::{COUNTER, Space, each, eventually};
 
 /// Every request about a space, with the rights of which it needs one.
-const REQUESTS: [(&str, &str, &str); 18] = [
+const REQUESTS: [(&str, &str, &str); 19] = [
     ("GET docs/a", "", "read"),
     ("GET docs", "", "read"),
     ("POST read", r#"{"ids":["a"]}"#, "read"),
     ("PUT docs/a", "1", "write"),
     ("DELETE docs/b", "", "write"),
-    ("POST commit", "{}", "write"),
+    ("POST commit", r#"{"set":{}}"#, "write"),
+    ("POST commit", "{}", "write post"),
     ("POST programs/p/streams/add", "1", "post"),
     ("GET events/s~1", "", "post operate"),
     ("GET programs", "", "deploy"),
