@@ -366,6 +366,8 @@ fn one_space_is_put_back_in_a_cluster_in_use_and_its_pending_work_is_listed() {
     assert_contains(stderr(&run(&space, "restore --space typo --from", backup.path())), "no space \"typo\"");
 }
 
+const BINARY_OK: &str = "200 OK\r\ncontent-type: application/octet-stream";
+
 #[test]
 fn a_backup_starts_again_however_many_stores_fail() {
     let (pin, range) = (Pin { node: NodeId(1), id: 1 }, HashRange { first: 0, last: 0 });
@@ -373,15 +375,21 @@ fn a_backup_starts_again_however_many_stores_fail() {
         let (status, body) = match requests.len() - 1 {
             0 => ("200 OK", Ok(json!({ "version": env!("CARGO_PKG_VERSION") }).to_string().into())),
             odd if odd % 2 == 1 => (
-                "200 OK",
+                BINARY_OK,
                 postcard::to_stdvec(&Cut {
                     cursors: vec![Cursor { pin, range, era: Default::default(), after: None }],
                     ..Cut::default()
                 }),
             ),
-            2 => ("500 Bad", Ok(br#"{"error":{"code":"load_failed","message":"a bad block"}}"#.into())),
-            3..20 => ("404 Not Found", Ok(br#"{"error":{"code":"not_found","message":"gone"}}"#.into())),
-            _ => ("200 OK", postcard::to_stdvec(&RowPage::default())),
+            2 => (
+                "500 Bad",
+                Ok(br#"{"error":{"code":"load_failed","message":"a bad block","retryable":false}}"#.into()),
+            ),
+            3..20 => (
+                "404 Not Found",
+                Ok(br#"{"error":{"code":"not_found","message":"gone","retryable":false}}"#.into()),
+            ),
+            _ => (BINARY_OK, postcard::to_stdvec(&RowPage::default())),
         };
         Some(response(status, body.unwrap()))
     });
@@ -393,7 +401,7 @@ fn a_backup_of_an_earlier_version_is_refused_and_leaves_its_place_empty() {
     let node = Server::answering(|requests| {
         Some(match requests.last()?.contains("/healthz") {
             true => response("200 OK", r#"{"status":"ok"}"#),
-            false => response("200 OK", postcard::to_stdvec(&Cut::default()).unwrap()),
+            false => response(BINARY_OK, postcard::to_stdvec(&Cut::default()).unwrap()),
         })
     });
     let folder = TempDir::new().unwrap();

@@ -48,7 +48,8 @@ fn a_write_is_repeated_under_one_key() {
 
 #[test]
 fn an_accepted_post_is_not_called_a_failure_when_the_wait_breaks_off() {
-    const EXPIRED: (u16, &str) = (401, r#"{"error":{"code":"unauthorized","message":"expired"}}"#);
-    let (output, _) = run("post p/add 1 --wait 600", &[(202, r#"{"id":"s~1"}"#), EXPIRED]);
+    const EXPIRED: (u16, &str) =
+        (401, r#"{"error":{"code":"unauthorized","message":"expired","retryable":false}}"#);
+    let (output, _) = run("post p/add 1 --wait 600", &[(202, r#"{"id":"s~1","seq":1}"#), EXPIRED]);
     assert_eq!(stdout(&output), "Accepted as s~1\n");
 }
