@@ -109,6 +109,13 @@ impl Delta {
         self.entries.iter().filter_map(fence).collect()
     }
 
+    pub fn stores(&self) -> impl Iterator<Item = &NodeInfo> {
+        self.entries
+            .iter()
+            .filter_map(|(_, entry)| Some(entry.as_node()?.0))
+            .filter(|info| info.role.stores())
+    }
+
     pub fn version(&self) -> u64 {
         self.entries.iter().map(|(version, _)| *version).max().unwrap_or(0)
     }

@@ -11,7 +11,7 @@ fn store(number: usize) -> NodeInfo {
 fn founder() -> Member {
     let empty = |number| {
         let mut member = Member::new(store(number), 3, Atlas::default(), false, 1);
-        (0..3).for_each(|seed| member.seed_found(seed, store(seed).id()));
+        (0..3).for_each(|seed| member.seed_found(seed, store(seed).id(), 0));
         member
     };
     let sent_by = |member: &mut Member| {

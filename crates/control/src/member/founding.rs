@@ -11,8 +11,8 @@ use tidewell_model::{ApiError, ErrorCode, Millis, NodeId};
 
 use super::{Member, MemberAction};
 use crate::atlas::{Entry, GENESIS_VERSION};
-use crate::genesis;
 use crate::protocol::{ToMember, Unmapped};
+use crate::{COPIES, genesis};
 
 /// How long the seeds have to answer.
 const CANVASS_TIME: Millis = 1_500;
@@ -37,10 +37,17 @@ impl Member {
 
     pub(super) fn conclude_canvass(&mut self, now: Millis) {
         let Some(Canvass { number, deadline }) = self.canvass else { return };
+        let doubles = self.seeds.values().filter(|seed| self.is_doubled(seed)).count();
         let answer = match self.unmapped_seeds() {
             _ if self.has_map() => Err(self.already_founded()),
             Some(seeds) => self.found(&seeds),
             None if now < deadline && (self.all_seeds().is_some() || self.is_finding_seeds()) => return,
+            None if doubles > 0 && now < deadline => return,
+            None if doubles > 0 => {
+                let message =
+                    format!("{doubles} of the seeds share a name: give each node a --name of its own");
+                Err(ApiError::new(ErrorCode::BadRequest, message))
+            }
             None => {
                 let (heard, all) = (self.seeds_without_map.len(), self.seed_addresses);
                 let reached = if self.all_seeds().is_some() { heard } else { self.seeds.len() };
@@ -78,6 +85,7 @@ impl Member {
         if seeds.iter().all(|seed| !seed.info.role.stores()) {
             return refusal(ErrorCode::BadRequest, "none of the seeds is a store".into());
         }
+        check_machines(&stores_among(seeds))?;
         let id = ClusterId::of_a_new_cluster(self.rng.random());
         tracing::info!(%id, "founding a cluster");
         let mut map = genesis::lay_out(&stores_among(seeds), Some(id));
@@ -95,9 +103,8 @@ impl Member {
     /// them start their groups, and the control group has the rest. It may also be on other nodes.
     pub(super) fn redraw_lost_map(&mut self) {
         let is_whole = |seed: &Unmapped| seed.holds_copies || !seed.info.role.stores();
-        let is_seed = self.seeds.values().any(|&seed| seed == self.info.id());
         if let Some(seeds) = self.unmapped_seeds().filter(|seeds| seeds.iter().all(is_whole))
-            && is_seed
+            && self.is_seed()
             && self.holds_copies
             && !self.has_map()
         {
@@ -118,7 +125,9 @@ impl Member {
     }
 
     pub(super) fn all_seeds(&self) -> Option<BTreeSet<NodeId>> {
-        (self.seeds.len() == self.seed_addresses).then(|| self.seeds.values().copied().collect())
+        let are_known =
+            self.seeds.len() == self.seed_addresses && !self.seeds.values().any(|it| self.is_doubled(it));
+        are_known.then(|| self.seeds.values().map(|&(seed, _)| seed).collect())
     }
 
     /// `None` unless every seed has said that it has no map.
@@ -129,4 +138,19 @@ impl Member {
 
 fn stores_among(seeds: &[Unmapped]) -> Vec<NodeInfo> {
     seeds.iter().map(|seed| seed.info.clone()).filter(|info| info.role.stores()).collect()
+}
+
+/// A cluster with one copy never gets more, so a `--machine` that was copied from host to host must not found one.
+fn check_machines(stores: &[NodeInfo]) -> Result<(), ApiError> {
+    let hosts =
+        BTreeSet::from_iter(stores.iter().map(|it| it.address.rsplit_once(':').map(|(host, _)| host))).len();
+    let machines = BTreeSet::from_iter(stores.iter().map(|it| &it.machine)).len();
+    if machines < hosts.min(COPIES) {
+        let message = format!(
+            "the seeds' stores are on {hosts} hosts, but share a --machine, so the cluster would keep only {machines} \
+             of {COPIES} copies: give each machine a name of its own, or list one store of each as a seed"
+        );
+        return Err(ApiError::new(ErrorCode::BadRequest, message));
+    }
+    Ok(())
 }

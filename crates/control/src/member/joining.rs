@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use rand::Rng;
 use tidewell_model::cluster::{NodeInfo, Role};
-use tidewell_model::{Millis, NodeId, mark};
+use tidewell_model::{BootId, Millis, NodeId, mark};
 
 use super::{Member, MemberAction};
 use crate::pace::{BEAT, SMALL_CLUSTER};
@@ -32,6 +32,8 @@ pub(super) struct Greetings {
     turn: Option<usize>,
     /// The seed addresses that are being dialled.
     finding: BTreeSet<usize>,
+    /// The seeds that have sent nothing since they were last greeted. Another node may have their address by now.
+    pub unanswered: BTreeSet<NodeId>,
     /// Those that this node has put off, while it had no map or a small one.
     crowd: BTreeSet<NodeId>,
     /// A version of the map, and how many newcomers have been given it.
@@ -40,8 +42,8 @@ pub(super) struct Greetings {
 
 impl Member {
     /// Tells which node listens at one of the seed addresses. It may be this one.
-    pub fn seed_found(&mut self, address_index: usize, node: NodeId) {
-        self.seeds.insert(address_index, node);
+    pub fn seed_found(&mut self, address_index: usize, node: NodeId, boot: BootId) {
+        self.seeds.insert(address_index, (node, boot));
         self.greetings.finding.remove(&address_index);
         if !self.has_map() {
             self.send(node, ToMember::Hello(self.info.role));
@@ -51,6 +53,9 @@ impl Member {
     /// `is_absent` says that nothing listens there, so that the attempt has kept no process busy.
     pub fn seed_missed(&mut self, now: Millis, address_index: usize, is_absent: bool) {
         self.greetings.finding.remove(&address_index);
+        if !self.has_map() {
+            self.seeds.remove(&address_index);
+        }
         if is_absent {
             self.put_off(now, 2 * self.greetings.backoff);
         }
@@ -65,7 +70,16 @@ impl Member {
 
     /// The seeds themselves and the nodes of a small cluster are no crowd, so they greet all seeds, and often.
     fn is_one_of_few(&self) -> bool {
-        self.seeds.values().any(|&seed| seed == self.info.id()) || self.has_map() && self.is_small()
+        self.is_seed() || self.has_map() && self.is_small()
+    }
+
+    pub(super) fn is_seed(&self) -> bool {
+        self.seeds.values().any(|&(seed, _)| seed == self.info.id())
+    }
+
+    /// Whether different processes have answered under its name.
+    pub(super) fn is_doubled(&self, &(seed, boot): &(NodeId, BootId)) -> bool {
+        self.seeds.values().any(|other| other.0 == seed && other.1 != boot)
     }
 
     pub(super) fn is_finding_seeds(&self) -> bool {
@@ -92,7 +106,7 @@ impl Member {
         let next = turn.map_or_else(|| self.rng.random_range(0..self.seed_addresses), |last| last + 1);
         let index = *turn.insert(next % self.seed_addresses);
         match self.seeds.get(&index) {
-            Some(&seed) => self.greet(seed),
+            Some(&(seed, _)) => self.greet(seed),
             None => self.find_seed(index),
         }
     }
@@ -114,7 +128,8 @@ impl Member {
 
     pub(super) fn greet_seeds(&mut self) {
         self.find_seeds();
-        for seed in self.seeds.values().copied().collect::<Vec<_>>() {
+        for (seed, _) in self.seeds.values().copied().collect::<Vec<_>>() {
+            self.greetings.unanswered.extend((seed != self.info.id()).then_some(seed));
             self.greet(seed);
         }
     }
@@ -129,7 +144,10 @@ impl Member {
     }
 
     fn find_seed(&mut self, index: usize) {
-        if !self.seeds.contains_key(&index) && self.greetings.finding.insert(index) {
+        let is_in_doubt = |seed: &(NodeId, BootId)| {
+            self.greetings.unanswered.contains(&seed.0) || !self.has_map() && self.is_doubled(seed)
+        };
+        if self.seeds.get(&index).is_none_or(is_in_doubt) && self.greetings.finding.insert(index) {
             self.actions.push(MemberAction::FindSeed(index));
         }
     }

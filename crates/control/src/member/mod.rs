@@ -72,8 +72,8 @@ pub struct Member {
     atlas: Atlas,
     rng: ChaCha8Rng,
     seed_addresses: usize,
-    /// The node at each seed address that has been reached.
-    seeds: BTreeMap<usize, NodeId>,
+    /// The node at each seed address that has been reached, and its start.
+    seeds: BTreeMap<usize, (NodeId, BootId)>,
     seeds_without_map: BTreeMap<NodeId, Unmapped>,
     /// Its disk had copies of groups at the start.
     holds_copies: bool,
@@ -170,12 +170,12 @@ impl Member {
         } else if !self.has_map() {
             self.actions.push(MemberAction::Answer { number, answer: Err(self.lack_of_a_cluster()) });
         } else if let Question::Recover { lost, accepts_loss } = &question {
-            self.survey(Salvage::new(now, number, lost, Remedy::TakeOver, *accepts_loss), lost);
+            self.survey(Salvage::new(now, number, lost, Remedy::TakeOver, *accepts_loss));
         } else if let Question::Resume { without, is_attested } = &question {
-            self.survey(Salvage::new(now, number, without, Remedy::Resume, *is_attested), without);
+            self.survey(Salvage::new(now, number, without, Remedy::Resume, *is_attested));
         } else if let Question::GiveUp { shards, lost, accepts_loss } = &question {
             let remedy = Remedy::GiveUp(shards.iter().copied().collect());
-            self.survey(Salvage::new(now, number, lost, remedy, *accepts_loss), lost);
+            self.survey(Salvage::new(now, number, lost, remedy, *accepts_loss));
         } else if self.is_beat_unanswered() {
             // Any of them may know what the group is waiting for.
             for member in self.atlas.control().to_vec() {
@@ -197,6 +197,7 @@ impl Member {
         self.tend_fences(now);
         self.greet_if_due(now);
         if self.has_map() {
+            self.call_on_stores(now);
             self.ping_the_overdue(now);
             self.report_if_due(now, activity);
         }
@@ -208,6 +209,7 @@ impl Member {
             return;
         }
         self.excused.remove(&from);
+        self.greetings.unanswered.remove(&from);
         match message {
             ToMember::Leaving { version } => self.see_off(from, version),
             ToMember::Farewell => self.leave(from),

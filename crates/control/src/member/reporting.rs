@@ -56,6 +56,11 @@ impl Member {
         self.uplink.unanswered >= BEATS_BEFORE_SEEDS
     }
 
+    /// Sooner than that, and more than a redirect explains.
+    pub(super) fn misses_the_controller(&self) -> bool {
+        self.uplink.unanswered > TRIES_AT_A_CONTROLLER
+    }
+
     /// The last one may be on its way still.
     pub(super) fn is_beat_unanswered(&self) -> bool {
         self.uplink.unanswered.max(self.uplink.tries) > 1

@@ -3,64 +3,84 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
-use tidewell_model::cluster::Answer;
-use tidewell_model::{ApiError, ErrorCode, Millis, Name, NodeId};
+use tidewell_model::cluster::{Answer, NodeInfo};
+use tidewell_model::{ApiError, Millis, NodeId};
 
 use super::{Member, MemberAction};
 use crate::atlas::Delta;
 use crate::fence::Ground;
+use crate::pace::SMALL_CLUSTER;
 use crate::protocol::{Holding, ToForeman, ToMember};
 use crate::salvage::{Remedy, Salvage};
 
 impl Member {
     /// A question that is asked again joins the survey under way, and repeats its requests.
-    pub(super) fn survey(&mut self, mut new: Salvage, lost: &[Name]) {
-        if let Some(name) = lost.iter().find(|name| self.atlas.node(NodeId::of(name)).is_none()) {
-            let error = ApiError::new(ErrorCode::NotFound, format!("the cluster has no node {name}"));
-            return self.answer_all(&new, &Err(error));
-        }
+    pub(super) fn survey(&mut self, mut new: Salvage) {
         new.first_version = self.atlas.version();
-        let salvage = match self.salvage.take().filter(|old| old.is_same(&new)) {
+        new.shown.insert(self.info.id());
+        let mut salvage = match self.salvage.take().filter(|old| old.is_same(&new)) {
             Some(mut old) => {
                 old.numbers.extend(new.numbers);
                 old
             }
             None => new,
         };
+        salvage.hearsay.extend(self.whereabouts.callers().map(|info| (info.id(), info.clone())));
         let requests = salvage.to_ask(&self.atlas).map(|to| MemberAction::Send(to, ToForeman::Survey.into()));
         self.actions.extend(requests);
+        let executors = self.atlas.nodes().filter(|(info, _)| !info.role.stores()).map(|(info, _)| info.id());
+        for executor in Vec::from_iter(executors.take(SMALL_CLUSTER).filter(|it| !salvage.shown.contains(it)))
+        {
+            self.send(executor, ToMember::ShowMap { since: self.atlas.version() });
+        }
         self.salvage = Some(salvage);
     }
 
     pub(super) fn surveyed(&mut self, store: NodeId, holdings: Vec<Holding>) {
         self.note_copies(store, &holdings);
         let Some(salvage) = &mut self.salvage else { return };
-        let is_waiting = holdings.iter().any(|copy| copy.is_recovering);
         let since = if self.info.role.stores() { self.atlas.version() } else { salvage.map.version() };
         salvage.hear(store, holdings);
-        if is_waiting {
+        if !salvage.shown.contains(&store) {
             self.send(store, ToMember::ShowMap { since });
         }
     }
 
-    /// An executor's own map may be of a history that a restore has lost, so a survey keeps the stores' apart.
-    pub(super) fn shown_map(&mut self, store: NodeId, news: Option<Delta>) {
-        if self.info.role.stores() {
+    /// An executor's map may be of a history that a restore has lost, so it only tells a survey whom else to ask.
+    pub(super) fn shown_map(&mut self, node: NodeId, news: Option<Delta>) {
+        self.survey_too(Vec::from_iter(news.iter().flat_map(Delta::stores).cloned()));
+        let is_of_a_store = self.atlas.node(node).is_some_and(|info| info.role.stores())
+            || self.salvage.as_ref().is_some_and(|salvage| salvage.has_holdings_of(node));
+        self.salvage.iter_mut().for_each(|salvage| salvage.shown.extend([node]));
+        if is_of_a_store && self.info.role.stores() {
             let version = news.as_ref().map_or(0, Delta::version);
             self.learn(news);
-            self.note_map(store, version);
-        } else if let Some((salvage, news)) = self.salvage.as_mut().zip(news) {
+            self.note_map(node, version);
+        } else if is_of_a_store && let Some((salvage, news)) = self.salvage.as_mut().zip(news) {
             salvage.map.apply(news);
+        }
+    }
+
+    /// Adds those to the survey under way that it has not heard of.
+    pub(super) fn survey_too(&mut self, stores: Vec<NodeInfo>) {
+        let Some(salvage) = &mut self.salvage else { return };
+        for info in stores {
+            let store = info.id();
+            let is_mapped = self.atlas.node(store).is_some() || self.atlas.is_retired(store);
+            if !is_mapped && salvage.hearsay.insert(store, info.clone()).is_none() {
+                self.actions
+                    .extend([MemberAction::Meet(info), MemberAction::Send(store, ToForeman::Survey.into())]);
+            }
         }
     }
 
     pub(super) fn conclude_salvage(&mut self, now: Millis) {
         let Some(salvage) = self.salvage.take_if(|salvage| salvage.is_over(now)) else { return };
-        if let Err(error) = salvage.check_is_fresh(now) {
+        let map = &salvage.widest_map(&self.atlas);
+        if let Err(error) = salvage.check_is_fresh(now).and_then(|()| salvage.check_names(map)) {
             return self.answer_all(&salvage, &Err(error));
         }
         let (mut heirs, mut resuming, mut given_up) = (Vec::new(), BTreeMap::new(), Vec::new());
-        let map = if salvage.map.version() > 0 { &salvage.map } else { &self.atlas };
         let groups = match &salvage.remedy {
             Remedy::TakeOver => salvage.plan_take_over(map, &mut heirs),
             Remedy::Resume => salvage.plan_resumption(map, &mut resuming),
@@ -69,7 +89,7 @@ impl Member {
         let mut fenced = Vec::new();
         let goes_on = !heirs.is_empty() || !resuming.is_empty() || !given_up.is_empty();
         if goes_on || groups.is_ok() && salvage.ends_roll_call() {
-            let named = salvage.lost.iter().filter_map(|&node| self.atlas.node(node));
+            let named = salvage.lost.iter().filter_map(|&node| map.node(node));
             fenced.extend(named.filter(|info| info.role.stores()).map(|info| info.name.clone()));
             for store in salvage.control_copies() {
                 self.send(store, ToMember::Excuse(salvage.lost.clone()));
@@ -116,8 +136,8 @@ impl Member {
 
 #[cfg(test)]
 mod tests {
-    use tidewell_model::Message;
     use tidewell_model::cluster::{ClusterId, ClusterMessage, Question};
+    use tidewell_model::{ErrorCode, Message};
 
     use super::*;
     use crate::atlas::Atlas;

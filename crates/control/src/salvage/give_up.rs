@@ -43,8 +43,7 @@ impl Salvage {
                 survivors[0]
             ));
         }
-        let is_silent = |store: &NodeId| !self.lost.contains(store) && !self.holdings.contains_key(store);
-        let silent = names(atlas, &Vec::from_iter(atlas.stores().filter(is_silent)));
+        let silent = self.silent(atlas);
         if !silent.is_empty() {
             let silent = Vec::from_iter(silent.iter().map(|it| it.as_str())).join(", ");
             return refuse(format!(
@@ -54,6 +53,13 @@ impl Salvage {
         let is_controller = |copy: &Holding| copy.route.shard == CONTROL_GROUP && copy.leads;
         let Some((&controller, _)) = self.holdings.iter().find(|(_, all)| all.iter().any(is_controller))
         else {
+            if self.control_copies().is_empty() {
+                return refuse(
+                    "no running store has a copy of the control group: bring one back with its disk, or restore \
+                     a backup into a new cluster"
+                        .into(),
+                );
+            }
             return refuse(
                 "the control group has no leader: if that lasts, run `tidewell cluster recover`".into(),
             );
@@ -64,7 +70,13 @@ impl Salvage {
                 let lot = xxh3_64_with_seed(&store.0.to_le_bytes(), route.shard);
                 (named_heir(route) != Some(store), atlas.is_draining(store), lot)
             };
-            let heir = self.holdings.keys().copied().min_by_key(rank).unwrap_or(controller);
+            let heir = self
+                .holdings
+                .keys()
+                .copied()
+                .filter(|&store| atlas.node(store).is_some())
+                .min_by_key(rank)
+                .unwrap_or(controller);
             let (&Route { shard, range, .. }, lost) = (route, self.lost.iter().copied().collect());
             orders.push((
                 controller,

@@ -1,8 +1,8 @@
 //! The operator's remedy for groups that have lost their majority. It needs no control group: the node
 //! that was asked surveys all stores, and tells one survivor of each such group to take over.
 //!
-//! A group is taken over only if it has no leader and each of its members has either answered or been
-//! named as lost. So no copy that still runs is left out, and the choice of survivor is the same each time.
+//! A group is taken over only if it has no leader, and every store that any node knows of has answered or been named
+//! as lost. A copy's own list of members would not do, since the group may have moved on without that copy.
 
 mod give_up;
 mod resume;
@@ -11,7 +11,7 @@ mod splits;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::cluster::{CONTROL_GROUP, Stranded};
+use tidewell_model::cluster::{CONTROL_GROUP, NodeInfo, Stranded};
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, NodeId, ShardId};
 
 pub(crate) use self::give_up::named_heir;
@@ -39,28 +39,35 @@ pub(crate) struct Salvage {
     /// Of all questions that have joined it. One that got no answer would be repeated, and begin another survey.
     pub numbers: Vec<u64>,
     pub lost: BTreeSet<NodeId>,
+    named: Vec<Name>,
     pub remedy: Remedy,
     /// Otherwise it only says what it would do.
     acts: bool,
     deadline: Millis,
     holdings: BTreeMap<NodeId, Vec<Holding>>,
-    /// For an executor: the newest map among the stores whose copies are recovering.
+    /// For an executor: the newest map among the stores.
     pub map: Atlas,
+    /// The nodes whose maps it has seen.
+    pub shown: BTreeSet<NodeId>,
+    /// Stores that have called on this node, or that an executor knows. The stores' maps may lack them.
+    pub hearsay: BTreeMap<NodeId, NodeInfo>,
     /// That of this node's map when it began.
     pub first_version: u64,
 }
 
 impl Salvage {
     pub fn new(now: Millis, number: u64, lost: &[Name], remedy: Remedy, acts: bool) -> Self {
-        let lost = lost.iter().map(NodeId::of).collect();
         Self {
             numbers: vec![number],
-            lost,
+            lost: lost.iter().map(NodeId::of).collect(),
+            named: lost.to_vec(),
             remedy,
             acts,
             deadline: now + SURVEY_TIME,
             holdings: BTreeMap::new(),
             map: Atlas::default(),
+            shown: BTreeSet::new(),
+            hearsay: BTreeMap::new(),
             first_version: 0,
         }
     }
@@ -72,7 +79,39 @@ impl Salvage {
     /// The stores that have yet to answer. Lost ones are asked too, in case they are not. So are the control
     /// group's again, since one that has just started cannot tell yet whom its roll call waits for.
     pub fn to_ask<'a>(&'a self, atlas: &'a Atlas) -> impl Iterator<Item = NodeId> {
-        atlas.stores().filter(|store| !self.holdings.contains_key(store)).chain(self.control_copies())
+        self.stores(atlas).into_iter().filter(|&store| !self.has_heard(store)).chain(self.control_copies())
+    }
+
+    /// All that it knows of.
+    fn stores(&self, atlas: &Atlas) -> BTreeSet<NodeId> {
+        let heard_of = self.hearsay.keys().copied().filter(|&store| !atlas.is_retired(store));
+        atlas.stores().chain(self.map.stores()).chain(heard_of).collect()
+    }
+
+    pub fn has_holdings_of(&self, store: NodeId) -> bool {
+        self.holdings.contains_key(&store)
+    }
+
+    fn has_heard(&self, store: NodeId) -> bool {
+        self.has_holdings_of(store) && self.shown.contains(&store)
+    }
+
+    /// The stores' newest map, with the stores of which there is only hearsay.
+    pub fn widest_map(&self, own: &Atlas) -> Atlas {
+        let mut map = if self.map.version() > 0 { self.map.clone() } else { own.clone() };
+        let own_stores = own.stores().filter_map(|store| own.node(store));
+        for info in own_stores.chain(self.hearsay.values()) {
+            if map.node(info.id()).is_none() && !map.is_retired(info.id()) {
+                map.insert(map.version(), Entry::Node { info: info.clone(), draining: false });
+            }
+        }
+        map
+    }
+
+    /// The stores that have neither answered nor been named. Any of them may have a newer copy of any group.
+    fn silent(&self, atlas: &Atlas) -> Vec<Name> {
+        let is_silent = |store: &NodeId| !self.lost.contains(store) && !self.has_heard(*store);
+        names(atlas, &Vec::from_iter(atlas.stores().filter(is_silent)))
     }
 
     /// A later answer only tells of the roll call: between answers of different moments, a leader could be missed.
@@ -95,6 +134,13 @@ impl Salvage {
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
         Ok(())
+    }
+
+    pub fn check_names(&self, atlas: &Atlas) -> Result<(), ApiError> {
+        match self.named.iter().find(|name| atlas.node(NodeId::of(name)).is_none()) {
+            Some(name) => Err(ApiError::new(ErrorCode::NotFound, format!("the cluster has no node {name}"))),
+            None => Ok(()),
+        }
     }
 
     fn check_the_lost_are_silent(&self, atlas: &Atlas) -> Result<(), ApiError> {
@@ -135,9 +181,7 @@ impl Salvage {
     ) -> Result<Vec<Stranded>, ApiError> {
         self.check_the_lost_are_silent(atlas)?;
         let (atlas, mut stranded) = (&self.with_later_routes(atlas), Vec::new());
-        let is_silent = |node: &NodeId| {
-            !self.lost.contains(node) && !self.holdings.contains_key(node) && !atlas.is_retired(*node)
-        };
+        let silent = self.silent(atlas);
         for (group, mut copies) in self.copies_by_group(atlas) {
             copies.sort_by_key(|(node, copy)| {
                 (Reverse(copy.route.generation), !copy.voters.contains(node), *node)
@@ -153,7 +197,6 @@ impl Salvage {
             let can_go_on =
                 current.is_some_and(|it| it.voters == [copies[0].0] || !members.iter().any(is_missing));
             let mut survivors = Vec::from_iter(copies.iter().map(|(node, _)| *node));
-            let mut silent = Vec::from_iter(members.iter().copied().filter(is_silent));
             if leads || can_go_on {
                 if group != CONTROL_GROUP || !self.holds_up_roll_call() {
                     continue;
@@ -166,10 +209,6 @@ impl Salvage {
                     continue;
                 }
                 survivors = ancestors.iter().map(|(node, _)| *node).collect();
-                if !survivors.is_empty() {
-                    // Any store might have a newer copy of the range.
-                    silent = atlas.stores().filter(is_silent).collect();
-                }
                 if self.acts && silent.is_empty() {
                     bequeath_part(&ancestors, route, &self.lost, heirs);
                 }
@@ -182,11 +221,7 @@ impl Salvage {
                     Bequest { group, generation, survivors, parts: Vec::new(), running, lost },
                 ));
             }
-            stranded.push(Stranded {
-                group,
-                survivors: names(atlas, &survivors),
-                silent: names(atlas, &silent),
-            });
+            stranded.push(Stranded { group, survivors: names(atlas, &survivors), silent: silent.clone() });
         }
         Ok(stranded)
     }
@@ -217,7 +252,7 @@ fn names(atlas: &Atlas, nodes: &[NodeId]) -> Vec<Name> {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use tidewell_model::cluster::{NodeInfo, Role};
+    use tidewell_model::cluster::Role;
     use tidewell_model::routing::Route;
 
     use super::*;
@@ -258,6 +293,7 @@ pub(crate) mod tests {
         if does_fourth_answer {
             salvage.hear(fourth, Vec::new());
         }
+        salvage.shown.extend(atlas.stores());
         salvage.plan_take_over(&atlas, &mut heirs).unwrap();
         heirs.iter().filter(|(_, bequest)| bequest.group == route.shard).count()
     }

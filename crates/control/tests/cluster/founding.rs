@@ -54,7 +54,7 @@ fn empty_seeds_found_nothing_by_themselves_and_one_cluster_if_all_are_asked_at_o
     let (mut cluster, seeds) = empty_seeds();
     cluster.run(60_000);
     assert!(has_no_map(&cluster));
-    seeds.iter().for_each(|seed| cluster.init(seed.id()));
+    seeds.iter().for_each(|seed| cluster.init(seed.id(), 0));
     cluster.run(3_000);
     let id = cluster.status().id.unwrap();
     assert!(cluster.members.values().all(|member| member.atlas().cluster() == Some(id)));
@@ -83,7 +83,7 @@ fn a_node_that_knows_one_of_three_seeds_founds_no_cluster_of_one() {
     let executor = info("executor-1", "a");
     cluster.start(&executor);
     let mut member = Member::new(executor.clone(), 1, Atlas::default(), false, 7);
-    member.seed_found(0, seeds[0].id());
+    member.seed_found(0, seeds[0].id(), 0);
     cluster.members.insert(executor.id(), member);
     cluster.init(executor.id());
     cluster.run(3_000);

@@ -125,7 +125,7 @@ impl Cluster {
 
     fn start_with(&mut self, node: &NodeInfo, map: Atlas) {
         let mut member = Member::new(node.clone(), self.seeds.len(), map, false, node.id().0 ^ self.now);
-        self.seeds.iter().enumerate().for_each(|(index, seed)| member.seed_found(index, seed.id()));
+        self.seeds.iter().enumerate().for_each(|(index, seed)| member.seed_found(index, seed.id(), 0));
         self.members.insert(node.id(), member);
         self.foremen.insert(node.id(), Foreman::default());
         self.infos.insert(node.id(), node.clone());
@@ -325,7 +325,7 @@ impl Cluster {
             MemberAction::Drain => drop(self.draining.insert(node)),
             MemberAction::Retired | MemberAction::Fenced | MemberAction::Forked => self.kill(node),
             MemberAction::FindSeed(index) => {
-                self.members.get_mut(&node).unwrap().seed_found(index, self.seeds[index].id());
+                self.members.get_mut(&node).unwrap().seed_found(index, self.seeds[index].id(), 0);
             }
             MemberAction::Map(_)
             | MemberAction::Badge(_)

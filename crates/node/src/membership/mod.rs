@@ -65,7 +65,7 @@ impl MembershipTask {
         }
         anyhow::ensure!(!member.is_fenced(), FENCED);
         let own = seeds.iter().enumerate().filter(|(_, address)| **address == info.address);
-        own.for_each(|(index, _)| member.seed_found(index, info.id()));
+        own.for_each(|(index, _)| member.seed_found(index, info.id(), boot));
         let seeds = Seeds::new(seeds);
         let (shared, inbox) = Membership::new(member.badge());
         // Numbered from the boot id, so that no answer to an earlier start can match.
@@ -94,7 +94,7 @@ impl MembershipTask {
             self.member.note_wall_time(wall);
             match input {
                 Some(Input::Message(from, bytes)) => self.member.receive(now, from, &bytes),
-                Some(Input::Seed(index, Ok(node))) => self.member.seed_found(index, node),
+                Some(Input::Seed(index, Ok((node, boot)))) => self.member.seed_found(index, node, boot),
                 Some(Input::Seed(index, Err(error))) => {
                     self.seeds.note_failure(now, index, &error);
                     self.member.seed_missed(now, index, error.is_absence());

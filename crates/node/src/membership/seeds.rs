@@ -26,7 +26,7 @@ impl Seeds {
         let (switchboard, address) = (switchboard.clone(), self.addresses[index].clone());
         tokio::spawn(async move {
             let parts = switchboard.parts();
-            let found = parts.transport.identify(&address).await.map(|(peer, _)| NodeId(peer));
+            let found = parts.transport.identify(&address).await.map(|(peer, boot)| (NodeId(peer), boot));
             parts.membership.tell(Input::Seed(index, found)).await;
         });
     }

@@ -69,7 +69,7 @@ impl Process {
         seeds
             .iter()
             .position(|&seed| seed == info.id())
-            .inspect(|&index| member.seed_found(index, info.id()));
+            .inspect(|&index| member.seed_found(index, info.id(), 0));
         let (saved_map, duty) = (info.role.stores().then(|| disk.map.clone()), Duty::new(&port, info, disk));
         let name = info.name.clone();
         Self {
@@ -166,7 +166,7 @@ impl Process {
         let (elapsed, now) = (self.port.world.elapsed(), self.port.now().mono);
         for (_, index, outcome) in self.dialling.extract_if(.., |(at, ..)| *at <= elapsed) {
             match outcome {
-                Dialled::Linked => self.member.seed_found(index, self.seeds[index]),
+                Dialled::Linked => self.member.seed_found(index, self.seeds[index], 0),
                 _ => self.member.seed_missed(now, index, outcome == Dialled::Absent),
             }
         }
