@@ -26,6 +26,9 @@ impl NodeBackend {
                 "this node has not joined a cluster yet; a new one needs `tidewell cluster init`".into()
             );
         }
+        if self.switchboard.parts().membership.is_cut_off() {
+            return Err("this node has reached no store for seconds".into());
+        }
         let Duty { store, lanes, .. } = &self.switchboard.parts().duty;
         if lanes.is_stuck() {
             return Err("one of the threads that lead and run spaces is stuck".into());

@@ -258,8 +258,10 @@ impl Node {
             drop_spare_buffers = Some(disk.engine.spares_dropper());
             let replica =
                 tidewell_replica::Config::new(self.info.id(), self.boot, rand::random()).within(for_store);
+            let cluster = saved.allegiance()?.cluster().filter(|&id| id != Default::default());
             // A test's engine never starts again, and a marker would outlive it.
-            let marker = self.fakes.is_none().then(|| marker::open(&self.secrets, &self.info.name));
+            let marker =
+                self.fakes.is_none().then(|| marker::open(&self.secrets, &self.info.name, data, cluster));
             let (marker, first_start_number) = (marker.unwrap_or_default(), self.clock.now().wall);
             let replica = tidewell_replica::Config { marker, first_start_number, ..replica };
             let (machine, pending_bytes) = (self.info.machine.clone(), replica.pending_bytes);

@@ -5,6 +5,9 @@ mod fenced;
 mod given_up;
 mod lost_files;
 mod moves;
+mod readiness;
+mod seeds;
+mod stale_survivor;
 mod status;
 mod undone_recovery;
 

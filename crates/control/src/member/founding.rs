@@ -154,3 +154,21 @@ fn check_machines(stores: &[NodeInfo]) -> Result<(), ApiError> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::salvage::tests::store;
+
+    #[test]
+    fn seeds_on_different_hosts_must_not_share_a_machine() {
+        let may_found = |seeds: [(&str, &str); 3]| {
+            let info =
+                |(address, machine): (&str, &str)| NodeInfo { address: address.into(), ..store(machine) };
+            check_machines(&seeds.map(info)).is_ok()
+        };
+        assert!(may_found([("x:1", "a"), ("y:1", "b"), ("z:1", "c")]));
+        assert!(may_found([("x:1", "a"), ("x:2", "a"), ("x:3", "a")]));
+        assert!(!may_found([("x:1", "a"), ("y:1", "a"), ("z:1", "c")]));
+    }
+}

@@ -209,6 +209,7 @@ impl Member {
             return;
         }
         self.excused.remove(&from);
+        self.note_sender(now, from);
         self.greetings.unanswered.remove(&from);
         match message {
             ToMember::Leaving { version } => self.see_off(from, version),

@@ -16,6 +16,7 @@ use crate::protocol::ToMember;
 /// A node of a large cluster may take this long to come to the same seed again.
 const KEPT_FOR: Millis = 120_000;
 const CALLS_PER_BEAT: usize = 8;
+const CUT_OFF_AFTER: Millis = 8_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Whereabouts {
@@ -24,6 +25,7 @@ pub(super) struct Whereabouts {
     /// Those that this node dials where a seed has seen them.
     detours: BTreeSet<NodeId>,
     call_at: Millis,
+    heard_store_at: Millis,
 }
 
 impl Whereabouts {
@@ -35,16 +37,32 @@ impl Whereabouts {
 
 impl Member {
     pub(super) fn call_on_stores(&mut self, now: Millis) {
-        if now < self.whereabouts.call_at || !self.info.role.stores() || !self.misses_the_controller() {
+        if now < self.whereabouts.call_at || !self.misses_the_controller() {
             return;
         }
         self.whereabouts.call_at = now + BEAT;
         // Among many stores, a survey meets some with a new map anyway.
-        if self.atlas.stores().nth(SMALL_CLUSTER).is_none() {
-            let others = self.atlas.stores().filter(|&store| store != self.info.id());
-            for store in others.choose_multiple(&mut self.rng, CALLS_PER_BEAT) {
+        let are_few = self.atlas.stores().nth(SMALL_CLUSTER).is_none();
+        let others = self.atlas.stores().filter(|&store| store != self.info.id());
+        for store in others.choose_multiple(&mut self.rng, if are_few { CALLS_PER_BEAT } else { 1 }) {
+            if are_few && self.info.role.stores() {
                 self.ask_whereabouts(store);
             }
+            if now >= self.whereabouts.heard_store_at + CUT_OFF_AFTER / 2 {
+                // Any store answers this, with no news.
+                self.send(store, ToMember::Fetch { since: u64::MAX, role: self.info.role });
+            }
+        }
+    }
+
+    /// Whether no store has answered it for seconds.
+    pub fn is_cut_off(&self, now: Millis) -> bool {
+        self.has_lost_the_controller() && now >= self.whereabouts.heard_store_at + CUT_OFF_AFTER
+    }
+
+    pub(super) fn note_sender(&mut self, now: Millis, node: NodeId) {
+        if self.atlas.node(node).is_some_and(|info| info.role.stores()) {
+            self.whereabouts.heard_store_at = now;
         }
     }
 
@@ -57,6 +75,10 @@ impl Member {
     pub(super) fn tell_whereabouts(&mut self, now: Millis, asker: NodeInfo) {
         if asker.role.stores() {
             self.survey_too(vec![asker.clone()]);
+        }
+        // The detour may lead to a replaced process that woke for a moment, and no controller may come to end it.
+        if self.whereabouts.detours.contains(&asker.id()) {
+            self.actions.push(MemberAction::Meet(asker.clone()));
         }
         let (to, seen) = (asker.id(), &mut self.whereabouts.seen);
         seen.extend(asker.role.stores().then_some((to, (now, asker))));
@@ -80,5 +102,29 @@ impl Member {
         let mapped =
             std::mem::take(&mut self.whereabouts.detours).into_iter().filter_map(|it| self.atlas.node(it));
         self.actions.extend(mapped.cloned().map(MemberAction::Meet));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::Activity;
+    use crate::salvage::tests::store;
+
+    #[test]
+    fn a_detour_to_a_replaced_process_ends_when_its_successor_calls() {
+        let map = crate::genesis::lay_out(&["a", "b", "c"].map(store), None);
+        let mut member = Member::new(store("a"), 0, map, true, 1);
+        (0..100).for_each(|tick| member.tick(100 * tick, Activity::default));
+        let mut dialled_after = |caller| {
+            member.tell_whereabouts(10_000, caller);
+            member.take_actions().into_iter().rev().find_map(|action| match action {
+                MemberAction::Meet(info) => Some(info),
+                _ => None,
+            })
+        };
+        let replaced = NodeInfo { address: "former".into(), ..store("b") };
+        assert_eq!(dialled_after(replaced.clone()), Some(replaced));
+        assert_eq!(dialled_after(store("b")), Some(store("b")));
     }
 }

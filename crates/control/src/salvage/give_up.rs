@@ -8,7 +8,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::{ApiError, ErrorCode, NodeId, ShardId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Salvage, names};
+use super::Salvage;
 use crate::atlas::Atlas;
 use crate::protocol::{Holding, ToController};
 

@@ -312,7 +312,12 @@ impl Drop for LocalCluster {
         // The nodes must be gone before their folder is removed.
         let _ = self.kill_all();
         self.group.end();
-        if std::thread::panicking() {
+        // A test that returns an error does not panic. The runner shows only a failed test's output.
+        if std::env::var_os("NEXTEST").is_some() {
+            for path in self.log_paths() {
+                eprintln!("==> {} <==\n{}", path.display(), read_lossy(&path));
+            }
+        } else if std::thread::panicking() {
             eprintln!("{}", self.logs());
         }
     }

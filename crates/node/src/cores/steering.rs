@@ -38,6 +38,8 @@ pub(super) struct Steering {
     map_is_current_and_saved: bool,
     /// Whatever disk this process started with, the store has since made up for it.
     pub has_rejoined: bool,
+    /// At some moment since, all its copies had caught up and voted.
+    pub has_caught_up: bool,
     pub outgoing: Vec<(NodeId, Message)>,
     /// Those that have just begun.
     pub splits: Vec<(ShardId, SpaceHash)>,
@@ -57,6 +59,7 @@ impl Steering {
             router,
             map_is_current_and_saved,
             has_rejoined,
+            has_caught_up: false,
             outgoing,
             splits: Vec::new(),
         }
@@ -92,6 +95,12 @@ impl Steering {
 
     fn check_rejoined<E: Engine>(&mut self, groups: &Groups<E>) {
         self.has_rejoined = self.has_rejoined || self.map_is_current_and_saved && groups.agrees_with_map();
+        self.has_caught_up = self.has_caught_up || self.has_rejoined && groups.has_caught_up();
+    }
+
+    /// Whether the copy is being moved here. Nothing relies on it yet.
+    pub fn is_arriving(&self, copy: &GroupStatus) -> bool {
+        self.has_caught_up && copy.role == Role::Recovering && !copy.voters.contains(&self.me)
     }
 
     /// Where the map puts a hash.

@@ -301,6 +301,12 @@ impl<E: Engine> StoreHost<E> {
             sync_wait: self.replicas.sync_wait(),
             copy_lags: self.replicas.copy_lags(),
             has_rejoined: self.steering.has_rejoined,
+            has_caught_up: self.steering.has_caught_up,
+            arriving: groups
+                .iter()
+                .filter(|group| self.steering.is_arriving(group))
+                .map(|it| it.group)
+                .collect(),
             recovering: count(|group| group.role == Role::Recovering),
             leaderless: count(|group| {
                 group.group != CONTROL_GROUP

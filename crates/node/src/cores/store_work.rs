@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use tidewell_control::Activity;
+use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::message::ReadJob;
-use tidewell_model::{Message, Millis, NodeId};
+use tidewell_model::{Message, Millis, NodeId, ShardId};
 use tidewell_replica::{LogBatch, SnapshotJob};
 use tidewell_store::{Counters, HttpJob, Stats};
 
@@ -61,6 +62,10 @@ pub struct StoreReadings {
     pub counters: Counters,
     /// Since its start, it has saved a current map and recovered every copy which that gives it.
     pub has_rejoined: bool,
+    /// At some moment since, all its copies had caught up and voted.
+    pub has_caught_up: bool,
+    /// The recovering copies that are being moved here.
+    pub arriving: Vec<ShardId>,
     /// How long work waits in its queues.
     pub delay: Millis,
     pub is_disk_stuck: bool,
@@ -76,15 +81,19 @@ pub struct StoreReadings {
 
 impl StoreReadings {
     pub fn readiness(&self) -> Result<(), String> {
+        let arriving_shards = self.arriving.iter().filter(|&&group| group != CONTROL_GROUP).count();
         let troubles = [
             (self.damaged, "cannot be read"),
-            (self.recovering, "are recovering"),
-            (self.leaderless, "know no leader"),
+            (self.recovering - self.arriving.len() as u64, "are recovering"),
+            (self.leaderless - arriving_shards as u64, "know no leader"),
         ];
         match troubles.into_iter().find(|(count, _)| *count > 0) {
             _ if self.is_disk_stuck => Err("this store's disk has finished no sync for seconds".into()),
             Some((count, trouble)) => Err(format!("{count} of this node's copies {trouble}")),
-            None if self.has_rejoined => Ok(()),
+            None if self.has_caught_up => Ok(()),
+            None if self.has_rejoined => {
+                Err("some of this node's copies have yet to catch up and vote".into())
+            }
             None => Err("this store has yet to check its copies against the cluster's current map".into()),
         }
     }

@@ -49,6 +49,7 @@ pub(crate) struct Membership {
     inbox: mpsc::Sender<Input>,
     directory: RwLock<HashMap<NodeId, NodeInfo>>,
     has_map: AtomicBool,
+    pub(super) is_cut_off: AtomicBool,
     pub(super) badge: RwLock<Badge>,
     /// Set in the handshake itself, so that nothing commits while the member saves it.
     is_fenced: AtomicBool,
@@ -59,9 +60,9 @@ pub(crate) struct Membership {
 impl Membership {
     pub(super) fn new(badge: Badge) -> (Arc<Self>, mpsc::Receiver<Input>) {
         let (inbox, inputs) = mpsc::channel(INBOX_SLOTS);
-        let (directory, has_map, is_fenced, refusals) = Default::default();
+        let (directory, has_map, is_cut_off, is_fenced, refusals) = Default::default();
         let badge = RwLock::new(badge);
-        (Arc::new(Self { inbox, directory, has_map, badge, is_fenced, refusals }), inputs)
+        (Arc::new(Self { inbox, directory, has_map, is_cut_off, badge, is_fenced, refusals }), inputs)
     }
 
     pub(super) fn on_map(&self, change: &MapChange) {
@@ -78,6 +79,10 @@ impl Membership {
     /// If so, the node's other parts have got it too.
     pub fn has_map(&self) -> bool {
         self.has_map.load(Ordering::Acquire)
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off.load(Ordering::Relaxed)
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {

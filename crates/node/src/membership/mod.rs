@@ -8,6 +8,7 @@ mod seeds;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tidewell_control::{Activity, Member, MemberAction};
@@ -107,6 +108,7 @@ impl MembershipTask {
             }
             let busy = (1e3 * crowding.at(Duration::from_millis(now))) as u16;
             self.member.tick(now, || Activity { busy, ..switchboard.parts().duty.activity() });
+            self.shared.is_cut_off.store(self.member.is_cut_off(now), Ordering::Relaxed);
         }
     }
 

@@ -35,6 +35,7 @@ impl<T> Group<T> {
             written: Default::default(),
             retention: Default::default(),
             repair_at: 0,
+            best_shown: Position::default(),
             is_spared: false,
             drop_at: 0,
             alarm_at: 0,

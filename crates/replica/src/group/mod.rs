@@ -71,6 +71,8 @@ pub(crate) struct Group<T> {
     recovered_index: u64,
     /// Since this index it has forgotten nothing, and has been a contender in each layout that it has left behind.
     contender_index: u64,
+    /// The end of the best log that its last recovery was shown. All that had committed by then is within it.
+    best_shown: Position,
 
     agreement: agreement::Agreement,
     written: persist::Written,

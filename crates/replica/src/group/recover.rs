@@ -505,6 +505,7 @@ impl<T> Group<T> {
         if recovery.takeover.is_some() {
             return self.take_over(context);
         }
+        self.best_shown = recovery.answers.values().map(|answer| answer.last).max().unwrap_or_default();
         tracing::debug!(group = self.id, last = ?self.log().last(), members = ?self.record.layout.members, "recovered");
         mark!("a copy has recovered");
         self.activate(context);

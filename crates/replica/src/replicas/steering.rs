@@ -137,6 +137,13 @@ impl<E: Engine, T> Replicas<E, T> {
             && own.all(|(id, _)| self.groups.get(id).is_some_and(|group| group.is_active()))
     }
 
+    /// Whether each copy has a vote, and all that had committed when it recovered.
+    pub fn has_caught_up(&self) -> bool {
+        self.groups
+            .values()
+            .all(|group| group.is_dormant() || group.has_caught_up_and_votes(self.context.me()))
+    }
+
     fn led(&mut self, group: ShardId) -> Result<(&mut Group<T>, &mut Context<T>), Refused> {
         Ok((self.groups.get_mut(&group).ok_or(Refused::NotLeader)?, &mut self.context))
     }
