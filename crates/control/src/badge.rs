@@ -48,9 +48,7 @@ impl Allegiance {
     pub fn cluster(&self) -> Option<ClusterId> {
         self.cluster
     }
-}
 
-impl Allegiance {
     /// That of a fenced store which has dropped all that the cluster has gone on without. `None` if it is not fenced.
     pub fn unfenced(self) -> Option<Self> {
         self.is_fenced.then_some(Self { is_fenced: false, ..self })

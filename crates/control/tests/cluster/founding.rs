@@ -54,7 +54,7 @@ fn empty_seeds_found_nothing_by_themselves_and_one_cluster_if_all_are_asked_at_o
     let (mut cluster, seeds) = empty_seeds();
     cluster.run(60_000);
     assert!(has_no_map(&cluster));
-    seeds.iter().for_each(|seed| cluster.init(seed.id(), 0));
+    seeds.iter().for_each(|seed| cluster.init(seed.id()));
     cluster.run(3_000);
     let id = cluster.status().id.unwrap();
     assert!(cluster.members.values().all(|member| member.atlas().cluster() == Some(id)));
@@ -69,7 +69,7 @@ fn empty_seeds_found_nothing_by_themselves_and_one_cluster_if_all_are_asked_at_o
 fn nothing_is_founded_beside_a_seed_that_has_lost_its_map_and_kept_its_copies() {
     let (mut cluster, seeds) = empty_seeds();
     let mut member = Member::new(seeds[2].clone(), 3, Atlas::default(), true, 7);
-    seeds.iter().enumerate().for_each(|(index, seed)| member.seed_found(index, seed.id()));
+    seeds.iter().enumerate().for_each(|(index, seed)| member.seed_found(index, seed.id(), 0));
     cluster.members.insert(seeds[2].id(), member);
     cluster.init(seeds[0].id());
     cluster.run(3_000);

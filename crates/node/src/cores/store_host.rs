@@ -302,16 +302,13 @@ impl<E: Engine> StoreHost<E> {
             copy_lags: self.replicas.copy_lags(),
             has_rejoined: self.steering.has_rejoined,
             has_caught_up: self.steering.has_caught_up,
-            arriving: groups
+            arriving: groups.iter().filter(|group| self.steering.is_arriving(group)).count() as u64,
+            arriving_leaderless: groups
                 .iter()
-                .filter(|group| self.steering.is_arriving(group))
-                .map(|it| it.group)
-                .collect(),
+                .filter(|it| self.steering.is_arriving(it) && is_leaderless(it))
+                .count() as u64,
             recovering: count(|group| group.role == Role::Recovering),
-            leaderless: count(|group| {
-                group.group != CONTROL_GROUP
-                    && group.route.as_ref().is_none_or(|route| route.leader.is_none())
-            }),
+            leaderless: count(is_leaderless),
             damaged: count(|group| group.damaged),
             backup_age: self.backed_up_at.map(|at| self.millis().saturating_sub_signed(at)),
             stored_bytes: groups.iter().map(|group| group.size_bytes).sum(),
@@ -544,4 +541,8 @@ impl<E: Engine> StoreHost<E> {
 
 fn tell_all(news: &mut [Vec<Item>], item: impl Fn() -> Item) {
     news.iter_mut().for_each(|items| items.push(item()));
+}
+
+fn is_leaderless(copy: &GroupStatus) -> bool {
+    copy.group != CONTROL_GROUP && copy.route.as_ref().is_none_or(|route| route.leader.is_none())
 }

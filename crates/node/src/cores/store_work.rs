@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 
 use tidewell_control::Activity;
-use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::message::ReadJob;
-use tidewell_model::{Message, Millis, NodeId, ShardId};
+use tidewell_model::{Message, Millis, NodeId};
 use tidewell_replica::{LogBatch, SnapshotJob};
 use tidewell_store::{Counters, HttpJob, Stats};
 
@@ -64,8 +63,9 @@ pub struct StoreReadings {
     pub has_rejoined: bool,
     /// At some moment since, all its copies had caught up and voted.
     pub has_caught_up: bool,
-    /// The recovering copies that are being moved here.
-    pub arriving: Vec<ShardId>,
+    /// The recovering copies that are being moved here, and those of them that know no leader.
+    pub arriving: u64,
+    pub arriving_leaderless: u64,
     /// How long work waits in its queues.
     pub delay: Millis,
     pub is_disk_stuck: bool,
@@ -81,11 +81,10 @@ pub struct StoreReadings {
 
 impl StoreReadings {
     pub fn readiness(&self) -> Result<(), String> {
-        let arriving_shards = self.arriving.iter().filter(|&&group| group != CONTROL_GROUP).count();
         let troubles = [
             (self.damaged, "cannot be read"),
-            (self.recovering - self.arriving.len() as u64, "are recovering"),
-            (self.leaderless - arriving_shards as u64, "know no leader"),
+            (self.recovering - self.arriving, "are recovering"),
+            (self.leaderless - self.arriving_leaderless, "know no leader"),
         ];
         match troubles.into_iter().find(|(count, _)| *count > 0) {
             _ if self.is_disk_stuck => Err("this store's disk has finished no sync for seconds".into()),
