@@ -1,9 +1,11 @@
-# A busy zone gets no copies back
+# A busy zone got no copies back
 
-**Open,** and without a test. **Found by** a tester of the operator's tools, on real processes of 0.4.0, with a control that passed.
+**Found by** a tester of the operator's tools. A zone returned with busy CPUs, got no copies, and nothing reported that.
 
-A zone that returns with busy CPUs gets no copies back, unreported.
+**Cause.** Moves that mend zones had to pass the check for spare CPU, which is meant for those that even out counts.
 
-**Cause,** from reading. Moves that mend zones must pass the check for spare CPU.
+**Fix.** A shard that lacks a zone moves a copy there if the disk has room. It counts as `changing` until then.
 
-**Untried.** Treat them as repairs.
+**Cost.** Busy machines get more work, though they are not asked to lead.
+
+**Test.** `a_zone_that_returns_busy_gets_its_copies_back`.

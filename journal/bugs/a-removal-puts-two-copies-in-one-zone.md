@@ -1,9 +1,11 @@
-# A removal puts two copies in one zone
+# A removal put two copies in one zone
 
-**Open,** and without a test. **Found by** a tester of the core, on real processes of 0.4.0, with a control that passed.
+**Found by** a tester of the core, who ran `cluster remove` under load.
 
-`cluster remove` under load can leave two of a shard's copies in one zone, unreported.
+**Cause.** `Fleet::taker` passed over the right zone's store once its budget was spent.
 
-**Cause,** from reading. `Fleet::taker` passes over the right zone's store once its budget is spent.
+**Fix.** A group that still has three current copies waits for that budget. One that lacks a copy takes any store, and [is spread later](a-busy-zone-gets-no-copies-back.md).
 
-**Untried.** Let a drain wait for that budget.
+**Cost.** A drain goes only as fast as its own zone takes copies.
+
+**Test.** `a_removal_keeps_each_shard_in_three_zones_throughout`.

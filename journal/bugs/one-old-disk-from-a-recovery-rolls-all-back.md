@@ -1,9 +1,13 @@
-# One old disk from a recovery rolls all back
+# One old disk from a recovery rolled all back
 
-**Open,** and without a test. **Found by** a tester of the operator's tools, on real processes of 0.4.0, with a control that passed.
+**Found by** a tester of the operator's tools. One store returned from a snapshot taken just after `cluster recover`, and did not hear the others for some seconds. They dropped their copies, and all later writes were lost.
 
-If one store returns from a snapshot taken just after `cluster recover`, and does not hear the others for some seconds, they drop their copies and all later writes are lost. Do not use such a snapshot once the cluster has grown again.
+**Cause.** The snapshot has one voter, and a map in which the others are absent. The roll call gave up on those after 2 s, and its new era outranked the true history.
 
-**Cause,** from reading. The snapshot has one voter, and the roll call gives up on absent stores after 2 s. Its new era outranks the true history.
+**Fix.** A roll call gives up on nobody until it has heard another store. It names those that it waits for.
 
-**Untried.** Let such a voter wait for the operator, and let a current voter stop rather than drop its rows.
+**Not built.** A current voter could keep its rows when it meets a later era. That would leave two histories that both take writes, and voters rightly give theirs up after a restore of the others.
+
+**Cost.** A lone survivor that reboots before it has company waits for `cluster resume`.
+
+**Test.** `a_disk_from_just_after_a_recovery_does_not_go_on_alone`.

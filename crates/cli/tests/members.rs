@@ -170,7 +170,10 @@ fn events_and_lease_handover_go_on_while_the_control_group_is_down() {
         let before = client.status(&space).await?;
 
         cluster.names(Role::Executor).iter().try_for_each(|executor| cluster.restart(executor))?;
-        until("a restarted executor", async || Ok(client.status(&space).await.is_ok())).await?;
+        for executor in cluster.names(Role::Executor) {
+            let only = Client::new(&[&cluster.node(&executor).url], &cluster.token)?;
+            until("a restarted executor", async || Ok(only.status(&space).await.is_ok())).await?;
+        }
         client.post_and_wait(&add_one(&space, "second")).await?;
         ensure!(client.get(&space, "n").await? == 2 && client.status(&space).await?.epoch > before.epoch);
         ensure!(

@@ -263,7 +263,8 @@ impl Node {
             let marker =
                 self.fakes.is_none().then(|| marker::open(&self.secrets, &self.info.name, data, cluster));
             let (marker, first_start_number) = (marker.unwrap_or_default(), self.clock.now().wall);
-            let replica = tidewell_replica::Config { marker, first_start_number, ..replica };
+            let is_copied = saved.0.is_copied().with_context(|| data.display().to_string())?;
+            let replica = tidewell_replica::Config { marker, is_copied, first_start_number, ..replica };
             let (machine, pending_bytes) = (self.info.machine.clone(), replica.pending_bytes);
             jobs.leading = Some(leaders::Config {
                 boot: self.boot,

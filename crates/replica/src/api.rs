@@ -19,6 +19,8 @@ pub struct Config {
     pub seed: u64,
     /// Without the one that the last start had, every copy waits for all other voters.
     pub marker: Marker,
+    /// The disk's files are copies, so they may be old, and their originals may still have a marker.
+    pub is_copied: bool,
     /// The number of a start on an empty disk. If it is not above the store's earlier ones, all copies recover twice.
     pub first_start_number: u64,
     pub heartbeat_ms: Millis,
@@ -48,6 +50,7 @@ impl Config {
             boot,
             seed,
             marker: Marker::default(),
+            is_copied: false,
             first_start_number: 1,
             heartbeat_ms: 100,
             election_ms: 900,

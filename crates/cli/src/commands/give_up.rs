@@ -8,7 +8,7 @@ use tidewell_model::{Name, ShardId};
 use ureq::http::Method;
 
 use super::connection::Connection;
-use super::members::Survey;
+use super::members::{Survey, parse_group};
 use crate::client::Request;
 use crate::output;
 
@@ -25,8 +25,9 @@ Afterwards retire the lost stores with `tidewell cluster remove`, and put spaces
 #[derive(clap::Args)]
 #[command(after_help = WHAT_IS_LOST)]
 pub struct GiveUp {
-    /// The shards that `cluster recover` lists as having no usable copy left, separated by commas
-    #[arg(long, value_name = "IDS", value_delimiter = ',', required = true)]
+    /// The shards that `cluster recover` lists as having no usable copy left, separated by commas, and `control` if
+    /// it lists that. The control group is rebuilt from the other stores, and loses no space
+    #[arg(long, value_name = "IDS", value_delimiter = ',', required = true, value_parser = parse_group)]
     shards: Vec<ShardId>,
     /// The stores that are gone for good, separated by commas. All others must be running
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]

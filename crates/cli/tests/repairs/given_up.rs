@@ -5,7 +5,7 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use tidewell_lab::chaos::until;
-use tidewell_lab::client::{Client, Request};
+use tidewell_lab::client::{Client, Method, Request};
 use tidewell_lab::local::{LocalCluster, Options};
 use tidewell_model::cluster::Role;
 
@@ -156,4 +156,56 @@ async fn no_shard_is_given_up_without_consent_or_while_a_store_may_have_a_copy()
     ensure!(command(&cluster, &line(&empty[0], &LOST))?.contains("add --accept-data-loss"));
     ensure!(recover(&client, &LOST).await?.contains(&empty[0]), "{stranded} may have been given up");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_control_group_that_has_lost_all_its_stores_begins_again() -> Result<()> {
+    let mut cluster = start(5, &[]).await?;
+    let (client, spaces) = (client_of(&cluster, "node-1")?, (0..30).map(|it| format!("space-{it}")));
+    until("the shards to spread", async || Ok(client.cluster().await?.is_settled())).await?;
+    let view = client.cluster().await?;
+    let [lost, left] = [true, false].map(|control| {
+        Vec::from_iter(view.nodes.iter().filter(|it| it.control == control).map(|it| &*it.name))
+    });
+    let mut surviving = Vec::new();
+    for space in spaces {
+        put(&client, &space, "before").await?;
+        // Only a leader is sure to have the last write.
+        if left.contains(&&*client.status(&space).await?.leader) {
+            surviving.push(space);
+        }
+    }
+    ensure!(!surviving.is_empty());
+    lost.iter().try_for_each(|store| cluster.kill(store))?;
+
+    let (client, mut groups) = (client_of(&cluster, left[0])?, Vec::<Value>::new());
+    let request = Request::new(Method::POST, "/v1/cluster/recover")
+        .json(&json!({ "lost": lost, "acceptDataLoss": true }));
+    until("the survivors to take over", async || {
+        groups = serde_json::from_value(client.call::<Value>(&request).await?["groups"].take())?;
+        Ok(groups.iter().all(|group| group["survivors"] == json!([])))
+    })
+    .await?;
+    let shards = groups.iter().filter_map(|it| it["group"].as_str()?.strip_prefix("shard "));
+    let shards = Vec::from_iter(shards.chain(["control"])).join(",");
+    command(
+        &cluster,
+        &format!("cluster give-up --lost {} --shards {shards} --accept-data-loss", lost.join(",")),
+    )?;
+    for store in &left {
+        await_ready(&cluster, store).await?;
+    }
+    for space in &surviving {
+        ensure!(client.get(space, "note").await? == "before" && command(&cluster, "spaces")?.contains(space));
+        put(&client, space, "after").await?;
+    }
+    command(&cluster, &format!("backup --to {}", cluster.dir.join("backup").display()))?;
+    for store in lost {
+        cluster.restart(store)?;
+        await_exit(&mut cluster, store).await?;
+        cluster.wipe(store)?;
+        cluster.restart(store)?;
+    }
+    until("three copies", async || Ok(client.cluster().await?.is_settled())).await?;
+    cluster.check_health()
 }

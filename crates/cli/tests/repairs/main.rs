@@ -5,6 +5,7 @@ mod fenced;
 mod given_up;
 mod lost_files;
 mod moves;
+mod old_disks;
 mod readiness;
 mod seeds;
 mod stale_survivor;

@@ -195,7 +195,15 @@ impl Member {
     }
 
     fn next_controller(&self) -> Option<NodeId> {
-        let members = self.atlas.control();
+        let mut members = self.atlas.control().to_vec();
+        // The group may have been given up, and have begun again here.
+        let is_named_as_lost = |member: &NodeId| self.atlas.fenced_stores().any(|store| store == *member);
+        if self.info.role.stores()
+            && !members.contains(&self.info.id())
+            && members.iter().all(is_named_as_lost)
+        {
+            members.push(self.info.id());
+        }
         let next = members.iter().position(|&member| Some(member) == self.controller).map_or(0, |at| at + 1);
         members.iter().cycle().nth(next).copied()
     }

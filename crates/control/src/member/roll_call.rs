@@ -49,8 +49,11 @@ impl Member {
         };
         let mut roll = RollCall { wanted_at: now, ..roll.unwrap_or(new) };
         let unheard = Vec::from_iter(self.unheard(&roll));
-        let absent =
+        let mut absent =
             Vec::from_iter(unheard.iter().copied().filter(|&it| self.atlas.open_absence(it).is_none()));
+        if absent.is_empty() && self.is_alone(&roll) {
+            absent.clone_from(&unheard);
+        }
         if now >= roll.ask_at {
             roll.ask_at = now + 2 * self.patience();
             unheard.into_iter().for_each(|store| self.send(store, ToForeman::Survey));
@@ -66,8 +69,13 @@ impl Member {
         self.conclude_roll_call();
     }
 
+    /// Its own disk is then all that says who is absent, and that may be the one old disk.
+    fn is_alone(&self, roll: &RollCall) -> bool {
+        roll.heard.iter().all(|&store| store == self.info.id())
+    }
+
     fn unheard(&self, roll: &RollCall) -> impl Iterator<Item = NodeId> {
-        let has_waited = roll.wanted_at >= roll.began_at + WAIT_FOR_THE_ABSENT;
+        let has_waited = roll.wanted_at >= roll.began_at + WAIT_FOR_THE_ABSENT && !self.is_alone(roll);
         self.atlas.stores().filter(move |&store| {
             let is_given_up =
                 has_waited && self.atlas.open_absence(store).is_some() && !roll.surveyed.contains(&store);

@@ -84,7 +84,9 @@ impl Member {
         let groups = match &salvage.remedy {
             Remedy::TakeOver => salvage.plan_take_over(map, &mut heirs),
             Remedy::Resume => salvage.plan_resumption(map, &mut resuming),
-            Remedy::GiveUp(shards) => salvage.plan_giving_up(&self.atlas, shards, &mut given_up),
+            Remedy::GiveUp(shards) => {
+                salvage.plan_giving_up(salvage.newest_map(&self.atlas), shards, &mut given_up)
+            }
         };
         let mut fenced = Vec::new();
         let goes_on = !heirs.is_empty() || !resuming.is_empty() || !given_up.is_empty();

@@ -48,9 +48,9 @@ impl Member {
             if are_few && self.info.role.stores() {
                 self.ask_whereabouts(store);
             }
-            if now >= self.whereabouts.heard_store_at + CUT_OFF_AFTER / 2 {
-                // Any store answers this, with no news.
-                self.send(store, ToMember::Fetch { since: u64::MAX, role: self.info.role });
+            // Any store answers this, and its map may name a control group that has begun again elsewhere.
+            if are_few || now >= self.whereabouts.heard_store_at + CUT_OFF_AFTER / 2 {
+                self.send(store, ToMember::Fetch { since: self.atlas.version(), role: self.info.role });
             }
         }
     }

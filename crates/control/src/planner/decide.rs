@@ -193,10 +193,14 @@ impl<'a> Subject<'a> {
                 kept.push(node);
             }
         }
+        let fits = |node| !members.contains(&node) && self.fits_on(fleet, node, ROOM_FOR_A_REPAIR);
         while kept.len() < wanted
-            && let Some(taker) = fleet
-                .taker(&kept, |node| !members.contains(&node) && self.fits_on(fleet, node, ROOM_FOR_A_REPAIR))
+            && let Some(taker) = fleet.taker(&kept, fits)
         {
+            // Only a missing copy is too urgent to wait for the budget of a store in the right zone.
+            if self.report.caught_up.len() >= COPIES && fleet.has_better_zone(taker, &kept, fits) {
+                return None;
+            }
             kept.push(taker);
         }
         let can_finish = kept.iter().all(|&node| fleet.is_staying(node));
@@ -240,8 +244,22 @@ impl<'a> Subject<'a> {
         (self.relieving_split(fleet, policy))
             .or_else(|| for_growth().filter(|_| !self.is_light()))
             .or_else(|| self.better_home(fleet, teams).filter(|order| self.has_room_for(fleet, order)))
+            .or_else(|| self.wider_spread(fleet))
             .or_else(for_growth)
             .or_else(lead)
+    }
+
+    /// Into a zone that it lacks, however busy the stores there are.
+    fn wider_spread(&self, fleet: &Fleet) -> Option<Order> {
+        let old = &self.route.replicas;
+        if fleet.is_spread(old) {
+            return None;
+        }
+        let crowded = old.iter().copied().filter(|&node| fleet.crowding(node, old) > 1);
+        let kept = without(old, &[crowded.max_by_key(|&node| fleet.burden(Scale::Copies, node))?]);
+        let fits = |to| fleet.crowding(to, old) == 0 && self.fits_on(fleet, to, ROOM_FOR_A_MOVE);
+        let to = fleet.taker(&kept, fits)?;
+        self.placement(fleet, [kept, vec![to]].concat())
     }
 
     fn is_sound(&self, fleet: &Fleet) -> bool {

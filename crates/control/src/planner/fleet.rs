@@ -289,6 +289,14 @@ impl Fleet {
         self.takers.iter().filter_map(best_of).min().map(|(.., node)| node)
     }
 
+    /// Whether a store that would crowd `kept` less could take the copy, once it has budget.
+    pub fn has_better_zone(&self, taker: NodeId, kept: &[NodeId], fits: impl Fn(NodeId) -> bool) -> bool {
+        let crowding = self.crowding(taker, kept);
+        let is_better =
+            |node| self.crowding(node, kept) < crowding && !self.shares_machine(node, kept) && fits(node);
+        crowding > 0 && self.open_zones > 1 && self.open_nodes().any(is_better)
+    }
+
     pub fn add(&mut self, scale: Scale, node: NodeId, weight: i64) {
         if let Some(&at) = self.index.get(&node) {
             let total = &mut self.stores[at].weights[scale as usize];

@@ -96,9 +96,14 @@ impl Salvage {
         self.has_holdings_of(store) && self.shown.contains(&store)
     }
 
-    /// The stores' newest map, with the stores of which there is only hearsay.
+    /// Among the stores.
+    pub fn newest_map<'a>(&'a self, own: &'a Atlas) -> &'a Atlas {
+        if self.map.version() > 0 { &self.map } else { own }
+    }
+
+    /// The same, with the stores of which there is only hearsay.
     pub fn widest_map(&self, own: &Atlas) -> Atlas {
-        let mut map = if self.map.version() > 0 { self.map.clone() } else { own.clone() };
+        let mut map = self.newest_map(own).clone();
         let own_stores = own.stores().filter_map(|store| own.node(store));
         for info in own_stores.chain(self.hearsay.values()) {
             if map.node(info.id()).is_none() && !map.is_retired(info.id()) {
@@ -244,6 +249,10 @@ impl Salvage {
         }
         groups
     }
+}
+
+fn label(group: ShardId) -> String {
+    if group == CONTROL_GROUP { "the control group".into() } else { format!("shard {group}") }
 }
 
 fn names(atlas: &Atlas, nodes: &[NodeId]) -> Vec<Name> {

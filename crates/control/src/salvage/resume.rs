@@ -10,7 +10,7 @@ use tidewell_model::cluster::{CONTROL_GROUP, Question, Stranded};
 use tidewell_model::routing::Route;
 use tidewell_model::{ApiError, BootId, ErrorCode, Message, NodeId, ShardId};
 
-use super::{Salvage, names};
+use super::{Salvage, label, names};
 use crate::atlas::Atlas;
 use crate::protocol::{Holding, ToController, ToMember};
 
@@ -75,8 +75,7 @@ impl Salvage {
         newest: Option<&Holding>,
     ) -> Result<Vec<NodeId>, ApiError> {
         let refuse = |reason: String| Err(ApiError::new(ErrorCode::NodeNeeded, reason));
-        let label =
-            if group == CONTROL_GROUP { "the control group".into() } else { format!("shard {group}") };
+        let label = label(group);
         let Some(Holding { route, voters, .. }) = newest else {
             return refuse(format!("no running store has a copy of {label}: {OTHER_REMEDY}"));
         };
@@ -88,7 +87,8 @@ impl Salvage {
             };
             if !holdings.iter().any(|copy| copy.seems_sound && covers(&copy.route, route)) {
                 return refuse(format!(
-                    "{name} started with an empty, old or damaged copy of {label}: {OTHER_REMEDY}"
+                    "{name} started with an empty, old or damaged copy of {label}, or from a folder that was copied: \
+                     {OTHER_REMEDY}"
                 ));
             }
         }

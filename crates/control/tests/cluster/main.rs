@@ -8,3 +8,4 @@ mod model;
 mod placement;
 mod restores;
 mod uneven;
+mod zones;

@@ -58,12 +58,21 @@ fn run(seed: u64, is_named: bool) -> Result<Passed> {
             store.kill().await;
         }
         if is_named {
-            for names in
-                [lost.clone(), lost.clone(), vec![returning.clone()], [&lost[..], &[returning]].concat()]
-            {
+            let recover = async |names: &[String]| {
                 sleep(AMPLE_TIME).await;
-                ensure!(client.call::<Value>(&recovery(&names)).await?["groups"] != json!([]));
-            }
+                ensure!(client.call::<Value>(&recovery(names)).await?["groups"] != json!([]));
+                Ok(())
+            };
+            // The other shards are taken over only if it answers, which it does without its volume.
+            let volume = std::mem::take(&mut machines[0].disk);
+            machines[0].start();
+            recover(&lost).await?;
+            recover(&lost).await?;
+            sleep(AMPLE_TIME).await;
+            machines[0].kill().await;
+            machines[0].disk = volume;
+            recover(std::slice::from_ref(&returning)).await?;
+            recover(&[&lost[..], &[returning]].concat()).await?;
         }
         machines[0].start();
         sleep(AMPLE_TIME).await;

@@ -57,6 +57,7 @@ pub(crate) fn start(
     let compaction = Some(CompactionGauge::of(&disk));
     let wiper = Wiper::of(&disk, tidewell_store::holds_plain_secret)?;
     disk.engine.divide_among(config.lanes);
+    let is_copied = config.replica.is_copied;
     let mut host = StoreHost::open(config, disk.log.clone(), disk.engine, clock.elapsed())?;
     let held_copies = host.replicas().holds_copies();
     let start_number = host.replicas().start_number();
@@ -87,6 +88,7 @@ pub(crate) fn start(
         reserve: reserve.clone(),
         bad_files: bad_files.clone(),
         has_map: false,
+        is_copied,
     };
     let (log_inbox, snapshot_inbox) = (inbox.clone(), inbox.clone());
     stop.spawn("log", move || write_log(&disk.log, &log_queue, &log_inbox))?;
@@ -153,6 +155,7 @@ struct Driver {
     reserve: Reserve,
     bad_files: BadFiles,
     has_map: bool,
+    is_copied: bool,
 }
 
 impl Driver {
@@ -204,6 +207,9 @@ impl Driver {
                     patience = Duration::ZERO;
                 }
                 let readings = self.readings();
+                if readings.has_rejoined && std::mem::take(&mut self.is_copied) {
+                    self.log.folder().note_identity()?;
+                }
                 *self.inbox.readings.lock() = Some((now, readings));
             }
         }

@@ -12,6 +12,7 @@ mod entries;
 mod folder;
 mod full;
 mod give_up;
+mod identity;
 mod label;
 mod layers;
 mod leisure;

@@ -17,7 +17,7 @@ use crate::context::{Context, Offspring};
 use crate::group::Group;
 use crate::jobs::{ChunkRead, Job, Read, SnapshotJob};
 use crate::layout::{Contents, Layout, Record, Standing, decode_stored};
-use crate::marker::{STAMP, is_bookkeeping};
+use crate::marker::{STAMP, Verdict, is_bookkeeping};
 use crate::peers::PeerChange;
 use crate::sources::{Sources, State};
 use crate::starts::STARTS;
@@ -66,7 +66,8 @@ impl<E: Engine, T> Replicas<E, T> {
         }
         let verdict = context.log.stamper.judge(stamp);
         tracing::info!(?verdict, "compared the log with the marker in the machine's memory");
-        context.tickets.apply(verdict, found.keys().copied());
+        let is_suspect = verdict == Verdict::Unknown && context.config.is_copied;
+        context.tickets.apply(if is_suspect { Verdict::Outdated } else { verdict }, found.keys().copied());
         context.starts.begin(verdict, context.config.first_start_number);
         context.peers.renumber(context.start());
         context.peers.own_condition().has_bad_file = engine.has_bad_file();

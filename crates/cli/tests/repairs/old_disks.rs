@@ -1,0 +1,100 @@
+//! Old disks that come back after the operator's remedies, while no current store runs.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use tidewell_lab::chaos::until;
+use tidewell_lab::client::Request;
+use tidewell_lab::local::LocalCluster;
+use tidewell_node::{marker_path, read_secret};
+
+use crate::fenced::{put, recover};
+use crate::{await_ready, client_of, start};
+
+fn cut_power(cluster: &mut LocalCluster, store: &str) -> Result<()> {
+    cluster.kill(store)?;
+    Ok(fs::remove_file(marker_path(&read_secret(&cluster.dir.join("secret"))?, store)?)?)
+}
+
+/// Copies the folder of `node-1` to a machine without its marker.
+fn move_the_first(cluster: &mut LocalCluster) -> Result<()> {
+    cluster.save("node-1")?;
+    cluster.roll_back("node-1")?;
+    cut_power(cluster, "node-1")
+}
+
+async fn await_naming(cluster: &LocalCluster, store: &str) -> Result<()> {
+    let client = client_of(cluster, "node-1")?;
+    let mut said = String::new();
+    until("it to say whom it waits for", async || {
+        let Ok(reply) = client.send(0, &Request::get("/v1/cluster")).await else { return Ok(false) };
+        said = String::from_utf8_lossy(&reply.body).into_owned();
+        Ok(reply.status == 200 || said.contains("--without") && said.contains(store))
+    })
+    .await?;
+    ensure!(said.contains("--without"), "it went on by itself");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_disk_from_just_after_a_recovery_does_not_go_on_alone() -> Result<()> {
+    let mut cluster = start(3, &[]).await?;
+    let (client, others) = (client_of(&cluster, "node-1")?, ["node-2", "node-3"]);
+    others.iter().try_for_each(|store| cluster.wipe(store))?;
+    recover(&client, &others).await?;
+    // Nothing shows when the map notes that they are absent.
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    cluster.save("node-1")?;
+    cluster.restart_killed()?;
+    for store in others {
+        await_ready(&cluster, store).await?;
+    }
+    until("three copies", async || Ok(client.cluster().await?.is_settled())).await?;
+    put(&client, "shop", "later").await?;
+
+    others.iter().for_each(|store| cluster.pause(store));
+    cluster.roll_back("node-1")?;
+    cluster.restart("node-1")?;
+    await_naming(&cluster, "node-2").await?;
+    others.iter().for_each(|store| cluster.resume(store));
+    await_ready(&cluster, "node-1").await?;
+    ensure!(client.get("shop", "note").await? == "later");
+    cluster.check_health()
+}
+
+async fn resume_without_the_third(cluster: &mut LocalCluster) -> Result<Result<String>> {
+    for store in ["node-1", "node-2"] {
+        cluster.restart(store)?;
+        let client = client_of(cluster, store)?;
+        until("it to start", async || Ok(client.send(0, &Request::get("/healthz")).await.is_ok())).await?;
+    }
+    await_naming(cluster, "--without node-3`").await?;
+    Ok(cluster.operate(&["resume", "--without", "node-3", "--no-disk-was-restored"]))
+}
+
+/// The original and the store that stays away would be a majority that has heard of neither the move nor the fence.
+#[tokio::test]
+async fn resuming_is_refused_if_a_survivors_folder_has_just_been_copied() -> Result<()> {
+    let mut cluster = start(3, &[]).await?;
+    cluster.kill_all()?;
+    move_the_first(&mut cluster)?;
+    let outcome = resume_without_the_third(&mut cluster).await?;
+    ensure!(outcome.as_ref().is_err_and(|it| it.to_string().contains("was copied")), "{outcome:?}");
+    let client = client_of(&cluster, "node-1")?;
+    recover(&client, &["node-3"]).await?;
+    ensure!(client.get("shop", "note").await? == "kept");
+    cluster.check_health()
+}
+
+#[tokio::test]
+async fn a_copied_folder_that_all_voters_have_met_can_be_resumed() -> Result<()> {
+    let mut cluster = start(3, &[]).await?;
+    move_the_first(&mut cluster)?;
+    cluster.restart("node-1")?;
+    await_ready(&cluster, "node-1").await?;
+    cluster.kill_all()?;
+    cut_power(&mut cluster, "node-1")?;
+    resume_without_the_third(&mut cluster).await??;
+    ensure!(client_of(&cluster, "node-1")?.get("shop", "note").await? == "kept");
+    cluster.check_health()
+}

@@ -1,0 +1,56 @@
+//! Keeping each shard in three zones.
+
+use std::collections::BTreeSet;
+
+use tidewell_model::cluster::{NodeInfo, Question};
+
+use crate::model::{Cluster, Space, info};
+use crate::placement::{assert_whole, fill};
+
+fn store(number: usize) -> NodeInfo {
+    info(&format!("store-{number}"), &format!("{}/{number}", number % 3))
+}
+
+fn under_load(stores: usize) -> Cluster {
+    let mut cluster = Cluster::founded(&["0/0", "1/1", "2/2"]);
+    (3..stores).for_each(|number| cluster.start(&store(number)));
+    cluster.settle();
+    fill(&mut cluster, 240, Space { load: 10, bytes: 10 << 20 });
+    cluster.settle();
+    assert!(is_spread(&cluster));
+    cluster
+}
+
+fn is_spread(cluster: &Cluster) -> bool {
+    let zone = |node| &cluster.infos[node].zone;
+    cluster.shards().all(|route| BTreeSet::from_iter(route.replicas.iter().map(zone)).len() == 3)
+}
+
+#[test]
+fn a_removal_keeps_each_shard_in_three_zones_throughout() {
+    for stores in [6, 12] {
+        let mut cluster = under_load(stores);
+        cluster.ask(Question::Retire(store(3).name)).unwrap();
+        while cluster.members.len() == stores {
+            cluster.run(50);
+            assert!(is_spread(&cluster) && cluster.now < 900_000, "{stores} stores");
+        }
+        cluster.settle();
+        assert_whole(&mut cluster);
+    }
+}
+
+#[test]
+fn a_zone_that_returns_busy_gets_its_copies_back() {
+    for stores in [6, 12] {
+        let (mut cluster, zone) = (under_load(stores), Vec::from_iter((2..stores).step_by(3).map(store)));
+        zone.iter().for_each(|store| cluster.kill(store.id()));
+        cluster.run(400_000);
+        assert!(!is_spread(&cluster));
+        cluster.busy.extend(zone.iter().map(|store| (store.id(), 850)));
+        zone.iter().for_each(|store| cluster.start(store));
+        cluster.settle();
+        assert!(is_spread(&cluster), "{stores} stores");
+        assert_whole(&mut cluster);
+    }
+}
