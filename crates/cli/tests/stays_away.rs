@@ -180,3 +180,54 @@ async fn resuming_is_refused_if_a_survivor_started_empty() -> Result<()> {
 async fn resuming_is_refused_if_a_survivors_disk_was_restored_while_its_machine_ran() -> Result<()> {
     demand_a_refusal(|cluster| cluster.kill_all().and_then(|()| cluster.roll_back("store-1"))).await
 }
+
+/// Store-2 is away until it has lost its votes, and returns once store-3 has died.
+async fn resume_beside_a_demoted_store(bring_back: fn(&mut LocalCluster) -> Result<()>) -> Result<()> {
+    let (mut cluster, client) = start(3).await?;
+    let groups = client.cluster().await?.shards as usize + 1;
+    cluster.pause("store-2");
+    let log_of = |store| fs::read_to_string(cluster.log_path(store));
+    until("its demotion", async || {
+        write_everywhere(&client, "meanwhile").await?;
+        Ok((log_of("store-1")? + &log_of("store-3")?).matches("Learner").count() >= groups)
+    })
+    .await?;
+    write_everywhere(&client, "last").await?;
+    cluster.kill("store-3")?;
+    bring_back(&mut cluster)?;
+    let all_would_go_on = format!("{groups} groups would go on");
+    let dry_run = || cluster.operate(&["resume", "--without", "store-3"]);
+    until("all groups to wait", async || Ok(dry_run().is_ok_and(|it| it.contains(&all_would_go_on)))).await?;
+
+    ensure!(cluster.operate(&["resume", "--without", "store-3", WORD])?.contains("store-3 is fenced"));
+    demand_everywhere(&client, "last").await?;
+    write_everywhere(&client, "after").await?;
+    cluster.restart("store-3")?;
+    until("the fenced store to stop", async || Ok(!cluster.is_running("store-3"))).await?;
+    cluster.wipe("store-3")?;
+    cluster.restart("store-3")?;
+    until("three copies", async || Ok(client.cluster().await?.is_settled())).await?;
+    cluster.check_health()
+}
+
+#[tokio::test]
+async fn resuming_ends_the_wait_of_a_store_that_wakes_without_its_votes() -> Result<()> {
+    resume_beside_a_demoted_store(|cluster| {
+        cluster.resume("store-2");
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn resuming_ends_the_wait_of_a_store_that_restarts_without_its_votes() -> Result<()> {
+    resume_beside_a_demoted_store(|cluster| cluster.restart("store-2")).await
+}
+
+#[tokio::test]
+async fn resuming_after_a_loss_of_power_needs_only_one_of_two_voters() -> Result<()> {
+    resume_beside_a_demoted_store(|cluster| {
+        cut_power(cluster).and_then(|()| start_all_but(cluster, "store-3"))
+    })
+    .await
+}

@@ -83,7 +83,7 @@ impl Member {
         let (mut heirs, mut resuming, mut given_up) = (Vec::new(), BTreeMap::new(), Vec::new());
         let groups = match &salvage.remedy {
             Remedy::TakeOver => salvage.plan_take_over(map, &mut heirs),
-            Remedy::Resume => salvage.plan_resumption(map, &mut resuming),
+            Remedy::Resume => salvage.plan_resumption(map, &mut resuming, &mut heirs),
             Remedy::GiveUp(shards) => {
                 salvage.plan_giving_up(salvage.newest_map(&self.atlas), shards, &mut given_up)
             }

@@ -3,16 +3,20 @@
 //! The others cannot tell whether one of their disks is old, so they wait for it. If none is, a majority of a group's
 //! voters holds every acknowledged write. Only the operator can say so. A fence cannot be undone, so nothing is done
 //! unless every group can then go on.
+//!
+//! A group that was down to two voters has no majority without one. But each of its commits needed both, so a takeover
+//! loses nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::cluster::{CONTROL_GROUP, Question, Stranded};
+use tidewell_model::era::Era;
 use tidewell_model::routing::Route;
 use tidewell_model::{ApiError, BootId, ErrorCode, Message, NodeId, ShardId};
 
 use super::{Salvage, label, names};
 use crate::atlas::Atlas;
-use crate::protocol::{Holding, ToController, ToMember};
+use crate::protocol::{Bequest, Holding, ToController, ToMember};
 
 const OTHER_REMEDY: &str =
     "start the stores that are away, or see `tidewell cluster recover`, which may lose writes";
@@ -34,21 +38,25 @@ pub(crate) fn awaiting(atlas: &Atlas, question: &Question, stores: &[NodeId]) ->
 
 pub(crate) fn why_awaited(atlas: &Atlas, stores: &[NodeId]) -> String {
     let names = names(atlas, stores).join(",");
+    let control = atlas.control();
+    let is_majority = 2 * control.iter().filter(|it| stores.contains(it)).count() > control.len();
+    let command = if is_majority { "recover --lost" } else { "resume --without" };
     format!(
         "the restarted stores wait for {names}, since one of their disks might be old: start it, or if it is gone \
-         for good, run `tidewell cluster resume --without {names}`"
+         for good, run `tidewell cluster {command} {names}`"
     )
 }
 
 impl Salvage {
-    /// `resuming` gets the starts of the stores that are to go on.
+    /// `resuming` gets the starts of the stores that are to go on, and `heirs` those that must take a group over.
     pub fn plan_resumption(
         &self,
         atlas: &Atlas,
         resuming: &mut BTreeMap<NodeId, BootId>,
+        heirs: &mut Vec<(NodeId, Bequest)>,
     ) -> Result<Vec<Stranded>, ApiError> {
         self.check_the_lost_are_silent(atlas)?;
-        let (mut waiting, mut starts) = (Vec::new(), BTreeMap::new());
+        let (mut waiting, mut starts, mut halved) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
         for (group, copies) in self.copies_by_group(atlas) {
             let newest = copies.iter().map(|(_, copy)| *copy).max_by_key(|copy| copy.route.generation);
             let members = newest.map_or(atlas.members(group), |copy| &copy.route.replicas);
@@ -58,12 +66,21 @@ impl Salvage {
                 continue;
             }
             let survivors = self.check_survivors(atlas, group, newest)?;
+            if newest.is_some_and(|it| 2 * survivors.len() == it.voters.len()) {
+                halved.insert(group);
+                waiting.push(Stranded { group, survivors: names(atlas, &survivors), silent: Vec::new() });
+                continue;
+            }
             let recovering = Vec::from_iter(copies.iter().filter(|(_, copy)| copy.is_recovering));
             if calls_roll || !recovering.is_empty() {
                 starts.extend(recovering.iter().map(|(store, copy)| (*store, copy.boot)));
                 waiting.push(Stranded { group, survivors: names(atlas, &survivors), silent: Vec::new() });
             }
         }
+        self.plan_take_over(atlas, heirs)?;
+        heirs.retain(|(_, it)| {
+            halved.contains(&it.group) || it.parts.iter().any(|(part, _)| halved.contains(part))
+        });
         resuming.extend(starts.into_iter().filter(|_| self.acts));
         Ok(waiting)
     }
@@ -76,11 +93,13 @@ impl Salvage {
     ) -> Result<Vec<NodeId>, ApiError> {
         let refuse = |reason: String| Err(ApiError::new(ErrorCode::NodeNeeded, reason));
         let label = label(group);
-        let Some(Holding { route, voters, .. }) = newest else {
+        let Some(Holding { route, voters, rumour, .. }) = newest else {
             return refuse(format!("no running store has a copy of {label}: {OTHER_REMEDY}"));
         };
         let survivors = Vec::from_iter(voters.iter().copied().filter(|voter| !self.lost.contains(voter)));
-        for survivor in &survivors {
+        let is_majority = survivors.len() > voters.len() / 2;
+        let needed = if is_majority { voters } else { &route.replicas };
+        for survivor in needed.iter().filter(|it| !self.lost.contains(it)) {
             let name = names(atlas, &[*survivor]).join("");
             let Some(holdings) = self.holdings.get(survivor) else {
                 return refuse(format!("{name} does not answer either: start it, or name it too"));
@@ -92,10 +111,20 @@ impl Salvage {
                 ));
             }
         }
-        if survivors.len() <= voters.len() / 2 {
+        if is_majority {
+            return Ok(survivors);
+        }
+        // Any member may have got a vote since. But only after a takeover could one store commit alone.
+        let members =
+            BTreeSet::from_iter(route.replicas.iter().chain(&rumour.1).chain(atlas.members(group)).copied());
+        let is_of_latest_era = Era::of(rumour.0.max(atlas.generation(group))) <= Era::of(route.generation);
+        if survivors.is_empty() || members.intersection(&self.lost).count() > 1 || !is_of_latest_era {
             return refuse(format!("the running stores are no majority of {label}: {OTHER_REMEDY}"));
         }
-        Ok(survivors)
+        match self.silent(atlas).first() {
+            Some(name) => refuse(format!("{name} does not answer either: start it, or name it too")),
+            None => Ok(survivors),
+        }
     }
 }
 

@@ -212,6 +212,19 @@ fn known_issue_a_shard_waits_for_a_silent_leader_if_its_only_other_current_copy_
     assert!(serves_without_its_leader(true), "known issue: the shard waits for its leader");
 }
 
+/// If they went on, an old disk of node 0 and node 1 could later take themselves for all the voters.
+#[test]
+#[should_panic(expected = "known issue: two sound copies wait")]
+fn known_issue_a_demoted_copy_and_one_of_two_voters_wait_for_the_operator() {
+    let mut cluster = with_power(1);
+    cluster.crash(2);
+    await_voters(&mut cluster, &[0, 1]);
+    cluster.crash(1);
+    cluster.start(2);
+    cluster.run(60_000);
+    assert!(cluster.leader(1).is_some(), "known issue: two sound copies wait");
+}
+
 /// A snapshot then takes several times as long as a silent voter keeps its vote.
 fn with_slow_repairs(seed: u64) -> Cluster {
     let mut cluster = Cluster::new(seed, 3, 1, |config| {
