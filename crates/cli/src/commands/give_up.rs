@@ -4,11 +4,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidewell_model::{Name, ShardId};
+use tidewell_model::Name;
 use ureq::http::Method;
 
 use super::connection::Connection;
-use super::members::{Survey, parse_group};
+use super::members::Survey;
 use crate::client::Request;
 use crate::output;
 
@@ -27,8 +27,8 @@ Afterwards retire the lost stores with `tidewell cluster remove`, and put spaces
 pub struct GiveUp {
     /// The shards that `cluster recover` lists as having no usable copy left, separated by commas, and `control` if
     /// it lists that. The control group is rebuilt from the other stores, and loses no space
-    #[arg(long, value_name = "IDS", value_delimiter = ',', required = true, value_parser = parse_group)]
-    shards: Vec<ShardId>,
+    #[arg(long, value_name = "IDS", value_delimiter = ',', required = true)]
+    shards: Vec<String>,
     /// The stores that are gone for good, separated by commas. All others must be running
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     lost: Vec<Name>,
@@ -42,8 +42,8 @@ pub struct GiveUp {
 impl GiveUp {
     pub fn run(self) -> Result<()> {
         let client = self.connection.open()?;
-        let shards = Vec::from_iter(self.shards.iter().map(ShardId::to_string));
-        let body = json!({ "shards": shards, "lost": self.lost, "acceptDataLoss": self.accept_data_loss });
+        let body =
+            json!({ "shards": self.shards, "lost": self.lost, "acceptDataLoss": self.accept_data_loss });
         let request = Request::new(Method::POST, "/v1/cluster/give-up").body(body.to_string()).repeatable();
         let (reply, deadline) = (client.call(&request)?, Instant::now() + TIME_TO_BEGIN);
         let mut left = reply.parse::<Survey>()?.groups;

@@ -183,7 +183,7 @@ pub struct Salvage {
     keep: Vec<ShardId>,
 }
 
-pub(super) fn parse_group(text: &str) -> Result<ShardId, &'static str> {
+fn parse_group(text: &str) -> Result<ShardId, &'static str> {
     match text {
         "control" => Ok(tidewell_model::cluster::CONTROL_GROUP),
         _ => text.parse().map_err(|_| "it is neither a shard's number nor `control`"),

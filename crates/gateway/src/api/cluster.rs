@@ -6,7 +6,7 @@ use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::json;
 use tidewell_model::cluster::{self, CONTROL_GROUP, ClusterStatus, Liveness, NodeStatus, Question, Stranded};
-use tidewell_model::{ApiError, Name};
+use tidewell_model::{ApiError, ErrorCode, Name};
 
 use super::{Answer, ok, secret_change};
 use crate::Gateway;
@@ -160,8 +160,14 @@ pub async fn give_up(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) 
     claims.require_admin()?;
     let GivingUp { shards, lost, accept_data_loss } =
         parse_object(&body.read("the request", BODY_BYTES).await?)?;
-    let number =
-        |text: &String| text.parse().map_err(|_| bad_request(format!("{text:?} is not a shard's number")));
+    let number = |text: &String| match text.parse() {
+        Ok(CONTROL_GROUP) => {
+            Err(ApiError::new(ErrorCode::NotFound, format!("the cluster has no shard {text}")))
+        }
+        Ok(shard) => Ok(shard),
+        Err(_) if text == "control" => Ok(CONTROL_GROUP),
+        Err(_) => Err(bad_request(format!("{text:?} is not a shard's number, nor \"control\""))),
+    };
     let shards = shards.iter().map(number).collect::<Result<_, _>>()?;
     survey(gateway, Question::GiveUp { shards, lost: names(&lost)?, accepts_loss: accept_data_loss }).await
 }
