@@ -1,9 +1,9 @@
-# A closed space holds up a change of secret
+# A closed space held up a change of secret
 
-**Open,** and without a test. **Found by** a tester of the operator's tools, on real processes of 0.4.0, with a control that passed.
+**Found by** a tester of the operator's tools. After an interrupted `restore --space`, a change of the secret never ended, and nothing named the space.
 
-An interrupted `restore --space` holds up a change of the secret, and nothing names the space.
+**Cause.** Re-encrypting used an ordinary edit, and repeated its refusal for ever.
 
-**Cause,** from reading. Re-encrypting uses an ordinary edit, and repeats its refusal for ever.
+**Fix.** It takes closed spaces too.
 
-**Untried.** Re-encrypt closed spaces too.
+**Tests.** `a_space_that_is_being_put_back_holds_up_no_change_of_secret`.

@@ -294,7 +294,7 @@ fn only_the_admin_backs_up_or_restores() {
 }
 
 #[test]
-fn a_snapshot_shows_one_state_to_its_own_space_alone_and_ends_with_its_last_page() {
+fn a_snapshot_shows_one_state_to_its_own_space_alone_and_repeats_its_last_page() {
     let (space, other) = (Space::new(), Space::new());
     space.send("POST commit", json!({ "set": { "a": 1, "b": 1 } })).is(200);
     let first = space.get("docs?limit=1&snapshot=new").is(200);
@@ -303,7 +303,7 @@ fn a_snapshot_shows_one_state_to_its_own_space_alone_and_ends_with_its_last_page
     other.get(&next).fails(404, "not_found");
     let second = space.get(&next).is(200);
     assert_eq!((&second["seq"], each(&second["docs"], "value")), (&first["seq"], json!([1])));
-    space.get(&next).fails(404, "not_found");
+    assert_eq!(space.get(&next).is(200), second);
     space.get("docs?snapshot=old").fails(400, "bad_request");
     space.get(&format!("docs?snapshot={}", "7".repeat(32))).fails(404, "not_found");
 }
@@ -347,6 +347,10 @@ fn one_space_is_put_back_in_a_cluster_in_use_and_its_pending_work_is_listed() {
     space.run("later", 3_600_000);
     neighbour.put("a", 1);
     let backup = back_up(&space);
+    let printed = stdout(&run(&space, "restore --space team --from", backup.path()));
+    assert!(!printed.contains("Not run"), "it is still pending: {printed}");
+    let timer = space.get("timers").is(200)["timers"][0]["id"].take();
+    space.delete(&format!("timers/{}", timer.as_str().unwrap())).is(200);
     add(&space, "mistake");
     space.put("extra", 1);
     space.delete("programs/p").is(200);

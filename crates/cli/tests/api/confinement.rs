@@ -338,6 +338,30 @@ fn the_command_confines_and_no_deploy_of_a_project_frees_or_widens_by_accident()
 }
 
 #[test]
+fn a_space_that_is_put_back_gives_no_program_what_has_been_taken_from_it() {
+    let space = Space::alone();
+    let follower = source("onChange: { 'a/b/': () => {} }");
+    let can = ["read:a/", "write:w/1", "send:q/", "request:a.test"];
+    set(&space, json!({ "source": follower, "config": { "is": "old" }, "can": can })).is(200);
+    let backup = crate::backups::back_up(&space);
+    let restore = || {
+        let printed = stdout(&crate::backups::run(&space, "restore --space alone --from", backup.path()));
+        let now = space.get("programs/p").is(200);
+        (printed, json!([now["config"]["is"], now["can"], now["limits"]["cpuMs"], now["paused"]]))
+    };
+    let can = ["read:a/b/", "write:w/", "send:q/s", "send:q/_s", "secret:new"];
+    set(&space, json!({ "config": { "is": "new" }, "can": can, "limits": { "cpuMs": 9 }, "paused": true }))
+        .is(200);
+    let (printed, now) = restore();
+    assert_contains(printed, "The program \"p\" keeps the narrower");
+    assert_eq!(now, json!(["old", ["read:a/b/", "write:w/1", "send:q/s"], 9, true]));
+    set(&space, json!({ "source": source(COUNTER), "config": { "is": "new" }, "can": [] })).is(200);
+    let (printed, now) = restore();
+    assert_contains(printed, "The program \"p\" was not restored");
+    assert_eq!(now, json!(["new", [], 9, true]));
+}
+
+#[test]
 fn a_space_that_is_put_back_has_its_programs_bounds() {
     let (space, folder) = (Space::alone(), tempfile::tempdir().unwrap());
     let fields = json!({ "source": source(COUNTER), "can": ["request:a.test"], "limits": { "cpuMs": 9 }, "paused": true });

@@ -133,6 +133,8 @@ fn a_follower_goes_on_after_its_crash_and_any_of_its_points_can_be_restored() {
     assert!(exported(&new) == exported(&old));
     assert_eq!((add(&new, "kept"), new.doc("@p/count")), (kept, json!(2)));
 
+    let timer = old.get("timers").is(200)["timers"][0]["id"].take();
+    old.delete(&format!("timers/{}", timer.as_str().unwrap())).is(200);
     let printed =
         stdout(&run(&old, &format!("restore --space team --at {} --from", time_of(&second)), place.path()));
     assert_contains(printed, "Not run: a delayed send");

@@ -30,7 +30,9 @@ fn node(spaces: u64, is_refused: fn(&RestoreStep) -> bool, code: &'static str) -
     address_of(move |mut stream, _| {
         let (head, body) = read_request(&stream);
         let (status, body) = match postcard::from_bytes::<RestoreBatch>(&body) {
-            Err(_) => ("200 OK", json!({ "spaces": if head.contains("/begin") { spaces } else { 0 } })),
+            Err(_) => {
+                ("200 OK", json!({ "tenant": 0, "spaces": if head.contains("/begin") { spaces } else { 0 } }))
+            }
             Ok(batch) if is_refused(&batch.steps[0].1) => {
                 ("400 Bad Request", json!({ "error": { "code": code, "message": "no", "retryable": false } }))
             }
@@ -111,7 +113,9 @@ fn closing_a_space_waits_for_derived_values_for_longer_than_for_any_other_answer
     let (backup, first_try) = (back_up(&space), OnceLock::new());
     drop(space);
     let output = restore_at(&["--space", "team"], backup.path(), move |body| {
-        let RestoreBatch { steps, .. } = postcard::from_bytes(body).unwrap();
+        let Ok(RestoreBatch { steps, .. }) = postcard::from_bytes(body) else {
+            return (200, json!({ "tenant": 0 }));
+        };
         let closes = steps[0].1 == RestoreStep::PutBack(PutBack::Close);
         match closes && first_try.get_or_init(Instant::now).elapsed() < Duration::from_secs(32) {
             true => (

@@ -225,3 +225,29 @@ fn a_whole_restore_opens_nothing_if_a_client_has_written_to_one_of_its_spaces_fi
     let occupancy = new.send_with("GET /v1/restore", &[], "").is(200);
     assert_eq!(occupancy["restoring"], json!({ "Begun": id }));
 }
+
+#[test]
+fn nothing_is_said_of_a_space_whose_header_a_whole_restore_has_yet_to_bring() {
+    let space = new_space();
+    take_step(&space, 1, "team", RestoreStep::Begin);
+    for path in ["spaces/team", "spaces/team/usage", "spaces", "usage"] {
+        let request = ureq::get(format!("{}/v1/{path}", space.cluster.nodes[0].url));
+        let answer = request.header("authorization", format!("Bearer {}", space.cluster.token)).call();
+        assert!(matches!(answer, Err(ureq::Error::StatusCode(503))), "{path}: {answer:?}");
+    }
+}
+
+#[test]
+fn a_later_tenant_is_not_restored_over_an_earlier_ones_space() {
+    let (old, new, empty) = (new_space(), new_space(), new_space());
+    [&old, &new].iter().for_each(|space| _ = space.put("doc", 1));
+    stdout(&old.command(&["spaces", "delete", "team", "--yes"]).output().unwrap());
+    old.present_tenant().put("doc", 2);
+    let backup = back_up(&old);
+    assert_contains(
+        stderr(&run(&new, "restore --space team --from", backup.path())),
+        "delete the space first",
+    );
+    stdout(&run(&empty, "restore --space team --from", backup.path()));
+    assert_eq!([new.doc("doc"), empty.doc("doc")], [1, 2]);
+}

@@ -118,8 +118,10 @@ fn a_restore_of_one_space_keeps_its_live_tenant() {
     next.put("doc", 2);
     let restore = format!("restore --space alone --from {}", backup.path().display());
     assert_contains(stderr(&run(&format!("{restore} --tenant 0"))), "wrong_tenant");
+    let consent = format!("--tenant {}", next.get("").is(200)["tenant"]);
+    assert_contains(stderr(&run(&restore)), &consent);
     assert_eq!(next.doc("doc"), 2);
-    stdout(&run(&restore));
+    stdout(&run(&format!("{restore} {consent}")));
     assert_eq!(next.doc("doc"), 1);
     former.get("docs/doc").fails(401, "unauthorized");
 }

@@ -62,7 +62,8 @@ async fn a_shard_that_is_given_up_takes_a_space_back_and_its_stores_can_be_remov
         !command(&cluster, "spaces")?.contains(&stranded) && client.get(&stranded, "note").await?.is_null()
     );
 
-    command(&cluster, &format!("restore --from {backup} --space {stranded}"))?;
+    let present = tenant_of(&client, &stranded).await?;
+    command(&cluster, &format!("restore --from {backup} --space {stranded} --tenant {present}"))?;
     ensure!(client.get(&stranded, "note").await? == "before");
     ensure!(status_for_user(&cluster, &stranded, &json!(0)).await? == 401);
     command(&cluster, &format!("put --space {stranded} note 2"))?;

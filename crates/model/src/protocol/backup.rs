@@ -89,7 +89,7 @@ pub enum PinnedRead {
     KeepShard(Pin, HashRange),
     /// `PinnedDocs`. The snapshot is kept if more pages follow.
     FirstDocs(Selection),
-    /// `PinnedDocs`. The last page ends the pin.
+    /// `PinnedDocs`. After the last page, it is kept only while there is room.
     Docs(Pin, Selection),
     /// `Rows`.
     Rows(Cursor),
@@ -217,17 +217,20 @@ pub mod found {
     pub const WRITTEN: &str = "written";
 }
 
+pub const STILL_PENDING: char = '+';
+
 /// A step in making a space that is in use what it was. They come under the id of a run, not of a backup.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PutBack {
     /// From then on it runs nothing, and refuses clients and effects.
     Close,
-    /// Removes all others.
+    /// Removes all others, and the keys of the webhooks that have been handled.
     KeepOnly {
         programs: BTreeSet<Name>,
         secrets: BTreeSet<Name>,
     },
-    /// Secrets, the header, and what keeps the name's former tenants out.
+    /// Secrets, webhooks' keys, the header, and what keeps the name's former tenants out. Pending work is only looked
+    /// for: the answer has a character for each row, which is [`STILL_PENDING`] if the space has that work.
     Rows(Vec<StoredRow>),
     /// In order of id. They replace all from `after` through the last of them, or to the end.
     Documents {
@@ -235,6 +238,7 @@ pub enum PutBack {
         documents: Vec<(DocId, Json)>,
         is_last: bool,
     },
+    /// The answer says in words what has not been put back.
     Program(SavedProgram),
     Open,
     /// Comes before `Close`, and only reads documents: one that cannot be read cannot be replaced.

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use tidewell_model::backup::{SavedProgram, StoredRow};
+use tidewell_model::event::Source;
 use tidewell_model::outbox::{Letter, Parcel};
 use tidewell_model::storage::Table;
-use tidewell_model::{ApiError, DocId, HashMap, Json, Name, SpaceHash};
+use tidewell_model::{ApiError, DocId, HashMap, Json, Name, Seq, SpaceHash, Tenant};
 
 use super::rows::{
     CARRIED, CODE, DEFERRED_CHANGES, DELETION_KEYS, DOCS, DUE_TIMERS, EARLY_TOKENS, EVENTS, HOOK_KEYS,
@@ -64,14 +65,20 @@ pub struct Contents {
     pub secrets: BTreeMap<Name, StoredRow>,
     /// Its header, and the rows that keep the requests and tokens of the name's former tenants out.
     pub of_former_tenants: Vec<StoredRow>,
-    /// They keep the webhooks that it has had from running again.
-    pub hook_keys: Vec<StoredRow>,
+    pub tenant: Tenant,
+    /// They keep the webhooks that it has had from running again. Each comes with the seq of its event.
+    pub hook_keys: Vec<(Seq, StoredRow)>,
+    /// Those of the events that it has yet to handle.
+    pub pending_hooks: Vec<Seq>,
     /// Its events, effects, delayed sends and requests, in words.
-    pub pending: Vec<String>,
+    pub pending: Vec<(String, StoredRow)>,
 }
 
 /// The row's own key and its value, if it is of this family.
-fn read<'a, K, R: Row>(family: &Family<K, R>, row: &'a StoredRow) -> Result<Option<(&'a [u8], R)>> {
+pub(crate) fn read<'a, K, R: Row>(
+    family: &Family<K, R>,
+    row: &'a StoredRow,
+) -> Result<Option<(&'a [u8], R)>> {
     family.own_key(row.table, &row.key).map(|key| Ok((key, family.decode(&row.value)?))).transpose()
 }
 
@@ -95,13 +102,14 @@ impl Contents {
             if row.table == Table::Spaces {
                 let header: Header = super::header_rows::decode_part(&row.value)?;
                 deleted_at = header.cold.life.deletion.map_or(0, |it| it.seq);
+                contents.tenant = header.cold.life.deletion.map_or(0, |it| it.tenant);
                 contents.of_former_tenants.push(row);
             } else if DELETION_KEYS.own_key(row.table, &row.key).is_some()
                 || read(&EARLY_TOKENS, &row)?.is_some_and(|(_, seen_at)| seen_at < deleted_at)
             {
                 contents.of_former_tenants.push(row);
             } else if HOOK_KEYS.own_key(row.table, &row.key).is_some() {
-                contents.hook_keys.push(row);
+                contents.hook_keys.push((HOOK_KEYS.decode(&row.value).unwrap_or_default().0, row));
             } else if let Some((key, doc)) = read(&DOCS, &row)? {
                 let id = str::from_utf8(key).ok().and_then(|id| DocId::new(id).ok());
                 contents.documents.extend([id.zip(doc.value.ok()).ok_or(DOCS.malformed())?]);
@@ -114,7 +122,11 @@ impl Contents {
             } else if let Some(name) = SECRETS.own_key(row.table, &row.key).and_then(name_in) {
                 contents.secrets.insert(name, row);
             } else {
-                contents.pending.extend(describe_work(&row).unwrap_or(Some("work that is malformed".into())));
+                let event =
+                    read(&EVENTS, &row).ok().flatten().filter(|(_, event)| event.source == Source::Hook);
+                contents.pending_hooks.extend(event.map(|(_, event)| event.seq));
+                let words = describe_work(&row).unwrap_or(Some("work that is malformed".into()));
+                contents.pending.extend(words.map(|words| (words, row)));
             }
         }
         for (name, installed) in programs {

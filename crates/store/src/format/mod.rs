@@ -28,8 +28,8 @@ use tidewell_model::version::{Version, Versions};
 
 pub use aging::{Aging, period_around, period_of_keys, tables_of};
 pub use header::{
-    Barrier, Batch, Deferral, Deletion, Header, HotPart, LifePart, Notes, Secrets, Side, Stage, Stopwatch,
-    TimeCheck,
+    Barrier, Batch, Deferral, Deletion, ExpiryPart, Header, HotPart, LifePart, Notes, Secrets, Side, Stage,
+    Stopwatch, TimeCheck,
 };
 pub use header_rows::{ColdParts, MALFORMED_HEADER};
 pub use keys::{

@@ -9,8 +9,10 @@ use tidewell_model::{ErrorCode, Millis, Name, Seq, Text};
 
 use super::{Cache, Edit};
 use crate::format::contents::secrets_in;
-use crate::format::rows::{DOCS, HOOK_KEY_AGES, HOOK_KEYS, PERIODS, PROGRAMS, RECEIPTS, SIZE, STAMPED_KEYS};
-use crate::format::{ColdParts, Family, Header, Span, decode, decode_start, tables_of};
+use crate::format::rows::{
+    DOCS, FAULTS, HOOK_KEY_AGES, HOOK_KEYS, PERIODS, PROGRAMS, RECEIPTS, SIZE, STAMPED_KEYS,
+};
+use crate::format::{ColdParts, ExpiryPart, Family, Header, Span, decode, decode_start, tables_of};
 use crate::problem::{Problem, Result};
 
 pub(super) fn refusal(space: &Name, reason: &str) -> Problem {
@@ -122,6 +124,8 @@ impl Edit<'_> {
             Table::Spaces | Table::Control => return,
             _ if PERIODS.own_key(*table, key).or(SIZE.own_key(*table, key)).is_some() => return,
             _ if HOOK_KEY_AGES.own_key(*table, key).is_some() => return,
+            // This cluster may be unable to end them.
+            _ if FAULTS.own_key(*table, key).is_some() => return,
             table => table,
         };
         // So do the stamps of format 1.
@@ -147,11 +151,19 @@ impl Edit<'_> {
         let (seq, era) =
             if saved.seq == 0 { Default::default() } else { (self.leap_from(saved.seq), self.setting.era) };
         saved.seq = seq;
-        let ColdParts { life, expiry, .. } = &mut *saved.cold;
+        let ColdParts { life, expiry, setup, .. } = &mut *saved.cold;
         (life.era, life.inquired) = (era, life.inquired.map(|_| self.setting.era));
-        (expiry.periods, expiry.marked_after) = (self.header.cold.expiry.periods, None);
-        expiry.oldest_stamp = expiry.oldest_stamp.map(|_| self.setting.age);
-        expiry.oldest_hook_key = self.header.cold.expiry.oldest_hook_key;
+        // No reading of the old shard's age clock may stay.
+        let (own, age) = (self.header.cold.expiry, self.setting.age);
+        *expiry = ExpiryPart {
+            periods: own.periods,
+            oldest_stamp: expiry.oldest_stamp.map(|_| age),
+            keys_forgotten: expiry.keys_forgotten.map(|(_, reach)| (age, reach)),
+            notes: expiry.notes,
+            marked_after: None,
+            oldest_hook_key: own.oldest_hook_key,
+        };
+        setup.has_faults = false;
         self.header = saved;
         *self.cache = Cache::default();
         self.revoke()

@@ -154,7 +154,10 @@ impl Pins {
             PinnedRead::Docs(pin, selection) => {
                 let view = self.find(*pin, &space(), now.mono)?;
                 let (response, has_more) = documents(&*view, job, selection, *pin, now)?;
-                self.lock().retain(|kept| has_more || kept.pin != *pin);
+                self.lock()
+                    .iter_mut()
+                    .filter(|kept| kept.pin == *pin)
+                    .for_each(|kept| kept.is_finished = !has_more);
                 Ok(response)
             }
         }
@@ -164,7 +167,9 @@ impl Pins {
     /// Those that have been read to their end go too. Returns the snapshot that the cut's reader will get.
     fn keep_for_backup(&self, new: Kept) -> Option<SharedView> {
         let mut all = self.lock();
-        all.iter_mut().filter(|kept| kept.is_finished).for_each(|kept| kept.view = None);
+        all.iter_mut()
+            .filter(|kept| kept.is_finished && matches!(kept.subject, Subject::Shard(_)))
+            .for_each(|kept| kept.view = None);
         // A follower that cannot save what it reads leaves two as well: its new one, and perhaps a rival's for its place.
         let is_former =
             |kept: &Kept| new.follower.is_some() && kept.follower == new.follower && kept.pin != new.pin;
@@ -183,27 +188,35 @@ impl Pins {
         first
     }
 
+    /// Those that have been read to their end make room first, and then the space's oldest.
     fn keep_for_export(&self, new: Kept) -> Result<()> {
         let mut all = self.lock();
-        let of_space = || all.iter().enumerate().filter(|(_, kept)| kept.subject == new.subject);
-        let ended = of_space().next().filter(|_| of_space().count() >= EXPORTS_OF_A_SPACE).map(|(at, _)| at);
-        let others = || {
-            let staying = all.iter().enumerate().filter(|(at, _)| Some(*at) != ended).map(|(_, kept)| kept);
-            staying.filter(|kept| matches!(kept.subject, Subject::Space(_)))
+        let is_export = |kept: &Kept| matches!(kept.subject, Subject::Space(_));
+        let is_own = |kept: &Kept| kept.subject == new.subject;
+        let is_heavy = |kept: &Kept| is_export(kept) && kept.is_heavy && new.is_heavy;
+        let mut ended = Vec::new();
+        let mut make_room = |limit: usize, counts: &dyn Fn(&Kept) -> bool, ends_any: bool| {
+            let rivals = Vec::from_iter((0..all.len()).filter(|at| !ended.contains(at) && counts(&all[*at])));
+            if rivals.len() < limit {
+                return true;
+            }
+            let spare =
+                rivals.iter().find(|&&at| all[at].is_finished).or(rivals.first().filter(|_| ends_any));
+            ended.extend(spare.copied());
+            spare.is_some()
         };
-        let heavy = || others().filter(|kept| kept.is_heavy && new.is_heavy);
-        if others().count() >= EXPORTS
-            || heavy().count() >= HEAVY_EXPORTS
-            || heavy().filter(|kept| kept.subject == new.subject).count() >= HEAVY_EXPORTS_OF_A_SPACE
-        {
+        let has_room = make_room(EXPORTS_OF_A_SPACE, &is_own, true)
+            && make_room(HEAVY_EXPORTS_OF_A_SPACE, &|kept| is_own(kept) && is_heavy(kept), false)
+            && make_room(HEAVY_EXPORTS, &is_heavy, false)
+            && make_room(EXPORTS, &is_export, false);
+        if !has_room {
             return Err(Problem::refused(
                 ErrorCode::Overloaded,
                 "the store keeps too many snapshots already",
             ));
         }
-        if let Some(oldest) = ended {
-            all.remove(oldest);
-        }
+        ended.sort_unstable();
+        ended.into_iter().rev().for_each(|at| drop(all.remove(at)));
         all.push(new);
         Ok(())
     }

@@ -55,7 +55,7 @@ fn goes_on_during_a_deletion(request: &Request) -> bool {
                 | OutboxWaits
                 | Delete { .. }
                 // A repeat of the step that brought the deletion from a backup.
-                | Restore(_, RestoreStep::Probe | RestoreStep::Seal | RestoreStep::Open(_))
+                | Restore(_, RestoreStep::Check(_) | RestoreStep::Probe | RestoreStep::Seal | RestoreStep::Open(_))
                 | Status
                 | Backlog
                 | Figures

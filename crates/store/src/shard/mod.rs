@@ -238,7 +238,7 @@ impl Shard {
             }
             Message::Survey { id, hash, filter } if self.range.contains(hash) => {
                 let spaces = self.survey(&filter, context.now.mono);
-                context.out.held.push(Asker { node: from, id }.reply(Ok(spaces)));
+                context.out.held.push(Asker { node: from, id }.reply(spaces.map_err(Refusal::from)));
             }
             Message::ClearFaults { id, hash } if self.range.contains(hash) => {
                 self.clear_faults(context, Asker { node: from, id }, hash);

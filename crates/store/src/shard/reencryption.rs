@@ -2,8 +2,8 @@
 
 use tidewell_model::{Millis, Name};
 
-use super::Shard;
 use super::chores::RETRY_AFTER;
+use super::{Shard, report};
 use crate::Context;
 use crate::format::Secrets;
 use crate::rules::Reencryption;
@@ -25,9 +25,11 @@ impl Shard {
         let now = context.now.mono;
         for _ in 0..SPACES_PER_TICK {
             let Some(space) = self.reencryptions.first_due(now) else { return };
-            let wait = match self
-                .chore(context, &space, |edit| edit.needing_no_room().reencrypt_secrets(BYTES_PER_STEP))
-            {
+            // An interrupted restore leaves its space closed for as long as nobody looks.
+            let step = self.edit_in_any_state(context, &space, |edit| {
+                edit.needing_no_room().reencrypt_secrets(BYTES_PER_STEP)
+            });
+            let wait = match step.map_err(|problem| report(context, &space, problem)).ok() {
                 Some(Reencryption::Done) => None,
                 Some(Reencryption::Unfinished) => Some(1),
                 Some(Reencryption::Lacks(key)) => {

@@ -45,6 +45,7 @@ impl Restores {
     }
 
     /// A former holder is told that it is one, an operator may look or give up, and channels and deliveries serve other spaces too.
+    /// In a whole restore there is nothing to look at yet, not even a tenant.
     pub fn check(&self, space: &Name, request: &Request, now: Millis) -> Result<()> {
         use Request::*;
         match (self.closed.get(space), request) {
@@ -54,9 +55,8 @@ impl Restores {
                 Err(Problem::Refused(being_restored(space)))
             }
             (None, _)
-            | (_, Restore(..) | Status | Figures | Unwatch { .. } | RenewChannel | Deliver(_))
-            | (_, Usage(_) | ReportUsage(_))
-            | (Some(Restoring::PutBack(_)), Delete { .. }) => Ok(()),
+            | (_, Restore(..) | Unwatch { .. } | RenewChannel | Deliver(_) | ReportUsage(_))
+            | (Some(Restoring::PutBack(_)), Delete { .. } | Status | Figures | Usage(_)) => Ok(()),
             _ if request.lease().is_some() => Ok(()),
             _ => Err(Problem::Refused(being_restored(space))),
         }

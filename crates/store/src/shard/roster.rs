@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
+use tidewell_model::backup::{Restoring, being_restored};
 use tidewell_model::request::Response;
 use tidewell_model::roster::{Filter, Listed, Surveyed};
-use tidewell_model::{Millis, Name};
+use tidewell_model::{ApiError, Millis, Name};
 
 use super::Shard;
 use crate::format::Header;
@@ -48,7 +49,11 @@ fn first_of<'a>(list: &'a BTreeSet<Name>, filter: &'a Filter) -> impl Iterator<I
 }
 
 impl Shard {
-    pub(super) fn survey(&self, filter: &Filter, now: Millis) -> Response {
+    pub(super) fn survey(&self, filter: &Filter, now: Millis) -> Result<Response, ApiError> {
+        // No list has the spaces whose headers are still to come.
+        if let Some((Restoring::Begun(_) | Restoring::Sealed(_), space)) = self.restores.furthest() {
+            return Err(being_restored(&space));
+        }
         let Roster { all, failing, with_usage } = &self.roster;
         let list = if filter.only_failing {
             failing
@@ -73,6 +78,6 @@ impl Shard {
         };
         let mut spaces = names.into_iter().map(listed).collect();
         filter.keep_best(&mut spaces);
-        Response::Spaces(Surveyed { spaces, layout: (self.range.last, self.config.lane.count) })
+        Ok(Response::Spaces(Surveyed { spaces, layout: (self.range.last, self.config.lane.count) }))
     }
 }

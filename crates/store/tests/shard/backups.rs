@@ -2,7 +2,7 @@ use tidewell_model::backup::{
     Cursor, CutStep, Pin, PinnedRead, PutBack, RestoreStep, StoredRow, being_restored,
 };
 use tidewell_model::outbox::Acknowledgement;
-use tidewell_model::request::{Commit, Expect, Refusal, Request, Response};
+use tidewell_model::request::{Commit, Expect, InjectedFault, LoadFault, Refusal, Request, Response};
 use tidewell_model::storage::{HashRange, Table};
 use tidewell_model::wave::{Verdict, Wave};
 use tidewell_model::{ErrorCode, Message};
@@ -132,7 +132,7 @@ fn a_space_is_closed_until_its_restore_ends_whoever_leads_and_late_steps_change_
             new.ok("a", step.clone());
             new.change_leader();
             assert_eq!(new.deliver("b", "a", &[]), Acknowledgement::Failed);
-            for request in [read(&["doc"]), post("1", None, 0)] {
+            for request in [read(&["doc"]), post("1", None, 0), Request::Status, Request::Figures] {
                 assert_eq!(code_of(new.call("a", request)), ErrorCode::Unavailable);
             }
         }
@@ -157,7 +157,7 @@ fn a_space_that_a_whole_restore_has_closed_cannot_be_deleted() {
         for step in [&begin, &write, &seal] {
             new.ok("a", step.clone());
             for _ in 0..2 {
-                let delete = Request::Delete { tenant: None, seen: new.status("a").seq, key: None };
+                let delete = Request::Delete { tenant: None, seen: 0, key: None };
                 assert_eq!(code_of(new.call("a", delete)), ErrorCode::Unavailable);
                 new.change_leader();
             }
@@ -216,6 +216,46 @@ fn a_key_of_format_1_begins_its_retention_anew_in_an_older_cluster() {
         new.pass(100);
         assert_eq!(new.keys(Table::History, "a", 'k').len(), keys_left);
     }
+}
+
+#[test]
+fn an_injected_fault_is_not_restored() {
+    let [old, new] = &mut [Mode::Warm; 2].map(World::new);
+    old.put("a", "doc", "1");
+    old.ok("a", Request::InjectFault(InjectedFault::Load { prefix: "doc".into(), mode: LoadFault::Fail }));
+    steps_for(rows_of(old)).into_iter().for_each(|step| _ = new.ok("a", Request::Restore(7, step)));
+    assert_eq!([old, new].map(|world| world.keys(Table::Data, "a", 'x').len()), [1, 0]);
+}
+
+#[test]
+fn a_space_that_is_being_put_back_holds_up_no_change_of_secret() {
+    let world = &mut World::new(Mode::Warm);
+    world.ok("a", keys::secret("hunter2"));
+    world.ok("a", put_back(1, PutBack::Close));
+    restart_with(world, "second", Some("first"));
+    assert_eq!(world.shard.stats().spaces_to_reencrypt, 1);
+    world.pass(100);
+    assert_eq!((world.shard.stats().spaces_to_reencrypt, world.status("a").is_being_restored), (0, true));
+}
+
+#[test]
+fn a_restore_of_one_space_tells_which_of_the_backups_work_is_still_pending() {
+    let world = &mut http::requesting(2);
+    world.emit("a", vec![send("b", letter("p", "1")), send_later("2", 9_000_000, None)]);
+    (0..2).for_each(|_| _ = world.post("a"));
+    let (words, rows): (Vec<_>, _) = Contents::of(rows_of(world)).unwrap().pending.into_iter().unzip();
+    world.handle_next("a", Ok(json("1")), vec![]);
+    for status in [503, 200] {
+        let job = world.http.pop().unwrap();
+        http::answer(world, job, status);
+    }
+    world.ok("a", put_back(1, PutBack::Close));
+    let marks = expect!(Response::Restored, world.ok("a", put_back(1, PutBack::Rows(rows)))).unwrap();
+    let mut found = Vec::from_iter(
+        words.iter().zip(marks.chars()).map(|(it, mark)| format!("{}{mark}", it.split(' ').nth(1).unwrap())),
+    );
+    found.sort();
+    assert_eq!(found, ["POST+", "POST-", "delayed+", "effect+", "event+", "event-"]);
 }
 
 fn put_back(run: u64, step: PutBack) -> Request {
@@ -331,7 +371,12 @@ fn the_last_steps_of_a_restore_can_be_repeated_for_a_space_that_is_being_deleted
     old.put("a", "doc", "1");
     keys::delete(old, "a", "deletion");
     let steps = steps_for(rows_of(old));
-    steps.iter().chain(&steps[2..]).for_each(|step| _ = new.ok("a", Request::Restore(7, step.clone())));
+    let check = [RestoreStep::Check(Vec::new())];
+    steps
+        .iter()
+        .chain(&check)
+        .chain(&steps[2..])
+        .for_each(|step| _ = new.ok("a", Request::Restore(7, step.clone())));
     new.pass(2_000);
     assert!(keys::delete(new, "a", "deletion") && new.get("a", "doc").is_none());
 }

@@ -336,6 +336,24 @@ fn a_longer_retention_does_not_let_a_forgotten_key_run_again() {
 }
 
 #[test]
+fn nor_does_a_restore_into_an_older_cluster_with_a_longer_retention() {
+    let [old, new] = &mut [Mode::Warm; 2].map(World::new);
+    old.install("a");
+    let key = uuid_v7(old.now.wall);
+    seq_of(old, &key);
+    old.pass(RETENTION * 3 / 2);
+    (new.retention, new.now.wall) = (10 * RETENTION, old.now.wall - 20 * RETENTION);
+    new.reopen();
+    new.pass(20 * RETENTION);
+    let steps = crate::backups::steps_for(crate::backups::rows_of(old));
+    steps.into_iter().for_each(|step| _ = new.ok("a", Request::Restore(7, step)));
+    assert_eq!(code_of(new.call("a", post("1", Some(&key), 0))), ErrorCode::KeyExpired);
+    let fresh = uuid_v7(new.now.wall);
+    new.pass(2 * RETENTION);
+    seq_of(new, &fresh);
+}
+
+#[test]
 fn a_key_that_outlives_its_outcome_does_not_call_the_event_pending() {
     let world = &mut World::new(Mode::Warm);
     world.install("a");

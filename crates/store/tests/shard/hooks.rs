@@ -124,7 +124,9 @@ fn each_kind_of_restore_keeps_the_keys_for_seven_days_of_its_own_clock() {
     install(old, "a");
     let first = deliver(old, "a", "id");
     let rows = rows_of(old);
-    let keys = PutBack::Rows(Contents::of(rows.clone()).unwrap().hook_keys);
+    let keys = PutBack::Rows(
+        Contents::of(rows.clone()).unwrap().hook_keys.into_iter().map(|(_, row)| row).collect(),
+    );
     let of_one_space = [PutBack::Close, keys, PutBack::Open].map(RestoreStep::PutBack);
     for steps in [&steps_for(rows)[..], &of_one_space] {
         let new = &mut World::new(Mode::Warm);
@@ -139,6 +141,22 @@ fn each_kind_of_restore_keeps_the_keys_for_seven_days_of_its_own_clock() {
         wait(new, 3 * HOUR);
         assert_eq!(key_rows(new), [0, 0]);
     }
+}
+
+#[test]
+fn a_restore_of_one_space_forgets_the_keys_of_all_but_pending_webhooks() {
+    in_every_mode(|world| {
+        install(world, "a");
+        let ids = Vec::from_iter((0..2_100).map(|number| deliver(world, "a", &number.to_string())));
+        ids[1..].iter().for_each(|_| _ = world.handle_next("a", Ok(json("1")), vec![]));
+        let mut take = |step| world.ok("a", Request::Restore(7, RestoreStep::PutBack(step)));
+        take(PutBack::Close);
+        let removal = PutBack::KeepOnly { programs: [name("p")].into(), secrets: [name("key")].into() };
+        while take(removal.clone()) != Response::Restored(None) {}
+        take(PutBack::Open);
+        assert_eq!((key_rows(world), &deliver(world, "a", "2099")), ([1, 1], &ids[2_099]));
+        assert_ne!(deliver(world, "a", "0"), ids[0]);
+    });
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewell_model::backup::{Cursor, Pin, PinnedRead};
 use tidewell_model::message::ReadJob;
-use tidewell_model::request::Selection;
+use tidewell_model::request::{Response, Selection};
 use tidewell_model::storage::HashRange;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{ErrorCode, Message};
@@ -31,6 +31,25 @@ fn few_exports_keep_a_write_buffer_and_no_space_has_all_of_them() {
         Some(ask(world, pins, Some(space), first)).filter(Result::is_err).map(code_of)
     });
     assert_eq!(refusals, [None, None, Some(ErrorCode::Overloaded), None, Some(ErrorCode::Overloaded)]);
+}
+
+#[test]
+fn an_exports_last_page_can_be_repeated_until_another_needs_its_room() {
+    let (world, pins) = (&mut World::new(Mode::Warm), &Pins::new(STORE));
+    let list = |limit| Selection::List { range: IdRange::under(""), limit };
+    let last_pages = ["a", "a", "a", "b", "c"].map(|space| {
+        ["1", "2"].iter().for_each(|doc| _ = world.put(space, doc, "0"));
+        let Ok(Response::PinnedDocs(_, pin)) = ask(world, pins, Some(space), PinnedRead::FirstDocs(list(1)))
+        else {
+            panic!()
+        };
+        ask(world, pins, Some(space), PinnedRead::Docs(pin, list(9))).unwrap();
+        (space, PinnedRead::Docs(pin, list(9)))
+    });
+    assert_eq!(
+        last_pages.map(|(space, read)| ask(world, pins, Some(space), read).is_ok()),
+        [false, false, true, true, true]
+    );
 }
 
 #[test]

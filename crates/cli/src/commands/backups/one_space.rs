@@ -1,22 +1,25 @@
 //! `tidewell restore --space`: closes a space in use, makes it what it was in a backup, and opens it again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tidewell_model::backup::{Piece, PutBack, RestoreStep, StoredRow, VALUES_ARE_CATCHING_UP};
-use tidewell_model::{DocId, Json, Name};
+use tidewell_model::backup::{Piece, PutBack, RestoreStep, STILL_PENDING, StoredRow, VALUES_ARE_CATCHING_UP};
+use tidewell_model::storage::Table;
+use tidewell_model::{DocId, Json, Name, Seq, Tenant};
 use tidewell_store::{Contents, Kind};
+use ureq::http::Method;
 
 use super::source::Source;
 use super::{BYTES_IN_A_STEP, NOTHING, batches, detached, request_for, steps_of, take_all};
-use crate::client::{Client, NoAnswer, Refusal, is_refusal};
+use crate::client::{Client, NoAnswer, Refusal, Request, is_refusal};
 use crate::commands::connection::InSpace;
 use crate::output;
 
 const DOCUMENTS_IN_A_STEP: usize = 1_000;
+const WORK_IN_A_STEP: usize = 5_000;
 const LONGEST_CLOSING: Duration = Duration::from_secs(600);
 // What a failure leaves, and what the operator is to do.
 const MAY_BE_CLOSED: &str =
@@ -39,26 +42,46 @@ struct Run<'a> {
 struct Outline {
     setup: Contents,
     documents: usize,
-    has_pending_work: bool,
+    /// Their keys stay out, so that the provider can deliver them again.
+    pending_hooks: BTreeSet<Seq>,
+}
+
+/// What a restore has not made as it was.
+struct Remarks {
+    /// By program.
+    programs: BTreeMap<Name, String>,
+    /// For each piece of the backup's pending work, whether the space no longer has it.
+    is_gone: Vec<bool>,
 }
 
 pub fn restore(place: &InSpace, source: &mut Source, accepts_lost_secrets: bool) -> Result<()> {
-    let Outline { setup, documents, has_pending_work } = check(source, &place.space).context(NOTHING)?;
-    let run = Run { client: place.connection.open()?, space: &place.space, id: rand::random() };
+    let outline = check(source, &place.space).context(NOTHING)?;
+    let Outline { setup, documents, .. } = &outline;
+    let mut run = Run { client: place.connection.open()?, space: &place.space, id: rand::random() };
     if !accepts_lost_secrets {
         run.send_rows(setup.secrets.values(), RestoreStep::Check).context(NOTHING)?;
     }
+    run.check_format(&setup.of_former_tenants[0]).context(NOTHING)?;
     run.inspect().context(NOTHING)?;
+    run.settle_tenant(setup.tenant).context(NOTHING)?;
     run.close().map_err(|error| {
         let outcome = if error.is::<NoAnswer>() { MAY_BE_CLOSED } else { NOTHING };
         error.context(outcome)
     })?;
-    run.replace(&setup, source).map_err(|error| explain(error, HALF_RESTORED))?;
+    let remarks = run.replace(&outline, source).map_err(|error| explain(error, HALF_RESTORED))?;
     run.step(PutBack::Open).map_err(|error| explain(error, MAY_BE_OPEN))?;
     let (programs, secrets, taken_at) = (setup.programs.len(), setup.secrets.len(), source.taken_at.clone());
     let mut list_pending = |visit: &mut dyn FnMut(String) -> Result<()>| {
-        let list = |pieces| contents_of(pieces, drop)?.pending.into_iter().try_for_each(&mut *visit);
-        if has_pending_work { source.read("Listing pending work", list).context(UNLISTED) } else { Ok(()) }
+        let mut is_gone = remarks.is_gone.iter();
+        let list = |pieces| {
+            let pending = contents_of(pieces, drop)?.pending.into_iter();
+            pending.filter(|_| is_gone.next() != Some(&false)).try_for_each(|(words, _)| visit(words))
+        };
+        if remarks.is_gone.contains(&true) {
+            source.read("Listing pending work", list).context(UNLISTED)
+        } else {
+            Ok(())
+        }
     };
     if place.connection.json {
         let mut pending = Vec::new();
@@ -68,27 +91,31 @@ pub fn restore(place: &InSpace, source: &mut Source, accepts_lost_secrets: bool)
         })?;
         return output::line(json!({
             "documents": documents, "programs": programs, "secrets": secrets, "notRun": pending, "takenAt": taken_at,
+            "heldBack": remarks.programs,
         }));
     }
     output::line(format!(
         "Restored {documents} documents, {programs} programs and {secrets} secrets into {}, as of {taken_at}",
         place.space
     ))?;
+    for (name, remark) in &remarks.programs {
+        output::line(format!("The program {name:?} {remark}"))?;
+    }
     list_pending(&mut |work| output::line(format!("Not run: {}", output::one_line(&work))))
 }
 
 /// Reads all of the space.
 fn check(source: &mut Source, space: &Name) -> Result<Outline> {
-    let (mut setup, mut documents, mut has_pending_work) = (Vec::new(), 0, false);
+    let (mut setup, mut documents, mut pending_hooks) = (Vec::new(), 0, BTreeSet::new());
     source.read("Checking", |pieces| {
         let bulk = contents_of(pieces, |row| setup.push(detached(&row)))?;
         documents += bulk.documents.len();
-        has_pending_work |= !bulk.pending.is_empty();
+        pending_hooks.extend(bulk.pending_hooks);
         Ok(())
     })?;
     let taken_at = &source.taken_at;
     match setup.first().map(Kind::of) {
-        Some(Kind::Space) => Ok(Outline { setup: Contents::of(setup)?, documents, has_pending_work }),
+        Some(Kind::Space) => Ok(Outline { setup: Contents::of(setup)?, documents, pending_hooks }),
         Some(Kind::Closed) => {
             bail!("{space:?} was itself being restored at {taken_at}; choose another time with --at")
         }
@@ -116,6 +143,36 @@ impl Run<'_> {
     fn step(&self, step: PutBack) -> Result<Option<String>> {
         let steps = vec![(self.space.clone(), RestoreStep::PutBack(step))];
         self.client.call(&request_for(self.id, steps)?.for_one_tenant_of(self.space))?.parse()
+    }
+
+    /// Whether the cluster's version has the header's format. Under its own table it would need an empty space.
+    fn check_format(&self, header: &StoredRow) -> Result<()> {
+        let sample =
+            StoredRow { table: Table::Data, key: Default::default(), value: header.value.slice(..1) };
+        self.send_rows([&sample].into_iter(), RestoreStep::Check)
+    }
+
+    /// Holds the restore to the space's present tenant, and keeps it from mixing two.
+    fn settle_tenant(&mut self, saved: Tenant) -> Result<()> {
+        let (given, present) = (self.client.tenants.given, self.client.await_tenant(self.space)?);
+        ensure!(
+            saved >= present || given.is_some(),
+            "the backup has the name's former tenant {saved}, whose documents and secrets would go to the present \
+             one; if that is meant, pass `--tenant {present}`"
+        );
+        ensure!(
+            saved <= present || !self.is_in_use()?,
+            "the backup has the later tenant {saved}, who would get the logs and pending work of the tenant \
+             {present}; delete the space first"
+        );
+        self.client.tenants.given = given.or(Some(present));
+        Ok(())
+    }
+
+    fn is_in_use(&self) -> Result<bool> {
+        let first = Request::new(Method::GET, format!("/v1/spaces?prefix={}&limit=1", self.space));
+        Ok(self.client.call(&first)?.parse::<serde_json::Value>()?["spaces"][0]["name"]
+            == self.space.as_str())
     }
 
     fn inspect(&self) -> Result<()> {
@@ -152,11 +209,9 @@ impl Run<'_> {
         take_all(&self.client, self.id, steps_of(vec![piece], step))
     }
 
-    fn replace(
-        &self,
-        Contents { programs, secrets, of_former_tenants, .. }: &Contents,
-        source: &mut Source,
-    ) -> Result<()> {
+    fn replace(&self, outline: &Outline, source: &mut Source) -> Result<Remarks> {
+        let Contents { programs, secrets, of_former_tenants, .. } = &outline.setup;
+        let mut remarks = Remarks { programs: BTreeMap::new(), is_gone: Vec::new() };
         let removal = PutBack::KeepOnly {
             programs: programs.iter().map(|program| program.name.clone()).collect(),
             secrets: secrets.keys().cloned().collect(),
@@ -166,8 +221,16 @@ impl Run<'_> {
         self.send_rows(secrets.values().chain(of_former_tenants), put_back)?;
         let mut after = None;
         source.read("Restoring", |pieces| {
-            let Contents { documents, hook_keys, .. } = contents_of(pieces, drop)?;
-            self.send_rows(hook_keys.iter(), put_back)?;
+            let Contents { documents, hook_keys, pending, .. } = contents_of(pieces, drop)?;
+            let handled = hook_keys.iter().filter(|(seq, _)| !outline.pending_hooks.contains(seq));
+            self.send_rows(handled.map(|(_, row)| row), put_back)?;
+            for rows in batches(pending.into_iter().map(|(_, row)| row), WORK_IN_A_STEP, BYTES_IN_A_STEP) {
+                let count = remarks.is_gone.len() + rows.len();
+                let marks = self.step(PutBack::Rows(rows))?.unwrap_or_default();
+                remarks.is_gone.extend(marks.chars().map(|mark| mark != STILL_PENDING));
+                // A store of 0.4.0 does not say.
+                remarks.is_gone.resize(count, true);
+            }
             self.replace_documents(&mut after, &documents)
         })?;
         while let Some(stopped_at) =
@@ -175,8 +238,11 @@ impl Run<'_> {
         {
             after = Some(DocId::new(&stopped_at)?);
         }
-        let deploys = programs.iter().map(|program| RestoreStep::PutBack(PutBack::Program(program.clone())));
-        take_all(&self.client, self.id, deploys.map(|step| (self.space.clone(), step)))
+        for program in programs {
+            let remark = self.step(PutBack::Program(program.clone()))?;
+            remarks.programs.extend(remark.map(|it| (program.name.clone(), it)));
+        }
+        Ok(remarks)
     }
 
     /// Replaces those from `after` through the last of `saved`, and moves `after` there.

@@ -33,6 +33,22 @@ enum Grant {
     Hooks,
 }
 
+impl Grant {
+    /// Whether it allows all that `other` does.
+    fn covers(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Read(wide), Self::Read(narrow)) | (Self::Write(wide), Self::Write(narrow)) => {
+                narrow.starts_with(&**wide)
+            }
+            (Self::Send { stream: None, .. }, Self::Send { space, program, stream: Some(stream) }) => {
+                !stream.starts_with('_')
+                    && *self == Self::Send { space: space.clone(), program: program.clone(), stream: None }
+            }
+            _ => self == other,
+        }
+    }
+}
+
 impl FromStr for Grant {
     type Err = String;
 
@@ -142,6 +158,23 @@ impl Can {
 
     pub(super) fn bytes(&self) -> usize {
         self.0.len() * size_of::<Grant>() + postcard::experimental::serialized_size(self).unwrap_or(0)
+    }
+
+    /// What both allow.
+    pub(super) fn within(&self, other: &Self) -> Self {
+        let mut shared = Vec::new();
+        for own in self.0.iter() {
+            if other.0.iter().any(|it| it.covers(own)) {
+                shared.push(own.clone());
+                continue;
+            }
+            for part in other.0.iter().filter(|it| own.covers(it)) {
+                if !shared.contains(part) {
+                    shared.push(part.clone());
+                }
+            }
+        }
+        Self(Arc::new(shared))
     }
 
     /// A host that it grants and `old` did not.

@@ -22,6 +22,15 @@ pub struct Bounds {
 impl Bounds {
     pub const NONE: &Self = &Self { can: None, cpu_ms: None, is_paused: false };
 
+    /// What both allow.
+    pub fn within(&self, other: &Self) -> Self {
+        Self {
+            can: self.can.iter().chain(&other.can).cloned().reduce(|own, other| own.within(&other)),
+            cpu_ms: self.cpu_ms.into_iter().chain(other.cpu_ms).min_by_key(|it| it.get()),
+            is_paused: self.is_paused || other.is_paused,
+        }
+    }
+
     /// About what it takes in memory, beyond its own size.
     pub fn bytes(&self) -> usize {
         self.can.as_ref().map_or(0, Can::bytes)

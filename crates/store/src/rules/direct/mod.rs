@@ -15,4 +15,5 @@ mod guarded;
 mod notes;
 mod previous;
 mod put_back;
+mod still_pending;
 pub mod triggers;

@@ -6,12 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::backup::{PutBack, Restoring, SavedProgram, StoredRow};
-use tidewell_model::bounds::{BoundsChange, Deployer};
+use tidewell_model::backup::{PutBack, Restoring, STILL_PENDING, SavedProgram, StoredRow};
+use tidewell_model::bounds::{Bounds, BoundsChange, Deployer};
 use tidewell_model::request::{CodeRef, Commit};
 use tidewell_model::storage::Table;
 use tidewell_model::{DocId, Json, Name, Text};
 
+use super::still_pending::PendingWork;
 use crate::format::rows::{DELETION_KEYS, DOCS, EARLY_TOKENS, HOOK_KEYS, PROGRAMS, SECRETS};
 use crate::format::{Deletion, Family, Header, Span, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -41,7 +42,7 @@ fn document_id(key: &[u8]) -> Result<DocId> {
 }
 
 impl Edit<'_> {
-    /// Returns the last document or name that it has dealt with, if the step has more.
+    /// Returns the last document or name that it has dealt with, if the step has more, or what [`PutBack`] says.
     pub(in crate::rules) fn put_back(&mut self, run: u64, step: PutBack) -> Result<Option<Text>> {
         let is_ours = self.header.cold.life.restoring == Some(Restoring::PutBack(run));
         let taken_over = |space: &Name| {
@@ -65,30 +66,53 @@ impl Edit<'_> {
             })?,
             _ if !is_ours => return Err(taken_over(self.space())),
             PutBack::KeepOnly { programs, secrets } => {
-                return match self.remove_all_but(&PROGRAMS, &programs, Self::remove_program)? {
-                    None => {
-                        self.remove_all_but(&SECRETS, &secrets, |edit, name| edit.set_secret(&name, None))
-                    }
-                    stopped_at => Ok(stopped_at),
-                };
+                let mut stopped_at = self.remove_all_but(&PROGRAMS, &programs, Self::remove_program)?;
+                if stopped_at.is_none() {
+                    stopped_at =
+                        self.remove_all_but(&SECRETS, &secrets, |edit, name| edit.set_secret(&name, None))?;
+                }
+                if stopped_at.is_none() && !self.forget_handled_webhooks(ROWS_PER_STEP)? {
+                    stopped_at = Some(Text::default());
+                }
+                return Ok(stopped_at);
             }
-            PutBack::Rows(rows) => rows.iter().try_for_each(|row| self.put_row_back(row))?,
+            PutBack::Rows(rows) => {
+                let (mut work, mut marks) = (PendingWork::of(self.stored), String::new());
+                for row in &rows {
+                    self.put_row_back(row)?;
+                    marks.push(if work.has(row)? { STILL_PENDING } else { '-' });
+                }
+                return Ok(Some(marks.into()));
+            }
             PutBack::Documents { after, documents, is_last } => {
                 return self.replace_documents(after, documents, is_last);
             }
-            PutBack::Program(SavedProgram { name, code, config, accept_from, bounds, annotation }) => {
-                self.deploy(
-                    name.clone(),
-                    Some(CodeRef::New(code)),
-                    Some(config),
-                    Some(accept_from),
-                    Some(annotation),
-                    BoundsChange::to(bounds, Deployer::Admin),
-                )?;
-                self.forget_previous(&name)?;
-            }
+            PutBack::Program(saved) => return Ok(self.put_program_back(saved)?.map(Text::from)),
         }
         Ok(None)
+    }
+
+    /// Its bounds never widen, or a program that was stopped would act as soon as the space opens.
+    fn put_program_back(&mut self, saved: SavedProgram) -> Result<Option<&'static str>> {
+        let SavedProgram { name, code, config, accept_from, bounds: saved, annotation } = saved;
+        let present = absent_if_malformed(self.program(&name))?;
+        let bounds = saved.within(present.as_ref().map_or(Bounds::NONE, |it| &it.program.bounds));
+        if bounds.can.as_ref().is_some_and(|can| can.check_code(self.space(), &name, &code.manifest).is_err())
+        {
+            return Ok(Some("was not restored, since its code needs rights that have been taken away"));
+        }
+        let remark = (bounds != saved)
+            .then_some("keeps the narrower rights, lower limit or pause that it was given later");
+        self.deploy(
+            name.clone(),
+            Some(CodeRef::New(code)),
+            Some(config),
+            Some(accept_from),
+            Some(annotation),
+            BoundsChange::to(bounds, Deployer::Admin),
+        )?;
+        self.forget_previous(&name)?;
+        Ok(remark)
     }
 
     /// A late copy must not close a space that has been opened since.

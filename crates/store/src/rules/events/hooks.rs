@@ -107,6 +107,29 @@ impl Edit<'_> {
         Ok(())
     }
 
+    /// For a restore, which erases what they wrote. Forgets up to `budget` keys, and says whether those were all.
+    pub(in crate::rules) fn forget_handled_webhooks(&mut self, mut budget: usize) -> Result<bool> {
+        let (stored, mut oldest_left) = (self.stored, None);
+        let Some(oldest) = self.header.cold.expiry.oldest_hook_key else { return Ok(true) };
+        stored.scan(&HOOK_KEY_AGES, &Span::all().from(&oldest), |key, _| {
+            let Some((stamp, digest)) = number_in(key).zip(key.last_chunk()) else { return Ok(true) };
+            let first = absent_if_malformed(stored.get(&HOOK_KEYS, digest))?.unwrap_or_default();
+            if self.stored_event(first.0)?.is_some_and(|event| event.source == Source::Hook) {
+                oldest_left.get_or_insert(stamp);
+                return Ok(true);
+            }
+            self.delete(&HOOK_KEYS, digest);
+            self.delete_scanned(&HOOK_KEY_AGES, key);
+            budget -= 1;
+            if budget == 0 {
+                oldest_left.get_or_insert(stamp);
+            }
+            Ok(budget > 0)
+        })?;
+        self.header.cold.expiry.oldest_hook_key = oldest_left;
+        Ok(budget > 0)
+    }
+
     /// Forgets up to `budget` keys, and takes them off it.
     pub(super) fn sweep_hook_keys(&mut self, budget: &mut usize) -> Result<()> {
         let (stored, age, mut oldest_left) = (self.stored, self.setting.age, None);

@@ -1,0 +1,13 @@
+# A restore mixed two tenants
+
+**Found by** two testers. `restore --space` from before a deletion gave the name's next tenant the former's documents and secrets, without a word. From a later tenant's backup it raised the tenant of a space in use, whose pending request then carried the later tenant's secret.
+
+**Cause.** Nothing compared the backup's tenant with the space's.
+
+**Fix.** The command does, just before it closes the space. An earlier tenant's backup needs `--tenant` with the present number. A later one's needs an empty space.
+
+**Cost.** Undoing a deletion, or putting a space back after `give-up`, takes that option.
+
+**Left.** A first write between the command's look at an empty space and its closing is not noticed. The store could tell only with a new field in that step.
+
+**Tests.** `a_restore_of_one_space_keeps_its_live_tenant` and `a_later_tenant_is_not_restored_over_an_earlier_ones_space`.
