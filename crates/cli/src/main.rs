@@ -221,9 +221,9 @@ fn run(command: Command) -> Result<()> {
 }
 
 fn start_log() {
-    // At each start raft-engine cuts the unused end off its newest file, and warns of "corruption". Damage that
+    // In each start and scrub, raft-engine calls the unused end of a file "corruption". Damage that
     // matters fails the opening, or shows against the marker or the state, and the store reports that itself.
-    let default = "warn,tidewell=info,raft_engine::file_pipe_log::pipe_builder=error";
+    let default = "warn,tidewell=info,raft_engine::file_pipe_log::pipe_builder=off";
     let filter = EnvFilter::try_from_env("TIDEWELL_LOG").unwrap_or_else(|_| EnvFilter::new(default));
     let colour = io::stderr().is_terminal();
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(colour);

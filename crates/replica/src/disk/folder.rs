@@ -144,7 +144,7 @@ impl DataFolder {
         Ok(aside)
     }
 
-    /// The states that were set aside since the store last had all its rows and its present log.
+    /// The states that were set aside since the store last had all its rows and its present log, oldest first.
     pub(super) fn given_up(&self) -> io::Result<Vec<PathBuf>> {
         let asides = self.aside_numbers()?.into_iter().map(|number| self.aside_path(number));
         Ok(asides.filter(|aside| aside.join(REFETCHING).exists()).map(|aside| aside.join(STATE)).collect())
@@ -236,7 +236,7 @@ impl DataFolder {
             let number = entry.file_name().to_str()?.strip_prefix(ASIDE_PREFIX)?.parse().ok()?;
             (entry.path() == self.aside_path(number) && entry.path().is_dir()).then_some(number)
         };
-        Ok(entries.iter().filter_map(number).collect())
+        Ok(Vec::from_iter(BTreeSet::from_iter(entries.iter().filter_map(number))))
     }
 
     pub(super) fn log_path(&self) -> PathBuf {

@@ -72,7 +72,8 @@ impl Rechecker {
             return Ok(());
         }
         let folder = &self.rocks.folder;
-        match folder.given_up().unwrap_or_default().iter().find(|state| rocks::is_sound(state)) {
+        // Only the oldest had all rows. A lasting error has each start set an empty one aside.
+        match folder.given_up().unwrap_or_default().first().filter(|state| rocks::is_sound(state)) {
             Some(state) if folder.want_back(state).is_ok() => {
                 Err(WriteError(format!("state: {} is sound, and its rows are needed", state.display())))
             }

@@ -265,3 +265,26 @@ fn a_state_that_a_start_cannot_read_is_set_aside_and_comes_back_if_nobody_else_h
         assert!(row(&Disk::open_or_reset(&locked, 64 << 20).unwrap()).is_some());
     }
 }
+
+#[test]
+fn only_the_oldest_of_several_states_is_moved_back() {
+    let (folder, disk, _) = logged();
+    let (locked, file) = (disk.log.folder(), file_in(folder.path().join("state"), ".sst"));
+    drop(disk);
+    kernel::set_unreadable(&file, true);
+    drop(Disk::open_or_reset(&locked, 64 << 20).unwrap());
+    std::fs::write(folder.path().join("DAMAGED"), "state: the empty one cannot be read either").unwrap();
+    let disk = Disk::open_or_reset(&locked, 64 << 20).unwrap();
+
+    let stops = || {
+        let copies = [GroupStatus { has_state: false, sound_sources: 0, ..OneCopy.list().remove(0) }];
+        let mut rechecker = Rechecker::of(&disk);
+        (0..10).any(|_| rechecker.look(&copies).is_err())
+    };
+    assert!(!stops());
+    kernel::set_unreadable(&file_in(folder.path().join("corrupt-1/state"), ".sst"), false);
+    assert!(stops());
+    drop(disk);
+    let disk = Disk::open_or_reset(&locked, 64 << 20).unwrap();
+    assert!(disk.engine.get(Table::Data, &[7, 0].map(u64::to_be_bytes).concat()).unwrap().is_some());
+}
