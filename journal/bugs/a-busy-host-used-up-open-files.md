@@ -10,4 +10,4 @@
 
 **Cost.** Each space makes its own handshakes. With fewer than 81,920 open files, a node has fewer attempts under way. An attempt that is dialling no longer takes a connection that becomes free.
 
-**Tests.** `a_host_that_takes_no_more_connections_uses_up_no_files`, `no_two_spaces_share_a_connection`.
+**Tests.** `a_host_that_takes_no_more_connections_uses_up_no_files`. Spaces [share connections again](the-new-connections-broke-plain-use.md).

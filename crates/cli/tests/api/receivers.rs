@@ -110,18 +110,35 @@ fn requests_that_the_node_has_no_place_for_are_charged_no_attempt_and_are_sent_l
 }
 
 #[test]
-fn no_two_spaces_share_a_connection() {
+fn spaces_share_a_connection_unless_it_is_authenticated() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = json!(format!("http://{}", listener.local_addr().unwrap()));
+    let url = format!("http://{}", listener.local_addr().unwrap());
     spawn(move || listener.incoming().for_each(|it| _ = spawn(|| keep_alive(it.unwrap(), &0.into()))));
-    let first = caller_on(one_node());
-    let second = Space::on(first.cluster.clone(), "second");
-    second.deploy("p", CALLER);
-    let [first, second] = [first, second].map(|space| {
-        space.run("poke", &url);
+    let cluster = Arc::new(one_node());
+    let [first, second, third] = ["bearer", "negotiate", "basic"].map(|scheme| {
+        let space = Space::on(cluster.clone(), scheme);
+        space.deploy("p", CALLER);
+        let headers = json!({ "authorization": format!("{scheme} abc") });
+        space.run("ask", json!({ "url": url, "headers": headers, "replyTo": "_got" }));
         space.wait_for_items("replies", 1)[0]["body"].take()
     });
-    assert_ne!(first, second);
+    assert_eq!(first, second);
+    assert_ne!(second, third);
+}
+
+#[test]
+fn an_early_success_is_reported_only_once_the_body_is_sent() {
+    let (listener, space) = (TcpListener::bind("127.0.0.1:0").unwrap(), caller_on(one_node()));
+    socket2::SockRef::from(&listener).set_recv_buffer_size(4_096).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    space.run("ask", json!({ "url": url, "body": "#".repeat(240_000) + "!", "replyTo": "_got" }));
+    let mut stream = BufReader::new(listener.accept().unwrap().0);
+    stream.skip_until(b'#').unwrap();
+    stream.get_mut().write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n").unwrap();
+    sleep(Duration::from_secs(1));
+    assert_eq!(tries(&space).len(), 1);
+    assert_eq!(stream.skip_until(b'!').unwrap(), 240_000);
+    assert_eq!(space.wait_for_items("replies", 1)[0]["status"], 200);
 }
 
 #[test]

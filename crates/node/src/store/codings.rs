@@ -32,7 +32,7 @@ pub(super) fn too_large() -> String {
 }
 
 /// `codings` are in lower case, in the order in which they were applied. An error is to follow "a body".
-pub(super) fn undo(codings: &[String], mut bytes: Vec<u8>) -> Result<Vec<u8>, String> {
+pub(super) fn undo(codings: &[String], mut bytes: Vec<u8>, has_secrets: bool) -> Result<Vec<u8>, String> {
     if codings.len() > MOST_CODINGS {
         return Err(format!("in more than {MOST_CODINGS} encodings"));
     }
@@ -50,10 +50,16 @@ pub(super) fn undo(codings: &[String], mut bytes: Vec<u8>) -> Result<Vec<u8>, St
             "deflate" => up_to_the_limit(DeflateDecoder::new(&mut rest)),
             // With a larger buffer it would take bytes beyond its end.
             "br" => up_to_the_limit(Decompressor::new(&mut rest, 1)),
-            coding if UNSUPPORTED.contains(&coding.trim_start_matches("x-")) => {
+            "identity" | "none" | "binary" | "aws-chunked" => continue,
+            coding if encoding_rs::Encoding::for_label(coding.as_bytes()).is_some() => continue,
+            // A secret cannot be found among bytes that may be packed.
+            coding
+                if UNSUPPORTED.contains(&coding.trim_start_matches("x-"))
+                    || has_secrets && str::from_utf8(rest).is_err() =>
+            {
                 return Err(format!("in the unsupported encoding {coding}"));
             }
-            // Servers also put a charset, an upload's framing or nonsense there.
+            // Servers also put nonsense there.
             _ => continue,
         };
         bytes = match unpacked {
@@ -101,7 +107,7 @@ mod tests {
     const TEXT: &[u8] = b"tide";
 
     fn undone(codings: &str, parts: &[&[u8]]) -> Result<Vec<u8>, String> {
-        undo(&codings.split(',').map(String::from).collect::<Vec<_>>(), parts.concat())
+        undo(&codings.split(',').map(String::from).collect::<Vec<_>>(), parts.concat(), false)
     }
 
     fn gzip(bytes: &[u8]) -> Vec<u8> {
@@ -127,6 +133,12 @@ mod tests {
         for body in [gzip(TEXT), gzip(&gzip(TEXT))] {
             assert_eq!(undone("gzip,gzip", &[&body]).unwrap(), TEXT);
         }
+    }
+
+    #[test]
+    fn an_unknown_coding_passes_beside_secrets_only_with_text() {
+        assert!(undo(&["x-deflate".into()], gzip(TEXT), true).is_err());
+        assert_eq!(undo(&["plain".into()], TEXT.into(), true).unwrap(), TEXT);
     }
 
     #[test]

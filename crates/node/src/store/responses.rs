@@ -18,6 +18,7 @@ use super::requests::{NotPublic, Patience};
 
 /// Leaves room for a body within the limit that compression has made larger.
 const CODED_BYTES: usize = 2 * limits::PAYLOAD_BYTES;
+const SMALL_BYTES: usize = 8 << 10;
 /// Words of the subtypes of `application` that are text.
 const TEXT_FORMATS: [&str; 14] = [
     "json",
@@ -43,6 +44,7 @@ pub(super) struct Received {
     /// Those to undo, in the order in which they were applied.
     codings: Vec<String>,
     bytes: Result<Vec<u8>, HttpBody>,
+    has_secrets: bool,
 }
 
 impl Received {
@@ -59,15 +61,22 @@ impl Received {
             || response.body().size_hint().exact().is_some();
         let bytes = patience.wait_for(bytes(response.body_mut(), is_framed)).await;
         let bytes = bytes.unwrap_or_else(|cause| Err(HttpBody::CutOff(cause)));
+        let has_secrets = ticket.has_secrets();
         if !ticket.shows(status) {
-            return Self { status, headers, codings: Vec::new(), bytes: bytes.map(|_| Vec::new()) };
+            return Self {
+                status,
+                headers,
+                codings: Vec::new(),
+                bytes: bytes.map(|_| Vec::new()),
+                has_secrets,
+            };
         }
         // A 205 can have none either, which the client does not know.
         let may_be_empty = is_framed || status == StatusCode::RESET_CONTENT;
         if may_be_empty && bytes.as_ref().is_ok_and(Vec::is_empty) {
             codings.clear();
         }
-        Self { status, headers, codings, bytes }
+        Self { status, headers, codings, bytes, has_secrets }
     }
 
     pub fn is_whole(&self) -> bool {
@@ -78,11 +87,19 @@ impl Received {
         !self.codings.is_empty()
     }
 
+    pub fn is_small(&self) -> bool {
+        let in_headers: usize =
+            self.headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum();
+        !self.is_coded() && in_headers + self.bytes.as_ref().map_or(0, Vec::len) <= SMALL_BYTES
+    }
+
     /// If it is coded, a server can make this take seconds.
     pub fn decode(self) -> HttpResult {
-        let Self { status, mut headers, codings, bytes } = self;
+        let Self { status, mut headers, codings, bytes, has_secrets } = self;
         let charset = charset(&headers).unwrap_or(UTF_8);
-        let body = match bytes.and_then(|bytes| codings::undo(&codings, bytes).map_err(HttpBody::Unusable)) {
+        let body = match bytes
+            .and_then(|bytes| codings::undo(&codings, bytes, has_secrets).map_err(HttpBody::Unusable))
+        {
             Ok(bytes) => {
                 body_of(bytes, charset, media_types(&headers).next().is_some_and(|it| is_binary(&it)))
             }

@@ -579,3 +579,22 @@ fn nothing_is_signed_while_clocks_differ_by_minutes() {
     world.pass(11_000);
     assert_eq!(world.http.len(), 1);
 }
+
+#[test]
+fn a_request_from_a_doubt_is_given_up_an_hour_after_it() {
+    let mut world = World::new(Mode::Warm);
+    world.install("a");
+    replace_secret(&mut world, "hunter2");
+    world.now.doubt.later = 20 * 86_400_000;
+    world.emit("a", vec![request_without_reply()]);
+    world.now.doubt.later = 0;
+    let mut last_attempt = 0;
+    for minute in 0..120 {
+        world.pass(60_000);
+        if !world.http.is_empty() {
+            answer_with(&mut world, 503, &[], HttpBody::Text(String::new()));
+            last_attempt = minute;
+        }
+    }
+    assert!((60..70).contains(&last_attempt), "{last_attempt}");
+}

@@ -21,6 +21,7 @@ use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 use tower_service::Service;
@@ -39,6 +40,7 @@ const RESPONSE_HEADERS: usize = 1_000;
 pub struct Connection {
     pub sender: SendRequest<Full<Bytes>>,
     pub silence: Silence,
+    pub upload: Upload,
     task: AbortHandle,
 }
 
@@ -58,9 +60,7 @@ impl Dialler {
             true => tls.with_platform_verifier()?,
             false => tls.with_root_certificates(RootCertStore::empty()),
         };
-        let mut tcp = HttpConnector::new_with_resolver(Resolver::of_the_system(reach));
-        tcp.enforce_http(false);
-        tcp.set_nodelay(true);
+        let tcp = tcp_by(Resolver::of_the_system(reach));
         let https = HttpsConnectorBuilder::new().with_tls_config(tls.with_no_client_auth());
         Ok(Self(https.https_or_http().enable_http1().wrap_connector(Connector(tcp))))
     }
@@ -71,7 +71,7 @@ impl Dialler {
         };
         let (stream, mut extras) = (stream.map_err(anyhow::Error::from_boxed)?, http::Extensions::new());
         stream.connected().get_extras(&mut extras);
-        let silence = extras.remove().expect("each stream is watched");
+        let (silence, upload) = extras.remove().expect("each stream is watched");
         // A head that cannot be read is final, so take all that browsers do.
         let (sender, exchanges) = Builder::new()
             .max_headers(RESPONSE_HEADERS)
@@ -80,8 +80,17 @@ impl Dialler {
             .ignore_invalid_headers_in_responses(true)
             .handshake(stream)
             .await?;
-        Ok(Connection { sender, silence, task: tokio::spawn(exchanges).abort_handle() })
+        Ok(Connection { sender, silence, upload, task: tokio::spawn(exchanges).abort_handle() })
     }
+}
+
+fn tcp_by<R>(resolver: R) -> HttpConnector<R> {
+    let mut tcp = HttpConnector::new_with_resolver(resolver);
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    // A host's addresses share it, so a silent one leaves time for the next.
+    tcp.set_connect_timeout(Some(CONNECTING));
+    tcp
 }
 
 /// Certificates are judged by the cluster's time, and one that may have expired is refused.
@@ -119,15 +128,35 @@ impl Silence {
     }
 }
 
+/// Whether bytes of a request are waiting for the network.
+#[derive(Clone)]
+pub struct Upload(watch::Receiver<bool>);
+
+impl Upload {
+    pub fn is_held_up(&self) -> bool {
+        *self.0.borrow()
+    }
+
+    /// Also if the connection closes.
+    pub async fn ended(&mut self) {
+        _ = self.0.wait_for(|is_held_up| !is_held_up).await;
+    }
+}
+
 struct Watched {
     stream: TcpStream,
     silence: Silence,
+    is_held_up: watch::Sender<bool>,
 }
 
 impl Watched {
     fn new(stream: TcpStream) -> io::Result<Self> {
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
-        Ok(Self { stream, silence: Silence(Arc::new(Mutex::new(Instant::now()))) })
+        Ok(Self {
+            stream,
+            silence: Silence(Arc::new(Mutex::new(Instant::now()))),
+            is_held_up: watch::Sender::new(false),
+        })
     }
 
     fn watch<T>(&self, poll: Poll<T>) -> Poll<T> {
@@ -140,7 +169,7 @@ impl Watched {
 
 impl Described for Watched {
     fn connected(&self) -> Connected {
-        self.stream.connected().extra(self.silence.clone())
+        self.stream.connected().extra((self.silence.clone(), Upload(self.is_held_up.subscribe())))
     }
 }
 
@@ -162,14 +191,56 @@ impl AsyncWrite for Watched {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let poll = Pin::new(&mut self.stream).poll_write(context, bytes);
+        if poll.is_pending() {
+            self.is_held_up.send_replace(true);
+        }
         self.watch(poll)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.is_held_up.send_if_modified(std::mem::take);
         Pin::new(&mut self.stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{Ready, ready};
+    use std::net::{SocketAddr, TcpListener};
+
+    use hyper_util::client::legacy::connect::dns::Name;
+
+    use super::*;
+
+    #[derive(Clone)]
+    struct Fixed([SocketAddr; 2]);
+
+    impl Service<Name> for Fixed {
+        type Response = std::array::IntoIter<SocketAddr, 2>;
+        type Error = io::Error;
+        type Future = Ready<io::Result<Self::Response>>;
+
+        fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+            Poll::Ready(Ok(()))
+        }
+
+        fn call(&mut self, _: Name) -> Self::Future {
+            ready(Ok(self.0.into_iter()))
+        }
+    }
+
+    #[tokio::test]
+    async fn a_silent_address_leaves_time_for_the_next() {
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [silent, sound] = listeners.each_ref().map(|it| it.local_addr().unwrap());
+        socket2::SockRef::from(&listeners[0]).listen(0).unwrap();
+        let _fills_its_queue = std::net::TcpStream::connect(silent).unwrap();
+        let connecting = tcp_by(Fixed([silent, sound])).call(Uri::from_static("http://two.invalid"));
+        let stream = timeout(CONNECTING, connecting).await.unwrap().unwrap();
+        assert_eq!(stream.inner().peer_addr().unwrap(), sound);
     }
 }

@@ -13,13 +13,17 @@ const THREADS: usize = 4;
 /// So all of them together weigh little more than one other thread.
 const NICENESS: i32 = 5;
 
-static POOL: LazyLock<Runtime> = LazyLock::new(|| {
+/// Small answers have their own, so that they wait for no large one.
+static POOLS: LazyLock<[Runtime; 2]> = LazyLock::new(|| [pool(), pool()]);
+
+fn pool() -> Runtime {
     let mut pool = Builder::new_current_thread();
     pool.max_blocking_threads(THREADS).thread_name("answers");
     pool.on_thread_start(|| _ = rustix::process::nice(NICENESS)).build().expect("it needs no resource yet")
-});
+}
 
-type Owner = (Option<Name>, Option<Host>);
+/// Of a share of the pool for small answers, or of the other.
+type Owner = (bool, (Option<Name>, Option<Host>));
 
 /// Shares the threads, so that no space or host has them all.
 #[derive(Default)]
@@ -30,17 +34,19 @@ impl Digestion {
         &self,
         space: &Name,
         host: Host,
+        is_small: bool,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let (space, host) = (Some(space.clone()), Some(host));
         let shares = [((space.clone(), host), 1), ((space, None), THREADS / 2), ((None, host), THREADS / 2)];
+        let shares = shares.map(|(owner, share)| ((is_small, owner), share));
         let mut turns = Vec::new();
         for (owner, share) in &shares {
             let line =
                 self.0.lock().entry(owner.clone()).or_insert_with(|| Semaphore::new(*share).into()).clone();
             turns.push(line.acquire_owned().await);
         }
-        let done = POOL.spawn_blocking(work).await;
+        let done = POOLS[usize::from(is_small)].spawn_blocking(work).await;
         drop(turns);
         let mut lines = self.0.lock();
         for (owner, _) in &shares {
@@ -63,11 +69,16 @@ mod tests {
         for _ in 0..2 * THREADS {
             let (digestion, gate) = (digestion.clone(), gate.clone());
             stuck.spawn(async move {
-                digestion.run(&Name::new("a").unwrap(), Host::default(), move || *gate.wait()).await
+                digestion.run(&Name::new("a").unwrap(), Host::default(), false, move || *gate.wait()).await
             });
         }
         tokio::task::yield_now().await;
-        assert_eq!(digestion.run(&Name::new("b").unwrap(), Host::default(), || 7).await, 7);
+        assert_eq!(digestion.run(&Name::new("b").unwrap(), Host::default(), false, || 7).await, 7);
+        for _ in 0..THREADS {
+            let gate = gate.clone();
+            POOLS[0].spawn_blocking(move || *gate.wait());
+        }
+        assert_eq!(digestion.run(&Name::new("b").unwrap(), Host::default(), true, || 8).await, 8);
         gate.set(1).unwrap();
         assert_eq!(stuck.join_all().await, [1; 2 * THREADS]);
         assert!(digestion.0.lock().is_empty());

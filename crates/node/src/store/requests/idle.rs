@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use http::Uri;
 use parking_lot::Mutex;
-use tidewell_model::Name;
 
 use super::Reach;
 use super::connections::Connection;
@@ -17,8 +16,6 @@ const SWEPT_EVERY: Duration = Duration::from_secs(5);
 /// What attempts must have in common to use one connection.
 #[derive(PartialEq)]
 pub struct Route {
-    /// A server may authenticate a connection, or leave an answer on it, so no two spaces share one.
-    pub space: Name,
     /// No request gets a connection that it could not have made.
     pub reach: Reach,
     pub origin: Uri,

@@ -95,8 +95,10 @@ impl Requester {
         let received = self.attempt(&job).await;
         let (space, host, ticket) = (job.ticket.space.clone(), job.ticket.host, job.ticket);
         let is_costly = ticket.has_secrets() || received.as_ref().is_ok_and(Received::is_coded);
+        let is_small = received.as_ref().ok().is_none_or(Received::is_small);
         let digest = move || HttpAnswer::new(ticket, received.map_or_else(|none| none, Received::decode));
-        let answer = if is_costly { self.digestion.run(&space, host, digest).await } else { digest() };
+        let answer =
+            if is_costly { self.digestion.run(&space, host, is_small, digest).await } else { digest() };
         self.places.lock().give_back(&space, host, place, answer.result(), self.now());
         self.place_freed.notify_one();
         answer
@@ -120,6 +122,7 @@ impl Requester {
             Some(fakes) => stand_in::wrapped(fakes, job).map_err(refusal)?,
             None => self.address(job)?,
         };
+        let may_share = !request.headers().get_all(AUTHORIZATION).iter().any(authenticates_connection);
         loop {
             let (mut connection, is_new) = match self.idle.take(&route) {
                 Some(connection) => (connection, false),
@@ -129,8 +132,13 @@ impl Requester {
             let head = patience.wait_for(connection.sender.try_send_request(request)).await;
             match head.map_err(HttpResult::Failed)? {
                 Ok(response) => {
+                    let is_success = response.status().is_success();
                     let received = Received::read(response, &patience, &job.ticket).await;
-                    if received.is_whole() {
+                    // A server may accept a request before it has read the body.
+                    if is_success {
+                        _ = patience.wait_for(connection.upload.ended()).await;
+                    }
+                    if may_share && received.is_whole() && !connection.upload.is_held_up() {
                         self.idle.keep(route, connection);
                     }
                     return Ok(received);
@@ -159,7 +167,7 @@ impl Requester {
             *request.uri_mut() = url[Position::BeforePath..Position::AfterQuery].parse()?;
             request.headers_mut().try_insert(HOST, host.parse()?)?;
             let origin = format!("{}://{host}", url.scheme()).parse()?;
-            Ok((Route { space: job.ticket.space.clone(), reach, origin }, request))
+            Ok((Route { reach, origin }, request))
         });
         addressed.map_err(refusal)
     }
@@ -184,6 +192,13 @@ impl Requester {
             dialled => dialled,
         }
     }
+}
+
+/// Under these schemes the server takes all later requests on the connection for the same user's.
+fn authenticates_connection(authorization: &HeaderValue) -> bool {
+    let scheme =
+        authorization.as_bytes().trim_ascii().split(u8::is_ascii_whitespace).next().unwrap_or_default();
+    ["ntlm", "negotiate", "kerberos"].iter().any(|it| scheme.eq_ignore_ascii_case(it.as_bytes()))
 }
 
 fn refusal(error: anyhow::Error) -> HttpResult {

@@ -22,5 +22,5 @@ pub(super) fn wrapped(fakes: &Fakes, job: &HttpJob) -> anyhow::Result<(Route, Re
     });
     request.headers_mut().try_insert("tidewell-envelope", envelope.to_string().try_into()?)?;
     let origin = format!("http://127.0.0.1:{}", fakes.request_port).parse()?;
-    Ok((Route { space: job.ticket.space.clone(), reach: Reach::Any, origin }, request))
+    Ok((Route { reach: Reach::Any, origin }, request))
 }

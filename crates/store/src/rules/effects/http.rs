@@ -298,6 +298,8 @@ impl Edit<'_> {
                 format!("{cause}, and asked for a wait of {} s, which is over an hour", asked / 1_000);
             return self.give_up_request(key, pending, cause);
         }
+        // It may be from a doubt, in which some clock was far ahead.
+        pending.since = pending.since.min(self.setting.now.latest());
         let longest =
             SHORT_BACKOFF.max(self.setting.now.wall.saturating_sub(pending.since) / AGE_PER_BACKOFF);
         // Its last attempt comes once the hour has surely passed.
