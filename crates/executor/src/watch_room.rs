@@ -15,14 +15,35 @@ impl WatchRoom {
         Self { bytes, used: Arc::default() }
     }
 
-    /// As a space must see it that has `own` bytes. They count a quarter more, so it always leaves some room to the others.
-    pub(crate) fn used(&self, own: usize) -> usize {
-        self.used.load(Relaxed) + own / 4
+    /// What a space's watches have grown to beyond four fifths counts only against that space.
+    fn within_share(&self, own: usize) -> usize {
+        own.min(self.bytes - self.bytes / 5)
     }
 
+    /// As a space must see it that has `own` bytes. They count a quarter more, so it always leaves some room to the others.
+    pub(crate) fn used(&self, own: usize) -> usize {
+        self.used.load(Relaxed) + own - self.within_share(own) + own / 4
+    }
+
+    /// Takes all the bytes of one space.
     pub(crate) fn replace(&self, before: usize, after: usize) {
         if before != after {
-            self.used.fetch_add(after.wrapping_sub(before), Relaxed);
+            self.used.fetch_add(self.within_share(after).wrapping_sub(self.within_share(before)), Relaxed);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_space_whose_watches_grow_after_they_began_leaves_the_others_a_fifth() {
+        let room = WatchRoom::new(1_000);
+        room.replace(0, 700);
+        room.replace(700, 1_000);
+        assert_eq!((room.used(0), room.used(1_000)), (800, 1_250));
+        room.replace(1_000, 0);
+        assert_eq!(room.used(0), 0);
     }
 }

@@ -46,6 +46,7 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
     let request = Request::Post { program, stream, payload, user, key, wait, cause };
     let mut status =
         event_status(ask_unless_flooding(scope, request).await.inspect_err(crate::rest::note_error)?)?;
+    body.release();
     match until {
         // A repeat is answered like the first post, though the event may be finished by now.
         None => status.finished = None,

@@ -14,16 +14,14 @@ use super::events::status_reply;
 use super::{Answer, name, ok};
 use crate::Gateway;
 use crate::calls::{unavailable, wrong_response};
-use crate::http::{Reply, Source, Upload, bad_request, error_reply};
+use crate::http::{Reply, Upload, bad_request, error_reply};
 
 const EVENT: HeaderName = HeaderName::from_static("tidewell-event");
-/// Anyone can name any space, so all these bodies together get the memory of one.
-const ACCOUNT: &str = "/hooks";
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// `address` is the space, the program and the stream.
 pub async fn receive(gateway: &Gateway, address: [&str; 3], headers: &HeaderMap, body: Incoming) -> Reply {
-    let mut body = Upload::new(gateway.memory.account(ACCOUNT), Source::Arriving(body));
+    let mut body = Upload::without_token(&gateway.memory, body);
     let mut reply = deliver(gateway, address, headers, &mut body).await.unwrap_or_else(|e| error_reply(&e));
     if body.finish() {
         reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));

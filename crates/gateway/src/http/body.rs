@@ -2,6 +2,7 @@
 //!
 //! A body is charged as its bytes arrive, so that announcing a large one reserves nothing. Small
 //! bodies are free: the bound on connections covers them, and they go on when large ones are refused.
+//! A WebSocket carries many at once, so those beyond its allowance have a second bound.
 //! A space gets only a share of the whole, so its slow clients cannot shut out other spaces'.
 
 use std::hash::{BuildHasher, RandomState};
@@ -15,13 +16,16 @@ use tidewell_model::{ApiError, ErrorCode};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::bad_request;
+use super::strangers::{Place, Strangers, displaced};
 
 const MEMORY_BYTES: usize = 128 << 20;
 const SHARE_BYTES: usize = 32 << 20;
+const SMALL_MEMORY_BYTES: usize = 512 << 20;
+const SMALL_SHARE_BYTES: usize = 128 << 20;
 const SHARES: usize = 1024;
 /// How many messages may be arriving without a charge, at most one for each share.
 const OVERDRAFTS: usize = 4;
-const FREE_BYTES: usize = 8 * 1024;
+pub const FREE_BYTES: usize = 8 * 1024;
 /// Limits count compact JSON. White space and `\u` escapes may make a body this many times larger.
 const SLACK: usize = 3;
 pub const READ_TIMEOUT: Duration = Duration::from_secs(60);
@@ -31,7 +35,10 @@ pub struct BodyMemory {
     whole: Arc<Semaphore>,
     /// Spaces are spread over these by a hash that clients cannot predict.
     shares: Vec<Arc<Semaphore>>,
+    small_whole: Arc<Semaphore>,
+    small_shares: Vec<Arc<Semaphore>>,
     hasher: RandomState,
+    strangers: Strangers,
     overdrafts: Arc<Semaphore>,
     overdraft_of_share: Vec<Arc<Semaphore>>,
 }
@@ -42,7 +49,10 @@ impl Default for BodyMemory {
         Self {
             whole: Arc::new(Semaphore::new(MEMORY_BYTES)),
             shares: of_each_share(SHARE_BYTES),
+            small_whole: Arc::new(Semaphore::new(SMALL_MEMORY_BYTES)),
+            small_shares: of_each_share(SMALL_SHARE_BYTES),
             hasher: RandomState::new(),
+            strangers: Strangers::default(),
             overdrafts: Arc::new(Semaphore::new(OVERDRAFTS)),
             overdraft_of_share: of_each_share(1),
         }
@@ -64,6 +74,26 @@ pub struct Account<'a> {
 
 pub type Charge = [OwnedSemaphorePermit; 2];
 
+fn take(from: &Arc<Semaphore>, bytes: usize, of_what: &str) -> Result<OwnedSemaphorePermit, ApiError> {
+    let refusal =
+        |_| ApiError::new(ErrorCode::Overloaded, format!("the node is carrying too many {of_what}"));
+    from.clone().try_acquire_many_owned(bytes as u32).map_err(refusal)
+}
+
+/// The charge ends when the last holder drops the bytes.
+pub fn with_charge(body: impl AsRef<[u8]> + Send + 'static, charge: impl Send + 'static) -> Bytes {
+    struct Held<B, C> {
+        body: B,
+        _charge: C,
+    }
+    impl<B: AsRef<[u8]>, C> AsRef<[u8]> for Held<B, C> {
+        fn as_ref(&self) -> &[u8] {
+            self.body.as_ref()
+        }
+    }
+    Bytes::from_owner(Held { body, _charge: charge })
+}
+
 impl Account<'_> {
     fn share(self) -> usize {
         self.memory.hasher.hash_one(self.space) as usize % SHARES
@@ -77,17 +107,17 @@ impl Account<'_> {
 
     /// For more of a body that has `earlier` bytes. One that is larger than a share takes all of it.
     fn charge(self, earlier: usize, bytes: usize) -> Result<Charge, ApiError> {
-        let take = |from: &Arc<Semaphore>, bytes: usize| {
-            from.clone().try_acquire_many_owned(bytes as u32).map_err(|_| {
-                ApiError::new(
-                    ErrorCode::Overloaded,
-                    "the node is carrying too many large requests and replies",
-                )
-            })
-        };
+        const LARGE: &str = "large requests and replies";
         let (share, whole) = (&self.memory.shares[self.share()], &self.memory.whole);
         let of_share = bytes.min(SHARE_BYTES.saturating_sub(earlier));
-        Ok([take(share, of_share)?, take(whole, bytes.min(MEMORY_BYTES))?])
+        Ok([take(share, of_share, LARGE)?, take(whole, bytes.min(MEMORY_BYTES), LARGE)?])
+    }
+
+    /// For what a WebSocket holds beyond its allowance.
+    pub fn charge_small(self, bytes: usize) -> Result<Charge, ApiError> {
+        const SMALL: &str = "waiting requests and untaken answers";
+        let (share, whole) = (&self.memory.small_shares[self.share()], &self.memory.small_whole);
+        Ok([take(share, bytes, SMALL)?, take(whole, bytes, SMALL)?])
     }
 
     /// Charges for a reply's body until the client has taken it.
@@ -97,19 +127,10 @@ impl Account<'_> {
 
     /// The same for a body that is made only if there is room.
     pub fn hold_made(self, bytes: usize, make: impl FnOnce() -> Vec<u8>) -> Result<Bytes, ApiError> {
-        struct Held {
-            body: Vec<u8>,
-            _charge: Charge,
-        }
-        impl AsRef<[u8]> for Held {
-            fn as_ref(&self) -> &[u8] {
-                &self.body
-            }
-        }
         if bytes <= FREE_BYTES {
             return Ok(make().into());
         }
-        Ok(Bytes::from_owner(Held { _charge: self.charge(0, bytes)?, body: make() }))
+        self.charge(0, bytes).map(|charge| with_charge(make(), charge))
     }
 }
 
@@ -122,8 +143,7 @@ pub struct Tab {
 
 impl Tab {
     pub fn add(&mut self, account: Account<'_>, bytes: usize) -> Result<(), ApiError> {
-        self.bytes += bytes;
-        if self.bytes > FREE_BYTES {
+        if self.bytes + bytes > FREE_BYTES {
             let earlier = self.charge.as_ref().map_or(0, |[share, _]| share.num_permits());
             let charge = account.charge(earlier, bytes)?;
             match &mut self.charge {
@@ -131,6 +151,7 @@ impl Tab {
                 None => self.charge = Some(charge),
             }
         }
+        self.bytes += bytes;
         Ok(())
     }
 
@@ -151,6 +172,8 @@ pub enum Source {
     Arriving(Incoming),
     /// From a WebSocket's message, or from parts.
     Whole(Bytes),
+    /// It came whole, and there was no room to keep it.
+    Refused(ApiError),
 }
 
 /// A request's body.
@@ -159,12 +182,33 @@ pub struct Upload<'a> {
     source: Source,
     ended: bool,
     tab: Tab,
+    among_strangers: Option<Place<'a>>,
 }
 
 impl<'a> Upload<'a> {
-    pub fn new(account: Account<'a>, source: Source) -> Self {
+    pub fn new(account: Account<'a>, mut source: Source) -> Self {
         let ended = matches!(&source, Source::Arriving(incoming) if incoming.is_end_stream());
-        Self { account, ended, source, tab: Tab::default() }
+        let mut tab = Tab::default();
+        if let Source::Whole(whole) = &source
+            && let Err(error) = tab.add(account, whole.len())
+        {
+            source = Source::Refused(error);
+        }
+        Self { account, ended, source, tab, among_strangers: None }
+    }
+
+    /// Anyone can name any space, so all bodies without a token together get the memory of one.
+    pub fn without_token(memory: &'a BodyMemory, body: Incoming) -> Self {
+        let among_strangers = Some(memory.strangers.place());
+        Self { among_strangers, ..Self::new(memory.account("/strangers"), Source::Arriving(body)) }
+    }
+
+    /// For a request that goes on to wait, and keeps nothing of its body.
+    pub fn release(&mut self) {
+        self.tab = Tab::default();
+        if let Source::Whole(whole) = &mut self.source {
+            *whole = Bytes::new();
+        }
     }
 
     /// Ends the charge, and tells whether bytes were left unread.
@@ -200,6 +244,7 @@ impl<'a> Upload<'a> {
             let to_come = match &self.source {
                 Source::Arriving(incoming) => incoming.size_hint().lower(),
                 Source::Whole(whole) => whole.len() as u64,
+                Source::Refused(_) => 0,
             };
             let least_size = to_come.saturating_add(text.len() as u64);
             if least_size > most as u64 {
@@ -207,7 +252,6 @@ impl<'a> Upload<'a> {
                 return Err(ApiError::new(ErrorCode::LimitExceeded, message));
             }
             let Some(chunk) = self.next_chunk().await? else { return Ok(text.into()) };
-            self.tab.add(self.account, chunk.len())?;
             if text.is_empty() && self.ended {
                 return Ok(chunk);
             }
@@ -223,13 +267,33 @@ impl<'a> Upload<'a> {
             Source::Arriving(incoming) => incoming,
             Source::Whole(whole) => {
                 self.ended = true;
-                return Ok(Some(std::mem::take(whole)));
+                // A small one carries its own charge, which must also cover what is made of it.
+                return Ok(Some(if self.tab.is_free() { whole.clone() } else { std::mem::take(whole) }));
             }
+            Source::Refused(error) => return Err(error.clone()),
         };
-        let frame = incoming.frame().await.transpose();
+        let frame = match &self.among_strangers {
+            None => incoming.frame().await.transpose(),
+            Some(place) => tokio::select! {
+                biased;
+                () = Box::pin(place.displaced.notified()) => return Err(displaced()),
+                frame = incoming.frame() => frame.transpose(),
+            },
+        };
         let frame = frame.map_err(|error| bad_request(format!("the body could not be read: {error}")))?;
         self.ended = frame.is_none() || incoming.is_end_stream();
-        Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+        let chunk = frame.map(|frame| frame.into_data().unwrap_or_default());
+        let bytes = chunk.as_ref().map_or(0, Bytes::len);
+        match &mut self.among_strangers {
+            None => self.tab.add(self.account, bytes)?,
+            Some(place) => {
+                place.add(self.account, &mut self.tab, bytes)?;
+                if self.ended {
+                    place.finish(&mut self.tab)?;
+                }
+            }
+        }
+        Ok(chunk)
     }
 }
 

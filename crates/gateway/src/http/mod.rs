@@ -5,11 +5,12 @@ mod fields;
 mod head;
 mod origins;
 mod reply;
+mod strangers;
 mod url;
 
 use tidewell_model::{ApiError, ErrorCode};
 
-pub use body::{BodyMemory, Charge, READ_TIMEOUT, Source, Tab, Upload};
+pub use body::{BodyMemory, Charge, FREE_BYTES, READ_TIMEOUT, Source, Tab, Upload, with_charge};
 pub use fields::{Pairs, parse_object, present};
 pub use head::{Credentials, Head, Header, Headers};
 pub use origins::{AllowedOrigin, Origins, is_preflight};

@@ -14,7 +14,6 @@ use super::topic::{Entry, ReaderId, Topic};
 pub const MAX_BYTES: usize = 512 << 20;
 pub const SPACE_BYTES: usize = 128 << 20;
 const TOPIC_BYTES: usize = 2_048;
-const TARGET_BYTES: usize = 192;
 const READER_BYTES: usize = 512;
 
 pub type TopicId = u64;
@@ -197,12 +196,7 @@ impl Hub {
         let slot = self.slots.get_mut(&id).expect("the topic has just been used");
         let space = self.spaces.get_mut(&slot.errand.space).expect("a topic has its space");
         let topic = &mut slot.topic;
-        let memory = |topic: &Topic| {
-            TOPIC_BYTES
-                + topic.targets.len() * TARGET_BYTES
-                + topic.reader_count() * READER_BYTES
-                + topic.memory()
-        };
+        let memory = |topic: &Topic| TOPIC_BYTES + topic.reader_count() * READER_BYTES + topic.memory();
         // New watchers are refused from the bound on, so that those who are there can still grow.
         let growth = memory(topic).saturating_sub(slot.bytes);
         let is_over = |used: usize, bound: usize| growth > 0 && used + growth > bound + bound / 4;

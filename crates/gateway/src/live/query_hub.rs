@@ -17,7 +17,7 @@ use tidewell_model::{ApiError, BootId, DocId, HashMap, Name, NodeId, Seq, Tenant
 use tokio::sync::Notify;
 
 use super::hub::{Counts, overloaded};
-use super::query_memory::{Need, QueryMemory, Usage};
+use super::query_memory::{HeldResult, Need, QueryMemory, Usage};
 use super::topic::{Entry, Update};
 
 const WATCH_BYTES: usize = 1_024;
@@ -30,8 +30,8 @@ pub type GroupId = (Name, Tenant);
 struct Unsent {
     text: Bytes,
     digest: Digest,
-    /// Its share of the text's length.
-    bytes: usize,
+    /// The same for all watches that share the text.
+    number: u64,
     /// The hub's number when it came, or the first that it has replaced.
     since: u64,
 }
@@ -91,11 +91,12 @@ pub struct QueryHub {
 
 impl Watch {
     fn bytes(&self) -> usize {
-        WATCH_BYTES + self.call.args.as_bytes().len() + self.unsent.as_ref().map_or(0, |it| it.bytes)
+        WATCH_BYTES + self.call.args.as_bytes().len()
     }
 
     fn usage(&self) -> Usage {
-        Usage { bytes: self.bytes(), unsent_since: self.unsent.as_ref().map(|it| it.since) }
+        let held = |it: &Unsent| HeldResult { number: it.number, bytes: it.text.len(), since: it.since };
+        Usage { bytes: self.bytes(), result: self.unsent.as_ref().map(held) }
     }
 
     fn wake(&mut self) {
@@ -298,7 +299,7 @@ impl QueryHub {
     }
 
     fn give(&mut self, result: &QueryResult, watches: &[WatchId]) {
-        let mut rendered = None;
+        let (mut rendered, number) = (None, self.next_number());
         for &id in watches {
             let Some(watch) = self.watches.get(&id).filter(|it| it.tenant.is_some()) else { continue };
             match &result.outcome {
@@ -310,10 +311,11 @@ impl QueryHub {
                         let found = Versioned { version: result.seq, value: outcome.clone() };
                         (Entry::new(&id, Some(&found)).text, digest(outcome))
                     });
-                    let (bytes, space) = (text.len() / watches.len(), watch.space.clone());
-                    let since = watch.usage().unsent_since.unwrap_or_else(|| self.next_number());
+                    let space = watch.space.clone();
+                    let since =
+                        watch.unsent.as_ref().map(|it| it.since).unwrap_or_else(|| self.next_number());
                     self.make_room(&space, Need::Result);
-                    self.set_unsent(id, Some(Unsent { text: text.clone(), digest: *digest, bytes, since }));
+                    self.set_unsent(id, Some(Unsent { text: text.clone(), digest: *digest, number, since }));
                     self.watch(id).seq = result.seq;
                     self.watch(id).wake();
                 }
@@ -393,5 +395,27 @@ impl QueryHub {
             asked,
             ended: std::mem::take(&mut group.ended),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::Json;
+
+    use super::*;
+
+    #[test]
+    fn a_shared_result_counts_once_and_in_full_until_its_last_holder_drops_it() {
+        let (mut hub, name) = (QueryHub::default(), Name::new("a").unwrap());
+        let call =
+            QueryCall { program: name.clone(), name: name.clone(), args: Json::NULL, user: "ada".into() };
+        let watches = Vec::from_iter((0..10).map(|_| hub.add(&name, call.clone()).unwrap()));
+        watches.iter().for_each(|&id| hub.admit(id, 0));
+        hub.give(&QueryResult { seq: 1, outcome: Ok(Ok(Json::of(&"x".repeat(500_000)))) }, &watches);
+        for id in watches {
+            assert!((500_000..520_000).contains(&hub.counts.bytes), "{}", hub.counts.bytes);
+            hub.remove(id);
+        }
+        assert_eq!(hub.counts.bytes, 0);
     }
 }

@@ -13,8 +13,16 @@ use super::hub::{MAX_BYTES, SPACE_BYTES};
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
     pub bytes: usize,
-    /// The hub's number when it began to hold a result.
-    pub unsent_since: Option<u64>,
+    pub result: Option<HeldResult>,
+}
+
+/// It is counted once, from its first holder to its last.
+#[derive(Clone, Copy)]
+pub struct HeldResult {
+    pub number: u64,
+    pub bytes: usize,
+    /// The hub's number when the watch began to hold a result.
+    pub since: u64,
 }
 
 /// In quarters of the bounds. Results always find room, since watches alone never take more than four.
@@ -28,6 +36,8 @@ pub enum Need {
 struct Share {
     bytes: usize,
     unsent: BTreeMap<u64, WatchId>,
+    /// How many watches hold each result.
+    holders: HashMap<u64, usize>,
 }
 
 #[derive(Default)]
@@ -38,11 +48,23 @@ pub struct QueryMemory {
 
 impl QueryMemory {
     pub fn replace(&mut self, space: &Name, watch: WatchId, before: Usage, after: Usage) {
-        self.bytes = self.bytes + after.bytes - before.bytes;
         let share = self.shares.entry(space.clone()).or_default();
-        share.bytes = share.bytes + after.bytes - before.bytes;
-        before.unsent_since.inspect(|since| _ = share.unsent.remove(since));
-        share.unsent.extend(after.unsent_since.map(|since| (since, watch)));
+        let (mut freed, mut taken) = (before.bytes, after.bytes);
+        if let Some(result) = before.result {
+            share.unsent.remove(&result.since);
+            match share.holders.remove(&result.number).expect("a held result is counted") {
+                1 => freed += result.bytes,
+                holders => _ = share.holders.insert(result.number, holders - 1),
+            }
+        }
+        if let Some(result) = after.result {
+            share.unsent.insert(result.since, watch);
+            let holders = share.holders.entry(result.number).or_default();
+            taken += if *holders == 0 { result.bytes } else { 0 };
+            *holders += 1;
+        }
+        self.bytes = self.bytes + taken - freed;
+        share.bytes = share.bytes + taken - freed;
         if share.bytes == 0 {
             self.shares.remove(space);
         }

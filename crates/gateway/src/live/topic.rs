@@ -15,6 +15,7 @@ use tidewell_model::{ApiError, DocId, ErrorCode, Seq, Tenant, limits, mark};
 use crate::shown_doc::ShownDoc;
 
 const ENTRY_BYTES: usize = 96;
+const TARGET_BYTES: usize = 176;
 
 pub type ReaderId = u64;
 
@@ -96,6 +97,7 @@ impl<T> Entries<T> {
 pub struct Topic {
     /// Sorted.
     pub targets: Arc<[Target]>,
+    target_bytes: usize,
     pub has_derived: bool,
     /// From its watchers, or else its first subscription. Its calls name it, so that no reader learns of another.
     pub tenant: Option<Tenant>,
@@ -122,6 +124,7 @@ pub struct Topic {
 impl Topic {
     pub fn new(tenant: Option<Tenant>, targets: Arc<[Target]>) -> Self {
         Self {
+            target_bytes: targets.iter().map(|target| TARGET_BYTES + target.as_str().len()).sum(),
             has_derived: targets.iter().any(Target::is_derived),
             targets,
             tenant,
@@ -142,7 +145,7 @@ impl Topic {
     }
 
     pub fn memory(&self) -> usize {
-        self.state.memory() + self.held.memory() + self.change_bytes
+        self.target_bytes + self.state.memory() + self.held.memory() + self.change_bytes
     }
 
     pub fn reader_count(&self) -> usize {

@@ -49,6 +49,11 @@ impl Watcher {
         Ok(Self { gateway: gateway.clone(), space, issued, topic, reader })
     }
 
+    /// The one list that equal watches share, and that is charged for.
+    pub fn targets(&self) -> Arc<[Target]> {
+        self.gateway.watches.0.lock().slot(self.topic).topic.targets.clone()
+    }
+
     pub fn reach(&self) -> Reach {
         Reach::Topic(self.topic, self.reader)
     }

@@ -3,6 +3,7 @@
 //! One future serves a connection. While the client takes no bytes, no update is made for it, and it is
 //! read only until a bounded number of answers wait. So a token can be renewed during a long message.
 
+mod allowance;
 mod metered;
 pub mod one_way;
 mod session;

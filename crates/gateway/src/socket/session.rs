@@ -14,16 +14,19 @@ use hyper::StatusCode;
 use tidewell_model::message::Issued;
 use tidewell_model::request::QueryCall;
 use tidewell_model::watch::Target;
-use tidewell_model::{ApiError, ErrorCode, Name, Tenant};
+use tidewell_model::{ApiError, ErrorCode, Name, Tenant, Text};
 
+use super::allowance::{Allowance, Paid};
 use super::wire::{self, OwnedHead, Parsed, Wish};
 use crate::api::queries::require_query;
 use crate::auth::{Claims, unauthorized};
-use crate::http::{bad_request, json_reply};
+use crate::http::{Head, bad_request, json_reply};
 use crate::live::{Framing, QueryWatcher, Reach, Watcher, require_rights};
 use crate::{Gateway, api};
 
 const MAX_REQUESTS: usize = 1_024;
+/// A request's future and its call, without its head and its body.
+const REQUEST_BYTES: usize = 2_048;
 pub const MAX_WATCHES: usize = 10_000;
 /// Larger answers go alone, so that they are not copied and stay charged until the client takes them.
 const ARRAY_BYTES: usize = 32 * 1024;
@@ -117,7 +120,8 @@ enum Source {
 pub struct Session<'a> {
     gateway: &'a Arc<Gateway>,
     token: Option<Arc<Claims>>,
-    requests: Running<'a, Bytes, ()>,
+    requests: Running<'a, Bytes, Paid>,
+    allowance: Allowance<'a>,
     watches: Running<'a, (Source, Result<Bytes, ApiError>), (Watched, Reach)>,
     answers: VecDeque<Bytes>,
     /// Answers and updates take turns.
@@ -137,6 +141,7 @@ impl<'a> Session<'a> {
             gateway,
             token: None,
             requests,
+            allowance: Allowance::new(&gateway.memory),
             watches,
             answers,
             last_was_answer: false,
@@ -244,10 +249,18 @@ impl<'a> Session<'a> {
             return Ok(());
         }
         self.requests.check_room(MAX_REQUESTS, "requests")?;
-        let gateway = self.gateway;
+        let (gateway, allowance) = (self.gateway, self.allowance.clone());
+        let Head { method, path, .. } = head.with(&claims);
+        // Only the admin's token is for no space.
+        let payer =
+            Text::from(claims.space().map_or_else(|| path.split('/').nth(3).unwrap_or("/"), Name::as_str));
+        let paid = allowance.pay(&payer, REQUEST_BYTES + head.bytes())?;
+        // Such a request reads no body, and may wait for an hour.
+        let body = if method.is_safe() { Bytes::new() } else { allowance.hold(&payer, body)? };
         let enclose = move |reply: &mut _| wire::enclose(id, reply);
-        self.requests.start(id, (), async move {
-            api::answer_whole(gateway, &head.with(&claims), body, enclose).await
+        self.requests.start(id, paid, async move {
+            let answer = api::answer_whole(gateway, &head.with(&claims), body, enclose).await;
+            allowance.hold(&payer, answer).unwrap_or_else(|error| wire::refusal(id, &error))
         });
         Ok(())
     }
@@ -264,9 +277,11 @@ impl<'a> Session<'a> {
         let mut watched = Watched { space: space.clone(), subject, tenant, unchecked: None };
         watched.admit(claims)?;
         self.watches.check_room(MAX_WATCHES, "watches")?;
-        let watcher = match &watched.subject {
+        let watcher = match &mut watched.subject {
             Subject::Targets(targets) => {
-                Source::Targets(Watcher::new(self.gateway, space, targets.clone(), issued)?)
+                let watcher = Watcher::new(self.gateway, space, targets.clone(), issued)?;
+                *targets = watcher.targets();
+                Source::Targets(watcher)
             }
             Subject::Query(call) => {
                 // It asks the store before it runs anything.
@@ -295,7 +310,7 @@ impl<'a> Session<'a> {
 
     /// Requests go on while the client is slow, so that their answers count against the memory for bodies.
     pub fn run_requests(&mut self, context: &mut Context<'_>) {
-        while let Some((_, (), answer)) = self.requests.next_finished(context) {
+        while let Some((_, _, answer)) = self.requests.next_finished(context) {
             self.answers.push_back(answer);
         }
     }
@@ -332,6 +347,7 @@ impl<'a> Session<'a> {
             let tells_nothing = update.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable);
             if let Some(issued) = watched.unchecked.take().filter(|_| !tells_nothing) {
                 let (calls, space) = (&self.gateway.calls, watched.space.clone());
+                let update = update.and_then(|text| self.allowance.hold(&space, text));
                 self.watches.start(id, (watched, reach), async move {
                     (watcher, calls.tenancy(&space, Some(issued)).await.and(update))
                 });

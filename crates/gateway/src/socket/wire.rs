@@ -23,6 +23,7 @@ use crate::live::targets;
 
 const WATCHED_ARGUMENT_BYTES: usize = 4096;
 const HEAD_BYTES: usize = 64 * 1024;
+const USUAL_HEAD_BYTES: usize = 512;
 const ENVELOPE_BYTES: usize = 128;
 pub const PART_BYTES: usize = 16 * 1024;
 
@@ -72,6 +73,11 @@ impl OwnedHead {
         }
         let method = method.parse().map_err(|_| bad_request("`method` must be one such as GET or POST"))?;
         Ok(Self { method, target, headers })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.method.as_str().len()
+            + self.headers.iter().flatten().chain([&self.target]).map(|it| it.len()).sum::<usize>()
     }
 
     pub fn with<'a>(&'a self, claims: &'a Arc<Claims>) -> Head<'a> {
@@ -171,8 +177,16 @@ pub fn parse(text: &Bytes) -> Result<Parsed, ApiError> {
     struct OnlyId {
         id: u64,
     }
+    // Only the body is charged, so it must not keep much more.
+    let keep = |body: &[u8]| {
+        if text.len() - body.len() > USUAL_HEAD_BYTES {
+            Bytes::copy_from_slice(body)
+        } else {
+            text.slice_ref(body)
+        }
+    };
     match parse_object::<Fields<'_>>(text) {
-        Ok(fields) => Ok((fields.id, wish(fields, |body| text.slice_ref(body)))),
+        Ok(fields) => Ok((fields.id, wish(fields, keep))),
         Err(error) => match parse_object(text) {
             Ok(OnlyId { id }) => Ok((id, Err(error))),
             Err(_) => Err(bad_request("each message must be a JSON object with a whole number as its `id`")),

@@ -1,0 +1,48 @@
+//! What one WebSocket holds for its requests and its small messages, of which it may have thousands.
+//!
+//! The first bytes are free, since the bound on connections covers them. The rest is charged to the space, apart from
+//! large bodies, so that small requests go on while large ones are refused.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewell_model::ApiError;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::http::{BodyMemory, Charge, FREE_BYTES, with_charge};
+
+const ALLOWANCE_BYTES: usize = 32 * 1024;
+/// No longer than a refusal. The charge for a request covers such a body.
+const TINY_BYTES: usize = 512;
+
+#[derive(Clone)]
+pub struct Allowance<'a> {
+    memory: &'a BodyMemory,
+    free: Arc<Semaphore>,
+}
+
+pub enum Paid {
+    Free { _permit: OwnedSemaphorePermit },
+    BySpace { _charge: Charge },
+}
+
+impl<'a> Allowance<'a> {
+    pub fn new(memory: &'a BodyMemory) -> Self {
+        Self { memory, free: Arc::new(Semaphore::new(ALLOWANCE_BYTES)) }
+    }
+
+    pub fn pay(&self, space: &str, bytes: usize) -> Result<Paid, ApiError> {
+        Ok(match self.free.clone().try_acquire_many_owned(bytes as u32) {
+            Ok(_permit) => Paid::Free { _permit },
+            Err(_) => Paid::BySpace { _charge: self.memory.account(space).charge_small(bytes)? },
+        })
+    }
+
+    /// Pays for a text for as long as it is kept. A large one is charged as a body.
+    pub fn hold(&self, space: &str, text: Bytes) -> Result<Bytes, ApiError> {
+        if text.len() <= TINY_BYTES || text.len() > FREE_BYTES {
+            return Ok(text);
+        }
+        self.pay(space, text.len()).map(|paid| with_charge(text, paid))
+    }
+}

@@ -1,0 +1,103 @@
+//! What requests hold is charged for as long as they hold it, and no longer.
+
+use serde_json::{Value, json};
+use tidewell_model::event::{EventId, EventStatus};
+use tidewell_model::request::{Request, Response};
+
+use super::watches::next_message;
+use super::*;
+
+const POST: &str = "/v1/spaces/s/programs/p/streams/s?wait=600";
+
+impl Rig {
+    /// Its store accepts every post, and no event ever finishes.
+    fn accepting() -> Self {
+        let rig = Self::new();
+        let gateway = Arc::downgrade(&rig.gateway);
+        *rig.node.on_message.lock() = Some(Box::new(move |message| {
+            if let Message::Call { id, space, request: Request::Post { .. }, .. } = message {
+                let event = EventId::Local { space, seq: 1, leadership: Default::default() };
+                let status = EventStatus { id: event, seq: 1, finished: None, cause: Default::default() };
+                gateway.upgrade().unwrap().on_reply(id, Ok(Response::Event(status)));
+            }
+        }));
+        rig
+    }
+
+    /// A socket that has sent the request so many times, and has read nothing.
+    async fn repeating(&self, mut request: Value, times: usize) -> DuplexStream {
+        let mut client = self.socket().await;
+        for id in 1..=times {
+            request["id"] = id.into();
+            send_frame(&mut client, LAST | TEXT, request.to_string().as_bytes()).await;
+        }
+        client
+    }
+}
+
+async fn first_status(client: &mut DuplexStream) -> Option<u64> {
+    timeout(SECOND, next_message(client)).await.ok().map(|message| message["status"].as_u64().unwrap())
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn posts_that_are_accepted_and_wait_hold_no_room_for_their_bodies() {
+    let post = json!({ "method": "POST", "path": POST, "body": "x".repeat(60_000) });
+    assert_eq!(first_status(&mut Rig::accepting().repeating(post.clone(), 600).await).await, None);
+    assert_eq!(first_status(&mut Rig::new().repeating(post, 600).await).await, Some(429));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_body_that_its_route_does_not_read_is_charged() {
+    let request = json!({ "method": "DELETE", "path": "/v1/spaces/s/docs/a", "body": "x".repeat(60_000) });
+    let rig = Rig::new();
+    let _waiting = rig.repeating(request, 600).await;
+    let post = json!({ "method": "POST", "path": POST, "body": "x".repeat(60_000) });
+    assert_eq!(first_status(&mut rig.repeating(post, 1).await).await, Some(429));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn the_heads_of_waiting_requests_are_charged_and_leave_a_modest_client_its_room() {
+    let (rig, mut clients) = (Rig::accepting(), Vec::new());
+    let long = json!({ "method": "POST", "path": POST, "traceparent": "x".repeat(60_000) });
+    for expected in [None, None, Some(429)] {
+        clients.push(rig.repeating(long.clone(), 800).await);
+        assert_eq!(first_status(clients.last_mut().unwrap()).await, expected);
+    }
+    let short = json!({ "method": "POST", "path": POST });
+    assert_eq!(first_status(&mut rig.repeating(short, 10).await).await, None);
+    clients.clear();
+    assert_eq!(first_status(&mut rig.repeating(long, 10).await).await, None);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn small_answers_that_nobody_takes_are_charged() {
+    let (rig, mut clients) = (Rig::reading(|_| (Duration::ZERO, Ok("x".repeat(8_000).into()))), Vec::new());
+    for _ in 0..18 {
+        clients.push(rig.repeating(json!({ "method": "GET", "path": "/v1/spaces/s/docs/a" }), 1_000).await);
+        sleep(SECOND / 10).await;
+    }
+    for (client, expected) in [(17, 1..100), (0, 1_000..1_001)] {
+        let mut kept = 0;
+        for _ in 0..1_000 {
+            kept += usize::from(first_status(&mut clients[client]).await == Some(200));
+        }
+        assert!(expected.contains(&kept), "{kept} answers were kept for client {client}");
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn unfinished_webhooks_give_way_to_one_that_arrives() {
+    let (rig, mut unfinished) = (Rig::new(), Vec::new());
+    let delivery = |space: &str, length: usize, sent: usize| {
+        let headers = format!("X-Hub-Signature-256: sha256=00\r\nContent-Length: {length}");
+        format!("POST /v1/spaces/{space}/hooks/p/_s HTTP/1.1\r\n{headers}\r\n\r\n{}", " ".repeat(sent))
+    };
+    for sent in [262_143; 132].into_iter().chain([12_000; 70]) {
+        unfinished.push(rig.open(&delivery("nobody", 262_144, sent)).await);
+        sleep(SECOND / 1_000).await;
+    }
+    let _whole = rig.open(&delivery("real", 200_000, 200_000)).await;
+    sleep(SECOND).await;
+    assert_eq!(rig.node.calls.lock().first().map(Name::as_str), Some("real"));
+    assert_eq!(status(&mut unfinished[0]).await, 429);
+}
