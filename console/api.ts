@@ -31,6 +31,13 @@ export class Api {
     return new Api(this.token, AbortSignal.any([this.signal, signal]), this.tenant);
   }
 
+  /** No header can carry such a token, which `fetch` would report as it does a node that is down. */
+  checkToken(): void {
+    if (!/[^ -~]/.test(this.token)) return;
+    const message = "the token has a character that no token has, such as a curly quote";
+    throw new ApiError({ code: "unauthorized", message });
+  }
+
   /** For writes by an event's id, which no other tenant of the name can have. */
   async forPresentTenant(space: string): Promise<Api> {
     return new Api(this.token, this.signal, `${JSON.parse(await this.send("GET", space)).tenant}`);
@@ -38,11 +45,7 @@ export class Api {
 
   /** The body of the answer. The time starts again with each piece of it. */
   async send(method: string, path: string, timeoutMs = ANSWER_MS): Promise<string> {
-    // No header can carry it, which `fetch` would report as it does a node that is down.
-    if (/[^ -~]/.test(this.token)) {
-      const message = "the token has a character that no token has, such as a curly quote";
-      throw new ApiError({ code: "unauthorized", message });
-    }
+    this.checkToken();
     const headers = {
       authorization: `Bearer ${this.token}`,
       ...(this.tenant && { "tidewell-tenant": this.tenant }),

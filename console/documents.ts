@@ -1,6 +1,6 @@
 // The documents and derived values under a prefix, as they change.
 import { type Api, ApiError, type Doc } from "./api.js";
-import { badge, code, count, form, group, h, muted, note, row, table } from "./dom.js";
+import { badge, count, exactly, form, group, h, muted, note, row, table } from "./dom.js";
 import { json } from "./json.js";
 import { Pager } from "./pager.js";
 import { Panel, type View } from "./view.js";
@@ -28,14 +28,14 @@ class Rows {
 
 function docRow({ id, version, value, error }: Doc, isFresh: boolean) {
   const content = error ? group(badge(error.code, "bad"), ` ${error.message}`) : json(value);
-  const element = row(code(id), content, muted(String(version)));
+  const element = row(exactly(id), content, muted(String(version)));
   element.classList.toggle("fresh", isFresh);
   setTimeout(() => element.classList.remove("fresh"), FRESH_MS);
   return element;
 }
 
 /** In the API's order, which is that of code points. In UTF-16, surrogates come before some smaller ones. */
-const sortable = (id: string) => id.replace(/[\u{10000}-\u{10ffff}]/gu, "\uffff\uffff$&");
+export const sortable = (id: string) => id.replace(/[\u{10000}-\u{10ffff}]/gu, "\uffff\uffff$&");
 
 /** One more than a page, if there are more. */
 function firstOf(docs: Iterable<Doc>, after: string) {

@@ -3,13 +3,11 @@
 export type Child = Node | string | false | undefined;
 type Attributes = Record<string, string | number>;
 
+const spelt = (text: string): string =>
+  text.replace(/./gs, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`);
+
 /** These would reorder the text around them unseen, so they are spelt out. */
-function visible(text: string): string {
-  return text.replace(
-    /\p{Bidi_Control}/gu,
-    (mark) => `\\u${mark.charCodeAt(0).toString(16).padStart(4, "0")}`,
-  );
-}
+const visible = (text: string): string => text.replace(/\p{Bidi_Control}/gu, spelt);
 
 function fill<Made extends Element>(element: Made, attributes: Attributes, children: Child[]): Made {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
@@ -31,6 +29,15 @@ export function svg(tag: keyof SVGElementTagNameMap, attributes: Attributes = {}
 
 export const code = (text: Child) => h("code", {}, text);
 export const muted = (text: string) => h("span", { class: "muted" }, text);
+/** An id. What leaves no mark of its own is spelt out, in another colour, so that no two ids look the same for it. */
+export const exactly = (id: string) =>
+  h(
+    "code",
+    {},
+    ...id
+      .split(/((?! )[\p{C}\p{Z}\p{DI}]|(?<!\S) | (?!\S))/u)
+      .map((part, at) => (at % 2 ? muted(spelt(part)) : part)),
+  );
 export const empty = (text: string) => h("p", { class: "empty" }, text);
 export const note = (text: string) => h("p", { class: "note" }, text);
 export const group = (...children: Child[]) => h("div", {}, ...children);

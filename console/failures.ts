@@ -3,7 +3,7 @@ import { type Api, ApiError, type Doc, type Problem } from "./api.js";
 import { badge, button, code, count, empty, folded, group, h, muted, note, time } from "./dom.js";
 import { type Cause, drawCause } from "./events.js";
 import { json } from "./json.js";
-import { ListPanel } from "./pager.js";
+import { byText, ListPanel } from "./pager.js";
 import { describe, type View } from "./view.js";
 
 type Failure = Record<"id" | "program" | "stream", string> & {
@@ -75,7 +75,7 @@ async function failingValues(api: Api, space: string) {
 }
 
 export const failures: View = (api, space) => {
-  const outcome = h("span", { class: "muted", role: "status" });
+  const outcome = h("span", { class: "muted outcome", role: "status" });
   const textOf = ({ id, target, program, stream, payload, error, cause }: Failure) =>
     [
       id,
@@ -87,7 +87,13 @@ export const failures: View = (api, space) => {
     ].join("\n");
   const list = new ListPanel(
     api,
-    { title: "Failures", path: `${space}/failures`, field: "failures", size: MOST_FAILURES, textOf },
+    {
+      title: "Failures",
+      path: `${space}/failures`,
+      field: "failures",
+      size: MOST_FAILURES,
+      finder: byText(textOf),
+    },
     outcome,
   );
   const { panel } = list;

@@ -1,7 +1,8 @@
 // The dependency graph, in columns: each derived value stands to the right of all that it read.
 import type { Api } from "./api.js";
+import { sortable } from "./documents.js";
 import { code, count, empty, folded, group, h, note, shorten, svg } from "./dom.js";
-import { ListPanel } from "./pager.js";
+import { contains, ListPanel } from "./pager.js";
 
 type Listing = { prefix: string; above: string | null; below: string | null };
 type Input = { id: string } | Listing;
@@ -131,6 +132,36 @@ function drawGraph(shown: Derived[], nodes: Derived[], isWhole: boolean) {
   );
 }
 
+function covers(input: Input, id: string): boolean {
+  if ("id" in input || !id.startsWith(input.prefix) || (id.startsWith("@") && !input.prefix)) return false;
+  const { above, below } = input;
+  return (
+    (above === null || sortable(id) > sortable(above)) && (below === null || sortable(id) < sortable(below))
+  );
+}
+
+/** Tests whether a value has this text in its id, or depends on what has, however indirectly. That takes the whole graph. */
+async function dependsOn(api: Api, path: string, search: string): Promise<(node: Derived) => boolean> {
+  const [found, readers] = [new Set<string>(), new Map<string, Set<string>>()];
+  for (let after: string | null = ""; after !== null; ) {
+    const page: { nodes: Derived[]; next: string | null } = await api.get(
+      `${path}?${new URLSearchParams({ limit: "1000", after })}`,
+    );
+    for (const { id, inputs } of page.nodes) {
+      if (
+        contains([id, ...inputs.flatMap(linesOf)].join("\n"), search) ||
+        inputs.some((input) => covers(input, search))
+      )
+        found.add(id);
+      for (const input of inputs)
+        if ("id" in input) readers.set(input.id, (readers.get(input.id) ?? new Set<string>()).add(id));
+    }
+    after = page.next;
+  }
+  for (const id of found) for (const reader of readers.get(id) ?? []) found.add(reader);
+  return ({ id }) => found.has(id);
+}
+
 export function dependencyGraph(api: Api, space: string) {
   const list = new ListPanel<Derived>(api, {
     title: "Dependency graph",
@@ -138,7 +169,7 @@ export function dependencyGraph(api: Api, space: string) {
     field: "nodes",
     size: MOST_DERIVED,
     readsAhead: true,
-    textOf: ({ id, inputs }) => [id, ...inputs.flatMap(linesOf)].join("\n"),
+    finder: (search) => dependsOn(api, `${space}/graph`, search),
   });
   const follow = async () =>
     list.panel.show(await list.load(), (found) =>

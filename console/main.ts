@@ -11,7 +11,7 @@ import { overview } from "./overview.js";
 import { programs } from "./programs.js";
 import { spaces } from "./spaces.js";
 import { topSpaces, usage } from "./usage.js";
-import type { View } from "./view.js";
+import { followTenant, type View } from "./view.js";
 
 const SPACE_VIEWS = {
   Overview: overview,
@@ -111,10 +111,12 @@ function render(): void {
   const space = place.get("space") || spaceOf(token) || "";
   const wanted = VIEWS.find(([name]) => name.toLowerCase() === place.get("view"));
   const [name, view] = wanted ?? (spaceOf(token) ? ["Overview", overview] : ["Spaces", spaces]);
+  const [api, path] = [new Api(token, leaving.signal), `/v1/spaces/${space}`];
+  if (name in SPACE_VIEWS && NAME.test(space) && !spaceOf(token)) void followTenant(api, path, render);
   const panels =
     name in SPACE_VIEWS && !NAME.test(space)
       ? [empty(space ? `"${space}" is not the name of a space.` : "Type the name of a space to look at.")]
-      : view(new Api(token, leaving.signal), `/v1/spaces/${space}`, space);
+      : view(api, path, space);
   document.title = `${name} · tidewell`;
   document.body.replaceChildren(navigation(name, space), h("main", {}, ...panels));
 }

@@ -52,6 +52,14 @@ export class Pager<Place> {
 /** One of the API's pages, and how many of its matches earlier pages have shown. */
 type Place = { after: string; skip: number };
 
+type Test<Item> = (item: Item) => boolean;
+
+export const byText =
+  <Item>(textOf: (item: Item) => string) =>
+  (search: string): Test<Item> =>
+  (item) =>
+    contains(textOf(item), search);
+
 export type List<Item> = {
   title: string;
   path: string;
@@ -60,8 +68,8 @@ export type List<Item> = {
   size: number;
   /** Whether it needs the items around those of its page too. */
   readsAhead?: boolean;
-  /** What a search looks through. */
-  textOf(item: Item): string;
+  /** Gives the test for the items that a search finds. */
+  finder(search: string): Test<Item> | Promise<Test<Item>>;
 };
 
 export type Found<Item> = { items: Item[]; read: Item[]; hasReadAll: boolean; next?: Place; search: string };
@@ -85,10 +93,11 @@ export class ListPanel<Item> {
   }
 
   async load(): Promise<Found<Item>> {
-    const { path, field, size, readsAhead, textOf } = this.list;
+    const { path, field, size, readsAhead, finder } = this.list;
     const search = this.#search;
     const limit = `${search || readsAhead ? LARGE_PAGE : size}`;
     const first = this.pager.place ?? { after: "", skip: 0 };
+    const isFound = search && (await finder(search));
     const found: Found<Item> = { items: [], read: [], hasReadAll: false, next: first, search };
     for (
       let pages = search ? PAGES_SEARCHED : 1;
@@ -100,7 +109,7 @@ export class ListPanel<Item> {
         `${path}?${new URLSearchParams({ limit, after })}`,
       );
       const read = page[field] as Item[];
-      const matches = search ? read.filter((item) => contains(textOf(item), search)) : read;
+      const matches = isFound ? read.filter(isFound) : read;
       const end: number = skip + size - found.items.length;
       found.items.push(...matches.slice(skip, end));
       if (readsAhead) found.read.push(...read);

@@ -2,7 +2,7 @@
 import { badge, code, group, h, muted, row, table } from "./dom.js";
 import { dependencyGraph } from "./graph.js";
 import { json } from "./json.js";
-import { ListPanel } from "./pager.js";
+import { byText, ListPanel } from "./pager.js";
 import type { View } from "./view.js";
 
 type Program = Record<"streams" | "derived" | "onChange" | "acceptFrom", string[]> & {
@@ -46,8 +46,9 @@ export const programs: View = (api, space) => {
     path: `${space}/programs`,
     field: "programs",
     size: MOST_PROGRAMS,
-    textOf: (it) =>
+    finder: byText((it) =>
       [it.name, it.code, it.streams, it.derived, it.onChange, it.can, it.paused && "paused"].join("\n"),
+    ),
   });
   const follow = async () =>
     list.panel.show(await list.load(), (found) =>

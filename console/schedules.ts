@@ -1,7 +1,7 @@
 // The next tick of each of a space's schedules.
 import type { Api } from "./api.js";
 import { code, group, row, table } from "./dom.js";
-import { ListPanel } from "./pager.js";
+import { byText, ListPanel } from "./pager.js";
 
 type Tick = Record<"program" | "stream" | "cron" | "timeZone", string> & { dueAt: number };
 
@@ -19,7 +19,7 @@ export function schedules(api: Api, space: string) {
     path: `${space}/schedules`,
     field: "schedules",
     size: MOST_SCHEDULES,
-    textOf: (it) => [it.program, it.stream, it.cron, it.timeZone].join("\n"),
+    finder: byText((it) => [it.program, it.stream, it.cron, it.timeZone].join("\n")),
   });
   return list.panel.repeat(api.signal, async () =>
     list.panel.show(await list.load(), (found) =>

@@ -1,13 +1,13 @@
 // Spaces or programs, ranked by what they have used.
 import { address } from "./address.js";
-import type { Api } from "./api.js";
+import { type Api, ApiError } from "./api.js";
 import { badge, choice, count, duration, group, h, muted, note, row, size, table } from "./dom.js";
 import { contains, Pager, searchBox } from "./pager.js";
 import { Panel, type View } from "./view.js";
 
 type Figure =
   "tenant" | "runs" | "failed" | "queries" | "failedQueries" | "cpuMs" | "requests" | "bytesWritten";
-type Line = Record<Figure, number> & { space: string; program?: string };
+type Line = Record<Figure, number> & { space: string; program?: string; isDeleted?: boolean };
 
 const PAGE = 50;
 const HOUR_MS = 3_600_000;
@@ -19,12 +19,16 @@ const RANKS = {
 };
 const HEADINGS = ["CPU", "Runs", "Failed", "Queries", "Failed queries", "Requests", "Written"];
 
-function cells({ space, tenant, program, ...used }: Line) {
+function cells({ space, tenant, program, isDeleted, ...used }: Line) {
   const failures = (number: number) => (number > 0 ? badge(count(number), "bad") : "0");
   return row(
     program
       ? h("b", {}, program)
-      : group(h("a", { href: address("Usage", space) }, space), tenant > 0 && muted(` tenant ${tenant}`)),
+      : group(
+          isDeleted ? space : h("a", { href: address("Usage", space) }, space),
+          (tenant > 0 || isDeleted) && muted(` tenant ${tenant} `),
+          isDeleted && badge("deleted"),
+        ),
     duration(used.cpuMs),
     count(used.runs),
     failures(used.failed),
@@ -48,13 +52,20 @@ async function readAll(api: Api, path: string, from: number): Promise<Line[]> {
   return lines;
 }
 
-/** It has all lines, so only another period needs a new request. */
+/** A deleted space's usage stays, also while its name's next tenant has none. */
+async function withFate(api: Api, line: Line): Promise<Line> {
+  if (line.program) return line;
+  const { tenant, deleting } = JSON.parse(await api.send("GET", `/v1/spaces/${line.space}`));
+  return { ...line, isDeleted: deleting || tenant !== line.tenant };
+}
+
+/** It has all lines, so only another period needs them read again. */
 function ranking(api: Api, title: string, path: string, heading: string, pauseMs: number) {
   let lines: Line[] | undefined;
-  let search = "";
+  let [search, turns] = ["", 0];
   const pager = new Pager<number>(() => {
     panel.clear();
-    show();
+    show().catch(() => panel.refresh());
   });
   const rank = choice("Rank", Object.keys(RANKS), () => pager.restart());
   const period = choice("Period", Object.keys(HOURS), () => {
@@ -68,13 +79,16 @@ function ranking(api: Api, title: string, path: string, heading: string, pauseMs
   });
   const panel: Panel = new Panel(title, rank, period, box);
 
-  function show() {
+  async function show() {
+    const turn = ++turns;
     if (!lines) return;
     const weight = RANKS[rank.value as keyof typeof RANKS];
     const ranked = lines.filter((line) => contains(line.program ?? line.space, search));
     ranked.sort((one, other) => weight(other) - weight(one) || other.cpuMs - one.cpuMs);
     const end = (pager.place ?? 0) + PAGE;
-    const page = { shown: ranked.slice(end - PAGE, end), next: ranked.length > end ? end : undefined };
+    const shown = await Promise.all(ranked.slice(end - PAGE, end).map((line) => withFate(api, line)));
+    if (turn !== turns) return;
+    const page = { shown, next: ranked.length > end ? end : undefined };
     panel.showUnlessInUse(page, ({ shown, next }) =>
       group(
         table(
@@ -92,9 +106,12 @@ function ranking(api: Api, title: string, path: string, heading: string, pauseMs
 
   const follow = async () => {
     const asked = period.value as keyof typeof HOURS;
-    const read = await readAll(api, path, Date.now() - HOURS[asked] * HOUR_MS);
+    const read = await readAll(api, path, Date.now() - HOURS[asked] * HOUR_MS).catch((error) => {
+      if (error instanceof ApiError) lines = undefined;
+      throw error;
+    });
     if (asked === period.value) lines = read;
-    show();
+    await show();
   };
   return panel.repeat(api.signal, follow, pauseMs);
 }

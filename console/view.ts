@@ -68,8 +68,12 @@ export class Panel {
         } catch (error) {
           if (signal.aborted) return;
           this.#problem.textContent = describe(error);
+          const code = error instanceof ApiError ? error.code : "";
+          // What it last had may be of a space that has been deleted.
+          if (["unauthorized", "not_found"].includes(code))
+            [this.#shown, this.#pause.textContent] = [undefined, ""];
           if (this.#shown === undefined) this.#body.replaceChildren();
-          if (error instanceof ApiError && ["unauthorized", "forbidden"].includes(error.code)) return;
+          if (["unauthorized", "forbidden"].includes(code)) return;
         }
         await Promise.race([woken, pause(pauseMs)]);
       }
@@ -81,6 +85,15 @@ export class Panel {
   /** Cuts the pause short. */
   refresh(): void {
     this.#wake();
+  }
+}
+
+/** Calls `onChange` once the space's name has another tenant. A user's token is refused by then. */
+export async function followTenant(api: Api, space: string, onChange: () => void): Promise<void> {
+  for (let first: number | undefined; !api.signal.aborted; await pause(POLL_MS)) {
+    const { tenant } = await api.get<{ tenant?: number }>(space).catch(() => ({ tenant: first }));
+    first ??= tenant;
+    if (JSON.stringify(tenant) !== JSON.stringify(first)) return onChange();
   }
 }
 

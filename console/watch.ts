@@ -19,6 +19,7 @@ export class NeverOpened extends Error {}
 
 /** Fails as soon as it cannot tell that `listener` has the newest state. */
 export async function watch(api: Api, subject: Subject, listener: Listener): Promise<never> {
+  api.checkToken();
   const end = new AbortController();
   const ending = api.until(end.signal);
   try {

@@ -3,7 +3,7 @@ import { type HandlerContext, type Key, type Page, program } from "tidewell";
 
 const STATES = ["open", "snoozed", "done"] as const;
 const MOST_FOUND = 30;
-const MOST_SEARCHED = 1000;
+const SEARCHED_AT_ONCE = 200;
 
 export type State = (typeof STATES)[number];
 export type Issue = { number: number; title: string; author: string; state: State; votes: number };
@@ -62,12 +62,19 @@ export default program({
     /** Each word of `text` must begin one of the title's. The index finds those for the longest. */
     search(ctx, { text }: { text: string }) {
       const [longest, ...others] = wordsOf(text).sort((a, b) => b.length - a.length);
-      if (!longest) return [];
-      const entries = ctx.index("byWord").list<Issue>([], { startsWith: longest, limit: MOST_SEARCHED });
-      return [...new Map(entries.map((entry) => [entry.id, rowOf(entry)])).values()]
-        .filter(({ title }) => others.every((start) => wordsOf(title).some((word) => word.startsWith(start))))
-        .sort((a, b) => b.number - a.number)
-        .slice(0, MOST_FOUND);
+      const hasOthers = ({ title }: Issue) =>
+        others.every((start) => wordsOf(title).some((word) => word.startsWith(start)));
+      const found = new Map<string, ReturnType<typeof rowOf>>();
+      for (let after: Page["after"]; longest && found.size <= MOST_FOUND; ) {
+        const entries = ctx
+          .index("byWord")
+          .list<Issue>([], { startsWith: longest, after, limit: SEARCHED_AT_ONCE });
+        for (const entry of entries) if (hasOthers(entry.value)) found.set(entry.id, rowOf(entry));
+        if (entries.length < SEARCHED_AT_ONCE) break;
+        after = entries.at(-1);
+      }
+      const rows = [...found.values()].sort((a, b) => b.number - a.number);
+      return { rows: rows.slice(0, MOST_FOUND), hasMore: rows.length > MOST_FOUND };
     },
   },
 });

@@ -119,7 +119,7 @@ test("a click hits the row that was pointed at, and the list catches up even if 
   assert.equal((await tracker.get("counts")).done, 2);
 });
 
-test("the demo keeps a title that it cannot send, and is not live while its nodes are silent", async (t) => {
+test("the demo keeps a title that is refused, drops its alarm for one that arrives late, and is not live while its nodes are silent", async (t) => {
   const [{ demoUrl, client }, open] = [await startDemo(t), await browse(t)];
   const [page, long] = [await open(demoUrl), "A long story. ".repeat(10).trim()];
   const status = (text: string) => page.getByRole("status").getByText(text).waitFor();
@@ -134,14 +134,65 @@ test("the demo keeps a title that it cannot send, and is not live while its node
   await sees(page, "Issues", "From the tunnelsaving", "open 25");
   await status("connecting");
   await page.getByText("No answer came").waitFor();
-  assert.equal(await page.getByLabel("Title").inputValue(), "From the tunnel");
   await photograph(page, "demo-offline");
   await page.unrouteAll();
-  await press(page, "Add issue");
+  await page.getByText("No answer came").waitFor({ state: "detached" });
+  assert.equal(await page.getByLabel("Title").inputValue(), "");
   await add(page, "From the station");
   await sees(page, "Issues", "From the tunnel#", "From the station#", "open 26");
   await status("live");
   assert.equal(await client.get("last-issue"), 26);
+});
+
+test("the search finds an old issue behind many with one of its words, and says when it shows only some", async (t) => {
+  const [{ demoUrl, client }, open] = [await startDemo(t), await browse(t)];
+  const made = (number: number) => ({
+    number,
+    title: number > 100 ? "Quarterly" : "Quarterly skips",
+    author: "ada",
+    state: "open",
+    votes: 0,
+  });
+  await client.commit({
+    set: Object.fromEntries(Array.from({ length: 1100 }, (_, n) => [`issues/q${n}`, made(100 + n)])),
+  });
+  const page = await open(demoUrl);
+  await page.getByLabel("Search").fill("quarterly");
+  await sees(page, "Issues", "#1199", "More issues match");
+  await page.getByLabel("Search").fill("quarterly skips");
+  await sees(page, "Issues", "Quarterly skips#100");
+  assert.equal(await page.getByText("More issues match").count(), 0);
+});
+
+test("while a search loads, it says so, and edits and additions keep their order", async (t) => {
+  const [{ demoUrl, client, tracker }, open] = [await startDemo(t), await browse(t)];
+  const page = await open("about:blank");
+  let [isLosing, delayMs] = [false, 1500];
+  await page.routeWebSocket(/connect/, (socket) => {
+    const node = socket.connectToServer();
+    socket.onMessage((text) => isLosing || node.send(text));
+  });
+  // Each post would overtake those before it.
+  await page.route("**/streams/**", (route) => {
+    delayMs -= 300;
+    return sleep(Math.max(delayMs, 0)).then(() => route.continue());
+  });
+  await page.goto(demoUrl);
+  await page.getByLabel("Search").fill("passk");
+  await lists(page, 1);
+  isLosing = true;
+  await page.getByLabel("Search").fill("passkey");
+  await sees(page, "Issues", "passkey", "Loading…");
+  await sleep(200);
+  await issue(page, "passkey").getByRole("button", { name: "Snooze" }).click();
+  await issue(page, "passkey").getByLabel("Done").click();
+  for (const title of ["first", "second"]) await add(page, title);
+  await eventually("both additions", async () => (await client.get("last-issue")) === 26);
+  const newest = await tracker.query("list", { state: "open", page: { limit: 2 } });
+  assert.deepEqual(
+    [(await client.get("issues/23")).state, ...newest.map(({ title }) => title)],
+    ["done", "second", "first"],
+  );
 });
 
 for (const way of ["a WebSocket", "HTTP"]) {

@@ -7,6 +7,7 @@ import { join } from "node:path";
 import { pipeline } from "node:stream";
 import { after, type TestContext, test } from "node:test";
 import type { Page } from "playwright-core";
+import { Admin } from "../../sdk/src/server.js";
 import { Cluster, eventually, ROOT } from "../../sdk/test/support.js";
 import { browse, region, sees } from "./browser.js";
 
@@ -186,4 +187,82 @@ test("updates that have queued up are drawn together, and not as live once their
 
   await page.evaluate("update(501); socket.onclose({}); new Promise((done) => setTimeout(done, 500))");
   assert.match(await textOf(page, "Documents"), /Not current/);
+});
+
+const FAILING = { source: "export default { on: { fail(ctx, what) { throw new Error(what); } } };" };
+const newAdmin = () => new Admin({ url: node, token: cluster.token });
+
+test("nothing of a deleted tenant stays on screen, even under the pointer, and the ranking marks it", async (t) => {
+  const [space, open] = ["leaving", await browse(t)];
+  await newAdmin().deploy(space, "former", FAILING);
+  const { id } = await cluster.client(space).program("former").post("fail", "former");
+  const tabs: [Page, string][] = [];
+  for (const token of [cluster.token, await tokenFor(space, "operate")]) {
+    for (const name of ["Failures", "Usage", "Causes"]) {
+      const page = await open(`${address(name.toLowerCase(), space, token)}&event=${id}`);
+      await page.locator("tr, article").filter({ hasText: "former" }).hover();
+      tabs.push([page, name]);
+    }
+  }
+  await newAdmin().deleteSpace(space);
+  await newAdmin().deploy(space, "next", FAILING);
+  for (const [page, name] of tabs) {
+    await eventually(
+      `${name} to be cleared`,
+      async () => !/former/.test(`${await page.locator(".body").textContent()}`),
+    );
+  }
+  await sees(await open(address("ranking", "")), "Ranking", "leaving tenant 0 deleted");
+});
+
+test("the graph's search finds all that depends on a document, through listings, indexes and other values", async (t) => {
+  const source = `export default {
+    indexes: { all: { prefix: "people/", key: (age) => [age] } },
+    derive: {
+      above: (ctx) => ctx.get("@p/listed"),
+      counted: (ctx) => ctx.index("all").count(),
+      first: (ctx) => ctx.list("people/", { limit: 1 }).length,
+      listed: (ctx) => ctx.list("people/").length,
+    },
+  };`;
+  await cluster.client("readers").commit({ set: { "people/1": 1, "people/2": 2, "people/41": 3 } });
+  await newAdmin().deploy("readers", "p", { source });
+  const page = await visit(t, "programs", "readers");
+  await page.getByLabel("Search dependency graph").fill("people/41");
+  await page.keyboard.press("Enter");
+  const found = async () => (await page.locator(".derived title").allTextContents()).sort().join();
+  await eventually("its readers", async () => (await found()) === "@p/#all,@p/above,@p/counted,@p/listed");
+});
+
+test("ids that differ only in what leaves no mark look different", async (t) => {
+  const ids = ["a", "a\0", "a\n", "a ", "a b", "a\u200b"];
+  await cluster.client("alike").commit({ set: Object.fromEntries(ids.map((id) => [id, 1])) });
+  const page = await visit(t, "documents", "alike");
+  await sees(page, "Documents", "Showing 6");
+  assert.deepEqual(await page.locator("td:first-child").allTextContents(), [
+    "a",
+    "a\\u0000",
+    "a\\u000a",
+    "a\\u0020",
+    "a b",
+    "a\\u200b",
+  ]);
+  await sees(await visit(t, "documents", "alike", `“${cluster.token}”`), "Documents", "curly quote");
+});
+
+test("on a phone, a failure's stack stays open, and its buttons and their outcome stay in sight", async (t) => {
+  const [space, name] = ["phone", "p".repeat(123)];
+  await newAdmin().deploy(space, name, FAILING);
+  const fail = (what: string) => cluster.client(space).program(name).post("fail", what);
+  await fail("first");
+  const page = await visit(t, "failures", space);
+  await page.setViewportSize({ width: 360, height: 800 });
+  await page.locator("summary").dispatchEvent("click");
+  await fail("second");
+  await sees(page, "Failures", "second");
+  assert.deepEqual(await page.locator("details[open] summary").allTextContents(), ["first"]);
+  const box = await page.getByRole("button", { name: "Dismiss" }).first().boundingBox();
+  assert.ok(box && box.x + box.width < 360);
+  await page.getByRole("button", { name: "Retry" }).first().click();
+  assert.ok(await page.getByText("Queued again").evaluate((it) => it.scrollWidth <= it.clientWidth));
 });

@@ -20,14 +20,14 @@ export function added({ id, title }: { id: string; title: string }): Edit {
 
 export function voted({ id }: { id: string }): Edit {
   const vote = changing(id, ({ votes }) => ({ votes: votes + 1 }));
-  return { query: { list: vote, search: vote } };
+  return { query: { list: vote, search: (found) => ({ ...found, rows: vote(found.rows) }) } };
 }
 
 export function moved({ id, state: from }: Row, to: State): Edit {
   return {
     query: {
       list: (rows, { state }) => rows.filter((row) => row.id !== id || state === to),
-      search: changing(id, () => ({ state: to })),
+      search: (found) => ({ ...found, rows: changing(id, () => ({ state: to }))(found.rows) }),
     },
     derive: { counts: (counts) => ({ ...counts, [from]: counts[from] - 1, [to]: counts[to] + 1 }) },
   };

@@ -2,15 +2,15 @@ import { memo } from "react";
 import { type Status, useCall, usePages, useQuery } from "tidewell/react";
 import type { State } from "../tracker.js";
 import { moved, type Row, voted } from "./edits.js";
-import type { Complain } from "./problems.js";
+import type { Save } from "./problems.js";
 import { tracker } from "./session.js";
 import { useSteadyRows } from "./steady.js";
 
-export function List({ state, complain }: { state: State; complain: Complain }) {
+export function List({ state, save }: { state: State; save: Save }) {
   const { rows, hasMore, loadMore, ...status } = usePages(tracker, "list", { state }, { pageSize: 10 });
   return (
     <>
-      <Issues rows={rows} status={status} complain={complain} none={`Nothing is ${state}.`} />
+      <Issues rows={rows} status={status} save={save} none={`Nothing is ${state}.`} />
       {hasMore && (
         <button type="button" className="more" disabled={status.isLoading} onClick={loadMore}>
           Show more
@@ -20,29 +20,40 @@ export function List({ state, complain }: { state: State; complain: Complain }) 
   );
 }
 
-export function Found({ text, complain }: { text: string; complain: Complain }) {
-  const { value = [], ...status } = useQuery(tracker, "search", { text }, { keepPrevious: true });
-  return <Issues rows={value} status={status} complain={complain} none="No issue has these words." />;
+export function Found({ text, save }: { text: string; save: Save }) {
+  const { value, ...status } = useQuery(tracker, "search", { text }, { keepPrevious: true });
+  return (
+    <>
+      <Issues rows={value?.rows ?? []} status={status} save={save} none="No issue has these words." />
+      {value?.hasMore && !status.isLoading && (
+        <p className="note">More issues match. Add a word to narrow them down.</p>
+      )}
+    </>
+  );
 }
 
 function Issues({
   rows,
   status,
   none,
-  complain,
+  save,
 }: {
   rows: readonly Row[];
   status: Status;
   none: string;
-  complain: Complain;
+  save: Save;
 }) {
   const steady = useSteadyRows(rows);
-  const note = status.error?.message ?? (rows.length === 0 && (status.isLoading ? "Loading…" : none));
+  const note = status.error?.message ?? (status.isLoading ? "Loading…" : rows.length === 0 && none);
   return (
     <>
-      <ul className={steady.isPaused ? "paused" : undefined} onPointerMove={steady.onPointerMove}>
+      <ul
+        aria-busy={status.isLoading}
+        className={steady.isPaused ? "paused" : undefined}
+        onPointerMove={steady.onPointerMove}
+      >
         {steady.rows.map((row) => (
-          <Issue key={row.id} row={row} hasGone={steady.hasGone(row)} complain={complain} />
+          <Issue key={row.id} row={row} hasGone={steady.hasGone(row)} save={save} />
         ))}
       </ul>
       {note && <p className="note">{note}</p>}
@@ -50,13 +61,12 @@ function Issues({
   );
 }
 
-const Issue = memo(({ row, hasGone, complain }: { row: Row; hasGone: boolean; complain: Complain }) => {
+const Issue = memo(({ row, hasGone, save }: { row: Row; hasGone: boolean; save: Save }) => {
   const { id, number, title, author, state, votes } = row;
   const vote = useCall(tracker, "vote", { optimistic: voted });
-  const fail = (error: Error) => complain(title, error);
   const toggle = (other: State) => {
     const to = state === other ? "open" : other;
-    tracker.call("move", { id, state: to }, { optimistic: moved(row, to) }).catch(fail);
+    void save(title, (key) => tracker.call("move", { id, state: to }, { key, optimistic: moved(row, to) }));
   };
   return (
     <li className={hasGone ? "gone" : state} inert={hasGone || number === 0}>
@@ -75,7 +85,7 @@ const Issue = memo(({ row, hasGone, complain }: { row: Row; hasGone: boolean; co
         type="button"
         className="votes"
         aria-label={`Vote, ${votes} so far`}
-        onClick={() => vote.call({ id }).catch(fail)}
+        onClick={() => save(title, (key) => vote.call({ id }, { key }))}
       >
         {votes}
       </button>

@@ -11,7 +11,7 @@ import { client, tracker } from "./session.js";
 const STATES: State[] = ["open", "snoozed", "done"];
 const PROBE_MS = 3000;
 
-/** A quiet watch takes 35 s to notice a node that hangs. */
+/** A quiet watch takes up to 10 s to notice a node that hangs. */
 function useIsAnswered(): boolean {
   const [isAnswered, setIsAnswered] = useState(true);
   useEffect(() => {
@@ -25,7 +25,7 @@ function useIsAnswered(): boolean {
 function App() {
   const [state, setState] = useState<State>("open");
   const [text, setText] = useState("");
-  const [problems, complain] = useProblems();
+  const [problems, save] = useProblems();
   const counts = useDerived(tracker, "counts");
   const status = useIsAnswered() && counts.isLive ? "live" : "connecting";
   const words = text.trim();
@@ -47,7 +47,7 @@ function App() {
           wakes.
         </p>
       </header>
-      <Composer complain={complain} />
+      <Composer save={save} />
       <aside>{problems}</aside>
       <section aria-label="Issues">
         <nav>
@@ -65,7 +65,7 @@ function App() {
             onChange={({ target }) => setText(target.value)}
           />
         </nav>
-        {words ? <Found text={words} complain={complain} /> : <List state={state} complain={complain} />}
+        {words ? <Found text={words} save={save} /> : <List state={state} save={save} />}
       </section>
     </>
   );

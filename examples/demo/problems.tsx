@@ -1,30 +1,47 @@
 import { type ReactNode, useCallback, useState } from "react";
 import { PendingError, RejectedError, UnavailableError } from "tidewell";
 
-export type Complain = (title: string, error: Error) => void;
+/** Repeats a call under one key until its outcome is known. Says whether it succeeded. */
+export type Save = (title: string, call: (key: string) => Promise<unknown>) => Promise<boolean>;
+
+type Problem = { key: string; title: string; error: Error };
+
+const PAUSE_MS = 1000;
+
+const isOpen = (error: unknown) => error instanceof UnavailableError || error instanceof PendingError;
 
 function describe(error: Error): string {
-  if (error instanceof UnavailableError || error instanceof PendingError)
-    return "No answer came in time. It is sent again until one does";
+  if (isOpen(error)) return "No answer came in time. It is sent again until one does";
   return `Not saved: ${error instanceof RejectedError ? error.reason.replaceAll("_", " ") : error.message}`;
 }
 
-/** Each stays, with its issue's title, until it is dismissed. */
-export function useProblems(): [ReactNode, Complain] {
-  const [problems, setProblems] = useState<[title: string, error: Error][]>([]);
-  const complain: Complain = useCallback(
-    (title, error) => setProblems((all) => [...new Map(all).set(title, error)]),
-    [],
+/** Each stays, with its issue's title, until it is dismissed or its call has succeeded after all. */
+export function useProblems(): [ReactNode, Save] {
+  const [problems, setProblems] = useState<Problem[]>([]);
+  const dismiss = useCallback((key: string) => setProblems((all) => all.filter((it) => it.key !== key)), []);
+  const save: Save = useCallback(
+    async (title, call) => {
+      for (const key = crypto.randomUUID(); ; await new Promise((resolve) => setTimeout(resolve, PAUSE_MS))) {
+        try {
+          await call(key).finally(() => dismiss(key));
+          return true;
+        } catch (error) {
+          setProblems((all) => [...all, { key, title, error: error as Error }]);
+          if (!isOpen(error)) return false;
+        }
+      }
+    },
+    [dismiss],
   );
-  const shown = problems.map(([title, error]) => (
-    <p key={title} role="alert">
+  const shown = problems.map(({ key, title, error }) => (
+    <p key={key} role="alert">
       <span>
         <strong>{describe(error)}.</strong> {title}
       </span>
-      <button type="button" onClick={() => setProblems(problems.filter(([it]) => it !== title))}>
+      <button type="button" onClick={() => dismiss(key)}>
         Dismiss
       </button>
     </p>
   ));
-  return [shown, complain];
+  return [shown, save];
 }
