@@ -1,5 +1,13 @@
 //! The `tidewell` command.
 
+/// These replace the standard macros, which panic once standard error has no reader.
+macro_rules! eprint {
+    ($($text:tt)+) => { drop(std::io::Write::write_fmt(&mut std::io::stderr(), format_args!($($text)+))) };
+}
+macro_rules! eprintln {
+    ($($text:tt)+) => { eprint!("{}\n", format_args!($($text)+)) };
+}
+
 mod client;
 mod commands;
 mod dev;

@@ -26,6 +26,14 @@ pub fn end_when_reader_leaves() {
     ENDS_WITH_READER.store(true, Ordering::Relaxed);
 }
 
+/// For such a command while it has nothing to write.
+pub fn check_reader() -> Result<()> {
+    let mut output = libc::pollfd { fd: libc::STDOUT_FILENO, events: 0, revents: 0 };
+    // SAFETY: the array has the one element that is stated, and outlives the call.
+    let has_left = unsafe { libc::poll(&mut output, 1, 0) } > 0;
+    if has_left && ENDS_WITH_READER.load(Ordering::Relaxed) { Err(ReaderLeft.into()) } else { Ok(()) }
+}
+
 /// In one write, or a reader that has had all the text could leave before the line's end.
 pub fn line(text: impl Display) -> Result<()> {
     match io::stdout().write_all(format!("{text}\n").as_bytes()) {

@@ -1,6 +1,7 @@
 //! The commands' client of the HTTP API. It never turns a user's JSON into numbers, so none is rounded.
 
 pub mod cluster;
+mod key;
 mod lookout;
 mod proxy;
 mod reply;
@@ -22,9 +23,10 @@ use ureq::Agent;
 use ureq::http::{Method, Uri};
 use ureq::tls::{RootCerts, TlsConfig};
 
+pub use self::key::{Key, fresh_key};
 use self::lookout::{Lookout, Silent};
 pub use self::reply::{NoAnswer, Refusal, Reply, is_refusal};
-pub use self::request::{Request, encode, fresh_key, plain_id};
+pub use self::request::{Request, encode, plain_id};
 use self::tenants::Tenants;
 use crate::output;
 
@@ -124,12 +126,24 @@ impl Client {
                 }
                 reply => return reply,
             }
+            output::check_reader()?;
             std::thread::sleep(OUTAGE_PAUSE);
         }
     }
 
     /// Tries node after node until one gives a final answer, but only while that is safe.
     pub fn send(&self, request: &Request) -> Result<Reply> {
+        let reply = self.send_under_one_key(request);
+        let Some(key) = &request.key else { return reply };
+        // This machine's clock is behind by the retention.
+        if reply.as_ref().ok().and_then(Reply::date_for_a_new_key).is_some_and(|date| key.redate(date)) {
+            return self.send_under_one_key(request);
+        }
+        key.settle();
+        reply
+    }
+
+    fn send_under_one_key(&self, request: &Request) -> Result<Reply> {
         self.learn_tenant(request)?;
         if !request.may_repeat() && self.urls.len() > 1 {
             // It cannot be moved once it is sent.
@@ -241,7 +255,7 @@ impl Client {
             .uri(format!("{url}{}", request.path))
             .header("authorization", &self.authorization);
         if let Some(key) = &request.key {
-            head = head.header("idempotency-key", key);
+            head = head.header("idempotency-key", key.to_string());
         }
         if let Some(tenant) = self.tenants.of(request) {
             head = head.header("tidewell-tenant", tenant);
@@ -284,6 +298,7 @@ impl Client {
             stream: None,
             is_open: false,
             is_from_node: false,
+            date: header("date").and_then(|date| DateTimeParser::new().parse_timestamp(date).ok()),
         };
         match status {
             200 if request.is_endless => reply.stream.insert(body).rest = HEARTBEAT,
@@ -299,14 +314,13 @@ impl Client {
         reply.is_open = status == 401
             && request.key.is_some()
             && reply.text.contains("has expired")
-            && self.was_token_young(sent_at, header("date"));
+            && self.was_token_young(sent_at, reply.date);
         Ok(reply)
     }
 
     /// By this machine's clock, or by the answer's `date`.
-    fn was_token_young(&self, at: Instant, date: Option<&str>) -> bool {
-        let theirs = date.and_then(|date| DateTimeParser::new().parse_timestamp(date).ok());
-        let now = theirs.into_iter().fold(Timestamp::now(), Timestamp::min);
+    fn was_token_young(&self, at: Instant, date: Option<Timestamp>) -> bool {
+        let now = date.into_iter().fold(Timestamp::now(), Timestamp::min);
         let then = (now.as_millisecond() as u64).saturating_sub(at.elapsed().as_millis() as u64);
         self.token_expires_at.is_some_and(|end| then < end)
     }

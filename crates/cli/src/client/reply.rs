@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
 use anyhow::{Context, Result};
+use jiff::Timestamp;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tidewell_model::Seq;
@@ -28,6 +29,7 @@ pub struct Reply {
     pub is_open: bool,
     /// A proxy's own page may have any status, whatever the node has done.
     pub(super) is_from_node: bool,
+    pub(super) date: Option<Timestamp>,
 }
 
 impl Reply {
@@ -65,6 +67,12 @@ impl Reply {
             true => !matches!(self.status, 429 | 503),
             false => matches!(self.status, 413 | 414 | 431),
         }
+    }
+
+    /// Its date, if the request was refused for its key's age, and no other attempt is open.
+    pub(super) fn date_for_a_new_key(&self) -> Option<Timestamp> {
+        let is_expired = || self.parse::<Failure>().is_ok_and(|body| body.error.code == "key_expired");
+        self.date.filter(|_| self.status == 400 && !self.is_open && is_expired())
     }
 
     pub(super) fn is_too_large_for_a_proxy(&self) -> bool {

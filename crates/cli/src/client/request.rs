@@ -5,11 +5,13 @@ use std::fmt::Display;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use ureq::http::{HeaderMap, Method};
 
+use super::Key;
+
 pub struct Request {
     pub(super) method: Method,
     pub(super) path: String,
     pub(super) body: Vec<u8>,
-    pub(super) key: Option<String>,
+    pub(super) key: Option<Key>,
     pub(super) if_match: Option<u64>,
     pub traceparent: Option<String>,
     pub headers: HeaderMap,
@@ -43,7 +45,7 @@ impl Request {
     }
 
     /// With a key, a write takes effect once however often it is sent.
-    pub fn key(self, key: String) -> Self {
+    pub fn key(self, key: Key) -> Self {
         Self { key: Some(key), ..self }
     }
 
@@ -113,10 +115,6 @@ impl Request {
     pub(super) fn may_repeat(&self) -> bool {
         self.method == Method::GET || self.key.is_some() || self.is_repeatable
     }
-}
-
-pub fn fresh_key() -> String {
-    uuid::Uuid::now_v7().to_string()
 }
 
 /// The id of an event, a timer or a request, as one part of a path. Escapes would not do there: a proxy may decode

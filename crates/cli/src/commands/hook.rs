@@ -89,7 +89,7 @@ impl Sample {
         // As the cluster stores it.
         let secret = Secret(value_of(&name)?.trim_ascii().into());
         let signature = scheme
-            .sign(&secret, &id.unwrap_or_else(fresh_key), now, body.as_bytes())
+            .sign(&secret, &id.unwrap_or_else(|| fresh_key().to_string()), now, body.as_bytes())
             .map_err(|fault| anyhow!("the secret {name:?} {fault}"))?;
         let path = format!("/v1/spaces/{space}/hooks/{program}/{stream}");
         let mut request = Request::new(Method::POST, path).body(body).repeatable();

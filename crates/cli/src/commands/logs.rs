@@ -74,6 +74,7 @@ impl Reader {
         space: &Name,
         visit: impl Fn(&Line) -> Result<()>,
     ) -> Result<()> {
+        output::check_reader()?;
         let page_after = |number: u64| -> Result<Page> {
             call(&Request::new(Method::GET, format!("/v1/spaces/{space}/logs?after={number}")))?.parse()
         };

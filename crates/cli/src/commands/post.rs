@@ -9,7 +9,7 @@ use tidewell_model::{Cause, Name, limits};
 use ureq::http::Method;
 
 use super::connection::Connection;
-use crate::client::{NoAnswer, Refusal, Reply, Request, fresh_key};
+use crate::client::{Key, NoAnswer, Refusal, Reply, Request, fresh_key};
 use crate::{input, output};
 
 /// A longer wait is made of several requests under the same key.
@@ -57,7 +57,7 @@ struct Event {
 
 impl Post {
     pub fn run(self) -> Result<()> {
-        let key = self.key.clone().unwrap_or_else(fresh_key);
+        let key = self.key.clone().map_or_else(fresh_key, Key::from);
         let settle = |reply: Reply| if reply.status == 422 { Ok(reply) } else { reply.success() };
         let reply = self.send(&key).and_then(settle).map_err(|error| match error.is::<NoAnswer>() {
             true => error.context(format!("to try again safely, add --key {key}")),
@@ -73,7 +73,7 @@ impl Post {
         error.map_or(Ok(()), |error| Err(error).context(format!("the event {id} failed")))
     }
 
-    fn send(&self, key: &str) -> Result<Reply> {
+    fn send(&self, key: &Key) -> Result<Reply> {
         let [space, program, stream] = address(&self.address, self.space.as_ref())?;
         let path = format!("/v1/spaces/{space}/programs/{program}/streams/{stream}");
         let payload = input::json(&self.payload, "the payload", limits::PAYLOAD_BYTES)?;
@@ -84,7 +84,7 @@ impl Post {
             let wait = until.saturating_duration_since(Instant::now()).min(WAIT_SLICE);
             let mut request = Request::new(Method::POST, format!("{path}?wait={:.3}", wait.as_secs_f64()));
             request.traceparent.clone_from(&self.traceparent);
-            match client.send(&request.body(payload.as_bytes()).key(key.into())) {
+            match client.send(&request.body(payload.as_bytes()).key(key.clone())) {
                 Ok(reply) if reply.status == 202 && wait == WAIT_SLICE => accepted = Some(reply),
                 Ok(reply) if matches!(reply.status, 200 | 202 | 422) => return Ok(reply),
                 // An accepted event will run, and to report a failure would invite a second post.

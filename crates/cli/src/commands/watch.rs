@@ -63,6 +63,7 @@ impl Watch {
     /// Says why the stream ended, if another may do better.
     fn print_all(&self, stream: impl Read) -> Result<String> {
         for line in BufReader::new(stream).lines().map_while(Result::ok) {
+            output::check_reader()?;
             let Some(data) = line.strip_prefix("data: ") else { continue };
             let Ok(event) = serde_json::from_str::<Event>(data) else { break };
             match event.error {

@@ -223,6 +223,43 @@ fn a_closed_output_ends_only_the_commands_that_just_print() {
 }
 
 #[test]
+fn a_command_that_follows_a_quiet_space_ends_with_its_reader() {
+    let shell = Shell::new();
+    shell.write("p.ts", source("on: { go() { console.log('went'); } }"));
+    shell.prints("deploy p.ts");
+    shell.prints("post p/go");
+    for arguments in [["watch", "--json"], ["logs", "--follow"]] {
+        let mut child = shell.space.command(&arguments).stdout(std::process::Stdio::piped()).spawn().unwrap();
+        std::io::Read::read_exact(&mut child.stdout.take().unwrap(), &mut [0]).unwrap();
+        crate::support::eventually("the end", || child.try_wait().unwrap());
+        assert!(child.wait().unwrap().success());
+    }
+}
+
+#[test]
+fn a_closed_standard_error_changes_no_exit_status() {
+    let (_, mut writer) = std::io::pipe().unwrap();
+    while writer.write(b" ").is_ok() {}
+    let status = Shell::new().space.command(&["get", "absent"]).stderr(writer).status().unwrap();
+    assert_eq!(status.code(), Some(1));
+}
+
+#[test]
+fn a_command_whose_clock_is_behind_by_the_retention_writes_under_its_own_keys() {
+    let shell = Shell::new();
+    shell.write("p.ts", source("on: { go(ctx) { ctx.set('n', ctx.get('n') + 1); } }"));
+    let run = |line: &str| {
+        let mut command = shell.space.command(&Vec::from_iter(line.split(' ')));
+        command.current_dir(&shell.folder).envs(crate::clocks::wrong_clock("-3d")).output().unwrap()
+    };
+    for line in ["deploy p.ts", "put n 1", "post p/go"] {
+        stdout(&run(line));
+    }
+    assert_contains(stderr(&run("post p/go --key 00000000-0001-7000-8000-000000000000")), "key_expired");
+    assert_eq!(shell.space.doc("n"), 2);
+}
+
+#[test]
 fn a_project_that_names_a_program_twice_is_refused() {
     let shell = Shell::new();
     shell.write("p.ts", source(COUNTER));

@@ -1,6 +1,8 @@
 //! Bodies that arrive in parts, through any of the gateways, and wait here for their request.
 //!
 //! A client sends a lost one again. So the oldest make room, and none can keep others out by lying here.
+//!
+//! Equal bodies have one name. So an upload stays until it has been taken as often as it was sent.
 
 use std::collections::VecDeque;
 
@@ -13,6 +15,8 @@ const MOST: usize = 256;
 struct Upload {
     name: Name,
     bytes: Vec<u8>,
+    /// The bytes that have come, less those that have been taken.
+    untaken: usize,
     added_at: Millis,
 }
 
@@ -21,17 +25,22 @@ struct Upload {
 pub struct Uploads(VecDeque<Upload>);
 
 impl Uploads {
-    /// A part that repeats bytes, or leaves a gap, adds nothing.
+    /// A part that repeats bytes, or leaves a gap, adds nothing. One that differs replaces all from its offset on.
     pub fn add(&mut self, name: &Name, offset: u64, part: &[u8], now: Millis) {
         match self.0.iter_mut().find(|upload| upload.name == *name) {
             Some(upload) => {
-                let known = (upload.bytes.len() as u64).checked_sub(offset);
-                upload.bytes.extend(known.and_then(|known| part.get(known as usize..)).unwrap_or_default());
-                upload.added_at = now;
+                if upload.bytes.get(offset as usize..).is_some_and(|known| !known.starts_with(part)) {
+                    upload.bytes.truncate(offset as usize);
+                    upload.bytes.extend(part);
+                }
+                (upload.untaken, upload.added_at) = (upload.untaken + part.len(), now);
             }
-            None if offset == 0 => {
-                self.0.push_back(Upload { name: name.clone(), bytes: part.into(), added_at: now })
-            }
+            None if offset == 0 => self.0.push_back(Upload {
+                name: name.clone(),
+                bytes: part.into(),
+                untaken: part.len(),
+                added_at: now,
+            }),
             None => {}
         }
         while self.0.len() > MOST
@@ -42,8 +51,13 @@ impl Uploads {
     }
 
     pub fn take(&mut self, name: &Name) -> Bytes {
-        let index = self.0.iter().position(|upload| upload.name == *name);
-        index.and_then(|index| self.0.remove(index)).map(|upload| upload.bytes.into()).unwrap_or_default()
+        let Some(index) = self.0.iter().position(|upload| upload.name == *name) else { return Bytes::new() };
+        let upload = &mut self.0[index];
+        if upload.untaken > upload.bytes.len() {
+            upload.untaken -= upload.bytes.len();
+            return upload.bytes.clone().into();
+        }
+        self.0.remove(index).map(|upload| upload.bytes.into()).unwrap_or_default()
     }
 
     pub fn drop_lapsed(&mut self, now: Millis) {
@@ -65,7 +79,20 @@ mod tests {
         for (offset, part) in [(2, "x"), (0, "ab"), (0, "a"), (1, "bcd"), (5, "x"), (4, "e")] {
             uploads.add(&name(0), offset, part.as_bytes(), 0);
         }
-        assert_eq!([uploads.take(&name(0)), uploads.take(&name(0))], ["abcde", ""]);
+        assert_eq!(uploads.take(&name(0)), "abcde");
+        uploads.add(&name(0), 0, b"aB", 0);
+        assert_eq!(uploads.take(&name(0)), "aB");
+    }
+
+    #[test]
+    fn equal_bodies_that_arrive_together_serve_one_request_each() {
+        let uploads = &mut Uploads::default();
+        for (offset, part) in [(0, b"ab"), (0, b"ab"), (2, b"cd")] {
+            uploads.add(&name(0), offset, part, 0);
+        }
+        assert_eq!(uploads.take(&name(0)), "abcd");
+        uploads.add(&name(0), 2, b"cd", 0);
+        assert_eq!([uploads.take(&name(0)), uploads.take(&name(0))], ["abcd", ""]);
     }
 
     #[test]

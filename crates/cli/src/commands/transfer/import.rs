@@ -13,7 +13,7 @@ use tidewell_model::{DocId, HashSet, Json};
 use ureq::http::Method;
 
 use super::records::{self, Record, Shape};
-use crate::client::{Client, fresh_key, is_refusal};
+use crate::client::{Client, Key, fresh_key, is_refusal};
 use crate::commands::connection::InSpace;
 use crate::commands::docs::Page;
 use crate::{input, output};
@@ -54,7 +54,7 @@ enum Triggers {
 #[derive(Clone)]
 struct Batch {
     records: Range<usize>,
-    key: String,
+    key: Key,
 }
 
 impl Batch {
