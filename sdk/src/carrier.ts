@@ -9,7 +9,7 @@ import { parse } from "./json.js";
 import { Link, REQUESTS_AT_ONCE } from "./link.js";
 import { headersOf, newAborter } from "./platform.js";
 import { openSocket, type WebSocketClass } from "./socket.js";
-import { type Stop, within } from "./timing.js";
+import { now, type Stop, within } from "./timing.js";
 import { Uploads } from "./uploads.js";
 
 export interface Request {
@@ -19,6 +19,8 @@ export interface Request {
   /** Makes it a POST, unless it has a method. */
   body?: string;
   key?: string;
+  /** Present while the key is of the client's own making, and the application has not heard of it. */
+  onNewKey?: ((key: string) => void) | undefined;
   traceparent?: string;
   /** How long the node may hold it until an event has finished. */
   waitMs?: number;
@@ -36,6 +38,8 @@ export interface Attempt {
   token: string;
   tenant: number | undefined;
   patienceMs: number;
+  /** Only an answer over HTTP has one. */
+  needsDate: boolean;
   /** From here on it may take effect. A large body may be sent more than once. */
   onSent(): void;
   /** Its answer, or a piece of that, has come. */
@@ -71,7 +75,7 @@ export class Carrier {
     const target = path.startsWith("/") ? path : `/v1/spaces/${this.space}/${path}${query}`;
     const method = request.method ?? (body === undefined ? "GET" : "POST");
     const isSmall = (key !== undefined || waitMs !== undefined) && (body ?? "").length <= LONGEST_SHARED_BODY;
-    const link = isSmall && this.#linkFor(attempt);
+    const link = isSmall && !attempt.needsDate && this.#linkFor(attempt);
     if (!link) return this.#fetch(method, target, request, attempt, stop);
     const more = (key ? `,"key":${JSON.stringify(key)}` : "") + (body ? `,"body":${body}` : "");
     const tenant = attempt.tenant === undefined ? "" : `,"tenant":${attempt.tenant}`;
@@ -95,7 +99,7 @@ export class Carrier {
     }
     if (full.length === LINKS_TO_A_NODE) return full.reduce((a, b) => (a.load <= b.load ? a : b));
     const isBusy = full.length > 0 || this.#fetches >= FETCHES_BEFORE_SHARING;
-    if (!this.Socket || !isBusy || Date.now() < this.#mayShareAt) return undefined;
+    if (!this.Socket || !isBusy || now() < this.#mayShareAt) return undefined;
     try {
       const link = new Link(url, token, openSocket(this.Socket, url), (wasInVain) => {
         this.#links.delete(link);
@@ -105,7 +109,7 @@ export class Carrier {
       return link;
     } catch {
       // A page's security policy may forbid WebSockets.
-      this.#mayShareAt = Date.now() + RETRY_SHARING_MS;
+      this.#mayShareAt = now() + RETRY_SHARING_MS;
       return undefined;
     }
   }
@@ -159,7 +163,7 @@ export class Carrier {
       return answer;
     } finally {
       this.#fetches--;
-      if (this.#unlinkable.delete(attempt.url) && isUp) this.#mayShareAt = Date.now() + RETRY_SHARING_MS;
+      if (this.#unlinkable.delete(attempt.url) && isUp) this.#mayShareAt = now() + RETRY_SHARING_MS;
     }
   }
 }

@@ -1,4 +1,6 @@
-// What carries a client's watches to one node: a WebSocket if one opens, and else HTTP.
+// What carries a client's watches to one node: a WebSocket if one carries messages, and else HTTP.
+//
+// The first WebSocket is used as soon as it opens. Once HTTP is in use, one must first bring an answer to the token.
 import type { Untyped } from "./context.js";
 import { TidewellError } from "./errors.js";
 import { newAborter } from "./platform.js";
@@ -12,7 +14,7 @@ import {
   type WebSocketClass,
 } from "./socket.js";
 import { Streams } from "./streams.js";
-import { after } from "./timing.js";
+import { after, LOST_MS } from "./timing.js";
 
 export interface Channel {
   /** The node answers with a status. */
@@ -50,7 +52,10 @@ export function connect(url: string, { fetch, Socket }: Network, hearer: Hearer)
   let streams: Streams | undefined;
   let [isSettled, hasTriedHttp, hasHttpFailed] = [false, false, false];
   let retryMs = SOCKET_RETRY_MS.first;
-  let stopRetry: (() => void) | undefined;
+  /** The socket is the channel, though nothing has come through it yet. */
+  let isOnTrust = false;
+  let stopTimer: (() => void) | undefined;
+  let stopHeadStart = after(SOCKET_HEAD_START_MS, tryHttp);
   const fail = (problem: string) => hearer.onFailure(new TidewellError("unavailable", problem));
 
   const isUp = async () => {
@@ -65,15 +70,23 @@ export function connect(url: string, { fetch, Socket }: Network, hearer: Hearer)
     hasHttpFailed = !(await isUp().catch(() => false));
     if (isSettled || (hasHttpFailed && socket)) return;
     if (hasHttpFailed) return fail(`cannot reach ${url}`);
+    if (isOnTrust) onNoSocket();
     streams = new Streams(url, fetch, hearer);
     hearer.onOpen(streams);
   }
 
+  function dropSocket(): void {
+    const dropped = socket;
+    [socket, isOnTrust] = [undefined, false];
+    stopTimer?.();
+    if (dropped) hangUp(dropped);
+  }
+
   function onNoSocket(): void {
-    socket = undefined;
     if (isSettled) return;
+    dropSocket();
     if (hasHttpFailed) return void fail(`cannot reach ${url}`);
-    stopRetry = Socket && after(retryMs, trySocket);
+    stopTimer = Socket && after(retryMs, trySocket);
     retryMs = Math.min(4 * retryMs, SOCKET_RETRY_MS.longest);
     void tryHttp();
   }
@@ -86,41 +99,58 @@ export function connect(url: string, { fetch, Socket }: Network, hearer: Hearer)
     }
     const tried = socket;
     if (!tried) return void onNoSocket();
-    tried.onerror = tried.onclose = () => socket === tried && onNoSocket();
+    const [join, channel] = [joiningParts(), channelOver(tried)];
+    const onLoss = (problem: string) => socket === tried && (isSettled ? fail(problem) : onNoSocket());
+    tried.onerror = () => onLoss(`the WebSocket to ${url} failed`);
+    tried.onclose = ({ code, reason }: { code: number; reason: string }) =>
+      socket === tried && (isSettled || isOnTrust) && (code === BAD_TOKEN || code === DOUBTED_TOKEN)
+        ? hearer.onMessage({ id: CHANNEL_ID, ...answerOfClose(code, reason) })
+        : onLoss(`${url} closed with ${code} ${reason}`);
     tried.onopen = () => {
-      isSettled = true;
+      if (streams) {
+        stopTimer = after(LOST_MS, onNoSocket);
+        return channel.present(CHANNEL_ID, streams.token);
+      }
+      isOnTrust = true;
       stopHeadStart();
-      streams?.close();
-      tried.onerror = () => fail(`the WebSocket to ${url} failed`);
-      tried.onclose = ({ code, reason }: { code: number; reason: string }) =>
-        code === BAD_TOKEN || code === DOUBTED_TOKEN
-          ? hearer.onMessage({ id: CHANNEL_ID, ...answerOfClose(code, reason) })
-          : fail(`${url} closed with ${code} ${reason}`);
-      hearer.onOpen(channelOver(tried, hearer));
+      const present: Channel["present"] = (id, token) => {
+        stopHeadStart();
+        if (!isSettled) stopHeadStart = after(SOCKET_HEAD_START_MS, tryHttp);
+        channel.present(id, token);
+      };
+      hearer.onOpen({ ...channel, present });
+    };
+    tried.onmessage = ({ data }: { data: string }) => {
+      if (socket !== tried) return;
+      try {
+        if (!isSettled) {
+          settle();
+          if (streams) hearer.onOpen(channel);
+        }
+        hearer.onMessage(join(data));
+      } catch (error) {
+        hearer.onFailure(error);
+      }
     };
   }
 
-  const stopHeadStart = after(SOCKET_HEAD_START_MS, tryHttp);
-  trySocket();
-  return () => {
+  function settle(): void {
     isSettled = true;
     stopHeadStart();
-    stopRetry?.();
+    stopTimer?.();
     aborter.abort();
     streams?.close();
-    if (socket) hangUp(socket);
+  }
+
+  trySocket();
+  return () => {
+    settle();
+    dropSocket();
   };
 }
 
-function channelOver(socket: InstanceType<WebSocketClass>, hearer: Hearer): Channel {
-  const [join, send] = [joiningParts(), (message: object) => socket.send(JSON.stringify(message))];
-  socket.onmessage = ({ data }: { data: string }) => {
-    try {
-      hearer.onMessage(join(data));
-    } catch (error) {
-      hearer.onFailure(error);
-    }
-  };
+function channelOver(socket: InstanceType<WebSocketClass>): Channel {
+  const send = (message: object) => socket.send(JSON.stringify(message));
   return {
     present: (id, token) => send({ id, token, parts: true }),
     watch: (id, subject) => socket.send(`{"id":${id},${subject.fields}}`),

@@ -7,7 +7,7 @@ import { checkedName } from "./names.js";
 import { Nodes } from "./nodes.js";
 import { Optimism } from "./optimism.js";
 import { PagedList, type Source } from "./pages.js";
-import { defaults, newKey } from "./platform.js";
+import { defaults } from "./platform.js";
 import type { Definition } from "./program.js";
 import { refusal } from "./refusal.js";
 import type { Accepted, EventOptions, Moment, PostOptions, RemoteProgram } from "./remote.js";
@@ -16,7 +16,7 @@ import { type Doc, type Snapshot, snapshotAt, valueIn } from "./snapshot.js";
 import type { WebSocketClass } from "./socket.js";
 import { Tenants } from "./tenants.js";
 import { type TokenSource, Tokens } from "./tokens.js";
-import { type CallOptions, Transport, type WriteOptions } from "./transport.js";
+import { type CallOptions, keyOf, Transport, type WriteOptions } from "./transport.js";
 import { type Selection, type Subject, Watch, type WatchedQuery, type WatchOptions } from "./watch.js";
 
 export interface ClientOptions {
@@ -97,16 +97,22 @@ export class Client {
       get: async (derived, options) => derivedIn(await this.read([id(derived)], options), id(derived)),
       watch: (derived, listener, options) =>
         this.#watchValue(id(derived), { ids: [id(derived)] }, listener, options),
-      query: async (query, args, options = {}) => {
-        const request = { path: `programs/${name}/queries/${checkedName(query)}`, body: stringify(args) };
-        const { result, error } = await this.#request(request, options);
-        return valueIn({ id: `${name}/${query}`, version: 0, value: result, error });
-      },
+      query: async (query, args, options) =>
+        (await this.#query({ program: name, query, args }, options)).value,
       watchQuery: (query, args, listener, options) =>
         this.#watchValue(`${name}/${query}`, { program: name, query, args }, listener, options),
       watchPages: (query, args, listener, options = {}) =>
         new PagedList(this.#pagesOf({ program: name, query, args }), listener, options),
     };
+  }
+
+  async #query(
+    { program, query, args }: WatchedQuery,
+    options: CallOptions = {},
+  ): Promise<Moment & { value: Untyped }> {
+    const request = { path: `programs/${program}/queries/${checkedName(query)}`, body: stringify(args) };
+    const { seq, result, error } = await this.#request(request, options);
+    return { seq, value: valueIn({ id: `${program}/${query}`, version: 0, value: result, error }) };
   }
 
   /** Waits for the result of an accepted event. */
@@ -153,7 +159,7 @@ export class Client {
     if (Object.values({ ...commit.expect }).some((version) => typeof version !== "number")) {
       throw new TypeError("each expected version must be a number; 0 expects absence");
     }
-    const request = { path: "commit", body: stringify(commit), key: options.key ?? newKey() };
+    const request = { path: "commit", body: stringify(commit), ...keyOf(options) };
     const { seq } = await this.#request(request, options);
     this.#onCommit(seq);
     return seq;
@@ -209,8 +215,8 @@ export class Client {
       make: (page, ...rest) => new Watch(this.space, { ...subject, args: { ...args, page } }, ...rest),
       start: (watch) => this.#start(watch),
       stop: (watch) => this.#live.remove(watch),
-      ask: (page, signal) =>
-        this.program(subject.program).query(subject.query, { ...args, page }, { signal }),
+      hold: (watch) => this.#live.hold(watch),
+      ask: (page, signal) => this.#query({ ...subject, args: { ...args, page } }, { signal }),
     };
   }
 

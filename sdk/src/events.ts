@@ -4,9 +4,9 @@ import type { EventError, Untyped } from "./context.js";
 import { EventFailedError, PendingError, RejectedError } from "./errors.js";
 import { stringify } from "./json.js";
 import { checkedId, checkedName } from "./names.js";
-import { newKey } from "./platform.js";
 import type { PostOptions } from "./remote.js";
-import type { Terms, Transport } from "./transport.js";
+import { now } from "./timing.js";
+import { keyOf, type Terms, type Transport } from "./transport.js";
 
 export type EventRequest = Request & { key: string };
 
@@ -37,7 +37,7 @@ export function eventRequest(
   return {
     path: `programs/${program}/streams/${checkedName(stream)}`,
     body: stringify(payload),
-    key: key ?? newKey(),
+    ...keyOf({ key }),
     // The node would ignore it, but no header could carry it there.
     traceparent: traceparent && /^[!-~]+$/.test(traceparent) ? traceparent : undefined,
   };
@@ -47,7 +47,7 @@ export async function call(transport: Transport, request: EventRequest, waiting:
   // The node answers in time for the caller to learn that the event is accepted.
   request.waitMs = Math.max(
     0,
-    Math.min(waiting.nextSliceMs?.() ?? WAIT_SLICE_MS, (waiting.deadline - Date.now()) / 2),
+    Math.min(waiting.nextSliceMs?.() ?? WAIT_SLICE_MS, (waiting.deadline - now()) / 2),
   );
   const state = await transport.request(request, waiting);
   if (state.status === "accepted") waiting.onUnfinished?.();

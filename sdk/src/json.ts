@@ -53,6 +53,7 @@ const isInvalidDate = (value: unknown): boolean => value instanceof Date && Numb
 function flawOf(value: unknown): string | undefined {
   if (typeof value === "number" || value instanceof Number)
     return Number.isFinite(+value) ? undefined : `${value}`;
+  if (typeof value === "function" || typeof value === "symbol") return `a ${typeof value}`;
   if (typeof value !== "object" || value === null || Array.isArray(value)) return undefined;
   const tag = Object.prototype.toString.call(value);
   if (PLAIN_TAGS.includes(tag)) return undefined;

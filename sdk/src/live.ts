@@ -12,7 +12,7 @@ import { Rebuffs } from "./rebuffs.js";
 import { refusal } from "./refusal.js";
 import type { Lookout } from "./silence.js";
 import type { Tenants } from "./tenants.js";
-import { after, backoffMs, LOST_MS } from "./timing.js";
+import { after, backoffMs, LOST_MS, now } from "./timing.js";
 import { type Token, type Tokens, tenantOf } from "./tokens.js";
 import type { Watch } from "./watch.js";
 
@@ -28,6 +28,14 @@ const NODE_PATIENCE_MS = 10_000;
 /** A node closes a connection with a longer message. These leave room for the rest of it. */
 const TOKEN_BYTES = 32 * 1024 - 64;
 const SUBJECT_BYTES = 9 * 1024 * 1024 - 64;
+const SOURCE_HANGS = "the token function has not answered";
+
+/** Whether a node has ended a watch for what a deploy or a later load may mend. A space's deletion is final. */
+function mayPass(watch: Watch, { code, message }: TidewellError): boolean {
+  return (
+    code === "load_failed" || (watch.isQuery && code === "not_found" && !message.startsWith("the space "))
+  );
+}
 
 function excess(what: string, text: string, limit: number): Error | undefined {
   const { length } = strToU8(text);
@@ -48,6 +56,9 @@ interface Link {
   isAdmitted?: boolean;
   /** When a watch last got its first state. */
   progressedAt?: number;
+  /** Since when the node's next word is awaited, and whether one has ever taken more than the least patience. */
+  awaitedSince?: number;
+  isSlow?: boolean;
   /** Whether the last link that answered had an older state than was shown. */
   takesOlder?: boolean;
   /** The watches that have been sent, by id. */
@@ -61,6 +72,8 @@ export class Live {
   newestSeq = 0;
   /** Each with its id on the current link, or a way to stop waiting for one. */
   readonly #watches = new Map<Watch, { id?: number; stopWaiting?: () => void }>();
+  /** Those that only show edits, over a state that stays as it is. */
+  readonly #held = new Set<Watch>();
   #link: Link | undefined;
   #stopPause: (() => void) | undefined;
   #lastId = 0;
@@ -72,7 +85,7 @@ export class Live {
   /** The source's last error, which may come after its link was given up. */
   #tokenError: Error | undefined;
   #wasStale = false;
-  /** For a message that is due. As for a request, it doubles each time that it runs out. */
+  /** For a message that is due. As for a request, it doubles each time that it runs out, until a link needs no more. */
   #patienceMs = LOST_MS;
 
   constructor(
@@ -91,6 +104,11 @@ export class Live {
   /** `visit` may begin and end watches. */
   each(visit: (watch: Watch) => void): void {
     for (const watch of [...this.#watches.keys()]) if (this.#watches.has(watch)) visit(watch);
+    for (const watch of this.#held) visit(watch);
+  }
+
+  hold(watch: Watch): void {
+    this.#held.add(watch);
   }
 
   add(watch: Watch): void {
@@ -107,9 +125,10 @@ export class Live {
   }
 
   remove(watch: Watch): void {
+    if (this.#held.delete(watch)) return;
     const { id, stopWaiting } = this.#watches.get(watch) ?? {};
     this.#watches.delete(watch);
-    watch.ask = undefined;
+    watch.stop();
     stopWaiting?.();
     if (this.#watches.size === 0) {
       this.#disconnect();
@@ -130,7 +149,7 @@ export class Live {
   }
 
   #connect(): void {
-    const link: Link = { url: this.nodes.current, startedAt: Date.now(), sent: new Map() };
+    const link: Link = { url: this.nodes.current, startedAt: now(), sent: new Map() };
     this.#link = link;
     this.#stopPause = undefined;
     this.#expect(link, 0);
@@ -160,8 +179,9 @@ export class Live {
 
   /** The source is asked only once a node has been reached, so a page that is offline keeps its watches. */
   #lacksToken(link: Link, error: Error): void {
-    this.#tokenlessSince ??= Date.now();
-    if (Date.now() - this.#tokenlessSince >= this.tokenPatienceMs) this.#failAll(error);
+    const failedAt = now();
+    this.#tokenlessSince ??= failedAt;
+    if (failedAt - this.#tokenlessSince >= this.tokenPatienceMs) this.#failAll(error);
     else this.#reconnect(link, error);
   }
 
@@ -204,7 +224,9 @@ export class Live {
 
   #receive(link: Link, message: Untyped): void {
     this.lookout.hear(link.url);
-    this.#expect(link, HEARTBEAT_MS);
+    if (this.#patienceMs > LOST_MS) this.#reviewPatience(link);
+    // A channel that still waits for its token carries no watch, whatever else it brings.
+    if (link.token) this.#expect(link, HEARTBEAT_MS);
     link.takesOlder ??= this.#wasStale;
     this.#wasStale = false;
     if (!message) return;
@@ -217,7 +239,7 @@ export class Live {
     } else if (!watch) return;
     else if (message.status) this.#ended(link, watch, message);
     else if (link.takesOlder || !watch.isAheadOf(message)) {
-      if (!watch.isLive) link.progressedAt = Date.now();
+      if (!watch.isLive) link.progressedAt = now();
       this.#rebuffs = undefined;
       if (message.seq > this.newestSeq || watch.isAheadOf(message)) this.newestSeq = message.seq;
       if (watch.tenant === undefined) {
@@ -239,12 +261,13 @@ export class Live {
   ): void {
     const error = refusal(status, body.error);
     link.sent.delete(id);
-    if (status === 503 && Date.now() > (link.progressedAt ?? 0) + NODE_PATIENCE_MS) {
+    if (status === 503 && now() > (link.progressedAt ?? -Infinity) + NODE_PATIENCE_MS) {
       this.#drop(link, error);
-    } else if (status === 429 || status === 503) {
+    } else if (status === 429 || status === 503 || mayPass(watch, error)) {
       const again = () => link === this.#link && link.token && this.#subscribe(link, watch);
       this.#watches.set(watch, { stopWaiting: after(OVERLOAD_PAUSE_MS * (1 + Math.random()), again) });
-      watch.interrupt(error);
+      if (mayPass(watch, error)) watch.lack(error);
+      else watch.interrupt(error);
     } else {
       this.remove(watch);
       watch.fail(error);
@@ -259,16 +282,23 @@ export class Live {
     else this.#reconnect(link, error, next === "leave");
   }
 
+  #reviewPatience(link: Link): void {
+    link.isSlow ||= now() - (link.awaitedSince ?? Infinity) > LOST_MS;
+    if (link.isSlow || now() - link.startedAt < STEADY_MS) return;
+    for (const watch of link.sent.values()) if (!watch.isLive) return;
+    this.#patienceMs = LOST_MS;
+  }
+
   /** The node's next word is due after `restMs`. */
   #expect(link: Link, restMs: number): void {
+    link.awaitedSince = now();
     link.stopWatchdog?.();
     const leave = (why: string) => this.#drop(link, new TidewellError("unavailable", `${link.url}: ${why}`));
     const stopLooking = this.lookout.await(link.url, restMs, ({ message }) => leave(message));
     const cancel = after(restMs ? restMs + this.#patienceMs : LOST_MS, () => {
       if (restMs) this.#patienceMs = Math.min(2 * this.#patienceMs, LONGEST_PATIENCE_MS);
       if (!link.channel || link.token) leave("the connection is silent");
-      else if (this.#tokenError) this.#lacksToken(link, this.#tokenError);
-      else this.#reconnect(link, new TidewellError("unavailable", "the token function has not answered"));
+      else this.#lacksToken(link, this.#tokenError ?? new TidewellError("unavailable", SOURCE_HANGS));
     });
     link.stopWatchdog = () => {
       stopLooking();
@@ -285,7 +315,7 @@ export class Live {
   }
 
   #reconnect(link: Link, cause: unknown, leavesNode = false): void {
-    const failures = link.isAdmitted && Date.now() - link.startedAt > STEADY_MS ? 0 : this.#failures;
+    const failures = link.isAdmitted && now() - link.startedAt > STEADY_MS ? 0 : this.#failures;
     this.#disconnect();
     this.#failures = failures + 1;
     if (leavesNode) this.nodes.leave(link.url);

@@ -1,3 +1,5 @@
+import { now } from "./timing.js";
+
 /** The others may still name a leader that this client cannot reach. */
 const DOUBTED_MS = 5000;
 
@@ -29,7 +31,7 @@ export class Nodes {
 
   /** Moves on once, however many requests `url` has failed. */
   leave(url: string, isOnlyBusy = false): void {
-    if (!isOnlyBusy) this.#failedAt.set(url, Date.now());
+    if (!isOnlyBusy) this.#failedAt.set(url, now());
     if (url !== this.current) return;
     const later = this.#urls.slice(1).map((_, step) => (this.#index + 1 + step) % this.count);
     this.#index = later.find((index) => this.#isHopeful(index)) ?? later[0] ?? 0;
@@ -48,7 +50,7 @@ export class Nodes {
   }
 
   #isHopeful(index: number): boolean {
-    return Date.now() > (this.#failedAt.get(this.#urls[index] ?? "") ?? 0) + DOUBTED_MS;
+    return now() > (this.#failedAt.get(this.#urls[index] ?? "") ?? -Infinity) + DOUBTED_MS;
   }
 }
 

@@ -42,7 +42,7 @@ interface Open {
 
 export class Optimism {
   /** By key, so that a repeat of a call adds no second edit. */
-  readonly #open = new Map<string, Open>();
+  #open = new Map<string, Open>();
   /** Those of them for which no call waits. */
   readonly #left = new Set<Open>();
   readonly #committed = new Recent<true>(MOST_COMMITTED_KEYS);
@@ -86,6 +86,10 @@ export class Optimism {
     const [turn, mayHaveRun] = [this.#order.join(program), this.transport.isOpen(request.key)];
     const open: Open = { request, caller, turn, edit: mayHaveRun ? undefined : edit, waiters: 0 };
     this.#open.set(request.key, open);
+    request.onNewKey &&= (key) => {
+      // The order of the entries is that of the edits.
+      this.#open = new Map([...this.#open].map(([old, it]) => [it === open ? key : old, it]));
+    };
     if (turn.comes) edit.absentThrough = Infinity;
     request.after = turn.comes?.then(() => {
       edit.absentThrough = this.live.newestSeq;

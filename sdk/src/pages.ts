@@ -2,7 +2,8 @@
 //
 // Each stretch ends where the next begins, so a new row falls into exactly one. Only the last has no end: when
 // it has more rows than are wanted, it gets one. A stretch that has grown is split. The new ones begin with the
-// old one's rows and edits, so nothing changes on the page.
+// old one's rows and edits, so nothing changes on the page. One that has outgrown a query's limits is asked for
+// again, a page at a time.
 //
 // Stretches are current through different seqs. A row that is in two is shown from the newer. A row that has left
 // one may be on its way to another. So it stays until it arrives, or until one run of the query over the whole
@@ -10,9 +11,10 @@
 import type { Key, Untyped } from "./context.js";
 import { DerivedError } from "./errors.js";
 import { newAborter } from "./platform.js";
+import { Recent } from "./recent.js";
 import { type Snapshot, valueIn } from "./snapshot.js";
 import { backoffMs, Stop, sleep } from "./timing.js";
-import { reusing } from "./values.js";
+import { isEqual, reusing } from "./values.js";
 import { report, shielded, type Watch, type WatchOptions } from "./watch.js";
 
 /** An entry of an index, or what a query has made of it. */
@@ -55,7 +57,9 @@ export interface Source {
   make(page: Page, listener: (snapshot: Snapshot) => void, options: WatchOptions): Watch;
   start(watch: Watch): void;
   stop(watch: Watch): void;
-  ask(page: Page, signal: AbortSignal | undefined): Promise<Row[]>;
+  /** In place of `start`: the watch gets later edits, but no states. */
+  hold(watch: Watch): void;
+  ask(page: Page, signal: AbortSignal | undefined): Promise<{ seq: number; value: Row[] }>;
 }
 
 interface Stretch {
@@ -75,17 +79,30 @@ interface Stretch {
   keepsEnd?: boolean;
 }
 
+/** A stretch as it was last shown before some rows left it, so that later edits can change those. */
+interface Remains {
+  watch: Watch;
+  rows: Map<string, Row>;
+}
+
 const DEFAULT_PAGE_SIZE = 50;
 /** In page sizes: when a stretch is split, and how much of it is asked for. */
 const [SPLIT_ABOVE, MOST_IN_A_STRETCH] = [2, 4];
 /** So many fit in a query's arguments, however long they are. */
 const IDS_IN_A_SEARCH = 100;
+const MOST_GONE = 10_000;
 
 export class PagedList implements PagesWatch {
   readonly #size: number;
   #stretches: Stretch[] = [];
   /** The rows that have left their stretches, each with the seq at which it was gone. */
   readonly #leavers = new Map<string, number>();
+  /** By leaver. */
+  readonly #remains = new Map<string, Remains>();
+  /** The seqs at which searches did not find rows. A stretch that is behind may yet bring them. */
+  readonly #gone = new Recent<number>(MOST_GONE);
+  /** What was shown last, with the leavers that edits hide. */
+  #placed: Row[] = [];
   readonly #aborter = newAborter();
   /** Set while leavers are being searched for. It ends the pause before the next search. */
   #pause: Stop | undefined;
@@ -116,6 +133,8 @@ export class PagedList implements PagesWatch {
 
   readonly stop = (): void => {
     for (const { watch } of this.#stretches.splice(0)) this.source.stop(watch);
+    this.#leavers.clear();
+    this.#dropRemains();
     this.#aborter.abort();
     this.#pause?.stop(undefined);
   };
@@ -127,29 +146,40 @@ export class PagedList implements PagesWatch {
         stretch.rows = checkedRows(id, valueIn(snapshot.docs.get(id) ?? { id, version: 0 }));
         this.#plan();
       } catch (error) {
-        this.#hasFailed = true;
-        report(error as Error, this.options);
+        if (isOverLimit(error) && page.limit > this.#size + 1) this.#shorten(stretch);
+        else onError(error as Error);
       }
     };
     const onError = (error: Error) => {
-      this.stop();
+      if (this.#stretches.length === 0) return;
+      this.#hasFailed = true;
       report(error, this.options);
     };
-    const onClose = () => {
+    const onClose = () => this.options.onClose?.();
+    const onEnd = () => {
+      if (this.#stretches.length === 0) return;
       this.stop();
-      this.options.onClose?.();
+      this.options.onEnd?.();
     };
     const onStatus = (isLive: boolean, cause: unknown) =>
       isLive ? this.#plan() : this.#setLive(false, cause);
     const stretch: Stretch = {
       page,
-      watch: this.source.make(page, take, { onError, onStatus, onClose }),
+      watch: this.source.make(page, take, { onError, onStatus, onClose, onEnd }),
       ids: new Set(),
     };
     stretch.watch.onAdvance = () => this.#plan();
-    if (heritage) stretch.watch.inherit(heritage.from, [{ id, version: 0, value: heritage.rows }]);
+    if (heritage) stretch.watch.inherit([{ id, version: 0, value: heritage.rows }], heritage.from);
     this.source.start(stretch.watch);
     return stretch;
+  }
+
+  /** Its rows stay meanwhile. Those beyond the new limit then count as leavers, until later stretches have them. */
+  #shorten(old: Stretch): void {
+    const { page, watch, ...kept } = old;
+    const stretch = Object.assign(this.#open({ ...page, limit: this.#size + 1 }), kept);
+    this.#stretches[this.#stretches.indexOf(old)] = stretch;
+    this.source.stop(watch);
   }
 
   #setLive(isLive: boolean, cause?: unknown): void {
@@ -165,14 +195,16 @@ export class PagedList implements PagesWatch {
     void Promise.resolve().then(() => {
       this.#isDue = false;
       const isSound = ({ watch }: Stretch) =>
-        !watch.committed || isList(watch.committed.docs.get(this.source.id)?.value);
-      if (!this.#stretches[0]?.rows || !this.#stretches.every(isSound)) return;
-      const isLive = this.#stretches.every(({ watch }) => watch.isLive);
-      this.#noteLeavers();
-      this.#stretches = this.#stretches.flatMap((stretch) => this.#reshape(stretch));
-      this.#dismissArrivals();
-      this.#show();
-      if (!this.#pause) void this.#searchForLeavers();
+        !watch.isLacking && (!watch.committed || isList(watch.committed.docs.get(this.source.id)?.value));
+      const isLive = this.#stretches.every(({ watch }) => watch.isCurrent);
+      if (this.#stretches[0]?.rows && this.#stretches.every(isSound)) {
+        this.#noteLeavers();
+        this.#stretches = this.#stretches.flatMap((stretch) => this.#reshape(stretch));
+        this.#dismissArrivals();
+        this.#dropRemains();
+        this.#show();
+        if (!this.#pause) void this.#searchForLeavers();
+      }
       if (isLive && this.#stretches.length > 0) this.#setLive(true);
     });
   }
@@ -184,7 +216,7 @@ export class PagedList implements PagesWatch {
   /** The stretches that take this one's place. */
   #reshape(stretch: Stretch): Stretch[] {
     const [{ page, watch: from }, rows, size] = [stretch, this.#committedRows(stretch), this.#size];
-    const most = page.through ? SPLIT_ABOVE * size : size;
+    const most = Math.min(SPLIT_ABOVE * size, page.limit - 1);
     if (!rows || stretch.isPartial) return [stretch];
     stretch.keepsEnd ||= rows.length < page.limit;
     if (isLookout(stretch) ? rows.length > 0 : rows.length <= most) return [stretch];
@@ -212,20 +244,51 @@ export class PagedList implements PagesWatch {
       if (stretch.watch.hasOwnState) stretch.isPartial = false;
       const seq = seqOf(stretch);
       // The space has been rolled back, so the seqs that leavers wait for may not come.
-      if (seq < (stretch.notedSeq ?? 0)) this.#leavers.clear();
+      if (seq < (stretch.notedSeq ?? 0)) for (const seqs of [this.#leavers, this.#gone]) seqs.clear();
       stretch.notedSeq = seq;
       if (rows === stretch.noted) continue;
       stretch.noted = rows;
       const ids = new Set(rows.map(({ id }) => id));
       // An edit's row may have been committed beyond the limit.
       const beyond = rows.length < stretch.page.limit ? [] : (stretch.shown ?? []).map(({ id }) => id);
-      for (const id of isLookout(stretch) ? [] : [...stretch.ids, ...beyond]) {
-        if (ids.has(id)) continue;
+      const left = isLookout(stretch) ? [] : [...stretch.ids, ...beyond].filter((id) => !ids.has(id));
+      this.#keepRemains(
+        stretch,
+        left.filter((id) => !this.#remains.has(id)),
+      );
+      for (const id of left) {
         this.#leavers.set(id, Math.max(seq, this.#leavers.get(id) ?? 0));
         this.#pause?.stop(undefined);
       }
       stretch.ids = ids;
     }
+  }
+
+  #keepRemains({ page, shown = [] }: Stretch, ids: string[]): void {
+    if (ids.length === 0) return;
+    const take = (snapshot: Snapshot) => {
+      const rows = snapshot.get(this.source.id);
+      if (isList(rows)) remains.rows = byId(rows);
+      this.#plan();
+    };
+    const remains: Remains = { watch: this.source.make(page, take, {}), rows: new Map() };
+    // A row may have been shown from a newer stretch.
+    const placed = byId(this.#placed);
+    remains.watch.inherit([
+      { id: this.source.id, version: 0, value: shown.map((row) => placed.get(row.id) ?? row) },
+    ]);
+    const held = ids.filter((id) => remains.rows.has(id));
+    for (const id of held) this.#remains.set(id, remains);
+    if (held.length > 0) this.source.hold(remains.watch);
+  }
+
+  #dropRemains(): void {
+    const unused = new Set(this.#remains.values());
+    for (const [id, remains] of this.#remains) {
+      if (this.#leavers.has(id)) unused.delete(remains);
+      else this.#remains.delete(id);
+    }
+    for (const { watch } of unused) this.source.stop(watch);
   }
 
   #holdersOf(id: string): Stretch[] {
@@ -263,44 +326,57 @@ export class PagedList implements PagesWatch {
     const through = last?.keepsEnd ? undefined : last?.page.after;
     const limit = Math.max(MOST_IN_A_STRETCH * this.#size * this.#stretches.length, leavers.length);
     try {
-      const rows = await this.source.ask(
+      const { seq, value: rows } = await this.source.ask(
         { through, ids: leavers.map(([id]) => id), limit },
         this.#aborter.signal,
       );
       const found = new Set(rows.map(({ id }) => id));
-      return leavers.filter(([id]) => !found.has(id));
+      const gone = leavers.filter(([id]) => !found.has(id));
+      for (const [id] of gone) this.#gone.set(id, seq);
+      return gone;
     } catch (error) {
-      // A query that fails for the whole list would keep deleted rows for ever.
-      return error instanceof DerivedError ? leavers : [];
+      if (isOverLimit(error) && leavers.length > 1) {
+        const half = leavers.splice(leavers.length / 2);
+        return [...(await this.#goneOf(leavers)), ...(await this.#goneOf(half))];
+      }
+      if (!(error instanceof DerivedError)) return [];
+      // A query that fails for the whole list would keep deleted rows for ever. So the stretches must tell.
+      for (const { watch } of this.#stretches) watch.reach(Math.max(...leavers.map(([, seq]) => seq)));
+      return leavers.filter(([, seq]) => this.#stretches.every(({ notedSeq = 0 }) => notedSeq >= seq));
     }
   }
 
   #show(): void {
     const stretches = this.#stretches.filter((stretch) => !isLookout(stretch));
-    const homes = new Map<string, Stretch>();
-    for (const stretch of [...stretches].sort((a, b) => seqOf(a) - seqOf(b))) {
-      for (const { id } of stretch.rows ?? []) {
-        if (!(this.#leavers.has(id) && stretch.ids.has(id))) homes.set(id, stretch);
+    const homed = new Map<string, Row>();
+    for (const stretch of [...stretches].reverse().sort((a, b) => seqOf(b) - seqOf(a))) {
+      // An index may have several entries for one document.
+      for (const row of stretch.rows ?? []) {
+        if (!homed.has(row.id) && !this.#isOutdated(stretch, row.id)) homed.set(row.id, row);
       }
     }
-    // A leaver keeps its place behind the row that was before it.
+    // A leaver keeps its place behind the last row before it that has kept its own.
     const behind = new Map<string | undefined, Row[]>();
+    const hidden = new Set<Row>();
     let before: string | undefined;
-    for (const row of this.#leavers.size > 0 ? (this.#shown?.rows ?? []) : []) {
-      if (homes.has(row.id)) before = row.id;
-      else if (this.#leavers.has(row.id)) behind.set(before, [...(behind.get(before) ?? []), row]);
+    for (const row of this.#leavers.size > 0 ? this.#placed : []) {
+      if (isEqual(homed.get(row.id)?.key, row.key)) before = row.id;
+      if (homed.has(row.id) || !this.#leavers.has(row.id)) continue;
+      const edited = this.#remains.get(row.id)?.rows;
+      if (edited?.has(row.id) === false) hidden.add(row);
+      behind.set(before, [...(behind.get(before) ?? []), edited?.get(row.id) ?? row]);
     }
-    const rows = behind.get(undefined) ?? [];
+    this.#placed = behind.get(undefined) ?? [];
     for (const stretch of stretches) {
       stretch.shown = stretch.rows;
       for (const row of stretch.rows ?? []) {
-        if (homes.get(row.id) !== stretch) continue;
-        // An index may have several entries for one document.
-        homes.delete(row.id);
-        rows.push(row);
-        if (behind.size > 0) rows.push(...(behind.get(row.id) ?? []));
+        if (homed.get(row.id) !== row) continue;
+        homed.delete(row.id);
+        this.#placed.push(row);
+        if (behind.size > 0) this.#placed.push(...(behind.get(row.id) ?? []));
       }
     }
+    const rows = this.#placed.filter((row) => !hidden.has(row));
     const isLoading = stretches.some(({ rows }) => !rows);
     const hasMore = isLoading || stretches.length < this.#stretches.length;
     const shown = reusing(this.#shown, { rows, hasMore, isLoading });
@@ -308,9 +384,22 @@ export class PagedList implements PagesWatch {
     [this.#shown, this.#hasFailed] = [shown, false];
     shielded(() => this.listener(shown));
   }
+
+  /** Whether the stretch has the row only from a stay that is known to be over. It is then asked to catch up. */
+  #isOutdated(stretch: Stretch, id: string): boolean {
+    const goneAt = this.#gone.get(id) ?? 0;
+    const isOutdated = (this.#leavers.has(id) || seqOf(stretch) < goneAt) && stretch.ids.has(id);
+    if (isOutdated) stretch.watch.reach(goneAt);
+    return isOutdated;
+  }
 }
 
-const seqOf = ({ watch }: Stretch): number => watch.committed?.seq ?? 0;
+const seqOf = ({ watch, notedSeq = 0 }: Stretch): number => watch.committed?.seq ?? notedSeq;
+
+const byId = (rows: readonly Row[]): Map<string, Row> => new Map(rows.map((row) => [row.id, row]));
+
+const isOverLimit = (error: unknown): boolean =>
+  error instanceof DerivedError && error.cause.code === "limit_exceeded";
 
 /** The last stretch shows nothing while it only looks whether there is more. */
 const isLookout = ({ page }: Stretch): boolean => page.limit === 1;

@@ -16,9 +16,9 @@ export const defaults = {
 export const hasFewConnections = (): boolean => !(host as Untyped).process?.versions?.node;
 
 /** A key belongs to one user, so it must be unique, but need not be secret. */
-export function newKey(): string {
-  if (host.crypto?.getRandomValues) return v7();
-  return v7({ random: Uint8Array.from({ length: 16 }, () => Math.random() * 256) });
+export function newKey(msecs?: number): string {
+  if (host.crypto?.getRandomValues) return msecs === undefined ? v7() : v7({ msecs });
+  return v7({ msecs, random: Uint8Array.from({ length: 16 }, () => Math.random() * 256) });
 }
 
 export function headersOf(fields: Record<string, string>): HeadersInit {

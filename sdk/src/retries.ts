@@ -2,7 +2,7 @@
 //
 // While requests fail, only a few are repeated in each period, however many wait. Each final answer allows
 // one more, so after an outage the number doubles from period to period.
-import type { Stop } from "./timing.js";
+import { now, type Stop } from "./timing.js";
 
 const PERIOD_MS = 100;
 const LEAST = 10;
@@ -33,10 +33,7 @@ export class RetryBudget {
   }
 
   #release(): void {
-    const now = Date.now();
-    // The clock may have been set back.
-    if (now >= this.#periodEndsAt || now < this.#periodEndsAt - PERIOD_MS)
-      [this.#spent, this.#periodEndsAt] = [0, now + PERIOD_MS];
+    if (now() >= this.#periodEndsAt) [this.#spent, this.#periodEndsAt] = [0, now() + PERIOD_MS];
     for (const resolve of this.#waiting) {
       if (this.#spent >= this.#allowed) break;
       this.#spent++;
@@ -44,6 +41,6 @@ export class RetryBudget {
       resolve();
     }
     const isDone = this.#waiting.size === 0;
-    this.#period = isDone ? undefined : setTimeout(() => this.#release(), this.#periodEndsAt - now);
+    this.#period = isDone ? undefined : setTimeout(() => this.#release(), this.#periodEndsAt - now());
   }
 }

@@ -7,7 +7,7 @@ import type { Network } from "./channel.js";
 import type { Nodes } from "./nodes.js";
 import { hasFewConnections, newAborter } from "./platform.js";
 import { knock } from "./socket.js";
-import { after, LOST_MS, Stop } from "./timing.js";
+import { after, LOST_MS, now, Stop } from "./timing.js";
 
 const QUIET_MS = 500;
 /** For the first question, and after another node has answered the second. */
@@ -43,7 +43,7 @@ export class Lookout {
   hear(url: string): void {
     const vigil = this.#vigils.get(url);
     if (!vigil) return;
-    vigil.heardAt = Date.now();
+    vigil.heardAt = now();
     vigil.endInquiry?.();
   }
 
@@ -55,11 +55,10 @@ export class Lookout {
     isBrowsersUpload = false,
   ): () => void {
     if (this.nodes.count === 1) return () => {};
-    const vigil: Vigil = this.#vigils.get(url) ?? { waiters: new Set(), heardAt: 0 };
+    const vigil: Vigil = this.#vigils.get(url) ?? { waiters: new Set(), heardAt: -Infinity };
     const [waiter, limitMs] = [{ onSilence, isBrowsersUpload }, restMs + QUIET_MS];
     const look = () => {
-      // The clock may have been set back.
-      const leftMs = limitMs - Math.abs(Date.now() - vigil.heardAt);
+      const leftMs = limitMs - (now() - vigil.heardAt);
       if (leftMs <= 0 && !vigil.endInquiry) this.#inquire(url, vigil);
       cancel = after(leftMs > 0 ? leftMs : QUIET_MS, look);
     };
@@ -120,12 +119,12 @@ export class Lookout {
       for (const { onSilence } of leaving) onSilence(error);
     };
     const compare = () => {
-      const askedAt = Date.now();
+      const askedAt = now();
       void ask(url, onLife);
       // Other tabs may hold all of a browser's connections to the node, but a WebSocket needs none of those.
       if (Socket && hasFewConnections()) endings.push(knock(Socket, url, onLife));
       for (const witness of this.nodes.others(url, WITNESSES)) {
-        const graceMs = () => GRACE_MS + 2 * (Date.now() - askedAt);
+        const graceMs = () => GRACE_MS + 2 * (now() - askedAt);
         void ask(witness, () => endings.push(after(graceMs(), () => condemn(witness, false))));
       }
     };

@@ -4,13 +4,14 @@
 // replaces both. A watch that must reach a seq begins again, as a first state has every acknowledged commit.
 //
 // Where a response cannot stay open, the same request is made again and again for first states only.
+// A request that is too large for a node or a proxy goes in parts, each with a response of its own.
 import { readText } from "./body.js";
 import { CHANNEL_ID, type Channel, type Hearer } from "./channel.js";
 import type { Untyped } from "./context.js";
 import { TidewellError } from "./errors.js";
 import { parse } from "./json.js";
 import { hasFewConnections, headersOf, isHidden, newAborter, onVisibilityChange } from "./platform.js";
-import { after, Stop } from "./timing.js";
+import { after, now, Stop } from "./timing.js";
 
 const TICK_MS = 50;
 /** An update that is on its way saves beginning again. */
@@ -24,6 +25,8 @@ const GATHERED_MS = 3000;
 /** A request that still owes first states is not replaced sooner, or watches that keep beginning would all starve. */
 const FIRST_STATES_MS = 1000;
 const STREAMING_CLIENTS_IN_A_PAGE = 2;
+/** What a node takes in one body. A character has up to three bytes. */
+const [WATCHES_IN_A_PART, CHARACTERS_IN_A_PART] = [10_000, 3_000_000];
 
 /** By node. All of a page's clients share its connections. */
 const streaming = new Map<string, Set<Streams>>();
@@ -37,10 +40,14 @@ interface Entry {
   goal?: { seq: number; dueAt: number };
 }
 
+/** A watch's id, and the message that begins it. */
+type Wish = [id: number, text: string];
+
 export class Streams implements Channel {
+  token = "";
   readonly #watches = new Map<number, Entry>();
   readonly #stopListening = onVisibilityChange(() => this.#restart());
-  #token = "";
+  #longestPart = CHARACTERS_IN_A_PART;
   #first: Stop | undefined;
   #second: Stop | undefined;
   #secondSentAt = 0;
@@ -58,7 +65,7 @@ export class Streams implements Channel {
   ) {}
 
   present(_: number, token: string): void {
-    this.#token = token;
+    this.token = token;
     this.#restart();
   }
 
@@ -70,7 +77,7 @@ export class Streams implements Channel {
   reach(id: number, seq: number): void {
     const entry = this.#watches.get(id);
     if (!entry) return;
-    entry.goal = { seq, dueAt: entry.goal?.dueAt ?? Date.now() + (this.#isPolling ? 0 : REACH_GRACE_MS) };
+    entry.goal = { seq, dueAt: entry.goal?.dueAt ?? now() + (this.#isPolling ? 0 : REACH_GRACE_MS) };
     this.#tidyIn(0);
   }
 
@@ -98,7 +105,7 @@ export class Streams implements Channel {
   }
 
   #renewIn(ms: number): void {
-    this.#renewAt = Math.min(this.#renewAt, Date.now() + Math.max(ms, this.#characters / REFETCH_RATE));
+    this.#renewAt = Math.min(this.#renewAt, now() + Math.max(ms, this.#characters / REFETCH_RATE));
     this.#tidyIn(TICK_MS);
   }
 
@@ -111,15 +118,15 @@ export class Streams implements Channel {
   }
 
   #tidy(): void {
-    const [now, entries] = [Date.now(), [...this.#watches.values()]];
+    const [time, entries] = [now(), [...this.#watches.values()]];
     for (const entry of entries) {
-      if (entry.seq !== undefined && now >= (entry.goal?.dueAt ?? Infinity)) entry.request = undefined;
+      if (entry.seq !== undefined && time >= (entry.goal?.dueAt ?? Infinity)) entry.request = undefined;
     }
     // Between two polls the node owes nothing.
     if (this.#first?.isStopped && (this.#second?.isStopped ?? true)) this.hearer.onRest();
-    const isDue = now >= this.#renewAt && entries.every(({ seq, request }) => seq !== undefined || !request);
+    const isDue = time >= this.#renewAt && entries.every(({ seq, request }) => seq !== undefined || !request);
     const isSecondOwing =
-      now < this.#secondSentAt + FIRST_STATES_MS &&
+      time < this.#secondSentAt + FIRST_STATES_MS &&
       entries.some(({ seq, request }) => seq === undefined && request && request === this.#second);
     if (isDue || !this.#first || !entries.some(({ request }) => request === this.#first)) {
       this.#stopRequests();
@@ -127,7 +134,7 @@ export class Streams implements Channel {
       this.#first = this.#request();
     } else if (!isSecondOwing && entries.some(({ request }) => !request)) {
       this.#second?.stop(undefined);
-      [this.#second, this.#secondSentAt] = [this.#request(), now];
+      [this.#second, this.#secondSentAt] = [this.#request(), time];
       this.#renewIn(RENEW_MS.second);
     }
     if (this.#renewAt < Infinity || entries.some(({ goal }) => goal)) this.#tidyIn(TICK_MS);
@@ -144,20 +151,45 @@ export class Streams implements Channel {
 
   /** For all watches that the first request does not carry. */
   #request(): Stop {
-    const [request, messages] = [new Stop(), [] as string[]];
+    const [request, wishes] = [new Stop(), [] as Wish[]];
     for (const [id, entry] of this.#watches) {
       if (this.#first && entry.request === this.#first) continue;
       this.#watches.set(id, { subject: entry.subject, request });
-      messages.push(`{"id":${id},${entry.subject.fields}}`);
+      wishes.push([id, `{"id":${id},${entry.subject.fields}}`]);
     }
-    this.#exchange(request, `[${messages}]`).catch(
+    const [parts, endings] = [this.#partsOf(wishes), [] as (() => void)[]];
+    const once = this.#isPolling || (parts.length > 1 && hasFewConnections());
+    request.listener = () => {
+      for (const end of endings) end();
+    };
+    Promise.all(parts.map((part) => this.#exchange(request, part, once, endings))).then(
+      () => {
+        if (request.isStopped) return;
+        request.stop(undefined);
+        if (once) this.#renewIn(isHidden() ? RENEW_MS.hiddenPoll : RENEW_MS.poll);
+      },
       (error) => request.isStopped || this.hearer.onFailure(error),
     );
     return request;
   }
 
-  async #exchange(request: Stop, body: string): Promise<void> {
-    const [send, once, aborter] = [this.send, this.#isPolling, newAborter()];
+  #partsOf(wishes: Wish[]): Wish[][] {
+    let [part, length] = [[] as Wish[], 0];
+    const parts = [part];
+    for (const wish of wishes) {
+      length += wish[1].length;
+      if (part.length === WATCHES_IN_A_PART || (part.length > 0 && length > this.#longestPart)) {
+        [part, length] = [[], wish[1].length];
+        parts.push(part);
+      }
+      part.push(wish);
+    }
+    return parts;
+  }
+
+  /** `endings` run when the request stops. */
+  async #exchange(request: Stop, part: Wish[], once: boolean, endings: (() => void)[]): Promise<void> {
+    const [send, aborter, body] = [this.send, newAborter(), `[${part.map(([, text]) => text)}]`];
     const suspect = () =>
       once
         ? undefined
@@ -166,22 +198,31 @@ export class Streams implements Channel {
             this.#restart();
           });
     let [rest, acquit] = ["", suspect()];
-    request.listener = () => {
+    endings.push(() => {
       acquit?.();
       aborter.abort();
-    };
-    const headers = headersOf({ authorization: `Bearer ${this.#token}` });
+    });
+    const headers = headersOf({ authorization: `Bearer ${this.token}` });
     const init = { method: "POST", headers, body, signal: aborter.signal };
     const response = await send(`${this.url}/v1/watch${once ? "?once=true" : ""}`, init);
     if (!response.ok) {
       const text = await response.text();
       const isJson = response.headers.get("content-type")?.startsWith("application/json");
       request.throwIfStopped();
-      return this.hearer.onMessage({
-        id: CHANNEL_ID,
-        status: response.status,
-        body: isJson ? parse(text) : {},
-      });
+      const { status } = response;
+      if (status === 413 && part.length > 1) {
+        this.#longestPart = body.length / 2;
+        return this.#restart();
+      }
+      const id = (status === 413 && part[0]?.[0]) || CHANNEL_ID;
+      acquit?.();
+      return this.#take(request, { id, status, body: isJson ? parse(text) : {} }, 0);
+    }
+    if (!once && hasFewConnections() && request === this.#first) {
+      // Other windows may hold all but this one of the browser's connections, and calls need one.
+      const acquit = suspect();
+      endings.push(() => acquit?.());
+      send(`${this.url}/healthz`, { signal: aborter.signal }).then(acquit, acquit);
     }
     await readText(response, (piece) => {
       request.throwIfStopped();
@@ -197,12 +238,11 @@ export class Streams implements Channel {
       }
     });
     request.throwIfStopped();
-    const isOwed = (entry: Entry) => entry.request === request && !(once && entry.seq !== undefined);
-    if ([...this.#watches.values()].some(isOwed)) {
+    acquit?.();
+    const isOwed = (entry?: Entry) => entry?.request === request && !(once && entry.seq !== undefined);
+    if (part.some(([id]) => isOwed(this.#watches.get(id)))) {
       throw new TidewellError("unavailable", `${this.url} ended its response`);
     }
-    request.stop(undefined);
-    if (once) this.#renewIn(isHidden() ? RENEW_MS.hiddenPoll : RENEW_MS.poll);
   }
 
   #take(request: Stop, message: Untyped, length: number): void {

@@ -9,6 +9,9 @@ export class TimeoutError extends Error {
   override name = "TimeoutError";
 }
 
+/** For spans of time. The wall clock may be set back. */
+export const now = (): number => (globalThis.performance ?? Date).now();
+
 /** Calls `action` after `ms`, unless the function that it returns is called first. */
 export function after(ms: number, action: () => void): () => void {
   const timer = setTimeout(action, Math.max(0, Math.min(ms, LONGEST_TIMER_MS)));

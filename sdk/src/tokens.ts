@@ -1,4 +1,5 @@
 import { decode } from "js-base64";
+import { now } from "./timing.js";
 
 /** A token, or a function that gets a fresh one, which is called again before that expires. */
 export type TokenSource = string | (() => string | Promise<string>);
@@ -10,6 +11,7 @@ const SOURCE_PATIENCE_MS = 10_000;
 
 export interface Token {
   text: string;
+  /** By the wall clock, which goes on while a device sleeps. */
   renewAt: number;
 }
 
@@ -17,18 +19,19 @@ export interface Token {
 export class Tokens {
   /** The last that the source gave. */
   last: Token | undefined;
-  #current: { token: Promise<Token>; renewAt: number; text?: string } | undefined;
+  #current: { token: Promise<Token>; renewAt: number; sharedUntil: number; text?: string } | undefined;
 
   constructor(private readonly source: TokenSource) {}
 
   get(): Promise<Token> {
     const { source } = this;
     if (typeof source === "string") return Promise.resolve({ text: source.trim(), renewAt: Infinity });
-    if (this.#current && Date.now() < this.#current.renewAt) return this.#current.token;
-    const current = { token: obtain(source), renewAt: Date.now() + SOURCE_PATIENCE_MS };
+    if (this.#current && Date.now() < this.#current.renewAt && now() < this.#current.sharedUntil)
+      return this.#current.token;
+    const current = { token: obtain(source), renewAt: Infinity, sharedUntil: now() + SOURCE_PATIENCE_MS };
     current.token.then(
       (token) => {
-        Object.assign(current, token);
+        Object.assign(current, token, { sharedUntil: Infinity });
         this.last = token;
         // Later calls of a slow source take as long, so the first to end stands in for them.
         if (this.#current?.text === undefined) this.#current = current;

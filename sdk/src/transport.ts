@@ -10,14 +10,14 @@ import { type Carrier, LONGEST_SHARED_BODY, type Request } from "./carrier.js";
 import type { Untyped } from "./context.js";
 import { RequestError, UnavailableError } from "./errors.js";
 import type { Nodes } from "./nodes.js";
-import { hasFewConnections } from "./platform.js";
+import { hasFewConnections, newKey } from "./platform.js";
 import { Rebuffs } from "./rebuffs.js";
 import { Recent } from "./recent.js";
 import { finalRefusals, refusal } from "./refusal.js";
 import { RetryBudget } from "./retries.js";
 import { type Lookout, SilenceError } from "./silence.js";
 import { statusOf, type Tenants } from "./tenants.js";
-import { after, backoffMs, LOST_MS, Stop, sleep, within } from "./timing.js";
+import { after, backoffMs, LOST_MS, now, Stop, sleep, within } from "./timing.js";
 import { Caller, expiryOf, type Tokens, tenantOf } from "./tokens.js";
 import { type Place, placeForUpload } from "./uploads.js";
 
@@ -32,6 +32,9 @@ export interface WriteOptions extends CallOptions {
   /** Under one key a request takes effect once, however often it is made. The default is a new UUIDv7. */
   key?: string;
 }
+
+export const keyOf = ({ key }: WriteOptions): Pick<Request, "onNewKey"> & { key: string } =>
+  key === undefined || key === null ? { key: newKey(), onNewKey() {} } : { key };
 
 /** What all requests of one call share. */
 export interface Terms {
@@ -71,7 +74,7 @@ export class Transport {
   /** For a call that begins now. A repeat under an open key is made for the first call's user and tenant. */
   terms({ timeoutMs = this.timeoutMs, signal, key = "" }: WriteOptions, caller?: Caller): Terms {
     return {
-      deadline: Date.now() + timeoutMs,
+      deadline: now() + timeoutMs,
       signal,
       caller: caller ?? this.#openKeys.get(key) ?? new Caller(this.tokens),
     };
@@ -86,7 +89,6 @@ export class Transport {
   async request(request: Request, { deadline, signal, caller, isUnheard = false }: Terms): Promise<Untyped> {
     checkKey(request);
     if (signal?.aborted) throw reasonOf(signal);
-    const { key } = request;
     const trail: Trail = { unanswered: false, caller };
     const outer = new Stop();
     const abort = () => outer.stop(reasonOf(signal));
@@ -97,10 +99,11 @@ export class Transport {
         const message = `this client has ${MOST_UNDER_WAY} requests under way; await some before making more`;
         throw refusal(429, { code: "overloaded", message });
       }
-      const body = await within(deadline - Date.now(), outer, (stop) => this.#repeat(request, trail, stop));
+      const body = await within(deadline - now(), outer, (stop) => this.#repeat(request, trail, stop));
       trail.unanswered = isUnheard;
       return body;
     } catch (error) {
+      const { key } = request;
       caller.fix();
       // Another call may have left the key open before this one began, or since.
       trail.unanswered ||= key !== undefined && this.#openKeys.has(key);
@@ -110,6 +113,8 @@ export class Transport {
       if (!trail.unanswered || key === undefined) throw error;
       throw new UnavailableError(key, error);
     } finally {
+      const { key } = request;
+      request.onNewKey = undefined;
       if (key !== undefined && trail.unanswered) this.#openKeys.set(key, caller);
       else if (key !== undefined) this.#openKeys.delete(key);
       this.#underWay--;
@@ -159,7 +164,7 @@ export class Transport {
     // Its first token settles for whom it is made, which must not wait for its turn.
     if (request.after) await Promise.all([caller.token(), request.after]);
     stop.throwIfStopped();
-    let [attemptMs, moves] = [LOST_MS, 0];
+    let [attemptMs, moves, needsDate] = [LOST_MS, 0, false];
     let rebuffs: Rebuffs | undefined;
     const needsPlace = (request.body ?? "").length > LONGEST_SHARED_BODY && hasFewConnections();
     for (let failures = 0; ; failures++) {
@@ -169,14 +174,22 @@ export class Transport {
       // A stop may have come during that `await`, and the caller was then told that nothing was sent.
       stop.throwIfStopped();
       const url = place?.url ?? this.nodes.current;
-      const [wasUnanswered, startedAt] = [trail.unanswered, Date.now()];
+      const [wasUnanswered, startedAt] = [trail.unanswered, now()];
       const patienceMs = attemptMs + (request.waitMs ?? 0);
       let copies = 0;
       const onSent = () => {
         copies++;
         trail.unanswered = !request.asksForTenant;
       };
-      const attempt = { url, token, tenant, patienceMs, onSent, onLife: () => this.lookout.hear(url) };
+      const attempt = {
+        url,
+        token,
+        tenant,
+        patienceMs,
+        needsDate,
+        onSent,
+        onLife: () => this.lookout.hear(url),
+      };
       const carry = (stop: Stop) => this.carrier.attempt(request, attempt, stop);
       const answer = await (moves < MOST_MOVES
         ? this.lookout.during(url, stop, carry, needsPlace)
@@ -195,8 +208,13 @@ export class Transport {
       }
       if (answer && verdict === "refused") {
         this.#retries.onAnswer();
-        if (copies < 2 && !hasExpiredOnTheWay(answer, expiryOf(token), Date.now() - startedAt))
+        if (copies < 2 && !hasExpiredOnTheWay(answer, expiryOf(token), now() - startedAt))
           trail.unanswered = wasUnanswered;
+        // This clock is behind by the retention.
+        if (answer.body?.error?.code === "key_expired" && request.onNewKey && !trail.unanswered) {
+          needsDate = answer.date === undefined;
+          if (needsDate || redate(request, answer)) continue;
+        }
         if (answer.status !== 401) throw finalRefusal(answer);
         rebuffs ??= new Rebuffs(this.nodes, this.tokens);
         // A token that grew old in a queue or on a slow link says nothing of the next.
@@ -233,6 +251,15 @@ interface Trail {
   unanswered: boolean;
   caller: Caller;
   failure?: unknown;
+}
+
+/** Gives the request a key by the node's clock, once. */
+function redate(request: Request, { date = "" }: Answer): boolean {
+  if (!Date.parse(date)) return false;
+  const key = newKey(Date.parse(date));
+  request.onNewKey?.(key);
+  [request.key, request.onNewKey] = [key, undefined];
+  return true;
 }
 
 function finalRefusal({ status, body }: Answer): RequestError {

@@ -3,8 +3,10 @@
 // A state that may or may not have an edit's writes waits until the call's answer tells. Shown with the
 // edit, it could have that twice, and shown without, it could flicker.
 import { applied, areAlike, type Changes, type Edit } from "./edit.js";
+import { TidewellError } from "./errors.js";
 import { parse, stringify } from "./json.js";
 import { type Doc, Snapshot, snapshotAt } from "./snapshot.js";
+import { after } from "./timing.js";
 import { isEqual, reusing } from "./values.js";
 
 export interface Selection {
@@ -21,14 +23,16 @@ export interface WatchedQuery {
 export type Subject = Selection | WatchedQuery;
 
 export interface WatchOptions {
-  /** The watch has ended for good. Without this, the error is an unhandled rejection. */
+  /** Why there is no value, or why the watch has ended. Without this, the error is an unhandled rejection. */
   onError?(error: Error): void;
-  /** `true` once it is current, and `false`, with the cause, each time that it has to start anew. */
+  /** `true` once it is current, and `false`, with the cause, each time that it has to start anew, stands still or fails. */
   onStatus?(live: boolean, cause?: unknown): void;
   /** What was shown last is current through `seq`. After each call or write of this client, that soon reaches it. */
   onCurrent?(seq: number): void;
   /** The client's `close` has stopped the watch. */
   onClose?(): void;
+  /** The watch has ended for good, with the `onError` or `onClose` just before. */
+  onEnd?(): void;
 }
 
 export interface Update {
@@ -40,6 +44,8 @@ export interface Update {
 const MOST_WAITING = 32;
 /** Committed edits that change nothing here cost the cluster nothing, until this many have gathered. */
 const MOST_IDLE_EDITS = 16;
+/** A slow event holds a state back for less. */
+const STANDSTILL_MS = 3000;
 
 export class Watch {
   /** What is watched, as JSON. */
@@ -61,6 +67,10 @@ export class Watch {
   #edited: Doc[] = [];
   #askedFor = 0;
   #isLive = false;
+  /** While a state waits for a call's answer. */
+  #standstill: { stop(): void; isTold?: boolean } | undefined;
+  /** The message of the error that has been reported in place of a state. */
+  #lack: string | undefined;
 
   constructor(
     space: string,
@@ -77,8 +87,22 @@ export class Watch {
     return `"watch":${this.text},"tenant":${this.tenant ?? null}`;
   }
 
+  /** Whether states come. */
   get isLive(): boolean {
     return this.#isLive;
+  }
+
+  /** Whether they are shown, too. */
+  get isCurrent(): boolean {
+    return this.#isLive && !this.#standstill?.isTold;
+  }
+
+  get isLacking(): boolean {
+    return this.#lack !== undefined;
+  }
+
+  get isQuery(): boolean {
+    return "query" in this.#subject;
   }
 
   /** What is shown, without the edits. */
@@ -99,8 +123,8 @@ export class Watch {
     return seq < (this.#newest?.seq ?? 0);
   }
 
-  /** Begins with a part of another's committed state, and so with the edits that this lacks. */
-  inherit(from: Watch, docs: Doc[]): void {
+  /** Begins with a state that no node has sent. If that is a part of another's, it lacks the same edits. */
+  inherit(docs: Doc[], from: Watch = this): void {
     for (const edit of from.#edits.keys()) this.#edits.set(edit, edit.changesTo(this.#subject));
     this.#inherited = snapshotAt(from.#committed?.seq ?? 0, docs);
     this.#waiting = [this.#inherited];
@@ -112,10 +136,11 @@ export class Watch {
     if (this.isAheadOf(update)) this.#forgetLostCommits();
     if (this.#waiting.length === MOST_WAITING) this.#waiting.pop();
     this.#waiting.push(state);
-    const wasLive = this.#isLive;
-    this.#isLive = true;
-    this.#advance();
-    if (!wasLive) shielded(() => this.options.onStatus?.(true));
+    const [wasLive, hasLacked] = [this.#isLive, this.#lack !== undefined];
+    if (hasLacked) this.#shown = undefined;
+    [this.#isLive, this.#lack] = [true, undefined];
+    this.#advance(hasLacked);
+    if (!wasLive && this.ask) shielded(() => this.options.onStatus?.(true));
   }
 
   addEdit(edit: Edit): void {
@@ -144,22 +169,57 @@ export class Watch {
 
   interrupt(cause: unknown): void {
     this.#isLive = false;
+    this.#endStandstill();
     shielded(() => this.options.onStatus?.(false, cause));
+  }
+
+  /** For now there is an error in place of its state. */
+  lack(error: Error): void {
+    if (this.#lack === error.message) return;
+    this.#lack = error.message;
+    this.interrupt(error);
+    report(error, this.options);
+  }
+
+  stop(): void {
+    [this.ask, this.#isLive] = [undefined, false];
+    this.#endStandstill();
   }
 
   close(): void {
     shielded(() => this.options.onClose?.());
+    shielded(() => this.options.onEnd?.());
   }
 
   fail(error: Error): void {
+    this.interrupt(error);
     report(error, this.options);
+    shielded(() => this.options.onEnd?.());
+  }
+
+  #noteStandstill(hasMoved: boolean): void {
+    if (hasMoved) this.#endStandstill();
+    if (this.#standstill || !this.#isLive || this.#waiting.length === 0) return;
+    const stop = after(STANDSTILL_MS, () => {
+      this.#standstill = { stop, isTold: true };
+      const cause = new TidewellError("unavailable", "an optimistic call that edits the watch has no answer");
+      shielded(() => this.options.onStatus?.(false, cause));
+    });
+    this.#standstill = { stop };
+  }
+
+  #endStandstill(): void {
+    const { stop, isTold } = this.#standstill ?? {};
+    this.#standstill = undefined;
+    stop?.();
+    if (isTold && this.#isLive) shielded(() => this.options.onStatus?.(true));
   }
 
   #stateAfter({ seq, reset, docs }: Update): Snapshot {
     const newest = this.#newest;
     if (!reset) return docs.length === 0 ? new Snapshot(seq, newest?.docs) : snapshotAt(seq, docs, newest);
     // A result's version is only the seq of its run.
-    const given = "query" in this.#subject ? docs.map((doc) => ({ ...doc, version: 0 })) : docs;
+    const given = this.isQuery ? docs.map((doc) => ({ ...doc, version: 0 })) : docs;
     return snapshotAt(
       seq,
       given.map((doc) => reusing(newest?.docs.get(doc.id), doc)),
@@ -180,11 +240,12 @@ export class Watch {
     const [before, edits] = [this.#committed, [...this.#edits.keys()]];
     const unclear = this.#waiting.findIndex(({ seq }) => edits.some((edit) => edit.isIn(seq) === undefined));
     const state = this.#waiting.splice(0, unclear < 0 ? Infinity : unclear).at(-1) ?? before;
-    if (!state) return;
+    if (!state) return void this.#noteStandstill(false);
     this.#committed = state;
     for (const edit of edits) if (edit.isIn(state.seq)) this.#edits.delete(edit);
     if (haveEditsChanged || this.#edits.size < edits.length || state.docs !== before?.docs)
       this.#show(state, this.#apply(state, [], [...this.#edits.keys()]));
+    this.#noteStandstill(state !== before);
     const lacking = [...this.#edits.keys()].flatMap((edit) => edit.commitSeq ?? []);
     if (this.#edited.length > 0 || lacking.length > MOST_IDLE_EDITS) this.reach(Math.max(0, ...lacking));
     if (state === before || state !== this.#committed || !this.ask) return;
@@ -196,12 +257,12 @@ export class Watch {
     const [old, wereEdited] = [this.#shown, this.#edited];
     this.#edited = edited;
     // What an edit has guessed right stays the same object.
-    const committed = ("query" in this.#subject ? [...state.docs.values()] : wereEdited).flatMap(
+    const committed = (this.isQuery ? [...state.docs.values()] : wereEdited).flatMap(
       ({ id }) => state.docs.get(id) ?? [],
     );
     const overlay = [...committed, ...edited].map((doc) => reusing(old?.docs.get(doc.id), doc));
     const next = overlay.length > 0 ? snapshotAt(state.seq, overlay, state) : state;
-    if (old && haveSameDocs(old, next)) return;
+    if (this.#lack !== undefined || (old && haveSameDocs(old, next))) return;
     this.#shown = next;
     shielded(() => this.listener(next));
   }

@@ -63,6 +63,15 @@ export function render(options: ClientOptions): void {
   );
 }
 
+/** Returns a function that puts a new panel in the place of the last. */
+export function mounter(options: ClientOptions): (key: number, id: string) => void {
+  const [root, client] = [
+    createRoot(document.body.appendChild(document.createElement("div"))),
+    new Client(options),
+  ];
+  return (key, id) => root.render(<Panel key={key} client={client} id={id} />);
+}
+
 export function useTypes(client: Client) {
   const ranked = client.program<typeof Ranked>("ranked");
   // @ts-expect-error: there is no such query

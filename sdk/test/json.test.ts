@@ -44,6 +44,8 @@ test("what JSON would lose is refused", () => {
     new Set([1]),
     Promise.resolve(),
     () => 1,
+    { total: () => 1 },
+    [Symbol("lost")],
     new Blob(["text"]),
     new ArrayBuffer(1),
     new URLSearchParams("a=1"),

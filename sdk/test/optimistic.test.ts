@@ -6,7 +6,7 @@ import WebSocket from "ws";
 import { knownIssue } from "./known-issue.js";
 import { pretendNode } from "./pretend.js";
 import type Sample from "./sample.js";
-import { Cluster, eventually } from "./support.js";
+import { Cluster, eventually, ROOT, run } from "./support.js";
 
 const cluster = await Cluster.start(1, 1);
 after(() => cluster.stop());
@@ -159,6 +159,20 @@ knownIssue(
   },
 );
 
+test("a watch that stands still for a call's answer says that it is not current", async (t) => {
+  const { client, sample, other, link, allShow } = await open(t);
+  const statuses: boolean[] = [];
+  client.watch({ ids: ["count"] }, () => {}, { onStatus: (isLive) => statuses.push(isLive) });
+  await eventually("the first state", () => statuses.length > 0);
+  link.post = () => Promise.reject(new Error("lost"));
+  const call = sample.call("add", { by: 1 }, { optimistic: adding(1) });
+  await other.put("count", 20);
+  await eventually("the status", () => statuses.length > 1);
+  link.post = (send) => send();
+  await Promise.all([call, allShow(21)]);
+  assert.deepEqual(statuses, [true, false, true]);
+});
+
 test("a failure takes back its own edit and no other", async (t) => {
   const { sample, hasShown } = await open(t);
   const refused = sample.call("add", { by: -1 }, { optimistic: adding(-1) });
@@ -281,4 +295,19 @@ test("an edit of the wrong shape is refused before anything is sent", async (t) 
     );
   }
   await hasShown(0);
+});
+
+test("a client whose clock is behind by the retention writes, once and in order, except under an old key of the user's", async () => {
+  const space = await cluster.space();
+  const code = `import { Client } from "./sdk/src/index.ts"; import WebSocket from "ws"; import { v7 } from "uuid";
+    const wallClock = Date.now;
+    Date.now = () => wallClock() - 3 * 86_400_000;
+    const client = new Client({ ...${JSON.stringify({ url: cluster.nodes[0]?.url, space, token: cluster.token })}, WebSocket });
+    const add = (options) => client.program("sample").call("add", { by: 1 }, options);
+    await client.put("count", 100);
+    await Promise.all(Array.from({ length: 50 }, () => add()));
+    const ordered = await Promise.all([1, 2, 3].map(() => add({ optimistic: {} })));
+    console.log(ordered.join(), await add({ key: v7() }).catch((error) => error.code));`;
+  const printed = await run(process.execPath, ["--import=tsx", "--input-type=module", "--eval", code], ROOT);
+  assert.equal(printed, "151,152,153 key_expired");
 });

@@ -3,15 +3,15 @@ import { join } from "node:path";
 import { after, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { ClientOptions, Pages, Row } from "tidewell";
-import { knownIssue } from "./known-issue.js";
+import WebSocket from "ws";
 import type Ranked from "./ranked.js";
-import { Cluster, eventually, ROOT } from "./support.js";
+import { Cluster, eventually, FORBIDDEN, ROOT } from "./support.js";
 
 const cluster = await Cluster.start(1, 1);
 after(() => cluster.stop());
 
-const items = (name: string, count: number, rank: (n: number) => number) =>
-  Object.fromEntries(Array.from({ length: count }, (_, n) => [`items/${name}${n}`, { rank: rank(n) }]));
+const items = (name: string, count: number, rank: (n: number) => number, text?: string) =>
+  Object.fromEntries(Array.from({ length: count }, (_, n) => [`items/${name}${n}`, { rank: rank(n), text }]));
 
 async function open(t: TestContext, count: number, options: Partial<ClientOptions> = {}, reverse = false) {
   const space = await cluster.space();
@@ -87,15 +87,9 @@ test("a list that has reached its end keeps it in sight, also for optimistic row
   assert.equal(shown.at(-1)?.hasMore, false);
 });
 
-class Forbidden {
-  constructor() {
-    throw new Error("by the page's policy");
-  }
-}
-
 for (const [way, options] of [
   ["a WebSocket", {}],
-  ["HTTP", { WebSocket: Forbidden as never }],
+  ["HTTP", { WebSocket: FORBIDDEN }],
 ] as const) {
   test(`rows that move from page to page are never missing or doubled, over ${way}`, async (t) => {
     const { other, load, wasWhole, endsAsStored } = await open(t, 60, options);
@@ -140,7 +134,7 @@ test("a row that moves beyond the loaded pages goes, and comes with a later one"
   await assert.rejects(found("items/a1" as never, 1), /`ids` must be an array/);
 });
 
-knownIssue("known_issue_an_edit_does_not_show_in_a_row_that_has_left_its_page", /not edited/, async (t) => {
+test("an edit shows in a row that has left its page, and is taken back there", async (t) => {
   let isSought = false;
   const withoutQueries: typeof fetch = (url, init) => {
     if (!`${url}`.includes("/queries/")) return fetch(url, init);
@@ -151,6 +145,15 @@ knownIssue("known_issue_an_edit_does_not_show_in_a_row_that_has_left_its_page", 
   await has(3);
   await other.delete("items/a0");
   await eventually("the search", () => isSought);
+  const before = shown.length;
+  await assert.rejects(
+    ranked.call("put", { id: "elsewhere", rank: -1 }, { optimistic: { query: { list: () => [] } } }),
+  );
+  await has(3);
+  assert.deepEqual(
+    shown.slice(before).map(({ rows }) => rows),
+    [[], shown[before - 1]?.rows],
+  );
   const call = ranked.call(
     "put",
     { id: "elsewhere", rank: 0 },
@@ -179,4 +182,82 @@ test("a list says when there is no more, and goes on after its query has failed"
     new Promise((_, onError) => ranked.watchPages("ids", {}, () => {}, { onError })),
     /with its `id` and `key`/,
   );
+});
+
+/** Six rows with it fit in a result, and seven do not. */
+const LONG_TEXT = "x".repeat(160_000);
+
+/** A WebSocket whose messages wait while `holds` says so, each watch's in their order. */
+function holdingSocket() {
+  const held: [id: number, deliver: () => void][] = [];
+  const link = {
+    holds: (_text: string): boolean => false,
+    release() {
+      link.holds = () => false;
+      return held.splice(0).map(([, deliver]) => deliver);
+    },
+    held,
+    WebSocket: class extends WebSocket {
+      override emit(name: string, ...rest: unknown[]): boolean {
+        const [text, deliver] = [name === "message" ? `${rest[0]}` : "", () => super.emit(name, ...rest)];
+        const id = Number(/^{"id":(\d+)/.exec(text)?.[1]);
+        return id && (link.holds(text) || held.some(([other]) => other === id))
+          ? held.push([id, deliver]) > 0
+          : deliver();
+      }
+      override send(text: string): void {
+        super.send(text.replace('"parts":true', '"parts":false'));
+      }
+    },
+  };
+  return link;
+}
+
+test("a page that outgrows a result's limit is split all the same", async (t) => {
+  const { other, errors, load, has, shown, wasWhole } = await open(t, 15);
+  await load(10);
+  await other.commit({ set: items("b", 12, (n) => 150 + n, LONG_TEXT) });
+  await has(22);
+  await other.put("items/first", { rank: -1 });
+  await has(23);
+  wasWhole();
+  assert.deepEqual([shown.at(-1)?.rows[0]?.id, errors], ["items/first", []]);
+});
+
+test("rows that move together stay, though no result can hold them all", async (t) => {
+  const link = holdingSocket();
+  let searches = 0;
+  const counting: typeof fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    if (`${url}`.includes("/queries/")) searches++;
+    return response;
+  };
+  const { other, shown, load, wasWhole } = await open(t, 20, { WebSocket: link.WebSocket, fetch: counting });
+  await other.commit({ set: items("a", 10, (n) => 100 * n, LONG_TEXT) });
+  await load(20);
+  await sleep(500);
+  link.holds = (text) => !text.includes('"value":[]');
+  await other.commit({ set: items("a", 10, (n) => 1010 + 90 * n, LONG_TEXT) });
+  await eventually("the searches", () => searches > 3 || shown.at(-1)?.rows.length !== 20);
+  for (const deliver of link.release()) deliver();
+  await eventually("the move", () => shown.at(-1)?.rows[0]?.id === "items/a10");
+  wasWhole();
+});
+
+test("a row keeps its place when the one before it has moved on, and stays away once it is gone", async (t) => {
+  const link = holdingSocket();
+  const { other, shown, load, has, endsAsStored } = await open(t, 15, { WebSocket: link.WebSocket });
+  await load(15);
+  await sleep(500);
+  link.holds = (text) => text.includes('"key":[650]');
+  await other.commit({ set: { "items/a0": { rank: 1150 }, "items/a1": { rank: 650 } } });
+  const hasMoved = () => shown.at(-1)?.rows.some(({ key }) => key[0] === 1150);
+  await eventually("the first row's move", () => hasMoved() && link.held.length > 0);
+  assert.equal(shown.at(-1)?.rows[0]?.id, "items/a1");
+  await other.delete("items/a1");
+  await has(14);
+  const before = shown.length;
+  for (const deliver of link.release()) await deliver();
+  await endsAsStored(15);
+  assert.ok(shown.slice(before).every(({ rows }) => rows.length === 14));
 });

@@ -1,11 +1,13 @@
 // What a proxy does to paths, and what it answers in a node's place.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { type AddressInfo, createServer, type Socket } from "node:net";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { Admin, signToken } from "tidewell/server";
 import { startNginx } from "./nginx.js";
-import { Cluster, ROOT } from "./support.js";
+import { Cluster, ENV, eventually, ROOT, Service } from "./support.js";
 
 const cluster = await Cluster.start(1, 1);
 after(() => cluster.stop());
@@ -57,3 +59,28 @@ test("the 401 of a copy that the client did not send leaves the outcome open", a
   });
   await assert.rejects(client.put("a", 1), { name: "UnavailableError" });
 });
+
+for (const fate of ["closes", "ignores"]) {
+  test(`a script ends, after few attempts, if its proxy ${fate} each tunnel`, async (t) => {
+    const sockets: Socket[] = [];
+    const proxy = createServer((socket) => {
+      sockets.push(socket.on("error", () => {}).on("data", () => fate === "closes" && socket.end()));
+    }).listen(0, "127.0.0.1");
+    t.after(() => proxy.close());
+    await once(proxy, "listening");
+    const code = `import { Client } from "./sdk/src/node/index.ts";
+      const client = new Client({ url: "https://127.0.0.1:1", space: "s", token: "t", timeoutMs: 3000 });
+      console.log(await client.get("a").catch((error) => error.name));`;
+    const env = { PATH: ENV.PATH, HTTPS_PROXY: `http://127.0.0.1:${(proxy.address() as AddressInfo).port}` };
+    const script = new Service(
+      process.execPath,
+      ["--import=tsx", "--input-type=module", "--eval", code],
+      ROOT,
+      env,
+    );
+    t.after(() => script.stop());
+    await script.prints(/UnavailableError/);
+    assert.ok(sockets.length < 30, `${sockets.length} connections`);
+    await eventually("the script to end", () => !script.isRunning);
+  });
+}

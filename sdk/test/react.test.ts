@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { createElement } from "react";
 import { renderToString } from "react-dom/server";
+import { signToken } from "tidewell/server";
 import { browse, servePage } from "../../console/test/browser.js";
 import { App } from "./hooks-page.js";
 import { pretendNode } from "./pretend.js";
@@ -89,4 +91,38 @@ test("hooks render on a server, hydrate under StrictMode, share their watches an
 
   await page.evaluate(`loaded.render(${JSON.stringify(options)})`);
   await shows("derived: 4 live.", "pages: 1,2….");
+});
+
+test("a new component starts a watch that has ended again, and a kept result stays on the way back to it", async (t) => {
+  const cluster = await Cluster.start(1, 1, "--allow-origin", "*");
+  t.after(() => cluster.stop());
+  await cluster.command("deploy", "--space", "s", join(ROOT, "sdk/test/ranked.ts"));
+  await cluster.client("s").put("items/1", { rank: 1 });
+  const signingKey = await cluster.command("token", "--signing-key");
+  const { url } = await pretendNode(t, (_, response) => servePage(response, "sdk/test/hooks-page.tsx"));
+  const page = await (await browse(t))("about:blank");
+  let [hasTokens, isLosing] = [false, false];
+  await page.exposeFunction("token", () =>
+    hasTokens
+      ? signToken({ signingKey, space: "s", user: "ada", can: ["read", "query"] })
+      : assert.fail("no token"),
+  );
+  await page.routeWebSocket(/connect/, (socket) => {
+    const node = socket.connectToServer();
+    socket.onMessage((text) => isLosing || node.send(text));
+  });
+  await page.goto(url);
+  const options = JSON.stringify({ url: cluster.nodes[0]?.url, space: "s", timeoutMs: 200 });
+  await page.evaluate(`globalThis.mount = loaded.mounter({ ...${options}, token }); mount(1, "items/1")`);
+  await page.getByText(/^query: \w*Error\.$/).waitFor();
+  hasTokens = true;
+  await page.evaluate(`mount(2, "items/1")`);
+  for (const text of ["kept: 1 live.", "pages: 1."]) await page.getByText(text, { exact: true }).waitFor();
+
+  isLosing = true;
+  for (const id of ["items/2", "items/1"]) {
+    await page.evaluate(`mount(2, "${id}")`);
+    await sleep(500);
+  }
+  assert.equal(await page.getByText("kept:").textContent(), "kept: 1 loading live.");
 });

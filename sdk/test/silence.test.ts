@@ -11,7 +11,7 @@ const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 function fakeTime(): () => void {
   const timers = new Set<{ at: number; action(): void }>();
   let now = Date.now();
-  mock.method(Date, "now", () => now);
+  for (const clock of [Date, performance]) mock.method(clock, "now", () => now);
   mock.method(globalThis, "clearTimeout", timers.delete.bind(timers));
   mock.method(globalThis, "setTimeout", (action: () => void, ms = 0) => {
     const timer = { at: now + ms, action };
@@ -162,6 +162,43 @@ describe("silence", () => {
     });
     await assert.rejects(put(1, "x".repeat(17_000)), UnavailableError);
     assert.ok(writes.length === 2 && writes[0]?.signal.aborted);
+  });
+
+  test("a lone node's dead connections are noticed as soon each time, and a slow one is waited for", async () => {
+    /** How long each connection stayed open after its last message. It has five, this far apart. */
+    const patienceFor = async (gapMs: number) => {
+      const waits: number[] = [];
+      class Socket {
+        onopen?(): void;
+        onmessage?(event: { data: string }): void;
+        saidAt = 0;
+        constructor() {
+          setTimeout(() => this.onopen?.());
+        }
+        async send(text: string) {
+          const { id, watch } = JSON.parse(text);
+          for (let count = 0; watch && count < 5; count++, await sleep(gapMs)) {
+            this.saidAt = Date.now();
+            this.onmessage?.({ data: JSON.stringify({ id, seq: 1, reset: true, docs: [] }) });
+          }
+        }
+        close() {
+          waits.push(Math.round((Date.now() - this.saidAt) / 1000));
+        }
+      }
+      const client = new Client({
+        url: "http://127.0.0.1:1",
+        space: "s",
+        token: "t",
+        WebSocket: Socket as never,
+      });
+      client.watch({ ids: ["a"] }, () => {});
+      await sleep(300_000);
+      client.close();
+      return waits.slice(0, 3);
+    };
+    assert.deepEqual(await patienceFor(3000), [10, 10, 10]);
+    assert.deepEqual(await patienceFor(12_000), [10, 17, 31]);
   });
 
   test("a watch leaves a silent node before its connection counts as lost", async () => {

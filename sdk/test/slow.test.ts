@@ -93,6 +93,21 @@ describe("slowness", { concurrency: true }, () => {
     assert.equal(attempts, 3);
   });
 
+  test("a watch's token is renewed before any node refuses it", async (t) => {
+    const [{ url, sockets }, tokens] = [await pretendNode(t), new Set()];
+    sockets.once("connection", (socket) =>
+      socket.on("message", (text) => {
+        const { id, token } = JSON.parse(`${text}`);
+        if (token && tokens.add(token)) socket.send(JSON.stringify({ id, status: 200 }));
+      }),
+    );
+    const token = () => new UnsecuredJWT({}).setExpirationTime(Date.now() / 1000 + 3).encode();
+    const client = new Client({ url, space: "s", token, WebSocket });
+    t.after(() => client.close());
+    client.watch({ ids: ["a"] }, () => {});
+    await eventually("the next token", () => tokens.size > 1);
+  });
+
   test("a watch that no node would take fails, and is not tried for ever", async (t) => {
     const [{ url }, errors] = [await pretendNode(t), [] as Error[]];
     const client = new Client({ url, space: "s", token: "t".repeat(33_000), WebSocket });

@@ -99,6 +99,13 @@ export class Service {
   }
 }
 
+/** In place of `WebSocket`. */
+export const FORBIDDEN = class {
+  constructor() {
+    throw new Error("by the page's policy");
+  }
+} as never as typeof WebSocket;
+
 export type Node = { name: string; role: "both" | "store" | "executor"; url: string; pid: number };
 
 export class Cluster {

@@ -104,28 +104,30 @@ test("over HTTP a token is renewed unnoticed, and one that expires or lacks a ri
   assert.deepEqual(shown, [undefined, 1]);
 });
 
-test("many tabs and clients without a WebSocket leave the browser connections for calls", async (t) => {
-  const { url } = await pretendNode(t, (_, response) => servePage(response, "sdk/src/index.ts"));
-  const routes = `location = / { proxy_pass ${url}; } location / { proxy_pass http://nodes; }`;
-  const [origin, open] = [`http://127.0.0.1:${await startNginx(t, cluster, routes)}`, await browse(t)];
-  const options = JSON.stringify({ url: origin, space: await cluster.space(), token: cluster.token });
-  const tabs = [];
-  for (const isHidden of [true, true, true, false]) {
-    const tab = await open(origin);
-    // A browser under a test's control calls every tab visible.
-    await tab.evaluate(`
+for (const areHidden of [true, false]) {
+  test(`many ${areHidden ? "tabs" : "windows"} and clients without a WebSocket leave the browser connections for calls`, async (t) => {
+    const { url } = await pretendNode(t, (_, response) => servePage(response, "sdk/src/index.ts"));
+    const routes = `location = / { proxy_pass ${url}; } location / { proxy_pass http://nodes; }`;
+    const [origin, open] = [`http://127.0.0.1:${await startNginx(t, cluster, routes)}`, await browse(t)];
+    const options = JSON.stringify({ url: origin, space: await cluster.space(), token: cluster.token });
+    const tabs = [];
+    for (const isHidden of [areHidden, areHidden, areHidden, false]) {
+      const tab = await open(origin);
+      // A browser under a test's control calls every tab visible.
+      await tab.evaluate(`
       globalThis.shown = [];
       globalThis.clients = Array.from({ length: 7 }, () => new loaded.Client(${options}));
       clients.forEach((client, at) => client.watch({ ids: ["a"] }, (state) => shown[at] = state.get("a") ?? 0))`);
-    await tab.waitForFunction(`shown.join("") === "0000000"`);
-    await tab.evaluate(`
+      await tab.waitForFunction(`shown.join("") === "0000000"`);
+      await tab.evaluate(`
       Object.defineProperty(document, "hidden", { value: ${isHidden} });
       document.dispatchEvent(new Event("visibilitychange"))`);
-    tabs.push(tab);
-  }
-  await tabs[3]?.evaluate(`clients[0].put("a", 1)`);
-  for (const tab of tabs) await tab.waitForFunction(`shown.join("") === "1111111"`);
-});
+      tabs.push(tab);
+    }
+    await tabs[3]?.evaluate(`clients[0].put("a", 1)`);
+    for (const tab of tabs) await tab.waitForFunction(`shown.join("") === "1111111"`);
+  });
+}
 
 test("watches move to a WebSocket once one gets through", async (t) => {
   let [tries, updates] = [0, 0];

@@ -1,7 +1,6 @@
 // Components that ask for the same thing share one watch. Rendering starts none: only a mounted component does.
 import { useCallback, useEffect, useRef, useSyncExternalStore } from "react";
 import type { Untyped } from "../context.js";
-import { DerivedError } from "../errors.js";
 import { after } from "../timing.js";
 import type { WatchOptions } from "../watch.js";
 
@@ -59,15 +58,18 @@ export function useShared<State extends Status>(
   );
   const read = (): State => (!skip && stores.get(owner)?.get(key)?.state) || blank;
   const state = useSyncExternalStore(listen, read, () => blank);
-  const previous = useRef<{ owner: object; key: string; state: State }>(undefined);
+  const isBlank = Object.entries(blank).every(
+    ([name, it]) => name === "isLive" || (state as Untyped)[name] === it,
+  );
+  const previous = useRef<{ owner: object; state: State }>(undefined);
   useEffect(() => {
     if (skip) previous.current = undefined;
-    else if (!state.isLoading) previous.current = { owner, key, state };
+    else if (!isBlank) previous.current = { owner, state };
   });
   if (skip) return { ...blank, isLoading: false };
   // Another client may be another user's.
-  const kept = keepPrevious && state.isLoading && previous.current?.owner === owner && previous.current;
-  return kept && kept.key !== key ? { ...kept.state, isLoading: true } : state;
+  const kept = keepPrevious && isBlank && previous.current?.owner === owner && previous.current;
+  return kept ? { ...kept.state, isLoading: true } : state;
 }
 
 function subscribe<State extends Status>(
@@ -105,9 +107,9 @@ function run<State extends Status>(store: Store, start: Start<State>): Running {
       isLive = isNowLive;
       change({ isLive });
     },
-    onError: (error) => change({ error, isLoading: false, isLive: error instanceof DerivedError }),
+    onError: (error) => change({ error, isLoading: false }),
     // The next component to mount starts it again, as StrictMode's does after a cleanup that closes the client.
-    onClose() {
+    onEnd() {
       store.running = undefined;
       change({ isLive: false });
     },
