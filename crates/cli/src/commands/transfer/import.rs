@@ -76,7 +76,7 @@ impl FromStr for Batch {
         let [start, end, key] = Vec::from_iter(text.split(':'))[..] else {
             bail!("copy it from the error of the import that stopped")
         };
-        Ok(Self { records: start.parse()?..end.parse()?, key: key.parse::<uuid::Uuid>()?.to_string() })
+        Ok(Self { records: start.parse()?..end.parse()?, key: key.parse::<uuid::Uuid>()?.to_string().into() })
     }
 }
 
