@@ -29,7 +29,7 @@ function drawFailure(
   const facts = [muted(`${id} · attempt ${attempt} ·`), time(failedAt)];
   return h(
     "article",
-    {},
+    { "data-id": id },
     h("header", {}, address, badge(error.code, "bad"), ...facts, actions),
     drawError(error),
     h("div", { class: "payload" }, muted("Payload"), json(payload)),

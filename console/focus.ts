@@ -3,10 +3,14 @@
 /** No buttons: the focus must never land on one that acts on something else. */
 const FOCUSABLE = "a, summary, pre, .scroll";
 
-/** A row or an article is known by its first text, which is its name or id. */
+/** A row or an article is known by its `data-id`, or else by its first text. */
 function nameOf(element: Element) {
   const item = element.closest("tr, article");
-  return item && document.createTreeWalker(item, NodeFilter.SHOW_TEXT).nextNode()?.nodeValue;
+  return (
+    item &&
+    (item.getAttribute("data-id") ??
+      document.createTreeWalker(item, NodeFilter.SHOW_TEXT).nextNode()?.nodeValue)
+  );
 }
 
 /** Returns a function that gives the focus to what stands for the focused element after a redraw. */
