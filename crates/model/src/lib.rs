@@ -13,7 +13,7 @@ pub use protocol::{
     succession, traffic, usage, version, watch, wave, wire,
 };
 pub use seams::{mark, near, prefetch, run, storage, trail};
-pub use space::{backlog, bounds, era, event, hook, hops, index, outbox, program, schedule, triggers};
+pub use space::{backlog, bounds, era, event, hook, hops, index, marks, outbox, program, schedule, triggers};
 
 pub use basics::event_error::{EventError, EventErrorCode};
 pub use error::{ApiError, ErrorCode};

@@ -71,7 +71,7 @@ impl Deploy {
         Ok(Program {
             space: self.place.space.clone(),
             name: name.context("name the program with --program")?,
-            source: Source::alone(file),
+            source: Source::alone(file)?,
             config: config.transpose()?,
             accept_from: self.accept_from.as_deref().map(items),
             bounds: self.bounds.bounds()?,
@@ -96,7 +96,7 @@ impl Upgrade {
     pub fn run(self) -> Result<()> {
         let client = self.place.connection.open()?;
         let from = self.old_code(&client)?;
-        let reply = Source::alone(&self.file).install(|source| {
+        let reply = Source::alone(&self.file)?.install(|source| {
             let body = json!({ "from": from, "source": source }).to_string();
             client.call(&self.place.request(Method::POST, "upgrade").body(body).key(fresh_key()))
         })?;

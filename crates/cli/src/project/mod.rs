@@ -77,6 +77,13 @@ impl Project {
         Ok(Self { space: Name::new(&space).context("`space`").context(label)?, page, programs, label })
     }
 
+    /// How it spells that file's path, if that is a program's source.
+    fn path_of(self, file: &Path) -> Option<PathBuf> {
+        let real = file.canonicalize().ok()?;
+        let sources = self.programs.into_iter().map(|(_, entry)| entry.source);
+        sources.filter(|it| it.canonicalize().is_ok_and(|it| it == real)).min_by_key(|it| it != file)
+    }
+
     /// Without the programs that name a space of their own.
     pub fn without_other_spaces(mut self) -> Self {
         self.programs.retain(|(address, _)| !address.contains('/'));

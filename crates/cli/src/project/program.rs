@@ -64,7 +64,7 @@ impl Program {
             source,
             config: self.config.as_ref().filter(|_| !own.config),
             accept_from: self.accept_from.as_deref().filter(|_| !own.accept_from),
-            annotation: self.project_settings().map(|settings| settings.annotation(&own.annotation)),
+            annotation: self.project_settings().map(|settings| settings.annotation(own)),
             bounds: Bounds {
                 can: self.bounds.can.clone().filter(|_| !own.can),
                 limits: self.bounds.limits.filter(|_| !own.limits),

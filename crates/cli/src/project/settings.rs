@@ -1,13 +1,11 @@
 //! Whose config, senders and bounds a project's program gets: the project's, or those that its space was given.
-//!
-//! It is a three-way merge. Each deploy leaves hashes of the project's values in the program's annotation.
-//! A value that no longer has its hash was changed in that space, and stays.
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tidewell_model::bounds::{Can, Limits};
-use tidewell_model::{CodeHash, Json, Seq};
+use tidewell_model::marks::{Field, Marks};
+use tidewell_model::{Json, Seq};
 use ureq::http::Method;
 
 use crate::client::{Client, Request, is_refusal};
@@ -40,23 +38,26 @@ impl Bounds {
 pub struct Settings<'a>(pub &'a Json, pub &'a [String], pub &'a Bounds);
 
 impl Settings<'_> {
-    /// A bound that the project leaves out stays, and so does its hash in the `last` annotation.
-    pub fn annotation(self, last: &str) -> String {
-        let [config, senders, can, limits] = self.hashes();
-        match last.split(' ').collect::<Vec<_>>()[..] {
-            [_, _, last_can, last_limits] => {
-                let can = if self.2.can.is_some() { &can } else { last_can };
-                let limits = if self.2.limits.is_some() { &limits } else { last_limits };
-                format!("{config} {senders} {can:.16} {limits:.16}")
+    /// A bound that the project leaves out stays, and so does its mark.
+    pub fn annotation(self, own: &Own) -> String {
+        let mut marks = own.marks.clone();
+        for (field, is_own) in Field::ALL.into_iter().zip([own.config, own.accept_from, own.can, own.limits]) {
+            match self.value(field) {
+                _ if is_own => marks.set_own(field),
+                Some(value) => marks.set_projects(field, &value),
+                None => {}
             }
-            _ if self.2.is_empty() => format!("{config} {senders}"),
-            _ => format!("{config} {senders} {can} {limits}"),
         }
+        marks.to_string()
     }
 
-    fn hashes(self) -> [String; 4] {
-        [self.0, &Json::of(&self.1), &Json::of(&self.2.can), &Json::of(&self.2.limits)]
-            .map(|value| format!("{:.16}", CodeHash::of(&value.to_string()).to_string()))
+    fn value(self, field: Field) -> Option<Json> {
+        match field {
+            Field::Config => Some(self.0.clone()),
+            Field::AcceptFrom => Some(Json::of(&self.1)),
+            Field::Can => self.2.can.as_ref().map(Json::of),
+            Field::Limits => self.2.limits.as_ref().map(Json::of),
+        }
     }
 }
 
@@ -64,7 +65,7 @@ impl Settings<'_> {
 #[derive(Default)]
 pub struct Own {
     pub version: Seq,
-    pub annotation: String,
+    marks: Marks,
     pub config: bool,
     pub accept_from: bool,
     pub can: bool,
@@ -88,14 +89,15 @@ impl Own {
         };
         let Installed { config, accept_from, annotation, can, limits } = reply.parse()?;
         let bounds = Bounds { can: can.map(Some), limits };
-        let now = Settings(&Json::from_compact(config.get().to_owned()), &accept_from, &bounds).hashes();
-        let last = annotation
-            .unwrap_or_else(|| Settings(&Json::from_compact("{}"), &[], &Bounds::default()).annotation(""));
-        let wanted = project.hashes();
-        let is_own = |at: usize| now[at] != wanted[at] && last.split(' ').nth(at) != Some(&now[at]);
-        let version = reply.version.context("the program came without its ETag")?;
+        let config = Json::from_compact(config.get().to_owned());
+        let marks = annotation.as_deref().and_then(Marks::parse).unwrap_or_default();
         // The lack of a bound is never kept against a project that sets one.
-        let (can, limits) = (bounds.can.is_some() && is_own(2), limits.is_some() && is_own(3));
-        Ok(Self { version, config: is_own(0), accept_from: is_own(1), can, limits, annotation: last })
+        let [config, accept_from, can, limits] = Field::ALL.map(|field| {
+            Settings(&config, &accept_from, &bounds).value(field).is_some_and(|now| {
+                marks.is_own(field) || !(marks.is_projects(field, &now) || project.value(field) == Some(now))
+            })
+        });
+        let version = reply.version.context("the program came without its ETag")?;
+        Ok(Self { version, marks, config, accept_from, can, limits })
     }
 }

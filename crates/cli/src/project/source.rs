@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 
 use super::bundler::Bundler;
-use super::inputs;
+use super::{Project, inputs};
 use crate::client::Refusal;
 use crate::input;
 
@@ -19,9 +19,13 @@ pub struct Source {
 }
 
 impl Source {
-    pub fn alone(path: &Path) -> Self {
+    /// A file of the folder's project is named as there, so that it has the same code however it is deployed.
+    pub fn alone(path: &Path) -> Result<Self> {
+        if let Some(listed) = Project::find()?.and_then(|project| project.path_of(path)) {
+            return Ok(Self::in_project(&listed));
+        }
         let is_javascript = path.extension().is_some_and(|it| it == "js" || it == "mjs");
-        Self { path: path.into(), is_named: is_javascript }
+        Ok(Self { path: path.into(), is_named: is_javascript })
     }
 
     pub fn in_project(path: &Path) -> Self {

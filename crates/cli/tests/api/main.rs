@@ -36,6 +36,7 @@ mod monitoring;
 mod neighbours;
 mod operations;
 mod outsiders;
+mod own_settings;
 mod pending;
 mod previous;
 mod programs;

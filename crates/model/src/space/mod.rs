@@ -9,6 +9,7 @@ pub mod hook;
 pub mod hops;
 pub mod index;
 pub mod leadership;
+pub mod marks;
 pub mod outbox;
 pub mod program;
 pub mod schedule;

@@ -1,0 +1,80 @@
+//! Which of a program's settings are its project's, as `tidewell deploy` writes that into the annotation.
+//!
+//! Each setting has a word there: the hash of the project's value, or `own` once the space has been given another.
+//! The store keeps each word with its setting, whoever changes that. It leaves any other annotation alone.
+
+use std::fmt;
+
+use crate::{CodeHash, Json};
+
+const OWN: &str = "own";
+/// The project has never set it.
+const UNSET: &str = "-";
+const HASH_DIGITS: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Field {
+    Config,
+    AcceptFrom,
+    Can,
+    Limits,
+}
+
+impl Field {
+    pub const ALL: [Self; 4] = [Self::Config, Self::AcceptFrom, Self::Can, Self::Limits];
+}
+
+#[derive(Clone, Debug)]
+pub struct Marks([String; 4]);
+
+fn hash(value: &Json) -> String {
+    format!("{:.HASH_DIGITS$}", CodeHash::of(&value.to_string()).to_string())
+}
+
+/// For a program that no project has deployed: all that it has been given is its own.
+impl Default for Marks {
+    fn default() -> Self {
+        let [config, senders] = ["{}", "[]"].map(|empty| hash(&Json::from_compact(empty)));
+        Self([config, senders, UNSET.into(), UNSET.into()])
+    }
+}
+
+impl Marks {
+    pub fn parse(annotation: &str) -> Option<Self> {
+        let words = match annotation.split(' ').collect::<Vec<_>>()[..] {
+            [config, senders] => [config, senders, UNSET, UNSET],
+            [config, senders, can, limits] => [config, senders, can, limits],
+            _ => return None,
+        };
+        let is_hash = |word: &str| word.len() == HASH_DIGITS && word.bytes().all(|it| it.is_ascii_hexdigit());
+        let is_mark = |word: &&str| [OWN, UNSET].contains(word) || is_hash(word);
+        words.iter().all(is_mark).then(|| Self(words.map(String::from)))
+    }
+
+    pub fn is_own(&self, field: Field) -> bool {
+        self.0[field as usize] == OWN
+    }
+
+    pub fn is_projects(&self, field: Field, value: &Json) -> bool {
+        self.0[field as usize] == hash(value)
+    }
+
+    pub fn set_own(&mut self, field: Field) {
+        self.0[field as usize] = OWN.into();
+    }
+
+    pub fn set_projects(&mut self, field: Field, value: &Json) {
+        self.0[field as usize] = hash(value);
+    }
+
+    pub fn take_from(&mut self, other: &Self, field: Field) {
+        self.0[field as usize].clone_from(&other.0[field as usize]);
+    }
+}
+
+impl fmt::Display for Marks {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let words = if self.0[2..] == [UNSET; 2] { 2 } else { 4 };
+        f.write_str(&self.0[..words].join(" "))
+    }
+}
