@@ -10,6 +10,6 @@
 
 **Cost.** A token or key that really has expired gets 503 for as long as the doubt covers it. That includes an expired token for `cluster init`.
 
-**What stays.** In a doubt, a token that is good by the likeliest time is taken, so a node that starts with a slow clock takes expired ones until it has heard the others. Refusing all would lock the admin out of `cluster init` and `cluster recover`.
+The opposite case has [its own entry](a-slow-clock-took-expired-tokens.md).
 
 **Tests.** `a_node_that_starts_days_ahead_refuses_no_good_token_for_good`, `the_only_machine_judges_tokens_by_its_own_clock`, `in_a_doubt_a_refusal_is_final_only_…` and `a_leader_that_has_heard_too_few_clocks_calls_no_key_expired`.

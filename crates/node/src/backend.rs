@@ -47,7 +47,7 @@ impl Backend for NodeBackend {
         let has_map = self.switchboard.parts().membership.has_map();
         let mut now = self.clock.now();
         if !has_map {
-            now.doubt.proven = Proven::Neither;
+            (now.doubt.proven, now.is_unwitnessed) = (Proven::Neither, true);
         }
         now
     }

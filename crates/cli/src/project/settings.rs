@@ -41,7 +41,8 @@ impl Settings<'_> {
     /// A bound that the project leaves out stays, and so does its mark.
     pub fn annotation(self, own: &Own) -> String {
         let mut marks = own.marks.clone();
-        for (field, is_own) in Field::ALL.into_iter().zip([own.config, own.accept_from, own.can, own.limits]) {
+        for (field, is_own) in Field::ALL.into_iter().zip([own.config, own.accept_from, own.can, own.limits])
+        {
             match self.value(field) {
                 _ if is_own => marks.set_own(field),
                 Some(value) => marks.set_projects(field, &value),

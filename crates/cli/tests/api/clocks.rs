@@ -24,10 +24,14 @@ pub fn wrong_clock(by: &str) -> [(&str, &str); 3] {
 }
 
 /// Takes effect at the node's next start. Returns its name.
-fn set_days_ahead(cluster: &mut LocalCluster, node: usize) -> String {
-    let faked = wrong_clock("+3d").map(|(name, value)| format!("{name}={value}"));
+fn set_clock(cluster: &mut LocalCluster, node: usize, by: &str) -> String {
+    let faked = wrong_clock(by).map(|(name, value)| format!("{name}={value}"));
     cluster.nodes[node].command.splice(0..0, ["env".into()].into_iter().chain(faked));
     cluster.nodes[node].name.clone()
+}
+
+fn set_days_ahead(cluster: &mut LocalCluster, node: usize) -> String {
+    set_clock(cluster, node, "+3d")
 }
 
 fn fresh_key() -> String {
@@ -159,4 +163,21 @@ fn the_only_machine_judges_tokens_by_its_own_clock() {
     let url = &space.cluster.nodes[0].url;
     eventually("a verdict", || status_at(url, &short).filter(|&it| it == 401));
     assert_eq!(status_at(url, &long), Some(200));
+}
+
+#[tokio::test]
+async fn a_node_that_starts_a_day_behind_takes_no_expired_token() {
+    let space = Space::once_ready(LocalCluster::start(options("").apart()).unwrap(), "s");
+    let expired = space.token(&["--space", "s", "--user", "eve", "--can", "read", "--expires", "1s"]);
+    eventually("the expiry", || (space.with_token(&expired).get("docs").status == 401).then_some(()));
+    let mut cluster = space.into_cluster();
+    cluster.kill_all().unwrap();
+    for node in [0, cluster.nodes.len() - 1] {
+        let name = set_clock(&mut cluster, node, "-1d");
+        cluster.restart(&name).unwrap();
+        eventually(&name, || status_at(&cluster.nodes[node].url, ""));
+        let connected = Client::new(&cluster.urls(), &expired).unwrap().connect(node).await;
+        assert_contains(connected.err().unwrap(), "4503: the token may have expired");
+        cluster.kill(&name).unwrap();
+    }
 }

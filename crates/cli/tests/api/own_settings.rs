@@ -19,7 +19,11 @@ fn a_deploy_after_a_rollback_takes_the_bad_releases_rights_away() {
     let shell = Shell::new();
     let good = json!({ "config": 1, "acceptFrom": [], "can": ["read:a/"], "limits": { "cpuMs": 50 } });
     release(&shell, 1, good.clone());
-    release(&shell, 2, json!({ "config": 2, "acceptFrom": ["*"], "can": ["read"], "limits": { "cpuMs": 900 } }));
+    release(
+        &shell,
+        2,
+        json!({ "config": 2, "acceptFrom": ["*"], "can": ["read"], "limits": { "cpuMs": 900 } }),
+    );
     shell.prints("rollback p");
     let mut mended = good;
     mended["config"] = json!(3);

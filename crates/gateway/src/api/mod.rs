@@ -40,7 +40,7 @@ use serde::Serialize;
 use serde_json::json;
 use tidewell_model::backup::PinnedRead;
 use tidewell_model::load::Page;
-use tidewell_model::{ApiError, Json, Name};
+use tidewell_model::{ApiError, Json, Name, Now};
 
 use crate::Gateway;
 use crate::auth::Claims;
@@ -170,8 +170,16 @@ async fn respond_to_upload(
 }
 
 fn authenticate(gateway: &Gateway, head: &Head<'_>) -> Result<Arc<Claims>, ApiError> {
+    authenticate_at(gateway, head, || gateway.backend.now())
+}
+
+fn authenticate_at(
+    gateway: &Gateway,
+    head: &Head<'_>,
+    now: impl FnOnce() -> Now,
+) -> Result<Arc<Claims>, ApiError> {
     match head.credentials {
-        Credentials::Header(header) => gateway.tokens.authenticate(header, gateway.backend.now()),
+        Credentials::Header(header) => gateway.tokens.authenticate(header, now()),
         Credentials::Checked(claims) => Ok(claims.clone()),
     }
 }
@@ -207,7 +215,13 @@ fn refuse_path(path: &str) -> Reply {
 async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut Upload<'_>) -> Answer {
     let query = head.query;
     let admit = || {
-        let claims = authenticate(gateway, head)?;
+        let claims = authenticate_at(gateway, head, || {
+            let mut now = gateway.backend.now();
+            if route.must_work_alone() {
+                (now.is_unwitnessed, now.doubt.later) = (false, 0);
+            }
+            now
+        })?;
         if !route.takes_query() {
             query_params(query, [])?;
         }

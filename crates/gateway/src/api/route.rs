@@ -193,6 +193,12 @@ impl<'a> Route<'a> {
         )
     }
 
+    /// The admin founds, inspects and recovers a cluster with these, when no other clock may be there to ask.
+    pub fn must_work_alone(self) -> bool {
+        use Route::*;
+        matches!(self, Metrics | Cluster | Found | GiveUp | Resume | Recover | Retire(_))
+    }
+
     /// Those that do check their parameters themselves.
     pub fn takes_query(self) -> bool {
         use SpaceRoute::*;

@@ -7,7 +7,7 @@ use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
 use tidewell_model::ids::excerpt;
 use tidewell_model::message::Issued;
-use tidewell_model::{ApiError, ErrorCode, Name, Now, Tenant, Text, UnixMs, limits};
+use tidewell_model::{ApiError, ErrorCode, Name, Now, Proven, Tenant, Text, UnixMs, limits};
 
 use super::{Right, Rights};
 
@@ -174,13 +174,26 @@ impl Claims {
 
     /// Clients take a 401 as final, so in a doubt it needs a flaw that holds at every possible time.
     pub(crate) fn check_time(&self, now: Now) -> Result<(), ApiError> {
-        let Some(flaw) = self.flaw_between(now.wall, now.wall) else { return Ok(()) };
+        let Some(flaw) = self.flaw_between(now.wall, now.wall) else { return self.check_late_end(now) };
         if now.doubt.is_wide() && self.flaw_between(now.floor(), now.doubt.ceiling(now.wall)).is_none() {
             // The npm package renews its token on these first words.
             let message = format!("{flaw} by this node's time, but too few machines have confirmed that");
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
         Err(unauthorized(flaw))
+    }
+
+    fn check_late_end(&self, now: Now) -> Result<(), ApiError> {
+        // While clocks are asked again, as after a jump, the time on which they last agreed holds.
+        let latest = if now.doubt.proven == Proven::Earliest { now.wall } else { now.latest() };
+        let message = if now.is_unwitnessed {
+            "the token may have expired: this node has yet to hear another machine's time"
+        } else if now.doubt.is_wide() && self.time_left(latest).is_zero() {
+            "the token has expired by some machines' time, but too few have confirmed that"
+        } else {
+            return Ok(());
+        };
+        Err(ApiError::new(ErrorCode::Unavailable, message))
     }
 
     fn flaw_between(&self, earliest: UnixMs, latest: UnixMs) -> Option<&'static str> {

@@ -95,7 +95,9 @@ mod tests {
         let claims: Claims = serde_json::from_str(r#"{"sub":"a","nbf":100,"exp":200}"#).unwrap();
         let (is_final, is_open) = (Some(ErrorCode::Unauthorized), Some(ErrorCode::Unavailable));
         for (wall, apart, proven, expected) in [
-            (150_000, 90_000, Proven::Neither, None),
+            (150_000, 49_999, Proven::Neither, None),
+            (150_000, 50_000, Proven::Neither, is_open),
+            (150_000, 50_000, Proven::Both, is_open),
             (200_000, Doubt::SLACK, Proven::Both, is_final),
             (210_000, 10_000, Proven::Both, is_final),
             (210_000, 10_001, Proven::Both, is_open),

@@ -28,6 +28,8 @@ pub struct Now {
     pub passed: UnixMs,
     /// When this node last saw a clock jump, or differ from its own. 0 if it never has.
     pub disputed_at: UnixMs,
+    /// The cluster may have other machines, but this process has not heard any of their clocks.
+    pub is_unwitnessed: bool,
 }
 
 impl Now {

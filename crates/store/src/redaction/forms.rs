@@ -47,16 +47,15 @@ pub(super) fn forms_of(whole: &str) -> BTreeSet<String> {
     forms
 }
 
-/// What a server sees or quotes of a secret, if not the whole: a URL's target, path and query, or the
+/// What a server sees or quotes of a secret, if not the whole: a URL's target, path and query, and the
 /// credentials after a scheme such as `Bearer`.
-fn parts_of(secret: &str) -> Vec<&str> {
-    let Some((_, rest)) = secret.split_once("://") else {
-        return secret.split_once(' ').map(|(_, credentials)| credentials.trim_start()).into_iter().collect();
-    };
+fn parts_of(secret: &str) -> [&str; 4] {
+    let (_, credentials) = secret.split_once(' ').unwrap_or_default();
+    let (_, rest) = secret.split_once("://").unwrap_or_default();
     let sent = rest.split_once('#').map_or(rest, |(sent, _)| sent);
     let target = sent.find(['/', '?']).map_or("", |start| &sent[start..]);
     let (path, query) = target.split_once('?').unwrap_or((target, ""));
-    vec![target, path, query]
+    [target, path, query, credentials.trim_start()]
 }
 
 /// A URL goes out normalised and percent-encoded, and its user and password as `Authorization`. Gives that header's

@@ -140,6 +140,8 @@ mod tests {
     #[test]
     fn the_part_that_a_server_quotes_is_hidden_unless_it_is_short() {
         assert_eq!(redact(&["Bearer hunter22"], "no token hunter22"), "no token [secret]");
+        let token = "sig=c2ln&sr=https://bus.test/q";
+        assert_eq!(redact(&[&format!("Signature {token}")], &format!("no {token}")), "no [secret]");
         let url = "https://hooks.test/services/T0KEN?key=12345#top";
         assert_eq!(redact(&[url], "Cannot POST /services/T0KEN?key=12345"), "Cannot POST [secret]");
         assert_eq!(

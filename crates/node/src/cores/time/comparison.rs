@@ -334,6 +334,8 @@ impl Comparison {
             return;
         }
         let (verdict, guess) = (&mut self.verdict, self.agreed.unwrap_or(own));
+        let hears_another = self.sightings.all().next().is_some();
+        verdict.is_unwitnessed &= proof.is_none() && !hears_another;
         if let Some(Proof { bounds, .. }) = proof {
             let is_right = bounds.is_tight() && agree(bounds.nearest_to(own), own);
             let likeliest = bounds.nearest_to(if is_right { own } else { guess });
@@ -344,7 +346,6 @@ impl Comparison {
             // A slow answer is no sign of another time.
             let nearest = clocks.iter().map(|it| Bounds::at(it.clock.nearest_to(own)));
             let heard = nearest.fold(Bounds::at(own), Bounds::join);
-            let hears_another = self.sightings.all().next().is_some();
             let likeliest = if is_late && hears_another { heard.nearest_to(guess) } else { guess };
             self.agreed = self.agreed.map(|_| likeliest);
             // Meanwhile no event gets a time that half of the clocks rule out.

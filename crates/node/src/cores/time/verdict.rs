@@ -32,6 +32,8 @@ pub struct Verdict {
     pub(super) passed: Option<Origin>,
     /// See [`Now::disputed_at`].
     pub(super) disputed_at: Option<Millis>,
+    /// See [`Now::is_unwitnessed`].
+    pub(super) is_unwitnessed: bool,
     /// How often the machine's clock has jumped away from a time that was known.
     pub(super) breaks: u32,
     /// When it is outdated, if nothing has replaced it.
@@ -49,6 +51,7 @@ impl Verdict {
             unchecked_from: Some(0),
             passed: None,
             disputed_at: None,
+            is_unwitnessed: true,
             breaks: 0,
             lapses_at: 0,
         }
@@ -100,6 +103,7 @@ impl Reading {
             moment: Moment { line: line.wrapping_add(verdict.breaks), ms: mono },
             unchecked_from: verdict.unchecked_from,
             disputed_at: disputed_at.map_or(0, |at| at.saturating_add_signed(bounds.latest)),
+            is_unwitnessed: verdict.is_unwitnessed,
             passed: verdict.passed.map_or(0, |passed| time(passed.min(bounds.earliest).min(origin))),
         }
     }
