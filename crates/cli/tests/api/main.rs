@@ -45,6 +45,7 @@ mod put_back;
 mod queries;
 mod queue;
 mod receivers;
+mod removed_rights;
 mod replies;
 mod requests;
 mod responses;

@@ -89,3 +89,13 @@ fn the_command_takes_a_canary_back_in_many_spaces_and_can_be_repeated() {
     assert_contains(stdout(&spared.command(&["rollback", "p", "p"]).output().unwrap()), "Rolled");
     assert_eq!(spared.run("go", "")[0], 0);
 }
+
+#[test]
+fn a_customer_gets_no_config_back_that_the_owner_has_taken_away() {
+    let space = Space::new();
+    deploy(&space, json!({ "source": version(1), "config": "the owner's" }));
+    deploy(&space, json!({ "can": [] }));
+    deploy(&space, json!({ "config": 1 }));
+    go_back(&space.as_user("eve", "deploy:p")).fails(403, "forbidden");
+    assert_eq!(space.run("go", ""), json!([1, 1]));
+}

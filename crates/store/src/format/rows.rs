@@ -40,6 +40,8 @@ pub const PROGRAMS: Family<Name, Installed> = Family::new(Data, b'p', "program")
 pub const UPGRADES: Family<Name, Upgraded> = Family::new(Data, b'q', "program");
 /// Each counts as a use of its code.
 pub const PREVIOUS: Family<Name, Previous> = Family::new(Data, b'P', "program's previous version");
+/// The names whose last program to be removed was confined. From version 5.
+pub const REMOVED_CONFINED: Family<Name, ()> = Family::new(Data, b'X', "note of a removed program");
 pub const CODE: Family<CodeHash, Arc<Code>> = Family::new(Data, b'c', "source");
 pub const CODE_USES: Family<CodeHash, CodeUse> = Family::new(Data, b'u', "count of a source's programs");
 /// By source.
@@ -200,6 +202,7 @@ pub struct Previous {
     /// `None` if it is the present one.
     pub config: Option<tidewell_model::Json>,
     pub annotation: Text,
+    /// A customer may go back to it: it had `can`, and nobody else has taken its config away.
     pub was_confined: bool,
 }
 

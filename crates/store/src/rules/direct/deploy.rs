@@ -3,15 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewell_model::bounds::{Bounds, BoundsChange};
+use tidewell_model::bounds::{Bounds, BoundsChange, Deployer};
 use tidewell_model::feed::Change;
+use tidewell_model::marks::{Field, Marks};
 use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::CodeRef;
+use tidewell_model::version::FIFTH;
 use tidewell_model::{CodeHash, ErrorCode, Json, Name, Seq, Text};
 
 use super::commit::KEY_ROW_BYTES;
 use crate::format::Span;
-use crate::format::rows::{CODE, CODE_USES, CodeUse, Installed, PROGRAMS, Previous, UPGRADES, Upgraded};
+use crate::format::rows::{
+    CODE, CODE_USES, CodeUse, Installed, PROGRAMS, Previous, REMOVED_CONFINED, UPGRADES, Upgraded,
+};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::{Edit, Growth};
 
@@ -78,11 +82,24 @@ impl Edit<'_> {
     ) -> Result<(CodeHash, Seq)> {
         let old = absent_if_malformed(self.program(&name))?;
         let kept = old.as_ref().map(|old| &old.program);
+        if kept.is_none() && code.is_some() && bounds.can.is_none() && self.was_removed_confined(&name)? {
+            let message = format!(
+                "the program {name:?} was confined when it was removed: give its `can` again, or null to set it free"
+            );
+            return Err(Problem::refused(ErrorCode::BadRequest, message));
+        }
+        let mut marks =
+            old.as_ref().filter(|_| annotation.is_none()).and_then(|old| Marks::parse(&old.annotation));
+        let given = [config.is_some(), accept_from.is_some(), bounds.can.is_some(), bounds.cpu_ms.is_some()];
+        let by = bounds.by;
         let (hash, manifest) = match (&code, kept) {
             (Some(CodeRef::New(code)), _) => (code.hash, code.manifest.clone()),
             (Some(CodeRef::Stored(hash)), _) => (*hash, self.stored_manifest(*hash)?),
             (Some(CodeRef::Previous), _) => {
-                let previous = self.previous(&name, bounds.by)?;
+                let previous = self.previous(&name, by)?;
+                if let Some(marks) = marks.as_mut().filter(|_| previous.config.is_some()) {
+                    marks.take_from(&Marks::parse(&previous.annotation).unwrap_or_default(), Field::Config);
+                }
                 (config, annotation) = (config.or(previous.config), annotation.or(Some(previous.annotation)));
                 (previous.code, self.stored_manifest(previous.code)?)
             }
@@ -107,12 +124,19 @@ impl Edit<'_> {
         if let Some(CodeRef::New(code)) = &code {
             self.store_code(code)?;
         }
+        if let Some(mut marks) = marks {
+            Field::ALL
+                .into_iter()
+                .filter(|&field| given[field as usize])
+                .for_each(|field| marks.set_own(field));
+            annotation = Some(marks.to_string().into());
+        }
         let annotation = annotation.or(old.as_ref().map(|old| old.annotation.clone())).unwrap_or_default();
         self.arm(&name, program.manifest.running_schedules(program.bounds.is_paused))?;
         match old {
             Some(old) if old.program == program && old.annotation == annotation => Ok((hash, old.version)),
             old => {
-                let version = self.replace_program(name, old, Some((program, annotation)))?;
+                let version = self.replace_program(name, old, Some((program, annotation)), by)?;
                 self.begin_joining(joining);
                 Ok((hash, version))
             }
@@ -201,7 +225,17 @@ impl Edit<'_> {
         let old = absent_if_malformed(self.existing_program(&name).map(Some))?;
         self.cancel_timers_of(&name)?;
         self.arm(&name, &[])?;
-        self.replace_program(name, old, None)
+        if self.setting.version >= FIFTH {
+            let was_confined = old.as_ref().is_none_or(|old| old.program.bounds.can.is_some());
+            self.write(&REMOVED_CONFINED, &name, was_confined.then_some(&()));
+        }
+        self.replace_program(name, old, None, Deployer::Owner)
+    }
+
+    /// Then nothing that it has left has any right, and the next of its name is not free by default.
+    pub(in crate::rules) fn was_removed_confined(&mut self, name: &Name) -> Result<bool> {
+        let row = self.get(&REMOVED_CONFINED, name).map(|row| Some(row.is_some()));
+        Ok(absent_if_malformed(row)? != Some(false))
     }
 
     /// `None` removes it.
@@ -210,6 +244,7 @@ impl Edit<'_> {
         name: Name,
         old: Option<Arc<Installed>>,
         new: Option<(Program, Text)>,
+        by: Deployer,
     ) -> Result<Seq> {
         self.change_programs(false, |edit, seq| {
             let since = old.as_ref().map_or(seq, |old| old.since);
@@ -217,7 +252,7 @@ impl Edit<'_> {
                 Arc::new(Installed { since, program, version: seq, annotation })
             });
             let program = row.as_ref().map(|row| row.program.clone());
-            edit.count_replacement(&name, old.as_deref(), program.as_ref())?;
+            edit.count_replacement(&name, old.as_deref(), program.as_ref(), by)?;
             match &row {
                 Some(row) => edit.put(&PROGRAMS, &name, row),
                 None => edit.delete(&PROGRAMS, &name),
@@ -252,6 +287,7 @@ impl Edit<'_> {
         name: &Name,
         old: Option<&Installed>,
         new: Option<&Program>,
+        by: Deployer,
     ) -> Result<()> {
         if let Some(old) = old {
             self.count_manifest(name, &old.program.manifest, -1);
@@ -263,7 +299,9 @@ impl Edit<'_> {
         // Only now, so that code which the program keeps is never without a user.
         match (old, new) {
             (Some(old), Some(new)) if (old.program.code, &old.program.config) != (new.code, &new.config) => {
-                let replaced = self.replace_previous(name, Some(&Previous::of(old, &new.config)))?;
+                let mut previous = Previous::of(old, &new.config);
+                previous.was_confined &= previous.config.is_none() || by == Deployer::Customer;
+                let replaced = self.replace_previous(name, Some(&previous))?;
                 return replaced.map_or(Ok(()), |code| self.release_code(code, 1));
             }
             (Some(_), Some(_)) => {}

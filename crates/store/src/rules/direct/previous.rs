@@ -14,7 +14,7 @@ impl Edit<'_> {
             None => Err(Problem::not_found(format!("the program {name:?} has no previous source or config"))),
             // The customer's next source could read that config.
             Some(previous) if by == Deployer::Customer && !previous.was_confined => {
-                let message = "`deploy:PREFIX` cannot go back to before the program had `can`";
+                let message = "`deploy:PREFIX` cannot go back to before the program had `can`, or to a config that another has replaced";
                 Err(Problem::refused(ErrorCode::Forbidden, message))
             }
             Some(previous) => Ok(previous),

@@ -265,7 +265,7 @@ impl Edit<'_> {
         let PendingRequest { program, request, .. } = pending;
         if self.is_orphan(key, pending)? {
             let message = format!("the program {program:?} was removed, and its rights with it");
-            return Ok(if request.is_confined {
+            return Ok(if request.is_confined || self.was_removed_confined(program)? {
                 Err(EventError::new(EventErrorCode::Forbidden, message))
             } else {
                 Ok(false)

@@ -260,7 +260,12 @@ impl Edit<'_> {
     }
 
     fn check_may_send_again(&mut self, sender: &Name, send: Access<'_>) -> Result<()> {
-        let can = absent_if_malformed(self.program(sender))?.and_then(|row| row.program.bounds.can.clone());
+        let row = absent_if_malformed(self.program(sender))?;
+        if row.is_none() && self.was_removed_confined(sender)? {
+            let message = format!("the program {sender:?} was removed, and its rights with it");
+            return Err(Problem::refused(ErrorCode::Forbidden, message));
+        }
+        let can = row.and_then(|row| row.program.bounds.can.clone());
         can.map_or(Ok(()), |can| can.check(self.space(), sender, send))
             .map_err(|lack| Problem::refused(ErrorCode::Forbidden, EventError::from(lack).message))
     }
