@@ -278,7 +278,7 @@ paths:
       summary: Install or change a program; fields left out keep their values
       description: >-
         Give a `source`, or the `code` of one that a program of this space uses. A new program starts with the config `{}`.
-        `acceptFrom` lists `space`, `space/program` or `*`. `annotation` is up to 256 bytes of the deployer's own text.
+        `acceptFrom` lists `space`, `space/program` or `*`, with `space@TENANT` for a tenant other than 0. `annotation` is up to 256 bytes of the deployer's own text.
         A program's version is the seq that last changed it.
       parameters: *write
       requestBody:

@@ -111,7 +111,7 @@ export interface EventCause {
 /** Set by the cluster, so it cannot be forged. */
 export type EventSource =
   | { readonly kind: "user"; readonly user: string }
-  | { readonly kind: "effect"; readonly space: string; readonly program: string }
+  | { readonly kind: "effect"; readonly space: string; readonly program: string; readonly tenant?: number }
   | { readonly kind: "reply" }
   | { readonly kind: "schedule" }
   | { readonly kind: "hook" }

@@ -45,4 +45,5 @@ enum Kind {
     LogEntry(request::LogEntry),
     Sheet(usage::Sheet),
     ValueChange(rows::ValueChange),
+    Farewell(rows::Farewell),
 }

@@ -174,6 +174,8 @@ fn other_spaces_get_each_effect_once_and_late_replies_miss_the_next_tenant() {
     assert_eq!(codes, json!(["undeliverable", "undeliverable"]));
 
     gone.send("PUT programs/p", json!({ "source": source(PEER), "acceptFrom": ["other/q"] })).is(200);
+    let next = format!("gone@{}/p", gone.get("").is(200)["tenant"]);
+    other.send("PUT programs/p", json!({ "acceptFrom": [next] })).is(200);
     tell(&gone, &other, 4);
     gone.delete("/v1/faults").is(200);
     tell_gone(5);

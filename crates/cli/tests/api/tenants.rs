@@ -225,3 +225,19 @@ async fn a_former_tenants_token_renews_no_watch_of_the_next() {
         assert_eq!(socket.receive().await.unwrap().status, Some(401), "{watch}");
     }
 }
+
+#[test]
+fn a_names_next_tenant_is_another_sender() {
+    let vault = Space::running("on: { put(ctx) { ctx.set('from', [ctx.event.source]); } }");
+    let next = delete(&Space::new());
+    vault.send("PUT programs/p", json!({ "acceptFrom": [next.name] })).is(200);
+    next.deploy("p", &format!("on: {{ go(ctx) {{ ctx.send('{}/p/put', 1); }} }}", vault.name));
+    next.run("go", "null");
+    let (failure, tenant) = (next.wait_for_failures(1).remove(0), next.get("").is(200)["tenant"].take());
+    let named = format!("{}@{tenant}", next.name);
+    assert_contains(&failure["error"]["message"], &named);
+    vault.send("PUT programs/p", json!({ "acceptFrom": [named] })).is(200);
+    next.send(&format!("POST failures/{}/retry", failure["id"].as_str().unwrap()), "");
+    let source = json!({ "kind": "effect", "space": next.name, "program": "p", "tenant": tenant });
+    assert_eq!(vault.wait_for_items("from", 1)[0], source);
+}

@@ -8,7 +8,7 @@ use serde_json::value::RawValue;
 use tidewell_model::bounds::{BoundsChange, Can, Deployer, Limits};
 use tidewell_model::ids::excerpt;
 use tidewell_model::index::IndexSpec;
-use tidewell_model::program::{Code, Program, check_size};
+use tidewell_model::program::{Code, Program, check_size, is_sender};
 use tidewell_model::request::{CodeRef, Request, Response};
 use tidewell_model::{ApiError, CodeHash, ErrorCode, Json, Name, Seq, Text, limits};
 
@@ -224,10 +224,9 @@ fn check_accept_from(entries: &[Text]) -> Result<(), ApiError> {
         let message = format!("acceptFrom has {} entries; the limit is {ACCEPT_FROM_ENTRIES}", entries.len());
         return Err(ApiError::new(ErrorCode::LimitExceeded, message));
     }
-    let valid = |entry: &str| entry == "*" || entry.splitn(2, '/').all(|part| Name::new(part).is_ok());
-    match entries.iter().find(|entry| !valid(entry)) {
+    match entries.iter().find(|entry| !is_sender(entry)) {
         Some(entry) => Err(bad_request(format!(
-            "{:?} in acceptFrom must be \"*\", a space, or \"space/program\"",
+            "{:?} in acceptFrom must be \"*\", a space, or \"space/program\"; a tenant other than 0 is \"space@TENANT\"",
             excerpt(entry)
         ))),
         None => Ok(()),

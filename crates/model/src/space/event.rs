@@ -9,7 +9,7 @@ use crate::error::{ApiError, ErrorCode};
 use crate::hops::Hops;
 use crate::ids::excerpt;
 use crate::outbox::RowPlace;
-use crate::{Cause, DocId, Doubt, EventError, Json, Leadership, Name, Seq, Text, UnixMs};
+use crate::{Cause, DocId, Doubt, EventError, Json, Leadership, Name, Seq, Tenant, Text, UnixMs};
 
 /// Names an event for good, through retries and rollbacks. It also seeds the event's random numbers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -77,9 +77,27 @@ pub enum Source {
     Schedule,
     /// A delivery to one of its program's hooks.
     Hook,
+    /// An effect from another space whose tenant is not 0. From version 5.
+    EffectOfTenant(Box<(Name, Tenant, Name)>),
 }
 
 impl Source {
+    pub fn effect(space: Name, tenant: Tenant, program: Name) -> Self {
+        match tenant {
+            0 => Self::Effect { space, program },
+            _ => Self::EffectOfTenant(Box::new((space, tenant, program))),
+        }
+    }
+
+    /// An effect's space, tenant and program.
+    pub fn sender(&self) -> Option<(&Name, Tenant, &Name)> {
+        match self {
+            Self::Effect { space, program } => Some((space, 0, program)),
+            Self::EffectOfTenant(sender) => Some((&sender.0, sender.1, &sender.2)),
+            _ => None,
+        }
+    }
+
     pub fn is_change(&self) -> bool {
         matches!(self, Self::Change | Self::Gap(_))
     }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::event::{Outcome, ReplyTo};
 use crate::hops::Hops;
-use crate::{Json, Leadership, Millis, Name, ShortCause, Text};
+use crate::{Json, Leadership, Millis, Name, ShortCause, Tenant, Text};
 
 /// Something that a handler asked for, to happen once its run commits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,13 +152,16 @@ impl OutboxRow {
     pub fn weight(&self) -> usize {
         let context = |reply_to: &ReplyTo| reply_to.context.as_ref().map_or(0, Json::byte_len);
         let content = match &self.parcel {
-            Parcel::Letter { letter, .. } | Parcel::Retry { letter, .. } | Parcel::Bounce { letter, .. } => {
+            Parcel::Letter { letter, .. }
+            | Parcel::Retry { letter, .. }
+            | Parcel::LetterOfTenant { letter, .. }
+            | Parcel::Bounce { letter, .. } => {
                 letter.payload.byte_len() + letter.reply_to.as_ref().map_or(0, context)
             }
             Parcel::Reply { reply_to, outcome, .. } => {
                 context(reply_to) + outcome.as_ref().map_or_else(|error| error.message.len(), Json::byte_len)
             }
-            Parcel::Missed { .. } | Parcel::Inquiry => 0,
+            Parcel::Missed { .. } | Parcel::Inquiry | Parcel::Farewell(_) => 0,
         };
         Self::LEAST_WEIGHT + content
     }
@@ -201,6 +204,40 @@ pub enum Parcel {
     },
     /// Only has its target check that it lacks no earlier row.
     Inquiry,
+    /// Its source is being deleted, and this tenant will follow. From version 5.
+    Farewell(Tenant),
+    /// A letter, or with `first` a retry, from a tenant other than 0. From version 5.
+    LetterOfTenant {
+        tenant: Tenant,
+        first: Option<RowPlace>,
+        sender: Name,
+        attempt: u32,
+        letter: Letter,
+    },
+}
+
+impl Parcel {
+    /// The letter that it takes to its target, with the program that sent it.
+    pub fn letter(&self) -> Option<(&Name, &Letter)> {
+        match self {
+            Self::Letter { sender, letter, .. }
+            | Self::Retry { sender, letter, .. }
+            | Self::LetterOfTenant { sender, letter, .. } => Some((sender, letter)),
+            _ => None,
+        }
+    }
+
+    pub fn sent_by(self, tenant: Tenant) -> Self {
+        match self {
+            Self::Letter { sender, attempt, letter } if tenant != 0 => {
+                Self::LetterOfTenant { tenant, first: None, sender, attempt, letter }
+            }
+            Self::Retry { first, sender, attempt, letter } if tenant != 0 => {
+                Self::LetterOfTenant { tenant, first: Some(first), sender, attempt, letter }
+            }
+            other => other,
+        }
+    }
 }
 
 /// Consecutive committed rows of the outbox of one space for one target.

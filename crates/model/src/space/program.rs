@@ -8,7 +8,7 @@ use crate::index::IndexSpec;
 use crate::limits::{SOURCE_BYTES, SOURCE_MAP_BYTES};
 use crate::schedule::Schedule;
 use crate::wave::is_under;
-use crate::{ApiError, CodeHash, DocId, ErrorCode, Json, Name, Text};
+use crate::{ApiError, CodeHash, DocId, ErrorCode, Json, Name, Tenant, Text};
 
 /// Starts the last line of a source that has an inline source map.
 pub const MAP_COMMENT: &str = "//# sourceMappingURL=data:application/json;";
@@ -107,12 +107,29 @@ impl Program {
             == (other.code, &other.config, &other.bounds.can, other.bounds.cpu_ms)
     }
 
-    pub fn accepts_effects_from(&self, space: &Name, program: &Name) -> bool {
+    /// `space` is as [`sender_name`] gives it.
+    pub fn accepts_effects_from(&self, space: &str, program: &Name) -> bool {
         self.accept_from.iter().any(|entry| match entry.split_once('/') {
-            Some(pair) => pair == (space.as_str(), program.as_str()),
-            None => entry == "*" || entry == space.as_str(),
+            Some(pair) => pair == (space, program.as_str()),
+            None => entry == "*" || entry == space,
         })
     }
+}
+
+/// How `acceptFrom` names one tenant of a space.
+pub fn sender_name(space: &Name, tenant: Tenant) -> Text {
+    if tenant == 0 { space.as_str().into() } else { format!("{space}@{tenant}").into() }
+}
+
+/// Whether that entry of `acceptFrom` can admit anyone.
+pub fn is_sender(entry: &str) -> bool {
+    let (spelt, program) =
+        entry.split_once('/').map_or((entry, None), |(space, program)| (space, Some(program)));
+    let (space, tenant) = spelt.split_once('@').unwrap_or((spelt, "0"));
+    let named = Name::new(space).ok().zip(tenant.parse().ok());
+    entry == "*"
+        || named.is_some_and(|(space, tenant)| sender_name(&space, tenant) == spelt)
+            && program.is_none_or(|program| Name::new(program).is_ok())
 }
 
 pub fn check_open_to_clients(stream: &Name) -> Result<(), ApiError> {

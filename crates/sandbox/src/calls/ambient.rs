@@ -48,8 +48,15 @@ pub fn describe(event: &Event, confined_in: Option<&tidewell_model::Name>) -> Js
     #[derive(Serialize)]
     #[serde(tag = "kind", rename_all = "lowercase")]
     enum ShownSource<'a> {
-        User { user: &'a str },
-        Effect { space: &'a str, program: &'a str },
+        User {
+            user: &'a str,
+        },
+        Effect {
+            space: &'a str,
+            program: &'a str,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            tenant: Option<tidewell_model::Tenant>,
+        },
         Reply,
         Change,
         Schedule,
@@ -65,7 +72,11 @@ pub fn describe(event: &Event, confined_in: Option<&tidewell_model::Name>) -> Js
         cause: event.cause_as_seen(confined_in),
         source: match &event.source {
             Source::User { user } => ShownSource::User { user },
-            Source::Effect { space, program } => ShownSource::Effect { space, program },
+            Source::Effect { space, program } => ShownSource::Effect { space, program, tenant: None },
+            Source::EffectOfTenant(sender) => {
+                let (space, tenant, program) = &**sender;
+                ShownSource::Effect { space, program, tenant: Some(*tenant) }
+            }
             Source::Reply => ShownSource::Reply,
             Source::Change | Source::Gap(_) => ShownSource::Change,
             Source::Schedule => ShownSource::Schedule,

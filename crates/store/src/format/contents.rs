@@ -154,10 +154,12 @@ fn describe_work(row: &StoredRow) -> Result<Option<String>> {
     } else if let Some((key, effect)) = read(&OUTBOX, row)? {
         let target = String::from_utf8_lossy(key.split(|&byte| byte == 0).next().unwrap_or_default());
         match effect.parcel {
-            Parcel::Letter { letter, .. } | Parcel::Retry { letter, .. } => {
+            Parcel::Letter { letter, .. }
+            | Parcel::Retry { letter, .. }
+            | Parcel::LetterOfTenant { letter, .. } => {
                 format!("an effect {}", to(&target, &letter))
             }
-            Parcel::Inquiry => return Ok(None),
+            Parcel::Inquiry | Parcel::Farewell(_) => return Ok(None),
             Parcel::Reply { .. } | Parcel::Bounce { .. } | Parcel::Missed { .. } => {
                 format!("a reply to {target}")
             }

@@ -50,6 +50,8 @@ pub const MARKS: Family<Name, Mark> = Family::new(Data, b'm', "delivery mark");
 pub const OLD_MARKS: Family<(Name, u64), u64> = Family::new(Data, b'l', "delivery mark");
 /// By target.
 pub const OUTBOX_ENDS: Family<Name, OutboxEnds> = Family::new(Data, b's', "outbox counter");
+/// By the name of the space that was deleted. From version 5.
+pub const FAREWELLS: Family<Name, Farewell> = Family::new(Data, b'F', "note of a target's deletion");
 pub const FAILURES: Family<u64, FailureRow> = Family::new(Data, b'f', "failure");
 pub const FAILURE_NUMBERS: Family<EventId, u64> = Family::new(Data, b'n', "failure's number");
 /// By program, then [`timer_name`].
@@ -230,6 +232,17 @@ pub struct OutboxEnds {
     /// The rows up to this number were sent before the space was last deleted.
     pub disowned: u64,
 }
+
+/// How far a space had got when it heard of another's last deletion. What it had sent by then is for no later tenant.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Farewell {
+    pub next_tenant: tidewell_model::Tenant,
+    pub seq: Seq,
+    /// The last number in its outbox for that space.
+    pub last_row: u64,
+}
+
+impl super::Row for Farewell {}
 
 /// A space's keys and rows, in bytes: what its last count found, and what it has written since.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

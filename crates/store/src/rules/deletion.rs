@@ -5,7 +5,7 @@
 //! the header's counters, the marks and the outbox counters, so that no id recurs and no effect is taken twice, and
 //! the number of the name's next tenant. Its usage stays until that expires, since it may have yet to be billed.
 
-use tidewell_model::event::{Event, EventId, Source};
+use tidewell_model::event::{Event, EventId};
 use tidewell_model::message::Issued;
 use tidewell_model::outbox::{Letter, Parcel};
 use tidewell_model::storage::{Scan, Table};
@@ -14,8 +14,8 @@ use tidewell_model::{ErrorCode, Name, Seq, Tenant, Text, mark};
 use super::events::idempotency::Claim;
 use super::{Cache, Edit, check_tenant};
 use crate::format::rows::{
-    DELETION_KEYS, EARLY_TOKENS, EVENTS, FINGERPRINT_KEYS, FORMER_KEYS, KEYS, MARKS, NextTenant, OLD_MARKS,
-    OUTBOX, OUTBOX_ENDS, OutboxEnds, PERIODS,
+    DELETION_KEYS, EARLY_TOKENS, EVENTS, FINGERPRINT_KEYS, FORMER_KEYS, Installed, KEYS, MARKS, NextTenant,
+    OLD_MARKS, OUTBOX, OUTBOX_ENDS, OutboxEnds, PERIODS, PROGRAMS,
 };
 use crate::format::usage::{UsagePart, is_usage};
 use crate::format::{
@@ -132,6 +132,16 @@ impl Edit<'_> {
             }
             return Ok(());
         }
+        if let Some(source) = own_key.filter(|_| is(MARKS.table, MARKS.tag)).and_then(name_in) {
+            self.bid_farewell(&source)?;
+        }
+        // Their first letter may be on its way.
+        if is(PROGRAMS.table, PROGRAMS.tag)
+            && let Some(Installed { program, .. }) = decode(row)
+        {
+            let senders = program.accept_from.iter().filter_map(|entry| entry.split(['@', '/']).next());
+            senders.flat_map(Name::new).try_for_each(|sender| self.bid_farewell(&sender))?;
+        }
         let is_mark = is(MARKS.table, MARKS.tag) || is(OLD_MARKS.table, OLD_MARKS.tag);
         if is_mark || is(OUTBOX.table, OUTBOX.tag) || is(PERIODS.table, PERIODS.tag) {
             return Ok(());
@@ -167,21 +177,21 @@ impl Edit<'_> {
     /// Another space's effect must not vanish unhandled, least of all one that awaits a reply.
     fn return_to_sender(&mut self, event: Event) -> Result<()> {
         let Event { id, source, program, stream, payload, reply_to, attempt, hops, cause, .. } = event;
-        let (EventId::Effect { place, .. }, Source::Effect { space, program: sender }, Ok(stream)) =
-            (id, source, Name::new(&stream))
+        let (EventId::Effect { place, .. }, Some((space, _, sender)), Ok(stream)) =
+            (id, source.sender(), Name::new(&stream))
         else {
             return Ok(());
         };
-        if space == *self.space() {
+        if space == self.space() {
             return Ok(());
         }
         let letter = Letter { program, stream, payload, reply_to };
         let reason = format!("the space {:?} was deleted before it handled the effect", self.space());
         self.send(
-            &space,
+            space,
             hops.through_send(),
             cause,
-            Parcel::Bounce { place, sender, attempt, letter, reason },
+            Parcel::Bounce { place, sender: sender.clone(), attempt, letter, reason },
         )
         .map(drop)
     }
@@ -216,7 +226,7 @@ impl Edit<'_> {
             Parcel::Reply { answers, .. } => *answers,
             Parcel::Bounce { place, .. } => place.number,
             Parcel::Missed { last, .. } => *last,
-            Parcel::Inquiry => return Ok(false),
+            Parcel::Inquiry | Parcel::Farewell(_) | Parcel::LetterOfTenant { .. } => return Ok(false),
         };
         let disowned = self.outbox_ends(source)?.unwrap_or(self.first_outbox_ends()).disowned;
         Ok(self.header.is_being_deleted() || (disowned > 0 && number <= disowned))

@@ -11,6 +11,7 @@ mod documents;
 mod draining;
 mod effects;
 mod events;
+mod farewells;
 mod format;
 mod fuzz;
 mod gaps;

@@ -12,7 +12,8 @@ use tidewell_model::era::Era;
 use tidewell_model::event::{EventId, Outcome, ReplyTo, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, Mark, OutboxRow, Parcel, RowPlace};
-use tidewell_model::{Cause, EventError, EventErrorCode, Json, Name, limits, mark};
+use tidewell_model::program::sender_name;
+use tidewell_model::{Cause, EventError, EventErrorCode, Json, Name, Tenant, limits, mark};
 
 use super::outbox::GAP;
 use crate::format::rows::{Installed, MARKS, OLD_MARKS};
@@ -38,10 +39,11 @@ impl Edit<'_> {
                 continue;
             }
             let must_wait = match &row.parcel {
-                Parcel::Letter { letter, .. } | Parcel::Retry { letter, .. } => {
-                    self.must_wait(source, letter)?
-                }
+                Parcel::Letter { letter, .. }
+                | Parcel::Retry { letter, .. }
+                | Parcel::LetterOfTenant { letter, .. } => self.must_wait(source, letter)?,
                 Parcel::Reply { .. } => !self.has_room_for(Growth::Arrival)?,
+                Parcel::Farewell(next) if after == mark.head() => !self.take_farewell(source, *next)?,
                 _ => false,
             };
             if after != mark.head() || must_wait {
@@ -59,7 +61,11 @@ impl Edit<'_> {
             self.counters.effects_accepted += 1;
             self.receive(source, row)?;
         }
-        if mark.head() != old_head {
+        // A deletion must know of a source whose very first letter has to wait.
+        if mark.head() != old_head
+            || self.tells_tenants_to(source)
+                && self.row_of_partner(&MARKS, |cache| &mut cache.marks, source)?.is_none()
+        {
             self.put(&MARKS, source, &mark);
             self.cache.marks.set(source, mark.clone());
         }
@@ -105,16 +111,22 @@ impl Edit<'_> {
             return Ok(());
         }
         let cause = cause.whole(Some((source, place.leadership)));
-        let place = if let Parcel::Retry { first, .. } = parcel { first } else { place };
+        let (place, tenant) = match parcel {
+            Parcel::Retry { first, .. } => (first, 0),
+            Parcel::LetterOfTenant { first, tenant, .. } => (first.unwrap_or(place), tenant),
+            _ => (place, 0),
+        };
         let id = EventId::Effect { source: source.clone(), target: self.space().clone(), place };
         match parcel {
-            Parcel::Letter { sender, attempt, letter } | Parcel::Retry { sender, attempt, letter, .. } => {
-                if let Some(reason) = self.reason_to_refuse(source, &sender, &letter)? {
+            Parcel::Letter { sender, attempt, letter }
+            | Parcel::Retry { sender, attempt, letter, .. }
+            | Parcel::LetterOfTenant { sender, attempt, letter, .. } => {
+                if let Some(reason) = self.reason_to_refuse(source, tenant, &sender, &letter)? {
                     mark!("an effect bounces");
                     let bounce = Parcel::Bounce { place, sender, attempt, letter, reason };
                     return self.send(source, hops.through_send(), cause, bounce).map(drop);
                 }
-                let from = Source::Effect { space: source.clone(), program: sender };
+                let from = Source::effect(source.clone(), tenant, sender);
                 let mut event =
                     self.new_event(letter.program, letter.stream.as_str().into(), letter.payload, from);
                 (event.id, event.attempt, event.hops, event.reply_to) = (id, attempt, hops, letter.reply_to);
@@ -139,7 +151,7 @@ impl Edit<'_> {
                 let Some(reply_to) = reply_to else { return Ok(()) };
                 self.accept_reply(Some(id), hops, cause, sender, reply_to, &Err(Box::new(error)))
             }
-            Parcel::Inquiry => Ok(()),
+            Parcel::Inquiry | Parcel::Farewell(_) => Ok(()),
             Parcel::Missed { first, last } => {
                 self.list_missed(source, first, last);
                 Ok(())
@@ -159,18 +171,25 @@ impl Edit<'_> {
         Ok(if is_free { outcome } else { Err(Box::new(EventError::new(code, UNTOLD))) })
     }
 
-    fn reason_to_refuse(&mut self, source: &Name, sender: &Name, letter: &Letter) -> Result<Option<String>> {
+    fn reason_to_refuse(
+        &mut self,
+        source: &Name,
+        tenant: Tenant,
+        sender: &Name,
+        letter: &Letter,
+    ) -> Result<Option<String>> {
         let (space, Letter { program, stream, .. }) = (self.space(), letter);
         let installed = match self.program_unless_deleted(program) {
             Err(problem @ Problem::Malformed(_)) => return Ok(Some(problem.into_error().message)),
             installed => installed?,
         };
+        let named = sender_name(source, tenant);
         let open =
-            installed.filter(|row| source == space || row.program.accepts_effects_from(source, sender));
+            installed.filter(|row| source == space || row.program.accepts_effects_from(&named, sender));
         Ok(match open {
             // One reason for both, so that a stranger cannot find out which programs a space has.
             None => Some(format!(
-                "the space {space:?} has no program {program:?} whose acceptFrom admits \"{source}/{sender}\""
+                "the space {space:?} has no program {program:?} whose acceptFrom admits \"{named}/{sender}\""
             )),
             Some(row) if row.program.manifest.streams.contains(stream) => None,
             Some(_) => Some(format!("the program \"{space}/{program}\" has no stream {stream:?}")),

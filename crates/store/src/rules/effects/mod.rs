@@ -1,8 +1,9 @@
-//! A handler's effects: `timers`, `held_timers`, `cancels`, `stamps`, `unknown_time`, `outbox`, `own_sends` and `deliver` for
-//! sends, and `http`, `responses` and `secrets` for requests.
+//! A handler's effects: `timers`, `held_timers`, `cancels`, `stamps`, `unknown_time`, `outbox`, `own_sends`, `deliver` and
+//! `farewells` for sends, and `http`, `responses` and `secrets` for requests.
 
 mod cancels;
 mod deliver;
+mod farewells;
 mod held_timers;
 pub mod http;
 pub mod outbox;

@@ -113,6 +113,7 @@ impl Edit<'_> {
         if target != self.space() {
             cause.leave_space();
         }
+        let parcel = if self.tells_tenants_to(target) { parcel.sent_by(self.tenant()) } else { parcel };
         let cause = ShortCause::new(cause, Some((self.space(), self.setting.leadership)));
         if !self.outgoing.contains_key(target) {
             let ends = match self.outbox_ends(target) {
@@ -130,6 +131,19 @@ impl Edit<'_> {
         self.outgoing_bytes += encoded_size(&(&parcel, &cause));
         rows.push(OutboxRow { place: ends.last, previous, hops, parcel, cause });
         Ok(Some(ends.last))
+    }
+
+    /// `None` if nothing has ever been sent there.
+    pub(super) fn last_row_for(&mut self, target: &Name) -> Result<Option<u64>> {
+        let unwritten = self.outgoing.get(target).map(|it| it.ends);
+        Ok(unwritten.or(absent_if_malformed(self.outbox_ends(target))?).map(|ends| ends.last.number))
+    }
+
+    /// Has the deletion wait for those that this edit has added.
+    pub(super) fn disown_rows_for(&mut self, target: &Name) {
+        if let Some(Outgoing { ends, .. }) = self.outgoing.get_mut(target) {
+            ends.disowned = ends.last.number;
+        }
     }
 
     /// Writes the rows that `send` has collected.

@@ -35,7 +35,7 @@ type TakenName = ((Name, (u8, Text)), Option<Deadline>);
 
 impl Edit<'_> {
     /// It falls due once `delay` has surely passed since `cause` was accepted.
-    pub(in crate::rules) fn set_timer(&mut self, cause: &Event, delay: Millis, timer: &Timer) {
+    pub(in crate::rules) fn set_timer(&mut self, cause: &Event, delay: Millis, timer: &Timer) -> Result<()> {
         let (now, mut start) = (self.setting.now, self.stamp_of(cause));
         self.header.cold.schedule.last_timer += 1;
         self.header.cold.schedule.timers += 1;
@@ -54,6 +54,7 @@ impl Edit<'_> {
         let named = NamedTimer { timer_key, deadline: timer.key.is_some().then_some(deadline) };
         self.put(&TIMERS, &timer_key, timer);
         self.put(&TIMER_KEYS, &(timer.sender.clone(), timer_name(timer.key.as_ref(), number)), &named);
+        self.make_known_to(&timer.target)
     }
 
     /// Deletes the name that stands for this timer, and returns it with its deadline. `None` if none does, since it has
@@ -280,6 +281,9 @@ impl Edit<'_> {
                 can.check(self.space(), &timer.sender, Access::Send(&timer.target, &timer.letter))
         {
             return self.fail_timer(timer, lack.into());
+        }
+        if let Some(error) = self.outlived(&timer.target, |it| timer.set_at <= it.seq)? {
+            return self.fail_timer(timer, error);
         }
         let Timer { sender, target, letter, cause, .. } = timer;
         mark!("a timer fires");

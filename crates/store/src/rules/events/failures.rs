@@ -19,6 +19,12 @@ use crate::rules::Edit;
 /// Stands for the program of effects that a rollback has lost.
 const LOST: &str = "_lost";
 
+fn refuse_if(outlived: Option<EventError>) -> Result<()> {
+    outlived.map_or(Ok(()), |it| {
+        Err(Problem::refused(ErrorCode::WrongTenant, format!("{}: dismiss it", it.message)))
+    })
+}
+
 impl Edit<'_> {
     pub(super) fn list_failed_event(&mut self, event: &Event, error: &EventError) {
         let again = Again::Event { source: event.source.clone(), key: event.key.clone() };
@@ -223,6 +229,7 @@ impl Edit<'_> {
                 let letter = Letter { program, stream, payload, reply_to: None };
                 self.check_may_send_again(&sender, Access::Send(&target, &letter))?;
                 let EventId::Effect { place: first, .. } = id else { return Err(FAILURES.malformed()) };
+                refuse_if(self.outlived(&target, |it| first.number <= it.last_row)?)?;
                 let sent =
                     self.send(&target, Hops::NONE, cause, Parcel::Retry { first, sender, attempt, letter })?;
                 sent.ok_or_else(|| OUTBOX_ENDS.malformed())?;
@@ -236,6 +243,7 @@ impl Edit<'_> {
                     );
                     return Err(Problem::refused(ErrorCode::Forbidden, message));
                 }
+                refuse_if(self.outlived(&timer.target, |it| timer.set_at <= it.seq)?)?;
                 self.check_may_send_again(&timer.sender, Access::Send(&timer.target, &timer.letter))?;
                 self.forget_outcome(&id)?;
                 self.fire_timer(*timer)?;

@@ -70,7 +70,7 @@ impl Edit<'_> {
 
     /// Gives an event that is not, or no longer, on the queue its outcome.
     pub(super) fn conclude(&mut self, event: Event, outcome: Outcome, commit_seq: Seq) -> Result<()> {
-        if let (Some(reply_to), Source::Effect { space, program }) = (event.reply_to.clone(), &event.source) {
+        if let (Some(reply_to), Some((space, _, program))) = (event.reply_to.clone(), event.source.sender()) {
             let answers = if let EventId::Effect { place, .. } = &event.id { place.number } else { 0 };
             let reply =
                 Parcel::Reply { answers, program: program.clone(), reply_to, outcome: outcome.clone() };

@@ -1,7 +1,6 @@
 //! Whose effects fill an outbox. Deliveries do not say whose they take away, so the leader counts now and then, a batch at each check.
 
 use tidewell_model::backlog::ahead;
-use tidewell_model::outbox::Parcel;
 use tidewell_model::{HashMap, Millis, Name, limits};
 
 use crate::format::rows::{OUTBOX, OUTBOX_ENDS, REQUESTS, RequestKey};
@@ -73,9 +72,9 @@ impl Count {
             let mut left: u64 = numbers.iter().map(|run| run.end - run.start).sum();
             for number in numbers.into_iter().flatten().step_by(stride as usize) {
                 if let Ok(Some(row)) = stored.get(&OUTBOX, &(target.clone(), number))
-                    && let Parcel::Letter { sender, .. } | Parcel::Retry { sender, .. } = row.parcel
+                    && let Some((sender, _)) = row.parcel.letter()
                 {
-                    *self.senders.entry(sender).or_default() += stride.min(left);
+                    *self.senders.entry(sender.clone()).or_default() += stride.min(left);
                 }
                 left = left.saturating_sub(stride);
             }

@@ -224,8 +224,7 @@ impl Edit<'_> {
                     cause,
                     *delay_ms,
                     &Timer { set_at, sender, key, target, letter, cause: cause.as_cause() },
-                );
-                Ok(())
+                )
             }
             Effect::Cancel { key } => self.cancel_timer(cause, key),
             Effect::Request(request) => {

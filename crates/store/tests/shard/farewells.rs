@@ -1,0 +1,104 @@
+//! What was sent to one tenant never reaches the next.
+
+use tidewell_model::outbox::Parcel;
+use tidewell_model::request::Request;
+use tidewell_model::version::FIFTH;
+use tidewell_model::{ErrorCode, EventErrorCode};
+
+use crate::keys::delete;
+use crate::shorthand::*;
+use crate::world::*;
+
+/// It names no sender, so that only what has arrived tells of one.
+fn install(world: &mut World, space: &str) {
+    let mut open = deploy("p", code("plain", &[], &[]));
+    if let Request::Deploy { accept_from, .. } = &mut open {
+        *accept_from = Some(vec!["*".into()]);
+    }
+    world.ok(space, open);
+}
+
+fn with_two_spaces(scenario: impl Fn(&mut World)) {
+    in_every_mode(|world| {
+        world.drive(|shard, context| shard.raise_version(context, FIFTH));
+        ["a", "b"].into_iter().for_each(|space| install(world, space));
+        scenario(world);
+    });
+}
+
+fn carry_all(world: &mut World) {
+    for _ in 0..4 {
+        world.pass(1_500);
+        world.drain("b", "a");
+        world.drain("a", "b");
+    }
+}
+
+#[track_caller]
+fn assert_fails_for_good(world: &mut World) {
+    assert_eq!(world.pending("b"), []);
+    let [failure] = &world.failures("a")[..] else { panic!("not one failure") };
+    assert_eq!(failure.error.code, EventErrorCode::Undeliverable);
+    assert_eq!(code_of(world.call("a", Request::RetryFailure(failure.id.clone()))), ErrorCode::WrongTenant);
+}
+
+#[test]
+fn a_deletion_ends_only_once_the_letters_for_its_space_have_bounced() {
+    with_two_spaces(|world| {
+        world.install("b");
+        world.emit("a", vec![send("b", letter("p", "1"))]);
+        for _ in 0..4 {
+            assert!(!delete(world, "b", "key"));
+            world.pass(1_500);
+            world.drain("b", "a");
+            world.change_leader();
+        }
+        carry_all(world);
+        assert!(delete(world, "b", "key"));
+        install(world, "b");
+        carry_all(world);
+        assert_fails_for_good(world);
+    });
+}
+
+#[test]
+fn a_delayed_send_reaches_only_the_tenant_that_it_was_set_for() {
+    with_two_spaces(|world| {
+        world.emit("a", vec![send_later("1", 30_000, None)]);
+        carry_all(world);
+        delete(world, "b", "key");
+        carry_all(world);
+        install(world, "b");
+        world.pass(30_000);
+        carry_all(world);
+        assert_fails_for_good(world);
+        world.emit("a", vec![send_later("2", 100, None)]);
+        carry_all(world);
+        assert_eq!(world.pending("b").len(), 1);
+    });
+}
+
+#[test]
+fn two_deletions_do_not_wait_for_each_other() {
+    with_two_spaces(|world| {
+        for (space, other) in [("a", "b"), ("b", "a")] {
+            world.install(space);
+            world.emit(space, vec![send(other, letter("p", "1"))]);
+            delete(world, space, "key");
+        }
+        carry_all(world);
+        assert!(delete(world, "a", "key") && delete(world, "b", "key"));
+    });
+}
+
+#[test]
+fn no_parcel_tells_of_a_tenant_before_version_5() {
+    in_every_mode(|world| {
+        world.install("b");
+        delete(world, "b", "key");
+        world.pass(1_500);
+        world.install("b");
+        world.emit("b", vec![send("a", letter("p", "1"))]);
+        assert!(matches!(&world.outbox("b", "a")[..], [row] if matches!(row.parcel, Parcel::Letter { .. })));
+    });
+}
