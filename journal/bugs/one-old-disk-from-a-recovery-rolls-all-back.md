@@ -6,8 +6,10 @@
 
 **Fix.** A roll call gives up on nobody until it has heard another store. It names those that it waits for.
 
+**Twin.** A folder that a move left behind at that time was proved by its marker, and by a quorum of one. Where the map has other stores, a proof now takes a second voter, and an only voter recovers as after a reboot.
+
 **Not built.** A current voter could keep its rows when it meets a later era. That would leave two histories that both take writes, and voters rightly give theirs up after a restore of the others.
 
-**Cost.** A lone survivor that reboots before it has company waits for `cluster resume`.
+**Cost.** A lone survivor that restarts before it has company waits for `cluster resume`, and its seqs leap.
 
-**Test.** `a_disk_from_just_after_a_recovery_does_not_go_on_alone`.
+**Tests.** `…_just_after_a_recovery_does_not_go_on_alone`, `a_lone_survivor_that_restarts_goes_on_at_the_operators_word`.

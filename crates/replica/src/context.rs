@@ -93,6 +93,8 @@ pub(crate) struct Context<T> {
     pub is_map_current: bool,
     /// Every store has told this one what it knows of the control group, since that last had a leader.
     pub is_roll_called: bool,
+    /// By the map. `None` while that has yet to be given.
+    pub has_other_stores: Option<bool>,
     /// The shards of which no store had a copy when the control group last heard them all, and that nobody has led since.
     pub orphans: BTreeMap<ShardId, HashRange>,
     /// Some group's members, range or contents have changed.
@@ -139,6 +141,7 @@ impl<T> Context<T> {
             first_hashes: BTreeMap::new(),
             is_map_current: false,
             is_roll_called: false,
+            has_other_stores: Some(false),
             orphans: BTreeMap::new(),
             reshaped: true,
             draining: false,

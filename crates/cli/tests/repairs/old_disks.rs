@@ -1,19 +1,24 @@
 //! Old disks that come back after the operator's remedies, while no current store runs.
 
 use std::fs;
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use tidewell_lab::chaos::until;
-use tidewell_lab::client::Request;
+use tidewell_lab::client::{Method, Request};
 use tidewell_lab::local::LocalCluster;
 use tidewell_node::{marker_path, read_secret};
 
 use crate::fenced::{put, recover};
 use crate::{await_ready, client_of, start};
 
+fn marker_of(cluster: &LocalCluster, store: &str) -> Result<PathBuf> {
+    marker_path(&read_secret(&cluster.dir.join("secret"))?, store)
+}
+
 fn cut_power(cluster: &mut LocalCluster, store: &str) -> Result<()> {
     cluster.kill(store)?;
-    Ok(fs::remove_file(marker_path(&read_secret(&cluster.dir.join("secret"))?, store)?)?)
+    Ok(fs::remove_file(marker_of(cluster, store)?)?)
 }
 
 /// Copies the folder of `node-1` to a machine without its marker.
@@ -38,6 +43,15 @@ async fn await_naming(cluster: &LocalCluster, store: &str) -> Result<()> {
 
 #[tokio::test]
 async fn a_disk_from_just_after_a_recovery_does_not_go_on_alone() -> Result<()> {
+    bring_back_an_only_voter(false).await
+}
+
+#[tokio::test]
+async fn a_folder_that_was_left_behind_just_after_a_recovery_does_not_go_on_alone() -> Result<()> {
+    bring_back_an_only_voter(true).await
+}
+
+async fn bring_back_an_only_voter(has_its_marker: bool) -> Result<()> {
     let mut cluster = start(3, &[]).await?;
     let (client, others) = (client_of(&cluster, "node-1")?, ["node-2", "node-3"]);
     others.iter().try_for_each(|store| cluster.wipe(store))?;
@@ -45,6 +59,9 @@ async fn a_disk_from_just_after_a_recovery_does_not_go_on_alone() -> Result<()> 
     // Nothing shows when the map notes that they are absent.
     tokio::time::sleep(std::time::Duration::from_secs(10)).await;
     cluster.save("node-1")?;
+    let marker = marker_of(&cluster, "node-1")?;
+    let left_behind = fs::read(&marker)?;
+    fs::remove_file(&marker)?;
     cluster.restart_killed()?;
     for store in others {
         await_ready(&cluster, store).await?;
@@ -54,11 +71,31 @@ async fn a_disk_from_just_after_a_recovery_does_not_go_on_alone() -> Result<()> 
 
     others.iter().for_each(|store| cluster.pause(store));
     cluster.roll_back("node-1")?;
+    if has_its_marker {
+        fs::write(&marker, left_behind)?;
+    }
     cluster.restart("node-1")?;
     await_naming(&cluster, "node-2").await?;
+    ensure!(client.send(0, &Request::doc(Method::GET, "shop", "note")).await?.status == 503);
     others.iter().for_each(|store| cluster.resume(store));
     await_ready(&cluster, "node-1").await?;
     ensure!(client.get("shop", "note").await? == "later");
+    cluster.check_health()
+}
+
+#[tokio::test]
+async fn a_lone_survivor_that_restarts_goes_on_at_the_operators_word() -> Result<()> {
+    let mut cluster = start(3, &[]).await?;
+    let (client, others) = (client_of(&cluster, "node-1")?, ["node-2", "node-3"]);
+    others.iter().try_for_each(|store| cluster.wipe(store))?;
+    recover(&client, &others).await?;
+    put(&client, "shop", "later").await?;
+    cluster.restart("node-1")?;
+    await_naming(&cluster, "node-2").await?;
+    cluster.operate(&["resume", "--without", &others.join(","), "--no-disk-was-restored"])?;
+    ensure!(client.get("shop", "note").await? == "later");
+    cluster.restart_killed()?;
+    until("three copies", async || Ok(client.cluster().await?.is_settled())).await?;
     cluster.check_health()
 }
 

@@ -70,6 +70,10 @@ impl Steering {
     }
 
     pub fn on_map<E: Engine>(&mut self, groups: &mut Groups<E>, change: &MapChange) {
+        let has_others = change.nodes.iter().any(|node| node.role.stores() && node.id() != self.me);
+        if has_others || !self.has_map() {
+            groups.note_other_stores(Some(has_others));
+        }
         self.genesis = Some(if change.is_genesis { change.clone() } else { MapChange::default() });
         if change.is_genesis {
             let shards = change.routes.iter().map(|route| (route.shard, route.range, &route.replicas));

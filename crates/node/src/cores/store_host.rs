@@ -94,7 +94,11 @@ impl<E: Engine> StoreHost<E> {
             steering: Steering::new(config.replica.node, config.placement),
             succession: Succession::new(config.lanes),
             warmers: config.warmers(),
-            replicas: Replicas::open(config.replica, log, engine, now.as_millis() as Millis)?,
+            replicas: {
+                let mut replicas = Replicas::open(config.replica, log, engine, now.as_millis() as Millis)?;
+                replicas.note_other_stores(None);
+                replicas
+            },
             delegated: BTreeMap::new(),
             sessions: 0,
             rollbacks_noticed: 0,

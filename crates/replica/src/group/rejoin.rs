@@ -73,8 +73,10 @@ impl<T> Group<T> {
             let answer = recovery.answers.get(voter).filter(|it| it.record.layout.generation > 0 && !it.lost);
             *voter == context.me() || answer.is_some_and(confirms)
         };
+        // Only another copy can tell an only voter that its store has run elsewhere since.
+        let least = 1 + usize::from(context.has_other_stores != Some(false));
         let is_confirmed =
-            |layout: &Layout| layout.voters().filter(is_confirmed_by).count() >= layout.quorum();
+            |layout: &Layout| layout.voters().filter(is_confirmed_by).count() >= layout.quorum().max(least);
         // A start that superseded this one asked the contenders of some layout from this one on. Across a wider gap
         // there are layouts whose contenders need not include a quorum of any that is known here. A copy that was a
         // contender in all of them was asked in any case, and if it recovered just before, it asked this one.
@@ -108,7 +110,7 @@ impl<T> Group<T> {
                 self.touch_log(context);
                 self.set_step(context, Step::Finishing);
             }
-        } else if has_all_answers() {
+        } else if has_all_answers() && context.has_other_stores.is_some() {
             mark!("a claim cannot be confirmed");
             self.forfeit_ticket(context);
             self.start_recovery(context);

@@ -95,6 +95,11 @@ impl<E: Engine, T> Replicas<E, T> {
         self.context.is_map_current = true;
     }
 
+    /// Whether the map has other stores, so that a group with one voter may have grown. `None` makes such a voter wait.
+    pub fn note_other_stores(&mut self, are_any: Option<bool>) {
+        self.context.has_other_stores = are_any;
+    }
+
     /// The map has a shard without a leader, or no longer. Older copies of its rows are kept meanwhile.
     pub fn note_orphan(&mut self, shard: ShardId, range: Option<HashRange>) {
         match range {
