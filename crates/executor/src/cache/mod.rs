@@ -173,6 +173,12 @@ impl Cache {
         self.find(id).into_iter().flat_map(|ix| self[ix].readers()).chain(self.range_readers.of(id))
     }
 
+    /// For sorted ids.
+    pub fn readers_of_all<'a>(&'a self, ids: &'a [DocId]) -> impl Iterator<Item = Reader> + 'a {
+        let cells = ids.iter().filter_map(|id| self.find(id));
+        cells.flat_map(|ix| self[ix].readers()).chain(self.range_readers.of_all(ids))
+    }
+
     pub fn range_readers_of<'a>(&'a self, id: &'a str) -> impl Iterator<Item = Reader> + 'a {
         self.range_readers.of(id)
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewell_model::wave::IdRange;
-use tidewell_model::{HashMap, Text};
+use tidewell_model::{DocId, HashMap, Text};
 
 use crate::cache::Reader;
 
@@ -54,9 +54,48 @@ impl<R: Copy + Ord> RangeReaders<R> {
         removed
     }
 
+    /// For sorted ids. It looks at each range once, however many of them that holds.
+    pub fn of_all<'a>(&'a self, ids: &'a [DocId]) -> impl Iterator<Item = R> + 'a {
+        let filed = ids.iter().enumerate().flat_map(move |(at, id)| {
+            let stems = self.stems_of(id).filter(move |stem| at == 0 || !ids[at - 1].starts_with(stem));
+            stems.filter_map(|stem| self.by_stem.get(stem)).flatten()
+        });
+        filed.filter(|(_, range)| range.among(ids).next().is_some()).map(|(reader, _)| *reader)
+    }
+
+    fn stems_of<'a>(&'a self, id: &'a str) -> impl Iterator<Item = &'a str> {
+        self.lengths.range(..=id.len()).filter_map(|(&length, _)| id.get(..length))
+    }
+
     pub fn of<'a>(&'a self, id: &'a str) -> impl Iterator<Item = R> + 'a {
-        let stems = self.lengths.range(..=id.len()).filter_map(|(&length, _)| id.get(..length));
-        let filed = stems.filter_map(|stem| self.by_stem.get(stem)).flatten();
+        let filed = self.stems_of(id).filter_map(|stem| self.by_stem.get(stem)).flatten();
         filed.filter(|(_, range)| range.contains(id)).map(|(reader, _)| *reader)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_ids_find_the_same_readers_as_each_alone_but_only_once() {
+        let bounds = [None, Some("a/1"), Some("a/12"), Some("a/3"), Some("b")].map(|it| it.map(Text::from));
+        let (mut readers, mut count) = (RangeReaders::default(), 0);
+        for prefix in ["", "@", "a", "a/", "a/1", "b", "c"] {
+            for (above, below) in
+                bounds.iter().flat_map(|above| bounds.clone().map(|below| (above.clone(), below)))
+            {
+                count += 1;
+                readers.insert(&Arc::new(IdRange { above, below, ..IdRange::under(prefix) }), count);
+            }
+        }
+        let all = ["0", "@p/v", "a", "a/1", "a/11", "a/2", "a/3", "b/1"].map(|id| DocId::new(id).unwrap());
+        for choice in 0..1 << all.len() {
+            let ids =
+                Vec::from_iter((0..all.len()).filter(|at| choice >> at & 1 == 1).map(|at| all[at].clone()));
+            let mut found = Vec::from_iter(readers.of_all(&ids));
+            found.sort_unstable();
+            assert_eq!(found, Vec::from_iter(BTreeSet::from_iter(ids.iter().flat_map(|id| readers.of(id)))));
+        }
     }
 }

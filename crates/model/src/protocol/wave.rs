@@ -33,6 +33,19 @@ impl IdRange {
             && self.below.as_ref().is_none_or(|below| id < below.as_str())
     }
 
+    /// Those of the sorted ids that it holds.
+    pub fn among<'a>(&'a self, ids: &'a [DocId]) -> impl Iterator<Item = &'a DocId> {
+        let is_before = |id: &DocId| {
+            id.as_str() < self.prefix.as_str()
+                || self.above.as_ref().is_some_and(|above| id.as_str() <= above.as_str())
+        };
+        let is_not_past = |id: &&DocId| {
+            id.starts_with(self.prefix.as_str())
+                && self.below.as_ref().is_none_or(|below| id.as_str() < below.as_str())
+        };
+        ids[ids.partition_point(is_before)..].iter().take_while(is_not_past).filter(|id| self.contains(id))
+    }
+
     pub fn text_bytes(&self) -> usize {
         self.prefix.len() + self.above.iter().chain(&self.below).map(|bound| bound.len()).sum::<usize>()
     }

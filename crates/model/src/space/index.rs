@@ -8,7 +8,7 @@ use serde_json::value::RawValue;
 
 use crate::{DocId, Json, Name, Text, limits};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct IndexSpec {
     pub name: Name,
     /// Of the ids of the documents that it covers.

@@ -10,6 +10,7 @@ use tidewell_model::trail::{self, Needed};
 use tidewell_model::{HashMap, Name, Seq};
 
 use super::direct::changes::Changes;
+use super::direct::declarations::Declarations;
 use super::direct::triggers::Triggers;
 use super::effects::own_sends::OwnSends;
 use super::events::backlog::Tallies;
@@ -36,6 +37,7 @@ pub struct Cache {
     /// All unconsumed changes, once they have been needed.
     pub(super) changes: Option<Changes>,
     pub(super) triggers: Option<Triggers>,
+    pub(super) declarations: Option<Declarations>,
     pub(super) periods: CachedPeriods,
     pub(super) size: Option<Size>,
 }

@@ -231,3 +231,20 @@ fn a_confined_programs_removal_leaves_a_row_only_from_version_5() {
         assert_eq!(world.keys(Table::Data, "a", 'X').len(), rows);
     }
 }
+
+#[test]
+fn a_space_takes_only_so_many_declarations() {
+    for mode in [Mode::Warm, Mode::Uncached] {
+        let world = &mut World::new(mode);
+        let names = Vec::from_iter((0..25_000).map(|n| format!("v{n}")));
+        let large = code("large", &Vec::from_iter(names.iter().map(String::as_str)), &[]);
+        (0..11).for_each(|n| _ = world.ok("a", deploy(&format!("p{n}"), code("small", &[], &[]))));
+        let upgrade = || Request::Upgrade { from: CodeHash::of("small"), to: large.clone() };
+        assert_eq!(code_of(world.call("a", upgrade())), ErrorCode::LimitExceeded);
+        world.ok("a", Request::RemoveProgram(name("p0")));
+        world.ok("a", upgrade());
+        assert_eq!(code_of(world.call("a", deploy("p0", large.clone()))), ErrorCode::LimitExceeded);
+        world.ok("a", deploy("p1", code("small", &[], &[])));
+        world.ok("a", deploy("p0", large.clone()));
+    }
+}

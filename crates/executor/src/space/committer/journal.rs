@@ -13,7 +13,7 @@ use tidewell_model::hops::Hops;
 use tidewell_model::run::RunOutput;
 use tidewell_model::trail::Needed;
 use tidewell_model::wave::Handled;
-use tidewell_model::{EventError, HashSet, Json, Seq, mark};
+use tidewell_model::{DocId, EventError, HashSet, Json, Seq, mark};
 
 use super::footprint::{Footprint, Touched};
 use crate::cache::{CellIx, JobId};
@@ -163,17 +163,18 @@ impl Space {
             // The store copies the payload into a failure, and the context into a reply.
             size += event.size();
         }
-        let mut writes = Vec::new();
+        let (mut writes, mut changed) = (Vec::new(), Vec::new());
         for write in job.attempt.writes.into_iter().filter(|_| handled.outcome.is_ok()) {
             size += write.size();
             let ix = self.view.cache.intern(&write.0);
             self.view.cache[ix].writers += 1;
             // An equal value disturbs no one, but is kept: the run that it equals may be withdrawn.
-            self.show(ix, Some(write.1.clone()), Cause::Run { hops });
+            changed.extend(self.show(ix, Some(write.1.clone())));
             self.committer.causes.on_run_write(&write.0, hops);
             self.graph.witness_write(&write.0, write.1.is_none(), self.view.seq() + 1);
             writes.push((ix, write.1));
         }
+        self.disturb_all(changed, Cause::Run { hops });
         footprint.cells().iter().take(CELLS_IN_A_TRAIL).for_each(|&ix| self.view.cache.leave_trail(ix));
         self.scheduler.charge_to_portion(&mut self.view, cx, &event, handled.effects.len() + writes.len());
         self.scheduler.note_own_sends(&self.name, &event, &handled.effects, cx.now);
@@ -200,16 +201,14 @@ impl Space {
         self.wake_all(job.waiters);
     }
 
-    /// Lays a write over a document, or with `None` uncovers the stored value.
-    fn show(&mut self, ix: CellIx, write: Option<Option<Json>>, cause: Cause) {
+    /// Lays a write over a document, or with `None` uncovers the stored value. Gives its id if readers must be told.
+    fn show(&mut self, ix: CellIx, write: Option<Option<Json>>) -> Option<DocId> {
         let pending = write.map(|value| value.map(Ok));
         let cell = &self.view.cache[ix];
         let stays = cell.visible() == pending.as_ref().or(cell.stored());
         let id = cell.id.clone();
         self.view.cache.set_pending(ix, pending);
-        if !stays {
-            self.disturb(&id, cause);
-        }
+        (!stays).then_some(id)
     }
 
     pub(in crate::space) fn withdraw_readers_of(&mut self, cx: &mut Context, change: &Change) {
@@ -281,6 +280,7 @@ impl Space {
                 uncovered.entry(*ix).and_modify(|write| *write = Some(value.clone()));
             }
         }
-        uncovered.into_iter().for_each(|(ix, write)| self.show(ix, write, cause));
+        let changed = uncovered.into_iter().filter_map(|(ix, write)| self.show(ix, write)).collect();
+        self.disturb_all(changed, cause);
     }
 }

@@ -5,8 +5,10 @@
 //! in the order in which it read them, and runs only if one of them turns out to have changed.
 //!
 //! An `index` is a derived value that is brought up to date in parts. `followers` and `newborn` know what triggers need,
-//! the latter through a `witness`, and `ledger` what the next wave must tell the store. `no_room` stops what the space has no room for.
+//! the latter through a `witness`, and `ledger` what the next wave must tell the store. `no_room` stops what the space has no room for,
+//! and `backlog` what its waves cannot take yet.
 
+mod backlog;
 mod followers;
 pub mod index;
 mod ledger;
@@ -91,7 +93,9 @@ pub fn downstream<'a>(
     mut on_job: impl FnMut(JobId),
 ) -> HashSet<CellIx> {
     let mut nodes = HashSet::default();
-    let mut readers: Vec<_> = ids.flat_map(|id| cache.readers_of(id)).collect();
+    let mut ids = Vec::from_iter(ids.cloned());
+    ids.sort_unstable();
+    let mut readers = Vec::from_iter(cache.readers_of_all(&ids));
     while let Some(reader) = readers.pop() {
         match reader {
             Reader::Node(ix) if nodes.insert(ix) => readers.extend(cache[ix].readers()),
@@ -269,14 +273,24 @@ impl Space {
     /// Tells all who read a document that the view of it has changed, or all who read a derived value
     /// that it has come or gone.
     pub(super) fn disturb(&mut self, id: &DocId, cause: Cause) {
-        self.queries.on_change(&mut self.view, id);
+        self.disturb_sorted(std::slice::from_ref(id), cause);
+    }
+
+    /// One at a time would cost their number times that of their ranges' readers.
+    pub(super) fn disturb_all(&mut self, mut ids: Vec<DocId>, cause: Cause) {
+        ids.sort_unstable();
+        self.disturb_sorted(&ids, cause);
+    }
+
+    fn disturb_sorted(&mut self, ids: &[DocId], cause: Cause) {
+        ids.iter().for_each(|id| self.queries.on_change(&mut self.view, id));
         let readers: VecDeque<_> =
-            self.view.cache.readers_of(id).map(|reader| (reader, Status::Dirty)).collect();
+            self.view.cache.readers_of_all(ids).map(|reader| (reader, Status::Dirty)).collect();
         for &(reader, _) in &readers {
             if let Reader::Node(ix) = reader
                 && self.view.cache[ix].is_index()
             {
-                self.note_for_index(ix, id);
+                self.note_writes(ix, ids);
             }
         }
         self.spread(readers, cause);

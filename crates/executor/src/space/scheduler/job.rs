@@ -182,6 +182,8 @@ pub struct Job {
     /// How often it has waited for a single document, and for which last.
     pub lone_misses: u32,
     pub last_miss: Option<DocId>,
+    /// Its result was dropped, as too many others were waiting for waves.
+    pub has_large_value: bool,
     /// Loads that it makes at most once: its own stored value, and a fresh count of the outbox.
     pub tried_old_value: bool,
     pub counted_outbox: bool,
@@ -247,6 +249,7 @@ impl Scheduler {
             quick_loads: QUICK_LOADS,
             lone_misses: 0,
             last_miss: None,
+            has_large_value: false,
             tried_old_value: false,
             counted_outbox: false,
         };

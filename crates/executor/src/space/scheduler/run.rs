@@ -55,6 +55,7 @@ impl Space {
             if self.scheduler.rests_if_costly(&mut self.view, id, cx.now)
                 || self.scheduler.rests_before_shield(id, cx.now)
                 || self.rests_for_memory(cx, id)
+                || self.awaits_room_for_value(id)
             {
                 return Progress::Little;
             }
@@ -384,6 +385,9 @@ impl Space {
             Task::Handle(_) => self.finish_handler(cx, id, output),
             Task::Derive(_) if self.outgrows_room(cx, id, &output.outcome) => self.fail_for_room(cx, id),
             Task::Derive(cell) => {
+                if self.puts_value_off(id, &output.outcome) {
+                    return;
+                }
                 self.note_slow_value(id, cell, &output.outcome, cx.now);
                 let mut job = self.remove_job(id);
                 let mut inputs = std::mem::take(&mut job.attempt.reads);

@@ -8,6 +8,7 @@ use tidewell_model::{DocId, Name};
 
 use crate::cache::span::Span;
 use crate::size::Size;
+use crate::space::graph::index::versions::Lasting;
 use crate::space::{Cause, Space};
 
 impl Space {
@@ -23,9 +24,13 @@ impl Space {
         self.retry_large_values();
         for (name, new) in programs {
             let old = self.install(name.clone(), new);
+            let lasting = Lasting::of(old.as_ref());
             let stays = old.zip(self.view.programs.get(&name));
             let stays = stays.is_some_and(|(old, new)| old.computes_as(new));
             self.match_nodes_to(&name, !stays);
+            if !stays {
+                self.renew_indexes(&name, &lasting);
+            }
         }
     }
 

@@ -150,6 +150,7 @@ impl Space {
             // What opens the barrier is an evaluation on this side of it.
             self.graph.retry_stuck_nodes(&mut self.view);
         }
+        let (mut changed, mut hidden) = (Vec::new(), Vec::new());
         for (id, value) in change.docs {
             self.graph.witness_write(&id, value.is_none(), change.seq);
             let value = value.map(Ok);
@@ -158,12 +159,14 @@ impl Space {
                 let view_stays = cell.pending().is_some() || cell.stored() == Some(&value);
                 self.view.cache.set_stored(ix, value, change.seq);
                 if view_stays {
-                    self.note_for_builds(&id);
+                    hidden.push(id);
                     continue;
                 }
             }
-            self.disturb(&id, Cause::Client);
+            changed.push(id);
         }
+        self.note_for_builds(hidden);
+        self.disturb_all(changed, Cause::Client);
         for (name, new) in change.programs.iter_mut().filter(|_| change.is_upgrade) {
             *new = new.take().zip(self.view.programs.get(name)).map(|(new, old)| new.with_settings_of(old));
         }

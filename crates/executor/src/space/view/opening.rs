@@ -15,6 +15,7 @@ use tidewell_model::{DocId, Name, Seq, mark};
 use crate::context::Context;
 use crate::loader::{Priority, Want};
 use crate::space::committer::wave::MARKS_LINGER;
+use crate::space::graph::index::versions::Lasting;
 use crate::space::{Cause, Space, SpaceView, Start};
 
 #[derive(Default)]
@@ -34,7 +35,7 @@ pub struct Opening {
     /// The stored graph lacks some of its stale marks.
     pub all_stale: bool,
     changed_docs: BTreeSet<DocId>,
-    changed_programs: BTreeSet<Name>,
+    changed_programs: BTreeMap<Name, Lasting>,
 }
 
 impl Opening {
@@ -118,7 +119,13 @@ impl Space {
             opening.changed_docs.extend(change.docs.into_iter().map(|(id, _)| id));
             for (name, program) in change.programs {
                 self.graph.watch_newborn(&name, program.as_ref(), change.seq, true);
-                opening.changed_programs.insert(name.clone());
+                // Only a restore's deploys skip triggers.
+                let kept = Lasting::of(program.as_ref().filter(|_| !change.skips_triggers));
+                opening
+                    .changed_programs
+                    .entry(name.clone())
+                    .and_modify(|it| it.narrow_to(&kept))
+                    .or_insert(kept);
                 match program {
                     Some(program) if change.is_upgrade => {
                         _ = opening.upgrades.insert(name, (change.seq, program))
@@ -155,8 +162,11 @@ impl Space {
         let programs = opening.programs.into_iter().filter(|(_, (seq, _))| *seq >= oldest_page);
         self.restore_programs(programs.filter_map(|(name, (_, program))| Some((name, program?))));
         self.spread_stored_marks();
-        opening.changed_programs.iter().for_each(|name| self.match_nodes_to(name, true));
-        opening.changed_docs.iter().for_each(|id| self.disturb(id, Cause::Client));
+        for (name, lasting) in &opening.changed_programs {
+            self.match_nodes_to(name, true);
+            self.renew_indexes(name, lasting);
+        }
+        self.disturb_all(Vec::from_iter(opening.changed_docs), Cause::Client);
         if !opening.changed_programs.is_empty() {
             self.retry_large_values();
         }
@@ -165,7 +175,7 @@ impl Space {
             self.recompute_all();
             self.committer.send_no_later_than(cx.now);
         }
-        self.doubt_values_under(cx, self.followed_by(&opening.changed_programs));
+        self.doubt_values_under(cx, self.followed_by(&opening.changed_programs.into_keys().collect()));
         if !self.graph.followers().is_empty() && !self.committer.waves().is_quiet() {
             // Writes may be waiting to hear that the followed values are current.
             self.committer.send_no_later_than(cx.now + MARKS_LINGER);

@@ -15,6 +15,8 @@ pub struct HostAndPort {
 }
 
 const HOST_BYTES: usize = 254;
+/// Before Punycode, which is slow, and makes at least one byte of each character.
+const UNENCODED_BYTES: usize = 4 * HOST_BYTES;
 
 impl FromStr for HostAndPort {
     type Err = &'static str;
@@ -25,6 +27,9 @@ impl FromStr for HostAndPort {
             Some((host, port)) => (host, Some(port.parse().map_err(|_| EXPECTED)?)),
             None => (text, None),
         };
+        if host.len() > UNENCODED_BYTES {
+            return Err("the host is too long");
+        }
         let host = Host::parse(host).map_err(|_| EXPECTED)?.to_string();
         let is_plain = host.len() <= HOST_BYTES && !host.contains(['*', ',']);
         is_plain.then_some(Self { host, port }).ok_or(EXPECTED)
@@ -63,6 +68,12 @@ mod tests {
         assert!(!allows("api.example.com", "https://api.example.com@other.example/"));
         assert!(!allows("example.com", "https://api.example.com/"));
         assert!(!allows("example.com", "ftp://example.com/"));
+    }
+
+    #[test]
+    fn a_long_host_is_refused_before_it_is_encoded() {
+        assert_eq!("一丁.".repeat(1_000).parse::<HostAndPort>(), Err("the host is too long"));
+        assert!(allows("一丁.example", "https://一丁.example/"));
     }
 
     #[test]

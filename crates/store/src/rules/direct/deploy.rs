@@ -112,6 +112,7 @@ impl Edit<'_> {
         let bounds =
             bounds.applied_to(kept.map_or(Bounds::NONE, |kept| &kept.bounds)).map_err(Problem::Refused)?;
         self.check_code(&name, &bounds, &manifest)?;
+        self.check_declarations(kept.map(|kept| &kept.manifest), &manifest, 1)?;
         let joining = self.joining(kept.map(|kept| &kept.manifest), &manifest)?;
         let program = Program {
             code: hash,
@@ -194,6 +195,7 @@ impl Edit<'_> {
             return Ok(self.header.seq);
         }
         self.check_room()?;
+        self.check_declarations(Some(&moved[0].2), &to.manifest, moved.len())?;
         let joining = self.joining(Some(&moved[0].2), &to.manifest)?;
         self.store_code(to)?;
         let version = self.change_programs(true, |edit, version| {
@@ -317,6 +319,7 @@ impl Edit<'_> {
         };
         count(&mut self.header.cold.setup.deriving_programs, !manifest.derives());
         count(&mut self.header.cold.setup.triggering_programs, manifest.triggers.is_empty());
+        self.cache.declarations.iter_mut().for_each(|all| all.add(manifest, step));
         match &mut self.cache.triggers {
             Some(triggers) if step > 0 => triggers.add(name, &manifest.triggers),
             Some(triggers) => triggers.remove(name, &manifest.triggers),

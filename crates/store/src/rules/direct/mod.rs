@@ -6,6 +6,7 @@ pub(super) mod barrier;
 pub mod changes;
 mod commit;
 mod confined_triggers;
+pub(super) mod declarations;
 mod deferred;
 pub mod deploy;
 mod faults;

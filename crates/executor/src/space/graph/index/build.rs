@@ -331,18 +331,20 @@ impl Space {
             .for_each(|it| self.wake_build(it));
     }
 
-    fn wake_build(&mut self, index: CellIx) {
+    pub(super) fn wake_build(&mut self, index: CellIx) {
         if let Some(job) = self.view.node(index).job.filter(|job| self.scheduler[*job].wait == Wait::Wave) {
             self.wake(job, false);
         }
     }
 
-    /// For a client's write that an uncommitted one hides. The view stays as it is, but a build may have read it.
-    pub(in crate::space) fn note_for_builds(&mut self, id: &DocId) {
-        let covers =
-            |ix: &CellIx| self.view.cache[*ix].indexed_range().is_some_and(|range| range.contains(id));
-        for index in Vec::from_iter(self.graph.builds.pipelines.keys().copied().filter(covers)) {
-            self.note_for_index(index, id);
+    /// For a client's writes that uncommitted ones hide. The view stays as it is, but a build may have read them.
+    pub(in crate::space) fn note_for_builds(&mut self, mut ids: Vec<DocId>) {
+        if ids.is_empty() {
+            return;
+        }
+        ids.sort_unstable();
+        for index in Vec::from_iter(self.graph.builds.pipelines.keys().copied()) {
+            self.note_writes(index, &ids);
         }
     }
 }

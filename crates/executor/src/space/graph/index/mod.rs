@@ -6,7 +6,7 @@
 //! readers suspect, and only those whose rows change run again.
 //!
 //! `upkeep` brings the rows up to date, and `reading` answers a run from them. `lagging` slows the writers down.
-//! `build` makes them anew, through a `pipeline` that hands each `errand` to another thread.
+//! `build` makes them anew, through a `pipeline` that hands each `errand` to another thread. `versions` says when new code needs that.
 
 pub mod build;
 pub mod errand;
@@ -17,3 +17,4 @@ pub mod reading;
 pub mod rows;
 mod sum;
 pub mod upkeep;
+pub mod versions;

@@ -92,21 +92,33 @@ impl Space {
         self.disturb(&state, Cause::Client);
         self.make_dirty(index);
         self.graph.builds.abandon(index);
-        self.wake_builds();
+        self.wake_build(index);
     }
 
-    pub(in crate::space) fn note_for_index(&mut self, index: CellIx, id: &DocId) {
-        let node = self.view.node(index);
-        node.backlog = (node.backlog + 1) % LAGGING_AT;
-        if node.backlog == 0 {
-            self.graph.lagging.indexes.insert(index);
+    /// Notes those of the sorted ids that the index covers.
+    pub(in crate::space) fn note_writes(&mut self, index: CellIx, ids: &[DocId]) {
+        if let Some(range) = self.view.cache[index].indexed_range().cloned() {
+            self.note_for_index(index, range.among(ids));
         }
-        if self.graph.rows.todo_bytes >= TODO_BYTES {
-            mark!("an index falls so far behind that it is scanned");
-            return self.scan_again(index);
+    }
+
+    pub(super) fn note_for_index<'a>(&mut self, index: CellIx, ids: impl IntoIterator<Item = &'a DocId>) {
+        let rows = Rows::of(&self.view.cache[index].id);
+        for id in ids {
+            let node = self.view.node(index);
+            node.backlog = (node.backlog + 1) % LAGGING_AT;
+            let is_far_behind = self.graph.rows.todo_bytes >= TODO_BYTES;
+            if node.backlog == 0 || is_far_behind {
+                self.graph.lagging.indexes.insert(index);
+            }
+            if is_far_behind {
+                mark!("an index falls so far behind that it is scanned");
+                self.graph.lagging.has_restarted_scans = true;
+                return self.scan_again(index);
+            }
+            let row = rows.row(Section::Todo, id);
+            self.graph.rows.todo_bytes += self.graph.set_row(&mut self.view, &row, Some(Json::NULL));
         }
-        let row = Rows::of(&self.view.cache[index].id).row(Section::Todo, id);
-        self.graph.rows.todo_bytes += self.graph.set_row(&mut self.view, &row, Some(Json::NULL));
     }
 
     /// A handler that reads a document may well write it. With its old entries at hand, its indexes commit in the same wave.
@@ -202,6 +214,10 @@ impl Space {
             return None;
         }
         let batch = self.read_for(cx, id, |host| pick_batch(host, &rows, &goal)).ok()?;
+        if self.deserves_retry(cx, id, index, &batch.docs).ok()? {
+            self.retry_index(id, index);
+            return None;
+        }
         if may_not_grow && batch.docs.iter().any(|(_, value)| value.is_some()) {
             self.fail_for_room(cx, id);
             return None;
@@ -239,7 +255,7 @@ impl Space {
         self.await_wave(id);
     }
 
-    pub(super) fn await_wave(&mut self, id: JobId) {
+    pub(in crate::space::graph) fn await_wave(&mut self, id: JobId) {
         let job = &mut self.scheduler[id];
         job.wait = Wait::Wave;
         let waiter = Waiter { job: id, ticket: job.ticket };

@@ -1,0 +1,80 @@
+//! The limits on what a space's programs declare together. One small upgrade multiplies a manifest by thousands.
+
+use tidewell_model::ErrorCode;
+use tidewell_model::limits::{SPACE_DECLARATIONS, SPACE_INDEXES, USUAL_DECLARATIONS};
+use tidewell_model::program::Manifest;
+
+use crate::format::Span;
+use crate::format::rows::PROGRAMS;
+use crate::problem::{Problem, Result};
+use crate::rules::Edit;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(in crate::rules) struct Declarations {
+    unusual: u64,
+    indexes: u64,
+}
+
+impl Declarations {
+    fn of(Manifest { streams, derived, triggers, indexes, queries, schedules, hooks }: &Manifest) -> Self {
+        let all = streams.len()
+            + derived.len()
+            + triggers.len()
+            + indexes.len()
+            + queries.len()
+            + schedules.len()
+            + hooks.len();
+        Self { unusual: all.saturating_sub(USUAL_DECLARATIONS) as u64, indexes: indexes.len() as u64 }
+    }
+
+    pub(super) fn add(&mut self, manifest: &Manifest, programs: i64) {
+        let each = Self::of(manifest);
+        self.unusual = self.unusual.saturating_add_signed(programs * each.unusual as i64);
+        self.indexes = self.indexes.saturating_add_signed(programs * each.indexes as i64);
+    }
+}
+
+impl Edit<'_> {
+    /// For so many programs that change alike. A space that is over a limit can still be changed, and restored.
+    pub(super) fn check_declarations(
+        &mut self,
+        old: Option<&Manifest>,
+        new: &Manifest,
+        programs: usize,
+    ) -> Result<()> {
+        let (old, new) = (old.map(Declarations::of).unwrap_or_default(), Declarations::of(new));
+        if self.header.cold.life.restoring.is_some()
+            || new.unusual <= old.unusual && new.indexes <= old.indexes
+        {
+            return Ok(());
+        }
+        let check = |now: u64, added: u64, limit: u64, what: &str| {
+            let total = now + programs as u64 * added;
+            if added == 0 || total <= limit {
+                return Ok(());
+            }
+            let message = format!("the space's programs would have {total} {what}; the limit is {limit}");
+            Err(Problem::refused(ErrorCode::LimitExceeded, message))
+        };
+        let now = self.declarations()?;
+        check(now.indexes, new.indexes.saturating_sub(old.indexes), SPACE_INDEXES, "indexes")?;
+        let what = format!(
+            "handlers, derived values and other entries beyond each one's first {USUAL_DECLARATIONS}"
+        );
+        check(now.unusual, new.unusual.saturating_sub(old.unusual), SPACE_DECLARATIONS, &what)
+    }
+
+    fn declarations(&mut self) -> Result<Declarations> {
+        if self.cache.declarations.is_none() {
+            let mut all = Declarations::default();
+            self.stored.scan(&PROGRAMS, &Span::all(), |key, row| {
+                if let Some((_, row)) = self.stored.scanned_program(key, row)? {
+                    all.add(&row.program.manifest, 1);
+                }
+                Ok(true)
+            })?;
+            self.cache.declarations = Some(all);
+        }
+        Ok(self.cache.declarations.unwrap_or_default())
+    }
+}
