@@ -26,8 +26,7 @@ Nothing in the cluster differs. So either both run, or neither does.
 
 We had once rejected the last because of that repeat. But a refusal that says what to do is better than a run that nobody expects.
 
-At first the 404 also took the key, as a 412 does. A test of the npm package corrects a program's name and posts under the same key, as a user would. So a kept 404 refuses only that very post,
-until another request takes the key.
+The 404 also takes the key, as a 412 does. Otherwise [another request could make it forget](bugs/a-refused-rollback-committed-later.md).
 
 ## What is left
 
@@ -38,4 +37,4 @@ A full space's 413 has the same race. Keeping it under a post's key was built, a
 Such a client would lose each post of the time in which its space was full, to prevent a late run that takes an unanswered attempt which outlasts the making of room. Each refusal would also add a row to a full space.
 In both cases the clients' own reports still apply, and `known_issue_a_late_attempt_can_commit_…` shows them.
 
-A 403, and a 413 for the payload's size, go by the request's own bytes, so each copy of it gets the same. A 429 promises nothing: a node may give it while its own earlier attempt is open, or without a look at the key.
+A post's 403, and a 413 for the payload's size, go by the request's own bytes, so each copy of it gets the same. A 429 promises nothing: a node may give it while its own earlier attempt is open, or without a look at the key.

@@ -1,9 +1,9 @@
-# Ticks pile up across a pause
+# Ticks piled up across a pause
 
-**Open,** and without a test. **Found by** a tester of the core, on real processes of 0.4.0, with a control that passed.
+**Found by** a tester of the core, on real processes of 0.4.0. Each pause and resume of a program could add a tick behind one that was pending.
 
-Each pause and resume of a program can add a tick behind one that is pending.
+**Cause.** A pause deleted the row that names the pending tick.
 
-**Cause,** from reading. A pause deletes the row that names the pending tick.
+**Fix.** A paused schedule keeps its key, which then holds that event's seq and names no tick. 0.4.0 takes such a key for none.
 
-**Untried.** Keep that name while the event is pending.
+**Test.** `a_tick_waits_for_the_one_from_before_a_pause`.

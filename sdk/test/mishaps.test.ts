@@ -56,14 +56,20 @@ test("a repeat under the key of an unknown outcome is not said to have changed n
     tenant: 0,
     fetch: (url, init) => (isLossy ? Promise.reject(controller.abort()) : fetch(url, init)),
   });
-  const controller = new AbortController();
-  const post = (signal?: AbortSignal) => client.program("later").post("add", null, { key: "k", signal });
+  let controller = new AbortController();
+  let key = "k";
+  const post = (signal?: AbortSignal) => client.program("later").post("add", null, { key, signal });
   await assert.rejects(post(controller.signal), UnavailableError);
   isLossy = false;
   const error = await post().catch((error) => error);
   assert.deepEqual([error.name, error.key, error.cause?.code], ["UnavailableError", "k", "not_found"]);
 
-  await client.program("sample").post("nothing", null, { key: "k" });
+  key = "unused";
+  controller = new AbortController();
+  isLossy = true;
+  await assert.rejects(post(controller.signal), UnavailableError);
+  isLossy = false;
+  await client.program("sample").post("nothing", null, { key });
   await assert.rejects(post(), { name: "RequestError" });
 });
 

@@ -169,10 +169,6 @@ impl Cache {
     }
 
     /// All who read the id, by itself or in a range.
-    pub fn readers_of<'a>(&'a self, id: &'a str) -> impl Iterator<Item = Reader> + 'a {
-        self.find(id).into_iter().flat_map(|ix| self[ix].readers()).chain(self.range_readers.of(id))
-    }
-
     /// For sorted ids.
     pub fn readers_of_all<'a>(&'a self, ids: &'a [DocId]) -> impl Iterator<Item = Reader> + 'a {
         let cells = ids.iter().filter_map(|id| self.find(id));

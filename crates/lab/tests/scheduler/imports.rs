@@ -1,7 +1,8 @@
 //! What triggers on derived values hear of commits that skip triggers.
 
+use tidewell_model::bounds::{BoundsChange, Can};
 use tidewell_model::index::Ask;
-use tidewell_model::request::{LoadFault, Refusal};
+use tidewell_model::request::{LoadFault, Refusal, Request};
 use tidewell_model::{ErrorCode, Json};
 
 use crate::followers::{NOTHING, following, listed, slow_down_waves, told};
@@ -466,4 +467,22 @@ fn an_outage_after_an_import_does_not_change_what_a_trigger_is_told() {
     assert_eq!(told_after_an_outage(|world| world.put("written", 1_000)), NOTHING);
     let redeploy = |world: &mut World| world.deploy_following("p", &[], vec![("v", sum_with_an_outage())]);
     assert_eq!(told_after_an_outage(redeploy), NOTHING);
+}
+
+#[test]
+fn a_confined_program_can_be_removed_while_values_are_behind_an_import_which_leaves_gaps() {
+    let mut world = following(vec![get("imported"), get("far")]);
+    world.deploy_plain(&["customer"]);
+    let (code, config, accept_from, annotation) = Default::default();
+    let bounds = BoundsChange { can: Some(Some(Can::parse(&["read:far"]).unwrap())), ..Default::default() };
+    let program = name("customer");
+    world.ask(SPACE, Request::Deploy { program, code, config, accept_from, annotation, bounds }).unwrap();
+    world.settle();
+    world.fault("far", LoadFault::Flaky(20_000));
+    world.evict();
+    import(&mut world, "imported", 100).unwrap();
+    world.ask(SPACE, Request::RemoveProgram(name("customer"))).unwrap();
+    world.clear_faults();
+    world.settle();
+    assert_eq!(world.failures().len(), 1);
 }

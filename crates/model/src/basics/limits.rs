@@ -32,7 +32,7 @@ pub const SOURCE_MAP_BYTES: usize = 8 * MIB;
 pub const SOURCE_NESTING: usize = 256;
 
 /// What a space's programs declare together, beyond each one's first [`USUAL_DECLARATIONS`]. Its executor holds all of it.
-pub const SPACE_DECLARATIONS: u64 = 250_000;
+pub const SPACE_DECLARATIONS: u64 = 1_500_000;
 pub const USUAL_DECLARATIONS: usize = 16;
 /// Each of them takes in every write under its prefix.
 pub const SPACE_INDEXES: u64 = 20_000;

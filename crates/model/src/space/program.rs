@@ -47,10 +47,6 @@ impl Manifest {
         !self.derived.is_empty() || !self.indexes.is_empty()
     }
 
-    pub fn running_schedules(&self, is_paused: bool) -> &[Schedule] {
-        if is_paused { &[] } else { &self.schedules }
-    }
-
     /// The derived values of the program that its own triggers follow.
     pub fn own_followed_values<'a>(&'a self, program: &'a Name) -> impl Iterator<Item = DocId> + 'a {
         let names = self.derived.iter().filter(|_| !self.triggers.is_empty());

@@ -236,7 +236,7 @@ pub enum Side {
     Joining {
         derives: bool,
     },
-    /// An earlier release has left them behind both kinds, so each has a gap.
+    /// An earlier release, or a change that could wait no longer, has left them behind both kinds, so each has a gap.
     Unknown,
 }
 

@@ -19,7 +19,7 @@ mod writes;
 
 pub use cache::Cache;
 pub use deletion::{Erasure, being_deleted};
-pub use direct::barrier::values_are_behind;
+pub use direct::barrier::{can_stop_a_program, values_are_behind};
 pub use direct::deploy::no_such_program;
 pub use edit::{Edit, MAX_WRITTEN_BYTES, Setting};
 pub use effects::http::{Due, SHORT_BACKOFF};

@@ -15,7 +15,7 @@ use super::write_barrier::{HeldWrite, Reason};
 use crate::Context;
 use crate::format::Header;
 use crate::problem::Result;
-use crate::rules::values_are_behind;
+use crate::rules::{can_stop_a_program, values_are_behind};
 
 /// How long the first in a line may wait, or stay away.
 const PATIENCE: Millis = 8_000;
@@ -206,6 +206,10 @@ impl Shard {
         let Some(party) = self.alternation.first(space) else { return };
         self.alternation.leave(space, party, context.now.mono);
         let writes = self.barrier.take(Reason::Alternation, space, |write| Party::of(write) == party);
+        self.serve_writes(context, writes);
+    }
+
+    fn serve_writes(&mut self, context: &mut Context<'_>, writes: Vec<HeldWrite>) {
         self.is_serving_a_line = true;
         self.let_through(context, writes);
         self.is_serving_a_line = false;
@@ -229,6 +233,8 @@ impl Shard {
                 && self.alternation.keeps_its_place(&space, now)
             {
                 self.alternation.renew(&space, now);
+                let remedies = self.barrier.take(Reason::Alternation, &space, can_stop_a_program);
+                self.serve_writes(context, remedies);
                 for (asker, ..) in self.barrier.take(Reason::Alternation, &space, |_| true) {
                     context.out.held.push(asker.reply(Err(values_are_behind(skips).into_error().into())));
                 }

@@ -47,14 +47,13 @@ fn a_post_that_was_not_found_never_runs_under_its_key() {
             other => panic!("{other:?}"),
         };
         assert_eq!(refusal(world), refusal(world));
+        assert_eq!(code_of(world.call("a", post("2", Some("k"), 0))), ErrorCode::KeyReused);
         world.install("a");
         world.change_leader();
         assert!(refusal(world).contains("new key"));
         assert_eq!(world.status("a").pending_events, 0);
         world.ok("a", post("1", Some("new"), 0));
-        let corrected = world.ok("a", post("2", Some("k"), 0));
-        assert_eq!(world.ok("a", post("2", Some("k"), 0)), corrected);
-        assert_eq!(code_of(world.call("a", post("1", Some("k"), 0))), ErrorCode::KeyReused);
+        assert_eq!(code_of(world.call("a", post("2", Some("k"), 0))), ErrorCode::KeyReused);
     });
 }
 

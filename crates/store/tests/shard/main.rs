@@ -28,6 +28,7 @@ mod periods;
 mod pins;
 mod programs;
 mod random;
+mod refusals;
 mod rollbacks;
 mod room;
 mod schedules;

@@ -236,7 +236,7 @@ fn a_confined_programs_removal_leaves_a_row_only_from_version_5() {
 fn a_space_takes_only_so_many_declarations() {
     for mode in [Mode::Warm, Mode::Uncached] {
         let world = &mut World::new(mode);
-        let names = Vec::from_iter((0..25_000).map(|n| format!("v{n}")));
+        let names = Vec::from_iter((0..150_000).map(|n| format!("v{n}")));
         let large = code("large", &Vec::from_iter(names.iter().map(String::as_str)), &[]);
         (0..11).for_each(|n| _ = world.ok("a", deploy(&format!("p{n}"), code("small", &[], &[]))));
         let upgrade = || Request::Upgrade { from: CodeHash::of("small"), to: large.clone() };

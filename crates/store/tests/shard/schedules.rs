@@ -194,3 +194,16 @@ fn a_deploy_mends_a_malformed_schedule_and_does_not_double_it() {
         });
     }
 }
+
+#[test]
+fn a_tick_waits_for_the_one_from_before_a_pause() {
+    each_minute(|world| {
+        for minute in 1..4 {
+            go_to(world, minute);
+            assert_eq!(world.pending("a").len(), 1);
+            change(world, None, Some(true));
+            change(world, None, Some(false));
+        }
+        assert_eq!([ticks_by(world, 3), ticks_by(world, 4)], [[1], [4]]);
+    });
+}

@@ -10,7 +10,8 @@
 
 use std::collections::BTreeSet;
 
-use tidewell_model::program::Manifest;
+use tidewell_model::program::{Manifest, Program};
+use tidewell_model::request::Request;
 use tidewell_model::wave::{ALL_STALE, Input, Wave};
 use tidewell_model::{DocId, ErrorCode, Text, mark};
 
@@ -26,6 +27,14 @@ pub(super) enum Telling {
     Silent,
     /// It may be of both kinds of change, so it is listed as a failure.
     Gap,
+}
+
+/// A removal, or a deploy that leaves code and config alone.
+pub fn can_stop_a_program(request: &Request) -> bool {
+    matches!(
+        request.unguarded(),
+        Request::RemoveProgram(_) | Request::Deploy { code: None, config: None, .. }
+    )
 }
 
 pub fn values_are_behind(skips_triggers: bool) -> Problem {
@@ -55,6 +64,25 @@ impl Edit<'_> {
         let side = Side::of(skips_triggers || is_restore);
         self.set_barrier(self.header.barrier().after(side, self.header.seq + 1));
         Ok(())
+    }
+
+    /// A confined program's values may never catch up, so it can be stopped all the same, once that has waited in line.
+    /// What this changes cannot be told from what came before, so the values that are behind have gaps.
+    pub(super) fn begin_deploy(&mut self, old: Option<&Program>, new: Option<&Program>) -> Result<()> {
+        let keeps_code =
+            |old: &Program| new.is_none_or(|new| (old.code, &old.config) == (new.code, &new.config));
+        // Without a holder there is no line.
+        let stopped =
+            old.filter(|old| old.bounds.can.is_some() && keeps_code(old) && self.header.lease.is_some());
+        match (self.begin_change(false), stopped) {
+            (Err(Problem::Refused(_)), Some(old)) => {
+                if !new.is_some_and(|new| old.computes_as(new)) {
+                    self.set_barrier(self.header.barrier().after(Side::Unknown, self.header.seq + 1));
+                }
+                Ok(())
+            }
+            (begun, _) => begun,
+        }
     }
 
     fn set_barrier(&mut self, barrier: Barrier) {

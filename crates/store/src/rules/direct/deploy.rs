@@ -133,7 +133,7 @@ impl Edit<'_> {
             annotation = Some(marks.to_string().into());
         }
         let annotation = annotation.or(old.as_ref().map(|old| old.annotation.clone())).unwrap_or_default();
-        self.arm(&name, program.manifest.running_schedules(program.bounds.is_paused))?;
+        self.arm(&name, &program.manifest.schedules, program.bounds.is_paused)?;
         match old {
             Some(old) if old.program == program && old.annotation == annotation => Ok((hash, old.version)),
             old => {
@@ -198,6 +198,7 @@ impl Edit<'_> {
         self.check_declarations(Some(&moved[0].2), &to.manifest, moved.len())?;
         let joining = self.joining(Some(&moved[0].2), &to.manifest)?;
         self.store_code(to)?;
+        self.begin_change(false)?;
         let version = self.change_programs(true, |edit, version| {
             // Once for all, since each count is written with the manifest.
             let count = moved.len() as i64;
@@ -205,7 +206,7 @@ impl Edit<'_> {
             let mut released = BTreeMap::new();
             let (mut programs, row) = (Vec::with_capacity(moved.len()), Upgraded { code: to.hash, version });
             for (name, previous, old, is_paused) in moved {
-                edit.arm(&name, to.manifest.running_schedules(is_paused))?;
+                edit.arm(&name, &to.manifest.schedules, is_paused)?;
                 if let Some(code) = edit.replace_previous(&name, Some(&previous))? {
                     *released.entry(code).or_default() += 1;
                 }
@@ -226,7 +227,7 @@ impl Edit<'_> {
     pub(super) fn remove_program(&mut self, name: Name) -> Result<Seq> {
         let old = absent_if_malformed(self.existing_program(&name).map(Some))?;
         self.cancel_timers_of(&name)?;
-        self.arm(&name, &[])?;
+        self.arm(&name, &[], false)?;
         if self.setting.version >= FIFTH {
             let was_confined = old.as_ref().is_none_or(|old| old.program.bounds.can.is_some());
             self.write(&REMOVED_CONFINED, &name, was_confined.then_some(&()));
@@ -248,6 +249,7 @@ impl Edit<'_> {
         new: Option<(Program, Text)>,
         by: Deployer,
     ) -> Result<Seq> {
+        self.begin_deploy(old.as_ref().map(|old| &old.program), new.as_ref().map(|(new, _)| new))?;
         self.change_programs(false, |edit, seq| {
             let since = old.as_ref().map_or(seq, |old| old.since);
             let row = new.map(|(program, annotation)| {
@@ -272,7 +274,6 @@ impl Edit<'_> {
         write: impl FnOnce(&mut Self, Seq) -> Result<Vec<(Name, Option<Program>)>>,
     ) -> Result<Seq> {
         self.check_change_backlog()?;
-        self.begin_change(false)?;
         let seq = self.next_seq();
         let had_derived_values = self.header.cold.setup.deriving_programs > 0;
         let (programs, skips_triggers) = (write(self, seq)?, self.header.cold.life.restoring.is_some());

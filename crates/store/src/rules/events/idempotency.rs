@@ -156,12 +156,9 @@ impl Edit<'_> {
         claim @ Claim { user, key, digest, .. }: &Claim,
     ) -> Result<Option<KeyUse>> {
         let periods = self.periods_to_read(claim)?;
-        // A post that was not found leaves its key free for a corrected one.
-        let binds =
-            |it: &KeyUse| it.fingerprint == claim.fingerprint || !matches!(it.answer, FirstAnswer::NotFound);
         let mut rows =
             periods.iter().filter_map(|&period| self.stored.get(&KEYS.of(period), digest).transpose());
-        let found = rows.find(|row| row.as_ref().map_or(true, binds)).transpose()?;
+        let found = rows.next().transpose()?;
         if found.is_some() || self.header.cold.expiry.oldest_stamp.is_none() {
             return Ok(found);
         }

@@ -3,7 +3,7 @@
 
 use tidewell_model::event::Source;
 use tidewell_model::schedule::Schedule;
-use tidewell_model::{Doubt, ErrorCode, Json, Millis, Name, UnixMs, mark};
+use tidewell_model::{Doubt, ErrorCode, Json, Millis, Name, Seq, UnixMs, mark};
 
 use crate::format::rows::{TICK_KEYS, TICKS, Tick, TickKey};
 use crate::format::{Span, name_in, number_in, pair_in};
@@ -13,12 +13,19 @@ use crate::rules::{Edit, Growth};
 /// A tick that has to wait is looked at again after an eighth of its delay so far, within these bounds.
 const SHORTEST_WAIT: Millis = 100;
 const LONGEST_WAIT: Millis = 5_000;
+/// A paused schedule has no tick. Its key has this time, and the seq of its last event.
+const PAUSED: UnixMs = UnixMs::MAX;
 
 impl Edit<'_> {
-    /// Makes these the program's running schedules. One that it had already keeps its next tick.
-    pub(in crate::rules) fn arm(&mut self, program: &Name, schedules: &[Schedule]) -> Result<()> {
+    /// Makes these the program's schedules. One that was running already keeps its next tick.
+    pub(in crate::rules) fn arm(
+        &mut self,
+        program: &Name,
+        schedules: &[Schedule],
+        is_paused: bool,
+    ) -> Result<()> {
         let mut dropped = Vec::new();
-        if self.before.cold.schedule.next_tick.is_some() {
+        if self.before.cold.schedule.last_schedule > 0 {
             self.stored.scan(&TICK_KEYS, &Span::under(program), |key, _| {
                 let stream = name_in(&key[program.len() + 1..]);
                 dropped.extend(stream.filter(|stream| schedules.iter().all(|it| it.stream != *stream)));
@@ -32,12 +39,28 @@ impl Edit<'_> {
             }
             self.delete(&TICK_KEYS, &name);
         }
-        schedules.iter().try_for_each(|schedule| self.arm_one(program, schedule))
+        let step = if is_paused { Self::pause_one } else { Self::arm_one };
+        schedules.iter().try_for_each(|schedule| step(self, program, schedule))
+    }
+
+    fn pause_one(&mut self, program: &Name, schedule: &Schedule) -> Result<()> {
+        let name = (program.clone(), schedule.stream.clone());
+        if let Some((key, tick)) = self.next_tick_of(&name)? {
+            self.delete(&TICKS, &key);
+            self.write(&TICK_KEYS, &name, tick.last_event.map(|seq| TickKey((PAUSED, seq))).as_ref());
+        }
+        Ok(())
+    }
+
+    fn last_event_before_pause(&mut self, name: &(Name, Name)) -> Result<Option<Seq>> {
+        let key = absent_if_malformed(self.get(&TICK_KEYS, name))?;
+        Ok(key.and_then(|TickKey((at, seq))| (at == PAUSED).then_some(seq)))
     }
 
     fn arm_one(&mut self, program: &Name, schedule: &Schedule) -> Result<()> {
-        let (now, mut overdue, mut last_event) = (self.arming_time(), None, None);
-        if let Some((key, old)) = self.next_tick_of(&(program.clone(), schedule.stream.clone()))? {
+        let (now, mut overdue, name) = (self.arming_time(), None, (program.clone(), schedule.stream.clone()));
+        let mut last_event = self.last_event_before_pause(&name)?;
+        if let Some((key, old)) = self.next_tick_of(&name)? {
             if old.schedule == *schedule {
                 return Ok(());
             }
