@@ -261,6 +261,10 @@ fn a_backup_starts_again_in_a_bucket_that_cannot_delete() {
     restarted.send(()).unwrap();
     let warnings = warnings_of(backup);
     assert_contains(&warnings, "could not be deleted");
+    assert!(
+        bucket.requests().iter().any(|it| it.starts_with("DELETE")),
+        "some providers lack `DeleteObjects`"
+    );
     assert_contains(&warnings, "starts again");
 }
 

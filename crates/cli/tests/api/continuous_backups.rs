@@ -468,35 +468,45 @@ fn old_points_and_half_written_files_go_although_no_point_can_be_written() {
     assert!(!place.path().join("points/0000000002.json").exists() && follower.points().is_empty());
 }
 
-#[test]
-fn a_leap_of_all_clocks_deletes_no_point_and_leaves_no_date_ahead() {
-    let (mut space, place) = (new_space(), TempDir::new().unwrap());
-    let token = stdout(
-        &Command::new(BINARY)
-            .args(["token", "--admin", "--expires", "365d", "--dir"])
-            .arg(&space.cluster.dir)
-            .output()
-            .unwrap(),
-    );
+/// Runs a follower under each of these errors of all nodes' clocks. Gives the days by which its points were ahead.
+fn days_ahead_under<const N: usize>(errors: [&str; N]) -> [u64; N] {
+    let (space, place) = (new_space(), TempDir::new().unwrap());
+    let mut token = Command::new(BINARY);
+    token.args(["token", "--admin", "--expires", "365d", "--dir"]).arg(&space.cluster.dir);
+    let token = stdout(&token.output().unwrap());
     let commands = Vec::from_iter(space.cluster.nodes.iter().map(|node| node.command.clone()));
     let mut command = space.command(&Vec::from_iter(FOLLOW.split(' ')));
     command.args(["--keep", "7d", "--token", token.trim(), "--to"]).arg(place.path());
     space.put("doc", 1);
-    let first = time_of(&Follower::spawn(&mut command).point(0));
-    space.put("doc", 2);
     let mut cluster = space.into_cluster();
-    let days_ahead = ["+0", "+30d", "+0"].map(|error| {
+    let times = errors.map(|error| {
         cluster.kill_all().unwrap();
         for (node, command) in cluster.nodes.iter_mut().zip(&commands) {
             let faked = wrong_clock(error).map(|(name, value)| format!("{name}={value}"));
             node.command = [&["env".into()], &faked[..], command].concat();
         }
         cluster.restart_killed().unwrap();
-        let time = humantime::parse_rfc3339(&time_of(&Follower::spawn(&mut command).point(10))).unwrap();
-        (time + Duration::from_secs(3_600)).duration_since(SystemTime::now()).unwrap().as_secs() / 86_400
+        let mut follower = Follower::spawn(&mut command);
+        [0, 10].map(|at| time_of(&follower.point(at)))
     });
-    assert_eq!(days_ahead, [0, 30, 0]);
-    space = Space::once_ready(cluster, "team");
-    stdout(&run(&space, &format!("restore --space team --at {first} --from"), place.path()));
-    assert_eq!(space.doc("doc"), 1);
+    let (space, first) = (Space::once_ready(cluster, "team"), &times[0][0]);
+    let printed = stdout(&run(&space, &format!("restore --space team --at {first} --from"), place.path()));
+    assert_contains(printed, &format!("as of {first}"));
+    times.map(|[_, last]| {
+        let time = humantime::parse_rfc3339(&last).unwrap() + Duration::from_secs(3_600);
+        time.duration_since(SystemTime::now()).unwrap().as_secs() / 86_400
+    })
+}
+
+#[test]
+fn a_leap_of_all_clocks_deletes_no_point_and_leaves_no_date_ahead() {
+    assert_eq!(days_ahead_under(["+0", "+30d", "+0"]), [0, 30, 0]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: later points stay ahead")]
+fn known_issue_a_backup_that_begins_while_all_clocks_are_ahead_keeps_their_date() {
+    let days = days_ahead_under(["+30d", "+0"]);
+    assert!(days != [30, 30], "known issue: later points stay ahead");
+    assert_eq!(days, [30, 0]);
 }

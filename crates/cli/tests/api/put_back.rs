@@ -7,9 +7,11 @@ use std::process::Output;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tidewell_lab::local::LocalCluster;
+use tidewell_lab::local::{LocalCluster, Options};
 use tidewell_model::Name;
 use tidewell_model::backup::{Piece, PutBack, RestoreBatch, RestoreStep};
+use tidewell_model::hook::Scheme;
+use tidewell_model::request::Secret;
 
 use crate::backups::{PROGRAM, back_up, new_space, run, small};
 use crate::support::{Space, assert_contains, each, stderr, stdout};
@@ -250,4 +252,52 @@ fn a_later_tenant_is_not_restored_over_an_earlier_ones_space() {
     );
     stdout(&run(&empty, "restore --space team --from", backup.path()));
     assert_eq!([new.doc("doc"), empty.doc("doc")], [1, 2]);
+}
+
+#[test]
+fn a_webhook_runs_again_after_a_restore_unless_the_backup_had_handled_it() {
+    let space = Space::once_ready(LocalCluster::start(small("--allow-faults")).unwrap(), "team");
+    let program = "hooks: { _paid: { scheme: 'github', secret: 'key' } },
+        on: { _paid: (ctx, { body }) => ctx.set(body, (ctx.get(body) ?? 0) + 1) }";
+    space.deploy("p", program);
+    space.send("PUT secrets/key", json!("text")).is(200);
+    let deliver = |body: &str| {
+        let signed = Scheme::Github.sign(&Secret("text".into()), "", 0, body.as_bytes()).unwrap();
+        let headers = Vec::from_iter(signed.iter().map(|(name, value)| (&**name, &**value)));
+        space.send_with("POST hooks/p/_paid", &headers, body).is(202);
+    };
+    deliver("handled");
+    space.wait_until_drained();
+    let outage =
+        json!({ "kind": "load", "space": "team", "prefix": "pending", "mode": "flaky", "ms": 600_000 });
+    space.send("POST /v1/faults", outage).is(200);
+    deliver("pending");
+    let backup = back_up(&space);
+    space.delete("/v1/faults").is(200);
+    deliver("later");
+    space.wait_until_drained();
+    assert_contains(stdout(&run(&space, "restore --space team --from", backup.path())), "Not run: the event");
+    let all = ["handled", "pending", "later"];
+    all.into_iter().for_each(deliver);
+    space.wait_until_drained();
+    assert_eq!(all.map(|id| space.doc(id)), [1, 1, 1]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the deleted tenant reads the newcomer's document")]
+fn known_issue_a_cluster_that_is_restored_under_its_old_secret_takes_the_tokens_of_tenants_deleted_since() {
+    let (old, dir) = (new_space(), TempDir::new().unwrap());
+    let backup = back_up(&old);
+    old.put("doc", 1);
+    let token = old.token(&["--space", "team", "--user", "eve", "--can", "read"]);
+    stdout(&old.command(&["spaces", "delete", "team", "--yes"]).output().unwrap());
+    old.with_token(&token).get("docs/doc").fails(401, "unauthorized");
+    fs::copy(old.cluster.dir.join("secret"), dir.path().join("secret")).unwrap();
+    let new = LocalCluster::start(Options { dir: Some(dir.path().into()), ..small("") }).unwrap();
+    let new = Space::once_ready(new, "team");
+    stdout(&run(&new, "restore --from", backup.path()));
+    new.present_tenant().put("doc", 2);
+    let answer = new.with_token(&token).get("docs/doc");
+    assert!(answer.status != 200, "known issue: the deleted tenant reads the newcomer's document");
+    answer.fails(401, "unauthorized");
 }

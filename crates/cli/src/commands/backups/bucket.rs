@@ -35,6 +35,8 @@ fn configure(builder: AmazonS3Builder, setting: impl Fn(&str) -> Option<String>)
     Ok(builder
         .with_config(TIMEOUT_KEY, setting("AWS_TIMEOUT").unwrap_or(TIMEOUT.into()))
         .with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout })
+        // Files are deleted one at a time, and not every provider has `DeleteObjects`.
+        .with_config(AmazonS3ConfigKey::DisableBulkDelete, "true")
         .with_http_connector(Connector))
 }
 
