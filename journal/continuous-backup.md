@@ -98,3 +98,7 @@ A model that had written none of it read the code, and followed the manual.
 A trial build also compared each point, row by row, with the snapshots of its own cut. The cluster began with 0.3.0's data, and had `--retention 15s` and `--keep 5s`. It went through deletions of spaces,
 a space's restore, an emptied store, splits from 6 to 12 or 13 shards, a retirement, and kills of the command and of all nodes. Of 310 points, 309 were equal.
 The other had 17 more rows. The two that were looked at were keys of an old period, which an expiry drops from older snapshots too.
+
+A second trial classified every difference. It had `--retention 6s`, and went through deletions, restores of a space and kills of a node. Of 94 points, 93 were equal.
+The other had 8 more rows, all of period tables in which the snapshot had nothing left for their space. So it is the snapshot that loses expired rows while it is read.
+From reading: if those are the first keys that a space ever forgets, the saved header does not say so, and a prompt restore under a longer retention could run one of them again.
