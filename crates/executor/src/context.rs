@@ -9,6 +9,7 @@ use tidewell_model::near::Near;
 use tidewell_model::program::Code;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::run::Runner;
+use tidewell_model::version::{FIRST, Version};
 use tidewell_model::{CodeHash, Message, Millis, Name, NodeId, Seq};
 
 use crate::cache::Chunk;
@@ -51,6 +52,7 @@ pub enum Purpose {
 
 pub struct Context {
     pub config: Config,
+    pub cluster_version: Version,
     pub now: Millis,
     /// The wall clock at the start of the present step.
     pub wall: Millis,
@@ -79,6 +81,7 @@ pub struct Context {
 impl Context {
     pub fn new(config: Config) -> Self {
         Self {
+            cluster_version: FIRST,
             now: 0,
             wall: 0,
             caller: Caller::new(config.boot, config.lane),

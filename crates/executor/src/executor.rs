@@ -165,6 +165,7 @@ impl<R: Runner> Executor<R> {
     }
 
     pub fn on_map(&mut self, change: &MapChange) {
+        self.cx.cluster_version = change.cluster_version.unwrap_or(self.cx.cluster_version);
         if change.replaces_routes {
             self.cx.caller.forget_routes();
         }

@@ -242,3 +242,14 @@ fn a_key_that_never_ends_is_stopped_in_a_build_and_its_document_is_named() {
     let broken = eventually("the build", || space.send("GET", "").is(200)["brokenIndexes"].get(0).cloned());
     assert_eq!(broken["document"], "d/13");
 }
+
+#[test]
+fn a_nul_takes_one_byte_of_a_key() {
+    let (space, who) = (Space::new(), "\0".repeat(300));
+    space.put("issues/1", json!({ "who": who, "points": 1 }));
+    space.deploy("p", ISSUES);
+    assert_eq!(space.run("totals", json!([who])), json!([1, 1]));
+    space.put("issues/2", json!({ "who": who, "points": 2 }));
+    space.delete("docs/issues/1").is(200);
+    assert_eq!(listed(&space, json!([who]), json!({})), "2");
+}

@@ -6,6 +6,7 @@ use std::fmt::Write;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use crate::version::{FIFTH, Version};
 use crate::{DocId, Json, Name, Text, limits};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,13 +26,17 @@ pub struct Key(pub Vec<String>);
 impl Key {
     /// From a JSON array. The error says what is wrong with it.
     pub fn parse(json: &[u8]) -> Result<Self, String> {
+        Self::parse_counting(json, |part| part.replace("\x01\x01", "_").replace("\x01\x02", "_").len())
+    }
+
+    fn parse_counting(json: &[u8], bytes_of: fn(&str) -> usize) -> Result<Self, String> {
         let wrong = || "a key must be an array of strings, numbers, booleans and nulls".to_owned();
         let parts: Vec<&RawValue> = serde_json::from_slice(json).map_err(|_| wrong())?;
         let parts: Vec<_> =
             parts.iter().map(|part| encode(part.get())).collect::<Option<_>>().ok_or_else(wrong)?;
         let (most, bytes) = (limits::KEY_PARTS, limits::INDEX_KEY_BYTES);
         if parts.len() > most
-            || parts.iter().map(String::len).sum::<usize>() > bytes
+            || parts.iter().map(|part| bytes_of(part)).sum::<usize>() > bytes
             || json.len() > 8 * bytes
         {
             return Err(format!("a key has at most {most} parts and {bytes} bytes"));
@@ -73,10 +78,26 @@ pub enum IndexEntry {
     Failed(String),
 }
 
+/// Wraps an entry whose keys are measured without their escapes. A stored one must go on giving the rows that it gave.
+const UNESCAPED: (&[u8], &[u8]) = (br#"{"unescaped":"#, b"}");
+
 impl IndexEntry {
+    /// As it is stored. Up to version 4, U+0000 and U+0001 count twice towards a key's size.
+    pub fn stored(json: Json, version: Version) -> Json {
+        let bytes = json.as_bytes();
+        if version >= FIFTH && bytes.starts_with(b"[") && bytes.contains(&b'\\') {
+            Json::from_compact([UNESCAPED.0, bytes, UNESCAPED.1].concat())
+        } else {
+            json
+        }
+    }
+
     pub fn parse(json: &Json) -> Self {
+        let inner = json.as_bytes().strip_prefix(UNESCAPED.0).and_then(|rest| rest.strip_suffix(UNESCAPED.1));
+        let parse_key =
+            |key: &[u8]| if inner.is_some() { Key::parse(key) } else { Key::parse_counting(key, str::len) };
         let keyed = || {
-            let mut items: Vec<&RawValue> = serde_json::from_slice(json.as_bytes())
+            let mut items: Vec<&RawValue> = serde_json::from_slice(inner.unwrap_or(json.as_bytes()))
                 .map_err(|_| serde_json::from_slice(json.as_bytes()).unwrap_or_else(|_| json.to_string()))?;
             let amount = items.pop().and_then(|amount| amount.get().parse().ok());
             let amount = amount
@@ -84,7 +105,7 @@ impl IndexEntry {
                 .ok_or_else(|| format!("a sum's terms must be below {:e}", limits::INDEX_AMOUNT))?;
             let mut keys = BTreeMap::new();
             for key in items.iter().map(|key| key.get()) {
-                keys.insert(Key::parse(key.as_bytes())?, Json::from_compact(key.to_owned()));
+                keys.insert(parse_key(key.as_bytes())?, Json::from_compact(key.to_owned()));
                 if keys.len() > limits::INDEX_KEYS {
                     return Err(format!("a document has at most {} keys", limits::INDEX_KEYS));
                 }
@@ -136,6 +157,17 @@ pub struct Page {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn control_characters_count_once_except_in_entries_of_version_4() {
+        for escape in ["\\u0000", "\\u0001"] {
+            let fits = |count, version| {
+                let entry = Json::from_compact(format!(r#"[["{}"],0]"#, escape.repeat(count)));
+                matches!(IndexEntry::parse(&IndexEntry::stored(entry, version)), IndexEntry::Keyed { .. })
+            };
+            assert!(fits(510, FIFTH) && !fits(511, FIFTH) && fits(255, 4) && !fits(256, 4));
+        }
+    }
 
     #[test]
     fn keys_sort_by_their_parts() {

@@ -379,7 +379,7 @@ impl Space {
 
     pub(super) fn finish(&mut self, cx: &mut Context, id: JobId, output: RunOutput) {
         if let Some(index) = self.index_of(id) {
-            return self.on_entries(id, index, output.outcome);
+            return self.on_entries(cx, id, index, output.outcome);
         }
         match self.scheduler[id].task {
             Task::Handle(_) => self.finish_handler(cx, id, output),
