@@ -21,6 +21,8 @@ pub struct Now {
     pub doubt: Doubt,
     /// For measuring delays.
     pub moment: Moment,
+    /// How far that is held behind the machine's monotonic clock, which has run faster than another.
+    pub lag: Millis,
     /// Half of the machines' clocks have been read after every earlier [`Moment::ms`]. `None` in a cluster so small
     /// that each commit does that for its own writes.
     pub unchecked_from: Option<Millis>,

@@ -106,7 +106,7 @@ impl LedShard {
         );
         let needs_referees = std::mem::take(&mut self.out.needs_referees);
         if self.pending.open_bytes() > 0 || self.rules.has_open_edits() {
-            let latest = now.latest() as i64 - now.moment.ms as i64;
+            let latest = now.latest() as i64 - (now.moment.ms + now.lag) as i64;
             self.claim = Some(Claim { latest, needs_referees }.and(self.claim));
             self.written_at.get_or_insert(now.mono);
         }

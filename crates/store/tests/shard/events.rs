@@ -201,6 +201,15 @@ fn a_forgotten_uuid_key_is_refused_even_if_its_clock_was_ahead() {
 }
 
 #[test]
+fn a_uuid_key_from_further_ahead_than_it_would_be_kept_is_refused() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    let key = uuid_v7(world.now.wall + 3 * RETENTION);
+    assert_eq!(code_of(world.call("a", post("1", Some(&key), 0))), ErrorCode::KeyExpired);
+    assert_eq!(world.pending("a"), []);
+}
+
+#[test]
 fn a_full_queue_refuses_new_posts_but_answers_repeats() {
     let world = &mut World::new(Mode::Warm);
     world.install("a");

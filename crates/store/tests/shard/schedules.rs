@@ -106,14 +106,22 @@ fn a_deploy_neither_loses_a_tick_that_is_due_nor_repeats_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the tick comes again")]
-fn known_issue_a_cron_that_is_changed_after_the_clocks_went_back_repeats_a_tick() {
+fn a_changed_schedule_does_not_tick_at_a_time_that_only_the_old_one_had() {
+    each_minute(|world| {
+        world.now.wall = START + MINUTE + 1;
+        world.ok("a", deploy("p", ticking("30 * * * *")));
+        assert_eq!((ticks_by(world, 1), listed(world)), (vec![], vec![30]));
+    });
+}
+
+#[test]
+fn a_cron_that_is_changed_after_the_clocks_went_back_repeats_no_tick() {
     each_minute(|world| {
         assert_eq!(ticks_by(world, 1), [1]);
         world.now.wall = START + MINUTE - 4_000;
         world.change_leader();
         world.ok("a", deploy("p", ticking("0-59 * * * *")));
-        assert_eq!(ticks_by(world, 1), NONE, "known issue: the tick comes again");
+        assert_eq!(ticks_by(world, 1), NONE);
     });
 }
 

@@ -222,6 +222,8 @@ impl Comparison {
         else {
             return;
         };
+        let start = store.pace.filter(|_| !self.verdict.is_sure());
+        store.pace = Some(self.verdict.lag.compare(start, (answer.asked.ms, answer.given), mono));
         if let Some(&Sighting { clock, .. }) = sightings.iter().find(|it| it.store == from)
             && store.clock.replace(clock).is_some_and(|last| !last.may_agree_with(clock))
         {
@@ -320,7 +322,8 @@ impl Comparison {
         // Half of the clocks are enough, but the other half is waited for, in case that it differs.
         let by_half = || Proof::among(&clocks, (machines - 1) / 2);
         let proof = if is_late {
-            by_half().or_else(|| self.proof_without_the_gone(&clocks))
+            let is_tight = |it: &Proof| it.bounds.is_tight();
+            by_half().filter(is_tight).or_else(|| self.proof_without_the_gone(&clocks)).or_else(by_half)
         } else {
             Proof::among(&clocks, machines / 2)
         };
@@ -375,6 +378,8 @@ impl Comparison {
         let machines =
             holders.iter().filter_map(|node| self.neighbours.stores.get(node)).map(|it| &it.machine);
         let silent = BTreeSet::from_iter(machines.filter(|&it| self.sightings.of(it).is_none()));
-        Proof::among(heard, heard.len().checked_sub(1)?).filter(|_| heard.len() >= silent.len())
+        let wrong = (heard.len() + silent.len()).checked_sub(1)? / 2;
+        let proof = Proof::among(heard, wrong)?;
+        Some(self.agreed.map_or(proof, |agreed| proof.unless_refuted(heard, wrong, agreed)))
     }
 }

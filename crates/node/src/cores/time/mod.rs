@@ -12,6 +12,7 @@ mod comparison;
 mod holders;
 mod neighbours;
 mod note;
+mod pace;
 #[cfg(test)]
 mod tests;
 mod verdict;

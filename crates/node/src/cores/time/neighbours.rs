@@ -32,6 +32,7 @@ pub(super) struct Store {
     /// What two answers took. The second was asked for after the first had come, so one stall cannot delay both.
     round_trips: [Millis; 2],
     timed_at: Millis,
+    pub pace: Option<super::pace::Start>,
 }
 
 impl Store {
@@ -46,6 +47,7 @@ impl Store {
             exchanges,
             round_trips: [0; 2],
             timed_at: 0,
+            pace: None,
         }
     }
 

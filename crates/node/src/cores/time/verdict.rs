@@ -4,6 +4,8 @@ use tidewell_model::time::{Bounds, Moment, Origin};
 use tidewell_model::{Doubt, Millis, Now, Proven};
 use tidewell_replica::Clocks;
 
+use super::pace::Lag;
+
 pub fn agree(one: Origin, other: Origin) -> bool {
     one.abs_diff(other) <= Doubt::TOLERANCE
 }
@@ -34,6 +36,7 @@ pub struct Verdict {
     pub(super) disputed_at: Option<Millis>,
     /// See [`Now::is_unwitnessed`].
     pub(super) is_unwitnessed: bool,
+    pub(super) lag: Lag,
     /// How often the machine's clock has jumped away from a time that was known.
     pub(super) breaks: u32,
     /// When it is outdated, if nothing has replaced it.
@@ -52,6 +55,7 @@ impl Verdict {
             passed: None,
             disputed_at: None,
             is_unwitnessed: true,
+            lag: Lag::default(),
             breaks: 0,
             lapses_at: 0,
         }
@@ -90,18 +94,22 @@ impl Reading {
         else {
             return Now { mono, wall: time(own), moment: Moment { line, ms: mono }, ..Now::default() };
         };
-        let is_right = is_unanimous || agree(bounds.earliest, own) && agree(bounds.latest, own);
+        // Since the verdict, it may have moved by steps that are too small for a jump.
+        let is_right = is_unanimous && agree(bounds.nearest_to(own), own)
+            || agree(bounds.earliest, own) && agree(bounds.latest, own);
         let origin = if is_right { own } else { verdict.likeliest };
         let excess = |apart: i64| (apart.max(0) as Millis).saturating_sub(Doubt::SLACK);
         let (earlier, later) = (excess(origin - bounds.earliest), excess(bounds.latest - origin));
         let doubt = Doubt { earlier, later, proven, is_unanimous: false };
+        let ms = verdict.lag.moment_at(mono);
         let disputed_at = if is_unanimous { verdict.disputed_at } else { Some(mono) };
         Now {
             mono,
             wall: time(origin),
             doubt: Doubt { is_unanimous: is_unanimous && doubt != Doubt::NONE, ..doubt },
-            moment: Moment { line: line.wrapping_add(verdict.breaks), ms: mono },
-            unchecked_from: verdict.unchecked_from,
+            moment: Moment { line: line.wrapping_add(verdict.breaks), ms },
+            lag: mono - ms,
+            unchecked_from: verdict.unchecked_from.map(|from| from.saturating_sub(verdict.lag.ms)),
             disputed_at: disputed_at.map_or(0, |at| at.saturating_add_signed(bounds.latest)),
             is_unwitnessed: verdict.is_unwitnessed,
             passed: verdict.passed.map_or(0, |passed| time(passed.min(bounds.earliest).min(origin))),

@@ -138,6 +138,15 @@ impl Edit<'_> {
     /// For a key that is not known.
     pub(in crate::rules) fn check_is_young(&self, claim: &Claim) -> Result<()> {
         let (Some(made_at), now) = (claim.made_at, self.setting.now) else { return Ok(()) };
+        // It would be forgotten while it still looks young.
+        let kept_from = made_at.saturating_sub(self.setting.retention);
+        if kept_from > now.doubt.ceiling(now.wall) {
+            let message =
+                "this idempotency key is dated further ahead than the retention: set its maker's clock right";
+            return Err(Problem::refused(ErrorCode::KeyExpired, message));
+        } else if kept_from > now.latest() {
+            return Err(Problem::time_in_doubt());
+        }
         let is_young_at = |time: UnixMs| made_at.saturating_add(self.reach_of_keys()) > time;
         if is_young_at(now.latest()) {
             return Ok(());

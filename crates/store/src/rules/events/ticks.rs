@@ -58,14 +58,19 @@ impl Edit<'_> {
     }
 
     fn arm_one(&mut self, program: &Name, schedule: &Schedule) -> Result<()> {
-        let (now, mut overdue, name) = (self.arming_time(), None, (program.clone(), schedule.stream.clone()));
+        let (mut now, mut overdue, name) = (self.arming_time(), None, (program.clone(), schedule.stream.clone()));
         let mut last_event = self.last_event_before_pause(&name)?;
         if let Some((key, old)) = self.next_tick_of(&name)? {
             if old.schedule == *schedule {
                 return Ok(());
             }
             self.delete(&TICKS, &key);
-            (overdue, last_event) = ((old.due <= now).then_some(old.due), old.last_event);
+            let ticked_at = self.header.cold.schedule.ticked_at;
+            // If the clocks have gone back behind its last tick, it waits as the old one would have.
+            now = if old.due > ticked_at { now.max(ticked_at) } else { now };
+            // A tick that is owed stands for all times since, so it stays if the new schedule has one of those.
+            overdue = schedule.next_after(old.due.saturating_sub(1)).ok().filter(|&due| due <= now);
+            last_event = old.last_event;
         }
         let due = overdue.map_or_else(|| schedule.next_after(now), Ok);
         let due = due.map_err(|why| Problem::refused(ErrorCode::BadRequest, why))?;

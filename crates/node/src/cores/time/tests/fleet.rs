@@ -117,7 +117,7 @@ impl Fleet {
 
     /// Returns how long it takes until a timer that is set now gets its date, which must not be early.
     pub fn set_timer(&mut self, node: usize) -> Millis {
-        let (set_at, moment) = (self.time, self.reading(node).mono);
+        let (set_at, moment) = (self.time, self.now(node).unwrap().moment.ms);
         while self.now(node).unwrap().checked_until() < Some(moment) {
             assert!(self.time < set_at + 30_000, "a timer is held for ever");
             self.pass(STEP);
@@ -146,6 +146,12 @@ impl Fleet {
 
     pub fn set_hours_ahead(&mut self, nodes: Range<usize>, hours: i64) {
         self.machines[nodes].iter_mut().for_each(|machine| machine.error = hours * HOUR);
+    }
+
+    /// Both of its clocks gain that much.
+    pub fn run_fast(&mut self, node: usize, gain: Millis) {
+        self.machines[node].mono += gain;
+        self.machines[node].error += gain as i64;
     }
 
     /// All monotonic clocks stand still for that long, and so do the wall clocks of those that miss it.

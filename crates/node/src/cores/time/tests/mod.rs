@@ -615,3 +615,41 @@ fn answers_that_one_stall_has_delayed_put_no_question_off() {
     };
     assert!((0..10).filter(asks).count() >= 8);
 }
+
+#[test]
+fn machines_that_are_gone_do_not_keep_two_right_clocks_from_outvoting_a_wrong_one() {
+    for hours in [-1, 1] {
+        let mut fleet = restarted(5, 3, &[0..3, 0..3], 0..0);
+        fleet.pass(10_000);
+        fleet.set_hours_ahead(0..1, hours);
+        fleet.pass_safely(10_000);
+        fleet.all_are_sure_of(0);
+    }
+}
+
+#[test]
+fn a_clock_that_leaves_in_small_steps_is_not_followed_beyond_a_second() {
+    let mut fleet = Fleet::running(3, 0);
+    for error in [-900, -1_800] {
+        fleet.machines[0].error = error;
+        fleet.pass_checking(4_000, |fleet, _| assert!(fleet.time - fleet.now(0).unwrap().wall <= 1_000));
+    }
+}
+
+#[test]
+fn in_a_doubt_a_clock_that_runs_fast_shortens_no_delay() {
+    for error in [5_000, -20_000] {
+        let mut fleet = Fleet::running(3, 0);
+        fleet.machines[0].error = error;
+        fleet.kill(2..3);
+        fleet.pass(10_000);
+        let (began, start) = (fleet.time, fleet.now(0).unwrap().moment);
+        let mut counted = 0;
+        for _ in 0..140 {
+            fleet.run_fast(0, 50);
+            fleet.pass(500);
+            let before = std::mem::replace(&mut counted, fleet.now(0).unwrap().moment.since(start).unwrap());
+            assert!(before <= counted && counted.abs_diff(fleet.time - began) <= Doubt::SLACK, "{counted}");
+        }
+    }
+}
