@@ -47,7 +47,7 @@ A leader rewrites those that are under its old key, or in plain text as in forma
 | Data | `j` | none | The triggers that a deploy has added, and those that it replaced, while the values that it was the first to follow catch up with commits that skipped triggers | by the wave in which they have caught up |
 | Data | `p` | program | Code hash, manifest, config, `acceptFrom`, `can`, `limits`, `paused`, seq of first deploy, version, annotation | on removal |
 | Data | `q` | program | The code hash and version that its last upgrade gave it, in place of those in its own row. Its manifest is then that code's | on a deploy or removal |
-| Data | `X` | program | Nothing. It was confined when it was removed. From version 5. | when a free program of that name is removed |
+| Data | `X` | program | Its bounds, if it was confined when it was removed. From version 5. | when a free program of that name is removed |
 | Data | `F` | space | That space's next tenant, and this one's seq and last outbox number when it heard of the deletion. From version 5. | never |
 | Data | `P` | program | Its previous code hash and annotation, its previous config if that differs, and whether it had `can`. It counts as a program of that code. | on removal, or a restore of its space alone |
 | Data | `c` | code hash | Source, JavaScript, source map, manifest | with its last program |

@@ -19,6 +19,6 @@ A sender cannot know its target's tenant, so a deletion sends a *farewell* to ea
 
 **Cost.** A deletion takes up to a few seconds longer, and waits for a partner that is unavailable or closed by a restore. Entries of `acceptFrom` for a reused name, or one whose shard was given up, must be rewritten.
 
-**What stays.** The target knows nothing of a space that only `"*"` admits, until one delivery has reached it. If a fault holds that up for a whole deletion, it reaches the next tenant. So can such a space's timer from before `finalize`. Giving a shard up sends no farewells.
+**What stays.** The target knows nothing of a space that only `"*"` admits, until one delivery has reached it. If a fault holds that up for a whole deletion, it reaches the next tenant (`known_issue_a_strangers_first_send_…`). So can such a space's timer from before `finalize`. Giving a shard up sends no farewells.
 
 **Test.** `store/tests/shard/farewells.rs`, and `a_names_next_tenant_is_another_sender` in `cli/tests/api/tenants.rs`.

@@ -46,4 +46,5 @@ enum Kind {
     Sheet(usage::Sheet),
     ValueChange(rows::ValueChange),
     Farewell(rows::Farewell),
+    Bounds(tidewell_model::bounds::Bounds),
 }

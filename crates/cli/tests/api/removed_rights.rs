@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::requests::{Server, caller_on, cluster_that_may_reach};
-use crate::support::{COUNTER, Space, assert_contains, eventually, source};
+use crate::support::{COUNTER, Space, assert_contains, eventually, source, stdout};
 
 fn confine_and_remove(space: &Space) {
     space.send("PUT programs/p", json!({ "can": [] })).is(200);
@@ -41,4 +41,17 @@ fn a_request_whose_right_was_taken_away_does_not_resume_with_its_programs_remova
     eventually("an attempt", || server.requests().pop());
     confine_and_remove(&space);
     assert_eq!(space.wait_for_failures(1)[0]["error"]["code"], "forbidden");
+}
+
+#[test]
+fn a_restore_gives_a_removed_program_no_right_that_it_had_lost() {
+    let space = Space::running_alone(COUNTER);
+    let backup = tempfile::tempdir().unwrap();
+    let run = |line: &[&str]| {
+        stdout(&space.command(&[line, &[backup.path().to_str().unwrap()]].concat()).output().unwrap())
+    };
+    run(&["backup", "--to"]);
+    confine_and_remove(&space);
+    run(&["restore", "--space", "alone", "--from"]);
+    assert_eq!(space.get("programs/p").is(200)["can"], json!([]));
 }

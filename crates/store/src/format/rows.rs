@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidewell_model::bounds::Bounds;
 use tidewell_model::event::{Event, EventId, Failure, ListedFailure, Outcome, Source};
 use tidewell_model::feed::Change;
 use tidewell_model::hops::Hops;
@@ -40,8 +41,8 @@ pub const PROGRAMS: Family<Name, Installed> = Family::new(Data, b'p', "program")
 pub const UPGRADES: Family<Name, Upgraded> = Family::new(Data, b'q', "program");
 /// Each counts as a use of its code.
 pub const PREVIOUS: Family<Name, Previous> = Family::new(Data, b'P', "program's previous version");
-/// The names whose last program to be removed was confined. From version 5.
-pub const REMOVED_CONFINED: Family<Name, ()> = Family::new(Data, b'X', "note of a removed program");
+/// The last bounds of the last program to be removed under each name, if that was confined. From version 5.
+pub const REMOVED_CONFINED: Family<Name, Bounds> = Family::new(Data, b'X', "note of a removed program");
 pub const CODE: Family<CodeHash, Arc<Code>> = Family::new(Data, b'c', "source");
 pub const CODE_USES: Family<CodeHash, CodeUse> = Family::new(Data, b'u', "count of a source's programs");
 /// By source.
@@ -209,6 +210,8 @@ pub struct Previous {
 }
 
 impl super::Row for Previous {}
+
+impl super::Row for Bounds {}
 
 impl Installed {
     pub fn after(mut self, upgrade: Option<(Upgraded, Manifest)>) -> Self {

@@ -201,12 +201,14 @@ fn a_forgotten_uuid_key_is_refused_even_if_its_clock_was_ahead() {
 }
 
 #[test]
-fn a_uuid_key_from_further_ahead_than_it_would_be_kept_is_refused() {
+fn a_uuid_key_from_further_ahead_than_the_retention_is_kept_or_refused() {
     let world = &mut World::new(Mode::Warm);
     world.install("a");
-    let key = uuid_v7(world.now.wall + 3 * RETENTION);
-    assert_eq!(code_of(world.call("a", post("1", Some(&key), 0))), ErrorCode::KeyExpired);
-    assert_eq!(world.pending("a"), []);
+    let [near, far] = [3 * RETENTION, 25 * crate::timers::HOUR].map(|ahead| uuid_v7(world.now.wall + ahead));
+    assert_eq!(code_of(world.call("a", post("1", Some(&far), 0))), ErrorCode::KeyExpired);
+    let seq = seq_of(world, &near);
+    world.pass(RETENTION * 7 / 2);
+    assert_eq!(seq_of(world, &near), seq);
 }
 
 #[test]

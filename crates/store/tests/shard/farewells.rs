@@ -102,3 +102,16 @@ fn no_parcel_tells_of_a_tenant_before_version_5() {
         assert!(matches!(&world.outbox("b", "a")[..], [row] if matches!(row.parcel, Parcel::Letter { .. })));
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: it reaches the next tenant")]
+fn known_issue_a_strangers_first_send_that_is_held_up_for_a_whole_deletion_arrives() {
+    with_two_spaces(|world| {
+        world.emit("a", vec![send("b", letter("p", "1"))]);
+        delete(world, "b", "key");
+        world.pass(1_500);
+        install(world, "b");
+        carry_all(world);
+        assert_eq!(world.pending("b"), [], "known issue: it reaches the next tenant");
+    });
+}

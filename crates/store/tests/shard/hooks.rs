@@ -81,6 +81,11 @@ fn a_time_that_may_be_right_is_not_refused_for_good() {
     world.now.doubt = Doubt { later: HOUR, ..Doubt::NONE };
     assert_eq!(code_of(world.call("a", signed(SECRET, "id", now + HOUR))), ErrorCode::Unavailable);
     assert_eq!(code_of(world.call("a", signed(SECRET, "id", now - HOUR))), ErrorCode::Unauthorized);
+    for unsure in [(Doubt { proven: tidewell_model::Proven::Neither, ..Doubt::NONE }, 0), (Doubt::NONE, now)]
+    {
+        (world.now.doubt, world.now.disputed_at) = unsure;
+        assert_eq!(code_of(world.call("a", signed(SECRET, "id", now - HOUR))), ErrorCode::Unavailable);
+    }
 }
 
 #[test]

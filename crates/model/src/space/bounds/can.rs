@@ -136,7 +136,7 @@ impl From<Lack> for EventError {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Can(Arc<Vec<Grant>>);
 
 impl Can {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewell_model::bounds::{Bounds, BoundsChange, Deployer};
+use tidewell_model::bounds::{Bounds, BoundsChange, Can, Deployer};
 use tidewell_model::feed::Change;
 use tidewell_model::marks::{Field, Marks};
 use tidewell_model::program::{Code, Manifest, Program};
@@ -25,6 +25,11 @@ pub fn no_such_program(name: &Name) -> Problem {
 
 fn no_such_code(hash: CodeHash) -> Problem {
     Problem::not_found(format!("no program in the space has the code {hash}"))
+}
+
+/// Stands for bounds that cannot be read.
+fn without_rights() -> Bounds {
+    Bounds { can: Some(Can::default()), ..Bounds::default() }
 }
 
 impl Edit<'_> {
@@ -229,16 +234,20 @@ impl Edit<'_> {
         self.cancel_timers_of(&name)?;
         self.arm(&name, &[], false)?;
         if self.setting.version >= FIFTH {
-            let was_confined = old.as_ref().is_none_or(|old| old.program.bounds.can.is_some());
-            self.write(&REMOVED_CONFINED, &name, was_confined.then_some(&()));
+            let bounds = old.as_ref().map_or_else(without_rights, |old| old.program.bounds.clone());
+            self.write(&REMOVED_CONFINED, &name, bounds.can.is_some().then_some(&bounds));
         }
         self.replace_program(name, old, None, Deployer::Owner)
     }
 
     /// Then nothing that it has left has any right, and the next of its name is not free by default.
     pub(in crate::rules) fn was_removed_confined(&mut self, name: &Name) -> Result<bool> {
-        let row = self.get(&REMOVED_CONFINED, name).map(|row| Some(row.is_some()));
-        Ok(absent_if_malformed(row)? != Some(false))
+        Ok(self.bounds_at_removal(name)?.can.is_some())
+    }
+
+    pub(super) fn bounds_at_removal(&mut self, name: &Name) -> Result<Bounds> {
+        let row = self.get(&REMOVED_CONFINED, name).map(|row| Some(row.unwrap_or_default()));
+        Ok(absent_if_malformed(row)?.unwrap_or_else(without_rights))
     }
 
     /// `None` removes it.

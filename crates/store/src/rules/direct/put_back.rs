@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::backup::{PutBack, Restoring, STILL_PENDING, SavedProgram, StoredRow};
-use tidewell_model::bounds::{Bounds, BoundsChange, Deployer};
+use tidewell_model::bounds::{BoundsChange, Deployer};
 use tidewell_model::request::{CodeRef, Commit};
 use tidewell_model::storage::Table;
 use tidewell_model::{DocId, Json, Name, Text};
@@ -96,7 +96,8 @@ impl Edit<'_> {
     fn put_program_back(&mut self, saved: SavedProgram) -> Result<Option<&'static str>> {
         let SavedProgram { name, code, config, accept_from, bounds: saved, annotation } = saved;
         let present = absent_if_malformed(self.program(&name))?;
-        let bounds = saved.within(present.as_ref().map_or(Bounds::NONE, |it| &it.program.bounds));
+        let removed = self.bounds_at_removal(&name)?;
+        let bounds = saved.within(present.as_ref().map_or(&removed, |it| &it.program.bounds));
         if bounds.can.as_ref().is_some_and(|can| can.check_code(self.space(), &name, &code.manifest).is_err())
         {
             return Ok(Some("was not restored, since its code needs rights that have been taken away"));

@@ -35,7 +35,10 @@ fn check_time(signed_at: UnixMs, now: Now) -> Result<()> {
     if distance <= HOOK_TOLERANCE_MS {
         return Ok(());
     }
-    if signed_at.abs_diff(signed_at.clamp(now.earliest(), now.latest())) <= HOOK_TOLERANCE_MS {
+    // A sender takes a refusal as final, and the clock that is outvoted may be the right one.
+    let is_disputed = now.disputed_at.saturating_add(HOOK_TOLERANCE_MS) >= now.wall;
+    let nearest = signed_at.clamp(now.floor(), now.doubt.ceiling(now.wall));
+    if is_disputed || signed_at.abs_diff(nearest) <= HOOK_TOLERANCE_MS {
         return Err(Problem::time_in_doubt());
     }
     let message = format!(

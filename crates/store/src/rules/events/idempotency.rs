@@ -17,6 +17,8 @@ use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
 const FRESH_FOR: Millis = 60_000;
+/// A key may be this far ahead even under a shorter retention.
+const MOST_AHEAD: Millis = 24 * 3_600_000;
 
 /// A user's key, and the request that it came with.
 pub(in crate::rules) struct Claim {
@@ -135,14 +137,17 @@ impl Edit<'_> {
         Ok(())
     }
 
+    fn most_ahead(&self) -> Millis {
+        self.setting.retention.max(MOST_AHEAD)
+    }
+
     /// For a key that is not known.
     pub(in crate::rules) fn check_is_young(&self, claim: &Claim) -> Result<()> {
         let (Some(made_at), now) = (claim.made_at, self.setting.now) else { return Ok(()) };
         // It would be forgotten while it still looks young.
-        let kept_from = made_at.saturating_sub(self.setting.retention);
+        let kept_from = made_at.saturating_sub(self.most_ahead());
         if kept_from > now.doubt.ceiling(now.wall) {
-            let message =
-                "this idempotency key is dated further ahead than the retention: set its maker's clock right";
+            let message = "this idempotency key is dated over a day ahead: set its maker's clock right";
             return Err(Problem::refused(ErrorCode::KeyExpired, message));
         } else if kept_from > now.latest() {
             return Err(Problem::time_in_doubt());
@@ -198,7 +203,10 @@ impl Edit<'_> {
         let Some(Claim { digest, fingerprint, made_at, .. }) = claim else { return };
         // The key of a client whose clock is ahead looks young for longer, and is kept for longer.
         let ahead = made_at.map_or(0, |made_at| made_at.saturating_sub(self.setting.now.earliest()));
-        let period = self.enter_period(ahead.min(self.setting.retention));
+        let (ahead, age) = (ahead.min(self.most_ahead()), self.setting.age);
+        // Each period has tables of its own, so far ones are few.
+        let step = if ahead > self.setting.retention { MOST_AHEAD / 4 } else { 1 };
+        let period = self.enter_period((age + ahead).next_multiple_of(step) - age);
         self.put(&KEYS.of(period), &digest, &KeyUse { fingerprint, answer });
         self.key_time = made_at.map_or(KeyTime::None, KeyTime::MadeAt);
     }

@@ -58,7 +58,8 @@ impl Edit<'_> {
     }
 
     fn arm_one(&mut self, program: &Name, schedule: &Schedule) -> Result<()> {
-        let (mut now, mut overdue, name) = (self.arming_time(), None, (program.clone(), schedule.stream.clone()));
+        let (mut now, mut overdue, name) =
+            (self.arming_time(), None, (program.clone(), schedule.stream.clone()));
         let mut last_event = self.last_event_before_pause(&name)?;
         if let Some((key, old)) = self.next_tick_of(&name)? {
             if old.schedule == *schedule {
