@@ -1,10 +1,10 @@
-//! Deploys after which an index's `version` does not vouch for its rows.
+//! What a deploy must not take over from earlier code.
 
 use tidewell_model::Json;
 use tidewell_model::backup::{PutBack, RestoreStep, SavedProgram};
 use tidewell_model::request::Request;
 
-use crate::language::{BREAKS_A_RUN, name};
+use crate::language::{BREAKS_A_RUN, Op, name};
 use crate::user::{SPACE, code};
 use crate::world::World;
 
@@ -60,4 +60,24 @@ fn a_restored_program_builds_its_own_index() {
 #[test]
 fn a_deploy_tries_a_failed_index_again() {
     assert!(rebuilds(BREAKS_A_RUN, deploy_other_code));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the first value fires")]
+fn known_issue_a_program_that_is_made_again_at_once_hears_of_its_first_value() {
+    let fires = |is_removal_seen: bool| {
+        let mut world = World::default();
+        world.deploy_following("p", &["@p/"], vec![("v", vec![Op::Add(1)])]);
+        world.settle();
+        world.request(SPACE, Request::RemoveProgram(name("p")));
+        if is_removal_seen {
+            world.settle();
+        }
+        world.take_started();
+        world.deploy_following("p", &["@p/"], vec![("v", vec![Op::Add(2)])]);
+        world.settle();
+        world.take_started().iter().any(|run| run != "@p/v")
+    };
+    assert!(!fires(true));
+    assert!(!fires(false), "known issue: the first value fires");
 }
