@@ -18,7 +18,7 @@ use tidewell_model::request::{Docs, Refusal, Request, Response, Selection};
 use tidewell_model::routing::Route;
 use tidewell_model::time::TICK;
 use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, Seq, Tenant, Text};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
 use crate::roll_call::RollCall;
 use crate::turns::Turns;
@@ -45,6 +45,8 @@ const ROLL_CALL_LANE: u16 = u16::MAX;
 struct Waiter {
     answer: oneshot::Sender<Result<Response, ApiError>>,
     since: Millis,
+    /// A store works on a read also after its client has left.
+    turn: Option<OwnedSemaphorePermit>,
 }
 
 struct Lane {
@@ -147,8 +149,8 @@ impl Calls {
 
     /// Makes a call that takes up a store's reader.
     pub async fn read(&self, space: &Name, call: Call, deadline: Millis) -> Result<Response, ApiError> {
-        let _turn = self.reads.take(space, "the space has too many reads under way").await?;
-        self.call(call, deadline).await
+        let turn = self.reads.take(space, "the space has too many reads under way").await?;
+        self.start(call, deadline, Some(turn)).await
     }
 
     /// Starts a call at once.
@@ -157,9 +159,19 @@ impl Calls {
         call: Call,
         deadline: Millis,
     ) -> impl Future<Output = Result<Response, ApiError>> + use<> {
+        self.start(call, deadline, None)
+    }
+
+    fn start(
+        &self,
+        call: Call,
+        deadline: Millis,
+        turn: Option<OwnedSemaphorePermit>,
+    ) -> impl Future<Output = Result<Response, ApiError>> + use<> {
         let (answer, answered) = oneshot::channel();
         let lane = self.own_lane();
-        if self.drive(lane, |caller, now| caller.call(now, call, deadline, Waiter { answer, since: now }))
+        if self
+            .drive(lane, |caller, now| caller.call(now, call, deadline, Waiter { answer, since: now, turn }))
             == 1
         {
             lane.busy.notify_one();
@@ -234,7 +246,7 @@ impl Calls {
         let (now, mut questions) = (self.backend.mono(), Vec::new());
         let hopeless = {
             let (mut caller, mut roll_call) = (lane.caller.lock(), self.roll_call.lock());
-            caller.retain(|waiter| !waiter.answer.is_closed());
+            caller.retain(|waiter| waiter.turn.is_some() || !waiter.answer.is_closed());
             let lateness = caller.lateness(now);
             caller.abandon(|waiter, space, copies| {
                 roll_call.is_hopeless(now, waiter.since + lateness, copies, |copy| {

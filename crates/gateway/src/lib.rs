@@ -45,6 +45,7 @@ use tokio_rustls::TlsAcceptor;
 
 pub use auth::{Claims, Rights, TokenKey};
 pub use backend::{Backend, CompileError, TrafficSurvey};
+pub use calls::PATIENCE;
 pub use http::{AllowedOrigin, Pairs, present};
 pub use latencies::Latencies;
 pub use live::HEARTBEAT;

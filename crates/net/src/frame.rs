@@ -23,6 +23,10 @@ pub struct Frames {
     bytes: Vec<u8>,
     last_header: usize,
     messages: usize,
+    /// The bytes of those that were only offered.
+    pub offered: usize,
+    /// Dropped once the frames are written or lost.
+    pub receipts: Vec<Box<dyn Send>>,
 }
 
 impl Frames {
@@ -59,6 +63,8 @@ impl Frames {
             self.last_header = self.bytes.len() + later.last_header;
             self.bytes.append(&mut later.bytes);
             self.messages += later.messages;
+            self.offered += later.offered;
+            self.receipts.append(&mut later.receipts);
         }
     }
 

@@ -15,7 +15,7 @@ use crate::connection::Connection;
 use crate::frame::Frames;
 use crate::leeway::leeway;
 use crate::pulse::SILENCE_LIMIT;
-use crate::transport::{Shared, Timing};
+use crate::transport::{Offer, Shared, Timing};
 use crate::{Error, PeerId, dial};
 
 /// A queue of this length takes no more.
@@ -23,6 +23,9 @@ const QUEUE_BYTES: usize = 32 << 20;
 /// When all queues together hold this much, only short ones take more: stuck peers do not cut off the rest.
 const ALL_QUEUES_BYTES: u64 = 256 << 20;
 const SHORT_QUEUE_BYTES: usize = 64 << 10;
+/// Offered messages count apart. While so many bytes of them wait, there is room only for one of at most so many.
+const ROOM_FOR_OFFERS: [(usize, usize); 3] = [(96 << 20, 0), (80 << 20, 256), (OFFERED_BYTES, 8 << 10)];
+const OFFERED_BYTES: usize = 32 << 20;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
@@ -62,6 +65,13 @@ struct Outage {
     report_at: Instant,
 }
 
+/// The longest message that may be offered while `waiting` bytes of such wait for its peer. `None` if any may.
+pub fn room_for_offer(shared: &Shared, waiting: usize) -> Option<usize> {
+    let are_all_full = waiting >= SHORT_QUEUE_BYTES && shared.offered_bytes.get() >= ALL_QUEUES_BYTES;
+    let waiting = if are_all_full { waiting.max(OFFERED_BYTES) } else { waiting };
+    ROOM_FOR_OFFERS.iter().find(|(from, _)| waiting >= *from).map(|(_, room)| *room)
+}
+
 impl Peer {
     pub fn new(id: PeerId) -> Peer {
         Peer { id, is_mate: false.into(), state: Mutex::default() }
@@ -85,6 +95,21 @@ impl Peer {
         if is_first && let Some(carrier) = self.carrier() {
             carrier.wake_writer();
         }
+    }
+
+    pub fn offer(self: &Arc<Self>, shared: &Arc<Shared>, write: impl Offer, receipt: Option<Box<dyn Send>>) {
+        let is_first = self.enqueue(shared, 1, |queue| {
+            if shared.encode_offer(self.id, queue, 0, write) {
+                queue.receipts.extend(receipt);
+            }
+        });
+        if is_first && let Some(carrier) = self.carrier() {
+            carrier.wake_writer();
+        }
+    }
+
+    pub fn offered_bytes(&self) -> usize {
+        self.state.lock().queue.offered
     }
 
     pub fn send_frames(self: &Arc<Self>, shared: &Arc<Shared>, frames: Frames, timing: Timing) {
@@ -121,9 +146,10 @@ impl Peer {
     ) -> bool {
         let counters = &shared.counters;
         let mut state = self.state.lock();
-        let queued = state.queue.bytes().len();
-        let full = queued >= QUEUE_BYTES
-            || (queued >= SHORT_QUEUE_BYTES && counters.queued_bytes.get() >= ALL_QUEUES_BYTES);
+        let (queued, offered) = (state.queue.bytes().len(), state.queue.offered);
+        let of_all = || counters.queued_bytes.get().saturating_sub(shared.offered_bytes.get());
+        let sent = queued - offered;
+        let full = sent >= QUEUE_BYTES || (sent >= SHORT_QUEUE_BYTES && of_all() >= ALL_QUEUES_BYTES);
         if full || state.has_overflowed {
             counters.messages_dropped.add(messages);
             state.has_overflowed = true;
@@ -131,6 +157,7 @@ impl Peer {
             return false;
         }
         add(&mut state.queue);
+        shared.offered_bytes.add(state.queue.offered - offered);
         counters.queued_bytes.add(state.queue.bytes().len() - queued);
         self.dial_if_needed(shared, &mut state);
         queued == 0
@@ -246,6 +273,7 @@ impl State {
 
     fn take_queue(&mut self, shared: &Shared) -> Frames {
         shared.counters.queued_bytes.subtract(self.queue.bytes().len());
+        shared.offered_bytes.subtract(self.queue.offered);
         std::mem::take(&mut self.queue)
     }
 

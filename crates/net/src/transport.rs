@@ -14,13 +14,18 @@ use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use crate::accept::Standing;
 use crate::frame::Frames;
-use crate::peer::Peer;
+use crate::peer::{Peer, room_for_offer};
 use crate::tls::Tls;
-use crate::{Config, Counters, Error, Handler, MIN_SECRET_BYTES, PeerId, accept, connection, dial};
+use crate::{Config, Counter, Counters, Error, Handler, MIN_SECRET_BYTES, PeerId, accept, connection, dial};
 
 const LISTEN_BACKLOG: u32 = 4096;
 /// A batch hands over this much for one peer early, so that the bounds on the peer's queue hold.
 const BATCH_BYTES: usize = 1 << 20;
+
+/// Appends a message, unless it is given a length and the message is longer. It may then append a shorter one, or nothing.
+pub trait Offer: FnOnce(&mut Vec<u8>, Option<usize>) {}
+
+impl<F: FnOnce(&mut Vec<u8>, Option<usize>)> Offer for F {}
 
 /// Cheap to clone. It runs until [`Transport::shut_down`], or the end of its runtime.
 #[derive(Clone)]
@@ -33,6 +38,8 @@ pub struct Shared {
     pub badge: watch::Sender<Vec<u8>>,
     pub tls: Tls,
     pub counters: Counters,
+    /// That part of all queues.
+    pub offered_bytes: Counter,
     pub started_at: Instant,
     /// The addresses that this node has itself wanted to reach. Those at any other are strangers.
     pub dialled: RwLock<HashMap<IpAddr, Standing>>,
@@ -59,6 +66,7 @@ impl Transport {
             config,
             handler,
             counters: Counters::default(),
+            offered_bytes: Counter::default(),
             started_at: Instant::now(),
             dialled: RwLock::default(),
             period_nanos: AtomicU64::new(0),
@@ -78,6 +86,12 @@ impl Transport {
         self.0.peer(to).send(&self.0, write);
     }
 
+    /// Like [`Self::send`], for messages that must not cost the others their link, however many there are.
+    /// `receipt` is dropped once the message is written or lost, perhaps under the peer's lock.
+    pub fn offer(&self, to: PeerId, write: impl Offer, receipt: Option<Box<dyn Send>>) {
+        self.0.peer(to).offer(&self.0, write, receipt);
+    }
+
     /// Ticks ten times a second, at the moments when the connections do. Work that goes by it wakes no thread of its own.
     pub fn ticks(&self) -> Interval {
         let mut ticks = tokio::time::interval_at(self.0.started_at, crate::pulse::TICK);
@@ -87,7 +101,7 @@ impl Transport {
 
     /// For a thread that has many messages to send at the end of its round.
     pub fn batch(&self, timing: Timing) -> Batch<'_> {
-        Batch { shared: &self.0, timing, frames: HashMap::default() }
+        Batch { shared: &self.0, timing, frames: HashMap::default(), offered: HashMap::default() }
     }
 
     /// The least time between two writes to a peer, unless the second is for [`Timing::Now`]. It starts at zero.
@@ -160,15 +174,28 @@ pub struct Batch<'a> {
     shared: &'a Arc<Shared>,
     timing: Timing,
     frames: HashMap<PeerId, Frames>,
+    /// What each peer's queue had of those when the batch last looked.
+    offered: HashMap<PeerId, usize>,
 }
 
 impl Batch<'_> {
     /// Otherwise like [`Transport::send`].
     pub fn send(&mut self, to: PeerId, write: impl FnOnce(&mut Vec<u8>)) {
-        let frames = self.frames.entry(to).or_default();
-        self.shared.encode(to, frames, write);
-        if frames.bytes().len() >= BATCH_BYTES {
+        self.shared.encode(to, self.frames.entry(to).or_default(), write);
+        self.hand_over_if_long(to);
+    }
+
+    /// Otherwise like [`Transport::offer`].
+    pub fn offer(&mut self, to: PeerId, write: impl Offer) {
+        let ahead = *self.offered.entry(to).or_insert_with(|| self.shared.peer(to).offered_bytes());
+        self.shared.encode_offer(to, self.frames.entry(to).or_default(), ahead, write);
+        self.hand_over_if_long(to);
+    }
+
+    fn hand_over_if_long(&mut self, to: PeerId) {
+        if let Some(frames) = self.frames.get_mut(&to).filter(|it| it.bytes().len() >= BATCH_BYTES) {
             self.shared.peer(to).send_frames(self.shared, std::mem::take(frames), Timing::Now);
+            self.offered.remove(&to);
         }
     }
 }
@@ -191,6 +218,14 @@ impl Shared {
             tracing::error!(peer = to, "dropped a message that is over the size limit");
             self.counters.messages_dropped.add(1);
         }
+    }
+
+    /// `ahead` are the offered bytes that wait outside `frames`. False if nothing was added.
+    pub fn encode_offer(&self, to: PeerId, frames: &mut Frames, ahead: usize, write: impl Offer) -> bool {
+        let (before, room) = (frames.bytes().len(), room_for_offer(self, ahead + frames.offered));
+        self.encode(to, frames, |buffer| write(buffer, room));
+        frames.offered += frames.bytes().len() - before;
+        frames.bytes().len() > before
     }
 
     pub fn peer(&self, id: PeerId) -> Arc<Peer> {

@@ -3,11 +3,11 @@
 use std::sync::{Arc, OnceLock};
 
 use tidewell_control::Activity;
-use tidewell_gateway::Gateway;
+use tidewell_gateway::{FIRST_LANE, Gateway};
 use tidewell_model::cluster::{MapChange, Role};
 use tidewell_model::wire::{self, Label, Sealed};
-use tidewell_model::{Message, NodeId, Text};
-use tidewell_net::{Admission, Batch, Handler, PeerId, Timing, Transport};
+use tidewell_model::{ApiError, ErrorCode, Message, NodeId, Text};
+use tidewell_net::{Admission, Batch, Handler, Offer, PeerId, Timing, Transport};
 
 use crate::cores::routing::{is_for_duty, route};
 use crate::lanes::inbox::Lanes;
@@ -88,6 +88,26 @@ pub(crate) struct Switchboard {
     pub mismatch: Mismatch,
 }
 
+/// Clients decide how many of these there are, and how large.
+fn is_for_clients(message: &Message) -> bool {
+    matches!(Label::of(message), Label::Reply(FIRST_LANE..) | Label::Push)
+}
+
+/// An answer that has no room becomes a refusal. A push is left out, which its gateway notices by the next one's number.
+fn offer(message: &Message) -> impl Offer {
+    move |frame: &mut Vec<u8>, room: Option<usize>| match message {
+        _ if room.is_none_or(|room| wire::size_of(message) <= room) => wire::encode(message, frame),
+        Message::Reply { id, .. } if room != Some(0) => {
+            let error = ApiError::new(
+                ErrorCode::Overloaded,
+                "too many answers are waiting to pass between two nodes",
+            );
+            wire::encode(&Message::Reply { id: *id, result: Err(error.into()) }, frame);
+        }
+        _ => {}
+    }
+}
+
 impl Switchboard {
     pub fn new(me: NodeId) -> Arc<Self> {
         Arc::new(Self { me, parts: OnceLock::new(), mismatch: Mismatch::default() })
@@ -103,7 +123,9 @@ impl Switchboard {
 
     /// To another node it goes with the next tick.
     pub fn send(&self, to: NodeId, message: Message) {
-        if to != self.me {
+        if to != self.me && is_for_clients(&message) {
+            return self.parts().transport.offer(to.0, offer(&message), None);
+        } else if to != self.me {
             return self.parts().transport.send(to.0, |frame| wire::encode(&message, frame));
         }
         let lanes = &self.parts().duty.lanes;
@@ -111,6 +133,24 @@ impl Switchboard {
             Some(lane) => lanes.deliver(lane, to, [Mail::Open(message)], 0),
             None => self.deliver(to, [Mail::Open(message)].into_iter(), 0),
         };
+    }
+
+    /// Sends what a reader has made of a client's read, and drops `receipt` once that has left or has been rendered.
+    pub fn send_with_receipt(&self, to: NodeId, message: Message, receipt: impl Send + 'static) {
+        let Parts { transport, gateway, sockets, .. } = self.parts();
+        if !is_for_clients(&message) {
+            self.send(to, message);
+        } else if to != self.me {
+            transport.offer(to.0, offer(&message), Some(Box::new(receipt)));
+        } else {
+            let gateway = gateway.clone();
+            sockets.spawn(async move {
+                route(&gateway, to, message);
+                // The connection that was woken goes first.
+                tokio::task::yield_now().await;
+                drop(receipt);
+            });
+        }
     }
 
     /// Sends what a lane has gathered in a round, with the next tick.
@@ -125,7 +165,9 @@ impl Switchboard {
 
     fn send_batch(&self, mut batch: Batch<'_>, mut messages: Vec<(NodeId, Message)>) {
         messages.retain(|(to, message)| {
-            if *to != self.me {
+            if *to != self.me && is_for_clients(message) {
+                batch.offer(to.0, offer(message));
+            } else if *to != self.me {
                 batch.send(to.0, |frame| wire::encode(message, frame));
             }
             *to == self.me

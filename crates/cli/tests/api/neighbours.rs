@@ -191,3 +191,21 @@ fn a_small_space_that_overwrites_much_never_becomes_full() {
         space.send("PUT docs/one", json!([round, "x".repeat(500_000)])).is(200);
     }
 }
+
+#[test]
+fn large_answers_to_many_clients_break_no_link() {
+    let bystander = bystander();
+    let reader = Space::on(bystander.cluster.clone(), "reader");
+    reader.put("large", json!("x".repeat(1_000_000)));
+    let link_failures = || [0, 1].map(|node| metric(&bystander, node, "tidewell_net_link_failures_total"));
+    let before = link_failures();
+    let read = || reader.send("POST read", json!({ "ids": vec!["large"; 9] })).status;
+    let statuses =
+        std::thread::scope(|scope| [(); 60].map(|()| scope.spawn(read)).map(|it| it.join().unwrap()));
+    assert!(
+        statuses.contains(&200) && statuses.iter().all(|it| [200, 429, 503].contains(it)),
+        "{statuses:?}"
+    );
+    assert_eq!(link_failures(), before);
+    assert_unharmed(&bystander);
+}

@@ -101,3 +101,15 @@ async fn unfinished_webhooks_give_way_to_one_that_arrives() {
     assert_eq!(rig.node.calls.lock().first().map(Name::as_str), Some("real"));
     assert_eq!(status(&mut unfinished[0]).await, 429);
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_cancelled_read_keeps_its_turn_until_the_store_has_answered() {
+    let rig = Rig::reading(|_| (4 * SECOND, Ok(1.into())));
+    for reads in [60, 64, 64, 124] {
+        let client = rig.repeating(json!({ "method": "GET", "path": "/v1/spaces/s/docs/a" }), 60).await;
+        sleep(SECOND / 2).await;
+        assert_eq!(rig.node.calls.lock().len(), reads);
+        drop(client);
+        sleep(SECOND).await;
+    }
+}

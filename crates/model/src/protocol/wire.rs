@@ -189,6 +189,11 @@ pub fn encode(message: &Message, frame: &mut Vec<u8>) {
     frame[start..][..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
 }
 
+/// About what [`encode`] appends. It copies nothing.
+pub fn size_of(message: &Message) -> usize {
+    postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default()).expect("messages encode")
+}
+
 /// The messages of a frame. It ends after the first error.
 pub fn split(mut frame: Bytes) -> impl Iterator<Item = postcard::Result<Sealed>> {
     std::iter::from_fn(move || {

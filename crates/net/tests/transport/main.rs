@@ -273,6 +273,30 @@ async fn a_live_link_whose_queue_overflows_at_either_end_is_reset() {
 }
 
 #[tokio::test]
+async fn offered_messages_find_their_room_short_and_never_reset_the_link() {
+    let (one, two) = pair();
+    one.send(2, &[1]);
+    until(|| two.has(1)).await;
+    let if_it_fits = |byte: u8, length: usize| {
+        move |buffer: &mut Vec<u8>, room: Option<usize>| {
+            buffer.extend(vec![byte; if room.is_none_or(|room| length <= room) { length } else { 0 }])
+        }
+    };
+    let (receipt, mut batch) = (Arc::new(()), one.net.batch(tidewell_net::Timing::Now));
+    for _ in 0..100 {
+        one.net.offer(2, if_it_fits(7, 1 << 20), Some(Box::new(receipt.clone())));
+        batch.offer(2, if_it_fits(7, 1 << 20));
+    }
+    drop(batch);
+    assert!((32 << 20..35 << 20).contains(&one.net.counters().queued_bytes.get()));
+    assert!(Arc::strong_count(&receipt) > 16);
+    one.net.offer(2, if_it_fits(2, 1_000), None);
+    one.send(2, &[3]);
+    until(|| two.has(2) && two.has(3) && Arc::strong_count(&receipt) == 1).await;
+    assert!(!one.saw_down(2));
+}
+
+#[tokio::test]
 async fn a_peer_that_has_ended_is_reported_absent_and_one_that_stands_still_is_not() {
     let (one, two) = pair();
     let paused = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();

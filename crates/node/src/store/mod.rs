@@ -2,6 +2,7 @@
 
 mod codings;
 pub mod inbox;
+mod read_lines;
 mod readers;
 mod requests;
 mod reserve;

@@ -4,33 +4,32 @@
 //! each by the one before and only if reads still wait by then. For the same reason a lane answers its own small
 //! loads, for as long as nearly all of those are quick.
 
-use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use tidewell_gateway::FIRST_LANE;
 use tidewell_model::load::{self, Load::Doc, Load::LikelyReads};
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::Request;
 use tidewell_model::storage::{SharedView as Snapshot, View};
-use tidewell_model::{Message, NodeId};
+use tidewell_model::{Message, Millis, NodeId, wire};
 use tidewell_replica::disk::DiskSnapshot;
 use tidewell_store::{Pins, Served, serve};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use super::inbox::StoreInbox;
+use super::read_lines::{EXPECTED_BYTES, LineId, ReadLines};
 use crate::clock::Clock;
 use crate::cores::delegation::Report;
 use crate::cores::leaders::Load;
 use crate::switchboard::Switchboard;
 use crate::usage::thread_sleeps;
 
-/// Reads beyond these are dropped, and their callers repeat them.
-const QUEUE_SLOTS: usize = 16_384;
-/// The same for replies that an injected fault holds back.
+/// Replies beyond these that an injected fault holds back are dropped, and their callers ask again.
 const DELAYED_REPLIES: usize = 4_096;
 
 const SMALL_LOAD: usize = 8;
@@ -44,7 +43,8 @@ const PIN_CHECKS: u32 = 12;
 
 #[derive(Default)]
 struct Queue {
-    jobs: VecDeque<(Snapshot, ReadJob)>,
+    lines: ReadLines<(Snapshot, ReadJob)>,
+    first_used: Option<Instant>,
     /// A thread has been woken, and has yet to run.
     is_waking: bool,
     sleepers: usize,
@@ -57,6 +57,33 @@ pub(crate) struct Readers {
     /// A bit for each of the last small loads.
     slow_loads: AtomicU64,
     delays: OnceLock<(Handle, Arc<Semaphore>)>,
+}
+
+impl Queue {
+    fn now(&mut self) -> Millis {
+        self.first_used.get_or_insert_with(Instant::now).elapsed().as_millis() as Millis
+    }
+}
+
+/// Counts a client's read against its line, until the answer has left.
+struct Unsent {
+    inbox: Arc<StoreInbox>,
+    line: LineId,
+    bytes: usize,
+}
+
+impl Unsent {
+    fn recount(&mut self, bytes: usize) {
+        let mut queue = self.inbox.readers.queue.lock();
+        queue.lines.recount(&self.line, std::mem::replace(&mut self.bytes, bytes), bytes);
+        self.inbox.readers.call_for_help(queue);
+    }
+}
+
+impl Drop for Unsent {
+    fn drop(&mut self) {
+        self.recount(0);
+    }
 }
 
 pub(super) fn start(
@@ -81,15 +108,25 @@ pub(super) fn start(
         let (switchboard, inbox, pins) = (switchboard.clone(), inbox.clone(), pins.clone());
         std::thread::Builder::new().name("reader".into()).spawn(move || {
             loop {
-                let (snapshot, job) = inbox.readers.next();
-                if let Request::Pinned(read) = &job.request {
+                let (line, (snapshot, job)) = inbox.readers.next();
+                let unsent =
+                    line.is_of_clients.then(|| Unsent { inbox: inbox.clone(), line, bytes: EXPECTED_BYTES });
+                let answer = if let Request::Pinned(read) = &job.request {
                     let served = pins.serve(&job, read, snapshot, clock.now());
                     inbox.report(Vec::from_iter(
                         served.read_error.map(|error| Report::ReadError(job.hash(), error)),
                     ));
-                    switchboard.send(served.to, served.message);
-                } else if let Some((to, reply)) = inbox.answer(&switchboard, job, &*snapshot, clock) {
-                    switchboard.send(to, reply);
+                    Some((served.to, served.message))
+                } else {
+                    inbox.answer(&switchboard, job, &*snapshot, clock)
+                };
+                match (answer, unsent) {
+                    (Some((to, reply)), Some(mut unsent)) => {
+                        unsent.recount(wire::size_of(&reply));
+                        switchboard.send_with_receipt(to, reply, unsent);
+                    }
+                    (Some((to, reply)), None) => switchboard.send(to, reply),
+                    (None, _) => {}
                 }
             }
         })?;
@@ -179,15 +216,23 @@ impl Readers {
 
     fn add(&self, jobs: impl Iterator<Item = (Snapshot, ReadJob)>) {
         let mut queue = self.queue.lock();
-        let room = QUEUE_SLOTS - queue.jobs.len();
-        queue.jobs.extend(jobs.take(room));
+        let now = queue.now();
+        for (snapshot, job) in jobs {
+            let line = LineId {
+                space: job.space.clone(),
+                asker: job.asker,
+                is_of_clients: job.id.lane >= FIRST_LANE,
+            };
+            queue.lines.add(line, (snapshot, job), now);
+        }
         self.call_for_help(queue);
     }
 
-    fn next(&self) -> (Snapshot, ReadJob) {
+    fn next(&self) -> (LineId, (Snapshot, ReadJob)) {
         let mut queue = self.queue.lock();
         loop {
-            if let Some(job) = queue.jobs.pop_front() {
+            let now = queue.now();
+            if let Some(job) = queue.lines.next(now) {
                 self.call_for_help(queue);
                 return job;
             }
@@ -200,7 +245,7 @@ impl Readers {
 
     /// Unlocks first: the woken thread may take this one's core, and would then find the queue locked.
     fn call_for_help(&self, mut queue: MutexGuard<'_, Queue>) {
-        if !queue.jobs.is_empty() && !queue.is_waking && queue.sleepers > 0 {
+        if queue.lines.has_work() && !queue.is_waking && queue.sleepers > 0 {
             queue.is_waking = true;
             drop(queue);
             self.wanted.notify_one();

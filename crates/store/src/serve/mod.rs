@@ -32,6 +32,7 @@ pub use self::rehearsal::rehearse;
 use crate::format::{Header, Reader, SpacePrefix};
 use crate::problem::{Problem, Result};
 use crate::rules::being_deleted;
+use crate::rules::find_event;
 
 #[derive(Debug)]
 pub struct Served {
@@ -68,6 +69,9 @@ impl Notes {
         }
     }
 }
+
+/// As the `wait` of a job: the event exists. If its outcome has expired since, the leader is asked again and says so.
+pub(crate) const FOUND_BY_LEADER: Millis = Millis::MAX;
 
 /// Answers a job, from an [`crate::Action::Read`] or a [`Message::Reread`], on any copy of the shard.
 pub fn serve(mut job: ReadJob, snapshot: &dyn View, now: Now) -> Served {
@@ -118,6 +122,9 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
             Err(Problem::Refused(being_restored(&job.space)))
         }
         Request::Read(selection) => snapshot.read(selection),
+        Request::Event { id, wait: FOUND_BY_LEADER, .. } => {
+            Ok(find_event(rows, id, None)?.map(Response::Event))
+        }
         Request::Event { id, only_for, .. } => snapshot.event(id, only_for.as_ref()).map(Some),
         Request::Program(name) => snapshot.program(name).map(Some),
         Request::Programs { after, limit } => {

@@ -11,10 +11,14 @@ use tidewell_model::{ErrorCode, Millis, Name, Seq, SpaceHash, Text, mark};
 
 use super::{Shard, report};
 use crate::context::Asker;
+use crate::format::encoded_size;
 use crate::problem::{Problem, Result};
 use crate::rules::{Edit, Post};
-use crate::serve::involves_derived_values;
+use crate::serve::{FOUND_BY_LEADER, involves_derived_values};
 use crate::{Action, Context, Output};
+
+/// Each asker gets a copy of a stored outcome. Readers make larger ones, no faster than they leave the node.
+const LARGE_OUTCOME_BYTES: usize = 8 << 10;
 
 /// A request being answered.
 struct Call<'a, 'b> {
@@ -91,7 +95,7 @@ impl Shard {
             Request::Post { program, stream, payload, user, key, wait, cause } => {
                 let post = Post { program, stream, payload, user, key, cause };
                 let status = self.edit_and_stay_open(call.context, call.space, |edit| edit.post(post))?;
-                Ok(self.answer_or_wait(call, status.map_err(Problem::Refused)?, wait))
+                self.answer_or_wait(call, status.map_err(Problem::Refused)?, wait)
             }
             Request::Hook(delivery) => self.take_webhook(call, &delivery),
             Request::Event { id, only_for, wait } => self.event(call, id, only_for, wait),
@@ -197,16 +201,22 @@ impl Shard {
         verdict.map(Some).map_err(Problem::Refused)
     }
 
-    fn answer_or_wait(&mut self, call: &Call<'_, '_>, status: EventStatus, wait: Millis) -> Option<Response> {
+    fn answer_or_wait(&mut self, call: &mut Call<'_, '_>, status: EventStatus, wait: Millis) -> Answer {
+        if encoded_size(&status.finished) > LARGE_OUTCOME_BYTES {
+            return self.pass_to_reader(
+                call,
+                Request::Event { id: status.id, only_for: None, wait: FOUND_BY_LEADER },
+            );
+        }
         if wait == 0 || status.finished.is_some() || self.waiters.is_full() {
-            return Some(Response::Event(status));
+            return Ok(Some(Response::Event(status)));
         }
         let deadline = call.context.now.mono.saturating_add(wait);
         let open = self.residents.get_mut(call.space).and_then(|resident| resident.open.as_mut());
         if !open.is_some_and(|open| open.wait(status.seq, call.asker, deadline)) {
             self.waiters.add(call.space, call.asker, status, deadline);
         }
-        None
+        Ok(None)
     }
 
     fn event(
@@ -219,10 +229,10 @@ impl Shard {
         if wait > 0 {
             let find = |edit: &mut Edit<'_>| edit.find_event(&id, only_for.as_ref());
             if let Some(status) = self.edit_and_stay_open(call.context, call.space, find)? {
-                return Ok(self.answer_or_wait(call, status, wait));
+                return self.answer_or_wait(call, status, wait);
             }
         }
-        self.pass_to_reader(call, Request::Event { id, only_for, wait })
+        self.pass_to_reader(call, Request::Event { id, only_for, wait: 0 })
     }
 
     fn read(&mut self, call: &mut Call<'_, '_>, selection: Selection) -> Answer {
