@@ -8,4 +8,4 @@
 
 **Cost.** One more small read for each point. Naming the cluster in each point was not done, since 0.4.0 could not read such points.
 
-**Tests.** `a_lost_manifest_is_written_again_but_only_for_the_cluster_of_the_points` and `a_follower_adds_nothing_to_a_place_that_has_gone_to_another_cluster`.
+**Tests.** `a_lost_manifest_is_written_again_but_only_for_the_cluster_of_the_points`, `a_follower_adds_nothing_to_a_place_…`, `a_follower_gives_way_to_one_…` and `a_follower_whose_listing_fails_…`.

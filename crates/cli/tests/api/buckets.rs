@@ -316,3 +316,15 @@ fn a_backup_that_cannot_read_its_manifest_back_does_not_deny_that_it_was_made() 
     assert_contains(said, "the place may hold this backup");
     stdout(&s3.run(&space, "restore --space team --from s3://bucket/b", "secret"));
 }
+
+#[test]
+fn a_follower_whose_listing_fails_after_its_first_point_does_not_take_itself_for_a_rival() {
+    let (s3, space, mut has_point) = (S3::start(), new_space(), false);
+    let mut refusal = Some(response("403 Forbidden", ""));
+    let url = in_front_of(&s3, move |line, answer| {
+        has_point |= line.starts_with("PUT") && line.contains("/points/");
+        refusal.take_if(|_| has_point && line.contains("list-type")).unwrap_or(answer)
+    });
+    let line = format!("{FOLLOW} --to s3://bucket/live");
+    Follower::spawn(&mut command_with_bucket(&url, &space, &line, "secret")).point(1);
+}

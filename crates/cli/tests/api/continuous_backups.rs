@@ -510,3 +510,18 @@ fn known_issue_a_backup_that_begins_while_all_clocks_are_ahead_keeps_their_date(
     assert!(days != [30, 30], "known issue: later points stay ahead");
     assert_eq!(days, [30, 0]);
 }
+
+#[test]
+fn a_follower_gives_way_to_one_that_has_begun_anew_in_its_emptied_place() {
+    let (space, place, aside) = (new_space(), TempDir::new().unwrap(), TempDir::new().unwrap());
+    space.put("doc", 1);
+    let mut paused = Follower::start(&space, &place, &[]);
+    paused.point(3);
+    kill_process(Pid::from_child(&paused.process), Signal::STOP).unwrap();
+    fs::rename(&place, aside.path().join("old")).unwrap();
+    space.put("doc", 2);
+    let latest = time_of(&add_point(&space, &place));
+    kill_process(Pid::from_child(&paused.process), Signal::CONT).unwrap();
+    assert_contains(paused.last_words(), "has taken over");
+    assert_contains(stdout(&run(&space, "restore --space team --from", place.path())), &latest);
+}
