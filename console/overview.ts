@@ -1,7 +1,8 @@
 // A space's status, and what is waiting on what.
+import type { Api } from "./api.js";
 import { badge, code, count, duration, figures, group, muted, row, table } from "./dom.js";
 import { schedules } from "./schedules.js";
-import { polled, type View } from "./view.js";
+import { Panel, polled, type View } from "./view.js";
 
 type Status = Record<"seq" | "tenant" | "pendingEvents" | "pendingEffects" | "oldestPendingMs", number> & {
   executor: string | null;
@@ -22,6 +23,8 @@ type Queue = {
   unreadable?: string[];
 };
 
+const CLUSTER_MS = 1000;
+
 function state({ deleting, restoring, stuck, overloaded, executor, seq }: Status) {
   if (deleting) return badge("being deleted", "warn");
   if (restoring) return badge("being restored", "warn");
@@ -30,7 +33,11 @@ function state({ deleting, restoring, stuck, overloaded, executor, seq }: Status
   return executor ? badge("active", "good") : badge(seq === 0 ? "never written" : "idle");
 }
 
-function drawStatus(status: Status) {
+function drawStatus([status, down]: [Status, string[]]) {
+  const copies = status.replicas.flatMap((name, at) => [
+    at > 0 && ", ",
+    down.includes(name) ? badge(`${name} is down`, "bad") : name,
+  ]);
   return group(
     figures({
       State: state(status),
@@ -45,7 +52,7 @@ function drawStatus(status: Status) {
     }),
     table(
       ["Executor", "Leader", "Copies"],
-      [row(status.executor ?? muted("none"), status.leader, status.replicas.join(", "))],
+      [row(status.executor ?? muted("none"), status.leader, group(...copies))],
       "",
     ),
   );
@@ -74,8 +81,24 @@ function drawQueue({ programs, targets, delayedSends, httpRequests, unreadable =
   );
 }
 
+/** None unless the token is the admin's, and the control group answers soon. */
+function nodesDown(api: Api): Promise<string[]> {
+  const named = ({ name, up }: { name: string; up: boolean }) => (up ? [] : name);
+  return api.send("GET", "/v1/cluster", CLUSTER_MS).then(
+    (text) => JSON.parse(text).nodes.flatMap(named),
+    () => [],
+  );
+}
+
+function statusPanel(api: Api, space: string) {
+  const panel = new Panel("Status");
+  return panel.repeat(api.signal, async () =>
+    panel.show(await Promise.all([api.get<Status>(space), nodesDown(api)]), drawStatus),
+  );
+}
+
 export const overview: View = (api, space) => [
-  polled(api, "Status", space, drawStatus),
+  statusPanel(api, space),
   polled(api, "Waiting", `${space}/queue`, drawQueue),
   schedules(api, space),
 ];

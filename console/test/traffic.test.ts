@@ -36,6 +36,11 @@ test("a new console has another node's past, and names the silent nodes without 
 
   process.kill(node("store-3").pid, "SIGCONT");
   await sees(page, "Traffic", /from store-13 of 4.*unreachablestore-2Requests/);
+  await sees(
+    await open(`${url}/console#view=overview&space=busy&token=${cluster.token}`),
+    "Status",
+    "store-2 is down",
+  );
 });
 
 test("rates and percentiles are those of each step, oldest first", () => {

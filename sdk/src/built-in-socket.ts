@@ -1,12 +1,10 @@
 // The WebSocket that is built into Node.js waits for ever for a silent node's close frame, and has no `terminate`.
 // Its connection shows on the diagnostics channels of its HTTP library, so it can be ended there.
 import type { Untyped } from "./context.js";
+import { defaults } from "./platform.js";
 
 const REQUEST_MADE = "undici:request:create";
 const REQUEST_SENT = "undici:client:sendHeaders";
-
-/** An `import` would trouble those who bundle for browsers. */
-const channels = (): Untyped => (globalThis as Untyped).process?.getBuiltinModule?.("diagnostics_channel");
 
 /** For the request of each handshake, what takes its connection. */
 let takers: WeakMap<object, (connection: Untyped) => void> | undefined;
@@ -18,17 +16,19 @@ export function withTerminate<Socket extends { close(): void; terminate?(): void
   const requests: object[] = [];
   const note = ({ request }: Untyped) => requests.push(request);
   let socket: Socket;
-  channels()?.subscribe(REQUEST_MADE, note);
+  defaults.channels?.subscribe(REQUEST_MADE, note);
   try {
     socket = open();
   } finally {
-    channels()?.unsubscribe(REQUEST_MADE, note);
+    defaults.channels?.unsubscribe(REQUEST_MADE, note);
   }
   const [handshake] = requests;
   if (!handshake || socket.terminate) return socket;
   if (!takers) {
     takers = new WeakMap();
-    channels().subscribe(REQUEST_SENT, ({ request, socket }: Untyped) => takers?.get(request)?.(socket));
+    defaults.channels.subscribe(REQUEST_SENT, ({ request, socket }: Untyped) =>
+      takers?.get(request)?.(socket),
+    );
   }
   let connection: Untyped;
   takers.set(handshake, (taken) => {

@@ -46,7 +46,12 @@ const SOCKET_HEAD_START_MS = 1500;
 const SOCKET_RETRY_MS = { first: 2000, longest: 300_000 };
 
 /** Returns a function that closes whatever has been opened. */
-export function connect(url: string, { fetch, Socket }: Network, hearer: Hearer): () => void {
+export function connect(
+  url: string,
+  { fetch, Socket }: Network,
+  hearer: Hearer,
+  startsWithHttp: boolean,
+): () => void {
   const aborter = newAborter();
   let socket: InstanceType<WebSocketClass> | undefined;
   let streams: Streams | undefined;
@@ -55,7 +60,7 @@ export function connect(url: string, { fetch, Socket }: Network, hearer: Hearer)
   /** The socket is the channel, though nothing has come through it yet. */
   let isOnTrust = false;
   let stopTimer: (() => void) | undefined;
-  let stopHeadStart = after(SOCKET_HEAD_START_MS, tryHttp);
+  const stopHeadStart = after(SOCKET_HEAD_START_MS, tryHttp);
   const fail = (problem: string) => hearer.onFailure(new TidewellError("unavailable", problem));
 
   const isUp = async () => {
@@ -68,9 +73,9 @@ export function connect(url: string, { fetch, Socket }: Network, hearer: Hearer)
     if (hasTriedHttp) return;
     hasTriedHttp = true;
     hasHttpFailed = !(await isUp().catch(() => false));
-    if (isSettled || (hasHttpFailed && socket)) return;
+    if (isOnTrust) hasTriedHttp = false;
+    if (isSettled || isOnTrust || (hasHttpFailed && socket)) return;
     if (hasHttpFailed) return fail(`cannot reach ${url}`);
-    if (isOnTrust) onNoSocket();
     streams = new Streams(url, fetch, hearer);
     hearer.onOpen(streams);
   }
@@ -113,12 +118,7 @@ export function connect(url: string, { fetch, Socket }: Network, hearer: Hearer)
       }
       isOnTrust = true;
       stopHeadStart();
-      const present: Channel["present"] = (id, token) => {
-        stopHeadStart();
-        if (!isSettled) stopHeadStart = after(SOCKET_HEAD_START_MS, tryHttp);
-        channel.present(id, token);
-      };
-      hearer.onOpen({ ...channel, present });
+      hearer.onOpen(channel);
     };
     tried.onmessage = ({ data }: { data: string }) => {
       if (socket !== tried) return;
@@ -142,7 +142,8 @@ export function connect(url: string, { fetch, Socket }: Network, hearer: Hearer)
     streams?.close();
   }
 
-  trySocket();
+  if (startsWithHttp) onNoSocket();
+  else trySocket();
   return () => {
     settle();
     dropSocket();

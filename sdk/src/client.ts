@@ -137,6 +137,7 @@ export class Client {
     options: CallOptions & { after?: string; pageSize?: number } = {},
   ): AsyncGenerator<{ id: string; version: number; value: Value }> {
     let after: string | null = options.after ?? "";
+    if (/\p{Cs}/u.test(`${prefix} ${after}`)) throw new TypeError("no id has half of a surrogate pair");
     const { caller } = this.#transport.terms(options);
     while (after !== null) {
       const query: string = `prefix=${encodeURIComponent(prefix)}&after=${encodeURIComponent(after)}&limit=${options.pageSize ?? ""}`;

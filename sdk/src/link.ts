@@ -54,7 +54,13 @@ export class Link {
   ) {
     this.#socket = socket;
     this.#socket.onopen = () => this.#socket.send(JSON.stringify({ id: 0, token }));
-    this.#socket.onmessage = ({ data }: { data: string }) => this.#receive(data);
+    this.#socket.onmessage = ({ data }: { data: string }) => {
+      try {
+        this.#receive(data);
+      } catch {
+        this.#fail("the WebSocket carried what no node sends");
+      }
+    };
     this.#socket.onerror = () => this.#fail("the WebSocket failed");
     this.#socket.onclose = ({ code, reason }: { code: number; reason: string }) => {
       if (code !== BAD_TOKEN && code !== DOUBTED_TOKEN)

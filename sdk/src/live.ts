@@ -4,7 +4,7 @@
 // and each attempt starts with the whole state. A state older than the last one shown is shown only if
 // the next connection has it too, since the space has then been rolled back.
 import { strToU8 } from "fflate";
-import { CHANNEL_ID, type Channel, connect, type Network } from "./channel.js";
+import { CHANNEL_ID, type Channel, connect, type Hearer, type Network } from "./channel.js";
 import type { Untyped } from "./context.js";
 import { TidewellError } from "./errors.js";
 import type { Nodes } from "./nodes.js";
@@ -85,6 +85,8 @@ export class Live {
   /** The source's last error, which may come after its link was given up. */
   #tokenError: Error | undefined;
   #wasStale = false;
+  /** The last link never answered its token, as with a WebSocket that opens but carries nothing. */
+  #wasMute = false;
   /** For a message that is due. As for a request, it doubles each time that it runs out, until a link needs no more. */
   #patienceMs = LOST_MS;
 
@@ -196,12 +198,14 @@ export class Live {
         for (const watch of this.#watches.keys()) this.#subscribe(link, watch);
       });
     };
-    link.close = connect(link.url, this.network, {
+    const hearer: Hearer = {
       onOpen,
       onMessage: (message) => link === this.#link && this.#receive(link, message),
       onRest: () => link === this.#link && this.#expect(link, HEARTBEAT_MS),
       onFailure: (error) => this.#drop(link, error),
-    });
+    };
+    link.close = connect(link.url, this.network, hearer, this.#wasMute);
+    this.#wasMute = false;
   }
 
   /** Sends a token, and later the next. */
@@ -297,6 +301,7 @@ export class Live {
     const stopLooking = this.lookout.await(link.url, restMs, ({ message }) => leave(message));
     const cancel = after(restMs ? restMs + this.#patienceMs : LOST_MS, () => {
       if (restMs) this.#patienceMs = Math.min(2 * this.#patienceMs, LONGEST_PATIENCE_MS);
+      this.#wasMute = !restMs && link.token !== undefined;
       if (!link.channel || link.token) leave("the connection is silent");
       else this.#lacksToken(link, this.#tokenError ?? new TidewellError("unavailable", SOURCE_HANGS));
     });

@@ -6,6 +6,8 @@ const host: Partial<typeof globalThis> = globalThis;
 
 /** The package's entry for Node.js adds to these. */
 export const defaults = {
+  /** The module `diagnostics_channel`. */
+  channels: undefined as Untyped,
   fetch(): typeof fetch {
     if (!host.fetch) throw new TypeError("there is no global `fetch`, so the client needs one as an option");
     return host.fetch;

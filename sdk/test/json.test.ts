@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { parse, stringify } from "tidewell";
+import { Client, parse, stringify } from "tidewell";
 
 test("integers beyond 2^53 are BigInts, and nothing else is", () => {
   const text =
@@ -57,4 +57,9 @@ test("what JSON would lose is refused", () => {
     assert.throws(() => stringify(value), TypeError);
   }
   assert.equal(stringify({ at: new Date(0), gone: undefined }), '{"at":"1970-01-01T00:00:00.000Z"}');
+});
+
+test("a listing refuses half of a surrogate pair", async () => {
+  const client = new Client({ url: "http://127.0.0.1:1", space: "s", token: "t" });
+  await assert.rejects(client.list("\ud83d").next(), TypeError);
 });

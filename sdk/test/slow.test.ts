@@ -126,7 +126,8 @@ describe("slowness", { concurrency: true }, () => {
         if (watch) socket.send(JSON.stringify({ id, seq: 1, reset: true, docs: [] }), () => socket.pause());
       }),
     );
-    const code = `import { Client } from "./sdk/src/index.ts";
+    const code = `import { Client } from "./sdk/src/node/index.ts";
+      delete process.getBuiltinModule; // As before version 20.16.
       const client = new Client({ url: "${url}", space: "s", token: "t" });
       await new Promise((resolve) => client.watch({ ids: ["a"] }, resolve));
       setTimeout(() => { client.close(); console.log("finished"); }, 500);`;
@@ -176,6 +177,16 @@ test("a shared socket's messages are short, and its silence is a timeout", async
   socket.onmessage({ data: '{"id":0}' });
   assert.deepEqual(new Set(await Promise.all(asked)), new Set(["TimeoutError"]));
   assert.ok(lengths.length > 0 && Math.max(...lengths) < 21_000, `${lengths}`);
+});
+
+test("a shared socket fails at a message that is not JSON", async () => {
+  const socket = { send() {}, close() {} } as never as InstanceType<WebSocketClass>;
+  const asked = new Link("", "t", socket, () => {}).ask(
+    { fields: "", patienceMs: 500, onSent() {} },
+    new Stop(),
+  );
+  socket.onmessage({ data: "<p>Sign in.</p>" });
+  await assert.rejects(asked, /what no node sends/);
 });
 
 test("uploads that need most of their timeout are not cut off, and only one has a double", async (t) => {

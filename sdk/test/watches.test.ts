@@ -116,7 +116,8 @@ test("polls go on when the clock is set back", async (t) => {
 describe("watches", { concurrency: true }, () => {
   for (const fate of ["closes at", "loses"]) {
     test(`stay on HTTP while a WebSocket opens but ${fate} its first message`, async (t) => {
-      let [sockets, interruptions] = [0, 0];
+      let sockets = 0;
+      const interruptions: unknown[] = [];
       class Hollow extends WebSocket {
         readonly number = ++sockets;
         override send() {
@@ -125,12 +126,12 @@ describe("watches", { concurrency: true }, () => {
       }
       const [client, shown] = [await open(t, { WebSocket: Hollow }), [] as unknown[]];
       client.watch({ ids: ["n"] }, (state) => shown.push(state.get("n")), {
-        onStatus: (isLive) => isLive || (shown.length > 0 && interruptions++),
+        onStatus: (isLive, cause) => isLive || (shown.length > 0 && interruptions.push(cause)),
       });
       await eventually("more tries at a socket", () => shown.length > 0 && sockets > 2);
       await client.put("n", 1);
       await eventually("the write", () => shown.at(-1) === 1);
-      assert.equal(interruptions, 0);
+      assert.deepEqual(interruptions, []);
     });
   }
 
@@ -158,13 +159,6 @@ describe("watches", { concurrency: true }, () => {
     assert.deepEqual(large.seen.told, ["bad_response", "end"]);
   });
 
-  test("over HTTP may be more than one request takes", async (t) => {
-    const client = await open(t, { WebSocket: FORBIDDEN });
-    let states = 0;
-    for (let count = 0; count < 10_001; count++) client.watch({ ids: ["n"] }, () => states++);
-    await eventually("all first states", () => states === 10_001);
-  });
-
   test("end when their token function hangs", async (t) => {
     const [client, { seen, options }] = [
       await open(t, { token: () => new Promise(() => {}), timeoutMs: 100 }),
@@ -188,4 +182,11 @@ describe("watches", { concurrency: true }, () => {
     const seq = (await client.read(["count"])).version("count");
     await eventually("the commit", () => current >= seq);
   });
+});
+
+test("watches over HTTP may be more than one request takes", async (t) => {
+  const client = await open(t, { WebSocket: FORBIDDEN });
+  let states = 0;
+  for (let count = 0; count < 10_001; count++) client.watch({ ids: ["n"] }, () => states++);
+  await eventually("all first states", () => states === 10_001);
 });

@@ -37,6 +37,7 @@ struct ProjectFile {
 #[serde(deny_unknown_fields, rename_all = "camelCase")]
 struct Entry {
     source: PathBuf,
+    #[serde(default, deserialize_with = "present")]
     config: Option<Box<RawValue>>,
     #[serde(default)]
     accept_from: Vec<String>,

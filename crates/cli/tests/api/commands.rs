@@ -260,6 +260,18 @@ fn a_command_whose_clock_is_behind_by_the_retention_writes_under_its_own_keys() 
 }
 
 #[test]
+fn a_projects_config_may_be_null() {
+    let shell = Shell::new();
+    shell.write("p.ts", source("on: { go: (ctx) => [ctx.config] }"));
+    shell.write(
+        "tidewell.json",
+        r#"{ "space": "s", "programs": { "p": { "source": "p.ts", "config": null } } }"#,
+    );
+    shell.prints("deploy");
+    assert_contains(shell.prints("post p/go"), "null");
+}
+
+#[test]
 fn a_project_that_names_a_program_twice_is_refused() {
     let shell = Shell::new();
     shell.write("p.ts", source(COUNTER));
