@@ -13,6 +13,6 @@ S and B have the same disks and messages in both. If they serve, the second run 
 
 **Fix.** `cluster resume` now ends the wait. Every commit needed two copies, so if only one member is named and all other stores answer, the best running log has them all. It takes the group over, and fences B. `status` advises `recover` if most of the control group is awaited.
 
-**Cost.** The seqs leap, as after any takeover. `status` still advises `resume` beside an empty or old survivor, and that refuses and names `recover`.
+**Cost.** The seqs leap, as after any takeover. `status` still advises `resume` beside an empty or old survivor, or for stores that were fenced before, and that refuses and names `recover`.
 
 **Tests.** `resuming_ends_the_wait_of_a_store_that_…`, `resuming_after_a_loss_of_power_needs_only_one_of_two_voters`, `known_issue_a_demoted_copy_and_one_of_two_voters_wait_for_the_operator`.

@@ -39,7 +39,10 @@ pub(crate) fn awaiting(atlas: &Atlas, question: &Question, stores: &[NodeId]) ->
 pub(crate) fn why_awaited(atlas: &Atlas, stores: &[NodeId]) -> String {
     let names = names(atlas, stores).join(",");
     let control = atlas.control();
-    let is_majority = 2 * control.iter().filter(|it| stores.contains(it)).count() > control.len();
+    // The map may have yet to hear of the takeover that fenced them.
+    let is_missed =
+        |member: &&NodeId| stores.contains(member) && atlas.fenced_stores().all(|it| it != **member);
+    let is_majority = 2 * control.iter().filter(is_missed).count() > control.len();
     let command = if is_majority { "recover --lost" } else { "resume --without" };
     format!(
         "the restarted stores wait for {names}, since one of their disks might be old: start it, or if it is gone \
