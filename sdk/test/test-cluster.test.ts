@@ -273,3 +273,25 @@ test("after a deletion, a new client is for the next tenant, which gets the prog
   assert.deepEqual([await notes(), (await next.call("about")).config], [[["next", 0]], 7]);
   await assert.rejects(client.get("notes"), /tenant/);
 });
+
+test("only a space that has a client runs the programs, whatever its name", async (t) => {
+  const { cluster, notes } = await start(t, { programs: { office: new URL("office.ts", import.meta.url) } });
+  await cluster.advance(3 * DAY);
+  assert.notDeepEqual(await notes(), []);
+  assert.deepEqual(await notes("test"), []);
+  await cluster.advance(3 * DAY);
+  assert.notDeepEqual(await notes("test"), []);
+});
+
+test("a send reaches a space whose first client has just been made", async (t) => {
+  const secrets = Object.fromEntries(
+    Array.from({ length: 20 }, (_, at) => [`s${at}`, "a long enough value"]),
+  );
+  const { cluster, relay, notes } = await start(t, { secrets });
+  for (const space of ["b", "c", "d", "e"]) {
+    cluster.client(space);
+    await relay.call("pass", [{ note: "there", space }]);
+    await cluster.advance(0);
+    assert.deepEqual(await notes(space), [["there", 0]]);
+  }
+});

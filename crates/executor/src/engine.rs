@@ -3,11 +3,15 @@
 //! Room for paused runs is short, so a blocked one may be dropped to let another start; its job finds
 //! out when it wants to resume, and starts again. The run that has done least goes first. A run that
 //! was only preempted is never dropped, since long runs could then keep each other from ever ending.
+//! While those take all the room, spaces wait for it in a line.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
+use tidewell_model::Millis;
 use tidewell_model::run::Runner;
+
+use crate::context::SpaceId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RunKey {
@@ -20,17 +24,23 @@ const PREEMPTED: u64 = u64::MAX;
 /// So beyond a few, a run that has read little is not kept.
 const FEW_RUNS: usize = 48;
 const SHORT_RUN: u64 = 64;
+/// How long free room is kept for a space that may no longer want it.
+const OFFER_LASTS: Millis = 100;
 
 pub struct Engine<R: Runner> {
     // Declared first, so that paused runs end before their runner does.
     paused: BTreeMap<RunKey, R::Paused>,
     pub runner: R,
     next_number: u64,
+    /// The spaces that wait for room, and when each last asked.
+    line: VecDeque<(SpaceId, Millis)>,
+    /// Since when room has been free for the first of them.
+    offered_at: Option<Millis>,
 }
 
 impl<R: Runner> Engine<R> {
     pub fn new(runner: R) -> Self {
-        Self { paused: BTreeMap::new(), runner, next_number: 0 }
+        Self { paused: BTreeMap::new(), runner, next_number: 0, line: VecDeque::new(), offered_at: None }
     }
 
     /// The run may have grown since it started, so others may have to go for it.
@@ -58,8 +68,28 @@ impl<R: Runner> Engine<R> {
         self.paused.remove(&key)
     }
 
+    /// Whether the space may start a run that can be paused. If not, one that `waits` keeps its place in the line.
+    pub fn take_room(&mut self, space: SpaceId, waits: bool, now: Millis) -> bool {
+        let is_free = self.make_room();
+        self.offered_at = (is_free && !self.line.is_empty()).then(|| self.offered_at.unwrap_or(now));
+        if let Some(since) = self.offered_at.take_if(|since| now >= *since + OFFER_LASTS) {
+            self.line.retain(|(waiter, asked_at)| *waiter == space || *asked_at > since);
+        }
+        let gets_it = is_free && self.line.front().is_none_or(|(first, _)| *first == space);
+        if waits && gets_it {
+            self.line.pop_front();
+            self.offered_at = None;
+        } else if waits {
+            match self.line.iter_mut().find(|(waiter, _)| *waiter == space) {
+                Some((_, asked_at)) => *asked_at = now,
+                None => self.line.push_back((space, now)),
+            }
+        }
+        gets_it
+    }
+
     /// False if preempted runs take up all the room.
-    pub fn make_room(&mut self) -> bool {
+    fn make_room(&mut self) -> bool {
         while !self.runner.has_room() {
             match self.paused.first_entry() {
                 Some(cheapest) if cheapest.key().work_done != PREEMPTED => drop(cheapest.remove()),

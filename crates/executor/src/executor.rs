@@ -145,10 +145,14 @@ impl<R: Runner> Executor<R> {
         self.wake(done.sender, |space, cx| space.on_errand(cx, done));
     }
 
-    /// For a node that is about to stop.
+    /// For a node that is about to stop. A space waits for its last report, which too many later ones would outdate.
     pub fn report_usage(&mut self) {
-        for &id in &self.round {
-            self.slots.entry(id).and_modify(|slot| slot.space.report_usage(&mut self.cx));
+        let reports = self.cx.caller.unanswered().filter(|(_, (id, _))| *id == NO_SPACE);
+        let waiting = HashSet::from_iter(reports.map(|(space, _)| space.clone()));
+        for id in &self.round {
+            if let Some(slot) = self.slots.get_mut(id).filter(|slot| !waiting.contains(slot.space.name())) {
+                slot.space.report_usage(&mut self.cx);
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import { Client } from "../client.js";
 import { TidewellError } from "../errors.js";
 import { stringify } from "../json.js";
 import { checkedName } from "../names.js";
+import { defaults } from "../platform.js";
 import type { Right } from "../server.js";
 import { Engine } from "./engine.js";
 import { type Failure, Inspector, type LogLine, type Progress } from "./inspector.js";
@@ -83,7 +84,13 @@ class TestCluster {
     );
     // The client's first call reports it.
     token.catch(() => {});
-    const client = new Client({ url: this.url, space, token: () => token });
+    const fetch = defaults.fetch();
+    const client = new Client({
+      url: this.url,
+      space,
+      token: () => token,
+      fetch: (...request) => this.#deploysEnded().then(() => fetch(...request)),
+    });
     this.#clients.push(client);
     return client;
   }
@@ -115,6 +122,7 @@ class TestCluster {
     const address = [space, ...hook.split("/")].map((name) => checkedName(name));
     if (address.length !== 3) throw new TypeError(`the hook "${hook}" must be given as "program/stream"`);
     await this.#open(space);
+    await this.#deploysEnded();
     const text = typeof body === "string" ? body : stringify(body);
     return this.#engine.ask({ deliver: { address, body: text, id, headers } });
   }
@@ -152,6 +160,11 @@ class TestCluster {
     const deployed = this.#deploys.get(checkedName(space))?.then(open) ?? open();
     this.#deploys.set(space, deployed);
     return deployed;
+  }
+
+  /** A call may send to any space that has a client. That client reports a deploy that has failed. */
+  #deploysEnded(): Promise<unknown> {
+    return Promise.allSettled(this.#deploys.values());
   }
 
   async #move(ms: number, timeoutMs: number): Promise<void> {

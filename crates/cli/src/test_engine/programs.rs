@@ -24,12 +24,15 @@ pub struct Programs {
     common: Project,
     /// What each was sent as, so that none is bundled twice.
     sources: BTreeMap<(Name, Name), String>,
+    /// Those that stay deployed from the start.
+    installed: BTreeSet<(Name, Name)>,
     secrets: BTreeMap<String, String>,
 }
 
 impl Programs {
     /// Does what `tidewell deploy` would, so a mistake in any program shows at the start.
     pub fn deploy(client: &Client, Setup { project, secrets }: Setup) -> Result<Self> {
+        let names_no_space = project.is_some();
         let project = match project {
             Some(text) => Project::parse(text.get(), "the option `programs`")?,
             None => Project::find()?.with_context(|| {
@@ -42,8 +45,17 @@ impl Programs {
             let source = source.with_context(|| format!("cannot deploy the program {}", program.name))?;
             sources.insert((program.space, program.name), source);
         }
-        let programs = Self { common: project.without_other_spaces(), sources, secrets };
-        let spaces = BTreeSet::from_iter(programs.sources.keys().map(|(space, _)| space));
+        let (common, mut installed) =
+            (project.without_other_spaces(), BTreeSet::from_iter(sources.keys().cloned()));
+        if names_no_space {
+            for Program { space, name, .. } in common.programs(&common.space)? {
+                let removal = Request::new(Method::DELETE, format!("/v1/spaces/{space}/programs/{name}"));
+                client.call(&removal.key(fresh_key()))?;
+                installed.remove(&(space, name));
+            }
+        }
+        let programs = Self { common, sources, installed, secrets };
+        let spaces = BTreeSet::from_iter(programs.installed.iter().map(|(space, _)| space));
         spaces.into_iter().try_for_each(|space| programs.set_secrets(client, space))?;
         Ok(programs)
     }
@@ -52,7 +64,7 @@ impl Programs {
     pub fn open(&self, client: &Client, space: &Name, tenant: Tenant) -> Result<()> {
         self.set_secrets(client, space)?;
         for program in self.common.programs(space)?.into_iter().map(outright) {
-            if tenant != 0 || !self.sources.contains_key(&(space.clone(), program.name.clone())) {
+            if tenant != 0 || !self.installed.contains(&(space.clone(), program.name.clone())) {
                 program.send(client, &self.sources[&(self.common.space.clone(), program.name.clone())])?;
             }
         }

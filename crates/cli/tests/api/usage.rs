@@ -110,3 +110,12 @@ fn usage_needs_its_right_and_names_a_wrong_parameter() {
     }
     assert_contains(stderr(&space.command(&["usage", "--from", "May"]).output().unwrap()), "2027-01-31");
 }
+
+#[test]
+fn a_run_that_reads_too_much_is_charged_its_time() {
+    let read = "(ctx) { ctx.getMany(Array.from({ length: 100_001 }, (_, n) => 'd' + n)); }";
+    let space = Space::running(&format!("on: {{ read{read} }}"));
+    assert_contains(space.send("POST programs/p/streams/read?wait=90", "").is(422).to_string(), "100000");
+    let found = wait_for(&space, "usage?by=program", "failed", json!([1]));
+    assert!(found[0]["cpuMs"].as_f64() > Some(0.0), "{found}");
+}

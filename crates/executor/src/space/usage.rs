@@ -90,11 +90,14 @@ fn merge(item: &Item, earlier: &mut Item, committed: Seq) -> bool {
 
 impl Space {
     fn count(&mut self, cx: &Context, program: Name, counts: Counts, rests_on: Seq) {
+        self.count_item(cx, Item { program, counts, rests_on, query_failed_at: 0 });
+    }
+
+    pub(super) fn count_item(&mut self, cx: &Context, item: Item) {
         if self.tally.due_at.is_none() {
             self.tally.begin(cx, &self.name);
         }
-        let query_failed_at = if counts.failed_queries > 0 { rests_on } else { 0 };
-        self.tally.add(Item { program, counts, rests_on, query_failed_at }, self.committer.committed());
+        self.tally.add(item, self.committer.committed());
     }
 
     pub fn count_cpu(&mut self, cx: &Context, program: Name, cpu: Duration) {
@@ -140,25 +143,6 @@ impl Space {
         }
     }
 
-    pub(super) fn count_query(
-        &mut self,
-        cx: &Context,
-        program: &Name,
-        answer: &Result<Docs, ApiError>,
-        seq: Seq,
-    ) {
-        let has_failed = match answer {
-            Err(error) if error.code == ErrorCode::NotFound || error.code.is_retryable() => return,
-            Err(_) => true,
-            Ok(Docs { docs, .. }) => docs
-                .iter()
-                .filter_map(|(_, found)| found.as_ref()?.value.as_ref().err())
-                .any(|error| error.code != EventErrorCode::Rejected),
-        };
-        let counts = Counts { queries: 1, failed_queries: has_failed.into(), ..Counts::default() };
-        self.count(cx, program.clone(), counts, seq);
-    }
-
     pub(super) fn report_usage_if_old(&mut self, cx: &mut Context) {
         let (mono, wall) = self.tally.alone_at;
         match mono.saturating_sub(cx.now).min(wall.saturating_sub(cx.wall)) {
@@ -179,4 +163,23 @@ impl Space {
         let request = Request::ReportUsage(Arc::new(report));
         cx.call(self.name.clone(), request, cx.now + REPORT_PATIENCE, (NO_SPACE, Purpose::Report));
     }
+}
+
+/// It counts only once the answer leaves, since one that its lease does not let out is asked for again.
+pub(super) fn of_query(program: &Name, answer: &Result<Docs, ApiError>, seq: Seq) -> Option<Item> {
+    let has_failed = match answer {
+        Err(error) if error.code == ErrorCode::NotFound || error.code.is_retryable() => return None,
+        Err(_) => true,
+        Ok(Docs { docs, .. }) => docs
+            .iter()
+            .filter_map(|(_, found)| found.as_ref()?.value.as_ref().err())
+            .any(|error| error.code != EventErrorCode::Rejected),
+    };
+    let counts = Counts { queries: 1, failed_queries: has_failed.into(), ..Counts::default() };
+    Some(Item {
+        program: program.clone(),
+        counts,
+        rests_on: seq,
+        query_failed_at: if has_failed { seq } else { 0 },
+    })
 }

@@ -256,3 +256,54 @@ fn a_space_with_a_backlog_keeps_the_thread_for_the_values_that_its_events_wait_f
     assert!(started[..20].iter().all(|run| run.contains("busy")), "{started:?}");
     world.finish();
 }
+
+#[test]
+fn a_program_gets_its_turn_beside_programs_whose_handlers_load() {
+    let mut world = World::new(Setup::default());
+    let programs = Vec::from_iter((0..60).map(|number| format!("p{number}")));
+    programs.iter().for_each(|program| world.deploy_plain(&[program]));
+    world.deploy_plain(&["idle"]);
+    world.setup.steps_per_ms = 0;
+    for round in 0..100 {
+        programs.iter().for_each(|it| _ = world.post(it, vec![get(&format!("{round}{it}"))]));
+    }
+    world.setup.steps_per_ms = 1;
+    world.run_for(200);
+    world.take_started();
+    world.run("idle", vec![]);
+    let ahead = world.take_started().iter().position(|run| run == "idle").unwrap();
+    assert!(ahead < 10 * programs.len(), "{ahead} runs went first");
+    world.finish();
+}
+
+#[test]
+fn a_quiet_space_gets_room_for_a_long_run_beside_spaces_with_backlogs_of_them() {
+    let mut world = World::new(Setup { room: 1, steps_per_ms: 1, ..Setup::default() });
+    world.nodes[1].draining = true;
+    world.run_for(1_000);
+    let busy = Vec::from_iter((0..5).map(|number| format!("s{number}:busy")));
+    busy.iter().for_each(|program| world.deploy_plain(&[program]));
+    world.deploy_plain(&["quiet"]);
+    for _ in 0..50 {
+        busy.iter().for_each(|program| _ = world.post(program, vec![Op::Spin(15)]));
+    }
+    world.run_for(200);
+    world.take_started();
+    world.run("quiet", vec![Op::Spin(15)]);
+    let ahead = world.take_started().len();
+    assert!(ahead < 6 * busy.len(), "{ahead} runs began first");
+    world.finish();
+}
+
+#[test]
+#[should_panic(expected = "known issue: the other program waits")]
+fn known_issue_one_programs_slow_loads_can_take_all_of_its_spaces_places() {
+    let mut world = World::default();
+    world.deploy_plain(&["report", "chat"]);
+    world.fault("slow/", LoadFault::Delay(60_000));
+    world.post("report", vec![Op::Many((0..2_000).map(|n| id(&format!("slow/{n}"))).collect())]);
+    world.run_for(500);
+    let event = world.post("chat", vec![get("quick")]);
+    world.run_for(5_000);
+    assert!(world.is_done(&event), "known issue: the other program waits");
+}

@@ -234,3 +234,18 @@ fn events_that_multiply_through_timers_keep_the_logs_queue_short_too() {
     assert_eq!(world.value("leaves"), 8_000);
     world.finish();
 }
+
+#[test]
+#[should_panic(expected = "known issue: a single send fails")]
+fn known_issue_a_holder_that_finds_the_outbox_full_fails_a_modest_sender() {
+    let mut world = World::default();
+    world.deploy_plain(&["p", "q", "away:p"]);
+    world.filter = Box::new(|message| {
+        if let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = message {
+            reply.outbox_rows += limits::OUTBOX_ROWS;
+        }
+        Some(0)
+    });
+    let event = world.post("q", vec![world.send_op("away:p", vec![])]);
+    assert!(world.outcome(&event).is_ok(), "known issue: a single send fails");
+}

@@ -22,6 +22,12 @@ impl EventError {
         Self { code, message: message.into(), stack: None, reason: None, data: None }
     }
 
+    pub fn byte_len(&self) -> usize {
+        let texts = [Some(self.message.as_str()), self.stack.as_deref(), self.reason.as_deref()];
+        texts.into_iter().flatten().map(str::len).sum::<usize>()
+            + self.data.as_ref().map_or(0, Json::byte_len)
+    }
+
     /// The error as clients and programs see it.
     pub fn to_json(&self) -> Json {
         #[derive(Serialize)]

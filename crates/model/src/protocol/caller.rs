@@ -147,6 +147,14 @@ impl<T> Caller<T> {
         self.round_trip.lateness(now)
     }
 
+    /// The calls to spaces that have yet to end.
+    pub fn unanswered(&self) -> impl Iterator<Item = (&Name, &T)> {
+        self.pending.values().filter_map(|pending| match &pending.call {
+            Call::Space(space, _) | Call::Issued(space, _, _) => Some((space, &pending.token)),
+            _ => None,
+        })
+    }
+
     pub fn in_flight(&self) -> usize {
         self.pending.len()
     }

@@ -159,7 +159,7 @@ impl OutboxRow {
                 letter.payload.byte_len() + letter.reply_to.as_ref().map_or(0, context)
             }
             Parcel::Reply { reply_to, outcome, .. } => {
-                context(reply_to) + outcome.as_ref().map_or_else(|error| error.message.len(), Json::byte_len)
+                context(reply_to) + outcome.as_ref().map_or_else(|error| error.byte_len(), Json::byte_len)
             }
             Parcel::Missed { .. } | Parcel::Inquiry | Parcel::Farewell(_) => 0,
         };

@@ -101,3 +101,33 @@ fn only_a_large_commit_is_refused_for_the_triggers_of_confined_programs() {
     world.ok("a", deletion(4));
     assert_eq!((world.status("a").pending_events, world.failures("a").len()), (80, 0));
 }
+
+#[test]
+fn ids_do_not_make_a_commit_too_large_for_the_triggers_of_confined_programs() {
+    let world = &mut World::with_executors(Mode::Warm, 1);
+    for number in 0..20 {
+        let mut request = deploy(&format!("p{number}"), code("audit", &[], &["doc/"]));
+        if let Request::Deploy { bounds, .. } = &mut request {
+            bounds.can = Some(Some(Can::parse(&["read"]).unwrap()));
+        }
+        world.ok("a", request);
+    }
+    let docs = Vec::from_iter((0..4_096).map(|number| format!("doc/{number:0500}")));
+    let value = format!("{:?}", "x".repeat(1_022));
+    world.ok("a", Request::Commit(commit(&Vec::from_iter(docs.iter().map(|doc| (&**doc, Some(&*value)))))));
+}
+
+#[test]
+fn a_program_is_not_refused_for_effects_that_have_arrived() {
+    let world = &mut with_two_programs();
+    world.install("c");
+    while world.status("a").pending_effects < limits::OUTBOX_ROWS_FOR_POSTS {
+        world.emit("a", vec![send("b", letter("p", "1")); 10_000]);
+    }
+    for round in 0..26 {
+        world.put("a", "q", &round.to_string());
+        world.handle_next("a", Ok(json("1")), vec![send("c", letter("p", "1")); 10_000]);
+        world.drain("a", "c");
+    }
+    assert!(takes(world, "q") && !takes(world, "p"));
+}

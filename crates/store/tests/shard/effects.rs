@@ -274,3 +274,19 @@ fn an_undeliverable_effect_keeps_its_id_through_every_retry() {
         });
     }
 }
+
+#[test]
+fn a_rejection_weighs_as_much_in_a_delivery_as_a_result_of_its_size() {
+    with_two_spaces(|world| {
+        let data = json(&format!("{:?}", "x".repeat(200_000)));
+        let mut rejection = failed(EventErrorCode::Rejected);
+        rejection.as_mut().unwrap_err().data = Some(data.clone());
+        world.emit("a", vec![send("b", asking("p")); 2]);
+        world.drain("a", "b");
+        for outcome in [Ok(data), rejection] {
+            world.handle_next("b", outcome, vec![]);
+        }
+        let replies = world.outbox("b", "a");
+        assert!(replies[1].weight() >= replies[0].weight());
+    });
+}

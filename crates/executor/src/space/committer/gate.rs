@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use tidewell_model::message::CallId;
 use tidewell_model::request::{Docs, Refusal, Request, Response};
 use tidewell_model::subscription::QueryResult;
+use tidewell_model::usage::Item;
 use tidewell_model::{ApiError, NodeId, Seq, mark};
 
 use crate::context::{Context, Purpose};
@@ -15,8 +16,8 @@ use crate::space::queries::TopicId;
 use crate::space::{Committer, Space};
 
 pub enum Output {
-    Answer { asker: NodeId, call: CallId, docs: Result<Docs, ApiError> },
-    Result { topic: TopicId, result: QueryResult, is_personal: bool },
+    Answer { asker: NodeId, call: CallId, docs: Result<Docs, ApiError>, usage: Option<Item> },
+    Result { topic: TopicId, result: QueryResult, is_personal: bool, usage: Option<Item> },
 }
 
 #[derive(Default)]
@@ -98,13 +99,15 @@ impl Space {
         }
     }
 
-    fn let_out(&mut self, cx: &mut Context, output: Output) {
+    fn let_out(&mut self, cx: &mut Context, mut output: Output) {
+        let (Output::Answer { usage, .. } | Output::Result { usage, .. }) = &mut output;
+        usage.take().into_iter().for_each(|item| self.count_item(cx, item));
         match output {
-            Output::Answer { asker, call, docs } => {
+            Output::Answer { asker, call, docs, .. } => {
                 self.queries.on_answered();
                 cx.reply(asker, call, docs.map(Response::Docs).map_err(Refusal::from));
             }
-            Output::Result { topic, result, is_personal } => {
+            Output::Result { topic, result, is_personal, .. } => {
                 self.queries.publish(cx.now, topic, result, is_personal)
             }
         }

@@ -177,7 +177,7 @@ impl Space {
         self.disturb_all(changed, Cause::Run { hops });
         footprint.cells().iter().take(CELLS_IN_A_TRAIL).for_each(|&ix| self.view.cache.leave_trail(ix));
         self.scheduler.charge_to_portion(&mut self.view, cx, &event, handled.effects.len() + writes.len());
-        self.scheduler.note_own_sends(&self.name, &event, &handled.effects, cx.now);
+        self.scheduler.note_own_sends(&self.name, &event, &handled.effects);
         self.scheduler.queue.on_finished(
             &event.program,
             (job.has_waited || has_run_long).then_some(cx.now),

@@ -102,7 +102,7 @@ impl Space {
             {
                 mark!("a settled space repeats a result that stands");
                 let docs = docs_of(&call, self.view.seq(), Some(outcome));
-                self.answer_topic(cx, topic, Ok(docs), has_read_user);
+                self.answer_topic(cx, topic, Ok(docs), has_read_user, false);
             } else {
                 let listings = self.queries.standing.take_listings(topic);
                 self.queries.standing.take(&mut self.view.cache, topic);
@@ -167,7 +167,7 @@ impl Space {
                         }
                         kept
                     };
-                    self.answer_topic(cx, topic, kept.map(|()| docs), has_read_user);
+                    self.answer_topic(cx, topic, kept.map(|()| docs), has_read_user, true);
                 }
             }
         }

@@ -34,11 +34,11 @@ use crate::cache::span::Span;
 use crate::cache::{CellIx, Edge, JobId, Value};
 use crate::context::Context;
 use crate::size::{MIB, Size};
-use crate::space::Space;
 use crate::space::committer::footprint::{Footprint, Touched};
 use crate::space::committer::gate::Output;
 use crate::space::scheduler::host::RunHost;
 use crate::space::scheduler::job::{Losses, Task, Wait};
+use crate::space::{Space, usage};
 use line::QueryLine;
 pub use topics::TopicId;
 use watched::{Checks, Watch};
@@ -128,6 +128,7 @@ impl Queries {
 
 impl Space {
     pub(super) fn finish_query(&mut self, cx: &mut Context, id: JobId, outcome: DerivedValue) {
+        self.scheduler[id].watch_mut().into_iter().for_each(|watch| watch.has_run = true);
         let is_call = matches!(&self.scheduler[id].task, Task::Answer(query) if matches!(query.selection, Selection::Query(_)));
         match outcome {
             // What sent it to that load may no longer be so.
@@ -360,13 +361,13 @@ impl Space {
     fn answer(&mut self, cx: &mut Context, query: &Query, docs: Result<Docs, ApiError>, has_read_user: bool) {
         let (asker, call) = match query.asker {
             Asker::Client(asker, call) => (asker, call),
-            Asker::Topic(Watch { topic, .. }) => return self.answer_topic(cx, topic, docs, has_read_user),
+            Asker::Topic(Watch { topic, has_run, .. }) => {
+                return self.answer_topic(cx, topic, docs, has_read_user, has_run);
+            }
         };
         let seq = docs.as_ref().map_or(self.view.seq(), |docs| docs.seq);
-        if let Some(program) = query.program() {
-            self.count_query(cx, program, &docs, seq);
-        }
-        self.pass_gate(cx, seq, Output::Answer { asker, call, docs });
+        let usage = query.program().and_then(|program| usage::of_query(program, &docs, seq));
+        self.pass_gate(cx, seq, Output::Answer { asker, call, docs, usage });
     }
 
     fn answer_topic(
@@ -375,15 +376,21 @@ impl Space {
         topic: TopicId,
         docs: Result<Docs, ApiError>,
         has_read_user: bool,
+        has_run: bool,
     ) {
         let seq = docs.as_ref().map_or(self.view.seq(), |docs| docs.seq);
-        self.count_query(cx, &self.queries.topics.call_of(topic).program.clone(), &docs, seq);
+        let usage = usage::of_query(&self.queries.topics.call_of(topic).program, &docs, seq)
+            .filter(|_| has_run || docs.is_err());
         self.queries.topics.on_answered(topic);
         self.queries.checks.has_failure |= docs.is_err();
         // A refusal may rest on attempts that have been thrown away.
         let is_personal = has_read_user || docs.is_err();
         let outcome = docs.map(|mut it| it.docs.remove(0).1.expect("a call has an outcome").value);
-        self.pass_gate(cx, seq, Output::Result { topic, result: QueryResult { seq, outcome }, is_personal });
+        self.pass_gate(
+            cx,
+            seq,
+            Output::Result { topic, result: QueryResult { seq, outcome }, is_personal, usage },
+        );
     }
 
     fn refuse(&mut self, cx: &mut Context, query: &Query, error: ApiError) {

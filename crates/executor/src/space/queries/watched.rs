@@ -33,6 +33,8 @@ pub struct Watch {
     pub began_at: Millis,
     pub steps: u32,
     pub is_favoured: bool,
+    /// Otherwise it only confirms its topic's last result.
+    pub has_run: bool,
 }
 
 /// A value or an index that cannot catch up changes nothing, so its watchers would never hear of that by themselves.
@@ -195,7 +197,8 @@ impl Space {
         self.send_topics_away(cx, runner);
         while let Some((_, line)) = self.next_at_home(cx).filter(|(at, _)| *at <= cx.now) {
             let Some((topic, call, min_seq)) = self.take_due_topic(line, cx.now) else { continue };
-            let asker = Asker::Topic(Watch { topic, began_at: cx.now, steps: 0, is_favoured: false });
+            let asker =
+                Asker::Topic(Watch { topic, began_at: cx.now, steps: 0, is_favoured: false, has_run: false });
             let selection = Selection::Query(Box::new(call));
             let query = Query { asker, min_seq, selection, deadline: cx.now + PATIENCE };
             if min_seq > self.view.seq() {

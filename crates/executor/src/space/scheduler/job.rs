@@ -160,6 +160,8 @@ pub struct Job {
     pub slices: u64,
     /// That of its run, once that has ended, if the runner can tell.
     pub run_cpu: Duration,
+    /// That of its run up to the last pause, unless the run has ended since.
+    pub unfinished_cpu: Option<Duration>,
     /// It, or one that it has waited for, has taken more than one slice or batch.
     pub is_long: bool,
     /// What must be up to date, in this order, before the run goes on.
@@ -235,6 +237,7 @@ impl Scheduler {
             paused: None,
             slices: 0,
             run_cpu: Duration::ZERO,
+            unfinished_cpu: None,
             is_long: false,
             needs: VecDeque::new(),
             verifying: false,

@@ -32,6 +32,8 @@ const FETCH_LIMIT: u64 = 1024;
 const QUANTUM: Duration = Duration::from_micros(200);
 /// A run that takes longer pays for the rest in the line of `long` handlers.
 const MOST_TURNS_OWED: u32 = 32;
+/// How many more events a turn may take, each after one that has waited for loads.
+const FOLLOW_UPS: u8 = 3;
 
 struct Queued {
     seq: Seq,
@@ -55,6 +57,8 @@ struct ProgramLine {
     /// It is in `Queue::turns`.
     listed: bool,
     turns_owed: u32,
+    /// The events that it has started since its last turn.
+    follow_ups: u8,
     /// When it last waited for a load or for a long run of its own, which is not waiting for the thread.
     parked_until: Millis,
     /// How long it has waited for loads in all.
@@ -221,13 +225,19 @@ impl Queue {
             let program = self.turns.pop_front()?;
             let line = self.lines.get_mut(&program)?;
             if line.turns_owed == 0 || self.turns.is_empty() {
-                line.listed = false;
+                (line.listed, line.follow_ups) = (false, 0);
                 return self.next_of(&program, arrival);
             }
             mark!("a program with costly runs sits a turn out");
             line.turns_owed -= 1;
             self.turns.push_back(program);
         }
+    }
+
+    /// What the program needs to go on with its last turn, unless that is used up.
+    pub fn follow_up(&mut self, program: &Name, arrival: Arrival) -> Option<Next> {
+        self.lines.get_mut(program).filter(|line| line.follow_ups < FOLLOW_UPS)?.follow_ups += 1;
+        self.next_of(program, arrival)
     }
 
     pub fn next_of(&mut self, program: &Name, Arrival { now, frugal }: Arrival) -> Option<Next> {

@@ -197,7 +197,7 @@ impl Space {
         }
         let Some(code) = self.prepare(cx, &engine.runner, id, hash) else { return Progress::Little };
         // Most runs end within one slice and need no room, so long ones must not keep them from trying.
-        let has_room = engine.make_room();
+        let has_room = engine.take_room(self.id, self.scheduler[id].slices > 0, cx.now);
         if !has_room && self.scheduler[id].slices > 0 {
             mark!("there is no room to start a run");
             self.scheduler[id].slices +=
@@ -326,6 +326,8 @@ impl Space {
         step: Step<R::Paused>,
         lacks: Lacks,
     ) -> Progress {
+        self.scheduler[id].unfinished_cpu =
+            (!matches!(step, Step::Finished(_))).then(|| engine.runner.last_run_cpu());
         match step {
             Step::Finished(output) => {
                 let is_handler = matches!(self.scheduler[id].task, Task::Handle(_));

@@ -410,12 +410,12 @@ impl Space {
             || self.graph.followers().has_a_value_to_catch && !self.turn_awaits_a_handler()
     }
 
-    /// A program that has waited for loads gets its next turn at once, while what it loaded is still cached.
+    /// A program that has waited for loads starts its next few events at once, while what it loaded is still cached.
     pub(in crate::space) fn follow_up(&mut self, cx: &mut Context, program: &Name) {
         // Direct writes are held until no run is ready.
         if !self.committer.contention().wants_or_holds_turn() {
             let (next, waiting) =
-                (self.scheduler.queue.next_of(program, arrival(cx)), self.scheduler.ready_writers.len());
+                (self.scheduler.queue.follow_up(program, arrival(cx)), self.scheduler.ready_writers.len());
             self.scheduler.start_handler(&mut self.view, cx, next, Losses::default());
             self.scheduler.ready_writers.rotate_right(self.scheduler.ready_writers.len() - waiting);
         }

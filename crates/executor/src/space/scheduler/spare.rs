@@ -22,7 +22,7 @@ const AGEING: Millis = 500;
 /// In runs, and their writes and effects.
 const LEAST_WINDOW: usize = 256;
 const MOST_WINDOW: usize = 8_192;
-/// With more of its own sends on their way than this, and than the last portion made, it waits for further commits, unless none has arrived for this long.
+/// With more of its own sends on their way than this, and than the last portion made, it waits for further commits, unless they have become no fewer for this long.
 const OWN_SENDS: usize = 256;
 const OWN_SENDS_PATIENCE: Millis = 250;
 
@@ -64,8 +64,10 @@ pub struct Portion {
     spent_at: Option<Seq>,
     /// The seq that it ends at, and since when its commit is awaited.
     awaited: Option<(Seq, Millis)>,
-    /// About how many of its sends to its own space have yet to arrive, and when that last changed.
-    own_sends: (usize, Millis),
+    /// About how many of its sends to its own space have yet to arrive. Those that were withdrawn or have bounced never do.
+    own_sends: usize,
+    /// The fewest of them during the present wait, and since when.
+    fewest_sends: Option<(usize, Millis)>,
 }
 
 /// Sends that are on their way may take a backlog past its limit, so they must be few beside that.
@@ -92,19 +94,19 @@ impl Scheduler {
         }
     }
 
-    pub fn note_own_sends(&mut self, space: &Name, event: &Event, effects: &[Effect], now: Millis) {
+    pub fn note_own_sends(&mut self, space: &Name, event: &Event, effects: &[Effect]) {
         if self.portion.is_in_use || event.hops.is_far() {
             let is_own =
                 |it: &&Effect| matches!(it, Effect::Send { target, delay_ms: 0, .. } if target == space);
-            self.portion.own_sends = (self.portion.own_sends.0 + effects.iter().filter(is_own).count(), now);
+            self.portion.own_sends += effects.iter().filter(is_own).count();
         }
     }
 
-    pub fn note_arrival(&mut self, own_space: &Name, event: &Event, now: Millis) {
-        if self.portion.own_sends.0 > 0
+    pub fn note_arrival(&mut self, own_space: &Name, event: &Event) {
+        if self.portion.own_sends > 0
             && matches!(&event.source, Source::Effect { space, .. } if space == own_space)
         {
-            self.portion.own_sends = (self.portion.own_sends.0 - 1, now);
+            self.portion.own_sends -= 1;
         }
     }
 
@@ -114,11 +116,14 @@ impl Scheduler {
             if spent > 0 {
                 cx.window.on_commit(asked_at, cx.now);
             }
-            let (sends, changed_at) = self.portion.own_sends;
-            if cx.now >= changed_at + OWN_SENDS_PATIENCE {
-                self.portion.own_sends.0 = 0;
+            let sends = self.portion.own_sends;
+            let earlier = self.portion.fewest_sends.take().filter(|(fewest, _)| *fewest <= sends);
+            let (fewest, since) = earlier.unwrap_or((sends, cx.now));
+            if cx.now >= since + OWN_SENDS_PATIENCE {
+                self.portion.own_sends = 0;
             } else if sends > OWN_SENDS.min(largest_portion(cx)).max(spent) {
                 mark!("a backlog waits for its own sends to arrive");
+                self.portion.fewest_sends = Some((fewest, since));
                 return;
             }
             self.portion.spent_at = None;

@@ -40,6 +40,10 @@ impl Space {
         if self.scheduler[owner].attempt.evaluated_stale {
             self.start_again_and_wait(id);
         } else {
+            if let Some(cpu) = self.scheduler[owner].unfinished_cpu.take() {
+                self.scheduler[owner].run_cpu = cpu;
+                self.count_cpu_of(cx, owner);
+            }
             self.finish(cx, owner, failed(error));
         }
     }

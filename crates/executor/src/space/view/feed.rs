@@ -121,7 +121,7 @@ impl Space {
         for item in items {
             match item {
                 FeedItem::Event(event) => {
-                    self.scheduler.note_arrival(&self.name, &event, cx.now);
+                    self.scheduler.note_arrival(&self.name, &event);
                     self.scheduler.queue.on_feed(event, arrival(cx));
                 }
                 FeedItem::Change(change) if change.seq > applied => self.apply_change(cx, change),

@@ -74,6 +74,8 @@ fn audience<'a>(triggers: impl Iterator<Item = &'a (Text, Name)>) -> Audience {
 /// The triggers that one change fires.
 struct Firing {
     change: ValueChange,
+    /// Of the value before and after.
+    changed_bytes: usize,
     /// Each prefix, and its program, that its own commit tells.
     triggers: Vec<(Text, Name)>,
     /// It has others, which are told later.
@@ -247,7 +249,7 @@ impl Edit<'_> {
     /// Adds a firing, and says whether all are still within the limit.
     fn fits(&self, firing: Option<Firing>, firings: &mut Firings) -> bool {
         if let Some(mut firing) = firing {
-            firings.changed_bytes += firing.change.payload.byte_len();
+            firings.changed_bytes += firing.changed_bytes;
             firing.leave_out(&mut firings.left_out);
             firings.weight += firing.weight(self.space(), audience(firing.triggers.iter()));
             firings.fired.push(firing);
@@ -286,7 +288,14 @@ impl Edit<'_> {
             is_initial: is_initial && old.is_none(),
         };
         let triggers: Vec<_> = matching.filter(|(_, program)| !change.spares(program)).cloned().collect();
-        Ok((!triggers.is_empty()).then_some(Firing { change, triggers, is_deferred: false, writer: None }))
+        let changed_bytes = before.into_iter().chain(after).map(Json::byte_len).sum();
+        Ok((!triggers.is_empty()).then_some(Firing {
+            change,
+            changed_bytes,
+            triggers,
+            is_deferred: false,
+            writer: None,
+        }))
     }
 
     pub(in crate::rules) fn fire(&mut self, mut firings: Firings) -> Result<()> {

@@ -162,9 +162,7 @@ impl Edit<'_> {
             tally.take_if(|tally| tally.is_old(now));
             return false;
         }
-        let tally = tally.get_or_insert_default();
-        tally.count_on(self.stored, self.header.outbox_rows, now);
-        tally.blames(programs)
+        tally.get_or_insert_default().blames(programs, self.stored, &self.header, now)
     }
 
     /// Refuses a client's request for events of these programs, if the backlog of any is already too long.

@@ -4,7 +4,7 @@ use tidewell_model::backlog::ahead;
 use tidewell_model::{HashMap, Millis, Name, limits};
 
 use crate::format::rows::{OUTBOX, OUTBOX_ENDS, REQUESTS, RequestKey};
-use crate::format::{Reader, Span, pair_in};
+use crate::format::{Header, Reader, Span, pair_in};
 
 const COUNT_LASTS: Millis = 60_000;
 /// They lie evenly over the whole outbox, and each target has one at least.
@@ -19,6 +19,8 @@ type Senders = HashMap<Name, u64>;
 pub(super) struct EffectTally {
     /// About how many each program had at the last whole count, and all that it has sent since.
     senders: Senders,
+    /// What the outbox would hold if nothing had left it since.
+    total: u64,
     old_at: Millis,
     next: Count,
 }
@@ -39,6 +41,7 @@ impl EffectTally {
         // Before the first count, a few new effects would pass for all.
         if self.old_at > 0 {
             *self.senders.entry(sender.clone()).or_default() += effects;
+            self.total += effects;
         }
     }
 
@@ -46,17 +49,29 @@ impl EffectTally {
         now >= self.old_at
     }
 
-    /// What cannot be read is left out.
-    pub fn count_on(&mut self, stored: Reader<'_>, outbox_rows: u64, now: Millis) {
-        if self.is_old(now) && self.next.add_letters(stored, outbox_rows) && self.next.add_requests(stored) {
-            (self.senders, self.old_at) = (std::mem::take(&mut self.next).senders, now + COUNT_LASTS);
+    /// Counts anew if the answer depends on whose effects have left. What cannot be read is left out.
+    pub fn blames(&mut self, programs: &[Name], stored: Reader<'_>, header: &Header, now: Millis) -> bool {
+        let pending = header.pending_effects();
+        if self.is_behind(programs, 0) && !self.is_behind(programs, self.total.saturating_sub(pending)) {
+            self.old_at = self.old_at.min(now);
         }
+        if self.is_old(now)
+            && self.next.add_letters(stored, header.outbox_rows)
+            && self.next.add_requests(stored)
+        {
+            self.senders = std::mem::take(&mut self.next).senders;
+            (self.total, self.old_at) = (pending, now + COUNT_LASTS);
+        }
+        self.is_behind(programs, self.total.saturating_sub(pending))
     }
 
-    pub fn blames(&self, programs: &[Name]) -> bool {
+    /// Even if all the effects that are `gone` were theirs.
+    fn is_behind(&self, programs: &[Name], gone: u64) -> bool {
         let own = programs.iter().filter_map(|program| self.senders.get(program).copied()).max().unwrap_or(0);
-        let limit = limits::OUTBOX_ROWS_FOR_POSTS.min(self.senders.values().sum());
-        self.old_at > 0 && ahead(own, self.senders.values().copied()) >= limit
+        let all: u64 = self.senders.values().sum();
+        own > gone
+            && ahead(own - gone, self.senders.values().copied())
+                >= limits::OUTBOX_ROWS_FOR_POSTS.min(all - gone)
     }
 }
 
