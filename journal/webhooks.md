@@ -28,7 +28,7 @@ and 16 for the large. One run of up to 2.5 s each, on a machine that was otherwi
 | A post with a key, with its run | 146 | 2,300 |
 
 I had guessed that a small forgery would cost a fraction of a post. It costs twice a bad token, and nearly a whole post to one busy space, probably since those share their commits.
-Unknown names cost more than that; they reach every shard. So deliveries pass admission as posts do. Beside each of these floods, a post took no longer than beside one of bad tokens (14 against 23 ms; 7 against 4 with the large body).
+Unknown names cost more than that; they reach every shard. So deliveries pass admission as posts do, [in a line of their own](bugs/forged-webhooks-got-their-spaces-posts-refused.md). Beside each of these floods, a post took no longer than beside one of bad tokens (14 against 23 ms; 7 against 4 with the large body).
 All their bodies share one space's part of the gateway's memory, since a stranger can name any number of spaces.
 
 ## Keys for seven days

@@ -14,6 +14,7 @@
 - Stored outcomes over 8 KiB go through those lines too, also for a repeated post.
 - Messages for clients count apart on a link. While 32 MiB of them wait, an answer over 8 KiB becomes a 429, and such a push is left out, so that its watches read again.
 - A read keeps its turn at the gateway until its call ends.
+- A gateway pauses before it asks a leader again that has no room for another waiter.
 
 **Cost.** One space's clients at one node use at most four readers at once. Raft's messages still wait behind answers on the same connection: beside the listings, on 1 Gbit/s, other spaces' posts all succeeded and took up to 1.4 s. No message has changed.
 

@@ -13,7 +13,7 @@ use tidewell_model::event::EventStatus;
 use tidewell_model::program::check_open_to_clients;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::{ApiError, Cause, ErrorCode, Json, Millis, ShownCause, Text, limits};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{Answer, Scope, name};
 use crate::auth::Right;
@@ -101,7 +101,13 @@ async fn wait_for(scope: &Scope<'_>, mut status: EventStatus, until: Instant) ->
     while status.finished.is_none() && Instant::now() < until {
         let wait = millis(LATER_SLICE.min(until - Instant::now()));
         let request = Request::Event { id: status.id.clone(), only_for: only_for(scope), wait };
+        let asked_at = Instant::now();
         match timeout_at(until, scope.ask(request)).await.map(|answer| answer.and_then(event_status)) {
+            // A leader that has too many waiters answers at once.
+            Ok(Ok(newer)) if newer.finished.is_none() => {
+                status = newer;
+                sleep_until(until.min(asked_at + FIRST_SLICE)).await;
+            }
             Ok(Ok(newer)) => status = newer,
             Ok(Err(error)) if error.code.is_retryable() => sleep(RETRY_PAUSE).await,
             Ok(Err(_)) | Err(_) => break,

@@ -9,6 +9,11 @@ use super::*;
 
 const POST: &str = "/v1/spaces/s/programs/p/streams/s?wait=600";
 
+fn pending_event(space: Name) -> Response {
+    let id = EventId::Local { space, seq: 1, leadership: Default::default() };
+    Response::Event(EventStatus { id, seq: 1, finished: None, cause: Default::default() })
+}
+
 impl Rig {
     /// Its store accepts every post, and no event ever finishes.
     fn accepting() -> Self {
@@ -16,9 +21,7 @@ impl Rig {
         let gateway = Arc::downgrade(&rig.gateway);
         *rig.node.on_message.lock() = Some(Box::new(move |message| {
             if let Message::Call { id, space, request: Request::Post { .. }, .. } = message {
-                let event = EventId::Local { space, seq: 1, leadership: Default::default() };
-                let status = EventStatus { id: event, seq: 1, finished: None, cause: Default::default() };
-                gateway.upgrade().unwrap().on_reply(id, Ok(Response::Event(status)));
+                gateway.upgrade().unwrap().on_reply(id, Ok(pending_event(space)));
             }
         }));
         rig
@@ -112,4 +115,18 @@ async fn a_cancelled_read_keeps_its_turn_until_the_store_has_answered() {
         drop(client);
         sleep(SECOND).await;
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_leader_that_keeps_no_waiter_is_asked_again_only_after_a_pause() {
+    let rig = Rig::new();
+    let (gateway, mut answers) = (Arc::downgrade(&rig.gateway), 0..100);
+    *rig.node.on_message.lock() = Some(Box::new(move |message| {
+        if let (Message::Call { id, space, .. }, Some(_)) = (message, answers.next()) {
+            gateway.upgrade().unwrap().on_reply(id, Ok(pending_event(space)));
+        }
+    }));
+    let _client = rig.repeating(json!({ "method": "POST", "path": POST }), 1).await;
+    sleep(SECOND + SECOND / 4).await;
+    assert_eq!(rig.node.calls.lock().len(), 4);
 }

@@ -70,6 +70,8 @@ pub struct Admission {
     now: Millis,
     sweep_at: Millis,
     accounts: Accounts,
+    /// Those of spaces' webhooks.
+    unverified: Accounts,
     trust: Trust,
     window: Window,
     surge: Surge,
@@ -96,6 +98,7 @@ impl Admission {
         let wants_room = self.new_work.excess > 0 && !self.gives_way && !self.spare.is_saturated();
         self.window.update(now, wants_room, self.new_work.is_surging);
         self.accounts.update(now, passed, self.surge.is_calm(now));
+        self.unverified.update(now, passed, self.surge.is_calm(now));
         if now < self.sweep_at {
             return;
         }
@@ -114,7 +117,7 @@ impl Admission {
         let (now, weight) = (self.now, weight_of(&call.request));
         if !call.is_new_work() {
             if !matches!(call.request, Request::Wave(_) | Request::Deliver(_))
-                || !is_congested && (weight < BULK_WEIGHT || self.bulk.pass(&call.space, weight, true))
+                || !is_congested && (weight < BULK_WEIGHT || self.bulk.pass(&call, weight, true))
             {
                 return Some(call);
             }
@@ -122,17 +125,16 @@ impl Admission {
             return None;
         }
         let is_free = self.is_empty() && self.surge.is_calm(now) && !self.window.is_full();
-        let (is_usual, account) = self.accounts.on_call(
-            &call.space,
-            weight,
-            self.trust.factor(),
-            (!is_free).then(|| self.window.strain()),
-        );
-        let (cost, held, used) = (account.cost_of(&call.request, weight), account.held, account.used);
-        let by_chance = if is_usual { 1.0 } else { account.exceed(now, self.new_work.is_surging) };
+        let (trust, strain) = (self.trust.factor(), (!is_free).then(|| self.window.strain()));
+        let is_surging = self.new_work.is_surging;
+        let held_by_space = call.is_unverified().then(|| self.accounts.of(&call.space).held);
+        let (is_usual, account) = self.accounts_for(&call).on_call(&call.space, weight, trust, strain);
+        let (cost, used) = (account.cost_of(&call.request, weight), account.used);
+        let held = held_by_space.unwrap_or(account.held);
+        let by_chance = if is_usual { 1.0 } else { account.exceed(now, is_surging) };
         let may_go = is_usual || !self.gives_way && self.window.has_room(held, cost);
-        if may_go && !is_congested && self.new_work.pass(&call.space, weight, is_usual) {
-            self.on_admitted(&call.space, weight, cost, is_usual);
+        if may_go && !is_congested && self.new_work.pass(&call, weight, is_usual) {
+            self.on_admitted(&call, weight, cost, is_usual);
             return Some(call);
         }
         let ticket = self.new_work.is_surging.then(|| call.ticket()).flatten();
@@ -145,8 +147,12 @@ impl Admission {
         self.accounts.leave_trail(space);
     }
 
-    fn on_admitted(&mut self, space: &Name, weight: usize, cost: Micros, is_usual: bool) {
-        self.accounts.on_admitted(space, weight);
+    fn accounts_for(&mut self, call: &Arrival) -> &mut Accounts {
+        if call.is_unverified() { &mut self.unverified } else { &mut self.accounts }
+    }
+
+    fn on_admitted(&mut self, call: &Arrival, weight: usize, cost: Micros, is_usual: bool) {
+        self.accounts_for(call).on_admitted(&call.space, weight);
         self.trust.on_admitted(cost, is_usual);
         self.surge.on_admitted(self.now, self.new_work.excess);
         self.owed = match (self.new_work.excess, is_usual) {
@@ -179,9 +185,9 @@ impl Admission {
             self.new_work.pop(self.now, is_congested, has_room)?;
         if let Some(used) = used {
             mark!("an excess call goes on after a wait");
-            self.accounts.of(&call.space).used = used;
+            self.accounts_for(&call).of(&call.space).used = used;
         }
-        self.on_admitted(&call.space, weight, cost, used.is_none() && self.now < since + BURST_WAIT);
+        self.on_admitted(&call, weight, cost, used.is_none() && self.now < since + BURST_WAIT);
         // A space with a backlog has yet to find room for it.
         if self.new_work.is_surging && self.room_of(&call.space).is_none() {
             call.ticket().into_iter().for_each(|ticket| self.seniority.on_success(ticket));
@@ -202,12 +208,13 @@ impl Admission {
 
     /// The weight that the space usually brings in a minute.
     pub fn usual_of(&self, space: &Name) -> u32 {
-        self.accounts.usual_of(space)
+        self.accounts.usual_of(space).max(self.unverified.usual_of(space))
     }
 
     /// What the space's present leader has said of that.
     pub fn inherit(&mut self, space: &Name, usual: u32) {
         self.accounts.of(space).inherited = usual;
+        self.unverified.of(space).inherited = usual;
         self.surge.on_planned_move(self.now);
     }
 

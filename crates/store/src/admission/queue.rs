@@ -30,6 +30,24 @@ pub struct Arrival {
     pub issued: Option<tidewell_model::message::Issued>,
 }
 
+/// Anyone can send a space deliveries, and they are verified only once admitted. So they have a line and an account apart
+/// from its posts and writes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct LineId {
+    space: Name,
+    is_unverified: bool,
+}
+
+impl Arrival {
+    pub(super) fn is_unverified(&self) -> bool {
+        matches!(self.request, Request::Hook(_))
+    }
+
+    fn line(&self) -> LineId {
+        LineId { space: self.space.clone(), is_unverified: self.is_unverified() }
+    }
+}
+
 #[derive(Debug)]
 pub struct Waiting {
     pub call: Arrival,
@@ -64,10 +82,10 @@ impl SpaceQueue {
 
 #[derive(Debug, Default)]
 pub struct Queue {
-    lines: HashMap<Name, SpaceQueue>,
+    lines: HashMap<LineId, SpaceQueue>,
     /// Each space that has a line is in one of these two. Those that are parked wait for their shard.
-    turns: BTreeMap<Turn, Name>,
-    parked: BTreeMap<Turn, Name>,
+    turns: BTreeMap<Turn, LineId>,
+    parked: BTreeMap<Turn, LineId>,
     last_turn: u64,
     /// The most that a space has had.
     clock: Micros,
@@ -82,9 +100,9 @@ pub struct Queue {
 
 impl Queue {
     /// Whether a call may go on at once.
-    pub fn pass(&mut self, space: &Name, weight: usize, is_usual: bool) -> bool {
+    pub fn pass(&mut self, call: &Arrival, weight: usize, is_usual: bool) -> bool {
         let may_pass = self.turns.first_key_value().is_none_or(|((used, _), _)| is_usual && used.is_some())
-            && !self.lines.contains_key(space)
+            && (self.lines.is_empty() || !self.lines.contains_key(&call.line()))
             && self.taken_this_round < ROUND_WEIGHT;
         self.taken_this_round += if may_pass { weight } else { 0 };
         may_pass
@@ -92,39 +110,39 @@ impl Queue {
 
     /// A usual call leaves that right to the first of its space that lacks it. `used` is what `pop` last gave for the space.
     pub fn push(&mut self, waiting: Waiting, is_usual: bool, used: Micros) {
-        let space = waiting.call.space.clone();
+        let id = waiting.call.line();
         // A space may hold no more than is still free, so there is always room for another.
-        let held = self.lines.get(&space).map_or(0, |line| line.weight);
-        if self.weight + held >= MOST_WEIGHT + if is_usual && held == 0 { MOST_WEIGHT / 8 } else { 0 } {
+        let held = self.lines.get(&id).map_or(0, |line| line.weight);
+        let most = MOST_WEIGHT - if id.is_unverified { MOST_WEIGHT / 4 } else { 0 };
+        if self.weight + held >= most + if is_usual && held == 0 { MOST_WEIGHT / 8 } else { 0 } {
             return self.refused.push(waiting.call);
         }
         self.mean_cost = (15 * self.mean_cost + waiting.cost) / 16;
         let used = used.max(self.clock.saturating_sub(HEAD_START * self.mean_cost));
-        let line =
-            self.lines.entry(space.clone()).or_insert_with(|| SpaceQueue { used, ..Default::default() });
+        let line = self.lines.entry(id.clone()).or_insert_with(|| SpaceQueue { used, ..Default::default() });
         (line.weight, self.weight) = (line.weight + waiting.weight, self.weight + waiting.weight);
         let is_senior = line.calls.len() == 1 && waiting.advantage > line.calls[0].advantage;
         line.calls.push_back(waiting);
         *if is_usual { &mut line.usual } else { &mut self.excess } += 1;
         if line.calls.len() == 1 || is_senior || is_usual && line.usual == 1 {
-            self.renew_turn(space);
+            self.renew_turn(id);
         }
     }
 
     /// After a change to the front of its line.
-    fn renew_turn(&mut self, space: Name) {
-        let line = self.lines.get_mut(&space).expect("it has just changed");
+    fn renew_turn(&mut self, id: LineId) {
+        let line = self.lines.get_mut(&id).expect("it has just changed");
         self.turns.remove(&line.turn).or_else(|| self.parked.remove(&line.turn));
-        let Some(first) = line.calls.front() else { return drop(self.lines.remove(&space)) };
+        let Some(first) = line.calls.front() else { return drop(self.lines.remove(&id)) };
         self.last_turn += 1;
         let advantage = line.calls.iter().take(2).map(|it| it.advantage).fold(1.0, f32::max);
         let forward = (HEAD_START as f32 * (advantage - 1.0) * self.mean_cost as f32) as i64;
         line.turn = ((line.usual == 0).then_some((line.used + first.cost) as i64 - forward), self.last_turn);
-        self.turns.insert(line.turn, space);
+        self.turns.insert(line.turn, id);
     }
 
-    fn take_first(&mut self, space: &Name) -> Waiting {
-        let line = self.lines.get_mut(space).expect("a space with a turn has a line");
+    fn take_first(&mut self, id: &LineId) -> Waiting {
+        let line = self.lines.get_mut(id).expect("a space with a turn has a line");
         let first = line.calls.pop_front().expect("an empty line is removed");
         (line.weight, self.weight) = (line.weight - first.weight, self.weight - first.weight);
         *if line.usual > 0 { &mut line.usual } else { &mut self.excess } -= 1;
@@ -139,19 +157,19 @@ impl Queue {
         mut has_room: impl FnMut(&Waiting) -> bool,
     ) -> Option<(Waiting, Option<Micros>)> {
         while self.taken_this_round < ROUND_WEIGHT {
-            let (&(used, _), space) = self.turns.first_key_value()?;
-            let (line, space) = (self.lines.get_mut(space).expect("it has a turn"), space.clone());
-            if is_congested(space.space_hash()) {
+            let (&(used, _), id) = self.turns.first_key_value()?;
+            let (line, id) = (self.lines.get_mut(id).expect("it has a turn"), id.clone());
+            if is_congested(id.space.space_hash()) {
                 self.parked.extend(self.turns.pop_first());
             } else if line.is_first_overdue(now, self.is_surging) {
-                self.refuse_overdue(now, space);
+                self.refuse_overdue(now, id);
             } else if used.is_none() || has_room(&line.calls[0]) {
                 let used = used.map(|_| line.used + line.calls[0].cost);
                 line.used = used.unwrap_or(line.used);
                 self.clock = self.clock.max(line.used);
-                let first = self.take_first(&space);
+                let first = self.take_first(&id);
                 self.taken_this_round += first.weight;
-                self.renew_turn(space);
+                self.renew_turn(id);
                 return Some((first, used));
             } else {
                 break;
@@ -164,23 +182,23 @@ impl Queue {
         self.turns.extend(std::mem::take(&mut self.parked));
     }
 
-    fn refuse_overdue(&mut self, now: Millis, space: Name) {
-        while self.lines[&space].is_first_overdue(now, self.is_surging) {
-            let first = self.take_first(&space);
+    fn refuse_overdue(&mut self, now: Millis, id: LineId) {
+        while self.lines[&id].is_first_overdue(now, self.is_surging) {
+            let first = self.take_first(&id);
             self.refused.push(first.call);
         }
-        self.renew_turn(space);
+        self.renew_turn(id);
     }
 
     pub fn end_long_waits(&mut self, now: Millis) {
         self.unpark();
-        for space in Vec::from_iter(self.turns.values().cloned()) {
-            let line = self.lines.get_mut(&space).expect("a space with a turn has a line");
+        for id in Vec::from_iter(self.turns.values().cloned()) {
+            let line = self.lines.get_mut(&id).expect("a space with a turn has a line");
             let of_a_burst = |it: &&Waiting| !self.is_surging && now - it.since >= BURST_WAIT;
             let excused = line.calls.range(line.usual..).take_while(of_a_burst).count();
             (line.usual, self.excess) = (line.usual + excused, self.excess - excused);
             if excused > 0 || line.is_first_overdue(now, self.is_surging) {
-                self.refuse_overdue(now, space);
+                self.refuse_overdue(now, id);
             }
         }
     }
@@ -196,7 +214,10 @@ impl Queue {
 
     /// In any order.
     pub fn surging_spaces(&self) -> impl Iterator<Item = &Name> {
-        self.lines.iter().filter(|(_, line)| self.is_surging && line.usual < line.calls.len()).map(|it| it.0)
+        self.lines
+            .iter()
+            .filter(|(_, line)| self.is_surging && line.usual < line.calls.len())
+            .map(|it| &it.0.space)
     }
 
     /// True if some may have been left for the next round only for lack of room in this one.

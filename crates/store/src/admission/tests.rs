@@ -354,7 +354,7 @@ fn timers_get_half_of_a_lane_that_another_spaces_backlog_would_fill() {
 }
 
 #[test]
-fn known_issue_forged_webhooks_take_the_room_of_their_spaces_posts() {
+fn forged_webhooks_do_not_take_the_room_of_their_spaces_posts() {
     use tidewell_model::hook::Delivery;
 
     let refused_after = |forgeries: u64| {
@@ -369,7 +369,7 @@ fn known_issue_forged_webhooks_take_the_room_of_their_spaces_posts() {
         lane.take_in();
         lane.refused
     };
-    assert_eq!([0, 20_000].map(refused_after), [[0, 0], [0, 1]]);
+    assert_eq!([0, 20_000].map(refused_after), [[0, 0], [0, 0]]);
 }
 
 #[test]
