@@ -376,8 +376,8 @@ fn a_space_that_is_put_back_has_its_programs_bounds() {
     assert_eq!(space.get("programs/p").is(200), before);
 }
 
-#[test]
-fn a_delayed_send_that_was_forbidden_can_be_retried_while_its_program_has_the_right() {
+/// With the rights that its program had, and the failures of two delayed sends that needed them.
+fn with_forbidden_timers() -> (Space, Value, Value) {
     let space = trier();
     let can = space.get("programs/p").is(200)["can"].take();
     eventually("a narrowing that is sooner than the timers", || {
@@ -389,6 +389,25 @@ fn a_delayed_send_that_was_forbidden_can_be_retried_while_its_program_has_the_ri
         space.get("timers").is(200)["timers"].get(1).map(drop)
     });
     let failures = space.wait_for_failures(2);
+    (space, can, json!(failures))
+}
+
+#[test]
+fn known_issue_a_retried_timer_is_done_although_its_handler_fails() {
+    let (space, can, failures) = with_forbidden_timers();
+    space.deploy("tracker", "on: { update() { throw new Error('no') } }");
+    set(&space, json!({ "can": can })).is(200);
+    let id = failures[0]["id"].as_str().unwrap();
+    space.send(&format!("POST failures/{id}/retry"), "").is(202);
+    eventually("the handler's failure", || {
+        space.get("failures").text.contains("handler_threw").then_some(())
+    });
+    assert_eq!(space.get(&format!("events/{id}")).is(200)["status"], "done");
+}
+
+#[test]
+fn a_delayed_send_that_was_forbidden_can_be_retried_while_its_program_has_the_right() {
+    let (space, can, failures) = with_forbidden_timers();
     assert_eq!(failures[0]["replied"], false);
     let retry = |index: usize| {
         space.send(&format!("POST failures/{}/retry", failures[index]["id"].as_str().unwrap()), "")
