@@ -7,6 +7,8 @@
 **Fix.** The command gives esbuild the compiler's own output for each file with an enum or a namespace, and has it keep names. Other files are left to esbuild, so that `tsconfig.json` means what it did.
 Only esbuild's API takes such stand-ins, so a short script drives it. A page's script gets the same enums.
 
+**What failed.** A second tester found that the compiler dropped the import of a JSX factory, and that a `const enum` was no longer inlined across a cycle. Such imports now stay, and enums of literals are left to esbuild. A `const enum` that names other values still fails its deploy if a cycle reads it early.
+
 **Cost.** Each bundle's hash changes once. Making a named function in a bundle takes one more call.
 
 **Still open.** esbuild turns a top-level `const` into `var`, so reading it too early gives `undefined` and no error.

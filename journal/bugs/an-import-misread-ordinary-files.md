@@ -15,6 +15,8 @@ A lone cell yields to a wider row that names the id, and a row's first cell alwa
 
 **Twins.** Under `--decimal comma`, one `2.5` made fractions of its column. `None` among booleans, `.5` and `2.5E10` made text. An id such as `NA` became `null` within its document. A plain `{ id, value, version }` is still read as a listing, but the import now says so.
 
+**What failed.** A second tester saw a one-column file lose the records above a late `x|id`. The import now stops if rows lie between the two candidates.
+
 **Cost.** A file whose only fractions all look like `1.234` now needs `--decimal point`. One that mixes both marks needs `--text` for one kind.
 
 **Not done.** Settling the width from the body was considered, but a column of lists makes the wrong delimiter look wider. A column of only `NA` stays text, with a note, since that is also Namibia.

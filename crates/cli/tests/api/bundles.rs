@@ -120,3 +120,20 @@ fn known_issue_a_bundled_constant_that_is_read_too_early_is_undefined() {
     shell.prints("deploy p.ts");
     assert_eq!(shell.json("post p/go")["result"], "undefined");
 }
+
+#[test]
+fn enums_disturb_neither_jsx_nor_a_cycle_of_imports() {
+    let shell = shell_with_esbuild();
+    shell.write("tsconfig.json", r#"{ "compilerOptions": { "jsx": "react", "jsxFactory": "h" } }"#);
+    shell.write("h.ts", "export const h = (tag) => tag; export type Tag = string;");
+    shell.write(
+        "view.tsx",
+        "import { h, Tag } from './h'; enum E { A, B = A } export const view: Tag = <b />;",
+    );
+    shell.write("early.ts", "import { Kind } from './p'; export const early = Kind.Two;");
+    let imports = "import { view } from './view'; import { early } from './early';";
+    let program = source("on: { go: () => [view, early] }");
+    shell.write("p.ts", format!("{imports} export const enum Kind {{ Two = 2 }}\n{program}"));
+    shell.prints("deploy p.ts");
+    assert_eq!(shell.json("post p/go")["result"], json!(["b", 2]));
+}

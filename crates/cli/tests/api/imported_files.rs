@@ -91,6 +91,7 @@ fn a_file_that_is_wrong_or_ambiguous_names_the_line_and_writes_nothing() {
         ("id;a;b\nx;1,5;2.5", "", "\"1,5\" in the column \"a\"\nline 2: \"2.5\" in the column \"b\""),
         ("id;a;b\nx;1,250;101,102,103", "", "column \"a\"\nline 2: \"101,102,103\" in the column \"b\""),
         ("id;a\nx;1.250\ny;2.5", " --decimal comma", "do not fit that decimal mark"),
+        ("id\na\nb\nx|id\nc|d", "", "line 1 or line 4 may be the header"),
         (",name\nID,Idaho\nMT,Montana", "", "line 1: there is no field \"id\""),
         ("{\"id\":1}\n{\"_id\":2}", "", "line 2: the record has no field \"id\""),
         ("{\"id\":null}", "", "line 1: the id in \"id\" must be"),

@@ -13,7 +13,7 @@ use super::CompileError;
 use super::strip::{first_error, lower};
 use super::worker::STACK_BYTES;
 
-/// What to bundle in place of a TypeScript file, if it has an enum or a namespace. For the user's own machine, since
+/// What to bundle in place of a TypeScript file, if it has a namespace or a computed enum. For the user's own machine, since
 /// nothing bounds the cost.
 pub fn for_bundler(path: &Path, source: &str) -> Result<Option<String>, CompileError> {
     thread::scope(|scope| {
@@ -43,10 +43,22 @@ fn lowered(path: &Path, source: &str) -> Result<Option<String>, CompileError> {
 #[derive(Default)]
 struct Search {
     has_found: bool,
+    /// How many enums are around the present node.
+    depth: usize,
 }
 
 impl<'a> Visit<'a> for Search {
     fn enter_node(&mut self, node: AstKind<'a>) {
-        self.has_found |= matches!(node, AstKind::TSEnumDeclaration(_) | AstKind::TSModuleBlock(_));
+        match node {
+            AstKind::TSEnumDeclaration(_) => self.depth += 1,
+            // The bundler gets enums of literals right, and inlines them as `tsc` does a `const enum`.
+            AstKind::IdentifierReference(_) => self.has_found |= self.depth > 0,
+            AstKind::TSModuleBlock(_) => self.has_found = true,
+            _ => {}
+        }
+    }
+
+    fn leave_node(&mut self, node: AstKind<'a>) {
+        self.depth -= usize::from(matches!(node, AstKind::TSEnumDeclaration(_)));
     }
 }

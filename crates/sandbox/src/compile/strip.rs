@@ -83,7 +83,9 @@ pub fn lower<'a>(
     first_error(source, &analysis.diagnostics)?;
     let members = MemberUses::find(program, &scoping).map_err(refuse)?;
     let unknowns = enums::Unknowns::find(program).map_err(refuse)?;
-    let options = TransformOptions { jsx: JsxOptions::disable(), ..TransformOptions::default() };
+    let mut options = TransformOptions { jsx: JsxOptions::disable(), ..TransformOptions::default() };
+    // Only the bundler knows which import its JSX needs.
+    options.typescript.only_remove_type_imports = program.source_type.is_jsx();
     let transformer = Transformer::new(arena, Path::new(SOURCE_NAME), &options);
     first_error(source, &transformer.build_with_scoping(scoping, program).diagnostics)?;
     members.qualify(arena, program);

@@ -119,12 +119,24 @@ fn find_header<'a>(text: &'a str, shape: &Shape) -> Result<(u8, Row<'a>, usize)>
         })
     };
     let rank = |(_, row, _): &(u8, Row<'_>, usize)| (row.width() == 1, row.line, Reverse(row.width()));
-    DELIMITERS.into_iter().flat_map(candidates).min_by_key(rank).ok_or_else(|| {
-        match DELIMITERS.into_iter().flat_map(start).min_by_key(|row| Reverse(row.width())) {
-            Some(row) => anyhow!("line {}: {}", row.line, shape.no_id_among(&row.names())),
-            None => anyhow!("it has no header that names the columns"),
-        }
-    })
+    let (delimiter, header, id) =
+        DELIMITERS.into_iter().flat_map(candidates).min_by_key(rank).ok_or_else(|| {
+            match DELIMITERS.into_iter().flat_map(start).min_by_key(|row| Reverse(row.width())) {
+                Some(row) => anyhow!("line {}: {}", row.line, shape.no_id_among(&row.names())),
+                None => anyhow!("it has no header that names the columns"),
+            }
+        })?;
+    let mut above = rows(text, delimiter).map_while(Result::ok).take_while(|row| row.line < header.line);
+    if let Some(title) = above.find(|row| shape.find_id(&row.names()).is_some())
+        && above.next().is_some()
+    {
+        bail!(
+            "line {} or line {} may be the header; remove the titles, or quote the cells",
+            title.line,
+            header.line
+        );
+    }
+    Ok((delimiter, header, id))
 }
 
 fn check_names(names: &[&str], shape: &Shape) -> Result<()> {
