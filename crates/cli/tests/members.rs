@@ -215,7 +215,7 @@ fn a_rolling_restart_shows_clients_no_error_and_leaves_the_leaders_even() {
                 .await?;
             reach(&client, "three copies of everything", |view| view.under_replicated == 0).await?;
         }
-        stop.send(true)?;
+        stop.send_replace(true);
         let (answered, mut handled) = (posting.await??, 0);
         for number in 0..12 {
             handled += client.get(&format!("space-{number}"), "n").await?.as_u64().unwrap_or(0);

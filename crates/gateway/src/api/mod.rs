@@ -52,6 +52,9 @@ use route::{Route, SpaceRoute};
 use scope::Scope;
 pub use scope::issued;
 
+/// A node that has just started cannot judge tokens until it hears another's clock. Its first clients wait for that.
+const WAIT_FOR_A_WITNESS: std::time::Duration = std::time::Duration::from_secs(5);
+
 type Answer = Result<Reply, ApiError>;
 
 type Body = Either<Full<Bytes>, StreamBody<watches::Events>>;
@@ -60,6 +63,11 @@ pub async fn answer(gateway: &Arc<Gateway>, request: hyper::Request<Incoming>) -
     let started = Instant::now();
     let (head, body) = request.into_parts();
     let route = Route::find(&head.method, head.uri.path());
+    if route.is_some_and(Route::needs_a_witness) {
+        while gateway.backend.now().is_unwitnessed && started.elapsed() < WAIT_FOR_A_WITNESS {
+            tokio::time::sleep(WAIT_FOR_A_WITNESS / 500).await;
+        }
+    }
     let plain =
         |reply: Answer| reply.unwrap_or_else(|e| error_reply(&e)).map(|body| Either::Left(body.into()));
     let mut reply = match route {

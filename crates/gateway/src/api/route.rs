@@ -199,6 +199,10 @@ impl<'a> Route<'a> {
         matches!(self, Metrics | Cluster | Found | GiveUp | Resume | Recover | Retire(_))
     }
 
+    pub fn needs_a_witness(self) -> bool {
+        !self.must_work_alone() && !matches!(self, Route::Health | Route::Readiness | Route::Console(_))
+    }
+
     /// Those that do check their parameters themselves.
     pub fn takes_query(self) -> bool {
         use SpaceRoute::*;
