@@ -13,6 +13,6 @@
 
 **Cost.** After a restart, points may be kept longer by the time in which none were taken. Points that are dated again all fall into one moment.
 
-**Left.** If a place's oldest point is itself dated ahead, nothing tells that from a clock that was set back, and later points keep its date. `known_issue_a_backup_that_begins_while_all_clocks_are_ahead_…` shows that. A new place mends it.
+**The oldest point.** If that is itself dated ahead, no count tells it from a clock that was set back. The time at which the place says the last point was written then decides: `a_backup_that_begins_while_all_clocks_are_ahead_…`. If the place's clock was ahead too, the dates stay, and a new place mends it.
 
 **Tests.** `a_leap_of_all_clocks_deletes_no_point_and_leaves_no_date_ahead`, `a_backup_goes_by_the_clusters_time_…`, and those of `dates.rs`.

@@ -14,6 +14,7 @@ use tidewell_model::cluster::Role;
 
 use crate::backups::{PROGRAM, back_up, new_space, run};
 use crate::clocks::wrong_clock;
+use crate::failed_restores::in_front_of;
 use crate::put_back::take_step;
 use crate::requests::{Server, response};
 use crate::support::{BINARY, Space, assert_contains, eventually, options, stderr, stdout};
@@ -244,6 +245,31 @@ fn a_follower_does_not_wait_for_a_cluster_of_another_version() {
     let mut command = Command::new(BINARY);
     command.args(FOLLOW.split(' ')).args(["--url", &url, "--token", "any", "--to"]).arg(place.path());
     assert_contains(Follower::spawn(&mut command).last_words(), "command of the cluster's own version");
+}
+
+#[test]
+fn a_follower_takes_points_from_a_node_of_the_release_before() {
+    let (space, place) = (new_space(), TempDir::new().unwrap());
+    let health = response("200 OK", r#"{"status":"ok","version":"0.4.0"}"#);
+    let url = in_front_of(&space, move |head| head.starts_with("GET /healthz").then(|| health.clone()));
+    Follower::start(&space, &place, &["--url", &url, "--token", &space.cluster.token]).point(1);
+}
+
+#[test]
+fn a_space_is_restored_although_its_point_is_deleted_meanwhile() {
+    let (space, place) = (new_space(), TempDir::new().unwrap());
+    (0..10).for_each(|number| _ = space.put(&format!("large/{number}"), json!("x".repeat(1_000_000))));
+    let saved = exported(&space);
+    add_point(&space, &place);
+    space.put("large/9", 1);
+    let layers = place.path().join("layers");
+    let url = in_front_of(&space, move |_| fs::remove_dir_all(&layers).ok().and(None));
+    stdout(&run(
+        &space,
+        &format!("restore --space team --url {url} --token {} --from", space.cluster.token),
+        place.path(),
+    ));
+    assert!(exported(&space) == saved && !place.path().join("layers").exists());
 }
 
 #[test]
@@ -489,7 +515,10 @@ fn days_ahead_under<const N: usize>(errors: [&str; N]) -> [u64; N] {
         let mut follower = Follower::spawn(&mut command);
         [0, 10].map(|at| time_of(&follower.point(at)))
     });
-    let (space, first) = (Space::once_ready(cluster, "team"), &times[0][0]);
+    let oldest = fs::read(place.path().join("points/0000000001.json")).unwrap();
+    let first = &time_of(&serde_json::from_slice::<Value>(&oldest).unwrap()["backup"]);
+    assert_eq!(*first == times[0][0], errors[0] == "+0", "{first}");
+    let space = Space::once_ready(cluster, "team");
     let printed = stdout(&run(&space, &format!("restore --space team --at {first} --from"), place.path()));
     assert_contains(printed, &format!("as of {first}"));
     times.map(|[_, last]| {
@@ -504,11 +533,8 @@ fn a_leap_of_all_clocks_deletes_no_point_and_leaves_no_date_ahead() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: later points stay ahead")]
-fn known_issue_a_backup_that_begins_while_all_clocks_are_ahead_keeps_their_date() {
-    let days = days_ahead_under(["+30d", "+0"]);
-    assert!(days != [30, 30], "known issue: later points stay ahead");
-    assert_eq!(days, [30, 0]);
+fn a_backup_that_begins_while_all_clocks_are_ahead_does_not_keep_their_date() {
+    assert_eq!(days_ahead_under(["+30d", "+0"]), [30, 0]);
 }
 
 #[test]

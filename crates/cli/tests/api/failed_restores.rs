@@ -15,7 +15,7 @@ use tidewell_store::Kind;
 use crate::backups::{back_up, new_space};
 use crate::command_links::{address_of, command_at};
 use crate::requests::response;
-use crate::support::{BINARY, assert_contains, stderr, stdout};
+use crate::support::{BINARY, Space, assert_contains, stderr, stdout};
 
 fn read_request(stream: &TcpStream) -> (String, Vec<u8>) {
     let (mut stream, mut head, mut body) = (BufReader::new(stream), String::new(), Vec::new());
@@ -23,6 +23,26 @@ fn read_request(stream: &TcpStream) -> (String, Vec<u8>) {
     let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
     stream.take(length.map_or(0, |length| length.parse().unwrap())).read_to_end(&mut body).unwrap();
     (head, body)
+}
+
+/// The URL of a proxy, which passes on each request that `answer` gives nothing for.
+pub fn in_front_of(
+    space: &Space,
+    answer: impl Fn(&str) -> Option<Vec<u8>> + Send + Sync + 'static,
+) -> String {
+    let node = space.cluster.nodes[0].url.replace("http://", "");
+    let address = address_of(move |mut stream, _| {
+        let (head, body) = read_request(&stream);
+        if let Some(bytes) = answer(&head) {
+            return stream.write_all(&bytes).unwrap();
+        }
+        let (head, mut node) =
+            (head.replacen("\r\n", "\r\nconnection: close\r\n", 1), TcpStream::connect(&node).unwrap());
+        _ = node
+            .write_all(&[head.as_bytes(), &body].concat())
+            .and_then(|()| std::io::copy(&mut node, &mut stream));
+    });
+    format!("http://{address}")
 }
 
 /// A node of a cluster that looks empty at first, and has `spaces` once the restore begins.

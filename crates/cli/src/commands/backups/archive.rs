@@ -222,6 +222,13 @@ impl Archive {
         Ok(self.get(name)?.is_some())
     }
 
+    /// By the place's own clock.
+    pub fn written_at(&self, name: &str) -> Result<jiff::Timestamp> {
+        let file = self.ask(async || self.store.head(&name.into()).await);
+        let file = file.with_context(|| format!("cannot read {}", self.path(name)))?;
+        Ok(jiff::Timestamp::from_millisecond(file.last_modified.timestamp_millis())?)
+    }
+
     /// The names and sizes of all files below a folder.
     pub fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
         let files = self.ask(async || {

@@ -11,6 +11,7 @@ use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use tidewell_model::backup::{Cursor, GivenUp, Piece, RowPage};
 use tidewell_model::following::{LogClaim, Saved};
+use tidewell_model::version::Versions;
 use tidewell_model::{Doubt, UnixMs};
 use ureq::http::Method;
 
@@ -18,6 +19,7 @@ use super::{fetch, post};
 use crate::client::{Client, Request};
 
 const READERS: usize = 6;
+const UNNAMED: &str = "a version before 0.4.0";
 const OWN_VERSION: &str = env!("CARGO_PKG_VERSION");
 
 #[derive(Debug, thiserror::Error)]
@@ -29,9 +31,23 @@ pub struct OtherVersion(String);
 /// A backup names this command's format, which must be that of the cluster's rows.
 pub fn check_version(client: &Client) -> Result<()> {
     let health: serde_json::Value = client.call(&Request::new(Method::GET, "/healthz"))?.parse()?;
-    let version = health["version"].as_str().unwrap_or("a version before 0.4.0");
+    let version = health["version"].as_str().unwrap_or(UNNAMED);
     ensure!(version == OWN_VERSION, OtherVersion(version.into()));
     Ok(())
+}
+
+/// A follower's calls and points go by the cluster's version, so it takes any node of a cluster that is being upgraded.
+pub fn check_can_follow(client: &Client) -> Result<()> {
+    let Err(refusal) = check_version(client) else { return Ok(()) };
+    if refusal.downcast_ref().is_some_and(|OtherVersion(release)| release != UNNAMED) {
+        let status: serde_json::Value =
+            client.call(&Request::new(Method::GET, "/v1/cluster").impatient())?.parse()?;
+        let version = status["version"].as_u64().and_then(|it| it.try_into().ok());
+        if version.is_some_and(|it| Versions::OF_THIS_RELEASE.contains(it)) {
+            return Ok(());
+        }
+    }
+    Err(refusal)
 }
 
 /// It stays exact in any reader of JSON.

@@ -1,7 +1,10 @@
 //! The state that a restore reads: a single backup, or one point of a continuous one.
 
+use std::io::{Read, Seek, Write};
+
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
+use tempfile::SpooledTempFile;
 use tidewell_model::Name;
 use tidewell_model::backup::{GivenUp, Piece};
 use tidewell_model::storage::HashRange;
@@ -11,6 +14,8 @@ use super::continuous::{Point, numbers, point_at};
 use crate::output;
 
 const TRY_EARLIER: &str = "this point cannot be read, though an earlier one may, with --at";
+const NO_COPY: &str = "the space's rows cannot be kept in a temporary file; TMPDIR names its folder";
+const COPY_IN_MEMORY: usize = 8 << 20;
 
 pub struct Source {
     pub id: u64,
@@ -25,6 +30,32 @@ pub struct Source {
 enum Rows {
     Files(Vec<RowFile>),
     Layers(Box<Point>),
+    Copied(Spool),
+}
+
+/// A follower may delete a point at any time, and must not leave a space closed by that. So its rows are read once.
+struct Spool {
+    file: SpooledTempFile,
+    /// Of each batch.
+    lengths: Vec<usize>,
+}
+
+impl Spool {
+    fn add(&mut self, pieces: &[Piece]) -> Result<()> {
+        let bytes = postcard::to_stdvec(pieces)?;
+        self.lengths.push(bytes.len());
+        self.file.write_all(&bytes).context(NO_COPY)
+    }
+
+    fn read(&mut self, what: &'static str, mut visit: impl FnMut(Vec<Piece>) -> Result<()>) -> Result<()> {
+        self.file.rewind().context(NO_COPY)?;
+        for &length in output::progress(what, Some(self.lengths.len())).wrap_iter(self.lengths.iter()) {
+            let mut bytes = vec![0; length];
+            self.file.read_exact(&mut bytes).context(NO_COPY)?;
+            visit(postcard::from_bytes(&bytes)?)?;
+        }
+        Ok(())
+    }
 }
 
 impl Source {
@@ -58,9 +89,9 @@ impl Source {
         mut visit: impl FnMut(Vec<Piece>) -> Result<()>,
     ) -> Result<()> {
         let Self { archive, space, .. } = self;
-        let mut visit = |mut pieces: Vec<Piece>| {
+        let chosen = |mut pieces: Vec<Piece>| {
             pieces.retain(|piece| space.as_ref().is_none_or(|space| piece.space == *space));
-            if pieces.is_empty() { Ok(false) } else { visit(pieces).map(|()| true) }
+            (!pieces.is_empty()).then_some(pieces)
         };
         match &mut self.rows {
             Rows::Files(files) => {
@@ -68,7 +99,7 @@ impl Source {
                 for file in output::progress(what, Some(files.len())).wrap_iter(files.iter()) {
                     let pieces = postcard::from_bytes(&archive.read(file)?)
                         .with_context(|| format!("{} is not a file of rows", archive.path(&file.name)))?;
-                    wanted.extend(visit(pieces)?.then(|| file.clone()));
+                    wanted.extend(chosen(pieces).map(&mut visit).transpose()?.map(|()| file.clone()));
                 }
                 *files = wanted;
             }
@@ -76,12 +107,20 @@ impl Source {
                 let hash = space.as_ref().map(Name::space_hash);
                 let wanted = hash.map_or(HashRange::ALL, |hash| HashRange { first: hash, last: hash });
                 let progress = output::progress(what, None);
+                let mut copy =
+                    hash.map(|_| Spool { file: SpooledTempFile::new(COPY_IN_MEMORY), lengths: Vec::new() });
                 for pieces in point.pieces(archive, wanted).context(TRY_EARLIER)? {
                     let pieces = pieces.context(TRY_EARLIER)?;
                     progress.inc(pieces.iter().map(|piece| piece.rows.len() as u64).sum());
+                    let Some(pieces) = chosen(pieces) else { continue };
+                    copy.iter_mut().try_for_each(|copy| copy.add(&pieces))?;
                     visit(pieces)?;
                 }
+                if let Some(copy) = copy {
+                    self.rows = Rows::Copied(copy);
+                }
             }
+            Rows::Copied(copy) => copy.read(what, visit)?,
         }
         Ok(())
     }

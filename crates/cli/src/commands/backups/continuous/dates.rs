@@ -56,18 +56,28 @@ impl Ages {
 /// Gives the points that were dated by a clock that was ahead the moments up to `now`. Says whether it has.
 ///
 /// If they cannot all have been taken since the point before them, it is `now` that is behind, and they stay.
+/// If there is no such point, the place's clock must agree that the last was written by `now`.
 pub fn take_back_leap(archive: &Archive, last: u64, now: Timestamp, every: Duration) -> Result<bool> {
     let mut numbers = points::numbers(archive)?;
     numbers.retain(|&number| number <= last);
-    let Some(before) = points::last_sound(archive, &numbers, now)? else { return Ok(false) };
-    let steps = u32::try_from(last + 1 - before.number)?;
-    // A command that starts takes a point at once, so some steps are shorter.
-    let shortest = (every / 2).max(Duration::from_millis(1)).saturating_mul(steps);
-    if now.duration_since(before.taken_at).unsigned_abs() < shortest {
+    let before = points::last_sound(archive, &numbers, now)?;
+    let first = before.as_ref().map_or(0, |it| it.number) + 1;
+    let is_behind = match before {
+        Some(before) => {
+            // A command that starts takes a point at once, so some steps are shorter.
+            let (step, steps) = ((every / 2).max(Duration::from_millis(1)), u32::try_from(last + 2 - first)?);
+            now.duration_since(before.taken_at).unsigned_abs() < step.saturating_mul(steps)
+        }
+        None => match numbers.last() {
+            Some(&number) => archive.written_at(&points::name_of(number))? > now,
+            None => true,
+        },
+    };
+    if is_behind {
         return Ok(false);
     }
     // In order, so that the times rise at each step.
-    for number in numbers.into_iter().filter(|&number| number > before.number) {
+    for number in numbers.into_iter().filter(|&number| number >= first) {
         match Point::read(archive, number) {
             Err(error) if error.is::<Damaged>() => {}
             point => {
@@ -75,10 +85,7 @@ pub fn take_back_leap(archive: &Archive, last: u64, now: Timestamp, every: Durat
             }
         }
     }
-    eprintln!(
-        "The points after {} were dated too late, and are now dated just before {now}",
-        before.taken_at
-    );
+    eprintln!("Some points were dated too late, and are now dated just before {now}");
     Ok(true)
 }
 

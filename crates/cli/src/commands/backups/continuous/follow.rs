@@ -20,7 +20,9 @@ use super::upkeep;
 use crate::client::cluster::Cluster;
 use crate::client::{Client, Request, is_refusal};
 use crate::commands::backups::archive::{Archive, CONTINUOUS_FORMAT, Continuous, Damaged, MANIFEST};
-use crate::commands::backups::cut::{OtherVersion, check_version, given_up, new_id, report_saved, timestamp};
+use crate::commands::backups::cut::{
+    OtherVersion, check_can_follow, given_up, new_id, report_saved, timestamp,
+};
 use crate::commands::backups::{fetch, post};
 use crate::commands::connection::Connection;
 use crate::output;
@@ -162,7 +164,7 @@ impl<'a> Follower<'a> {
         // A local cluster's file may name other nodes by now.
         let client = self.connection.open()?;
         if self.owner.is_none() {
-            check_version(&client)?;
+            check_can_follow(&client)?;
             // Otherwise only the logs can show whose the points are.
             if self.base.is_none() || self.archive.has(MANIFEST)? {
                 self.claim_place(&client, false)?;
