@@ -47,7 +47,9 @@ A leader rewrites those that are under its old key, or in plain text as in forma
 | Data | `j` | none | The triggers that a deploy has added, and those that it replaced, while the values that it was the first to follow catch up with commits that skipped triggers | by the wave in which they have caught up |
 | Data | `p` | program | Code hash, manifest, config, `acceptFrom`, `can`, `limits`, `paused`, seq of first deploy, version, annotation | on removal |
 | Data | `q` | program | The code hash and version that its last upgrade gave it, in place of those in its own row. Its manifest is then that code's | on a deploy or removal |
-| Data | `X` | program | Its bounds, if it was confined when it was removed. From version 5. | when a free program of that name is removed |
+| Data | `X` | program | Its bounds, if it had any when it was removed. From version 5. | when a program of that name is removed that has none |
+| Data | `S` | program | Its `acceptFrom` when it was last removed. From version 5. | never |
+| Data | `R` | program, space | For a removed program's successor: the seq of its first deploy, and the number of its first letter there with `replyTo`. From version 5. | never |
 | Data | `F` | space | That space's next tenant, and this one's seq and last outbox number when it heard of the deletion. From version 5. | never |
 | Data | `P` | program | Its previous code hash and annotation, its previous config if that differs, and whether it had `can`. It counts as a program of that code. | on removal, or a restore of its space alone |
 | Data | `c` | code hash | Source, JavaScript, source map, manifest | with its last program |
@@ -111,6 +113,7 @@ second at which the period ends, and the other by the next.
 
 Each lane saves the clock and the shard's [version](rolling-upgrades.md) with its writes, at most once a second, and before a split for both halves. That row is in Data, under the shard's first hash,
 a zero byte and the lane's number (2). A new leader goes on from the latest. Formats 1 to 3 have none, so there it first reads all headers, and takes their latest.
+From version 5, a restored cluster's shards also have the time of that restore, with two bytes of 255 before the lane's number.
 
 - A key's digest is the first 16 bytes of BLAKE3 over the length of the user's name (2), that name and the key.
 - A request's hash does not depend on the cluster's secret, except for a secret's value, which a disk alone must not let anyone test guesses at.

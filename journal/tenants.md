@@ -40,7 +40,7 @@ The plan was to remove all three of these.
 
 `restore --space` keeps the live tenant. Taken literally, that fails in another cluster with the same secret: the name is tenant 0 there, so the backup's former
 tenant 0 would open the restored data, which 0.3.0 prevented. The later of the two numbers stays. Within one history that is always the live one.
-A whole restore undoes the deletions after its backup, so their tenants' tokens hold again.
+A whole restore undoes the deletions after its backup, so their tenants' tokens hold again, but [only for the backup's spaces](bugs/a-deleted-tenants-token-holds-after-a-whole-restore.md).
 
 ## Names that were deleted before
 

@@ -1,15 +1,18 @@
-# A deleted tenant's token holds after a whole restore
+# A deleted tenant's token opened a newcomer after a whole restore
 
-**Open.** **Found by** a tester who followed up earlier leads. A name was used and deleted after the last backup. The cluster was restored under the same secret, and the name went to a newcomer, whose documents the deleted tenant's token then read.
+**Found by** a tester who followed up earlier leads. A name was used and deleted after the last backup. The cluster was restored under the same secret, and the name went to a newcomer, whose documents the deleted tenant's token then read.
 
-**Cause.** The backup knows nothing of the deletion, so the name has tenant 0 again. If the backup has the deleted tenant's space, that comes back with its tokens too.
+**Cause.** The backup knows nothing of that tenant, so the newcomer gets the same number: 0, or that of the name's tombstone.
 
-**What helps.** A new secret voids all old tokens, and `--old-secret-file` still opens the programs' secrets. The manual's steps now do that. No fix was built:
+**Fix,** from version 5. Each shard stores when the restore began, and passes that on when it splits. A name that was vacant in the backup refuses tokens that were signed earlier, or do not say when. Its header keeps that time until its next deletion, whose number has leapt. The command ends no sooner than a second later, since `iat` counts whole seconds, and says that later deletions and withdrawals must be repeated.
 
-| Option | What it breaks |
+| Other option | What it breaks |
 |---|---|
 | Give every name that the backup lacks a new tenant, as `give-up` does | Tokens and writes name tenant 0 by default. An app that never deletes could begin no new space after a restore. |
-| For such names, refuse tokens that were signed before the restore | `iat` is optional. Each shard would also have to store that time, and pass it on when it splits. |
-| Refuse a restore under the old secret | A recovery would wait until every server has a new signing key. Backups do not name their secret. |
+| Refuse a restore under the old secret | A recovery would wait until every server has a new signing key. And the secret may have changed after the backup. |
 
-**Test.** `cli/tests/api/put_back.rs`: `known_issue_a_cluster_that_is_restored_under_its_old_secret_…`, which is expected to fail.
+**Cost.** Tokens for such spaces need `iat`, which the npm package and the command give. A restore waits while the time is in doubt. If all clocks are ahead at the restore, new spaces refuse tokens until that time has come, or until they are deleted once.
+
+**What stays.** A signer whose clock was so far ahead that its token is dated after the restore. That token has the bytes of a newcomer's, and only a new secret voids it.
+
+**Tests.** `a_cluster_that_is_restored_under_its_old_secret_…` in `cli/tests/api/put_back.rs`, and `a_name_that_was_vacant_in_the_backup_…` in `store/tests/shard/backups.rs`.

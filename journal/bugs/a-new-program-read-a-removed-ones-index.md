@@ -8,6 +8,6 @@
 
 **Cost.** A restore builds the indexes of each program that it changes, even if only in its config.
 
-**Still open.** If a program is removed and made again between two waves, its own trigger hears of its new value as a change from the old one. `known_issue_a_program_that_is_made_again_at_once_hears_of_its_first_value` shows it. No fix was tried.
+**A twin.** If a program was removed and made again between two waves, its own trigger heard of its new value as a change from the old one. Such a deploy now waits until the removed program's values are deleted, and gets 503 if no executor does that: `a_program_that_is_made_again_at_once_…`.
 
 **Tests.** `index_versions` of the scheduler.

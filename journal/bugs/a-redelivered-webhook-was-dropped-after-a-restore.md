@@ -9,3 +9,5 @@
 **Cost.** A key that the backup has begins its seven days anew. A handler that runs again sends its requests again, as after a whole restore.
 
 **Tests.** `a_restore_of_one_space_forgets_the_keys_of_all_but_pending_webhooks`.
+
+**Failures were overlooked,** as a tester of the operator's tools found. A webhook that had failed lost its key, so the operator's retry and the provider's repeat both committed. One that the backup had as failed kept its key, so it never ran again once its retry was erased. A failure and a pending retry now count as not handled, on both sides: `a_webhook_that_has_failed_counts_once_after_a_restore`.

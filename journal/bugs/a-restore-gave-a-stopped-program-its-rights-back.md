@@ -11,3 +11,5 @@
 **Left.** A whole restore has no present bounds to go by.
 
 **Tests.** `a_space_that_is_put_back_gives_no_program_what_has_been_taken_from_it`.
+
+**A removed program's pause** was forgotten unless it was confined, so a second restore resumed a program that the first had removed. A tester of the operator's tools found that. All bounds are now kept: `a_paused_program_that_was_removed_is_put_back_paused`.

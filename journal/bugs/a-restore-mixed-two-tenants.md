@@ -11,3 +11,5 @@
 **Left.** A first write between the command's look at an empty space and its closing is not noticed. The store could tell only with a new field in that step.
 
 **Tests.** `a_restore_of_one_space_keeps_its_live_tenant` and `a_later_tenant_is_not_restored_over_an_earlier_ones_space`.
+
+**The check refused a second run,** as a tester of the operator's tools found. Closing an empty space took it into use, and only a later step gave it the backup's tenant. It now comes into use with that step: `a_later_tenant_is_not_restored_over_…`.

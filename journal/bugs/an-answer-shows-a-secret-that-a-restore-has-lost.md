@@ -4,7 +4,7 @@
 
 **Cause.** The restored store has never seen the value. Those that it knows to have been carried are hidden.
 
-**Why no fix is possible.** Take two histories with the same snapshot and the same answer, which holds the text X. In one X was a lost value of the secret, and in the other it is ordinary text. The store cannot tell them apart, but has promised to hide X in the first and to deliver it in the second. Each way out gives up another promise, and none was built:
+**Why no fix is possible.** Take two histories with the same snapshot and the same answer, which holds the text X. In one X was a lost value of the secret, and in the other it is ordinary text. The store cannot tell them apart, but has promised to hide X in the first and to deliver it in the second. Each way out gives up another promise:
 
 | Option | What it breaks |
 |---|---|
@@ -13,6 +13,8 @@
 | Withhold it only after a backup's restore, or a rollback that was noticed | The same, for every such request, though hardly any had its secret replaced. It also misses snapshots of one moment, which nothing notices. |
 | Record each value before it is used, or a hash of it | Nothing, but it does not help: the record is made after the snapshot too, and lost with the value. |
 | Send under a new `Idempotency-Key` after a restore | One key for each request. The server would act twice. |
+
+**What failed.** The mildest of these was built: a failure left out the body if a new era had begun since its request. In one of the simulator's first ten seeds, that hid a refusal's text, which its checker demands. Replies still showed the value, so it was undone.
 
 **The simulator.** Its server had been made to forget all earlier secrets at a restore. It now forgets only those of attempts after the first snapshot may have been taken, and quotes the others.
 

@@ -17,7 +17,7 @@ A sender cannot know its target's tenant, so a deletion sends a *farewell* to ea
 | Have `ctx.send` name the tenant | Every program that sends to a reused name would break. |
 | Tell every space | A deletion would need every shard. |
 
-**Cost.** A deletion takes up to a few seconds longer, and waits for a partner that is unavailable or closed by a restore. Entries of `acceptFrom` for a reused name, or one whose shard was given up, must be rewritten.
+**Cost.** A deletion takes up to a few seconds longer, and waits for a partner that is unavailable. Entries of `acceptFrom` for a reused name, or one whose shard was given up, must be rewritten.
 
 **What stays.** The target knows nothing of a space that only `"*"` admits, until one delivery has reached it. If a fault holds that up for a whole deletion, it reaches the next tenant (`known_issue_a_strangers_first_send_…`). So can such a space's timer from before `finalize`. Giving a shard up sends no farewells.
 

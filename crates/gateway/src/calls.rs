@@ -80,6 +80,24 @@ impl Calls {
         self.backend.mono() >= deadline
     }
 
+    /// Makes a call again and again, for as long as one may take, while it is refused with this message.
+    pub async fn outwait<T, Attempt: Future<Output = Result<T, ApiError>>>(
+        &self,
+        message: &str,
+        attempt: impl Fn() -> Attempt,
+    ) -> Result<T, ApiError> {
+        let (deadline, mut pause) = (self.deadline(), RETRY_PAUSE);
+        loop {
+            match attempt().await {
+                Err(error) if error.message == message && !self.is_past(deadline) => {
+                    tokio::time::sleep(pause).await;
+                    pause = HOLDER_CHECKS.min(2 * pause);
+                }
+                answer => return answer,
+            }
+        }
+    }
+
     /// Asks the leader of a space's shard.
     pub fn ask(
         &self,

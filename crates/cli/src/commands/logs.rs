@@ -80,17 +80,22 @@ impl Reader {
         };
         // The last line is asked for again. If it is gone or another, the numbers may have started over.
         let mut page = page_after(self.last.as_ref().map_or(0, |last| last.number.saturating_sub(1)))?;
+        let mut shown = None;
         if let Some(last) = &self.last {
             if page.logs.first() == Some(last) {
                 page.logs.remove(0);
             } else {
                 page = page_after(0)?;
-                self.last = None;
+                shown = self.last.take();
             }
         }
         loop {
             for line in page.logs {
-                visit(self.last.insert(line))?;
+                let line = self.last.insert(line);
+                // Some lines outlast later ones.
+                if shown.as_ref().is_none_or(|shown| line.number >= shown.number || line.at > shown.at) {
+                    visit(line)?;
+                }
             }
             let Some(next) = page.next else { return Ok(()) };
             page = page_after(next)?;

@@ -362,6 +362,53 @@ fn a_space_that_is_put_back_gives_no_program_what_has_been_taken_from_it() {
 }
 
 #[test]
+fn a_confined_program_pushes_nobodys_last_lines_out_of_the_log() {
+    let space = Space::alone();
+    let talker = "on: { say(ctx, count) { for (let n = 0; n < count; n++) console.log(n) } }";
+    space.deploy("owner", talker);
+    set(&space, json!({ "source": source(talker), "can": [] })).is(200);
+    space.send("POST programs/owner/streams/say?wait=30", 120).is(200);
+    (0..5).for_each(|_| _ = space.run("say", 250));
+    let numbers = || {
+        let mut all = Vec::new();
+        loop {
+            let page = space.get(&format!("logs?limit=70&after={}", all.last().unwrap_or(&0))).is(200);
+            all.extend(page["logs"].as_array().unwrap().iter().map(|line| line["number"].as_u64().unwrap()));
+            if all.last() == Some(&1_370) {
+                return all;
+            }
+        }
+    };
+    assert_eq!(numbers(), Vec::from_iter((21..=120).chain(371..=1_370)));
+    space.delete("programs/owner").is(200);
+    assert_eq!(numbers(), Vec::from_iter(371..=1_370));
+}
+
+#[test]
+fn a_space_that_is_put_back_admits_no_sender_that_has_been_withdrawn() {
+    let space = Space::alone();
+    let admit =
+        |senders: Value| set(&space, json!({ "source": source(COUNTER), "acceptFrom": senders })).is(200);
+    admit(json!(["a", "b", "c/p", "d"]));
+    let backup = crate::backups::back_up(&space);
+    let restore = || {
+        let printed = stdout(&crate::backups::run(&space, "restore --space alone --from", backup.path()));
+        (printed.contains("`acceptFrom`"), space.get("programs/p").is(200)["acceptFrom"].take())
+    };
+    for (later, is_narrowed, left) in [
+        (json!(["*"]), false, json!(["a", "b", "c/p", "d"])),
+        (json!(["a", "b/q", "c", "d@7", "e"]), true, json!(["a", "c/p", "b/q"])),
+        (json!([]), true, json!([])),
+    ] {
+        for is_removed in [false, true] {
+            admit(later.clone());
+            is_removed.then(|| space.delete("programs/p").is(200));
+            assert_eq!(restore(), (is_narrowed, left.clone()), "{later}, removed: {is_removed}");
+        }
+    }
+}
+
+#[test]
 fn a_space_that_is_put_back_has_its_programs_bounds() {
     let (space, folder) = (Space::alone(), tempfile::tempdir().unwrap());
     let fields = json!({ "source": source(COUNTER), "can": ["request:a.test"], "limits": { "cpuMs": 9 }, "paused": true });

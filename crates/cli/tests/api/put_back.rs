@@ -250,8 +250,51 @@ fn a_later_tenant_is_not_restored_over_an_earlier_ones_space() {
         stderr(&run(&new, "restore --space team --from", backup.path())),
         "delete the space first",
     );
+    take_step(&empty, 1, "team", RestoreStep::PutBack(PutBack::Close));
     stdout(&run(&empty, "restore --space team --from", backup.path()));
     assert_eq!([new.doc("doc"), empty.doc("doc")], [1, 2]);
+}
+
+#[test]
+fn a_paused_program_that_was_removed_is_put_back_paused() {
+    let space = new_space();
+    space.deploy("p", PROGRAM);
+    let backup = back_up(&space);
+    space.send("PUT programs/p", json!({ "paused": true })).is(200);
+    space.delete("programs/p").is(200);
+    assert_contains(stdout(&run(&space, "restore --space team --from", backup.path())), "pause");
+    assert_eq!(space.get("programs/p").is(200)["paused"], true);
+}
+
+fn deliver_to(space: &Space, body: &str) {
+    let signed = Scheme::Github.sign(&Secret("text".into()), "", 0, body.as_bytes()).unwrap();
+    let headers = Vec::from_iter(signed.iter().map(|(name, value)| (&**name, &**value)));
+    space.send_with("POST hooks/p/_paid", &headers, body).is(202);
+}
+
+#[test]
+fn a_webhook_that_has_failed_counts_once_after_a_restore() {
+    let space = new_space();
+    let program = "hooks: { _paid: { scheme: 'github', secret: 'key' } },
+        on: { _paid: (ctx, { body }) => ctx.set(body, (ctx.get(body) ?? 0) + ctx.get('plan').step) }";
+    space.deploy("p", program);
+    space.send("PUT secrets/key", json!("text")).is(200);
+    let fail = |body| (deliver_to(&space, body), space.wait_for_failures(1)[0]["id"].clone()).1;
+    let mend = |id: Value| {
+        space.put("plan", json!({ "step": 1 }));
+        space.send(&format!("POST failures/{}/retry", id.as_str().unwrap()), "").is(202);
+        space.wait_until_drained();
+    };
+    let (earlier, backup) = (fail("earlier"), back_up(&space));
+    mend(earlier);
+    space.delete("docs/plan").is(200);
+    let later = fail("later");
+    stdout(&run(&space, "restore --space team --from", backup.path()));
+    mend(later);
+    let both = ["earlier", "later"];
+    both.into_iter().for_each(|body| deliver_to(&space, body));
+    space.wait_until_drained();
+    assert_eq!(both.map(|id| space.doc(id)), [1, 1]);
 }
 
 #[test]
@@ -261,11 +304,7 @@ fn a_webhook_runs_again_after_a_restore_unless_the_backup_had_handled_it() {
         on: { _paid: (ctx, { body }) => ctx.set(body, (ctx.get(body) ?? 0) + 1) }";
     space.deploy("p", program);
     space.send("PUT secrets/key", json!("text")).is(200);
-    let deliver = |body: &str| {
-        let signed = Scheme::Github.sign(&Secret("text".into()), "", 0, body.as_bytes()).unwrap();
-        let headers = Vec::from_iter(signed.iter().map(|(name, value)| (&**name, &**value)));
-        space.send_with("POST hooks/p/_paid", &headers, body).is(202);
-    };
+    let deliver = |body: &str| deliver_to(&space, body);
     deliver("handled");
     space.wait_until_drained();
     let outage =
@@ -284,8 +323,7 @@ fn a_webhook_runs_again_after_a_restore_unless_the_backup_had_handled_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the deleted tenant reads the newcomer's document")]
-fn known_issue_a_cluster_that_is_restored_under_its_old_secret_takes_the_tokens_of_tenants_deleted_since() {
+fn a_cluster_that_is_restored_under_its_old_secret_opens_no_newcomer_to_a_tenant_deleted_since() {
     let (old, dir) = (new_space(), TempDir::new().unwrap());
     let backup = back_up(&old);
     old.put("doc", 1);
@@ -295,9 +333,11 @@ fn known_issue_a_cluster_that_is_restored_under_its_old_secret_takes_the_tokens_
     fs::copy(old.cluster.dir.join("secret"), dir.path().join("secret")).unwrap();
     let new = LocalCluster::start(Options { dir: Some(dir.path().into()), ..small("") }).unwrap();
     let new = Space::once_ready(new, "team");
-    stdout(&run(&new, "restore --from", backup.path()));
+    let output = run(&new, "restore --from", backup.path());
+    let fresh = new.token(&["--space", "team", "--user", "ada", "--can", "read"]);
+    stdout(&output);
+    assert_contains(String::from_utf8_lossy(&output.stderr), "withdraw the rights");
     new.present_tenant().put("doc", 2);
-    let answer = new.with_token(&token).get("docs/doc");
-    assert!(answer.status != 200, "known issue: the deleted tenant reads the newcomer's document");
-    answer.fails(401, "unauthorized");
+    new.with_token(&token).get("docs/doc").fails(401, "unauthorized");
+    new.with_token(&fresh).get("docs/doc").is(200);
 }

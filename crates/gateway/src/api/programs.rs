@@ -8,7 +8,7 @@ use serde_json::value::RawValue;
 use tidewell_model::bounds::{BoundsChange, Can, Deployer, Limits};
 use tidewell_model::ids::excerpt;
 use tidewell_model::index::IndexSpec;
-use tidewell_model::program::{Code, Program, check_size, is_sender};
+use tidewell_model::program::{Code, PREDECESSOR_LINGERS, Program, check_size, is_sender};
 use tidewell_model::request::{CodeRef, Request, Response};
 use tidewell_model::{ApiError, CodeHash, ErrorCode, Json, Name, Seq, Text, limits};
 
@@ -158,7 +158,8 @@ pub async fn deploy(scope: &Scope<'_>, program: &str, body: &mut Upload<'_>) -> 
         (None, None) => None,
     };
     let deploy = Request::Deploy { program, code, config, accept_from, annotation, bounds };
-    let (reply, version) = deployed(scope.write(deploy, expect).await?)?;
+    let attempt = || scope.write(deploy.clone(), expect);
+    let (reply, version) = deployed(scope.gateway.calls.outwait(PREDECESSOR_LINGERS, attempt).await?)?;
     Ok(with_etag(reply, version))
 }
 

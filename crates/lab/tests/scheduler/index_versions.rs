@@ -63,8 +63,7 @@ fn a_deploy_tries_a_failed_index_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the first value fires")]
-fn known_issue_a_program_that_is_made_again_at_once_hears_of_its_first_value() {
+fn a_program_that_is_made_again_at_once_does_not_hear_of_its_first_value() {
     let fires = |is_removal_seen: bool| {
         let mut world = World::default();
         world.deploy_following("p", &["@p/"], vec![("v", vec![Op::Add(1)])]);
@@ -74,10 +73,15 @@ fn known_issue_a_program_that_is_made_again_at_once_hears_of_its_first_value() {
             world.settle();
         }
         world.take_started();
-        world.deploy_following("p", &["@p/"], vec![("v", vec![Op::Add(2)])]);
+        let mut deploy = |_| {
+            let call = world.deploy_following("p", &["@p/"], vec![("v", vec![Op::Add(2)])]);
+            world.answer(call).inspect_err(|_| world.run_for(10)).is_ok()
+        };
+        assert!((0..20).any(&mut deploy));
         world.settle();
+        assert_eq!(world.value("@p/v"), 2);
         world.take_started().iter().any(|run| run != "@p/v")
     };
     assert!(!fires(true));
-    assert!(!fires(false), "known issue: the first value fires");
+    assert!(!fires(false));
 }

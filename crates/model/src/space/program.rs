@@ -112,6 +112,25 @@ impl Program {
     }
 }
 
+/// Why a deploy has to wait for a moment. The gateway repeats it on this answer.
+pub const PREDECESSOR_LINGERS: &str =
+    "a removed program of that name has derived values that have yet to be deleted";
+
+/// The entries for those senders whom both lists of `acceptFrom` admit. It is `own` itself if `other` admits them all.
+pub fn common_senders(own: &[Text], other: &[Text]) -> Vec<Text> {
+    fn covered_by(list: &[Text]) -> impl Fn(&&Text) -> bool {
+        let all = std::collections::BTreeSet::from_iter(list.iter().map(|entry| &**entry));
+        move |entry| {
+            let space = entry.split_once('/').map_or(&***entry, |(space, _)| space);
+            ["*", space, entry].iter().any(|wider| all.contains(wider))
+        }
+    }
+    let kept = Vec::from_iter(own.iter().filter(covered_by(other)).cloned());
+    let is_kept = covered_by(&kept);
+    let narrower = other.iter().filter(covered_by(own)).filter(|entry| !is_kept(entry));
+    kept.iter().chain(narrower).cloned().collect()
+}
+
 /// How `acceptFrom` names one tenant of a space.
 pub fn sender_name(space: &Name, tenant: Tenant) -> Text {
     if tenant == 0 { space.as_str().into() } else { format!("{space}@{tenant}").into() }

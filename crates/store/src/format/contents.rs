@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use tidewell_model::backup::{SavedProgram, StoredRow};
-use tidewell_model::event::Source;
+use tidewell_model::event::{EventId, Source};
 use tidewell_model::outbox::{Letter, Parcel};
 use tidewell_model::storage::Table;
 use tidewell_model::{ApiError, DocId, HashMap, Json, Name, Seq, SpaceHash, Tenant};
 
 use super::rows::{
-    CARRIED, CODE, DEFERRED_CHANGES, DELETION_KEYS, DOCS, DUE_TIMERS, EARLY_TOKENS, EVENTS, HOOK_KEYS,
-    Installed, OUTBOX, PROGRAMS, REQUESTS, SECRETS, StoredSecret, TIMERS, UPGRADES,
+    Again, CARRIED, CODE, DEFERRED_CHANGES, DELETION_KEYS, DOCS, DUE_TIMERS, EARLY_TOKENS, EVENTS, FAILURES,
+    FailureRow, HOOK_KEYS, Installed, OUTBOX, PROGRAMS, REQUESTS, SECRETS, StoredSecret, TIMERS, UPGRADES,
 };
 use super::{Family, Header, Row, decode, name_in};
 use crate::problem::{Problem, Result};
@@ -68,7 +68,7 @@ pub struct Contents {
     pub tenant: Tenant,
     /// They keep the webhooks that it has had from running again. Each comes with the seq of its event.
     pub hook_keys: Vec<(Seq, StoredRow)>,
-    /// Those of the events that it has yet to handle.
+    /// Those of the events that it has yet to handle, or has as failures.
     pub pending_hooks: Vec<Seq>,
     /// Its events, effects, delayed sends and requests, in words.
     pub pending: Vec<(String, StoredRow)>,
@@ -122,9 +122,7 @@ impl Contents {
             } else if let Some(name) = SECRETS.own_key(row.table, &row.key).and_then(name_in) {
                 contents.secrets.insert(name, row);
             } else {
-                let event =
-                    read(&EVENTS, &row).ok().flatten().filter(|(_, event)| event.source == Source::Hook);
-                contents.pending_hooks.extend(event.map(|(_, event)| event.seq));
+                contents.pending_hooks.extend(unhandled_hook(&row));
                 let words = describe_work(&row).unwrap_or(Some("work that is malformed".into()));
                 contents.pending.extend(words.map(|words| (words, row)));
             }
@@ -138,6 +136,17 @@ impl Contents {
         }
         Ok(contents)
     }
+}
+
+/// The seq at which a webhook was first accepted, if the row has it as queued or failed.
+fn unhandled_hook(row: &StoredRow) -> Option<Seq> {
+    let queued = read(&EVENTS, row).ok()?.map(|(_, event)| (event.id, event.source));
+    let failed = || match read(&FAILURES, row).ok()??.1 {
+        FailureRow { failure, again: Again::Event { source, .. }, .. } => Some((failure.id, source)),
+        _ => None,
+    };
+    let (EventId::Local { seq, .. }, Source::Hook) = queued.or_else(failed)? else { return None };
+    Some(seq)
 }
 
 fn describe_work(row: &StoredRow) -> Result<Option<String>> {

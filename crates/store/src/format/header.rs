@@ -267,13 +267,13 @@ impl Barrier {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deletion {
     pub stage: Stage,
-    /// The seq at which it began, or 0 if the former tenants were lost with their shard.
+    /// The seq at which it began, or 0 if the former tenants were lost with their shard or cluster.
     pub seq: Seq,
     /// A keyed hash of the idempotency key of the last deletion in format 2. Later ones have rows.
     pub key: Option<u64>,
     /// The name's next tenant. It is 0 after a deletion in format 2 or 3, which named none.
     pub tenant: Tenant,
-    /// After such a deletion, tokens that were signed before this belong to a former tenant.
+    /// Tokens that were signed before this may be a former tenant's: after such a deletion, or a whole restore.
     pub tokens_from: UnixMs,
 }
 

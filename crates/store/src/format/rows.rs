@@ -41,8 +41,14 @@ pub const PROGRAMS: Family<Name, Installed> = Family::new(Data, b'p', "program")
 pub const UPGRADES: Family<Name, Upgraded> = Family::new(Data, b'q', "program");
 /// Each counts as a use of its code.
 pub const PREVIOUS: Family<Name, Previous> = Family::new(Data, b'P', "program's previous version");
-/// The last bounds of the last program to be removed under each name, if that was confined. From version 5.
+/// The last bounds of the last program to be removed under each name, if it had any. From version 5.
 pub const REMOVED_CONFINED: Family<Name, Bounds> = Family::new(Data, b'X', "note of a removed program");
+/// The `acceptFrom` of the last program to be removed under each name. From version 5.
+pub const REMOVED: Family<Name, Vec<Text>> = Family::new(Data, b'S', "note of a removed program");
+/// By a removed program's successor and a target: the seq of its first deploy, and the number of its first letter there
+/// that asked for a reply. From version 5.
+pub const FIRST_QUESTIONS: Family<(Name, Name), (Seq, u64)> =
+    Family::new(Data, b'R', "note of a program's sends");
 pub const CODE: Family<CodeHash, Arc<Code>> = Family::new(Data, b'c', "source");
 pub const CODE_USES: Family<CodeHash, CodeUse> = Family::new(Data, b'u', "count of a source's programs");
 /// By source.
@@ -116,6 +122,12 @@ pub const HOOK_KEY_AGES: Family<(Millis, [u8; 16]), ()> = Family::new(History, b
 pub const RECEIPTS: Family<EventId, Receipt> = Family::new(History, b'r', "outcome");
 /// By a line's number modulo [`LOG_LINES`].
 pub const LOGS: Family<u64, LogEntry> = Family::new(History, b'l', "log line");
+/// By number: those that a confined program has pushed out of that ring. From version 5.
+pub const SPARED_LOGS: Family<u64, LogEntry> = Family::new(History, b'L', "log line");
+/// Their numbers, by program, oldest first.
+pub const SPARED_NUMBERS: Family<Name, Vec<u64>> = Family::new(History, b'N', "list of log lines");
+
+impl super::Row for Vec<u64> {}
 
 pub const LOG_LINES: u64 = 1_000;
 
@@ -212,6 +224,10 @@ pub struct Previous {
 impl super::Row for Previous {}
 
 impl super::Row for Bounds {}
+
+impl super::Row for Vec<Text> {}
+
+impl super::Row for (Seq, u64) {}
 
 impl Installed {
     pub fn after(mut self, upgrade: Option<(Upgraded, Manifest)>) -> Self {

@@ -34,6 +34,7 @@ pub struct Cache {
     pub(super) tallies: Tallies,
     /// It is known that no removed program has timers left.
     pub(super) has_no_orphans: bool,
+    pub(super) has_removed_programs: Option<bool>,
     /// All unconsumed changes, once they have been needed.
     pub(super) changes: Option<Changes>,
     pub(super) triggers: Option<Triggers>,

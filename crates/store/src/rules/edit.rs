@@ -37,6 +37,8 @@ pub struct Setting<'a> {
     pub version: tidewell_model::version::Version,
     pub leadership: Leadership,
     pub era: Era,
+    /// When the cluster was restored from a backup, or 0.
+    pub restored_at: tidewell_model::UnixMs,
     pub retention: Millis,
     /// The most that one space may cache.
     pub cache_bytes: usize,

@@ -66,7 +66,7 @@ impl Edit<'_> {
         Ok(None)
     }
 
-    fn has_any<K, R>(&self, family: &Family<K, R>) -> Result<bool> {
+    pub(super) fn has_any<K, R>(&self, family: &Family<K, R>) -> Result<bool> {
         let mut has_any = false;
         self.stored.scan(family, &Span::all(), |_, _| {
             has_any = true;
@@ -153,6 +153,10 @@ impl Edit<'_> {
         saved.seq = seq;
         let ColdParts { life, expiry, setup, .. } = &mut *saved.cold;
         (life.era, life.inquired) = (era, life.inquired.map(|_| self.setting.era));
+        // Its next tenant may have come and gone since the backup.
+        if let Some(last) = life.deletion.as_mut().filter(|_| !life.is_in_use) {
+            last.tokens_from = last.tokens_from.max(self.setting.restored_at);
+        }
         // No reading of the old shard's age clock may stay.
         let (own, age) = (self.header.cold.expiry, self.setting.age);
         *expiry = ExpiryPart {

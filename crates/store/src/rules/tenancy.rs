@@ -1,4 +1,5 @@
-//! Keeping the calls of a name's tenants apart. Each call names its tenant, so no clock takes part.
+//! Keeping the calls of a name's tenants apart. Each call names its tenant, so no clock takes part, unless
+//! two tenants may have had one number.
 
 use tidewell_model::era::Era;
 use tidewell_model::message::Issued;
@@ -36,18 +37,24 @@ pub fn check_tenant(issued: Issued, present: Tenant) -> Result<()> {
 }
 
 /// The tenants of a name that was last deleted in format 2 or 3 all have the number 0, so only the time of signing
-/// tells their tokens apart.
+/// tells their tokens apart. The same goes for a name that was vacant in the backup which its cluster was restored from.
 pub fn check_issued(
     issued: Issued,
     header: &Header,
     era: Era,
+    restored_at: UnixMs,
     stored: Reader<'_>,
     now: Now,
 ) -> Result<Option<TooEarly>> {
     check_tenant(issued, header.tenant(era))?;
-    let (Issued::Token(0, at), Some(last)) = (issued, header.cold.life.deletion) else { return Ok(None) };
+    let (Issued::Token(_, at), deletion) = (issued, header.cold.life.deletion) else { return Ok(None) };
+    let unwritten = if header.seq == 0 { restored_at } else { 0 };
+    if at < deletion.map_or(unwritten, |last| last.tokens_from) {
+        return Err(may_be_former());
+    }
+    let Some(last) = deletion.filter(|last| last.tenant == 0 && last.seq > 0) else { return Ok(None) };
     let shown_at = stored.get(&EARLY_TOKENS, &(at / 1_000))?;
-    if at < last.tokens_from || shown_at.is_some_and(|seq| seq < last.seq) {
+    if shown_at.is_some_and(|seq| seq < last.seq) {
         return Err(may_be_former());
     }
     let leeway = LEEWAY + now.wall.saturating_sub(last.tokens_from) / LEEWAY_PARTS;
@@ -58,8 +65,8 @@ pub fn check_issued(
 }
 
 pub fn may_be_former() -> Problem {
-    let message = "the token may be from before the space was deleted: its `iat` is missing, older, not in seconds, \
-                   or from a clock that was ahead";
+    let message = "the token may be from before the space was deleted, or the cluster restored without it: its `iat` \
+                   is missing, older, not in seconds, or from a clock that was ahead";
     Problem::refused(ErrorCode::Unauthorized, message)
 }
 
@@ -68,12 +75,13 @@ impl Edit<'_> {
         self.header.tenant(self.setting.era)
     }
 
-    /// Before a first write. In a shard that was given up, any name counts as deleted.
+    /// Before a first write. In a shard that was given up or restored, any name counts as deleted.
     pub(super) fn keep_first_tenant(&mut self) {
-        let tenant = self.tenant();
-        if tenant > 0 && self.header.cold.life.deletion.is_none() {
+        let (tenant, tokens_from) = (self.tenant(), self.setting.restored_at);
+        if self.header.seq == 0 && (tenant > 0 || tokens_from > 0) && self.header.cold.life.deletion.is_none()
+        {
             self.header.cold.life.deletion =
-                Some(Deletion { stage: Stage::Complete, seq: 0, key: None, tenant, tokens_from: 0 });
+                Some(Deletion { stage: Stage::Complete, seq: 0, key: None, tenant, tokens_from });
         }
     }
 

@@ -1,7 +1,7 @@
 //! Clients' reads.
 
 use tidewell_model::event::{EventId, EventStatus};
-use tidewell_model::load::{Page, Versioned};
+use tidewell_model::load::Versioned;
 use tidewell_model::outbox::Mark;
 use tidewell_model::request::{Docs, Response, Selection};
 use tidewell_model::watch::Target;
@@ -10,7 +10,7 @@ use tidewell_model::{DocId, ErrorCode, Name, Text, limits};
 
 use super::Snapshot;
 use crate::format::rows::{
-    CODE, EVENTS, FAILURES, FailureRow, Installed, LOG_LINES, LOGS, MARKS, PREVIOUS, values_of,
+    CODE, EVENTS, FAILURES, FailureRow, Installed, LOG_LINES, LOGS, MARKS, PREVIOUS, SPARED_LOGS, values_of,
 };
 use crate::format::{Span, decode, encoded_size, number_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -140,9 +140,11 @@ impl Snapshot<'_> {
 
     pub(super) fn logs(&self, after: u64, limit: u32) -> Result<Response> {
         let last = self.header.last_log;
-        let (mut page, mut bytes) = (Page { items: Vec::new(), more: false }, 0);
+        let mut page =
+            self.page(&SPARED_LOGS, &Span::all().after(Some(&after)), limit, |_, row| Ok(decode(row)))?;
+        let mut bytes = encoded_size(&page.items);
         for number in after.min(last).max(last.saturating_sub(LOG_LINES)) + 1..=last {
-            page.more = self.is_full(&page, bytes, limit);
+            page.more |= self.is_full(&page, bytes, limit);
             if page.more {
                 break;
             }

@@ -38,7 +38,7 @@ impl Reading {
 }
 
 /// Each lane saves the clock and the version in a row of its own, at the shard's first hash and under the empty name.
-fn key(first: SpaceHash, lane: u16) -> Vec<u8> {
+pub(super) fn key(first: SpaceHash, lane: u16) -> Vec<u8> {
     [&first.to_be_bytes()[..], &[0], &lane.to_be_bytes()].concat()
 }
 
@@ -71,6 +71,7 @@ impl Shard {
     /// For both halves of a split. If that is aborted, the upper one's row stays, and must not be ahead of a later leader's clock.
     pub fn save_age(&mut self, context: &mut Context<'_>, split_at: SpaceHash) {
         [self.range.first, split_at].into_iter().for_each(|first| self.save_age_for(context, first));
+        self.save_restored_at(context, split_at);
     }
 
     pub(super) fn save_age_for(&mut self, context: &mut Context<'_>, first: SpaceHash) {

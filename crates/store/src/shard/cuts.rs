@@ -66,6 +66,11 @@ impl Shard {
             let ask = Action::ReachEra(context.route.shard, wanted);
             return context.out.held.extend([ask, asker.reply(Err(Refusal::Unsure))]);
         }
+        if matches!(step, CutStep::ReachEra(_))
+            && let Err(problem) = self.note_restore(context)
+        {
+            return context.out.held.push(asker.reply(Err(problem.into_error().into())));
+        }
         if step == CutStep::Hold && !self.holds.is_on() {
             self.holds.count += 1;
             self.holds.lapses_at = Some(context.now.mono + LONGEST_HOLD);

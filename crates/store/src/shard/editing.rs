@@ -77,6 +77,7 @@ impl Shard {
             version: self.version,
             leadership: self.leadership,
             era: Era::of(context.route.generation),
+            restored_at: self.restored_at,
             retention: self.config.retention,
             cache_bytes: self.config.cache_bytes / 2,
             room: context.admission.room_of(space),

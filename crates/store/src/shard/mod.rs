@@ -27,6 +27,7 @@ mod outlook;
 mod overdrafts;
 mod reencryption;
 mod residents;
+mod restored_at;
 mod restores;
 mod roster;
 mod turns;
@@ -43,7 +44,7 @@ use tidewell_model::storage::{HashRange, Period, View};
 use tidewell_model::succession::WorkingSet;
 use tidewell_model::version::{FIRST, Version};
 use tidewell_model::wire::LaneId;
-use tidewell_model::{Leadership, Message, Millis, Name, NodeId, Now, SpaceHash, mark};
+use tidewell_model::{Leadership, Message, Millis, Name, NodeId, Now, SpaceHash, UnixMs, mark};
 
 pub use self::age::AgeClock;
 use self::agenda::Agenda;
@@ -86,6 +87,8 @@ pub struct Shard {
     intake: Intake,
     range: HashRange,
     version: Version,
+    /// When the cluster was restored from a backup, or 0.
+    restored_at: UnixMs,
     /// Where the shards will begin that are splitting off.
     split_points: BTreeSet<SpaceHash>,
     opened_at: Millis,
@@ -165,6 +168,7 @@ impl Shard {
             intake: Intake { unread: rest, ..Intake::default() },
             range,
             version,
+            restored_at: restored_at::saved(view, range.first)?,
             split_points: BTreeSet::new(),
             opened_at: now.mono,
             age_clock: age_clock.start(age, now.mono),

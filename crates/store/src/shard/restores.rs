@@ -36,6 +36,10 @@ impl Restores {
         self.closed.contains_key(space)
     }
 
+    pub fn is_putting_back(&self, space: &Name) -> bool {
+        matches!(self.closed.get(space), Some(Restoring::PutBack(_)))
+    }
+
     pub fn waiting_to_close(&self, space: &Name, now: Millis) -> Option<u64> {
         self.closing.get(space).filter(|(until, _)| now < *until).map(|(_, id)| *id)
     }

@@ -258,7 +258,7 @@ fn a_restore_of_one_space_tells_which_of_the_backups_work_is_still_pending() {
     assert_eq!(found, ["POST+", "POST-", "delayed+", "effect+", "event+", "event-"]);
 }
 
-fn put_back(run: u64, step: PutBack) -> Request {
+pub fn put_back(run: u64, step: PutBack) -> Request {
     Request::Restore(run, RestoreStep::PutBack(step))
 }
 
@@ -369,9 +369,12 @@ fn a_restore_waits_while_a_disk_is_nearly_full() {
 fn the_last_steps_of_a_restore_can_be_repeated_for_a_space_that_is_being_deleted() {
     let [old, new] = &mut [Mode::Warm; 2].map(World::new);
     old.put("a", "doc", "1");
+    crate::http::set_secret(old);
     keys::delete(old, "a", "deletion");
     let steps = steps_for(rows_of(old));
-    let check = [RestoreStep::Check(Vec::new())];
+    let secret =
+        rows_of(old).into_iter().find(|row| tidewell_store::Kind::of(row) == tidewell_store::Kind::Secret);
+    let check = [RestoreStep::Check(vec![secret.unwrap()])];
     steps
         .iter()
         .chain(&check)
@@ -498,4 +501,31 @@ fn known_issue_a_bad_block_in_an_only_copy_leaves_a_restored_space_closed() {
     });
     assert!(stays_closed != [false, true, true], "known issue: the readable documents stay closed too");
     assert_eq!(stays_closed, [false; 3]);
+}
+
+#[test]
+fn a_name_that_was_vacant_in_the_backup_takes_no_token_from_before_the_restore() {
+    let [old, new] = &mut [Mode::Warm; 2].map(World::new);
+    old.put("a", "doc", "1");
+    let in_use = steps_for(rows_of(old));
+    crate::keys::delete(old, "a", "key");
+    old.pass(500);
+    let (deleted, next) = (steps_for(rows_of(old)), old.status("a").tenant);
+    for (steps, tenant, is_vacant) in
+        [(Vec::new(), 0, true), (deleted.into(), next, true), (in_use.into(), 0, false)]
+    {
+        *new = World::new(Mode::Warm);
+        new.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
+        let (begin, at) = (CutStep::ReachEra(tidewell_model::era::Era::SECOND), new.now.wall);
+        take(new, begin).or_else(|_| take(new, begin)).unwrap();
+        steps.into_iter().for_each(|step| _ = new.ok("a", Request::Restore(7, step)));
+        for _ in ["as restored", "after a write", "under the next leader"] {
+            let admitted = [0, at - 1, at].map(|signed_at| crate::tokens::admits(new, tenant, signed_at));
+            assert_eq!(admitted, [!is_vacant, !is_vacant, true]);
+            new.change_leader();
+            new.put("a", "doc", "2");
+        }
+        let unheard_of = crate::tokens::pass_name_on(new);
+        assert!(crate::tokens::admits(new, unheard_of, 0));
+    }
 }

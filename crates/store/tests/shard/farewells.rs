@@ -1,10 +1,12 @@
 //! What was sent to one tenant never reaches the next.
 
-use tidewell_model::outbox::Parcel;
+use tidewell_model::backup::PutBack;
+use tidewell_model::outbox::{Letter, Parcel};
 use tidewell_model::request::Request;
 use tidewell_model::version::FIFTH;
 use tidewell_model::{ErrorCode, EventErrorCode};
 
+use crate::backups::put_back;
 use crate::keys::delete;
 use crate::shorthand::*;
 use crate::world::*;
@@ -88,6 +90,44 @@ fn two_deletions_do_not_wait_for_each_other() {
         }
         carry_all(world);
         assert!(delete(world, "a", "key") && delete(world, "b", "key"));
+    });
+}
+
+#[test]
+fn a_deletion_does_not_wait_for_a_partner_that_a_restore_has_closed() {
+    with_two_spaces(|world| {
+        world.emit("a", vec![send_later("1", 30_000, None)]);
+        carry_all(world);
+        world.ok("a", put_back(1, PutBack::Close));
+        delete(world, "b", "key");
+        carry_all(world);
+        assert!(delete(world, "b", "key"));
+        install(world, "b");
+        world.ok("a", put_back(1, PutBack::Open));
+        world.pass(30_000);
+        carry_all(world);
+        assert_fails_for_good(world);
+    });
+}
+
+#[test]
+fn a_reply_to_a_removed_program_does_not_reach_its_successor() {
+    with_two_spaces(|world| {
+        let ask = |world: &mut World| {
+            world.emit("a", vec![send("b", Letter { reply_to: reply_to(), ..letter("p", "1") })]);
+        };
+        for _ in 0..2 {
+            ask(world);
+            world.ok("a", Request::RemoveProgram(name("p")));
+            install(world, "a");
+        }
+        (0..2).for_each(|_| ask(world));
+        carry_all(world);
+        (0..4).for_each(|number| _ = world.handle_next("b", Ok(json(&number.to_string())), Vec::new()));
+        carry_all(world);
+        let reply = |number| json(&format!(r#"{{"context":7,"result":{number}}}"#));
+        assert_eq!(Vec::from_iter(world.pending("a").into_iter().map(|it| it.payload)), [2, 3].map(reply));
+        assert_eq!(Vec::from_iter(world.failures("a").into_iter().map(|it| it.payload)), [0, 1].map(reply));
     });
 }
 

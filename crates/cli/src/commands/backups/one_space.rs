@@ -218,7 +218,8 @@ impl Run<'_> {
         };
         while self.step(removal.clone())?.is_some() {}
         let put_back = |rows| RestoreStep::PutBack(PutBack::Rows(rows));
-        self.send_rows(secrets.values().chain(of_former_tenants), put_back)?;
+        self.send_rows(of_former_tenants.iter(), put_back)?;
+        self.send_rows(secrets.values(), put_back)?;
         let mut after = None;
         source.read("Restoring", |pieces| {
             let Contents { documents, hook_keys, pending, .. } = contents_of(pieces, drop)?;

@@ -1,6 +1,7 @@
 //! `tidewell restore`.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
@@ -19,6 +20,11 @@ use crate::output;
 
 const UNFIT: &str = "a client has written to one of the backup's spaces first, and nothing was restored; \
                      found another cluster, and keep clients away until the restore is writing";
+const UNKNOWN: &str = "The backup knows nothing of later changes. Before you let clients in, delete the spaces that have \
+                       been deleted since, whose tokens hold again, and withdraw the rights, senders and secrets that \
+                       programs have lost since";
+/// A token gives the time of its signing in whole ones.
+const SECOND: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(after_help = "All that is to be restored is checked before anything is written.")]
@@ -55,6 +61,7 @@ impl Restore {
         let mut counts = Counts::default();
         let (headers, is_written) =
             run.prepare(&mut source, &mut counts, self.accept_lost_secrets).context(NOTHING)?;
+        let began = Instant::now();
         if !is_written {
             run.begin(&headers)?;
         }
@@ -64,6 +71,9 @@ impl Restore {
                 "The space {space:?} was being restored at that time, and is closed until `restore --space` is run again"
             );
         }
+        // No token that is signed after this command may seem older than the restore.
+        std::thread::sleep(SECOND.saturating_sub(began.elapsed()));
+        eprintln!("{UNKNOWN}");
         let Counts { spaces, documents } = counts;
         output::line(match self.connection.json {
             true => json!({ "takenAt": taken_at, "spaces": spaces, "documents": documents }).to_string(),

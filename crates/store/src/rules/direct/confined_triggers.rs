@@ -20,7 +20,7 @@ impl Firings {
 }
 
 impl Edit<'_> {
-    pub(super) fn is_confined(&mut self, program: &Name) -> Result<bool> {
+    pub(in crate::rules) fn is_confined(&mut self, program: &Name) -> Result<bool> {
         Ok(absent_if_malformed(self.program(program))?.is_some_and(|row| row.program.bounds.can.is_some()))
     }
 

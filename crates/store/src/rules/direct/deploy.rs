@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewell_model::bounds::{Bounds, BoundsChange, Can, Deployer};
 use tidewell_model::feed::Change;
 use tidewell_model::marks::{Field, Marks};
-use tidewell_model::program::{Code, Manifest, Program};
+use tidewell_model::program::{Code, Manifest, PREDECESSOR_LINGERS, Program};
 use tidewell_model::request::CodeRef;
 use tidewell_model::version::FIFTH;
 use tidewell_model::{CodeHash, ErrorCode, Json, Name, Seq, Text};
@@ -14,7 +14,8 @@ use tidewell_model::{CodeHash, ErrorCode, Json, Name, Seq, Text};
 use super::commit::KEY_ROW_BYTES;
 use crate::format::Span;
 use crate::format::rows::{
-    CODE, CODE_USES, CodeUse, Installed, PROGRAMS, Previous, REMOVED_CONFINED, UPGRADES, Upgraded,
+    CODE, CODE_USES, CodeUse, DERIVED, Installed, PROGRAMS, Previous, REMOVED, REMOVED_CONFINED, UPGRADES,
+    Upgraded,
 };
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::{Edit, Growth};
@@ -118,6 +119,9 @@ impl Edit<'_> {
             bounds.applied_to(kept.map_or(Bounds::NONE, |kept| &kept.bounds)).map_err(Problem::Refused)?;
         self.check_code(&name, &bounds, &manifest)?;
         self.check_declarations(kept.map(|kept| &kept.manifest), &manifest, 1)?;
+        if kept.is_none() {
+            self.check_predecessor_is_gone(&name, &manifest)?;
+        }
         let joining = self.joining(kept.map(|kept| &kept.manifest), &manifest)?;
         let program = Program {
             code: hash,
@@ -147,6 +151,21 @@ impl Edit<'_> {
                 Ok((hash, version))
             }
         }
+    }
+
+    /// Otherwise its triggers would be told of its first values, as changes from those of a removed program.
+    fn check_predecessor_is_gone(&mut self, name: &Name, manifest: &Manifest) -> Result<()> {
+        if self.header.derived_values_are_current() || self.header.is_off_limits() {
+            return Ok(());
+        }
+        for id in manifest.own_followed_values(name) {
+            // A malformed program keeps its values until it is replaced.
+            if matches!(self.stored.get(&DERIVED, &id), Ok(Some(_))) && matches!(self.program(name), Ok(None))
+            {
+                return Err(Problem::refused(ErrorCode::Unavailable, PREDECESSOR_LINGERS));
+            }
+        }
+        Ok(())
     }
 
     /// A space without room must still be able to stop the program that fills it.
@@ -235,7 +254,14 @@ impl Edit<'_> {
         self.arm(&name, &[], false)?;
         if self.setting.version >= FIFTH {
             let bounds = old.as_ref().map_or_else(without_rights, |old| old.program.bounds.clone());
-            self.write(&REMOVED_CONFINED, &name, bounds.can.is_some().then_some(&bounds));
+            self.write(&REMOVED_CONFINED, &name, (bounds != *Bounds::NONE).then_some(&bounds));
+            self.put(
+                &REMOVED,
+                &name,
+                &old.as_ref().map_or(Vec::new(), |old| old.program.accept_from.clone()),
+            );
+            self.cache.has_removed_programs = Some(true);
+            self.forget_spared_lines(&name)?;
         }
         self.replace_program(name, old, None, Deployer::Owner)
     }

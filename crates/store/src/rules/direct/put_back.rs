@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::backup::{PutBack, Restoring, STILL_PENDING, SavedProgram, StoredRow};
 use tidewell_model::bounds::{BoundsChange, Deployer};
+use tidewell_model::program::common_senders;
 use tidewell_model::request::{CodeRef, Commit};
 use tidewell_model::storage::Table;
 use tidewell_model::{DocId, Json, Name, Text};
 
 use super::still_pending::PendingWork;
-use crate::format::rows::{DELETION_KEYS, DOCS, EARLY_TOKENS, HOOK_KEYS, PROGRAMS, SECRETS};
+use crate::format::rows::{DELETION_KEYS, DOCS, EARLY_TOKENS, HOOK_KEYS, PROGRAMS, REMOVED, SECRETS};
 use crate::format::{Deletion, Family, Header, Span, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::events::idempotency::Claim;
@@ -92,7 +93,7 @@ impl Edit<'_> {
         Ok(None)
     }
 
-    /// Its bounds never widen, or a program that was stopped would act as soon as the space opens.
+    /// Its bounds and senders never widen, or a program that was stopped would act as soon as the space opens.
     fn put_program_back(&mut self, saved: SavedProgram) -> Result<Option<&'static str>> {
         let SavedProgram { name, code, config, accept_from, bounds: saved, annotation } = saved;
         let present = absent_if_malformed(self.program(&name))?;
@@ -102,13 +103,19 @@ impl Edit<'_> {
         {
             return Ok(Some("was not restored, since its code needs rights that have been taken away"));
         }
-        let remark = (bounds != saved)
-            .then_some("keeps the narrower rights, lower limit or pause that it was given later");
+        let admitted = match &present {
+            Some(row) => Some(row.program.accept_from.clone()),
+            None => absent_if_malformed(self.get(&REMOVED, &name))?,
+        };
+        let senders = admitted.map_or_else(|| accept_from.clone(), |now| common_senders(&accept_from, &now));
+        let remark = (bounds != saved || senders != accept_from).then_some(
+            "keeps the narrower rights, `acceptFrom`, lower limit or pause that it was given later",
+        );
         self.deploy(
             name.clone(),
             Some(CodeRef::New(code)),
             Some(config),
-            Some(accept_from),
+            Some(senders),
             Some(annotation),
             BoundsChange::to(bounds, Deployer::Admin),
         )?;
@@ -138,7 +145,6 @@ impl Edit<'_> {
             // The triggers that earlier writes still owe must not be skipped with the restore's.
             self.check_followed_values(true)?;
         }
-        self.take_into_use();
         self.header.cold.life.restoring = Some(Restoring::PutBack(run));
         self.next_seq();
         self.end_lease("its space is being restored")?;
@@ -176,6 +182,8 @@ impl Edit<'_> {
         } else if let Some(key) = HOOK_KEYS.own_key(*table, key) {
             self.restore_hook_key(key, value)?;
         } else if *table == Table::Spaces {
+            // Not before, or a run that was interrupted would leave an empty space to the wrong tenant.
+            self.take_into_use();
             self.go_on_from(self.saved_header(value)?);
         }
         Ok(())

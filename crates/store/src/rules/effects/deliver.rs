@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewell_model::era::Era;
-use tidewell_model::event::{EventId, Outcome, ReplyTo, Source};
+use tidewell_model::event::{Event, EventId, Outcome, ReplyTo, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, Mark, OutboxRow, Parcel, RowPlace};
 use tidewell_model::program::sender_name;
@@ -133,9 +133,10 @@ impl Edit<'_> {
                 event.cause = cause;
                 self.accept(event)
             }
-            Parcel::Reply { program, reply_to, outcome, .. } => {
+            Parcel::Reply { program, reply_to, outcome, answers } => {
                 let outcome = self.as_shown_to(&program, outcome)?;
-                self.accept_reply(Some(id), hops, cause, program, reply_to, &outcome)
+                let reply = self.reply(hops, cause, program, reply_to, &outcome);
+                self.accept_reply_from(source, answers, Event { id, ..reply })
             }
             Parcel::Bounce { place, sender, attempt, letter, reason } => {
                 let error = EventError::new(EventErrorCode::Undeliverable, reason);
@@ -149,7 +150,8 @@ impl Edit<'_> {
                     error.clone(),
                 );
                 let Some(reply_to) = reply_to else { return Ok(()) };
-                self.accept_reply(Some(id), hops, cause, sender, reply_to, &Err(Box::new(error)))
+                let reply = self.reply(hops, cause, sender, reply_to, &Err(Box::new(error)));
+                self.accept_reply_from(source, place.number, Event { id, ..reply })
             }
             Parcel::Inquiry | Parcel::Farewell(_) => Ok(()),
             Parcel::Missed { first, last } => {
@@ -200,16 +202,36 @@ impl Edit<'_> {
         if self.header.is_being_deleted() { Ok(None) } else { self.program(name) }
     }
 
-    /// One that did not come through an outbox gets a local id.
+    /// It answers the letter with this number.
+    fn accept_reply_from(&mut self, source: &Name, number: u64, reply: Event) -> Result<()> {
+        if !self.is_for_predecessor(&reply.program, source, number)? {
+            return self.accept(reply);
+        }
+        let message = format!("the program {:?} was removed before its send was answered", reply.program);
+        self.fail_unqueued(reply, EventError::new(EventErrorCode::Undeliverable, message))
+    }
+
+    /// For one that did not come through an outbox.
     pub(in crate::rules) fn accept_reply(
         &mut self,
-        id: Option<EventId>,
         hops: Hops,
         cause: Cause,
         program: Name,
         reply_to: ReplyTo,
         outcome: &Outcome,
     ) -> Result<()> {
+        let reply = self.reply(hops, cause, program, reply_to, outcome);
+        self.accept(reply)
+    }
+
+    fn reply(
+        &mut self,
+        hops: Hops,
+        cause: Cause,
+        program: Name,
+        reply_to: ReplyTo,
+        outcome: &Outcome,
+    ) -> Event {
         #[derive(Serialize)]
         struct Payload<'a> {
             #[serde(skip_serializing_if = "Option::is_none")]
@@ -222,7 +244,7 @@ impl Edit<'_> {
         let error = outcome.as_ref().err().map(|error| error.to_json());
         let payload = Json::of(&Payload { context: reply_to.context, result: outcome.as_ref().ok(), error });
         let mut event = self.new_event(program, reply_to.stream.as_str().into(), payload, Source::Reply);
-        (event.id, event.hops, event.cause) = (id.unwrap_or(event.id), hops, cause);
-        self.accept(event)
+        (event.hops, event.cause) = (hops, cause);
+        event
     }
 }

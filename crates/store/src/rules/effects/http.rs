@@ -115,7 +115,7 @@ impl Edit<'_> {
         if let Some(reply_to) = pending.request.reply_to.clone()
             && !self.is_orphan(key, &pending)?
         {
-            self.accept_reply(None, pending.hops, pending.cause, pending.program, reply_to, &Err(error))?;
+            self.accept_reply(pending.hops, pending.cause, pending.program, reply_to, &Err(error))?;
         }
         Ok(self.next_seq())
     }
@@ -372,7 +372,7 @@ impl Edit<'_> {
         self.remove_request(key, Some(&pending.request));
         self.list_failed_request(key.1, pending, error.clone());
         let Some(reply_to) = reply_to else { return Ok(()) };
-        self.accept_reply(None, hops, cause, program, reply_to, &Err(Box::new(error)))
+        self.accept_reply(hops, cause, program, reply_to, &Err(Box::new(error)))
     }
 }
 

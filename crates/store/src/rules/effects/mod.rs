@@ -11,5 +11,6 @@ pub mod own_sends;
 mod responses;
 pub mod secrets;
 mod stamps;
+mod successors;
 mod timers;
 mod unknown_time;

@@ -129,8 +129,11 @@ impl Edit<'_> {
         let previous = ends.last.leadership;
         ends.last = RowPlace { number: ends.last.number + 1, leadership: self.setting.leadership };
         self.outgoing_bytes += encoded_size(&(&parcel, &cause));
-        rows.push(OutboxRow { place: ends.last, previous, hops, parcel, cause });
-        Ok(Some(ends.last))
+        let place = ends.last;
+        let asker = parcel.letter().filter(|(_, it)| it.reply_to.is_some()).map(|(sender, _)| sender.clone());
+        rows.push(OutboxRow { place, previous, hops, parcel, cause });
+        asker.iter().try_for_each(|asker| self.note_question(asker, target, place.number))?;
+        Ok(Some(place))
     }
 
     /// `None` if nothing has ever been sent there.

@@ -268,7 +268,7 @@ impl Edit<'_> {
     /// Tells its `replyTo` that it will not be sent.
     pub(in crate::rules) fn reply_for_timer(&mut self, timer: Timer, error: EventError) -> Result<()> {
         let Some(to) = timer.letter.reply_to else { return Ok(()) };
-        self.accept_reply(None, Hops::AFTER_A_DELAY, timer.cause, timer.sender, to, &Err(Box::new(error)))
+        self.accept_reply(Hops::AFTER_A_DELAY, timer.cause, timer.sender, to, &Err(Box::new(error)))
     }
 
     pub(in crate::rules) fn fire_timer(&mut self, timer: Timer) -> Result<()> {

@@ -10,7 +10,7 @@ use tidewell_model::{Cause, ErrorCode, Millis, Now, Text, UnixMs, mark};
 
 use super::idempotency::Claim;
 use crate::Keyring;
-use crate::format::rows::{HOOK_KEY_AGES, HOOK_KEYS, HookKey, SECRETS};
+use crate::format::rows::{FAILURE_NUMBERS, HOOK_KEY_AGES, HOOK_KEYS, HookKey, RECEIPTS, SECRETS};
 use crate::format::{Reader, Span, number_in};
 use crate::known_keys::Digest;
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -110,6 +110,14 @@ impl Edit<'_> {
         Ok(())
     }
 
+    /// Its event is queued, listed as a failure, or being retried.
+    fn may_still_run(&self, HookKey(seq, leadership): HookKey) -> Result<bool> {
+        let id = EventId::Local { space: self.space().clone(), seq, leadership };
+        Ok(self.stored_event(seq)?.is_some_and(|event| event.source == Source::Hook)
+            || absent_if_malformed(self.stored.get(&FAILURE_NUMBERS, &id))?.is_some()
+            || absent_if_malformed(self.stored.get(&RECEIPTS, &id))?.is_some_and(|it| it.finished.is_none()))
+    }
+
     /// For a restore, which erases what they wrote. Forgets up to `budget` keys, and says whether those were all.
     pub(in crate::rules) fn forget_handled_webhooks(&mut self, mut budget: usize) -> Result<bool> {
         let (stored, mut oldest_left) = (self.stored, None);
@@ -117,7 +125,7 @@ impl Edit<'_> {
         stored.scan(&HOOK_KEY_AGES, &Span::all().from(&oldest), |key, _| {
             let Some((stamp, digest)) = number_in(key).zip(key.last_chunk()) else { return Ok(true) };
             let first = absent_if_malformed(stored.get(&HOOK_KEYS, digest))?.unwrap_or_default();
-            if self.stored_event(first.0)?.is_some_and(|event| event.source == Source::Hook) {
+            if self.may_still_run(first)? {
                 oldest_left.get_or_insert(stamp);
                 return Ok(true);
             }

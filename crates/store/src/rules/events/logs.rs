@@ -1,18 +1,30 @@
 //! Programs' logs: a ring of the last lines of each space.
+//!
+//! A confined program must not erase what others have logged, so it moves their lines aside as it overwrites them.
 
 use std::fmt::Display;
 
 use tidewell_model::Name;
 use tidewell_model::event::LogLine;
 use tidewell_model::request::LogEntry;
+use tidewell_model::version::FIFTH;
 
-use crate::format::rows::{LOG_LINES, LOGS};
+use crate::format::rows::{LOG_LINES, LOGS, SPARED_LOGS, SPARED_NUMBERS};
+use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
 
 const LINE_BYTES: usize = 8 << 10;
+/// For each program.
+const SPARED_LINES: usize = 100;
 
 impl Edit<'_> {
-    pub(in crate::rules) fn log(&mut self, program: &Name, origin: &impl Display, lines: &[LogLine]) {
+    pub(in crate::rules) fn log(
+        &mut self,
+        program: &Name,
+        origin: &impl Display,
+        lines: &[LogLine],
+    ) -> Result<()> {
+        let spares = !lines.is_empty() && self.setting.version >= FIFTH && self.is_confined(program)?;
         let overwritten = lines.len().saturating_sub(LOG_LINES as usize);
         self.header.last_log += overwritten as u64;
         for LogLine { level, text } in &lines[overwritten..] {
@@ -27,7 +39,39 @@ impl Edit<'_> {
                     text: text[..text.floor_char_boundary(LINE_BYTES)].to_owned(),
                 },
             };
-            self.put(&LOGS, &(entry.number % LOG_LINES), &entry);
+            let slot = entry.number % LOG_LINES;
+            // A line that cannot be read must not fail a run.
+            if spares
+                && let Ok(Some(old)) = self.get(&LOGS, &slot)
+                && old.program != *program
+            {
+                self.spare(old)?;
+            }
+            self.put(&LOGS, &slot, &entry);
         }
+        Ok(())
+    }
+
+    fn spare(&mut self, entry: LogEntry) -> Result<()> {
+        if absent_if_malformed(self.program(&entry.program))?.is_some() {
+            let mut numbers = self.keep_spared_lines(&entry.program, SPARED_LINES - 1)?;
+            numbers.push(entry.number);
+            self.put(&SPARED_NUMBERS, &entry.program, &numbers);
+            self.put(&SPARED_LOGS, &entry.number, &entry);
+        }
+        Ok(())
+    }
+
+    /// Deletes all but the last ones, and returns their numbers.
+    fn keep_spared_lines(&mut self, program: &Name, most: usize) -> Result<Vec<u64>> {
+        let mut numbers = absent_if_malformed(self.get(&SPARED_NUMBERS, program))?.unwrap_or_default();
+        numbers
+            .drain(..numbers.len().saturating_sub(most))
+            .for_each(|number| self.delete(&SPARED_LOGS, &number));
+        Ok(numbers)
+    }
+
+    pub(in crate::rules) fn forget_spared_lines(&mut self, program: &Name) -> Result<()> {
+        self.keep_spared_lines(program, 0).map(|_| self.delete(&SPARED_NUMBERS, program))
     }
 }

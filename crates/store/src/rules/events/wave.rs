@@ -126,7 +126,7 @@ impl Edit<'_> {
         }
         for (id, lines) in &wave.derived_logs {
             if let Some(program) = id.derived_parts().and_then(|(program, _)| Name::new(program).ok()) {
-                self.log(&program, id, lines);
+                self.log(&program, id, lines)?;
             }
         }
         self.counters.waves_committed += 1;
@@ -189,7 +189,7 @@ impl Edit<'_> {
         if event.source == Source::Timers {
             return self.fire_due_timers(event.seq);
         }
-        self.log(&event.program, &event.id, &handled.logs);
+        self.log(&event.program, &event.id, &handled.logs)?;
         if handled.outcome.is_ok() {
             self.cache.tallies.on_effects(&event.program, handled.effects.len());
             for effect in &handled.effects {

@@ -7,7 +7,9 @@
 use tidewell_model::mark;
 use tidewell_model::storage::{Scan, Table};
 
-use crate::format::rows::{CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, LOGS, OUTBOX, REQUESTS, SIZE, Size};
+use crate::format::rows::{
+    CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, LOGS, OUTBOX, REQUESTS, SIZE, SPARED_LOGS, Size,
+};
 use crate::format::usage::is_usage;
 use crate::format::{successor, tables_of};
 use crate::problem::{Result, absent_if_malformed};
@@ -140,6 +142,7 @@ impl Edit<'_> {
                     let own_key = &key[prefix.len()..];
                     // No user can delete these, and each kind has a bound of its own.
                     let is_free = CHANGES.own_key(table, own_key).or(LOGS.own_key(table, own_key)).is_some()
+                        || SPARED_LOGS.own_key(table, own_key).is_some()
                         || is_usage(table, own_key);
                     let waits = (OUTBOX.own_key(table, own_key))
                         .or(REQUESTS.own_key(table, own_key))

@@ -13,13 +13,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidewell_model::backlog::Waits;
-use tidewell_model::outbox::{Acknowledgement, Delivery, Mark, OutboxRow};
+use tidewell_model::outbox::{Acknowledgement, Delivery, Mark, OutboxRow, Parcel};
 use tidewell_model::request::Response;
 use tidewell_model::{HashMap, Millis, Name, backoff, mark};
 
 use self::trims::Trims;
 use self::unlisted::Unlisted;
-use super::Shard;
+use super::{Shard, report};
 use crate::courier::Destination;
 use crate::{Context, Courier};
 
@@ -224,12 +224,22 @@ impl Shard {
     }
 
     fn take_delivery(&mut self, context: &mut Context<'_>, delivery: Delivery) -> Acknowledgement {
-        let Delivery { source, target, after, rows } = delivery;
+        let Delivery { source, target, after, mut rows } = delivery;
         let (hash, last) = (target.space_hash(), rows.last().map(|row| row.place));
         if !self.range.contains(hash) || !self.config.lane.has(hash) {
             return Acknowledgement::Elsewhere;
         }
-        match self.bring_events(context, &target, |edit| edit.deliver(&source, after, rows)) {
+        let brings_no_work = |row: &&OutboxRow| matches!(row.parcel, Parcel::Farewell(_) | Parcel::Inquiry);
+        let notices = rows.iter().take_while(brings_no_work).count();
+        // A restore may stay interrupted for days, and another space's deletion must not wait for that.
+        let mark = if notices > 0 && self.restores.is_putting_back(&target) {
+            rows.truncate(notices);
+            let taken = self.edit_in_any_state(context, &target, |edit| edit.deliver(&source, after, rows));
+            taken.map_err(|problem| report(context, &target, problem)).ok()
+        } else {
+            self.bring_events(context, &target, |edit| edit.deliver(&source, after, rows))
+        };
+        match mark {
             Some(mark) if last.is_some_and(|last| mark.covers(last)) => Acknowledgement::Taken,
             Some(mark) => Acknowledgement::Short(mark),
             None => Acknowledgement::Failed,

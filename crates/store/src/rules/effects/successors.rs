@@ -1,0 +1,42 @@
+//! Keeping the replies to a removed program from the next one of its name.
+//!
+//! A reply names only a program and the number of its letter. So a successor notes the number of its own first
+//! letter to each target. Programs whose names are new store nothing.
+
+use tidewell_model::{Name, Seq};
+
+use crate::format::rows::{FIRST_QUESTIONS, REMOVED};
+use crate::problem::{Result, absent_if_malformed};
+use crate::rules::Edit;
+
+impl Edit<'_> {
+    /// The seq of its first deploy, if it has the name of a removed program.
+    fn successor_since(&mut self, program: &Name) -> Result<Option<Seq>> {
+        if self.cache.has_removed_programs.is_none() {
+            self.cache.has_removed_programs = Some(self.has_any(&REMOVED)?);
+        }
+        if self.cache.has_removed_programs == Some(false)
+            || absent_if_malformed(self.get(&REMOVED, program))?.is_none()
+        {
+            return Ok(None);
+        }
+        Ok(absent_if_malformed(self.program(program))?.map(|row| row.since))
+    }
+
+    /// For each letter that asks for a reply.
+    pub(super) fn note_question(&mut self, program: &Name, target: &Name, number: u64) -> Result<()> {
+        if let Some(since) = self.successor_since(program)?
+            && self.is_for_predecessor(program, target, number)?
+        {
+            self.put(&FIRST_QUESTIONS, &(program.clone(), target.clone()), &(since, number));
+        }
+        Ok(())
+    }
+
+    /// Whether the letter with this number was sent by an earlier program of that name.
+    pub(super) fn is_for_predecessor(&mut self, program: &Name, target: &Name, number: u64) -> Result<bool> {
+        let Some(since) = self.successor_since(program)? else { return Ok(false) };
+        let noted = absent_if_malformed(self.get(&FIRST_QUESTIONS, &(program.clone(), target.clone())))?;
+        Ok(noted.is_none_or(|(of, first)| of != since || number < first))
+    }
+}
