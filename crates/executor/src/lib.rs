@@ -10,6 +10,7 @@ mod context;
 mod engine;
 mod executor;
 mod loader;
+mod party;
 mod rota;
 mod size;
 mod space;

@@ -1,8 +1,10 @@
 //! A space's loads, from the first wish to the answer: each asked once, the most pressing first.
+//!
+//! Where that order leaves a program no room, it has a few places of its own.
 
 use std::cmp::Reverse;
-use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -10,6 +12,7 @@ use tidewell_model::wave::IdRange;
 use tidewell_model::{CodeHash, DocId, HashMap, Millis, Name, Seq, backoff};
 
 use crate::cache::{CellIx, JobId};
+use crate::party::Party;
 use crate::size::room_for;
 
 const FIRST_RETRY: Millis = 10;
@@ -45,6 +48,7 @@ pub enum Want {
         limit: u32,
     },
     OutboxCount,
+    Senders,
     LikelyReads,
 }
 
@@ -92,10 +96,16 @@ pub struct Batch {
     pub _under_way: Arc<()>,
 }
 
+/// When an unsent load is due, and its number.
+type Place = (Millis, u64);
+
 struct Pending {
     waiters: Waiters,
     priority: Priority,
-    queued: bool,
+    party: Party,
+    /// `None` while it is in flight.
+    place: Option<Place>,
+    is_beyond_caps: bool,
     failures: u32,
 }
 
@@ -108,7 +118,13 @@ pub struct Loader {
     reads: BinaryHeap<Reverse<(Priority, u64, Want)>>,
     last_was_read: bool,
     /// By when they are due: those that the whole space waits for, and the rest.
-    retries: [BTreeMap<(Millis, u64), Want>; 2],
+    retries: [BTreeMap<Place, Want>; 2],
+    /// All of the above, once each.
+    unsent: BTreeMap<(Party, Place), Want>,
+    /// What each has in flight.
+    parties: BTreeMap<Party, usize>,
+    /// How many of those are in their own places.
+    beyond_caps: usize,
     next_number: u64,
     /// Sent, and not yet applied.
     pub in_flight: usize,
@@ -118,26 +134,29 @@ pub struct Loader {
 
 impl Loader {
     /// True if the load is new.
-    pub fn request(&mut self, want: Want, priority: Priority, waiter: Option<Waiter>) -> bool {
-        let (pending, is_new) = match self.pending.entry(want.clone()) {
-            Entry::Occupied(entry) => (entry.into_mut(), false),
-            Entry::Vacant(entry) => {
-                (entry.insert(Pending { waiters: Waiters::new(), priority, queued: true, failures: 0 }), true)
-            }
+    pub fn request(&mut self, want: Want, priority: Priority, party: Party, waiter: Option<Waiter>) -> bool {
+        let Some(pending) = self.pending.get_mut(&want) else {
+            let waiters = waiter.into_iter().collect();
+            let new = Pending { waiters, priority, party, place: None, is_beyond_caps: false, failures: 0 };
+            self.pending.insert(want.clone(), new);
+            self.requeue(want);
+            return true;
         };
         pending.waiters.extend(waiter);
-        if is_new {
-            self.enqueue(want, priority);
-        } else {
-            self.promote(want, priority);
+        if let Some(place) = pending.place
+            && self.parties.get(&party) < self.parties.get(&pending.party)
+        {
+            self.unsent.remove(&(std::mem::replace(&mut pending.party, party), place));
+            self.unsent.insert((party, place), want.clone());
         }
-        is_new
+        self.promote(want, priority);
+        false
     }
 
     pub fn promote(&mut self, want: Want, priority: Priority) {
         if let Some(pending) = self.pending.get_mut(&want).filter(|pending| priority < pending.priority) {
             pending.priority = priority;
-            if pending.queued {
+            if pending.place.is_some_and(|(due, _)| due == 0) {
                 self.enqueue(want, priority);
             }
         }
@@ -149,7 +168,7 @@ impl Loader {
 
     pub fn table_bytes(&self) -> usize {
         (self.queue.capacity() + self.reads.capacity()).max(self.pending.len())
-            * size_of::<(Want, Want, Pending)>()
+            * size_of::<(Want, Want, Want, Pending)>()
     }
 
     pub fn shrink(&mut self) {
@@ -184,7 +203,8 @@ impl Loader {
                 _ => !self.reads.is_empty(),
             };
             let Reverse((.., want)) = if is_read { &mut self.reads } else { &mut self.queue }.pop()?;
-            if self.pending.get_mut(&want).is_some_and(|pending| std::mem::take(&mut pending.queued)) {
+            if self.pending.get(&want).is_some_and(|pending| matches!(pending.place, Some((0, _)))) {
+                self.leave_line(&want);
                 self.last_was_read = is_read;
                 return Some(want);
             }
@@ -204,24 +224,48 @@ impl Loader {
     pub fn next_retry(&mut self, now: Millis, has_room: bool) -> Option<Want> {
         let queues = &mut self.retries[..1 + usize::from(has_room)];
         let due = queues.iter_mut().filter_map(BTreeMap::first_entry).find(|entry| entry.key().0 <= now)?;
-        Some(due.remove())
+        let want = due.remove();
+        self.leave_line(&want);
+        Some(want)
+    }
+
+    /// The next load of a program that has fewer than `each` in flight, unless `most` are in such places already.
+    pub fn next_beyond_caps(&mut self, now: Millis, each: usize, most: usize) -> Option<Want> {
+        let mut from = Unbounded;
+        while self.beyond_caps < most {
+            let (&(party, (due, _)), want) = self.unsent.range((from, Unbounded)).next()?;
+            if due <= now && self.parties.get(&party) < Some(&each) {
+                let want = want.clone();
+                self.leave_line(&want).is_beyond_caps = true;
+                return Some(want);
+            }
+            from = Excluded((party, (Millis::MAX, u64::MAX)));
+        }
+        None
     }
 
     pub fn on_sent(&mut self, want: &Want) {
+        let pending = &self.pending[want];
         self.in_flight += 1;
-        self.retries_in_flight += usize::from(self.pending[want].failures > 0);
+        self.retries_in_flight += usize::from(pending.failures > 0);
+        self.beyond_caps += usize::from(pending.is_beyond_caps);
+        *self.parties.entry(pending.party).or_default() += 1;
     }
 
     pub fn on_landed(&mut self, want: &Want) {
+        let pending = self.pending.get_mut(want).expect("a load that was sent is pending");
         self.in_flight -= 1;
-        self.retries_in_flight -= usize::from(self.pending[want].failures > 0);
+        self.retries_in_flight -= usize::from(pending.failures > 0);
+        self.beyond_caps -= usize::from(std::mem::take(&mut pending.is_beyond_caps));
+        match self.parties.get_mut(&pending.party) {
+            Some(in_flight @ 2..) => *in_flight -= 1,
+            _ => _ = self.parties.remove(&pending.party),
+        }
     }
 
     /// Puts back a load that its batch's reply had no room for.
     pub fn requeue(&mut self, want: Want) {
-        let pending = self.pending.get_mut(&want).expect("a load that was sent is pending");
-        pending.queued = true;
-        let priority = pending.priority;
+        let (priority, _) = self.join_line(&want, 0);
         self.enqueue(want, priority);
     }
 
@@ -230,12 +274,28 @@ impl Loader {
         let pending = self.pending.get_mut(&want).expect("a load that was sent is pending");
         let at = now + backoff(FIRST_RETRY, MAX_RETRY, pending.failures);
         pending.failures += 1;
-        self.next_number += 1;
-        self.retries[usize::from(pending.priority != Priority::Space)].insert((at, self.next_number), want);
+        let (priority, place) = self.join_line(&want, at);
+        self.retries[usize::from(priority != Priority::Space)].insert(place, want);
     }
 
     pub fn finish(&mut self, want: &Want) -> Waiters {
         self.pending.remove(want).expect("a load ends once").waiters
+    }
+
+    fn join_line(&mut self, want: &Want, due: Millis) -> (Priority, Place) {
+        self.next_number += 1;
+        let (pending, place) = (self.pending.get_mut(want).expect("it is pending"), (due, self.next_number));
+        pending.place = Some(place);
+        self.unsent.insert((pending.party, place), want.clone());
+        (pending.priority, place)
+    }
+
+    fn leave_line(&mut self, want: &Want) -> &mut Pending {
+        let pending = self.pending.get_mut(want).expect("it is pending");
+        let place = pending.place.take().expect("it is unsent");
+        self.unsent.remove(&(pending.party, place));
+        self.retries.iter_mut().for_each(|retries| _ = retries.remove(&place));
+        pending
     }
 
     fn enqueue(&mut self, want: Want, priority: Priority) {

@@ -296,14 +296,33 @@ fn a_quiet_space_gets_room_for_a_long_run_beside_spaces_with_backlogs_of_them() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: the other program waits")]
-fn known_issue_one_programs_slow_loads_can_take_all_of_its_spaces_places() {
+fn programs_with_slow_loads_leave_others_places_for_theirs() {
     let mut world = World::default();
-    world.deploy_plain(&["report", "chat"]);
+    world.deploy_plain(&["report", "audit", "chat"]);
     world.fault("slow/", LoadFault::Delay(60_000));
-    world.post("report", vec![Op::Many((0..2_000).map(|n| id(&format!("slow/{n}"))).collect())]);
+    let ids = |prefix: &str, count: usize| Vec::from_iter((0..count).map(|n| id(&format!("{prefix}/{n}"))));
+    world.post("report", vec![Op::Many([ids("slow/a", 2_000), ids("quick", 10)].concat())]);
+    world.post("audit", vec![Op::Many(ids("slow/b", 2_000))]);
     world.run_for(500);
-    let event = world.post("chat", vec![get("quick")]);
+    let event = world.post("chat", vec![Op::Many(ids("quick", 100))]);
     world.run_for(5_000);
-    assert!(world.is_done(&event), "known issue: the other program waits");
+    assert!(world.is_done(&event));
+    assert!(world.holder_stats().loads_in_flight < 1_100);
+}
+
+#[test]
+fn a_programs_many_long_values_take_neither_all_turns_nor_all_room_from_anothers_reads() {
+    let mut world = World::new(Setup { room: 64, steps_per_ms: 1, ..Setup::default() });
+    world.deploy("quiet", vec![("value", vec![get("input"), Op::Spin(5)])]);
+    let names = Vec::from_iter((0..500).map(|n| format!("v{n}")));
+    // All of them begin while they wait for it, as they would for their code.
+    world.fault("slow", LoadFault::Delay(600));
+    world.deploy("loops", names.iter().map(|it| (it.as_str(), vec![get("slow"), Op::Spin(500)])).collect());
+    world.run_for(2_000);
+    for round in 1..=5 {
+        let began = world.now;
+        world.put("input", round);
+        assert_eq!(world.value("@quiet/value"), round);
+        assert!(world.now - began < 1_000, "{} ms", world.now - began);
+    }
 }

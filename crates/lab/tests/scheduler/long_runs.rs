@@ -158,6 +158,25 @@ fn sends_that_multiply_fail_at_the_limit_and_other_programs_sends_go_on() {
 }
 
 #[test]
+fn the_runs_of_clients_own_events_cannot_raise_a_backlog_without_bound() {
+    for (sends, most) in [(20, 100), (1, 200)] {
+        let executor = Config { backlog_events: 100, ..Config::new(0, 0) };
+        let mut world = World::new(Setup { executor, steps_per_ms: 1, ..Setup::default() });
+        world.deploy_plain(&["start", "slow", "quiet"]);
+        let ops = vec![world.send_op("slow", vec![Op::Spin(5_000)]); sends];
+        let error = (0..2 * most / sends).find_map(|_| {
+            let event = world.post("start", ops.clone());
+            world.outcome(&event).err()
+        });
+        assert_eq!(error.map(|it| it.code), Some(EventErrorCode::LimitExceeded));
+        assert!(world.status(SPACE).pending_events >= most as u64);
+        world.run("start", vec![world.send_op("quiet", increment("count"))]);
+        world.run_for(200);
+        assert_eq!(world.value("count"), 1);
+    }
+}
+
+#[test]
 fn a_loop_that_reads_what_others_write_seldom_holds_them_up_and_its_events_still_end() {
     for is_derived in [false, true] {
         let mut world = with_programs(&["loop"]);

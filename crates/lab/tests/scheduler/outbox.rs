@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use tidewell_model::cluster::MapChange;
+use tidewell_model::version::FIFTH;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::{EventErrorCode, Message, Millis, limits};
 
@@ -236,16 +238,33 @@ fn events_that_multiply_through_timers_keep_the_logs_queue_short_too() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a single send fails")]
-fn known_issue_a_holder_that_finds_the_outbox_full_fails_a_modest_sender() {
-    let mut world = World::default();
-    world.deploy_plain(&["p", "q", "away:p"]);
-    world.filter = Box::new(|message| {
-        if let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = message {
-            reply.outbox_rows += limits::OUTBOX_ROWS;
+fn a_holder_that_finds_the_outbox_full_fails_only_the_program_that_has_filled_it() {
+    for are_delayed in [true, false] {
+        let mut world = World::default();
+        world.deploy_plain(&["bulk", "modest", "away:p", "down:p"]);
+        let is_full = Rc::new(Cell::new(false));
+        let seems_full = is_full.clone();
+        world.filter = Box::new(move |message| {
+            if let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = message {
+                reply.outbox_rows += limits::OUTBOX_ROWS * u64::from(seems_full.get());
+            }
+            (!delivers_to(message, "down")).then_some(0)
+        });
+        let held = [world.send_op("down:p", vec![]), Op::Delay(3_600_000 * u64::from(are_delayed))];
+        world.run("bulk", held.iter().cycle().take(2 * 500).cloned().collect());
+        is_full.set(true);
+        for index in 0..2 {
+            world.restart_executor(index);
+            world.nodes[index].executor.on_map(&MapChange { cluster_version: Some(FIFTH), ..MapChange::default() });
         }
-        Some(0)
-    });
-    let event = world.post("q", vec![world.send_op("away:p", vec![])]);
-    assert!(world.outcome(&event).is_ok(), "known issue: a single send fails");
+        // Together they are more than a tenth of the other's, but they arrive.
+        let sends = vec![world.send_op("away:p", increment("got")); 20];
+        for round in 1..=5 {
+            world.run("modest", sends.clone());
+            world.run_for(6_000);
+            assert_eq!(world.value("away:got"), 20 * round);
+        }
+        let event = world.post("bulk", sends[..1].to_vec());
+        assert_eq!(world.error(&event), EventErrorCode::LimitExceeded);
+    }
 }

@@ -50,6 +50,8 @@ pub enum Load {
     },
     /// A few documents that the first pending event is likely to need. None will do.
     LikelyReads,
+    /// About how many undelivered effects each program has. From version 5 on.
+    Senders,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +90,7 @@ pub enum Loaded {
     Unreadable,
     /// An outage: ask again later.
     Unavailable,
+    Senders(Vec<(Name, u64)>),
 }
 
 /// A document, or a derived value, which alone may hold an error.

@@ -89,6 +89,7 @@ impl Snapshot<'_> {
             Load::Changes { after } => self.changes(*after).map(Loaded::Changes),
             Load::Events { after, limit } => self.events(*after, *limit).map(Loaded::Events),
             Load::LikelyReads => self.likely_reads().map(Loaded::LikelyReads),
+            Load::Senders => Ok(Loaded::Senders(self.rows.senders(self.header))),
         }
     }
 

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Effect;
 use tidewell_model::run::RunOutput;
+use tidewell_model::version::FIFTH;
 use tidewell_model::wave::needs_room;
-use tidewell_model::{EventError, EventErrorCode, Name, Seq, limits, mark};
+use tidewell_model::{EventError, EventErrorCode, Millis, Name, Seq, limits, mark};
 
 use crate::cache::JobId;
 use crate::context::Context;
@@ -16,6 +16,8 @@ use crate::space::{Committer, Space};
 
 /// Room beyond the outbox's limit, for the programs that have asked for at most this share of what another has.
 const RESERVE_ONE_IN: u64 = 10;
+/// Such a count may read a million keys.
+const SENDERS_LAST: Millis = 5_000;
 
 /// An upper estimate of the outbox's rows: the store's last count, and all sent since it was asked for.
 #[derive(Default)]
@@ -23,8 +25,9 @@ pub struct Quota {
     pub effects_committed: u64,
     counted_rows: u64,
     counted_at: u64,
-    /// The rows that each program has asked for since the outbox was found half full.
+    /// While the outbox is half full: each program's rows at the store's last count, and all that it has asked for since.
     asked: BTreeMap<Name, u64>,
+    recount_senders_at: Millis,
     /// The store found the space full at this seq, so events up to it that add to it fail until it says otherwise.
     pub full_at: Seq,
     /// The store is of version 4, which refuses even the runs that add nothing.
@@ -47,8 +50,14 @@ impl Committer {
         if effects_committed >= self.quota.counted_at {
             (self.quota.counted_rows, self.quota.counted_at) = (rows, effects_committed);
             if rows < limits::OUTBOX_ROWS_FOR_POSTS {
-                self.quota.asked.clear();
+                (self.quota.asked, self.quota.recount_senders_at) = Default::default();
             }
+        }
+    }
+
+    pub fn on_senders(&mut self, senders: Vec<(Name, u64)>, now: Millis) {
+        if self.quota.counted_rows >= limits::OUTBOX_ROWS_FOR_POSTS {
+            (self.quota.asked, self.quota.recount_senders_at) = (senders.into_iter().collect(), now + SENDERS_LAST);
         }
     }
 
@@ -77,7 +86,8 @@ impl Space {
         }
         if !std::mem::replace(&mut self.scheduler[id].counted_outbox, true) {
             self.spoil(id);
-            self.wait_for_loads(id, vec![Want::OutboxCount]);
+            let asks_whose = cx.cluster_version >= FIFTH && cx.now >= self.committer.quota.recount_senders_at;
+            self.wait_for_loads(id, vec![if asks_whose { Want::Senders } else { Want::OutboxCount }]);
             return false;
         }
         fail(output, format!("the space's outbox would exceed the limit of {} rows", limits::OUTBOX_ROWS));
@@ -112,17 +122,19 @@ impl Space {
         all <= limits::OUTBOX_ROWS
     }
 
-    /// No refusal of a client slows such runs. One that sends a single event only hands its own place on.
+    /// A run that sends a single event only hands its own place on. If that goes to another program, there is room for as
+    /// many again. The store could only hold such sends back together with all others within the space.
     fn multiplies_backlog(&self, id: JobId, effects: &[Effect], limit: u64) -> bool {
-        let targets = effects.iter().filter_map(|effect| match effect {
+        let Task::Handle(event) = &self.scheduler[id].task else { return false };
+        let targets = Vec::from_iter(effects.iter().filter_map(|effect| match effect {
             Effect::Send { target, letter, .. } if *target == self.name => Some(&letter.program),
             _ => None,
-        });
-        matches!(&self.scheduler[id].task, Task::Handle(event) if event.hops != Hops::NONE)
-            && targets.clone().count() > 1
-            && BTreeSet::from_iter(targets)
-                .iter()
-                .any(|program| self.scheduler.queue.is_behind(program, limit))
+        }));
+        let queue = &self.scheduler.queue;
+        match targets[..] {
+            [only] => *only != event.program && queue.is_behind(only, 2 * limit),
+            _ => BTreeSet::from_iter(targets).iter().any(|program| queue.is_behind(program, limit)),
+        }
     }
 }
 

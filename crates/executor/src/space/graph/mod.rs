@@ -27,6 +27,7 @@ use tidewell_model::{DocId, EventError, EventErrorCode, HashSet, Millis, backoff
 
 use crate::cache::{Cache, CellIx, Edge, JobId, Node, Reader, Status, StoredNode};
 use crate::context::Context;
+use crate::party::Party;
 use crate::size::Size;
 use crate::space::scheduler::job::{Losses, Task};
 use crate::space::{Space, SpaceView};
@@ -334,6 +335,7 @@ impl Space {
         let count = self.view.node(ix).missed_waves.into();
         let job = self.scheduler.spawn(Task::Derive(ix), Losses { count, to_clients: count > 0 }, true);
         self.view.node(ix).job = Some(job);
+        self.scheduler[job].party = Party::of_node(&self.view.cache[ix].id);
         self.scheduler[job].is_wanted =
             self.view.cache[ix].is_index() || self.graph.is_followed(&self.view, ix);
         if self.view.cache[ix].is_index() {

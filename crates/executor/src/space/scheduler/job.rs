@@ -19,6 +19,7 @@ use crate::cache::span::Span;
 use crate::cache::{CellIx, Edge, JobId, Reader};
 use crate::engine::RunKey;
 use crate::loader::{Priority, Waiter, Want};
+use crate::party::Party;
 use crate::size::Size;
 use crate::space::graph::index::reading::Indexing;
 use crate::space::{Query, Scheduler, Space, SpaceView};
@@ -130,6 +131,7 @@ impl HeldSpans {
 
 pub struct Job {
     pub task: Task,
+    pub party: Party,
     pub wait: Wait,
     /// Rises with each wake-up, so that claims on an earlier one lapse.
     pub ticket: u32,
@@ -217,7 +219,15 @@ impl Scheduler {
     pub fn spawn(&mut self, task: Task, losses: Losses, first: bool) -> JobId {
         self.last_job.0 += 1;
         let id = self.last_job;
+        let party = match &task {
+            Task::Handle(event) => Party::of(&event.program),
+            Task::Private { owner, .. } => self[*owner].party,
+            Task::Answer(query) => query.program().map(Party::of).unwrap_or_default(),
+            // Only the view can tell.
+            Task::Derive(_) => Party::default(),
+        };
         let job = Job {
+            party,
             demanded: !matches!(task, Task::Derive(_)),
             is_wanted: !matches!(task, Task::Derive(_)),
             patron: Patron::of(&task, id),

@@ -1,6 +1,6 @@
 //! Decides what runs next, and runs it.
 //!
-//! Events wait in the `queue`. `schedule` picks the next step, `long` that of long handlers, `reruns` that of watched queries, and `resting` and `spare` put
+//! Events wait in the `queue`. `schedule` picks the next step, `long` that of long handlers, `reruns` that of watched queries, `lead` whose readers go first, and `resting` and `spare` put
 //! work off. `job`, `run` and `wait` take a run through its pauses, `host` answers its reads, `holdings` and `readers` bound
 //! what those keep in memory, and `inspect` tells an operator what it waits for.
 
@@ -8,6 +8,7 @@ mod holdings;
 pub mod host;
 mod inspect;
 pub mod job;
+mod lead;
 pub mod long;
 mod patron;
 pub mod queue;
@@ -40,6 +41,7 @@ pub struct Scheduler {
     /// Ready jobs that may write, and those that only read, which go first.
     ready_writers: VecDeque<JobId>,
     ready_readers: VecDeque<JobId>,
+    lead: lead::Lead,
     long: long::LongRuns,
     reruns: reruns::Reruns,
     /// Those of them whose runs used up a time slice.

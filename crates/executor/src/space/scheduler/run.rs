@@ -196,8 +196,13 @@ impl Space {
             self.scheduler[id].attempt.cpu_ms = cpu_ms;
         }
         let Some(code) = self.prepare(cx, &engine.runner, id, hash) else { return Progress::Little };
+        let stand_in = self.scheduler.stands_in_for(id);
+        if let Some(other) = stand_in.filter(|_| self.scheduler[id].slices > 0) {
+            self.scheduler.line_up_as_long(id);
+            return self.resume(cx, engine, other);
+        }
         // Most runs end within one slice and need no room, so long ones must not keep them from trying.
-        let has_room = engine.take_room(self.id, self.scheduler[id].slices > 0, cx.now);
+        let has_room = stand_in.is_none() && engine.take_room(self.id, self.scheduler[id].slices > 0, cx.now);
         if !has_room && self.scheduler[id].slices > 0 {
             mark!("there is no room to start a run");
             self.scheduler[id].slices +=
@@ -311,6 +316,10 @@ impl Space {
         engine: &mut Engine<R>,
     ) -> Progress {
         let Some(&id) = self.scheduler.preempted.front() else { return Progress::Preempted };
+        self.resume(cx, engine, id)
+    }
+
+    fn resume<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>, id: JobId) -> Progress {
         if !self.scheduler.leave_reruns(id) {
             let ready = self.scheduler.line_of(id, self.scheduler[id].is_writer());
             ready.remove(ready.iter().position(|job| *job == id).expect("a preempted job is ready"));

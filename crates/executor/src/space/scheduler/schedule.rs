@@ -19,7 +19,8 @@ use super::reruns::OTHERS_PER_RERUN;
 use crate::cache::JobId;
 use crate::context::Context;
 use crate::engine::Engine;
-use crate::loader::Priority;
+use crate::loader::{Priority, Want};
+use crate::party::Party;
 use crate::rota::{Appetite, Standing};
 use crate::space::committer::journal::Run;
 use crate::space::{Scheduler, Space, SpaceView, arrival};
@@ -37,7 +38,7 @@ const BUDGET_PER_RUN: Duration = Duration::from_micros(100);
 const SHORT_RUN: Duration = Duration::from_micros(20);
 pub const SLICE: Duration = Duration::from_millis(2);
 /// With as many preempted runs that nobody waits for, a closing starts no other.
-const LONG_RUNS: usize = 4;
+pub const LONG_RUNS: usize = 4;
 /// The end of any closing.
 const MAX_CLOSING: Millis = 250;
 /// One stint on the thread, where a run costs eight times what bookkeeping does.
@@ -153,7 +154,10 @@ impl Scheduler {
                 let job = self.spawn(Task::Handle(event), losses, false);
                 self.queue.on_started(&program, job);
             }
-            Some(Next::Fetch(want)) => view.load(want, Priority::FIRST_BLOCKING, None),
+            Some(Next::Fetch(want)) => {
+                let party = if let Want::Events { program, .. } = &want { Party::of(program) } else { Party::default() };
+                view.load(want, Priority::FIRST_BLOCKING, party, None);
+            }
             None => {}
         }
     }
@@ -176,7 +180,9 @@ impl Space {
                 Progress::Preempted => (STINT_COST, SLICE),
             };
             cost += step_cost;
-            self.scheduler.charge_for_step(least.max(engine.runner.time_spent() - before), cx.now);
+            let took = least.max(engine.runner.time_spent() - before);
+            self.scheduler.charge_for_step(took, cx.now);
+            self.scheduler.pass_lead_when_due(took);
         }
         cx.stats.withdrawn_runs += std::mem::take(&mut self.scheduler.withdrawn_runs);
         cx.stats.loads += std::mem::take(&mut self.scheduler.uncounted_loads);

@@ -77,7 +77,7 @@ impl Scheduler {
         let unknown: Vec<_> =
             cells.filter(|ix| view.cache[*ix].visible().is_none()).filter(is_stored).collect();
         let priority = self[id].priority(id);
-        unknown.into_iter().for_each(|ix| view.load(Want::Doc(ix), priority, None));
+        unknown.into_iter().for_each(|ix| view.load(Want::Doc(ix), priority, self[id].party, None));
     }
 
     /// The jobs whose claims these are, and all that wait for them.
@@ -153,10 +153,11 @@ impl Space {
         }
         let job = &mut self.scheduler[id];
         let (waiter, priority) = (Waiter { job: id, ticket: job.ticket }, job.priority(id));
+        let party = job.party;
         let is_first_wait = !std::mem::replace(&mut job.has_waited, true);
-        wants.iter().for_each(|want| self.view.load(want.clone(), priority, Some(waiter)));
+        wants.iter().for_each(|want| self.view.load(want.clone(), priority, party, Some(waiter)));
         if wants.len() <= FEW_TO_GUESS_FROM && matches!(self.scheduler[id].task, Task::Handle(_)) {
-            wants.iter().for_each(|want| self.load_entries_with(want, priority));
+            wants.iter().for_each(|want| self.load_entries_with(want, priority, party));
         }
         let job = &mut self.scheduler[id];
         job.wait = Wait::Loads { left: wants.len(), wants };

@@ -12,7 +12,8 @@ use tidewell_model::{EventError, EventErrorCode, Seq, mark};
 
 use crate::cache::{CellIx, JobId};
 use crate::context::{Context, Purpose};
-use crate::loader::{Asked, Batch, Priority, Waiter, Waiters, Want};
+use crate::loader::{Asked, Batch, Loader, Priority, Waiter, Waiters, Want};
+use crate::party::Party;
 use crate::size::Size;
 use crate::space::{Ending, Space, SpaceView, Start, arrival};
 
@@ -20,6 +21,8 @@ use crate::space::{Ending, Space, SpaceView, Start, arrival};
 const BATCH_LOADS: usize = 64;
 /// What a space may have in flight however full the caps are.
 const LOADS_OF_ANY_SPACE: usize = 8;
+/// The same for each of its programs, unless memory is short.
+const LOADS_OF_ANY_PROGRAM: usize = 4;
 /// No later event can start before the whole backlog is listed, and each page takes a round trip.
 const BACKLOG_PAGE: u32 = 16_384;
 
@@ -31,13 +34,13 @@ impl SpaceView {
     /// Asks early, so that a cold chain does not wait for its old values one by one.
     pub fn fetch_old_value(&mut self, ix: CellIx) {
         if self.cache[ix].visible().is_none() && self.cache[ix].is_read_by_a_node() {
-            self.load(Want::Doc(ix), Priority::LAST, None);
+            self.load(Want::Doc(ix), Priority::LAST, Party::of_node(&self.cache[ix].id), None);
         }
     }
 
-    pub fn load(&mut self, want: Want, priority: Priority, waiter: Option<Waiter>) {
+    pub fn load(&mut self, want: Want, priority: Priority, party: Party, waiter: Option<Waiter>) {
         let cell = if let Want::Doc(ix) = want { Some(ix) } else { None };
-        if let (true, Some(ix)) = (self.loader.request(want, priority, waiter), cell) {
+        if let (true, Some(ix)) = (self.loader.request(want, priority, party, waiter), cell) {
             self.cache.pin(ix);
         }
     }
@@ -60,6 +63,7 @@ impl SpaceView {
             Want::Backlog { after } => Load::Events { after, limit: BACKLOG_PAGE },
             Want::Events { first, limit, .. } => Load::Events { after: first - 1, limit },
             Want::LikelyReads => Load::LikelyReads,
+            Want::Senders => Load::Senders,
             // Every reply carries the count, so any small load will do.
             Want::OutboxCount => Load::Events { after: self.seq, limit: 1 },
         }
@@ -90,22 +94,17 @@ impl Space {
         // Retries go apart, since the store holds a batch that has only slow loads, and they may take
         // only half the room, so that they leave some for loads that will be quick. They go first, or
         // new loads could take all room as it comes free.
-        while self.send_batch(cx, limit, true) {}
-        while self.send_batch(cx, limit, false) {}
+        let now = cx.now;
+        while self.send_batch(cx, |it| it.next_retry(now, it.in_flight < limit && it.retries_in_flight < limit / 2)) {}
+        while self.send_batch(cx, |it| it.next(it.in_flight < limit)) {}
+        let each = if cx.is_short_of_memory() { 1 } else { LOADS_OF_ANY_PROGRAM };
+        while limit > 0 && self.send_batch(cx, |it| it.next_beyond_caps(now, each, cap / 16)) {}
     }
 
-    fn send_batch(&mut self, cx: &mut Context, limit: usize, retries: bool) -> bool {
+    fn send_batch(&mut self, cx: &mut Context, next: impl Fn(&mut Loader) -> Option<Want>) -> bool {
         let mut wants = Vec::new();
         while wants.len() < BATCH_LOADS {
-            let has_room = self.view.loader.in_flight < limit;
-            let next = match retries {
-                true => self
-                    .view
-                    .loader
-                    .next_retry(cx.now, has_room && self.view.loader.retries_in_flight < limit / 2),
-                false => self.view.loader.next(has_room),
-            };
-            let Some(want) = next else { break };
+            let Some(want) = next(&mut self.view.loader) else { break };
             if self.view.is_moot(&want) {
                 mark!("a load has lost all its waiters");
                 self.settle(cx, &want, 0);
@@ -218,6 +217,10 @@ impl Space {
                 if let Loaded::LikelyReads(docs) = loaded {
                     self.view.take_likely_reads(docs, snapshot.0);
                 }
+            }
+            (Want::Senders, Loaded::Senders(senders)) => {
+                self.committer.on_senders(senders, cx.now);
+                self.settle(cx, &want, 0);
             }
             (Want::OutboxCount, Loaded::Events(_)) => self.settle(cx, &want, 0),
             (Want::Doc(_) | Want::Range { .. } | Want::Code(_), Loaded::Unreadable) => {

@@ -42,14 +42,14 @@ impl Space {
         if job.lone_misses < MISSES_OF_A_LOOP || !may_guess {
             return;
         }
-        let (priority, owner) = (job.priority(id), job.owner(id));
+        let (priority, party, owner) = (job.priority(id), job.party, job.owner(id));
         let attempt = &self.scheduler[owner].attempt;
         let limit = NEIGHBOURS.min(NEIGHBOUR_BYTES * attempt.reads.len() / attempt.value_bytes.max(1));
         if limit > 0 && !missed.is_derived() {
             let bound = Some(missed.as_str().into());
             let (above, below) = if reverse { (None, bound) } else { (bound, None) };
             let range = Arc::new(IdRange { above, below, ..IdRange::under("") });
-            self.view.load(Want::Range { range, reverse, limit: limit as u32 }, priority, None);
+            self.view.load(Want::Range { range, reverse, limit: limit as u32 }, priority, party, None);
         }
     }
 }

@@ -14,6 +14,7 @@ use tidewell_model::{DocId, Name, Seq, mark};
 
 use crate::context::Context;
 use crate::loader::{Priority, Want};
+use crate::party::Party;
 use crate::space::committer::wave::MARKS_LINGER;
 use crate::space::graph::index::versions::Lasting;
 use crate::space::{Cause, Space, SpaceView, Start};
@@ -48,7 +49,7 @@ impl Opening {
 
 impl SpaceView {
     pub fn load_for_space(&mut self, want: Want) {
-        self.loader.request(want, Priority::Space, None);
+        self.loader.request(want, Priority::Space, Party::default(), None);
     }
 
     /// Changes from before a space opened never reach its cache, so these are good only at their own seq.

@@ -29,6 +29,7 @@ impl SpaceView {
             Want::Graph { .. } => "the inputs of the space's derived values".to_owned(),
             Want::Changes { .. } => "the space's latest changes".to_owned(),
             Want::Backlog { .. } | Want::OutboxCount => "the space's queued events".to_owned(),
+            Want::Senders => "the space's undelivered effects".to_owned(),
             Want::Events { program, .. } => format!("the queued events of {program:?}"),
         }
     }

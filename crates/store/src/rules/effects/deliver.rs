@@ -73,9 +73,10 @@ impl Edit<'_> {
     }
 
     fn must_wait(&mut self, source: &Name, letter: &Letter) -> Result<bool> {
-        // All the space's sends to itself would wait behind it, so its holder fails the runs that multiply well before that.
-        let limit = limits::PENDING_EVENTS_FOR_EFFECTS * if source == self.space() { 2 } else { 1 };
-        let is_behind = !self.header.is_being_deleted() && self.is_behind(&letter.program, limit);
+        // All the space's sends to itself would wait behind one, so its holder fails their runs instead.
+        let is_behind = source != self.space()
+            && !self.header.is_being_deleted()
+            && self.is_behind(&letter.program, limits::PENDING_EVENTS_FOR_EFFECTS);
         Ok(is_behind || !self.has_room_for(Growth::Arrival)?)
     }
 

@@ -1,10 +1,12 @@
 //! Whose effects fill an outbox. Deliveries do not say whose they take away, so the leader counts now and then, a batch at each check.
 
+use std::collections::BTreeMap;
+
 use tidewell_model::backlog::ahead;
 use tidewell_model::{HashMap, Millis, Name, limits};
 
-use crate::format::rows::{OUTBOX, OUTBOX_ENDS, REQUESTS, RequestKey};
-use crate::format::{Header, Reader, Span, pair_in};
+use crate::format::rows::{OUTBOX, OUTBOX_ENDS, REQUESTS, RequestKey, TIMER_KEYS};
+use crate::format::{Header, Reader, Span, name_in, pair_in};
 
 const COUNT_LASTS: Millis = 60_000;
 /// They lie evenly over the whole outbox, and each target has one at least.
@@ -12,6 +14,8 @@ const SAMPLES: u64 = 128;
 const TARGETS_AT_ONCE: usize = 128;
 const REQUEST_BYTES_AT_ONCE: usize = 4 << 20;
 const LEAST_REQUEST_BYTES: usize = 1 << 10;
+/// A count for a holder reads so many batches of each kind, and takes the rest to be like them.
+const BATCHES_FOR_A_HOLDER: usize = 32;
 
 type Senders = HashMap<Name, u64>;
 
@@ -75,7 +79,41 @@ impl EffectTally {
     }
 }
 
+impl Reader<'_> {
+    /// The answer to a [`tidewell_model::load::Load::Senders`]. What cannot be read is left out.
+    pub fn senders(self, header: &Header) -> Vec<(Name, u64)> {
+        let [mut letters, mut requests, mut timers]: [Count; 3] = Default::default();
+        _ = (0..BATCHES_FOR_A_HOLDER).any(|_| letters.add_letters(self, header.outbox_rows));
+        _ = (0..BATCHES_FOR_A_HOLDER).any(|_| requests.add_requests(self));
+        timers.add_timers(self);
+        let mut all = BTreeMap::<Name, u64>::new();
+        for (count, rows) in [
+            (letters, header.outbox_rows),
+            (requests, header.pending_effects() - header.outbox_rows),
+            (timers, header.cold.schedule.timers),
+        ] {
+            let seen = count.senders.values().sum::<u64>().max(1);
+            for (sender, own) in count.senders {
+                *all.entry(sender).or_default() += own.saturating_mul(rows) / seen;
+            }
+        }
+        all.into_iter().collect()
+    }
+}
+
 impl Count {
+    fn add_timers(&mut self, stored: Reader<'_>) {
+        let mut runs = Vec::<(Vec<u8>, u64)>::new();
+        _ = stored.scan(&TIMER_KEYS, &Span::all(), |key, _| {
+            match runs.last_mut() {
+                Some((program, timers)) if key.starts_with(program) => *timers += 1,
+                _ => runs.extend(key.split_inclusive(|&byte| byte == 0).next().map(|it| (it.to_vec(), 1))),
+            }
+            Ok(true)
+        });
+        self.senders.extend(runs.iter().filter_map(|(program, timers)| Some((name_in(program)?, *timers))));
+    }
+
     /// True once it has seen all.
     fn add_letters(&mut self, stored: Reader<'_>, outbox_rows: u64) -> bool {
         let (stride, mut targets) = (outbox_rows / SAMPLES + 1, 0);

@@ -19,6 +19,7 @@ use tidewell_model::{DocId, Json, Name, Text, mark};
 use super::rows::{Rows, Section};
 use crate::cache::{CellIx, Edge, JobId, Reader};
 use crate::context::Context;
+use crate::party::Party;
 use crate::loader::{Priority, Waiter, Want};
 use crate::size::{MIB, Size};
 use crate::space::scheduler::host::RunHost;
@@ -123,7 +124,7 @@ impl Space {
     }
 
     /// A handler that reads a document may well write it. With its old entries at hand, its indexes commit in the same wave.
-    pub(in crate::space) fn load_entries_with(&mut self, want: &Want, priority: Priority) {
+    pub(in crate::space) fn load_entries_with(&mut self, want: &Want, priority: Priority, party: Party) {
         let Want::Doc(doc) = want else { return };
         let id = &self.view.cache[*doc].id;
         let row_of = |reader| match reader {
@@ -135,7 +136,7 @@ impl Space {
         for row in Vec::from_iter(self.view.cache.range_readers_of(id).filter_map(row_of)) {
             let ix = self.view.cache.intern(&row);
             if self.view.cache.document(ix).is_none() {
-                self.view.load(Want::Doc(ix), priority, None);
+                self.view.load(Want::Doc(ix), priority, party, None);
             }
         }
     }
