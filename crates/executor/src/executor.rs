@@ -14,7 +14,7 @@ use tidewell_model::succession::WorkingSet;
 use tidewell_model::trail::{self, Needed};
 use tidewell_model::{BootId, Epoch, HashMap, HashSet, Message, Millis, Name, NodeId, Now, mark};
 
-use crate::context::{Context, NO_SPACE, SpaceId};
+use crate::context::{Context, NO_SPACE, Purpose, SpaceId};
 use crate::engine::Engine;
 use crate::rota::{Appetite, Rota};
 use crate::space::{Asker, Ending, Levels, Query, Space, Start};
@@ -28,6 +28,8 @@ const EVICTION_ROUNDS: u32 = 10;
 const FLOOR_HOLDS_FOR: Millis = 1_000;
 /// How many documents a working set names for each of its space's recent commits.
 const DOCS_PER_COMMIT: usize = 2;
+/// How often a space shows unasked that it lives, while its link is clogged.
+const SIGNS_EVERY: Millis = 500;
 const QUICK_STINTS: usize = 16;
 const QUICK_RUNS: Duration = Duration::from_millis(1);
 
@@ -39,6 +41,7 @@ struct Slot {
     in_rota: bool,
     appetite: Appetite,
     to_flush: bool,
+    next_sign_at: Millis,
     /// A lease from another leadership, which it takes up if its own has ended.
     successor: Option<Epoch>,
 }
@@ -186,6 +189,20 @@ impl<R: Runner> Executor<R> {
         self.hand_out_answers();
     }
 
+    /// The node's nudges may wait behind the answers to loads, so the spaces that await those answer unasked.
+    pub fn on_clogged(&mut self, now: Now, node: NodeId) {
+        let caller = &mut self.cx.caller;
+        caller.on_clogged(now.mono, node);
+        let calls = caller.unanswered().filter(|(space, (_, purpose))| {
+            matches!(purpose, Purpose::Load(_) | Purpose::Build(_)) && caller.leader(space.space_hash()) == Some(node)
+        });
+        for id in BTreeSet::from_iter(calls.map(|(_, (id, _))| *id)) {
+            let Some(slot) = self.slots.get_mut(&id).filter(|slot| now.mono >= slot.next_sign_at) else { continue };
+            slot.next_sign_at = now.mono + SIGNS_EVERY;
+            self.cx.send(node, Message::Alive { space: slot.space.name().clone(), epoch: slot.space.epoch() });
+        }
+    }
+
     pub fn tick(&mut self, now: Now) {
         (self.cx.now, self.cx.wall) = (now.mono, now.wall);
         if std::mem::take(&mut self.has_orphans) {
@@ -309,6 +326,7 @@ impl<R: Runner> Executor<R> {
             in_rota: false,
             appetite: Appetite::default(),
             to_flush: false,
+next_sign_at: 0,
             successor: None,
         };
         self.ids.insert(name, id);

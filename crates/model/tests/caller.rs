@@ -49,6 +49,18 @@ fn a_post_without_a_key_is_never_sent_twice_into_silence() {
 }
 
 #[test]
+fn a_call_is_repeated_on_a_clogged_link_only_after_a_long_time() {
+    let mut caller = posting(Some("k"), FOREVER);
+    sent(&mut caller);
+    let repeated_at = (0..60_000).step_by(100).find(|&now| {
+        caller.on_clogged(now, NodeId(1));
+        caller.tick(now);
+        !sent(&mut caller).is_empty()
+    });
+    assert!(matches!(repeated_at, Some(30_000..31_000)), "{repeated_at:?}");
+}
+
+#[test]
 fn a_redirect_is_followed_once_even_if_it_arrives_twice() {
     let mut caller = posting(None, 5_000);
     let (_, first) = sent(&mut caller)[0];

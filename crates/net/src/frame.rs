@@ -4,6 +4,7 @@
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::Error;
+use crate::transport::FLOWS;
 
 const HEADER_BYTES: usize = 4;
 /// A frame takes no more messages once it is this long, so the receiver can start on a backlog early.
@@ -23,8 +24,8 @@ pub struct Frames {
     bytes: Vec<u8>,
     last_header: usize,
     messages: usize,
-    /// The bytes of those that were only offered.
-    pub offered: usize,
+    /// The bytes of those that were only offered, by their flow.
+    pub offered: [usize; FLOWS],
     /// Dropped once the frames are written or lost.
     pub receipts: Vec<Box<dyn Send>>,
 }
@@ -63,7 +64,7 @@ impl Frames {
             self.last_header = self.bytes.len() + later.last_header;
             self.bytes.append(&mut later.bytes);
             self.messages += later.messages;
-            self.offered += later.offered;
+            self.offered = std::array::from_fn(|flow| self.offered[flow] + later.offered[flow]);
             self.receipts.append(&mut later.receipts);
         }
     }

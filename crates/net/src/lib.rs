@@ -3,7 +3,7 @@
 //! Peers are ids and messages are bytes. A message arrives whole, at most once, and in order with the
 //! others on its connection. It is lost only while the link is broken or silent, which is reported. No sender ever
 //! blocks: a connection whose queue overflows, at either end, is reset. Messages that are only *offered* have
-//! room of their own in the queue, and their senders learn when that is short.
+//! room for each [`Flow`] in the queue, and their senders learn when that is short.
 
 mod accept;
 mod connection;
@@ -24,7 +24,7 @@ use std::net::SocketAddr;
 
 pub use counters::{Counter, Counters};
 pub use leeway::LEEWAY_WHILE_ALL_ARRIVES;
-pub use transport::{Batch, Offer, Timing, Transport};
+pub use transport::{Batch, Flow, Offer, Timing, Transport};
 pub use turnstile::Turnstile;
 
 pub type PeerId = u64;

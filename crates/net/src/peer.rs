@@ -15,15 +15,15 @@ use crate::connection::Connection;
 use crate::frame::Frames;
 use crate::leeway::leeway;
 use crate::pulse::SILENCE_LIMIT;
-use crate::transport::{Offer, Shared, Timing};
-use crate::{Error, PeerId, dial};
+use crate::transport::{FLOWS, Flow, Offer, Shared, Timing};
+use crate::{Counter, Error, PeerId, dial};
 
 /// A queue of this length takes no more.
 const QUEUE_BYTES: usize = 32 << 20;
 /// When all queues together hold this much, only short ones take more: stuck peers do not cut off the rest.
 const ALL_QUEUES_BYTES: u64 = 256 << 20;
 const SHORT_QUEUE_BYTES: usize = 64 << 10;
-/// Offered messages count apart. While so many bytes of them wait, there is room only for one of at most so many.
+/// Each flow counts apart. While so many bytes of it wait, there is room only for one of at most so many.
 const ROOM_FOR_OFFERS: [(usize, usize); 3] = [(96 << 20, 0), (80 << 20, 256), (OFFERED_BYTES, 8 << 10)];
 const OFFERED_BYTES: usize = 32 << 20;
 
@@ -66,8 +66,8 @@ struct Outage {
 }
 
 /// The longest message that may be offered while `waiting` bytes of such wait for its peer. `None` if any may.
-pub fn room_for_offer(shared: &Shared, waiting: usize) -> Option<usize> {
-    let are_all_full = waiting >= SHORT_QUEUE_BYTES && shared.offered_bytes.get() >= ALL_QUEUES_BYTES;
+pub fn room_for_offer(shared: &Shared, flow: Flow, waiting: usize) -> Option<usize> {
+    let are_all_full = waiting >= SHORT_QUEUE_BYTES && shared.offered_bytes[flow as usize].get() >= ALL_QUEUES_BYTES;
     let waiting = if are_all_full { waiting.max(OFFERED_BYTES) } else { waiting };
     ROOM_FOR_OFFERS.iter().find(|(from, _)| waiting >= *from).map(|(_, room)| *room)
 }
@@ -97,9 +97,9 @@ impl Peer {
         }
     }
 
-    pub fn offer(self: &Arc<Self>, shared: &Arc<Shared>, write: impl Offer, receipt: Option<Box<dyn Send>>) {
+    pub fn offer(self: &Arc<Self>, shared: &Arc<Shared>, flow: Flow, write: impl Offer, receipt: Option<Box<dyn Send>>) {
         let is_first = self.enqueue(shared, 1, |queue| {
-            if shared.encode_offer(self.id, queue, 0, write) {
+            if shared.encode_offer(self.id, flow, queue, 0, write) {
                 queue.receipts.extend(receipt);
             }
         });
@@ -108,7 +108,7 @@ impl Peer {
         }
     }
 
-    pub fn offered_bytes(&self) -> usize {
+    pub fn offered_bytes(&self) -> [usize; FLOWS] {
         self.state.lock().queue.offered
     }
 
@@ -147,8 +147,8 @@ impl Peer {
         let counters = &shared.counters;
         let mut state = self.state.lock();
         let (queued, offered) = (state.queue.bytes().len(), state.queue.offered);
-        let of_all = || counters.queued_bytes.get().saturating_sub(shared.offered_bytes.get());
-        let sent = queued - offered;
+        let of_all = || counters.queued_bytes.get().saturating_sub(shared.offered_bytes.iter().map(Counter::get).sum());
+        let sent = queued - offered.iter().sum::<usize>();
         let full = sent >= QUEUE_BYTES || (sent >= SHORT_QUEUE_BYTES && of_all() >= ALL_QUEUES_BYTES);
         if full || state.has_overflowed {
             counters.messages_dropped.add(messages);
@@ -157,7 +157,7 @@ impl Peer {
             return false;
         }
         add(&mut state.queue);
-        shared.offered_bytes.add(state.queue.offered - offered);
+        (0..FLOWS).for_each(|flow| shared.offered_bytes[flow].add(state.queue.offered[flow] - offered[flow]));
         counters.queued_bytes.add(state.queue.bytes().len() - queued);
         self.dial_if_needed(shared, &mut state);
         queued == 0
@@ -273,7 +273,7 @@ impl State {
 
     fn take_queue(&mut self, shared: &Shared) -> Frames {
         shared.counters.queued_bytes.subtract(self.queue.bytes().len());
-        shared.offered_bytes.subtract(self.queue.offered);
+        (0..FLOWS).for_each(|flow| shared.offered_bytes[flow].subtract(self.queue.offered[flow]));
         std::mem::take(&mut self.queue)
     }
 

@@ -27,6 +27,17 @@ pub trait Offer: FnOnce(&mut Vec<u8>, Option<usize>) {}
 
 impl<F: FnOnce(&mut Vec<u8>, Option<usize>)> Offer for F {}
 
+/// Offered messages of one flow take no room from those of the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flow {
+    /// Their requests, and the answers.
+    Clients,
+    /// What follows from the requests that have been accepted.
+    Work,
+}
+
+pub const FLOWS: usize = 2;
+
 /// Cheap to clone. It runs until [`Transport::shut_down`], or the end of its runtime.
 #[derive(Clone)]
 pub struct Transport(Arc<Shared>);
@@ -39,7 +50,7 @@ pub struct Shared {
     pub tls: Tls,
     pub counters: Counters,
     /// That part of all queues.
-    pub offered_bytes: Counter,
+    pub offered_bytes: [Counter; FLOWS],
     pub started_at: Instant,
     /// The addresses that this node has itself wanted to reach. Those at any other are strangers.
     pub dialled: RwLock<HashMap<IpAddr, Standing>>,
@@ -66,7 +77,7 @@ impl Transport {
             config,
             handler,
             counters: Counters::default(),
-            offered_bytes: Counter::default(),
+            offered_bytes: Default::default(),
             started_at: Instant::now(),
             dialled: RwLock::default(),
             period_nanos: AtomicU64::new(0),
@@ -88,8 +99,8 @@ impl Transport {
 
     /// Like [`Self::send`], for messages that must not cost the others their link, however many there are.
     /// `receipt` is dropped once the message is written or lost, perhaps under the peer's lock.
-    pub fn offer(&self, to: PeerId, write: impl Offer, receipt: Option<Box<dyn Send>>) {
-        self.0.peer(to).offer(&self.0, write, receipt);
+    pub fn offer(&self, to: PeerId, flow: Flow, write: impl Offer, receipt: Option<Box<dyn Send>>) {
+        self.0.peer(to).offer(&self.0, flow, write, receipt);
     }
 
     /// Ticks ten times a second, at the moments when the connections do. Work that goes by it wakes no thread of its own.
@@ -175,7 +186,7 @@ pub struct Batch<'a> {
     timing: Timing,
     frames: HashMap<PeerId, Frames>,
     /// What each peer's queue had of those when the batch last looked.
-    offered: HashMap<PeerId, usize>,
+    offered: HashMap<PeerId, [usize; FLOWS]>,
 }
 
 impl Batch<'_> {
@@ -186,9 +197,9 @@ impl Batch<'_> {
     }
 
     /// Otherwise like [`Transport::offer`].
-    pub fn offer(&mut self, to: PeerId, write: impl Offer) {
+    pub fn offer(&mut self, to: PeerId, flow: Flow, write: impl Offer) {
         let ahead = *self.offered.entry(to).or_insert_with(|| self.shared.peer(to).offered_bytes());
-        self.shared.encode_offer(to, self.frames.entry(to).or_default(), ahead, write);
+        self.shared.encode_offer(to, flow, self.frames.entry(to).or_default(), ahead[flow as usize], write);
         self.hand_over_if_long(to);
     }
 
@@ -221,10 +232,10 @@ impl Shared {
     }
 
     /// `ahead` are the offered bytes that wait outside `frames`. False if nothing was added.
-    pub fn encode_offer(&self, to: PeerId, frames: &mut Frames, ahead: usize, write: impl Offer) -> bool {
-        let (before, room) = (frames.bytes().len(), room_for_offer(self, ahead + frames.offered));
+    pub fn encode_offer(&self, to: PeerId, flow: Flow, frames: &mut Frames, ahead: usize, write: impl Offer) -> bool {
+        let (before, room) = (frames.bytes().len(), room_for_offer(self, flow, ahead + frames.offered[flow as usize]));
         self.encode(to, frames, |buffer| write(buffer, room));
-        frames.offered += frames.bytes().len() - before;
+        frames.offered[flow as usize] += frames.bytes().len() - before;
         frames.bytes().len() > before
     }
 

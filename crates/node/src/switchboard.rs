@@ -5,9 +5,10 @@ use std::sync::{Arc, OnceLock};
 use tidewell_control::Activity;
 use tidewell_gateway::{FIRST_LANE, Gateway};
 use tidewell_model::cluster::{MapChange, Role};
+use tidewell_model::message::CallId;
 use tidewell_model::wire::{self, Label, Sealed};
 use tidewell_model::{ApiError, ErrorCode, Message, NodeId, Text};
-use tidewell_net::{Admission, Batch, Handler, Offer, PeerId, Timing, Transport};
+use tidewell_net::{Admission, Batch, Flow, Handler, Offer, PeerId, Timing, Transport};
 
 use crate::cores::routing::{is_for_duty, route};
 use crate::lanes::inbox::Lanes;
@@ -16,6 +17,9 @@ use crate::secrets::Mismatch;
 use crate::store::inbox::StoreInbox;
 use crate::timekeeping::Timekeeper;
 use crate::traffic::Surveyor;
+
+/// Votes and acknowledgements are no longer than this.
+const RAFTS_OWN_BYTES: usize = 1 << 10;
 
 /// The threads that do this node's own job.
 pub(crate) struct Duty {
@@ -88,22 +92,33 @@ pub(crate) struct Switchboard {
     pub mismatch: Mismatch,
 }
 
-/// Clients decide how many of these there are, and how large.
-fn is_for_clients(message: &Message) -> bool {
-    matches!(Label::of(message), Label::Reply(FIRST_LANE..) | Label::Push)
+/// That of a message whose number and size clients decide.
+fn flow_of(message: &Message) -> Option<Flow> {
+    match message {
+        Message::Call { id, .. } | Message::Query { id, .. } | Message::Reply { id, .. } => {
+            Some(if id.lane >= FIRST_LANE { Flow::Clients } else { Flow::Work })
+        }
+        Message::Push(_) | Message::Results(_) => Some(Flow::Clients),
+        Message::Replica(body) if body.len() <= RAFTS_OWN_BYTES => None,
+        Message::Feed(_) | Message::Replica(_) => Some(Flow::Work),
+        _ => None,
+    }
 }
 
-/// An answer that has no room becomes a refusal. A push is left out, which its gateway notices by the next one's number.
+fn fits(message: &Message, room: Option<usize>) -> bool {
+    room.is_none_or(|room| wire::size_of(message) <= room)
+}
+
+fn refusal(id: CallId) -> Message {
+    let error = ApiError::new(ErrorCode::Overloaded, "too much is waiting to pass between two nodes");
+    Message::Reply { id, result: Err(error.into()) }
+}
+
+/// An answer for a client that has no room becomes a refusal. Anything else is left out, and is made up for like any loss.
 fn offer(message: &Message) -> impl Offer {
     move |frame: &mut Vec<u8>, room: Option<usize>| match message {
-        _ if room.is_none_or(|room| wire::size_of(message) <= room) => wire::encode(message, frame),
-        Message::Reply { id, .. } if room != Some(0) => {
-            let error = ApiError::new(
-                ErrorCode::Overloaded,
-                "too many answers are waiting to pass between two nodes",
-            );
-            wire::encode(&Message::Reply { id: *id, result: Err(error.into()) }, frame);
-        }
+        _ if fits(message, room) => wire::encode(message, frame),
+        Message::Reply { id, .. } if id.lane >= FIRST_LANE && room != Some(0) => wire::encode(&refusal(*id), frame),
         _ => {}
     }
 }
@@ -123,10 +138,8 @@ impl Switchboard {
 
     /// To another node it goes with the next tick.
     pub fn send(&self, to: NodeId, message: Message) {
-        if to != self.me && is_for_clients(&message) {
-            return self.parts().transport.offer(to.0, offer(&message), None);
-        } else if to != self.me {
-            return self.parts().transport.send(to.0, |frame| wire::encode(&message, frame));
+        if to != self.me {
+            return self.send_away(to, &message, None);
         }
         let lanes = &self.parts().duty.lanes;
         _ = match Label::of(&message).lane(lanes.count()) {
@@ -135,13 +148,29 @@ impl Switchboard {
         };
     }
 
+    /// A client's call that has no room is refused here.
+    fn send_away(&self, to: NodeId, message: &Message, receipt: Option<Box<dyn Send>>) {
+        let (transport, mut has_room) = (&self.parts().transport, true);
+        let Some(flow) = flow_of(message) else {
+            return transport.send(to.0, |frame| wire::encode(message, frame));
+        };
+        let write = |frame: &mut Vec<u8>, room: Option<usize>| {
+            has_room = fits(message, room);
+            offer(message)(frame, room);
+        };
+        transport.offer(to.0, flow, write, receipt);
+        if let (false, Flow::Clients, Message::Call { id, .. } | Message::Query { id, .. }) = (has_room, flow, message) {
+            self.send(self.me, refusal(*id));
+        }
+    }
+
     /// Sends what a reader has made of a client's read, and drops `receipt` once that has left or has been rendered.
     pub fn send_with_receipt(&self, to: NodeId, message: Message, receipt: impl Send + 'static) {
-        let Parts { transport, gateway, sockets, .. } = self.parts();
-        if !is_for_clients(&message) {
+        let Parts { gateway, sockets, .. } = self.parts();
+        if flow_of(&message) != Some(Flow::Clients) {
             self.send(to, message);
         } else if to != self.me {
-            transport.offer(to.0, offer(&message), Some(Box::new(receipt)));
+            self.send_away(to, &message, Some(Box::new(receipt)));
         } else {
             let gateway = gateway.clone();
             sockets.spawn(async move {
@@ -165,8 +194,8 @@ impl Switchboard {
 
     fn send_batch(&self, mut batch: Batch<'_>, mut messages: Vec<(NodeId, Message)>) {
         messages.retain(|(to, message)| {
-            if *to != self.me && is_for_clients(message) {
-                batch.offer(to.0, offer(message));
+            if *to != self.me && let Some(flow) = flow_of(message) {
+                batch.offer(to.0, flow, offer(message));
             } else if *to != self.me {
                 batch.send(to.0, |frame| wire::encode(message, frame));
             }
@@ -276,8 +305,12 @@ impl Handler for Switchboard {
     }
 
     fn on_clogged(&self, peer: PeerId) {
-        if let Some(Parts { duty: Duty { store: Some(store), .. }, .. }) = self.parts.get() {
-            store.on_clogged(NodeId(peer));
+        let Some(Parts { duty, .. }) = self.parts.get() else { return };
+        duty.store.iter().for_each(|store| store.on_clogged(NodeId(peer)));
+        duty.lanes.on_clogged(NodeId(peer));
+        // The peer's probes may be among what waits.
+        if duty.role.executes() && !self.parts().membership.is_fenced() {
+            self.send(NodeId(peer), Message::Beat(duty.lanes.beat()));
         }
     }
 

@@ -81,6 +81,8 @@ struct Peer {
     stores: bool,
     beat: Option<Beat>,
     heard_at: Millis,
+    /// Until then, its link explains its silence.
+    clogged_until: Millis,
     /// Since its last beat, its address has been found without a process.
     is_absent: bool,
     previous_boot: Option<BootId>,
@@ -105,7 +107,7 @@ impl Peer {
         if self.is_own {
             return if is_overloaded(beat) { 2 * SATURATED / 3 } else { 0 };
         }
-        let doubtful = now.saturating_sub(self.heard_at) >= DOUBTFUL_SILENCE;
+        let doubtful = now.saturating_sub(self.heard_at) >= DOUBTFUL_SILENCE || now < self.clogged_until;
         pressure(beat)
             + self.grants.load(Relaxed) * GRANT_COST
             + if self.local { 0 } else { REMOTE_COST }
@@ -254,6 +256,15 @@ impl Executors {
         }
     }
 
+    /// The node is alive, but messages to or from it wait behind others.
+    pub fn on_clogged(&mut self, now: Millis, node: NodeId) {
+        self.peers.entry(node).and_modify(|peer| peer.clogged_until = now + SILENCE);
+    }
+
+    pub(crate) fn is_clogged(&self, node: NodeId, now: Millis) -> bool {
+        self.peers.get(&node).is_some_and(|peer| now < peer.clogged_until)
+    }
+
     pub fn on_absent(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node)
             && !std::mem::replace(&mut peer.is_absent, true)
@@ -271,7 +282,7 @@ impl Executors {
         peer.holds_leases.store(true, Relaxed);
         let listening_since = peer.probed_since.unwrap_or(now).max(led_since.min(self.in_touch_since));
         let is_silent = now >= peer.heard_at.max(listening_since) + SILENCE;
-        if is_silent || peer.is_absent {
+        if is_silent && now >= peer.clogged_until || peer.is_absent {
             return Health::Gone;
         }
         // An earlier leader may have known a newer start than an earlier beat shows.

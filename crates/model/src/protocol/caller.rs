@@ -24,6 +24,8 @@ const ATTEMPT_TIMEOUT: Millis = 700;
 const MAX_TIMEOUTS_COUNTED: u32 = 4;
 /// Longer than a leader keeps a call in its queue. So a node that has answered only others for this long has lost it.
 const LOST_AFTER: Millis = 2_500;
+/// The same while the link to it is clogged. A repeat would put the call or its answer on that link once more.
+const LOST_IN_A_CLOG_AFTER: Millis = 30_000;
 /// The budget for calls that timed out: one is sent again in this time, and a second's worth can be saved up.
 const RESEND_EVERY: Millis = 5;
 const RESENDS_SAVED: Millis = 1_000;
@@ -107,6 +109,7 @@ pub struct Caller<T> {
     searches: BTreeMap<ShardId, Search>,
     /// Only these are trusted to be holding a call on purpose. Dialling a silent node takes seconds to fail.
     answered_at: HashMap<NodeId, Millis>,
+    clogged_at: HashMap<NodeId, Millis>,
     /// The budget for resends has been used up to this time.
     resent_until: Millis,
     round_trip: RoundTrip,
@@ -129,6 +132,7 @@ impl<T> Caller<T> {
             scout_at: BTreeMap::new(),
             searches: BTreeMap::new(),
             answered_at: HashMap::default(),
+            clogged_at: HashMap::default(),
             resent_until: 0,
             round_trip: RoundTrip::default(),
             pending: BTreeMap::new(),
@@ -307,11 +311,17 @@ impl<T> Caller<T> {
     /// The link to a node broke, so what was sent there need not wait for its timeout.
     pub fn on_unreachable(&mut self, now: Millis, node: NodeId) {
         self.scout_at.entry(node).or_insert(now);
+        self.clogged_at.remove(&node);
         for number in self.numbers_where(|pending| pending.sent_to == Some(node)) {
             let pending = self.take(number).expect("it was just listed");
             self.avoid_last_target(&pending);
             self.fate_unknown(now, pending);
         }
+    }
+
+    /// The node is alive, but messages to or from it wait behind others.
+    pub fn on_clogged(&mut self, now: Millis, node: NodeId) {
+        self.clogged_at.insert(node, now);
     }
 
     pub fn tick(&mut self, now: Millis) {
@@ -338,7 +348,10 @@ impl<T> Caller<T> {
         }
         let answered_at = pending.sent_to.and_then(|node| self.answered_at.get(&node));
         let is_busy = now < pending.lost_at && answered_at.is_some_and(|at| now < at + ATTEMPT_TIMEOUT);
-        let waits = is_busy || self.resent_until > now;
+        let clogged_at = pending.sent_to.and_then(|node| self.clogged_at.get(&node));
+        let is_under_way =
+            now < pending.sent_at + LOST_IN_A_CLOG_AFTER && clogged_at.is_some_and(|at| now < at + LOST_AFTER);
+        let waits = is_busy || is_under_way || self.resent_until > now;
         if !waits {
             self.resent_until = self.resent_until.max(now.saturating_sub(RESENDS_SAVED)) + RESEND_EVERY;
         }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidewell_net::{Admission, Config, Error, Handler, PeerId, Transport};
+use tidewell_net::{Flow, Admission, Config, Error, Handler, PeerId, Transport};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -284,13 +284,15 @@ async fn offered_messages_find_their_room_short_and_never_reset_the_link() {
     };
     let (receipt, mut batch) = (Arc::new(()), one.net.batch(tidewell_net::Timing::Now));
     for _ in 0..100 {
-        one.net.offer(2, if_it_fits(7, 1 << 20), Some(Box::new(receipt.clone())));
-        batch.offer(2, if_it_fits(7, 1 << 20));
+        one.net.offer(2, Flow::Clients, if_it_fits(7, 1 << 20), Some(Box::new(receipt.clone())));
+        batch.offer(2, Flow::Clients, if_it_fits(7, 1 << 20));
     }
     drop(batch);
     assert!((32 << 20..35 << 20).contains(&one.net.counters().queued_bytes.get()));
     assert!(Arc::strong_count(&receipt) > 16);
-    one.net.offer(2, if_it_fits(2, 1_000), None);
+    one.net.offer(2, Flow::Clients, if_it_fits(2, 1_000), None);
+    (0..100).for_each(|_| one.net.offer(2, Flow::Work, if_it_fits(8, 1 << 20), None));
+    assert!((64 << 20..68 << 20).contains(&one.net.counters().queued_bytes.get()));
     one.send(2, &[3]);
     until(|| two.has(2) && two.has(3) && Arc::strong_count(&receipt) == 1).await;
     assert!(!one.saw_down(2));

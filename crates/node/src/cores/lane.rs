@@ -34,6 +34,8 @@ pub enum LaneInput<S> {
     Unreachable(NodeId),
     /// No process listens at the node's address.
     Absent(NodeId),
+    /// The node is alive, but messages to or from it wait behind others.
+    Clogged(NodeId),
 }
 
 impl<S> LaneInput<S> {
@@ -43,6 +45,7 @@ impl<S> LaneInput<S> {
             Self::Message(_, message) => is_urgent(message),
             Self::News(news) => news.is_urgent(),
             Self::Errand(_) | Self::Map(_) | Self::Unreachable(_) | Self::Absent(_) => true,
+Self::Clogged(_) => false,
         }
     }
 }
@@ -154,6 +157,10 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
                     self.executor.iter_mut().for_each(|it| it.on_unreachable(now, node))
                 }
                 LaneInput::Absent(node) => self.tell_leaders(|leaders| leaders.on_absent(node)),
+                LaneInput::Clogged(node) => {
+                    self.tell_leaders(|leaders| leaders.on_clogged(node));
+                    self.executor.iter_mut().for_each(|it| it.on_clogged(now, node))
+                }
             }
         }
         // Timeouts are judged after the inputs, which may hold what they were waiting for.

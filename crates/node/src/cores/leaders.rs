@@ -121,6 +121,10 @@ impl<S: View> Leaders<S> {
         self.courier.on_unreachable(self.around.now.mono, node);
     }
 
+    pub(super) fn on_clogged(&mut self, node: NodeId) {
+        self.around.executors.on_clogged(self.around.now.mono, node);
+    }
+
     pub(super) fn on_absent(&mut self, node: NodeId) {
         self.around.executors.on_absent(node);
     }

@@ -89,6 +89,10 @@ impl Lanes {
         self.offer_all(|| LaneInput::Unreachable(node));
     }
 
+    pub fn on_clogged(&self, node: NodeId) {
+        self.offer_all(|| LaneInput::Clogged(node));
+    }
+
     pub fn on_absent(&self, node: NodeId) {
         self.offer_all(|| LaneInput::Absent(node));
     }

@@ -140,7 +140,7 @@ impl Shard {
 
     fn nudge_quiet_spaces(&mut self, context: &mut Context<'_>) {
         let now = context.now.mono;
-        while let Some((space, due)) = self.leases.next_due(now) {
+        while let Some((space, due)) = self.leases.next_due(now, context.executors) {
             if due == Due::Move && context.executors.can_grant(now) {
                 mark!("a lease is taken from a holder that does not answer for it");
                 tracing::info!(%space, reason = "its holder does not answer for it", "moving a lease");

@@ -12,7 +12,7 @@ use tidewell_model::trail::Needed;
 use tidewell_model::wave::Verdict;
 use tidewell_model::{Epoch, HashMap, Millis, Name};
 
-use crate::executors::{Crowding, Lessee};
+use crate::executors::{Crowding, Executors, Lessee};
 use crate::format::Header;
 
 const CHECK_HOLDERS_EVERY: Millis = 20;
@@ -21,6 +21,8 @@ const NUDGE_EVERY: Millis = 250;
 /// be quiet for this long.
 const NUDGE_WITHOUT_EVENTS: Millis = 1_250;
 const UNANSWERED_NUDGES: u32 = 8;
+/// For so long, nudges do not count that wait behind a holder's loads or waves. The next holder would need the same again.
+const LONGEST_CLOG: Millis = 60_000;
 const MOVE_BACKOFF: Millis = 250;
 const MAX_DOUBLINGS: u32 = 5;
 const STUCK_AFTER: Millis = 30_000;
@@ -63,6 +65,7 @@ impl Fading {
 #[derive(Debug, Default)]
 struct Watch {
     epoch: Epoch,
+    holder: Option<Lessee>,
     granted_at: Millis,
     /// It has a holder, which has something to do.
     busy: bool,
@@ -170,7 +173,7 @@ impl Leases {
         watch.recent_events.add(handled * 1_000, now);
         watch.pending_events = new.pending_events;
         if was_granted {
-            (watch.epoch, watch.granted_at) = (new.epoch, now);
+            (watch.epoch, watch.holder, watch.granted_at) = (new.epoch, new.lease, now);
             (watch.nudge_at, watch.unanswered) = (now + NUDGE_EVERY, 0);
         } else if has_begun || new_wave.is_some() {
             watch.heard(now);
@@ -198,7 +201,7 @@ impl Leases {
     }
 
     /// The next space whose holder has been quiet although it has work.
-    pub fn next_due(&mut self, now: Millis) -> Option<(Name, Due)> {
+    pub fn next_due(&mut self, now: Millis, executors: &Executors) -> Option<(Name, Due)> {
         loop {
             let (at, space) = self.checks.pop_front_if(|(at, _)| *at <= now)?;
             let Some(watch) = self.watches.get_mut(&space).filter(|watch| watch.check_at == Some(at)) else {
@@ -211,6 +214,10 @@ impl Leases {
                 self.stalled.insert(space.clone());
             }
             if now >= watch.nudge_at {
+                let is_clogged = watch.holder.is_some_and(|holder| executors.is_clogged(holder.node, now));
+                if is_clogged && now < watch.nudge_at + LONGEST_CLOG {
+                    watch.unanswered = 0;
+                }
                 let has_waited_enough = watch.unanswered >= UNANSWERED_NUDGES << watch.doublings();
                 watch.unanswered = watch.unanswered.saturating_add(1);
                 return Some((space, if has_waited_enough { Due::Move } else { Due::Nudge }));

@@ -73,6 +73,25 @@ fn a_silent_holder_loses_its_leases_after_about_a_second() {
 }
 
 #[test]
+fn a_holder_keeps_its_lease_while_a_clogged_link_explains_its_silence() {
+    let clog = |world: &mut World, span: Millis| {
+        for _ in 0..span / 100 {
+            world.executors.on_clogged(world.now.mono, executor(0));
+            world.pass(100);
+        }
+    };
+    for goes_on in [false, true] {
+        let world = &mut working();
+        world.beats.remove(&executor(0));
+        world.answers_nudges = false;
+        clog(world, 40_000);
+        assert_eq!(lease(world), (Some(executor(0)), 1));
+        if goes_on { clog(world, 23_000) } else { world.pass(1_200) }
+        assert_eq!(lease(world), (Some(executor(1)), 2));
+    }
+}
+
+#[test]
 fn a_restarted_holder_loses_its_lease_at_once_and_a_late_beat_does_not_undo_that() {
     let world = &mut working();
     let old = *beat(world, 0);
