@@ -131,9 +131,8 @@ fn a_loop_that_has_a_derived_value_evaluated_again_and_again_runs_out_of_time() 
     assert_contains(&error["message"], "over its own writes");
 }
 
-/// It only reports, since a fast enough machine stays within the limit.
 #[test]
-fn known_issue_reads_between_writes_can_exceed_the_cpu_limit() {
+fn a_run_may_read_between_all_the_writes_that_it_is_allowed() {
     let space = Space::running_alone(
         "derive: { rate: () => 2 }, on: {
             bill(ctx) { for (let i = 0; i < 10_000; i++) ctx.set('bills/' + i, ctx.get('@p/rate')); },
@@ -143,10 +142,28 @@ fn known_issue_reads_between_writes_can_exceed_the_cpu_limit() {
     );
     space.run("fill", 0);
     for stream in ["bill", "drain"] {
-        let reply = space.post(stream, 0);
-        if reply.status != 200 {
-            assert_contains(reply.fails(422, "limit_exceeded"), "CPU time");
-            println!("known issue: `{stream}` has failed for its reads between its writes");
-        }
+        space.post(stream, 0).is(200);
+    }
+}
+
+#[test]
+fn a_listing_finds_what_its_run_has_set_where_earlier_ones_found_nothing() {
+    let space = Space::running_alone(
+        "on: {
+            fill(ctx) { for (const id of 'bdf') ctx.set('q/' + id, id); },
+            drain(ctx, reverse) {
+                let seen = '';
+                for (let first; (first = ctx.list('q/', { limit: 1, reverse })[0]); ) {
+                    ctx.delete(first.id);
+                    if ((seen += first.value).length === 3) for (const id of 'adeg') ctx.set('q/' + id, id);
+                }
+                ctx.set('q/c', 'c');
+                return seen + ctx.list('q/').length;
+            },
+        }",
+    );
+    for (reverse, seen) in [(false, "bdfadeg1"), (true, "fdcgedba1")] {
+        space.run("fill", 0);
+        assert_eq!(space.post("drain", reverse).is(200)["result"], seen);
     }
 }

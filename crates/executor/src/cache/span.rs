@@ -87,6 +87,20 @@ impl SpanSet {
         }
     }
 
+    /// What is left of `span` without its [`Self::covered_part`].
+    pub fn rest_of(&self, span: &Span, reverse: bool) -> Span {
+        let Span { from, to } = self.covered_part(span, reverse);
+        if reverse { Span { from: span.from.clone(), to: from } } else { Span { from: to, to: span.to.clone() } }
+    }
+
+    pub fn remove(&mut self, id: &str) {
+        if let Some((from, _)) = self.last_from(Included(id)).filter(|(_, to)| id < to.as_str()) {
+            let (from, to) = self.0.remove_entry(&from.clone()).expect("it was just found");
+            self.insert(Span { from, to: id.into() });
+            self.insert(Span { from: just_above(id), to });
+        }
+    }
+
     pub fn insert(&mut self, mut span: Span) {
         if span.is_empty() {
             return;

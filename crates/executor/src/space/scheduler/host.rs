@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_model::ids::INDEX_ROWS;
 use tidewell_model::index::IndexQuery;
 use tidewell_model::near::{NearLeader, Standpoint};
 use tidewell_model::prefetch::prefetch;
@@ -25,6 +26,8 @@ use crate::space::graph::{Graph, downstream};
 /// A range is loaded a little beyond what was asked for, since runs may have deleted some of it.
 const LEAST_PAGE: usize = 32;
 const READS_AHEAD: usize = 32;
+/// Up to so many, a debug build checks what it remembers of a run's writes against all of them.
+const WRITES_CHECKED: usize = 64;
 
 type Listing = Vec<(DocId, DerivedValue)>;
 
@@ -142,12 +145,18 @@ impl RunHost<'_> {
         if let Some(value) = overlay.values.get(&(self.attempt.write_count, ix)) {
             return Source::Private(value.clone());
         }
-        let now = Some((self.attempt.write_count, self.graph.version()));
-        if is_clean && std::mem::replace(&mut overlay.affected_at, now) != now {
+        let (version, writes) = (Some(self.graph.version()), &self.attempt.writes);
+        if is_clean && (overlay.affected_at != version || !overlay.unwalked.is_empty()) {
             if !self.lacks.needs.is_empty() {
                 mark!("a read walks from own writes for a value that waits behind another");
             }
-            overlay.affected = downstream(self.cache, self.attempt.writes.keys(), |_| {});
+            let of_all = || downstream(self.cache, writes.keys(), |_| {});
+            match std::mem::replace(&mut overlay.affected_at, version) == version {
+                true => overlay.affected.extend(downstream(self.cache, overlay.unwalked.iter(), |_| {})),
+                false => overlay.affected = of_all(),
+            }
+            overlay.unwalked.clear();
+            debug_assert!(writes.len() > WRITES_CHECKED || overlay.affected == of_all());
         }
         if is_clean && !overlay.affected.contains(&ix) { Source::Shared } else { Source::NotReady }
     }
@@ -269,12 +278,25 @@ impl RunHost<'_> {
     fn list_documents(&mut self, range: IdRange, limit: usize, reverse: bool) -> Result<Listing, Blocked> {
         let span = Span::of(&range);
         let known = self.cache.listable_part(&range.prefix, &span, reverse);
-        let (listing, cells) = self.merge_own_writes(&range.prefix, &known, limit, reverse);
+        let is_over_writes = !self.attempt.writes.is_empty() && !range.prefix.starts_with(INDEX_ROWS);
+        let rest = is_over_writes.then(|| self.attempt.found_empty.rest_of(&known, reverse));
+        let (listing, cells) = self.merge_own_writes(&range.prefix, rest.as_ref().unwrap_or(&known), limit, reverse);
+        debug_assert!(
+            !(1..=WRITES_CHECKED).contains(&self.attempt.writes.len())
+                || listing == self.merge_own_writes(&range.prefix, &known, limit, reverse).0
+        );
         let bytes = listing.size();
         if listing.len() == limit || known == span || bytes > limits::RUN_READ_BYTES {
             let read = range_read(range, listing.get(limit - 1).map(|(id, _)| id), reverse);
             self.held_spans.loading.remove(&span);
             self.held_spans.listed.insert(Span::of(&read));
+            if is_over_writes {
+                self.attempt.found_empty.insert(match listing.first() {
+                    Some((first, _)) if reverse => Span { from: just_above(first), ..known },
+                    Some((first, _)) => Span { to: first.as_str().into(), ..known },
+                    None => known,
+                });
+            }
             if self.record(Edge::Range(read)) {
                 self.count_once(cells);
             }
@@ -362,6 +384,10 @@ impl Host for RunHost<'_> {
 
     fn write(&mut self, id: DocId, value: Option<Json>) {
         self.attempt.indexing.iter_mut().for_each(|indexing| indexing.on_write(&id));
+        self.attempt.overlay.iter_mut().for_each(|overlay| _ = overlay.unwalked.insert(id.clone()));
+        if value.is_some() {
+            self.attempt.found_empty.remove(&id);
+        }
         self.attempt.writes.insert(id, value);
         self.attempt.write_count += 1;
     }

@@ -15,7 +15,7 @@ use super::holdings::Holding;
 use super::patron::Patron;
 use super::schedule::SLICE;
 use super::stale::OnStale;
-use crate::cache::span::Span;
+use crate::cache::span::{Span, SpanSet};
 use crate::cache::{CellIx, Edge, JobId, Reader};
 use crate::engine::RunKey;
 use crate::loader::{Priority, Waiter, Want};
@@ -73,6 +73,8 @@ pub struct Attempt {
     pub counted: Option<HashSet<CellIx>>,
     pub writes: BTreeMap<DocId, Option<Json>>,
     pub write_count: u32,
+    /// Where listings over those writes have found no document, so that the next need not pass the same deletions.
+    pub found_empty: SpanSet,
     pub overlay: Option<Box<Overlay>>,
     /// For all the runs of its overlay together.
     pub cpu_ms: CpuMs,
@@ -94,6 +96,13 @@ impl Attempt {
         if id_or_prefix.starts_with(INDEX_ROWS) { &self.indexing().rows } else { &self.writes }
     }
 
+    /// For a run that starts again.
+    pub fn forget_writes(&mut self) {
+        (self.writes, self.write_count, self.found_empty) = Default::default();
+        self.overlay.iter_mut().for_each(|overlay| overlay.affected_at = None);
+        self.indexing.iter_mut().for_each(|indexing| indexing.forget_writes());
+    }
+
     pub fn remember(&mut self, cell: CellIx, value: DerivedValue) {
         self.value_bytes += value.size();
         self.overlay.get_or_insert_default().values.insert((self.write_count, cell), value);
@@ -109,9 +118,10 @@ pub struct Overlay {
     /// How many of those jobs' runs have ended, and their CPU time.
     pub runs: u64,
     pub cpu: Duration,
-    /// The nodes downstream of the writes, and the write count and graph version that this is for.
+    /// The nodes downstream of the writes, apart from those that are `unwalked`, and the graph version that this is for.
     pub affected: HashSet<CellIx>,
-    pub affected_at: Option<(u32, u64)>,
+    pub affected_at: Option<u64>,
+    pub unwalked: BTreeSet<DocId>,
 }
 
 /// Where eviction spares a job's listings, and every new document with them.

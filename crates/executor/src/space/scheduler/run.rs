@@ -182,8 +182,7 @@ impl Space {
             attempt.programs.push(name.clone());
         }
         if owner == id {
-            (attempt.writes, attempt.write_count) = Default::default();
-            attempt.indexing.iter_mut().for_each(|indexing| indexing.forget_writes());
+            attempt.forget_writes();
         }
         let (hash, config, bounds) = match self.program_for(&name, &target) {
             Ok(program) => (program.code, program.config.clone(), program.bounds.clone()),
