@@ -30,7 +30,7 @@ use tidewell_model::{ApiError, Message, Millis, Name, NodeId, SpaceHash, mark};
 use self::accounts::Accounts;
 use self::backlogs::Backlogs;
 pub use self::queue::Arrival;
-use self::queue::{BURST_WAIT, Queue, Waiting};
+use self::queue::{BURST_WAIT, Proof, Queue, Waiting};
 pub(crate) use self::seniority::{Seniority, Ticket};
 use self::spare::Spare;
 use self::surge::Surge;
@@ -70,8 +70,9 @@ pub struct Admission {
     now: Millis,
     sweep_at: Millis,
     accounts: Accounts,
-    /// Those of spaces' webhooks.
-    unverified: Accounts,
+    /// Those of spaces' webhooks, and of forgeries.
+    signed: Accounts,
+    forged: Accounts,
     trust: Trust,
     window: Window,
     surge: Surge,
@@ -98,7 +99,8 @@ impl Admission {
         let wants_room = self.new_work.excess > 0 && !self.gives_way && !self.spare.is_saturated();
         self.window.update(now, wants_room, self.new_work.is_surging);
         self.accounts.update(now, passed, self.surge.is_calm(now));
-        self.unverified.update(now, passed, self.surge.is_calm(now));
+        self.signed.update(now, passed, self.surge.is_calm(now));
+        self.forged.update(now, passed, self.surge.is_calm(now));
         if now < self.sweep_at {
             return;
         }
@@ -127,7 +129,7 @@ impl Admission {
         let is_free = self.is_empty() && self.surge.is_calm(now) && !self.window.is_full();
         let (trust, strain) = (self.trust.factor(), (!is_free).then(|| self.window.strain()));
         let is_surging = self.new_work.is_surging;
-        let held_by_space = call.is_unverified().then(|| self.accounts.of(&call.space).held);
+        let held_by_space = (call.proof() != Proof::Token).then(|| self.accounts.of(&call.space).held);
         let (is_usual, account) = self.accounts_for(&call).on_call(&call.space, weight, trust, strain);
         let (cost, used) = (account.cost_of(&call.request, weight), account.used);
         let held = held_by_space.unwrap_or(account.held);
@@ -148,7 +150,7 @@ impl Admission {
     }
 
     fn accounts_for(&mut self, call: &Arrival) -> &mut Accounts {
-        if call.is_unverified() { &mut self.unverified } else { &mut self.accounts }
+        match call.proof() { Proof::Token => &mut self.accounts, Proof::Signature => &mut self.signed, Proof::None => &mut self.forged }
     }
 
     fn on_admitted(&mut self, call: &Arrival, weight: usize, cost: Micros, is_usual: bool) {
@@ -208,13 +210,13 @@ impl Admission {
 
     /// The weight that the space usually brings in a minute.
     pub fn usual_of(&self, space: &Name) -> u32 {
-        self.accounts.usual_of(space).max(self.unverified.usual_of(space))
+        self.accounts.usual_of(space).max(self.signed.usual_of(space))
     }
 
     /// What the space's present leader has said of that.
     pub fn inherit(&mut self, space: &Name, usual: u32) {
         self.accounts.of(space).inherited = usual;
-        self.unverified.of(space).inherited = usual;
+        self.signed.of(space).inherited = usual;
         self.surge.on_planned_move(self.now);
     }
 

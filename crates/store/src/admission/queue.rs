@@ -28,23 +28,35 @@ pub struct Arrival {
     pub space: Name,
     pub request: Request,
     pub issued: Option<tidewell_model::message::Issued>,
+    /// See [`crate::Shard::seems_forged`].
+    pub seems_forged: bool,
 }
 
-/// Anyone can send a space deliveries, and they are verified only once admitted. So they have a line and an account apart
-/// from its posts and writes.
+/// Anyone can forge a delivery, or repeat a real one. So each of these has its own line and account in a space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Proof {
+    Token,
+    Signature,
+    None,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct LineId {
     space: Name,
-    is_unverified: bool,
+    proof: Proof,
 }
 
 impl Arrival {
-    pub(super) fn is_unverified(&self) -> bool {
-        matches!(self.request, Request::Hook(_))
+    pub(super) fn proof(&self) -> Proof {
+        match self.request {
+            Request::Hook(_) if self.seems_forged => Proof::None,
+            Request::Hook(_) => Proof::Signature,
+            _ => Proof::Token,
+        }
     }
 
     fn line(&self) -> LineId {
-        LineId { space: self.space.clone(), is_unverified: self.is_unverified() }
+        LineId { space: self.space.clone(), proof: self.proof() }
     }
 }
 
@@ -113,7 +125,12 @@ impl Queue {
         let id = waiting.call.line();
         // A space may hold no more than is still free, so there is always room for another.
         let held = self.lines.get(&id).map_or(0, |line| line.weight);
-        let most = MOST_WEIGHT - if id.is_unverified { MOST_WEIGHT / 4 } else { 0 };
+        let most = match id.proof {
+            Proof::Token => MOST_WEIGHT,
+            Proof::Signature => MOST_WEIGHT - MOST_WEIGHT / 4,
+            // While they wait, they take up their gateway's memory for real deliveries.
+            Proof::None => MOST_WEIGHT / 16,
+        };
         if self.weight + held >= most + if is_usual && held == 0 { MOST_WEIGHT / 8 } else { 0 } {
             return self.refused.push(waiting.call);
         }

@@ -87,7 +87,7 @@ impl Lane {
             wait: 0,
             cause: Default::default(),
         };
-        Arrival { from: NodeId(1), id, space: name.clone(), request, issued: None }
+        Arrival { from: NodeId(1), id, space: name.clone(), request, issued: None, seems_forged: false }
     }
 
     fn post(&mut self, space: usize, key: u64) {
@@ -362,7 +362,7 @@ fn forged_webhooks_do_not_take_the_room_of_their_spaces_posts() {
         for key in 0..forgeries {
             let (call, (headers, body)) = (lane.call(1, key, Json::NULL), Default::default());
             let forged = Delivery { program: call.space.clone(), stream: call.space.clone(), headers, body };
-            lane.admission.offer(Arrival { request: Request::Hook(Box::new(forged)), ..call }, false);
+            lane.admission.offer(Arrival { request: Request::Hook(Box::new(forged)), seems_forged: true, ..call }, false);
         }
         while lane.admission.next_refusal().is_some() {}
         [QUIET, 1].into_iter().for_each(|space| lane.post(space, 0));
@@ -370,6 +370,23 @@ fn forged_webhooks_do_not_take_the_room_of_their_spaces_posts() {
         lane.refused
     };
     assert_eq!([0, 20_000].map(refused_after), [[0, 0], [0, 0]]);
+}
+
+#[test]
+fn forged_webhooks_do_not_take_the_room_of_real_ones() {
+    use tidewell_model::hook::Delivery;
+
+    let mut lane = Lane::new(1);
+    let mut real_ones = 0;
+    for key in 0..20_100 {
+        let (call, (headers, body)) = (lane.call(1, key, Json::NULL), Default::default());
+        let delivery = Delivery { program: call.space.clone(), stream: call.space.clone(), headers, body };
+        let call = Arrival { request: Request::Hook(Box::new(delivery)), seems_forged: key < 20_000, ..call };
+        real_ones += lane.admission.offer(call, false).iter().filter(|it| !it.seems_forged).count();
+    }
+    lane.admission.end_round();
+    real_ones += std::iter::from_fn(|| lane.admission.next(|_| false)).filter(|it| !it.seems_forged).count();
+    assert_eq!(real_ones, 100);
 }
 
 #[test]

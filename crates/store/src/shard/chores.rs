@@ -23,6 +23,7 @@ const AGE_RECORDS: Millis = 16;
 impl Shard {
     pub fn tick(&mut self, context: &mut Context<'_>) {
         self.close_edits(context);
+        self.screening.forget_if_due(context.now.mono);
         let now = context.now.mono;
         self.read_more_headers(context, self.config.headers_per_tick);
         self.meter.tick(now);

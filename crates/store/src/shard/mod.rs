@@ -30,6 +30,7 @@ mod residents;
 mod restored_at;
 mod restores;
 mod roster;
+mod screening;
 mod turns;
 mod unreadable;
 mod usage;
@@ -65,6 +66,7 @@ use self::overdrafts::Overdrafts;
 use self::residents::Residents;
 use self::restores::Restores;
 use self::roster::Roster;
+use self::screening::Screening;
 use self::turns::Turns;
 use self::unreadable::Unreadable;
 pub use self::version::CannotLead;
@@ -121,6 +123,7 @@ pub struct Shard {
     expired: BTreeSet<Period>,
     counts: Counts,
     overdrafts: Overdrafts,
+    screening: Screening,
     /// Until then, some copy's disk counts as nearly full.
     lacks_disk_until: Millis,
     deletions: Deletions,
@@ -201,6 +204,7 @@ impl Shard {
             expired: BTreeSet::new(),
             counts: Counts::default(),
             overdrafts: Overdrafts::default(),
+            screening: Screening::default(),
             lacks_disk_until: 0,
             deletions: Deletions::default(),
             restores: Restores::default(),

@@ -68,6 +68,23 @@ fn a_bad_signature_writes_nothing_and_wakes_no_space() {
 }
 
 #[test]
+fn forgeries_are_told_from_real_deliveries_as_they_arrive() {
+    let world = &mut World::new(Mode::Warm);
+    install(world, "a");
+    let seems_forged = |world: &mut World, space: &str| {
+        [SECRET, "b3RoZXI="].map(|secret| {
+            let (Request::Hook(delivery), mut verdict) = (signed(secret, "id", world.now.wall), false) else { panic!() };
+            world.drive(|shard, context| verdict = shard.seems_forged(context, &name(space), &delivery));
+            verdict
+        })
+    };
+    assert_eq!([seems_forged(world, "a"), seems_forged(world, "b")], [[false, true], [true, true]]);
+    world.ok("a", Request::SetSecret { name: name("key"), value: Some(Secret("b3RoZXI=".into())) });
+    world.pass(1_000);
+    assert_eq!(seems_forged(world, "a"), [true, false]);
+}
+
+#[test]
 fn a_time_that_may_be_right_is_not_refused_for_good() {
     let world = &mut World::new(Mode::Warm);
     install(world, "a");
