@@ -6,6 +6,7 @@ mod connections;
 mod digestion;
 mod idle;
 mod patience;
+mod places;
 mod reach;
 mod stand_in;
 
@@ -22,9 +23,9 @@ use http_body_util::Full;
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use tidewell_model::Millis;
-use tidewell_store::{HttpAnswer, HttpJob, HttpResult, HttpSlot, HttpSlots, HttpTicket};
+use tidewell_store::{HttpAnswer, HttpJob, HttpResult, HttpSlot, HttpTicket};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, OnceCell};
+use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 use url::{Position, Url};
 
@@ -32,6 +33,7 @@ use self::connections::{Connection, Dialler};
 use self::digestion::Digestion;
 use self::idle::{Idle, Route};
 pub(super) use self::patience::Patience;
+use self::places::Places;
 pub use self::reach::AllowedHost;
 pub(super) use self::reach::{NotPublic, Reach};
 use super::codings;
@@ -56,8 +58,7 @@ pub(super) struct Requester {
     /// These need no certificates, which a machine may lack.
     plain: [OnceCell<Dialler>; 2],
     /// Each has at most one connection.
-    places: Mutex<HttpSlots>,
-    place_freed: Notify,
+    places: Mutex<Places>,
     idle: Arc<Idle>,
     digestion: Digestion,
     runtime: Handle,
@@ -72,8 +73,7 @@ impl Requester {
             allowed,
             secure: Default::default(),
             plain: Default::default(),
-            places: Mutex::new(HttpSlots::new(places)),
-            place_freed: Notify::new(),
+            places: Mutex::new(Places::new(places)),
             idle: Idle::new(places),
             digestion: Digestion::default(),
             runtime: Handle::current(),
@@ -89,7 +89,7 @@ impl Requester {
     }
 
     async fn answer(&self, job: HttpJob) -> HttpAnswer {
-        let Ok(place) = timeout(LONGEST_WAIT, self.place_for(&job.ticket)).await else {
+        let Some(place) = self.place_for(&job.ticket).await else {
             return HttpAnswer::new(job.ticket, HttpResult::Unsent);
         };
         let received = self.attempt(&job).await;
@@ -100,17 +100,16 @@ impl Requester {
         let answer =
             if is_costly { self.digestion.run(&space, host, is_small, digest).await } else { digest() };
         self.places.lock().give_back(&space, host, place, answer.result(), self.now());
-        self.place_freed.notify_one();
         answer
     }
 
-    async fn place_for(&self, ticket: &HttpTicket) -> HttpSlot {
-        loop {
-            if let Some(place) = self.places.lock().take(&ticket.space, ticket.host, self.now()) {
-                return place;
-            }
-            self.place_freed.notified().await;
+    async fn place_for(&self, ticket: &HttpTicket) -> Option<HttpSlot> {
+        let (number, mut place) = self.places.lock().ask(&ticket.space, ticket.host, self.now());
+        if let Ok(place) = timeout(LONGEST_WAIT, &mut place).await {
+            return place.ok();
         }
+        self.places.lock().leave(ticket.host, number);
+        place.try_recv().ok()
     }
 
     fn now(&self) -> Millis {

@@ -1,0 +1,93 @@
+//! The node's places for attempts, and who waits for one.
+//!
+//! A place that comes free is handed to a waiter that may use it, so no later attempt can take it first.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use tidewell_model::{Millis, Name};
+use tidewell_store::{Host, HttpResult, HttpSlot, HttpSlots};
+use tokio::sync::oneshot::{Receiver, Sender, channel};
+
+/// How many hosts are looked at for each place. The next look goes on where that one ended.
+const HOSTS_AT_ONCE: usize = 256;
+
+pub struct Places {
+    slots: HttpSlots,
+    waiters: BTreeMap<Host, BTreeMap<u64, (Name, Sender<HttpSlot>)>>,
+    last_number: u64,
+    last_host: Host,
+}
+
+impl Places {
+    pub fn new(common: usize) -> Self {
+        Self { slots: HttpSlots::new(common), waiters: BTreeMap::new(), last_number: 0, last_host: Host::default() }
+    }
+
+    /// With the number by which to [`Self::leave`].
+    pub fn ask(&mut self, space: &Name, host: Host, now: Millis) -> (u64, Receiver<HttpSlot>) {
+        let (sender, receiver) = channel();
+        self.last_number += 1;
+        match self.slots.take(space, host, now) {
+            Some(place) => _ = sender.send(place),
+            None => _ = self.waiters.entry(host).or_default().insert(self.last_number, (space.clone(), sender)),
+        }
+        (self.last_number, receiver)
+    }
+
+    /// After this the waiter is handed no place.
+    pub fn leave(&mut self, host: Host, number: u64) -> Option<Sender<HttpSlot>> {
+        let line = self.waiters.get_mut(&host)?;
+        let (_, sender) = line.remove(&number)?;
+        if line.is_empty() {
+            self.waiters.remove(&host);
+        }
+        Some(sender)
+    }
+
+    pub fn give_back(&mut self, space: &Name, host: Host, place: HttpSlot, result: &HttpResult, now: Millis) {
+        self.slots.give_back(space, host, place, result, now);
+        let in_turn = self.waiters.range((Excluded(self.last_host), Unbounded)).chain(self.waiters.range(..=self.last_host));
+        let hosts = Vec::from_iter(in_turn.map(|(host, _)| *host).take(HOSTS_AT_ONCE));
+        let last_served = hosts.iter().fold(None, |last, host| self.serve(*host, now).then_some(host).or(last));
+        self.last_host = *last_served.or(hosts.last()).unwrap_or(&host);
+        self.serve(host, now);
+    }
+
+    /// True if any of the host's waiters has got a place.
+    fn serve(&mut self, host: Host, now: Millis) -> bool {
+        let mut served = Vec::new();
+        for (number, (space, _)) in self.waiters.get(&host).into_iter().flatten() {
+            if !self.slots.has_room_for(host, now) {
+                break;
+            }
+            served.extend(self.slots.take(space, host, now).map(|place| (*number, place)));
+        }
+        let has_served = !served.is_empty();
+        for (number, place) in served {
+            _ = self.leave(host, number).expect("it has been waiting").send(place);
+        }
+        has_served
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_freed_place_goes_to_the_first_waiter_that_may_use_it_and_not_to_a_later_attempt() {
+        let [stuck, busy, modest] = ["stuck", "busy", "modest"].map(|it| Name::new(it).unwrap());
+        let [hanging, shared] = ["http://hanging.test", "http://shared.test"].map(Host::of);
+        let mut places = Places::new(16);
+        // The last that each asks for is left waiting.
+        let [_, mut held] = [(&stuck, hanging), (&busy, shared)]
+            .map(|(space, host)| Vec::from_iter(std::iter::from_fn(|| places.ask(space, host, 0).1.try_recv().ok())));
+        places.leave(shared, places.last_number).unwrap();
+        let (_, mut waiter) = places.ask(&modest, shared, 0);
+        assert!(waiter.try_recv().is_err());
+        places.give_back(&busy, shared, held.remove(0), &HttpResult::Unsent, 0);
+        assert!(places.ask(&busy, shared, 0).1.try_recv().is_err());
+        assert!(waiter.try_recv().is_ok());
+    }
+}
