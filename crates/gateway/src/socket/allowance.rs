@@ -38,6 +38,11 @@ impl<'a> Allowance<'a> {
         })
     }
 
+    /// A tiny answer keeps its request's charge until the client takes it.
+    pub fn pass_on(request: Paid, answer: Bytes) -> Bytes {
+        if answer.len() <= TINY_BYTES { with_charge(answer, request) } else { answer }
+    }
+
     /// Pays for a text for as long as it is kept. A large one is charged as a body.
     pub fn hold(&self, space: &str, text: Bytes) -> Result<Bytes, ApiError> {
         if text.len() <= TINY_BYTES || text.len() > FREE_BYTES {

@@ -310,8 +310,8 @@ impl<'a> Session<'a> {
 
     /// Requests go on while the client is slow, so that their answers count against the memory for bodies.
     pub fn run_requests(&mut self, context: &mut Context<'_>) {
-        while let Some((_, _, answer)) = self.requests.next_finished(context) {
-            self.answers.push_back(answer);
+        while let Some((_, paid, answer)) = self.requests.next_finished(context) {
+            self.answers.push_back(Allowance::pass_on(paid, answer));
         }
     }
 

@@ -89,6 +89,18 @@ async fn small_answers_that_nobody_takes_are_charged() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn tiny_answers_that_nobody_takes_are_charged() {
+    let (rig, mut clients) = (Rig::reading(|_| (Duration::ZERO, Ok("x".repeat(300).into()))), Vec::new());
+    let read = json!({ "method": "GET", "path": "/v1/spaces/s/docs/a" });
+    while rig.node.calls.lock().len() == 1_000 * clients.len() {
+        assert!(clients.len() < 250, "all were taken on");
+        clients.push(rig.repeating(read.clone(), 1_000).await);
+        sleep(SECOND / 100).await;
+    }
+    assert_eq!(first_status(&mut rig.repeating(read, 1).await).await, Some(200));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn unfinished_webhooks_give_way_to_one_that_arrives() {
     let (rig, mut unfinished) = (Rig::new(), Vec::new());
     let delivery = |space: &str, length: usize, sent: usize| {

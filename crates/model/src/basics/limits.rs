@@ -34,6 +34,9 @@ pub const SOURCE_NESTING: usize = 256;
 /// What a space's programs declare together, beyond each one's first [`USUAL_DECLARATIONS`]. Its executor holds all of it.
 pub const SPACE_DECLARATIONS: u64 = 1_500_000;
 pub const USUAL_DECLARATIONS: usize = 16;
+/// The same for their `config` and `acceptFrom`, beyond each one's first [`USUAL_SETTINGS_BYTES`].
+pub const SPACE_SETTINGS_BYTES: u64 = 256 << 20;
+pub const USUAL_SETTINGS_BYTES: usize = KIB;
 /// Each of them takes in every write under its prefix.
 pub const SPACE_INDEXES: u64 = 20_000;
 

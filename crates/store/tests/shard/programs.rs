@@ -233,6 +233,25 @@ fn a_confined_programs_removal_leaves_a_row_only_from_version_5() {
 }
 
 #[test]
+fn a_space_takes_only_so_much_config() {
+    let world = &mut World::new(Mode::Warm);
+    let with_config = |number: usize, bytes: usize| {
+        let mut request = deploy(&format!("p{number}"), code("small", &[], &[]));
+        let Request::Deploy { config, .. } = &mut request else { panic!() };
+        *config = Some(json(&format!("\"{}\"", "x".repeat(bytes))));
+        request
+    };
+    (0..1_036).for_each(|number| _ = world.ok("a", with_config(number, 260_000)));
+    for _ in 0..2 {
+        assert_eq!(code_of(world.call("a", with_config(1_036, 260_000))), ErrorCode::LimitExceeded);
+        world.ok("a", with_config(1_036, 900));
+        world.change_leader();
+    }
+    world.ok("a", Request::RemoveProgram(name("p0")));
+    world.ok("a", with_config(1_036, 260_000));
+}
+
+#[test]
 fn a_space_takes_only_so_many_declarations() {
     for mode in [Mode::Warm, Mode::Uncached] {
         let world = &mut World::new(mode);

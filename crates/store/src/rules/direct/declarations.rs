@@ -1,8 +1,8 @@
 //! The limits on what a space's programs declare together. One small upgrade multiplies a manifest by thousands.
 
 use tidewell_model::ErrorCode;
-use tidewell_model::limits::{SPACE_DECLARATIONS, SPACE_INDEXES, USUAL_DECLARATIONS};
-use tidewell_model::program::Manifest;
+use tidewell_model::limits::{SPACE_DECLARATIONS, SPACE_INDEXES, SPACE_SETTINGS_BYTES, USUAL_DECLARATIONS, USUAL_SETTINGS_BYTES};
+use tidewell_model::program::{Manifest, Program};
 
 use crate::format::Span;
 use crate::format::rows::PROGRAMS;
@@ -13,6 +13,7 @@ use crate::rules::Edit;
 pub(in crate::rules) struct Declarations {
     unusual: u64,
     indexes: u64,
+    settings: u64,
 }
 
 impl Declarations {
@@ -24,7 +25,7 @@ impl Declarations {
             + queries.len()
             + schedules.len()
             + hooks.len();
-        Self { unusual: all.saturating_sub(USUAL_DECLARATIONS) as u64, indexes: indexes.len() as u64 }
+        Self { unusual: all.saturating_sub(USUAL_DECLARATIONS) as u64, indexes: indexes.len() as u64, settings: 0 }
     }
 
     pub(super) fn add(&mut self, manifest: &Manifest, programs: i64) {
@@ -32,6 +33,24 @@ impl Declarations {
         self.unusual = self.unusual.saturating_add_signed(programs * each.unusual as i64);
         self.indexes = self.indexes.saturating_add_signed(programs * each.indexes as i64);
     }
+
+    pub(super) fn replace_settings(&mut self, old: Option<&Program>, new: Option<&Program>) {
+        self.settings = (self.settings + new.map_or(0, unusual_settings)).saturating_sub(old.map_or(0, unusual_settings));
+    }
+}
+
+fn unusual_settings(program: &Program) -> u64 {
+    let accepted: usize = program.accept_from.iter().map(|entry| size_of_val(entry) + entry.len()).sum();
+    (program.config.byte_len() + accepted).saturating_sub(USUAL_SETTINGS_BYTES) as u64
+}
+
+fn check(now: u64, added: u64, limit: u64, what: &str) -> Result<()> {
+    let total = now + added;
+    if added == 0 || total <= limit {
+        return Ok(());
+    }
+    let message = format!("the space's programs would have {total} {what}; the limit is {limit}");
+    Err(Problem::refused(ErrorCode::LimitExceeded, message))
 }
 
 impl Edit<'_> {
@@ -48,14 +67,7 @@ impl Edit<'_> {
         {
             return Ok(());
         }
-        let check = |now: u64, added: u64, limit: u64, what: &str| {
-            let total = now + programs as u64 * added;
-            if added == 0 || total <= limit {
-                return Ok(());
-            }
-            let message = format!("the space's programs would have {total} {what}; the limit is {limit}");
-            Err(Problem::refused(ErrorCode::LimitExceeded, message))
-        };
+        let check = |now: u64, each: u64, limit: u64, what: &str| check(now, programs as u64 * each, limit, what);
         let now = self.declarations()?;
         check(now.indexes, new.indexes.saturating_sub(old.indexes), SPACE_INDEXES, "indexes")?;
         let what = format!(
@@ -64,12 +76,23 @@ impl Edit<'_> {
         check(now.unusual, new.unusual.saturating_sub(old.unusual), SPACE_DECLARATIONS, &what)
     }
 
+    /// The same for one program's `config` and `acceptFrom`.
+    pub(super) fn check_settings(&mut self, old: Option<&Program>, new: &Program) -> Result<()> {
+        let added = unusual_settings(new).saturating_sub(old.map_or(0, unusual_settings));
+        if self.header.cold.life.restoring.is_some() || added == 0 {
+            return Ok(());
+        }
+        let what = format!("bytes of `config` and `acceptFrom` beyond each one's first {USUAL_SETTINGS_BYTES}");
+        check(self.declarations()?.settings, added, SPACE_SETTINGS_BYTES, &what)
+    }
+
     fn declarations(&mut self) -> Result<Declarations> {
         if self.cache.declarations.is_none() {
             let mut all = Declarations::default();
             self.stored.scan(&PROGRAMS, &Span::all(), |key, row| {
                 if let Some((_, row)) = self.stored.scanned_program(key, row)? {
                     all.add(&row.program.manifest, 1);
+                    all.replace_settings(None, Some(&row.program));
                 }
                 Ok(true)
             })?;

@@ -130,6 +130,7 @@ impl Edit<'_> {
             accept_from: accept_from.or(kept.map(|kept| kept.accept_from.clone())).unwrap_or_default(),
             bounds,
         };
+        self.check_settings(kept, &program)?;
         self.check_room_for_deploy(&name, kept, &program, code.as_ref())?;
         if let Some(CodeRef::New(code)) = &code {
             self.store_code(code)?;
@@ -327,6 +328,7 @@ impl Edit<'_> {
         new: Option<&Program>,
         by: Deployer,
     ) -> Result<()> {
+        self.cache.declarations.iter_mut().for_each(|all| all.replace_settings(old.map(|it| &it.program), new));
         if let Some(old) = old {
             self.count_manifest(name, &old.program.manifest, -1);
         }
