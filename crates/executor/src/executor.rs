@@ -194,12 +194,16 @@ impl<R: Runner> Executor<R> {
         let caller = &mut self.cx.caller;
         caller.on_clogged(now.mono, node);
         let calls = caller.unanswered().filter(|(space, (_, purpose))| {
-            matches!(purpose, Purpose::Load(_) | Purpose::Build(_)) && caller.leader(space.space_hash()) == Some(node)
+            matches!(purpose, Purpose::Load(_) | Purpose::Build(_))
+                && caller.leader(space.space_hash()) == Some(node)
         });
         for id in BTreeSet::from_iter(calls.map(|(_, (id, _))| *id)) {
-            let Some(slot) = self.slots.get_mut(&id).filter(|slot| now.mono >= slot.next_sign_at) else { continue };
+            let Some(slot) = self.slots.get_mut(&id).filter(|slot| now.mono >= slot.next_sign_at) else {
+                continue;
+            };
             slot.next_sign_at = now.mono + SIGNS_EVERY;
-            self.cx.send(node, Message::Alive { space: slot.space.name().clone(), epoch: slot.space.epoch() });
+            self.cx
+                .send(node, Message::Alive { space: slot.space.name().clone(), epoch: slot.space.epoch() });
         }
     }
 
@@ -326,7 +330,7 @@ impl<R: Runner> Executor<R> {
             in_rota: false,
             appetite: Appetite::default(),
             to_flush: false,
-next_sign_at: 0,
+            next_sign_at: 0,
             successor: None,
         };
         self.ids.insert(name, id);

@@ -67,7 +67,8 @@ struct Outage {
 
 /// The longest message that may be offered while `waiting` bytes of such wait for its peer. `None` if any may.
 pub fn room_for_offer(shared: &Shared, flow: Flow, waiting: usize) -> Option<usize> {
-    let are_all_full = waiting >= SHORT_QUEUE_BYTES && shared.offered_bytes[flow as usize].get() >= ALL_QUEUES_BYTES;
+    let are_all_full =
+        waiting >= SHORT_QUEUE_BYTES && shared.offered_bytes[flow as usize].get() >= ALL_QUEUES_BYTES;
     let waiting = if are_all_full { waiting.max(OFFERED_BYTES) } else { waiting };
     ROOM_FOR_OFFERS.iter().find(|(from, _)| waiting >= *from).map(|(_, room)| *room)
 }
@@ -97,7 +98,13 @@ impl Peer {
         }
     }
 
-    pub fn offer(self: &Arc<Self>, shared: &Arc<Shared>, flow: Flow, write: impl Offer, receipt: Option<Box<dyn Send>>) {
+    pub fn offer(
+        self: &Arc<Self>,
+        shared: &Arc<Shared>,
+        flow: Flow,
+        write: impl Offer,
+        receipt: Option<Box<dyn Send>>,
+    ) {
         let is_first = self.enqueue(shared, 1, |queue| {
             if shared.encode_offer(self.id, flow, queue, 0, write) {
                 queue.receipts.extend(receipt);
@@ -147,7 +154,9 @@ impl Peer {
         let counters = &shared.counters;
         let mut state = self.state.lock();
         let (queued, offered) = (state.queue.bytes().len(), state.queue.offered);
-        let of_all = || counters.queued_bytes.get().saturating_sub(shared.offered_bytes.iter().map(Counter::get).sum());
+        let of_all = || {
+            counters.queued_bytes.get().saturating_sub(shared.offered_bytes.iter().map(Counter::get).sum())
+        };
         let sent = queued - offered.iter().sum::<usize>();
         let full = sent >= QUEUE_BYTES || (sent >= SHORT_QUEUE_BYTES && of_all() >= ALL_QUEUES_BYTES);
         if full || state.has_overflowed {

@@ -232,8 +232,16 @@ impl Shared {
     }
 
     /// `ahead` are the offered bytes that wait outside `frames`. False if nothing was added.
-    pub fn encode_offer(&self, to: PeerId, flow: Flow, frames: &mut Frames, ahead: usize, write: impl Offer) -> bool {
-        let (before, room) = (frames.bytes().len(), room_for_offer(self, flow, ahead + frames.offered[flow as usize]));
+    pub fn encode_offer(
+        &self,
+        to: PeerId,
+        flow: Flow,
+        frames: &mut Frames,
+        ahead: usize,
+        write: impl Offer,
+    ) -> bool {
+        let (before, room) =
+            (frames.bytes().len(), room_for_offer(self, flow, ahead + frames.offered[flow as usize]));
         self.encode(to, frames, |buffer| write(buffer, room));
         frames.offered[flow as usize] += frames.bytes().len() - before;
         frames.bytes().len() > before

@@ -118,7 +118,9 @@ fn refusal(id: CallId) -> Message {
 fn offer(message: &Message) -> impl Offer {
     move |frame: &mut Vec<u8>, room: Option<usize>| match message {
         _ if fits(message, room) => wire::encode(message, frame),
-        Message::Reply { id, .. } if id.lane >= FIRST_LANE && room != Some(0) => wire::encode(&refusal(*id), frame),
+        Message::Reply { id, .. } if id.lane >= FIRST_LANE && room != Some(0) => {
+            wire::encode(&refusal(*id), frame)
+        }
         _ => {}
     }
 }
@@ -159,7 +161,9 @@ impl Switchboard {
             offer(message)(frame, room);
         };
         transport.offer(to.0, flow, write, receipt);
-        if let (false, Flow::Clients, Message::Call { id, .. } | Message::Query { id, .. }) = (has_room, flow, message) {
+        if let (false, Flow::Clients, Message::Call { id, .. } | Message::Query { id, .. }) =
+            (has_room, flow, message)
+        {
             self.send(self.me, refusal(*id));
         }
     }
@@ -194,7 +198,9 @@ impl Switchboard {
 
     fn send_batch(&self, mut batch: Batch<'_>, mut messages: Vec<(NodeId, Message)>) {
         messages.retain(|(to, message)| {
-            if *to != self.me && let Some(flow) = flow_of(message) {
+            if *to != self.me
+                && let Some(flow) = flow_of(message)
+            {
                 batch.offer(to.0, flow, offer(message));
             } else if *to != self.me {
                 batch.send(to.0, |frame| wire::encode(message, frame));

@@ -51,7 +51,7 @@ impl HttpTicket {
 pub struct Host(u64);
 
 impl Host {
-    pub(crate) fn of(url: &str) -> Self {
+    pub fn of(url: &str) -> Self {
         let hash = |url: Url| {
             Some(xxh3_64_with_seed(url.host_str()?.as_bytes(), url.port_or_known_default()?.into()))
         };

@@ -90,7 +90,11 @@ impl SpanSet {
     /// What is left of `span` without its [`Self::covered_part`].
     pub fn rest_of(&self, span: &Span, reverse: bool) -> Span {
         let Span { from, to } = self.covered_part(span, reverse);
-        if reverse { Span { from: span.from.clone(), to: from } } else { Span { from: to, to: span.to.clone() } }
+        if reverse {
+            Span { from: span.from.clone(), to: from }
+        } else {
+            Span { from: to, to: span.to.clone() }
+        }
     }
 
     pub fn remove(&mut self, id: &str) {

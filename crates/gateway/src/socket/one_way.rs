@@ -57,9 +57,9 @@ async fn relay(
 ) -> Result<(), ApiError> {
     let mut session = Session::new(gateway);
     session.ends_watches_at_once = once;
-    session.admit(OWN_ID, claims);
+    session.admit(OWN_ID, claims.clone());
     for watch in watches {
-        session.on_message(watch)?;
+        session.on_message_paying(watch, claims.space().map_or("/", |space| space))?;
     }
     while !session.is_idle()
         && let Ok(room) = sender.reserve().await

@@ -20,13 +20,15 @@ use super::allowance::{Allowance, Paid};
 use super::wire::{self, OwnedHead, Parsed, Wish};
 use crate::api::queries::require_query;
 use crate::auth::{Claims, unauthorized};
-use crate::http::{Head, bad_request, json_reply};
+use crate::http::{Head, bad_request, json_reply, with_charge};
 use crate::live::{Framing, QueryWatcher, Reach, Watcher, require_rights};
 use crate::{Gateway, api};
 
 const MAX_REQUESTS: usize = 1_024;
 /// A request's future and its call, without its head and its body.
 const REQUEST_BYTES: usize = 2_048;
+/// An answer's place in line and its charge.
+const ANSWER_BYTES: usize = 192;
 pub const MAX_WATCHES: usize = 10_000;
 /// Larger answers go alone, so that they are not copied and stay charged until the client takes them.
 const ARRAY_BYTES: usize = 32 * 1024;
@@ -221,6 +223,17 @@ impl<'a> Session<'a> {
         };
         self.answers.extend(started.err().map(|error| wire::refusal(id, &error)));
         Ok(None)
+    }
+
+    /// For messages that cannot be left unread while answers wait. If there is no room for a refusal, the error ends all.
+    pub fn on_message_paying(&mut self, message: Parsed, payer: &str) -> Result<(), ApiError> {
+        let earlier = self.answers.len();
+        self.on_message(message)?;
+        for refusal in self.answers.range_mut(earlier..) {
+            let paid = self.allowance.pay(payer, ANSWER_BYTES + refusal.len())?;
+            *refusal = with_charge(refusal.to_vec(), paid);
+        }
+        Ok(())
     }
 
     pub fn admit(&mut self, id: u64, claims: Arc<Claims>) {

@@ -101,6 +101,27 @@ async fn tiny_answers_that_nobody_takes_are_charged() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn refusals_of_watches_over_http_that_nobody_takes_are_charged() {
+    let (rig, mut clients) = (Rig::new(), Vec::new());
+    let body = Value::from_iter((1..=10_000).map(|id| json!({ "id": id }))).to_string();
+    let head = format!("Authorization: Bearer {}\r\nContent-Length: {}", rig.token, body.len());
+    let request = format!("POST /v1/watch HTTP/1.1\r\n{head}\r\n\r\n{body}");
+    let is_refused = async |client: &mut DuplexStream| {
+        let mut text = Vec::new();
+        while !text.ends_with(b"\"status\":") {
+            text.push(client.read_u8().await.unwrap());
+        }
+        client.read_u16().await.unwrap().to_be_bytes() == *b"42"
+    };
+    while !is_refused(clients.push_mut(rig.open(&request).await)).await {
+        assert!(clients.len() < 60, "all were taken on");
+    }
+    clients.clear();
+    sleep(SECOND).await;
+    assert!(!is_refused(&mut rig.open(&request).await).await);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn unfinished_webhooks_give_way_to_one_that_arrives() {
     let (rig, mut unfinished) = (Rig::new(), Vec::new());
     let delivery = |space: &str, length: usize, sent: usize| {

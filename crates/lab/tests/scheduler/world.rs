@@ -451,7 +451,8 @@ impl World {
                 Loaded::Events(page) => shorten(page),
                 Loaded::Doc(_)
                 | Loaded::Code(_)
-                | Loaded::LikelyReads(_) | Loaded::Senders(_)
+                | Loaded::LikelyReads(_)
+                | Loaded::Senders(_)
                 | Loaded::Unreadable
                 | Loaded::Unavailable => {}
             }

@@ -349,8 +349,8 @@ impl<T> Caller<T> {
         let answered_at = pending.sent_to.and_then(|node| self.answered_at.get(&node));
         let is_busy = now < pending.lost_at && answered_at.is_some_and(|at| now < at + ATTEMPT_TIMEOUT);
         let clogged_at = pending.sent_to.and_then(|node| self.clogged_at.get(&node));
-        let is_under_way =
-            now < pending.sent_at + LOST_IN_A_CLOG_AFTER && clogged_at.is_some_and(|at| now < at + LOST_AFTER);
+        let is_under_way = now < pending.sent_at + LOST_IN_A_CLOG_AFTER
+            && clogged_at.is_some_and(|at| now < at + LOST_AFTER);
         let waits = is_busy || is_under_way || self.resent_until > now;
         if !waits {
             self.resent_until = self.resent_until.max(now.saturating_sub(RESENDS_SAVED)) + RESEND_EVERY;

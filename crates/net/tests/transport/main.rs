@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidewell_net::{Flow, Admission, Config, Error, Handler, PeerId, Transport};
+use tidewell_net::{Admission, Config, Error, Flow, Handler, PeerId, Transport};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 

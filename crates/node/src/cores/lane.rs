@@ -45,7 +45,7 @@ impl<S> LaneInput<S> {
             Self::Message(_, message) => is_urgent(message),
             Self::News(news) => news.is_urgent(),
             Self::Errand(_) | Self::Map(_) | Self::Unreachable(_) | Self::Absent(_) => true,
-Self::Clogged(_) => false,
+            Self::Clogged(_) => false,
         }
     }
 }

@@ -239,11 +239,17 @@ impl<S: View> Leaders<S> {
             Message::Call { id, space, request, issued } => {
                 let is_congested = is_congested(&self.led, space.space_hash(), self.around.pending_bytes);
                 let mut seems_forged = false;
-                if let Request::Hook(delivery) = &request && let Some(led) = serving(&mut self.led, space.space_hash()) {
-                    led.run(&mut self.around, |rules, context| seems_forged = rules.seems_forged(context, &space, delivery));
+                if let Request::Hook(delivery) = &request
+                    && let Some(led) = serving(&mut self.led, space.space_hash())
+                {
+                    led.run(&mut self.around, |rules, context| {
+                        seems_forged = rules.seems_forged(context, &space, delivery)
+                    });
                 }
-                let call =
-                    self.around.admission.offer(Arrival { from, id, space, request, issued, seems_forged }, is_congested);
+                let call = self
+                    .around
+                    .admission
+                    .offer(Arrival { from, id, space, request, issued, seems_forged }, is_congested);
                 call.into_iter().for_each(|call| self.take_in(call));
             }
             Message::ClearFaults { hash, .. } | Message::Cut { hash, .. } | Message::Survey { hash, .. } => {

@@ -150,7 +150,11 @@ impl Admission {
     }
 
     fn accounts_for(&mut self, call: &Arrival) -> &mut Accounts {
-        match call.proof() { Proof::Token => &mut self.accounts, Proof::Signature => &mut self.signed, Proof::None => &mut self.forged }
+        match call.proof() {
+            Proof::Token => &mut self.accounts,
+            Proof::Signature => &mut self.signed,
+            Proof::None => &mut self.forged,
+        }
     }
 
     fn on_admitted(&mut self, call: &Arrival, weight: usize, cost: Micros, is_usual: bool) {

@@ -362,7 +362,10 @@ fn forged_webhooks_do_not_take_the_room_of_their_spaces_posts() {
         for key in 0..forgeries {
             let (call, (headers, body)) = (lane.call(1, key, Json::NULL), Default::default());
             let forged = Delivery { program: call.space.clone(), stream: call.space.clone(), headers, body };
-            lane.admission.offer(Arrival { request: Request::Hook(Box::new(forged)), seems_forged: true, ..call }, false);
+            lane.admission.offer(
+                Arrival { request: Request::Hook(Box::new(forged)), seems_forged: true, ..call },
+                false,
+            );
         }
         while lane.admission.next_refusal().is_some() {}
         [QUIET, 1].into_iter().for_each(|space| lane.post(space, 0));

@@ -3,6 +3,7 @@
 //! Nothing rations this, so it costs one keyed hash, by secrets that are read once a second. It decides no answer.
 
 use tidewell_model::hook::{Delivery, Hook};
+use tidewell_model::request::Secret;
 use tidewell_model::{HashMap, Millis, Name};
 
 use super::Shard;
@@ -14,18 +15,12 @@ const KEPT_FOR: Millis = 1_000;
 const KEPT_BYTES: usize = 1 << 20;
 const ENTRY_BYTES: usize = 128;
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Screening {
     /// By space and program, with their secrets.
-    hooks: HashMap<(Name, Name), Vec<(Hook, String)>>,
+    hooks: HashMap<(Name, Name), Vec<(Hook, Secret)>>,
     bytes: usize,
     since: Millis,
-}
-
-impl std::fmt::Debug for Screening {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Screening").finish_non_exhaustive()
-    }
 }
 
 impl Screening {
@@ -40,7 +35,8 @@ impl Shard {
     /// It may be wrong for a moment after a deploy or a new secret.
     pub fn seems_forged(&mut self, context: &Context<'_>, space: &Name, delivery: &Delivery) -> bool {
         self.screening.forget_if_due(context.now.mono);
-        let (Screening { hooks, bytes, .. }, key) = (&mut self.screening, (space.clone(), delivery.program.clone()));
+        let (Screening { hooks, bytes, .. }, key) =
+            (&mut self.screening, (space.clone(), delivery.program.clone()));
         if !hooks.contains_key(&key) {
             let stored = Reader { view: context.txn, space, prefix: &SpacePrefix::of(space) };
             let Ok(Some(row)) = stored.program(&delivery.program) else { return true };
@@ -48,10 +44,11 @@ impl Shard {
                 let secret = stored.get(&SECRETS, &hook.secret).ok()??;
                 Some((hook, self.config.keyring.decrypt(space, &secret).ok()?))
             }));
-            *bytes += found.iter().fold(ENTRY_BYTES, |sum, (_, secret)| sum + ENTRY_BYTES + secret.len());
+            *bytes += found.iter().fold(ENTRY_BYTES, |sum, (_, secret)| sum + ENTRY_BYTES + secret.0.len());
             hooks.insert(key.clone(), found);
         }
         let hook = hooks[&key].iter().find(|(hook, _)| hook.stream == delivery.stream);
-        hook.and_then(|(hook, secret)| hook.scheme.verify(secret, &delivery.headers, &delivery.body)).is_none()
+        hook.and_then(|(hook, secret)| hook.scheme.verify(secret, &delivery.headers, &delivery.body))
+            .is_none()
     }
 }

@@ -73,7 +73,9 @@ fn forgeries_are_told_from_real_deliveries_as_they_arrive() {
     install(world, "a");
     let seems_forged = |world: &mut World, space: &str| {
         [SECRET, "b3RoZXI="].map(|secret| {
-            let (Request::Hook(delivery), mut verdict) = (signed(secret, "id", world.now.wall), false) else { panic!() };
+            let (Request::Hook(delivery), mut verdict) = (signed(secret, "id", world.now.wall), false) else {
+                panic!()
+            };
             world.drive(|shard, context| verdict = shard.seems_forged(context, &name(space), &delivery));
             verdict
         })

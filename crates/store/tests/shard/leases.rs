@@ -86,7 +86,11 @@ fn a_holder_keeps_its_lease_while_a_clogged_link_explains_its_silence() {
         world.answers_nudges = false;
         clog(world, 40_000);
         assert_eq!(lease(world), (Some(executor(0)), 1));
-        if goes_on { clog(world, 23_000) } else { world.pass(1_200) }
+        if goes_on {
+            clog(world, 23_000)
+        } else {
+            world.pass(1_200)
+        }
         assert_eq!(lease(world), (Some(executor(1)), 2));
     }
 }

@@ -57,7 +57,8 @@ impl Committer {
 
     pub fn on_senders(&mut self, senders: Vec<(Name, u64)>, now: Millis) {
         if self.quota.counted_rows >= limits::OUTBOX_ROWS_FOR_POSTS {
-            (self.quota.asked, self.quota.recount_senders_at) = (senders.into_iter().collect(), now + SENDERS_LAST);
+            (self.quota.asked, self.quota.recount_senders_at) =
+                (senders.into_iter().collect(), now + SENDERS_LAST);
         }
     }
 

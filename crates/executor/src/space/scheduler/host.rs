@@ -280,7 +280,8 @@ impl RunHost<'_> {
         let known = self.cache.listable_part(&range.prefix, &span, reverse);
         let is_over_writes = !self.attempt.writes.is_empty() && !range.prefix.starts_with(INDEX_ROWS);
         let rest = is_over_writes.then(|| self.attempt.found_empty.rest_of(&known, reverse));
-        let (listing, cells) = self.merge_own_writes(&range.prefix, rest.as_ref().unwrap_or(&known), limit, reverse);
+        let (listing, cells) =
+            self.merge_own_writes(&range.prefix, rest.as_ref().unwrap_or(&known), limit, reverse);
         debug_assert!(
             !(1..=WRITES_CHECKED).contains(&self.attempt.writes.len())
                 || listing == self.merge_own_writes(&range.prefix, &known, limit, reverse).0

@@ -155,7 +155,11 @@ impl Scheduler {
                 self.queue.on_started(&program, job);
             }
             Some(Next::Fetch(want)) => {
-                let party = if let Want::Events { program, .. } = &want { Party::of(program) } else { Party::default() };
+                let party = if let Want::Events { program, .. } = &want {
+                    Party::of(program)
+                } else {
+                    Party::default()
+                };
                 view.load(want, Priority::FIRST_BLOCKING, party, None);
             }
             None => {}

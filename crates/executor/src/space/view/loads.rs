@@ -95,7 +95,10 @@ impl Space {
         // only half the room, so that they leave some for loads that will be quick. They go first, or
         // new loads could take all room as it comes free.
         let now = cx.now;
-        while self.send_batch(cx, |it| it.next_retry(now, it.in_flight < limit && it.retries_in_flight < limit / 2)) {}
+        while self
+            .send_batch(cx, |it| it.next_retry(now, it.in_flight < limit && it.retries_in_flight < limit / 2))
+        {
+        }
         while self.send_batch(cx, |it| it.next(it.in_flight < limit)) {}
         let each = if cx.is_short_of_memory() { 1 } else { LOADS_OF_ANY_PROGRAM };
         while limit > 0 && self.send_batch(cx, |it| it.next_beyond_caps(now, each, cap / 16)) {}

@@ -18,7 +18,8 @@ pub fn stint(reply: &mut LoadReply, rng: &mut impl Rng) {
             Loaded::Events(page) => cut(page, rng),
             Loaded::Doc(_)
             | Loaded::Code(_)
-            | Loaded::LikelyReads(_) | Loaded::Senders(_)
+            | Loaded::LikelyReads(_)
+            | Loaded::Senders(_)
             | Loaded::Unreadable
             | Loaded::Unavailable => {}
         }

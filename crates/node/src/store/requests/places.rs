@@ -21,7 +21,12 @@ pub struct Places {
 
 impl Places {
     pub fn new(common: usize) -> Self {
-        Self { slots: HttpSlots::new(common), waiters: BTreeMap::new(), last_number: 0, last_host: Host::default() }
+        Self {
+            slots: HttpSlots::new(common),
+            waiters: BTreeMap::new(),
+            last_number: 0,
+            last_host: Host::default(),
+        }
     }
 
     /// With the number by which to [`Self::leave`].
@@ -30,7 +35,9 @@ impl Places {
         self.last_number += 1;
         match self.slots.take(space, host, now) {
             Some(place) => _ = sender.send(place),
-            None => _ = self.waiters.entry(host).or_default().insert(self.last_number, (space.clone(), sender)),
+            None => {
+                _ = self.waiters.entry(host).or_default().insert(self.last_number, (space.clone(), sender))
+            }
         }
         (self.last_number, receiver)
     }
@@ -47,9 +54,13 @@ impl Places {
 
     pub fn give_back(&mut self, space: &Name, host: Host, place: HttpSlot, result: &HttpResult, now: Millis) {
         self.slots.give_back(space, host, place, result, now);
-        let in_turn = self.waiters.range((Excluded(self.last_host), Unbounded)).chain(self.waiters.range(..=self.last_host));
+        let in_turn = self
+            .waiters
+            .range((Excluded(self.last_host), Unbounded))
+            .chain(self.waiters.range(..=self.last_host));
         let hosts = Vec::from_iter(in_turn.map(|(host, _)| *host).take(HOSTS_AT_ONCE));
-        let last_served = hosts.iter().fold(None, |last, host| self.serve(*host, now).then_some(host).or(last));
+        let last_served =
+            hosts.iter().fold(None, |last, host| self.serve(*host, now).then_some(host).or(last));
         self.last_host = *last_served.or(hosts.last()).unwrap_or(&host);
         self.serve(host, now);
     }
@@ -81,8 +92,9 @@ mod tests {
         let [hanging, shared] = ["http://hanging.test", "http://shared.test"].map(Host::of);
         let mut places = Places::new(16);
         // The last that each asks for is left waiting.
-        let [_, mut held] = [(&stuck, hanging), (&busy, shared)]
-            .map(|(space, host)| Vec::from_iter(std::iter::from_fn(|| places.ask(space, host, 0).1.try_recv().ok())));
+        let [_, mut held] = [(&stuck, hanging), (&busy, shared)].map(|(space, host)| {
+            Vec::from_iter(std::iter::from_fn(|| places.ask(space, host, 0).1.try_recv().ok()))
+        });
         places.leave(shared, places.last_number).unwrap();
         let (_, mut waiter) = places.ask(&modest, shared, 0);
         assert!(waiter.try_recv().is_err());

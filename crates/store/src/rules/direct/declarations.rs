@@ -1,7 +1,9 @@
 //! The limits on what a space's programs declare together. One small upgrade multiplies a manifest by thousands.
 
 use tidewell_model::ErrorCode;
-use tidewell_model::limits::{SPACE_DECLARATIONS, SPACE_INDEXES, SPACE_SETTINGS_BYTES, USUAL_DECLARATIONS, USUAL_SETTINGS_BYTES};
+use tidewell_model::limits::{
+    SPACE_DECLARATIONS, SPACE_INDEXES, SPACE_SETTINGS_BYTES, USUAL_DECLARATIONS, USUAL_SETTINGS_BYTES,
+};
 use tidewell_model::program::{Manifest, Program};
 
 use crate::format::Span;
@@ -25,7 +27,11 @@ impl Declarations {
             + queries.len()
             + schedules.len()
             + hooks.len();
-        Self { unusual: all.saturating_sub(USUAL_DECLARATIONS) as u64, indexes: indexes.len() as u64, settings: 0 }
+        Self {
+            unusual: all.saturating_sub(USUAL_DECLARATIONS) as u64,
+            indexes: indexes.len() as u64,
+            settings: 0,
+        }
     }
 
     pub(super) fn add(&mut self, manifest: &Manifest, programs: i64) {
@@ -35,7 +41,8 @@ impl Declarations {
     }
 
     pub(super) fn replace_settings(&mut self, old: Option<&Program>, new: Option<&Program>) {
-        self.settings = (self.settings + new.map_or(0, unusual_settings)).saturating_sub(old.map_or(0, unusual_settings));
+        self.settings =
+            (self.settings + new.map_or(0, unusual_settings)).saturating_sub(old.map_or(0, unusual_settings));
     }
 }
 
@@ -67,7 +74,8 @@ impl Edit<'_> {
         {
             return Ok(());
         }
-        let check = |now: u64, each: u64, limit: u64, what: &str| check(now, programs as u64 * each, limit, what);
+        let check =
+            |now: u64, each: u64, limit: u64, what: &str| check(now, programs as u64 * each, limit, what);
         let now = self.declarations()?;
         check(now.indexes, new.indexes.saturating_sub(old.indexes), SPACE_INDEXES, "indexes")?;
         let what = format!(
@@ -82,7 +90,8 @@ impl Edit<'_> {
         if self.header.cold.life.restoring.is_some() || added == 0 {
             return Ok(());
         }
-        let what = format!("bytes of `config` and `acceptFrom` beyond each one's first {USUAL_SETTINGS_BYTES}");
+        let what =
+            format!("bytes of `config` and `acceptFrom` beyond each one's first {USUAL_SETTINGS_BYTES}");
         check(self.declarations()?.settings, added, SPACE_SETTINGS_BYTES, &what)
     }
 

@@ -328,7 +328,10 @@ impl Edit<'_> {
         new: Option<&Program>,
         by: Deployer,
     ) -> Result<()> {
-        self.cache.declarations.iter_mut().for_each(|all| all.replace_settings(old.map(|it| &it.program), new));
+        self.cache
+            .declarations
+            .iter_mut()
+            .for_each(|all| all.replace_settings(old.map(|it| &it.program), new));
         if let Some(old) = old {
             self.count_manifest(name, &old.program.manifest, -1);
         }
