@@ -14,6 +14,8 @@ use crate::http::{BodyMemory, Charge, FREE_BYTES, with_charge};
 const ALLOWANCE_BYTES: usize = 32 * 1024;
 /// No longer than a refusal. The charge for a request covers such a body.
 const TINY_BYTES: usize = 512;
+/// An answer's place in line and its charge.
+pub const ANSWER_BYTES: usize = 192;
 
 #[derive(Clone)]
 pub struct Allowance<'a> {
@@ -22,8 +24,8 @@ pub struct Allowance<'a> {
 }
 
 pub enum Paid {
-    Free { _permit: OwnedSemaphorePermit },
-    BySpace { _charge: Charge },
+    Free(OwnedSemaphorePermit),
+    BySpace(Charge),
 }
 
 impl<'a> Allowance<'a> {
@@ -33,14 +35,24 @@ impl<'a> Allowance<'a> {
 
     pub fn pay(&self, space: &str, bytes: usize) -> Result<Paid, ApiError> {
         Ok(match self.free.clone().try_acquire_many_owned(bytes as u32) {
-            Ok(_permit) => Paid::Free { _permit },
-            Err(_) => Paid::BySpace { _charge: self.memory.account(space).charge_small(bytes)? },
+            Ok(permit) => Paid::Free(permit),
+            Err(_) => Paid::BySpace(self.memory.account(space).charge_small(bytes)?),
         })
     }
 
-    /// A tiny answer keeps its request's charge until the client takes it.
-    pub fn pass_on(request: Paid, answer: Bytes) -> Bytes {
-        if answer.len() <= TINY_BYTES { with_charge(answer, request) } else { answer }
+    /// A tiny answer keeps a part of its request's charge until the client takes it.
+    pub fn pass_on(mut request: Paid, answer: Bytes) -> Bytes {
+        if answer.len() > TINY_BYTES {
+            return answer;
+        }
+        let permits = match &mut request {
+            Paid::Free(permit) => std::slice::from_mut(permit),
+            Paid::BySpace(charge) => charge,
+        };
+        for permit in permits {
+            drop(permit.split(permit.num_permits().saturating_sub(ANSWER_BYTES + answer.len())));
+        }
+        with_charge(answer, request)
     }
 
     /// Pays for a text for as long as it is kept. A large one is charged as a body.

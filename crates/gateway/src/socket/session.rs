@@ -16,7 +16,7 @@ use tidewell_model::request::QueryCall;
 use tidewell_model::watch::Target;
 use tidewell_model::{ApiError, ErrorCode, Name, Tenant, Text};
 
-use super::allowance::{Allowance, Paid};
+use super::allowance::{ANSWER_BYTES, Allowance, Paid};
 use super::wire::{self, OwnedHead, Parsed, Wish};
 use crate::api::queries::require_query;
 use crate::auth::{Claims, unauthorized};
@@ -27,8 +27,6 @@ use crate::{Gateway, api};
 const MAX_REQUESTS: usize = 1_024;
 /// A request's future and its call, without its head and its body.
 const REQUEST_BYTES: usize = 2_048;
-/// An answer's place in line and its charge.
-const ANSWER_BYTES: usize = 192;
 pub const MAX_WATCHES: usize = 10_000;
 /// Larger answers go alone, so that they are not copied and stay charged until the client takes them.
 const ARRAY_BYTES: usize = 32 * 1024;

@@ -93,7 +93,7 @@ async fn tiny_answers_that_nobody_takes_are_charged() {
     let (rig, mut clients) = (Rig::reading(|_| (Duration::ZERO, Ok("x".repeat(300).into()))), Vec::new());
     let read = json!({ "method": "GET", "path": "/v1/spaces/s/docs/a" });
     while rig.node.calls.lock().len() == 1_000 * clients.len() {
-        assert!(clients.len() < 250, "all were taken on");
+        assert!(clients.len() < 300, "all were taken on");
         clients.push(rig.repeating(read.clone(), 1_000).await);
         sleep(SECOND / 100).await;
     }
