@@ -3,6 +3,7 @@
 use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
+use tidewell_model::caller::Call;
 use tidewell_model::request::{Commit, Expect, Request, Response};
 use tidewell_model::{ApiError, DocId, ErrorCode, HashSet, Json, Seq, Text, limits};
 
@@ -85,13 +86,16 @@ pub async fn commit(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     for (id, _) in expect.iter().filter(|(id, _)| !scope.claims.covers(Right::Write, id)) {
         scope.claims.require(Right::Read, id)?;
     }
+    body.keep_ids(expect.len() + writes.len())?;
     Ok(ok(&json!({ "seq": send(scope, key, expect, writes, triggers).await? })))
 }
 
 /// Tells a writer which of some documents it cannot change without perhaps firing a trigger.
 pub async fn triggers(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     let ids = read_ids(scope, Right::Write, body).await?;
-    let Response::Triggers(ids) = scope.ask(Request::Triggers(ids)).await? else {
+    let (calls, call) =
+        (&scope.gateway.calls, Call::to_space(&scope.space, Request::Triggers(ids), scope.issued));
+    let Response::Triggers(ids) = calls.read(&scope.space, call, calls.deadline()).await? else {
         return Err(wrong_response());
     };
     Ok(ok(&json!({ "ids": ids })))

@@ -74,6 +74,7 @@ pub async fn list(scope: &Scope<'_>) -> Answer {
     if must_exist && docs.docs.is_empty() {
         require_listed(&scope.gateway.calls, &scope.space).await?;
     }
+    check_room(scope, &docs)?;
     let next = docs.docs.last().filter(|_| docs.more).map(|(id, _)| id);
     Ok(ok(&Shown { next: Some(next), snapshot: pin.map(|pin| pin.to_string()), ..Shown::from(&docs) }))
 }
@@ -113,7 +114,14 @@ async fn list_pinned(
 
 pub async fn read(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     let ids = read_ids(scope, Right::Read, body).await?;
-    Ok(ok(&Shown::from(&scope.select(Selection::Ids(ids)).await?)))
+    let docs = scope.select(Selection::Ids(ids)).await?;
+    check_room(scope, &docs)?;
+    Ok(ok(&Shown::from(&docs)))
+}
+
+fn check_room(scope: &Scope<'_>, docs: &Docs) -> Result<(), ApiError> {
+    let values = docs.docs.iter().filter_map(|(_, doc)| doc.as_ref()?.value.as_ref().ok());
+    scope.gateway.memory.account(&scope.space).check_room(values.map(Json::byte_len).sum())
 }
 
 /// The body `{ ids }`, if the token has this right to each.
@@ -133,6 +141,7 @@ pub async fn read_ids(
         let message = format!("the request names {} documents; the limit is {READ_IDS}", ids.len());
         return Err(ApiError::new(ErrorCode::LimitExceeded, message));
     }
+    body.keep_ids(ids.len())?;
     ids.iter().map(|id| permitted(scope, right, id)).collect()
 }
 

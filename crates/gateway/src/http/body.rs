@@ -26,6 +26,9 @@ const SHARES: usize = 1024;
 /// How many messages may be arriving without a charge, at most one for each share.
 const OVERDRAFTS: usize = 4;
 pub const FREE_BYTES: usize = 8 * 1024;
+/// An id's place in a request that waits, and in its copies for repeats.
+const ID_BYTES: usize = 128;
+const FREE_IDS: usize = 16;
 /// Limits count compact JSON. White space and `\u` escapes may make a body this many times larger.
 const SLACK: usize = 3;
 pub const READ_TIMEOUT: Duration = Duration::from_secs(60);
@@ -120,6 +123,11 @@ impl Account<'_> {
         Ok([take(share, bytes, SMALL)?, take(whole, bytes, SMALL)?])
     }
 
+    /// Spares the making of a reply that could not be held.
+    pub fn check_room(self, bytes: usize) -> Result<(), ApiError> {
+        self.hold_made(bytes, Vec::new).map(drop)
+    }
+
     /// Charges for a reply's body until the client has taken it.
     pub fn hold(self, body: Vec<u8>) -> Result<Bytes, ApiError> {
         self.hold_made(body.len(), || body)
@@ -183,6 +191,7 @@ pub struct Upload<'a> {
     ended: bool,
     tab: Tab,
     among_strangers: Option<Place<'a>>,
+    for_ids: Option<Charge>,
 }
 
 impl<'a> Upload<'a> {
@@ -194,13 +203,19 @@ impl<'a> Upload<'a> {
         {
             source = Source::Refused(error);
         }
-        Self { account, ended, source, tab, among_strangers: None }
+        Self { account, ended, source, tab, among_strangers: None, for_ids: None }
     }
 
     /// Anyone can name any space, so all bodies without a token together get the memory of one.
     pub fn without_token(memory: &'a BodyMemory, body: Incoming) -> Self {
         let among_strangers = Some(memory.strangers.place());
         Self { among_strangers, ..Self::new(memory.account("/strangers"), Source::Arriving(body)) }
+    }
+
+    /// Charges for the ids that have been parsed from it. A short one takes many times its length.
+    pub fn keep_ids(&mut self, count: usize) -> Result<(), ApiError> {
+        self.for_ids = (count > FREE_IDS).then(|| self.account.charge_small(count * ID_BYTES)).transpose()?;
+        Ok(())
     }
 
     /// For a request that goes on to wait, and keeps nothing of its body.

@@ -122,6 +122,23 @@ async fn refusals_of_watches_over_http_that_nobody_takes_are_charged() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn the_ids_of_waiting_requests_are_charged_for_what_they_take_once_parsed() {
+    let ids = Vec::from_iter((0..1_000).map(|n| n.to_string()));
+    for (route, field) in [("read", "ids"), ("triggers", "ids"), ("commit", "delete")] {
+        let request =
+            json!({ "method": "POST", "path": format!("/v1/spaces/s/{route}"), "body": { field: ids } });
+        let (rig, mut clients) = (Rig::new(), Vec::new());
+        for expected in [None, Some(429)] {
+            assert_eq!(
+                first_status(clients.push_mut(rig.repeating(request.clone(), 600).await)).await,
+                expected
+            );
+        }
+        assert!(route == "commit" || rig.node.calls.lock().len() < 300, "they take their space's turns");
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn unfinished_webhooks_give_way_to_one_that_arrives() {
     let (rig, mut unfinished) = (Rig::new(), Vec::new());
     let delivery = |space: &str, length: usize, sent: usize| {
