@@ -88,8 +88,8 @@ One program's backlog therefore gets no other refused.
 | When | Then |
 |---|---|
 | 100,000 events or 500,000 undelivered effects are ahead of a program, or its space has an [overload](../docs/limits.md#overload) | Posts to it, and writes that fire its `onChange`, get 429. |
-| 1,000,000 events are ahead of it | Other spaces' effects for it wait at their source, and so do their later ones for this space. A run of this space fails if it sends to it, sends within the space more than once, and is not of a client's own post or write. Other sends of this space wait at 2,000,000. |
-| A run would take the space's undelivered effects past 1,000,000 | The run fails. A program that has lately sent under a tenth of what another has may go on to 1,100,000. |
+| 1,000,000 events are ahead of it | Other spaces' effects for it wait at their source, and so do their later ones for this space. A run of this space fails if it sends to it, and sends within the space more than once. At 2,000,000, so does another program's single send. |
+| A run would take the space's undelivered effects past 1,000,000 | The run fails. A program that has under a tenth as many undelivered as another may go on to 1,100,000. |
 
 A space's programs share its thread by CPU time. One with costly events gets fewer turns. A handler that has run for about 10 ms goes on beside
 the others: all such handlers take turns, with half of the space's time between them.

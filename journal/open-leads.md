@@ -2,7 +2,6 @@
 
 Testers and developers left these, and none has been shown twice.
 
-- A freed place for an HTTP attempt may wake a waiter that cannot use it, so a request could starve.
 - Answers that wait for a thread may hold much memory.
 - A garbled `LABEL` in another node's folder is mended, and that folder adopted.
 - A read error of over a second during a scrub ends the store, and one aborted it once.

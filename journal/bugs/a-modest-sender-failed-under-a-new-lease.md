@@ -4,6 +4,10 @@
 
 **Cause.** Only the holder's memory told who had filled the outbox.
 
-**Not fixed.** Giving each program a tenth of the remaining reserve was tried. It let in the program that had filled the outbox, as `a_program_that_fills_the_outbox_…` showed. The store must tell the holder whose the rows are, which changes a message.
+**Fix.** Before a holder fails a run for the outbox, it asks the store whose the rows are, by `Load::Senders`. Delayed sends are counted by their keys, and letters and requests from samples. So effects that have arrived no longer count against their sender either.
 
-**Tests.** `known_issue_a_holder_that_finds_the_outbox_full_fails_a_modest_sender`.
+**Cost.** A new message, used only after `finalize`. While a space is at its limit, a reader goes through up to a million keys every 5 s.
+
+**What failed.** Giving each program a tenth of the remaining reserve let in the one that had filled the outbox.
+
+**Test.** `a_holder_that_finds_the_outbox_full_fails_only_the_program_that_has_filled_it`.

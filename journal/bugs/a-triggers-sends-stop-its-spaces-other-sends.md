@@ -4,4 +4,8 @@
 
 **Cause.** A run that stems directly from a client may multiply a full backlog, and a space has one line of sends to itself.
 
-**Not fixed,** and it has no test.
+**Fix.** The store no longer holds a space's own sends for a backlog. Any run fails that multiplies a backlog of a million, and at two million so does one that sends that program a single event from another.
+
+**Cost.** Such runs of clients' posts used to commit, and their sends waited. They are now listed as failures, and can be retried. What is in the outbox by then still arrives, so a backlog can pass either limit by a million.
+
+**Test.** `the_runs_of_clients_own_events_cannot_raise_a_backlog_without_bound`.

@@ -8,6 +8,8 @@
 
 **Cost.** A post can overtake a delivery that still waits. In an overload, a space with both gets two shares.
 
-**Left.** Real deliveries share their line with forged ones to the same space, since telling them apart is the work that is rationed. Deliveries to many names get a share each.
+**Real deliveries** still shared that line with forged ones. So a leader now tries each signature on arrival, by secrets that it reads once a second. That only chooses the line, and the answer still rests on the check after admission. Forgeries have a third line, which is short, since each that waits holds memory at its gateway. It costs a second keyed hash for each delivery.
 
-**Test.** `forged_webhooks_do_not_take_the_room_of_their_spaces_posts`.
+**Left.** Whoever has a copy of a real delivery can flood the line of real ones with it.
+
+**Tests.** `forged_webhooks_do_not_take_the_room_of_…`, `forgeries_are_told_from_real_deliveries_as_they_arrive`.

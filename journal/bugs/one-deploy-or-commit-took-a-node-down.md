@@ -11,6 +11,6 @@
 
 **Cost.** Two new limits. A deploy that adds an index, or has over 16 entries, reads all programs if the leader has no count at hand. A value that must wait runs twice.
 
-**Still open.** The limits do not count programs' `config` or `acceptFrom`, which an executor holds too.
+An executor also holds all of a space's `config` and `acceptFrom`, so those have a limit of the same kind. It is what one run may read.
 
-**Tests.** `many_ids_find_the_same_readers_as_each_alone_but_only_once`, `a_space_takes_only_so_many_declarations`, `a_chain_of_large_values_is_made_no_faster_than_it_is_stored`, `a_long_host_is_refused_before_it_is_encoded`.
+**Tests.** `many_ids_find_the_same_readers_as_each_alone_but_only_once`, `a_space_takes_only_so_many_declarations`, `a_space_takes_only_so_much_config`, `a_chain_of_large_values_is_made_no_faster_than_it_is_stored`, `a_long_host_is_refused_before_it_is_encoded`.

@@ -4,6 +4,8 @@
 
 **Cause.** One job may take all of its space's 1,024 places for loads.
 
-**Not fixed.** Each program needs a few places of its own.
+**Fix.** A program with fewer than four loads in flight may send more whatever the caps say, and a space has 256 such places. While memory is short, that is one and 16. A document that two programs wait for counts for the one with fewer in flight.
 
-**Tests.** `known_issue_one_programs_slow_loads_can_take_all_of_its_spaces_places`.
+**Left.** 64 programs with slow loads can take those places too.
+
+**Test.** `programs_with_slow_loads_leave_others_places_for_theirs`.

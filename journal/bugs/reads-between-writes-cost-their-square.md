@@ -4,6 +4,8 @@
 
 **Cause.** After each write, the values downstream of the run's writes are worked out from all of them. And each listing walks over all that the run has deleted.
 
-**Still open.** The likely cure is to follow only the ids that are new since the graph last changed, and to remember the span in which a listing found nothing. That was drafted, and not built: a slip in either cache would give a wrong answer in place of a visible failure. Reading the value or the listing once, before the loop, avoids it.
+**Fix.** While the graph is unchanged, only the ids that were written since the last read are followed. A run remembers the spans in which its listings found nothing, and takes out each id that it sets. Those spans count as read, so anyone else's write there restarts the run. A slip in either would give a wrong answer, so debug builds compare both with the long way, for runs of up to 64 writes.
 
-**Test.** `known_issue_reads_between_writes_…`, which only reports.
+**Left.** A listing of an index still passes over the rows that its run has removed.
+
+**Tests.** `a_run_may_read_between_all_the_writes_that_it_is_allowed`, `a_listing_finds_what_its_run_has_set_where_earlier_ones_found_nothing`.

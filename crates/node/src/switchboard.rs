@@ -327,3 +327,32 @@ impl Handler for Switchboard {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::request::{Request, Response};
+
+    use super::*;
+
+    #[test]
+    fn only_what_keeps_leaders_and_leases_alive_can_overflow_a_link() {
+        for (lane, flow) in [(0, Flow::Work), (wire::FIRST_COURIER, Flow::Work), (FIRST_LANE, Flow::Clients)]
+        {
+            let id = CallId { boot: 1, lane, number: 1 };
+            let call =
+                Message::Call { id, space: "a".parse().unwrap(), request: Request::Status, issued: None };
+            let reply =
+                Message::Reply { id, result: Ok(Response::Challenge("x".repeat(1_000).as_str().into())) };
+            assert_eq!([flow_of(&call), flow_of(&reply)], [Some(flow); 2]);
+            let mut frame = Vec::new();
+            offer(&reply)(&mut frame, Some(256));
+            let instead = (flow == Flow::Clients).then(|| Ok(refusal(id)));
+            assert_eq!(wire::decode(frame.into()).next(), instead);
+        }
+        let of_raft = |bytes: usize| flow_of(&Message::Replica(vec![0; bytes].into()));
+        assert_eq!(
+            [of_raft(100), of_raft(1 << 20), flow_of(&Message::Probe)],
+            [None, Some(Flow::Work), None]
+        );
+    }
+}
