@@ -218,7 +218,8 @@ These come on top when they are in use, and each has a bound of its own:
 |---|---|---|
 | Threads' inboxes | Together a quarter of `--memory`, or 128 MiB if that is more. One takes 128 MiB at most, and 2 MiB in any case. | The link that the messages came by is reset, and they are sent again. |
 | Messages to other nodes | 32 MiB for each, 256 MiB for all | The same |
-| Answers and pushes for other nodes' clients | 32 MiB for each node and 256 MiB for all, and one message on top. Those up to 8 KiB may fill 96 MiB for each. | The client gets 429, or its watch reads again. |
+| Entries, feeds, waves, loads and deliveries for other nodes | As in the next row | They are left out, and sent again. |
+| Clients' calls, answers and pushes for other nodes | 32 MiB for each node and 256 MiB for all, and one message on top. Those up to 8 KiB may fill 96 MiB for each. | The client gets 429, or its watch reads again. |
 | Large waves and deliveries that wait for a lane | 32 MiB, and 2 s | They are refused, and sent again. |
 | Reads that wait for a store's readers | 32,768, and for one space and node half of what the others leave | They are dropped, and sent again. |
 | Writes that a shard has yet to commit | 8 MiB | Posts, writes and large waves wait. |
