@@ -75,6 +75,8 @@ fn a_file_that_is_wrong_or_ambiguous_names_the_line_and_writes_nothing() {
         ("sku;n\n1;2", "", r#"line 1: there is no field "id" among ["sku", "n"]"#),
         (",name,state\n0,Ann,ID\n1,Bob,TX", "", "there is no field \"id\""),
         ("id,a\n1,2\n\u{feff}id,a\n3,4", "", "line 3: the header comes again"),
+        ("id,n\n1,2\n2,3\nTotal,5", "", "line 4: \"Total\" may be a sum"),
+        ("id,n\nbolt,2\nnut,3\nGrand total:,5\n", "", "line 4: \"Grand total:\" may be a sum"),
         ("id,a,a\n1,2,3", "", "line 1: two columns"),
         ("id,a\n1,2", " --text b", "line 1: --text names"),
         ("id,a\r\n1,\"x\r\ny\"\r\n\r\n2", "", "line 5: the row has 1 cells"),
@@ -118,6 +120,7 @@ fn ordinary_files_are_not_misread() {
     let _keeps_the_cluster = Shell::new();
     for (file, options, expected) in [
         ("Bill\nBill;To\n1;North", "--id Bill", r#"1={"Bill":1,"To":"North"}"#),
+        ("id,n\ntotal,1", "--text id", r#"total={"id":"total","n":1}"#),
         ("id\nx", "", r#"x={"id":"x"}"#),
         ("id\ta\tb\nx\t1.250\t1.234,50", "--decimal comma", r#"x={"id":"x","a":1250,"b":1234.50}"#),
         ("id,a,b\nx,1.250,2.5", "", r#"x={"id":"x","a":1.250,"b":2.5}"#),
@@ -147,18 +150,62 @@ fn the_types_are_printed_with_what_makes_text_of_booleans() {
     assert_contains(&said, r#""id" (text), "ok" (text), "n" (number)"#);
 }
 
+fn numbered(ids: std::ops::Range<i32>) -> String {
+    format!("id\n{}", String::from_iter(ids.map(|id| format!("u/{id}\n"))))
+}
+
+/// Imports three batches, of which the second is refused. Returns the command that goes on.
+fn stopped_import(shell: &Shell) -> String {
+    shell.write("a.csv", &numbered(0..4_001).replace("u/2001\n", "barred\n"));
+    let token = shell.prints("token --user ann --can write:u/");
+    let stopped = stderr(&shell.run(&format!("import a.csv --triggers run --token {}", token.trim())));
+    assert_contains(&stopped, "after 2000 documents");
+    shell.write("a.csv", &numbered(0..4_001));
+    format!(
+        "import a.csv --resume {}",
+        stopped.split("`--resume ").nth(1).unwrap().split('`').next().unwrap()
+    )
+}
+
 #[test]
 fn a_resumed_import_writes_nothing_twice() {
     let shell = Shell::new();
-    shell.write("a.csv", "id,n\na,1\nb,2\nc,3");
-    let stopped = stderr(&shell.run("import a.csv --triggers run --token wrong"));
-    let place = stopped.split("`--resume ").nth(1).unwrap().split('`').next().unwrap();
-    // As if `a` was written earlier, and the answer to the commit of `b` gets lost.
-    let resume = format!("import a.csv --resume 1:2:{}", place.strip_prefix("0:3:").unwrap());
-    shell.prints(&resume);
-    assert_eq!(shell.prints("list").lines().count(), 2);
-    shell.prints("put b 7");
-    shell.prints(&resume);
-    assert_eq!((shell.space.doc("b"), shell.space.doc("c")["n"].clone()), (7.into(), 3.into()));
-    assert_contains(stderr(&shell.run(&resume.replace(" 1:2:", " 1:9:"))), "--resume is of another file");
+    let resume = stopped_import(&shell);
+    shell.prints("put u/0 7");
+    assert_contains(shell.prints(&resume), "Imported 4001");
+    assert_eq!(shell.prints("export").lines().count(), 4_001);
+    shell.prints("put u/2000 7");
+    shell.prints("put u/4000 7");
+    assert_contains(
+        String::from_utf8_lossy(&shell.run(&resume).stderr),
+        "2 documents from before the stop have been changed",
+    );
+    for id in ["u/0", "u/2000", "u/4000"] {
+        assert_eq!(shell.space.doc(id), 7, "{id}");
+    }
+}
+
+#[test]
+fn an_import_is_not_resumed_past_records_that_it_has_not_written() {
+    let (shell, other) = (Shell::new(), Shell::new());
+    let resume = stopped_import(&shell);
+    for (shell, ids, options) in [
+        (&shell, -10..4_001, ""),
+        (&shell, 0..9, ""),
+        (&shell, 0..4_001, " --prefix p/"),
+        (&other, 0..4_001, ""),
+    ] {
+        shell.write("a.csv", &numbered(ids));
+        assert_contains(stderr(&shell.run(&format!("{resume}{options}"))), "--resume is of another file");
+    }
+    assert_eq!(shell.prints("export").lines().count(), 2_000);
+}
+
+#[test]
+fn a_resumed_import_does_not_count_documents_that_are_gone() {
+    let shell = Shell::new();
+    let resume = stopped_import(&shell);
+    shell.prints("delete u/5");
+    assert_contains(stderr(&shell.run(&resume)), "1 documents from before the stop have been deleted");
+    assert_eq!(shell.prints("export").lines().count(), 4_000);
 }

@@ -1,10 +1,8 @@
 //! `tidewell import`.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::fmt::{self, Display};
 use std::ops::Range;
 use std::path::PathBuf;
-use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -13,9 +11,10 @@ use tidewell_model::{DocId, HashSet, Json};
 use ureq::http::Method;
 
 use super::records::{self, Record, Shape};
-use crate::client::{Client, Key, fresh_key, is_refusal};
+use super::resume::{Batch, Stop};
+use crate::client::{Client, Reply, is_refusal};
 use crate::commands::connection::InSpace;
-use crate::commands::docs::Page;
+use crate::commands::docs::{Doc, Page};
 use crate::{input, output};
 
 /// Well under a commit's limits, so that an import does not hold up the space's events.
@@ -36,7 +35,7 @@ pub struct Import {
     triggers: Option<Triggers>,
     /// Go on where an import of the same file stopped. Its error gives the value
     #[arg(long, value_name = "PLACE")]
-    resume: Option<Batch>,
+    resume: Option<Stop>,
     #[command(flatten)]
     place: InSpace,
 }
@@ -50,45 +49,20 @@ enum Triggers {
     Skip,
 }
 
-/// The records of one commit, by their places in the file. Under its key it takes effect once.
-#[derive(Clone)]
-struct Batch {
-    records: Range<usize>,
-    key: Key,
-}
-
-impl Batch {
-    fn new(records: Range<usize>) -> Self {
-        Self { records, key: fresh_key() }
-    }
-}
-
-impl Display for Batch {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}:{}:{}", self.records.start, self.records.end, self.key)
-    }
-}
-
-impl FromStr for Batch {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let [start, end, key] = Vec::from_iter(text.split(':'))[..] else {
-            bail!("copy it from the error of the import that stopped")
-        };
-        Ok(Self { records: start.parse()?..end.parse()?, key: key.parse::<uuid::Uuid>()?.to_string().into() })
-    }
-}
-
 impl Import {
     pub fn run(self) -> Result<()> {
         let nothing = || format!("nothing was imported from {}", self.file.display());
         let records =
             records::parse(&self.file, &input::text(&self.file)?, &self.shape).with_context(nothing)?;
-        let mut left = VecDeque::from_iter(self.resume.clone());
-        let is_in_file = |it: &Batch| records.get(it.records.clone()).is_some_and(|it| !it.is_empty());
-        ensure!(left.iter().all(is_in_file), "--resume is of another file, so {}", nothing());
-        left.extend(batches(&records, left.front().map_or(0, |it| it.records.end)));
+        let stop = self.resume.as_ref();
+        ensure!(
+            stop.is_none_or(|it| it.fits(&self.place.space, &records)),
+            "--resume is of another file or space, or the records before its place have changed, so {}",
+            nothing()
+        );
+        let mut left = VecDeque::from_iter(stop.map(|it| it.batch.clone()));
+        let sent = stop.map_or(0, |it| it.batch.records.end);
+        left.extend(stretches(&records, sent).map(|it| Batch::new(it, stop)));
         let client = self.place.connection.open()?;
         if self.triggers.is_none() {
             left.iter()
@@ -96,6 +70,8 @@ impl Import {
                 .with_context(nothing)?;
         }
         self.write(&client, &records, left)?;
+        self.check_still_there(&client, &records[..sent])
+            .context("the rest of the file has been imported")?;
         match self.place.connection.json {
             true => output::line(json!({ "imported": records.len() })),
             false => output::line(format!("Imported {} documents into {}", records.len(), self.place.space)),
@@ -116,14 +92,15 @@ impl Import {
             match client.call(&self.place.request(Method::POST, "commit").body(body).key(batch.key.clone())) {
                 Ok(_) => progress.set_position(end as u64),
                 Err(error) if is_too_large(&error) && batch.records.len() > 1 => {
-                    left.push_front(Batch::new(start.midpoint(end)..end));
-                    left.push_front(Batch::new(start..start.midpoint(end)));
+                    left.push_front(Batch::new(start.midpoint(end)..end, self.resume.as_ref()));
+                    left.push_front(Batch::new(start..start.midpoint(end), self.resume.as_ref()));
                 }
                 Err(error) => {
                     return Err(error.context(format!(
                         "stopped at line {}, after {start} documents; to go on without writing any twice, \
-                         run it again with `--resume {batch}`",
-                        records[start].line
+                         run it again with `--resume {}`",
+                        records[start].line,
+                        Stop::at(batch, &self.place.space, records)
                     )));
                 }
             }
@@ -131,32 +108,55 @@ impl Import {
         Ok(())
     }
 
+    /// A restore of the space may have undone what was sent before the stop.
+    fn check_still_there(&self, client: &Client, sent: &[Record]) -> Result<()> {
+        let (mut gone, mut changed) = (0, 0);
+        for stretch in stretches(sent, 0) {
+            let records = Vec::from_iter(&sent[stretch]);
+            for (doc, record) in self.stored(client, &records)?.iter().zip(records) {
+                gone += usize::from(doc.value.is_none());
+                changed += usize::from(doc.value.is_some() && !holds(doc, record));
+            }
+        }
+        let advice = "If a restore did that, run the import again without --resume";
+        if changed > 0 {
+            eprintln!("{changed} documents from before the stop have been changed since. {advice}");
+        }
+        ensure!(gone == 0, "{gone} documents from before the stop have been deleted since. {advice}");
+        Ok(())
+    }
+
+    fn ask_about(&self, client: &Client, path: &str, records: &[&Record]) -> Result<Reply> {
+        let ids: Vec<_> = records.iter().map(|record| &record.id).collect();
+        client.call(
+            &self.place.request(Method::POST, path).body(json!({ "ids": ids }).to_string()).repeatable(),
+        )
+    }
+
+    /// Their documents in order, or none if they may not be read, or not at once.
+    fn stored(&self, client: &Client, records: &[&Record]) -> Result<Vec<Doc>> {
+        match self.ask_about(client, "read", records) {
+            Err(error) if is_refusal(&error, "forbidden") || is_refusal(&error, "limit_exceeded") => {
+                Ok(Vec::new())
+            }
+            reply => Ok(reply?.parse::<Page>()?.docs),
+        }
+    }
+
     fn check_fires_none(&self, client: &Client, batch: &[Record]) -> Result<()> {
         #[derive(Deserialize)]
         struct Watched {
             ids: HashSet<DocId>,
         }
-        let ask = |path, records: &[&Record]| {
-            let ids: Vec<_> = records.iter().map(|record| &record.id).collect();
-            client.call(
-                &self.place.request(Method::POST, path).body(json!({ "ids": ids }).to_string()).repeatable(),
-            )
-        };
         let mut records: Vec<_> = batch.iter().collect();
-        let Watched { ids } = ask("triggers", &records)?.parse()?;
+        let Watched { ids } = self.ask_about(client, "triggers", &records)?.parse()?;
         records.retain(|record| ids.contains(&record.id));
         if records.is_empty() {
             return Ok(());
         }
         // A document that is written as it is fires nothing. One that cannot be compared counts as changed.
-        let stored = match ask("read", &records) {
-            Err(error) if is_refusal(&error, "forbidden") || is_refusal(&error, "limit_exceeded") => {
-                Vec::new()
-            }
-            reply => reply?.parse::<Page>()?.docs,
-        };
-        let mut stored = stored.iter().map(|doc| doc.value.as_ref().map(|value| value.get().as_bytes()));
-        match records.iter().find(|record| stored.next().flatten() != Some(record.value.as_bytes())) {
+        let mut stored = self.stored(client, &records)?.into_iter();
+        match records.iter().find(|record| !stored.next().is_some_and(|doc| holds(&doc, record))) {
             None => Ok(()),
             Some(Record { line, id, .. }) => bail!(
                 "line {line}: writing {id:?} can fire an onChange handler. Add `--triggers skip` if the file holds \
@@ -166,11 +166,16 @@ impl Import {
     }
 }
 
-fn batches(records: &[Record], mut end: usize) -> impl Iterator<Item = Batch> {
+fn holds(doc: &Doc, record: &Record) -> bool {
+    doc.value.as_ref().is_some_and(|value| value.get().as_bytes() == record.value.as_bytes())
+}
+
+/// Those of the batches from `end` on.
+fn stretches(records: &[Record], mut end: usize) -> impl Iterator<Item = Range<usize>> {
     std::iter::from_fn(move || {
         let start = end;
         end += batch_len(&records[start..]);
-        (start < end).then(|| Batch::new(start..end))
+        (start < end).then_some(start..end)
     })
 }
 

@@ -5,6 +5,7 @@ mod export;
 mod import;
 mod json;
 mod records;
+mod resume;
 mod rows;
 mod table;
 

@@ -35,6 +35,10 @@ pub struct Shape {
 }
 
 impl Shape {
+    pub(super) fn is_text(&self, column: &str) -> bool {
+        self.text.iter().any(|it| it == column || it == "*")
+    }
+
     pub(super) fn find_id(&self, names: &[&str]) -> Option<usize> {
         let find = |wanted: &str| {
             let in_any_case = || names.iter().position(|name| name.eq_ignore_ascii_case(wanted));

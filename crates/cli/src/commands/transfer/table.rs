@@ -14,6 +14,8 @@ use super::rows::{Row, rows};
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// A title, or Excel's `sep=`, may come before the header.
 const ROWS_TO_THE_HEADER: usize = 10;
+/// How spreadsheets label a row of sums.
+const SUMS: [&str; 5] = ["total", "totals", "grand total", "subtotal", "sum"];
 
 /// Reads the rows twice, since a column's type follows from all its cells.
 pub(super) fn read(text: &str, shape: &Shape, records: &mut Records<'_>) -> Result<()> {
@@ -23,7 +25,7 @@ pub(super) fn read(text: &str, shape: &Shape, records: &mut Records<'_>) -> Resu
     let body =
         || rows(text, delimiter).skip_while(|row| row.as_ref().is_ok_and(|row| row.line <= header.line));
 
-    let mut guesses = vec![Guess::default(); names.len()];
+    let (mut guesses, mut last) = (vec![Guess::default(); names.len()], None);
     for row in body() {
         let Row { line, cells } = row?;
         // As after `cat a.csv b.csv`. It would become a document, and make text of every column.
@@ -31,6 +33,15 @@ pub(super) fn read(text: &str, shape: &Shape, records: &mut Records<'_>) -> Resu
         ensure!(!is_header, "line {line}: the header comes again; remove it");
         check_width(&cells, &names).map_err(|cause| anyhow!("line {line}: {cause}"))?;
         guesses.iter_mut().zip(&cells).for_each(|(guess, cell)| guess.see(cell, line));
+        last = Some(Row { line, cells });
+    }
+    if let Some(Row { line, cells }) = last.filter(|_| !shape.is_text(names[id])) {
+        let label = cells[id].trim();
+        ensure!(
+            !SUMS.iter().any(|sum| label.trim_end_matches(':').eq_ignore_ascii_case(sum)),
+            "line {line}: {label:?} may be a sum of the rows above; remove it, or add `--text {:?}` if it is a record",
+            names[id]
+        );
     }
     let columns = columns(&names, &guesses, id, delimiter, shape)?;
 
@@ -61,7 +72,7 @@ fn columns(
     delimiter: u8,
     shape: &Shape,
 ) -> Result<Vec<(usize, Json, Type)>> {
-    let is_text = |index: usize| shape.text.iter().any(|it| it == names[index] || it == "*");
+    let is_text = |index: usize| shape.is_text(names[index]);
     let typed = (0..names.len()).filter(|&index| index != id && !is_text(index));
     let notation = Notation::of(typed.map(|index| &guesses[index]), shape.decimal, delimiter);
     let (mut columns, mut doubts) = (Vec::new(), Vec::new());
