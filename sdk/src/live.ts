@@ -28,13 +28,12 @@ const NODE_PATIENCE_MS = 10_000;
 /** A node closes a connection with a longer message. These leave room for the rest of it. */
 const TOKEN_BYTES = 32 * 1024 - 64;
 const SUBJECT_BYTES = 9 * 1024 * 1024 - 64;
+const DELETED = /^the space "[^"]*" is being deleted/;
 const SOURCE_HANGS = "the token function has not answered";
 
 /** Whether a node has ended a watch for what a deploy or a later load may mend. A space's deletion is final. */
 function mayPass(watch: Watch, { code, message }: TidewellError): boolean {
-  return (
-    code === "load_failed" || (watch.isQuery && code === "not_found" && !message.startsWith("the space "))
-  );
+  return code === "load_failed" || (watch.isQuery && code === "not_found" && !DELETED.test(message));
 }
 
 function excess(what: string, text: string, limit: number): Error | undefined {

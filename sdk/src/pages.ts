@@ -73,6 +73,8 @@ interface Stretch {
   noted?: Row[];
   ids: Set<string>;
   notedSeq?: number;
+  /** Since then, one of its edits has given way to its commit. */
+  hasCommit?: boolean;
   /** Its rows may be only the first, until its watch has had a state. */
   isPartial?: boolean;
   /** The end of the list has been shown. New rows must not push it out of sight. */
@@ -169,6 +171,9 @@ export class PagedList implements PagesWatch {
       ids: new Set(),
     };
     stretch.watch.onAdvance = () => this.#plan();
+    stretch.watch.onCommit = () => {
+      stretch.hasCommit = true;
+    };
     if (heritage) stretch.watch.inherit([{ id, version: 0, value: heritage.rows }], heritage.from);
     this.source.start(stretch.watch);
     return stretch;
@@ -246,12 +251,15 @@ export class PagedList implements PagesWatch {
       // The space has been rolled back, so the seqs that leavers wait for may not come.
       if (seq < (stretch.notedSeq ?? 0)) for (const seqs of [this.#leavers, this.#gone]) seqs.clear();
       stretch.notedSeq = seq;
-      if (rows === stretch.noted) continue;
-      stretch.noted = rows;
+      if (rows === stretch.noted && !stretch.hasCommit) continue;
+      const guessed = stretch.hasCommit ? this.#homelessGuessesOf(stretch) : [];
+      [stretch.noted, stretch.hasCommit] = [rows, false];
       const ids = new Set(rows.map(({ id }) => id));
       // An edit's row may have been committed beyond the limit.
       const beyond = rows.length < stretch.page.limit ? [] : (stretch.shown ?? []).map(({ id }) => id);
-      const left = isLookout(stretch) ? [] : [...stretch.ids, ...beyond].filter((id) => !ids.has(id));
+      const left = isLookout(stretch)
+        ? []
+        : [...stretch.ids, ...beyond, ...guessed].filter((id) => !ids.has(id));
       this.#keepRemains(
         stretch,
         left.filter((id) => !this.#remains.has(id)),
@@ -262,6 +270,12 @@ export class PagedList implements PagesWatch {
       }
       stretch.ids = ids;
     }
+  }
+
+  /** The rows that only its edits had. They may have been committed into a stretch that is behind. */
+  #homelessGuessesOf({ shown = [], rows = [] }: Stretch): string[] {
+    const kept = byId(rows);
+    return shown.map(({ id }) => id).filter((id) => !kept.has(id) && this.#holdersOf(id).length === 0);
   }
 
   #keepRemains({ page, shown = [] }: Stretch, ids: string[]): void {

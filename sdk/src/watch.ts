@@ -56,6 +56,8 @@ export class Watch {
   ask: ((seq: number) => void) | undefined;
   /** Like `onCurrent`, but it makes the watch ask for nothing. */
   onAdvance: (() => void) | undefined;
+  /** An edit gives way to a state that has its commit. */
+  onCommit: (() => void) | undefined;
   readonly #subject: Subject;
   readonly #edits = new Map<Edit, Changes>();
   /** States newer than `#committed`, oldest first. */
@@ -243,6 +245,7 @@ export class Watch {
     if (!state) return void this.#noteStandstill(false);
     this.#committed = state;
     for (const edit of edits) if (edit.isIn(state.seq)) this.#edits.delete(edit);
+    if (this.#edits.size < edits.length) this.onCommit?.();
     if (haveEditsChanged || this.#edits.size < edits.length || state.docs !== before?.docs)
       this.#show(state, this.#apply(state, [], [...this.#edits.keys()]));
     this.#noteStandstill(state !== before);

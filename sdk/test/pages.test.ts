@@ -261,3 +261,22 @@ test("a row keeps its place when the one before it has moved on, and stays away 
   await endsAsStored(15);
   assert.ok(shown.slice(before).every(({ rows }) => rows.length === 14));
 });
+
+test("an optimistic row stays until the page that it was committed into has it", async (t) => {
+  const link = holdingSocket();
+  const { ranked, load, wasWhole, endsAsStored } = await open(t, 15, { WebSocket: link.WebSocket });
+  await load(15);
+  await sleep(500);
+  link.holds = (text) => text.includes('"key":[650]');
+  const row = { id: "items/new", key: [650], value: { rank: 650 } };
+  await ranked.call(
+    "put",
+    { id: row.id, rank: 650 },
+    { optimistic: { query: { list: (rows, { page }) => (page.after ? rows : [row, ...rows]) } } },
+  );
+  await sleep(500);
+  assert.ok(link.held.length > 0);
+  for (const deliver of link.release()) deliver();
+  await endsAsStored(16);
+  wasWhole();
+});

@@ -75,7 +75,7 @@ test("hooks render on a server, hydrate under StrictMode, share their watches an
 
   hold();
   await page.getByLabel("id").fill("items/4");
-  await shows("document: loading.", "query: loading.", "kept: 1 loading live.");
+  await shows("document: loading.", "query: loading.", "kept: 1 loading.");
   release();
   await shows("document: live.", "query: live DerivedError.");
   await other.put("items/4", { rank: 4 });
@@ -124,5 +124,5 @@ test("a new component starts a watch that has ended again, and a kept result sta
     await page.evaluate(`mount(2, "${id}")`);
     await sleep(500);
   }
-  assert.equal(await page.getByText("kept:").textContent(), "kept: 1 loading live.");
+  assert.equal(await page.getByText("kept:").textContent(), "kept: 1 loading.");
 });

@@ -68,6 +68,16 @@ for (const [way, Socket] of [
   });
 }
 
+test("a watched query waits for a new space's first program", async (t) => {
+  const [client, { seen, take, options, shows }] = [cluster.client("never-written"), observer()];
+  t.after(() => client.close());
+  client.program("ranked").watchQuery("rank", { id: "items/1" }, take, options);
+  await eventually("the error", () => seen.told.includes("not_found"));
+  await cluster.command("deploy", "--space", client.space, join(ROOT, "sdk/test/ranked.ts"));
+  await client.put("items/1", { rank: 1 });
+  await shows(1);
+});
+
 test("watched queries outlast loads that fail", async (t) => {
   const { client, show, wereTold } = await watchedQueries(t);
   const fault = async (method: string, body?: object) => {

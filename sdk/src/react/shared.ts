@@ -16,7 +16,7 @@ export interface Status {
 export interface HookOptions {
   /** Watches nothing. */
   skip?: boolean;
-  /** When the arguments change, goes on giving the last result, with `isLoading`, until the next has come. */
+  /** When the arguments change, goes on giving the last result, with `isLoading` and not `isLive`, until the next has come. */
   keepPrevious?: boolean;
 }
 
@@ -69,7 +69,7 @@ export function useShared<State extends Status>(
   if (skip) return { ...blank, isLoading: false };
   // Another client may be another user's.
   const kept = keepPrevious && isBlank && previous.current?.owner === owner && previous.current;
-  return kept ? { ...kept.state, isLoading: true } : state;
+  return kept ? { ...kept.state, isLoading: true, isLive: false } : state;
 }
 
 function subscribe<State extends Status>(

@@ -157,8 +157,8 @@ fn numbered(ids: std::ops::Range<i32>) -> String {
 /// Imports three batches, of which the second is refused. Returns the command that goes on.
 fn stopped_import(shell: &Shell) -> String {
     shell.write("a.csv", &numbered(0..4_001).replace("u/2001\n", "barred\n"));
-    let token = shell.prints("token --user ann --can write:u/");
-    let stopped = stderr(&shell.run(&format!("import a.csv --triggers run --token {}", token.trim())));
+    let token = shell.space.token(&["--space", &shell.space.name, "--user", "ann", "--can", "write:u/"]);
+    let stopped = stderr(&shell.run(&format!("import a.csv --triggers run --token {token}")));
     assert_contains(&stopped, "after 2000 documents");
     shell.write("a.csv", &numbered(0..4_001));
     format!(
