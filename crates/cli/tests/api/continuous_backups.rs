@@ -551,3 +551,18 @@ fn a_follower_gives_way_to_one_that_has_begun_anew_in_its_emptied_place() {
     assert_contains(paused.last_words(), "has taken over");
     assert_contains(stdout(&run(&space, "restore --space team --from", place.path())), &latest);
 }
+
+#[test]
+fn old_points_go_while_a_points_own_file_cannot_be_written() {
+    let (space, place) = (new_space(), TempDir::new().unwrap());
+    (0..3).for_each(|_| _ = add_point(&space, &place));
+    let points = place.path().join("points");
+    let obstacle = points.join("0000000004.json");
+    fs::create_dir(&obstacle).unwrap();
+    let mut follower = Follower::start(&space, &place, &["--keep", "3s"]);
+    eventually("the old points to go", || {
+        (files_in(&points) == [points.join("0000000003.json")]).then_some(())
+    });
+    fs::remove_dir(obstacle).unwrap();
+    follower.catch_up();
+}

@@ -173,10 +173,12 @@ impl<'a> Follower<'a> {
         let cut: MarkedCut = fetch(&client, post("/v1/backup/follow", &self.id)?.impatient())?;
         let (cut_at, shards) = (Instant::now(), &cut.shards);
         // Before anything is written, since the place may be full.
-        self.begin_upkeep(timestamp(cut.doubt.floor(cut.ended_at))?);
+        let passed = timestamp(cut.doubt.floor(cut.ended_at))?;
+        self.begin_upkeep(passed);
         self.has_failed = true;
-        let (point, bytes, whole) = self.make_point(&client, &cut, cut_at)?;
-        self.write(&point)?;
+        let (point, bytes, whole) =
+            self.make_point(&client, &cut, cut_at).inspect_err(|_| self.sweep_without_base(passed))?;
+        self.write(&point, || passed + cut_at.elapsed())?;
         let claimed = shards.iter().map(|MarkedShard { cursor, bookmark, .. }| {
             let claim =
                 LogClaim { follower: self.id, after: Some(bookmark.first - 1), latest_cut: bookmark.last };
@@ -297,18 +299,21 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
-    fn write(&mut self, point: &Point) -> Result<()> {
-        let attempt = || {
-            let is_written = point.write(&self.archive)?;
-            let follows_on = self.archive.has(&points::name_of(point.number - 1))?;
-            anyhow::Ok((is_written, follows_on, is_written && !follows_on && self.has_rival(point)?))
+    fn write(&mut self, point: &Point, passed: impl Fn() -> Timestamp) -> Result<()> {
+        let attempt = |follower: &Self| {
+            let is_written = point.write(&follower.archive)?;
+            let follows_on = follower.archive.has(&points::name_of(point.number - 1))?;
+            anyhow::Ok((is_written, follows_on, is_written && !follows_on && follower.has_rival(point)?))
         };
         // A write that failed may have arrived, so no other point can be tried in its place.
         let (is_written, follows_on, is_stale) = loop {
-            match attempt() {
+            match attempt(self) {
                 Ok(found) => break found,
                 Err(error) => eprintln!("The command tries again: {error:#}"),
             }
+            self.end_upkeep();
+            self.begin_upkeep(passed());
+            self.sweep_without_base(passed());
             std::thread::sleep(self.settings.every);
         };
         if is_stale {
@@ -370,6 +375,23 @@ impl<'a> Follower<'a> {
             work.map(|(first, name)| upkeep::merge(&archive, &latest.layers, first, name)).transpose()
         });
         self.upkeep = Some(Upkeep { point, merge, verifies, thread });
+    }
+
+    /// After damage, the whole cluster may not fit until old points go.
+    fn sweep_without_base(&mut self, passed: Timestamp) {
+        let now = Instant::now();
+        if self.base.is_none()
+            && now >= self.checks_at
+            && let Some(reach) = self.settings.keep.and_then(|keep| passed.checked_sub(keep).ok())
+            && let Some(ages) = &mut self.ages
+        {
+            self.checks_at = self.settings.next_turn(SWEEPS, LONGEST_UNCHECKED);
+            if let Err(error) =
+                upkeep::sweep_beside_damage(&self.archive, reach, ages.last_old(now, self.last.0))
+            {
+                eprintln!("Old points could not be deleted: {error:#}");
+            }
+        }
     }
 
     fn end_upkeep(&mut self) {

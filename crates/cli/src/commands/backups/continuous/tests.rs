@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use jiff::Timestamp;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tidewell_model::following::RowWrite;
@@ -11,7 +12,8 @@ use tidewell_model::{Name, delta};
 
 use super::changes::{Change, folded, surviving};
 use super::layers::{self, Index, Layer, RunWriter, merged};
-use super::upkeep::merge;
+use super::points::{Point, numbers};
+use super::upkeep::{merge, sweep_beside_damage, verify};
 use crate::commands::backups::archive::{Archive, Damaged};
 
 fn change(space: &str, table: Table, key: &[u8], write: RowWrite) -> Change {
@@ -111,5 +113,39 @@ fn the_bytes_of_a_run_have_not_changed() {
         let index = layer(archive, Vec::new(), vec![changes]).index(archive).unwrap();
         let expected = b"\x01a\x01\x02d1\0\x01v\0\x01\x02d2\x02\xac\x02\x01s\0\x05\x02\x01k\x01";
         assert_eq!(archive.read(&index.runs[0][0].file).unwrap(), expected[..]);
+    });
+}
+
+#[test]
+fn beside_damage_old_points_go_but_for_the_last_that_can_be_restored() {
+    with_archive(|archive| {
+        let (mut layers, time) = (Vec::new(), Timestamp::UNIX_EPOCH);
+        for number in 1..=5 {
+            layers.push(layer(
+                archive,
+                Vec::new(),
+                vec![vec![change("a", Table::Data, b"d", RowWrite::Delete)]],
+            ));
+            let (layers, shards, given_up) = (layers.clone(), Vec::new(), Vec::new());
+            let point = Point {
+                number,
+                id: number,
+                taken_at: time,
+                layers,
+                based_at: time,
+                merging: None,
+                shards,
+                given_up,
+            };
+            assert!(point.write(archive).unwrap());
+        }
+        let sweep_without = |layer: &Layer| {
+            archive.delete(&layer.index(archive).unwrap().runs[0][0].file.name).unwrap();
+            sweep_beside_damage(archive, Timestamp::MAX, 5).unwrap();
+            numbers(archive).unwrap()
+        };
+        assert_eq!(sweep_without(&layers[3]), [3, 4, 5]);
+        verify(archive, &Point::read(archive, 3).unwrap()).unwrap();
+        assert_eq!(sweep_without(&layers[0]), [5]);
     });
 }

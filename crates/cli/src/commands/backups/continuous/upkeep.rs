@@ -31,10 +31,36 @@ pub fn check(archive: &Archive, point: &Point) -> Result<()> {
 
 /// The same if one has a wrong byte. It reads them all.
 pub fn verify(archive: &Archive, point: &Point) -> Result<()> {
-    for layer in &point.layers {
-        layer.index(archive)?.runs.iter().flatten().try_for_each(|it| archive.read(&it.file).map(drop))?;
+    point.layers.iter().try_for_each(|layer| verify_layer(archive, layer))
+}
+
+fn verify_layer(archive: &Archive, layer: &Layer) -> Result<()> {
+    layer.index(archive)?.runs.iter().flatten().try_for_each(|it| archive.read(&it.file).map(drop))
+}
+
+/// The last point whose files are all sound.
+fn last_intact(archive: &Archive, numbers: &[u64]) -> Result<Option<u64>> {
+    let (mut sound, mut damaged) = (BTreeSet::new(), BTreeSet::new());
+    'points: for &number in numbers.iter().rev() {
+        let point = match Point::read(archive, number) {
+            Err(error) if error.is::<Damaged>() => continue,
+            point => point?,
+        };
+        for layer in &point.layers {
+            if !sound.contains(&layer.name) && !damaged.contains(&layer.name) {
+                match verify_layer(archive, layer) {
+                    Ok(()) => sound.insert(layer.name.clone()),
+                    Err(error) if error.is::<Damaged>() => damaged.insert(layer.name.clone()),
+                    Err(error) => return Err(error),
+                };
+            }
+            if damaged.contains(&layer.name) {
+                continue 'points;
+            }
+        }
+        return Ok(Some(number));
     }
-    Ok(())
+    Ok(None)
 }
 
 /// The first of the point's layers that are due to become one. A layer is copied only with at least as much that is newer.
@@ -86,4 +112,11 @@ pub fn sweep(archive: &Archive, latest: &Point, reach: Timestamp, last_old: u64)
     archive.delete_folders(layers::FOLDER, |layer| {
         layers::first_point_of(layer).is_some_and(|begun| begun <= oldest.number) && !needed.contains(layer)
     })
+}
+
+/// A sweep that spares the last point that can be restored, however old it is.
+pub fn sweep_beside_damage(archive: &Archive, reach: Timestamp, last_old: u64) -> Result<()> {
+    let numbers = points::numbers(archive)?;
+    let Some(latest) = points::last_sound(archive, &numbers, Timestamp::MAX)? else { return Ok(()) };
+    sweep(archive, &latest, reach, last_intact(archive, &numbers)?.map_or(last_old, |it| it.min(last_old)))
 }
