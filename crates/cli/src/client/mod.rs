@@ -36,6 +36,8 @@ const SHORT_PATIENCE: Duration = Duration::from_secs(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Longer than a node holds any request that the commands make. What is so late was lost on its way.
 const LOST_AFTER: Duration = Duration::from_secs(20);
+/// A stream that is silent for so long is held back on its way, or dead.
+const HELD_AFTER: Duration = HEARTBEAT.saturating_mul(2);
 /// A request that is moved more often may itself be what keeps its node from being heard.
 const MOST_MOVES: usize = 2;
 /// A body that has been written may still wait in buffers on its way. It is allowed for at this many bytes a second...
@@ -44,6 +46,10 @@ const SLOWEST_LINK: u64 = 20_000;
 const LONGEST_UPLOAD_SECONDS: u64 = 60;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const OUTAGE_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Debug, thiserror::Error)]
+#[error("the stream is silent")]
+pub struct Held;
 
 #[derive(Clone)]
 pub struct Client {
@@ -117,6 +123,7 @@ impl Client {
         let mut told = String::new();
         loop {
             match self.call(request) {
+                Err(error) if error.is::<Held>() => return Err(error),
                 Err(error) if !error.is::<Refusal>() || error.is::<NoAnswer>() => {
                     let cause = output::one_line(&error.root_cause().to_string());
                     if cause != told {
@@ -182,6 +189,9 @@ impl Client {
                     return Ok(Reply { is_open: is_open && !request.is_settled_by(reply.status), ..reply });
                 }
                 Ok(reply) => reply.success().err().map(|error| error.context(url.clone())),
+                Err(ureq::Error::Timeout(why)) if request.may_be_held && why != ureq::Timeout::Connect => {
+                    bail!(Held)
+                }
                 Err(error)
                     if is_unsent(&error)
                         && let Ok(Some(proxy)) = proxy::for_node(url) =>
@@ -274,7 +284,8 @@ impl Client {
             (head, body) = (head.header("tidewell-upload", hash.to_string()), &[]);
         }
         let upload = (request.body.len() as u64 / SLOWEST_LINK).min(LONGEST_UPLOAD_SECONDS);
-        let limit = Some(LOST_AFTER + Duration::from_secs(upload));
+        let limit =
+            Some(if request.may_be_held { HELD_AFTER } else { LOST_AFTER } + Duration::from_secs(upload));
         let config = self
             .agent
             .configure_request(head.body(body.to_vec())?)

@@ -16,6 +16,7 @@ pub struct Request {
     pub traceparent: Option<String>,
     pub headers: HeaderMap,
     pub(super) is_endless: bool,
+    pub(super) may_be_held: bool,
     pub(super) is_impatient: bool,
     pub(super) is_binary: bool,
     is_repeatable: bool,
@@ -33,6 +34,7 @@ impl Request {
             traceparent: None,
             headers: HeaderMap::new(),
             is_endless: false,
+            may_be_held: false,
             is_impatient: false,
             is_binary: false,
             is_repeatable: false,
@@ -56,6 +58,11 @@ impl Request {
     /// The body of its answer is to be read as it arrives.
     pub fn endless(self) -> Self {
         Self { is_endless: true, ..self }
+    }
+
+    /// A proxy may wait for the end of its answer. If that does not begin, it fails with [`super::Held`].
+    pub fn may_be_held(self) -> Self {
+        Self { may_be_held: true, ..self }
     }
 
     /// Its answer is not text, unless it is an error.

@@ -29,7 +29,7 @@ impl Tenants {
         self.learnt.take();
     }
 
-    pub(super) fn of(&self, request: &Request) -> Option<Tenant> {
+    pub fn of(&self, request: &Request) -> Option<Tenant> {
         let space = request.tenants_space()?;
         self.given.or_else(|| self.learnt.borrow().get(space).copied())
     }

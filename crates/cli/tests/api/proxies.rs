@@ -113,6 +113,32 @@ fn a_watch_is_live_behind_nginx() {
 }
 
 #[test]
+fn a_watch_polls_behind_an_nginx_that_buffers_and_ends_with_its_space() {
+    let nginx = Nginx::before(Shell::new(), "proxy_ignore_headers X-Accel-Buffering;");
+    nginx.prints(&format!("put large \"{}\"", "x".repeat(20_000)));
+    // Of the second, a part gets through.
+    let watches = ["watch --json a", "watch --json a large"].map(|line| {
+        let mut watch = nginx.command(line).stdout(Stdio::piped()).spawn().unwrap();
+        let (sender, lines) = mpsc::channel();
+        let output = BufReader::new(watch.stdout.take().unwrap());
+        std::thread::spawn(move || output.lines().try_for_each(|line| sender.send(line.unwrap())));
+        (watch, lines)
+    });
+    for (_, lines) in &watches {
+        assert!(eventually("the state", || lines.try_recv().ok()).starts_with(r#"{"seq":"#));
+    }
+    nginx.prints("put unwatched 1");
+    std::thread::sleep(std::time::Duration::from_millis(1_500));
+    nginx.prints("put a \"news\"");
+    let updates = watches.each_ref().map(|(_, lines)| eventually("the update", || lines.try_recv().ok()));
+    nginx.prints(&format!("spaces delete {} --yes", nginx.shell.space.name));
+    for ((mut watch, _lines), update) in watches.into_iter().zip(updates) {
+        assert!(!eventually("the end", || watch.try_wait().unwrap()).success());
+        assert_contains(update, "news");
+    }
+}
+
+#[test]
 fn a_lower_limit_is_found_and_an_import_needs_no_more_rights_for_it() {
     let nginx = Nginx::before(Shell::new(), "client_max_body_size 100k;");
     nginx.shell.write("p.ts", source(&format!("on: {{ go: () => '{}' }}", "x".repeat(200_000))));
