@@ -12,7 +12,7 @@ use crate::format::Stopwatch;
 #[derive(Debug)]
 pub(super) struct HeldTimers {
     line: u32,
-    due: Agenda,
+    pub due: Agenda,
     undated: Agenda,
 }
 

@@ -4,7 +4,7 @@
 //! if its own map is behind, and one whose build lacks it does not lead.
 
 use tidewell_model::storage::ReadError;
-use tidewell_model::version::Version;
+use tidewell_model::version::{FIFTH, Version};
 
 use super::Shard;
 use crate::Context;
@@ -23,6 +23,9 @@ impl Shard {
     }
 
     pub fn raise_version(&mut self, context: &mut Context<'_>, version: Version) {
+        if self.version < FIFTH && version >= FIFTH {
+            self.begin_greetings();
+        }
         self.version = self.version.max(version);
         for first in self.split_points.clone().into_iter().chain([self.range.first]) {
             self.save_age_for(context, first);

@@ -519,7 +519,11 @@ fn a_name_that_was_vacant_in_the_backup_takes_no_token_from_before_the_restore()
         let (begin, at) = (CutStep::ReachEra(tidewell_model::era::Era::SECOND), new.now.wall);
         take(new, begin).or_else(|_| take(new, begin)).unwrap();
         steps.into_iter().for_each(|step| _ = new.ok("a", Request::Restore(7, step)));
-        for _ in ["as restored", "after a write", "under the next leader"] {
+        let first = name("a").space_hash();
+        new.drive(|shard, context| shard.save_age(context, first));
+        new.route.range.first = first;
+        new.change_leader();
+        for _ in ["after a split", "after a write", "under the next leader"] {
             let admitted = [0, at - 1, at].map(|signed_at| crate::tokens::admits(new, tenant, signed_at));
             assert_eq!(admitted, [!is_vacant, !is_vacant, true]);
             new.change_leader();

@@ -1,7 +1,7 @@
 //! What was sent to one tenant never reaches the next.
 
 use tidewell_model::backup::PutBack;
-use tidewell_model::outbox::{Letter, Parcel};
+use tidewell_model::outbox::{Effect, Letter, Parcel};
 use tidewell_model::request::Request;
 use tidewell_model::version::FIFTH;
 use tidewell_model::{ErrorCode, EventErrorCode};
@@ -81,6 +81,25 @@ fn a_delayed_send_reaches_only_the_tenant_that_it_was_set_for() {
 }
 
 #[test]
+fn so_does_one_from_before_version_5() {
+    let world = &mut World::new(Mode::Warm);
+    ["a", "b"].into_iter().for_each(|space| install(world, space));
+    let own = Effect::Send { target: name("a"), letter: letter("p", "0"), delay_ms: 29_000, key: None };
+    world.emit("a", [vec![own; 200], vec![send_later("1", 30_000, None)]].concat());
+    world.drive(|shard, context| shard.raise_version(context, FIFTH));
+    carry_all(world);
+    delete(world, "b", "key");
+    carry_all(world);
+    install(world, "b");
+    world.pass(17_500);
+    while !world.pending("a").is_empty() {
+        world.handle_next("a", Ok(json("1")), Vec::new());
+    }
+    carry_all(world);
+    assert_fails_for_good(world);
+}
+
+#[test]
 fn two_deletions_do_not_wait_for_each_other() {
     with_two_spaces(|world| {
         for (space, other) in [("a", "b"), ("b", "a")] {
@@ -151,6 +170,25 @@ fn known_issue_a_strangers_first_send_that_is_held_up_for_a_whole_deletion_arriv
         delete(world, "b", "key");
         world.pass(1_500);
         install(world, "b");
+        carry_all(world);
+        assert_eq!(world.pending("b"), [], "known issue: it reaches the next tenant");
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: it reaches the next tenant")]
+fn known_issue_a_delayed_send_outlasts_the_giving_up_of_its_targets_shard() {
+    with_two_spaces(|world| {
+        world.emit("a", vec![send_later("1", 30_000, None)]);
+        carry_all(world);
+        let lost = name("b").space_hash().to_be_bytes();
+        let rows = world.disk.tables.0.clone().into_iter();
+        world.disk.tables.0 = rows.filter(|((_, key), _)| !key.starts_with(&lost)).collect();
+        world.route.generation = tidewell_model::era::Era::default().after_giving_up().unwrap().start();
+        world.change_leader();
+        install(world, "b");
+        assert!(world.status("b").tenant > 0);
+        world.pass(30_000);
         carry_all(world);
         assert_eq!(world.pending("b"), [], "known issue: it reaches the next tenant");
     });

@@ -9,10 +9,12 @@ use tidewell_model::outbox::Parcel;
 use tidewell_model::version::FIFTH;
 use tidewell_model::{Cause, EventError, EventErrorCode, Name, Tenant, mark};
 
-use crate::format::Span;
-use crate::format::rows::{FAREWELLS, Farewell, OUTBOX};
+use crate::format::rows::{FAREWELLS, Farewell, OUTBOX, TIMERS, Timer, TimerKey};
+use crate::format::{Span, decode, pair_in};
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
+
+const TIMERS_PER_STEP: usize = 64;
 
 impl Edit<'_> {
     pub(super) fn tells_tenants_to(&self, partner: &Name) -> bool {
@@ -25,6 +27,17 @@ impl Edit<'_> {
             self.send(target, Hops::NONE, Cause::NONE, Parcel::Inquiry)?;
         }
         Ok(())
+    }
+
+    /// The same for some of the timers beyond `after`. Gives the last that it looked at, unless it is done.
+    pub fn make_timers_known(&mut self, after: Option<TimerKey>) -> Result<Option<TimerKey>> {
+        let mut timers = Vec::new();
+        self.stored.scan(&TIMERS, &Span::all().after(after.as_ref()), |key, row| {
+            timers.extend(pair_in(key).zip(decode::<Timer>(row).map(|timer| timer.target)));
+            Ok(timers.len() < TIMERS_PER_STEP)
+        })?;
+        timers.iter().try_for_each(|(_, target)| self.make_known_to(target))?;
+        Ok(timers.get(TIMERS_PER_STEP - 1).map(|(key, _)| *key))
     }
 
     pub(in crate::rules) fn bid_farewell(&mut self, partner: &Name) -> Result<()> {
