@@ -73,9 +73,10 @@ impl<R: Runner> Engine<R> {
         let is_free = self.make_room();
         self.offered_at = (is_free && !self.line.is_empty()).then(|| self.offered_at.unwrap_or(now));
         if let Some(since) = self.offered_at.take_if(|since| now >= *since + OFFER_LASTS) {
-            self.line.retain(|(waiter, asked_at)| *waiter == space || *asked_at > since);
+            self.line.retain(|(waiter, asked_at)| waits && *waiter == space || *asked_at > since);
         }
-        let gets_it = is_free && self.line.front().is_none_or(|(first, _)| *first == space);
+        // A new run must not take what an older one of its space has waited for.
+        let gets_it = is_free && self.line.front().is_none_or(|(first, _)| waits && *first == space);
         if waits && gets_it {
             self.line.pop_front();
             self.offered_at = None;

@@ -16,7 +16,8 @@ const ONCE_FAILED: &[u64] = &[
     76, 370, 560, 600, 719, 885, 1003, 1421, 1461, 1602, 1668, 1739, 1999, 2052, 1215, 1220, 1394, 2075,
     2298, 2454, 102_678, 104_496, 105_212, 112_401, 113_775, 115_937, 117_504, 121_192, 123_824, 200_906,
     1_077_427, 1_089_938, 204_834, 10_004_224, 10_086_810, 10_052_776, 10_092_444, 5_002_171, 5_004_144,
-    5_005_030, 20_032_185, 30_088_567, 30_057_466, 9_101_762, 42_000_332, 51_001_035, 63_003_239,
+    5_005_030, 20_032_185, 30_088_567, 30_057_466, 9_101_762, 42_000_332, 51_001_035, 63_003_239, 55_000_421,
+    55_016_642, 61_001_341,
 ];
 const ONCE_FAILED_STRAINED: &[u64] = &[2, 22, 30, 31, 54, 69, 74, 79, 82, 113];
 
@@ -123,6 +124,34 @@ fn each_tick_of_a_schedule_runs_once_and_none_is_lost() {
 fn each_webhook_runs_once_however_often_it_is_delivered() {
     let summary = run_all(0..16, tidewell_lab::sim::run_hooks);
     assert!(summary.counts["webhooks"] > 1_000, "{summary}");
+}
+
+#[test]
+fn a_reused_name_answers_as_a_fresh_one_and_a_cold_space_as_a_warm_one() {
+    let summary = run_all(0..40, tidewell_lab::sim::run_twins);
+    for what in ["removals of programs", "surveys of an index"] {
+        assert!(summary.counts[what] > 100, "{summary}");
+    }
+    assert!(summary.counts["answers with a program's error"] > 0, "{summary}");
+}
+
+#[test]
+fn a_full_space_grows_only_by_its_allowances_and_reopens_once_it_is_emptied() {
+    let summary = run_all(0..8, tidewell_lab::sim::run_full_spaces);
+    assert!(summary.counts["refusals by full spaces"] > 1_000, "{summary}");
+}
+
+#[test]
+fn one_wrong_clock_fires_no_timer_over_a_second_early_and_misjudges_no_cancel_by_more() {
+    let summary = run_all(0..24, tidewell_lab::sim::run_timers);
+    for what in ["timers that rang", "timers cancelled"] {
+        assert!(summary.counts[what] > 1_000, "{summary}");
+    }
+}
+
+#[test]
+fn seeds_with_one_clock_that_keeps_jumping_keep_every_promise() {
+    run_all(0..10, tidewell_lab::sim::run_seed_with_one_wrong_clock);
 }
 
 #[test]

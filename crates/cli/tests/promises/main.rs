@@ -8,6 +8,7 @@ mod gate;
 mod handover;
 mod ledger;
 mod loads;
+mod power;
 mod restarts;
 mod restores;
 mod secret;

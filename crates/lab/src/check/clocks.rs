@@ -13,9 +13,14 @@ const MEMORY_MS: Millis = 5_000;
 /// The slowest answer that a node takes the time from.
 const ANSWER_MS: Millis = 3_000;
 
+/// How early the manual lets a timer come while most stores' clocks are right.
+pub const EARLY_MS: Millis = 1_000;
+
 /// How far one node's clock was ahead during a span of true time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WallClock {
+    /// Its machine's number, unless that runs only an executor.
+    pub store: Option<usize>,
     pub error_ms: i64,
     pub from: UnixMs,
     pub until: UnixMs,
@@ -60,7 +65,21 @@ impl<'a> Clocks<'a> {
         all.rfind(|it| it.shown == shown).map_or(shown, |it| it.truly)
     }
 
-    /// Whether `delay` has passed between the two, in truth or by some clock.
+    /// Whether two stores' clocks were wrong at once, or remembered so, at some time between those true ones.
+    fn were_two_wrong(&self, from: UnixMs, until: UnixMs) -> bool {
+        let wrong = self.walls.iter().filter(|it| it.store.is_some() && it.error_ms != 0);
+        let overlap = |a: &WallClock, b: &WallClock| {
+            a.store != b.store && a.from.max(b.from).max(from) <= until.min(a.until.min(b.until) + MEMORY_MS)
+        };
+        wrong.clone().any(|a| wrong.clone().any(|b| overlap(a, b)))
+    }
+
+    /// Whether over a second of `delay` was left, which one wrong clock does not excuse.
+    pub fn is_far_from_over(&self, delay: Millis, first: Stamp, second: Stamp) -> bool {
+        second.truly + EARLY_MS < first.truly + delay && !self.were_two_wrong(first.truly, second.truly)
+    }
+
+    /// Whether `delay` has passed between the two, in truth or by a clock that counts.
     pub fn may_have_passed(&self, delay: Millis, first: Stamp, second: Stamp) -> bool {
         let (due, end) =
             (first.shown + delay, second.truly + if self.stamps.is_empty() { SKEW_MS } else { 0 });
@@ -70,7 +89,8 @@ impl<'a> Clocks<'a> {
             let until = clock.until + if is_remembered && second.shown >= due { MEMORY_MS } else { 0 };
             due.saturating_add_signed(-clock.error_ms).max(clock.from).max(first.truly) <= until.min(end)
         };
-        first.truly + delay <= end || self.walls.iter().any(has_shown_it)
+        first.truly + delay <= end
+            || !self.is_far_from_over(delay, first, second) && self.walls.iter().any(has_shown_it)
     }
 
     /// How far off a store may have thought a stamp from between those true times. `None` if no clocks disagreed.
@@ -88,15 +108,29 @@ impl<'a> Clocks<'a> {
 mod tests {
     use super::*;
 
-    /// The only clock is so far ahead until 10,000, and then right.
     fn ahead(error_ms: i64) -> Clocks<'static> {
+        ahead_on(&[Some(0), Some(1)], error_ms)
+    }
+
+    /// Those clocks are so far ahead until 10,000, and then right.
+    fn ahead_on(stores: &[Option<usize>], error_ms: i64) -> Clocks<'static> {
         let spans = [(error_ms, 0, 10_000), (0, 10_000, 90_000)];
-        let walls = spans.map(|(error_ms, from, until)| WallClock { error_ms, from, until });
-        Clocks { walls: walls.into(), stamps: [(("space", 1), Vec::new())].into() }
+        let walls = stores.iter().flat_map(|&store| {
+            spans.map(|(error_ms, from, until)| WallClock { store, error_ms, from, until })
+        });
+        Clocks { walls: walls.collect(), stamps: [(("space", 1), Vec::new())].into() }
     }
 
     fn at(truly: UnixMs, error_ms: i64) -> Stamp {
         Stamp { shown: truly.saturating_add_signed(error_ms), truly }
+    }
+
+    #[test]
+    fn one_stores_clock_excuses_a_second_at_most_whatever_executors_show() {
+        let clocks = ahead_on(&[Some(0), None, None], 4_000);
+        assert!(clocks.may_have_passed(4_000, at(1_000, 0), at(4_000, 4_000)));
+        assert!(!clocks.may_have_passed(4_000, at(1_000, 0), at(3_999, 4_000)));
+        assert!(ahead(4_000).may_have_passed(4_000, at(1_000, 0), at(1_000, 4_000)));
     }
 
     /// A held timer goes by a monotonic clock, and its events' stamps by the wall clock or by the memory of one.

@@ -63,6 +63,13 @@ impl Sent<'_> {
     fn is_cancelled_in_time(&self, clocks: &Clocks) -> bool {
         self.cancelled_by
             .is_some_and(|run| run.committed == self.by.committed || !self.may_be_due_before(run, clocks))
+            || self.cancelled_late_by.is_some_and(|run| {
+                clocks.is_far_from_over(
+                    self.send.delay_ms,
+                    acceptance(self.by, clocks),
+                    acceptance(run, clocks),
+                )
+            })
     }
 }
 

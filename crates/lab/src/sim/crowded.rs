@@ -15,7 +15,6 @@ use super::faults::Injector;
 use super::machine::Machine;
 use super::trial::{Passed, connect, run_alone};
 use super::world::World;
-use super::world::fault_kinds::Kind;
 use super::world::knobs::Knobs;
 use crate::client::{Client, EventReply, EventState, Method, Request};
 
@@ -54,11 +53,7 @@ const COUNTERS: [(&str, &str, u32); 6] = [
 pub fn run_crowded(seed: u64) -> Result<Passed> {
     run_alone(async move {
         let world = World::new(seed, |rng| {
-            let mut knobs = Knobs::draw(rng);
-            // These undo or fail any program's work.
-            knobs
-                .faults
-                .retain(|(kind, _)| !matches!(kind, Kind::Restore | Kind::LimitSizes | Kind::FullDisk));
+            let knobs = Knobs::sparing_writes(rng);
             Knobs {
                 length: 20_000,
                 backlog_events: Some(BACKLOG),

@@ -10,6 +10,7 @@ mod confined;
 mod crowded;
 mod faults;
 mod fleet;
+mod full;
 mod given_up;
 mod hooks;
 mod last_word;
@@ -22,9 +23,11 @@ mod straddled;
 mod summary;
 mod surge;
 mod tenants;
+mod timers;
 mod timing;
 mod trial;
 mod troubled_recovery;
+mod twins;
 mod usage;
 mod world;
 
@@ -41,6 +44,7 @@ pub use self::confined::run_confined;
 pub use self::crowded::run_crowded;
 pub use self::faults::lost_source::run_lost_source;
 pub use self::fleet::{FleetShape, run_fleet};
+pub use self::full::run_full_spaces;
 pub use self::given_up::{run_giving_up, run_giving_up_beside_emptied_stores};
 pub use self::hooks::run_hooks;
 pub use self::last_word::{
@@ -56,12 +60,18 @@ pub use self::straddled::{run_restore_of_strangers, run_restore_without_a_roll_c
 pub use self::summary::Summary;
 pub use self::surge::run_surge;
 pub use self::tenants::run_tenants;
+pub use self::timers::run_timers;
 pub use self::timing::{run_missed_suspend, run_restart_among_few, run_two_wrong_clocks};
-pub use self::trial::{Passed, run_restoring_seed, run_seed, run_seed_with_wrong_clocks, run_strained_seed};
+pub use self::trial::{
+    Passed, run_restoring_seed, run_seed, run_seed_with_one_wrong_clock, run_seed_with_wrong_clocks,
+    run_strained_seed,
+};
 pub use self::troubled_recovery::run_troubled_recovery;
+pub use self::twins::run_twins;
 pub use self::usage::run_usage;
 
 #[derive(Debug, clap::Args)]
+#[command(group(clap::ArgGroup::new("scenario").conflicts_with_all(["machines", "sum"])))]
 pub struct Args {
     /// The first seed
     #[arg(long, default_value_t = 0)]
@@ -81,29 +91,41 @@ pub struct Args {
     #[command(flatten)]
     fleet: FleetShape,
     /// Gives every seed the tightest limits, the slowest links and disks, the most load, and outages
-    #[arg(long, conflicts_with_all = ["machines", "sum"])]
+    #[arg(long, group = "scenario")]
     strained: bool,
     /// Has every seed restore all stores from snapshots, again and again, with moves and splits between them
-    #[arg(long, conflicts_with_all = ["machines", "sum", "strained"])]
+    #[arg(long, group = "scenario")]
     restoring: bool,
     /// Has clocks jump and miss suspends in every seed
-    #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring"])]
+    #[arg(long, group = "scenario")]
     wrong_clocks: bool,
+    /// The same for one store's clock alone
+    #[arg(long, group = "scenario")]
+    one_wrong_clock: bool,
     /// Has the programs of one space crowd each other, with backlogs, long runs and triggers
-    #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring", "wrong_clocks"])]
+    #[arg(long, group = "scenario")]
     crowded: bool,
     /// Floods the lanes with posts, until they refuse most
-    #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring", "wrong_clocks"])]
+    #[arg(long, group = "scenario")]
     surge: bool,
     /// Checks only that usage is never too high, with programs that each run once
-    #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring", "wrong_clocks"])]
+    #[arg(long, group = "scenario")]
     usage: bool,
     /// Checks only that each tick of a schedule runs once, through deploys and pauses
-    #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring", "wrong_clocks"])]
+    #[arg(long, group = "scenario")]
     schedules: bool,
     /// Checks only that each delivery of a webhook runs once, however often it is sent
-    #[arg(long, conflicts_with_all = ["machines", "sum", "strained", "restoring", "wrong_clocks"])]
+    #[arg(long, group = "scenario")]
     hooks: bool,
+    /// Checks only that reused names of programs answer as fresh ones do, and cold spaces as warm ones
+    #[arg(long, group = "scenario")]
+    twins: bool,
+    /// Checks only that full spaces stop growing, and take writes again once they are emptied
+    #[arg(long, group = "scenario")]
+    full: bool,
+    /// Checks only that long timers and their cancels keep to the true time under one wrong clock
+    #[arg(long, group = "scenario")]
+    timers: bool,
     /// Starts no more seeds once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -146,11 +168,15 @@ fn simulate(args: &Args) -> Result<Summary> {
         (true, _) => run_strained_seed,
         (_, true) => run_restoring_seed,
         _ if args.wrong_clocks => run_seed_with_wrong_clocks,
+        _ if args.one_wrong_clock => run_seed_with_one_wrong_clock,
         _ if args.crowded => run_crowded,
         _ if args.surge => run_surge,
         _ if args.usage => run_usage,
         _ if args.schedules => run_schedules,
         _ if args.hooks => run_hooks,
+        _ if args.twins => run_twins,
+        _ if args.full => run_full_spaces,
+        _ if args.timers => run_timers,
         _ => run_seed,
     };
     Ok(Batch { threads, timeout: args.timeout, fail_fast: args.fail_fast }

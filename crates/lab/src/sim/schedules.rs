@@ -60,7 +60,7 @@ pub fn run_schedules_with(seed: u64, clocks: WrongClocks) -> Result<Passed> {
             knobs
                 .faults
                 .retain(|(kind, _)| ![Kind::Restore, Kind::LimitSizes, Kind::FullDisk].contains(kind));
-            Knobs { length: 40_000, ..knobs }
+            Knobs { length: 40_000, only_wrong_clock: (clocks == WrongClocks::One).then_some(0), ..knobs }
         });
         tokio::task::spawn_local(world.clone().carry_packets());
         let mut machines = Machine::all(&world);
@@ -75,7 +75,6 @@ pub fn run_schedules_with(seed: u64, clocks: WrongClocks) -> Result<Passed> {
         }
 
         let mut injector = Injector::new(&world, machines);
-        injector.only_wrong_clock = (clocks == WrongClocks::One).then_some(0);
         let faults = async { injector.play(world.knobs.length).await.map(|()| owner.is_over.set(true)) };
         tokio::try_join!(faults, try_join_all(SPACES.map(|space| owner.meddle(space))))?;
         if !has_right_clocks {

@@ -29,11 +29,7 @@ const DAY_S: u64 = 86_400;
 pub fn run_tenants(seed: u64) -> Result<Passed> {
     run_alone(async move {
         let world = World::new(seed, |rng| {
-            let mut knobs = Knobs::draw(rng);
-            // These undo deletions, or refuse the owner's writes.
-            knobs
-                .faults
-                .retain(|(kind, _)| !matches!(kind, Kind::Restore | Kind::LimitSizes | Kind::FullDisk));
+            let mut knobs = Knobs::sparing_writes(rng);
             knobs.faults.push((Kind::ClockJump, 8));
             // Calm spells, in which the name gets through several tenants.
             Knobs { length: 60_000, fault_gap_percent: 3 * knobs.fault_gap_percent, ..knobs }

@@ -77,6 +77,10 @@ pub fn run_seed_with_wrong_clocks(seed: u64) -> Result<Passed> {
     run_alone(simulate(seed, World::new(seed, Knobs::with_wrong_clocks)))
 }
 
+pub fn run_seed_with_one_wrong_clock(seed: u64) -> Result<Passed> {
+    run_alone(simulate(seed, World::new(seed, Knobs::with_one_wrong_clock)))
+}
+
 /// It is not drawn, and spares the seeds that the tests pin, so that their runs stay as they are.
 fn following(seed: u64) -> Following {
     match seed {
@@ -96,6 +100,16 @@ pub(super) fn connect<'a>(machines: impl IntoIterator<Item = &'a Machine>) -> Re
 pub(super) fn found(client: &Client) {
     let operator = client.apart();
     tokio::task::spawn_local(async move { operator.found().await });
+}
+
+/// Starts the world's machines, and founds their cluster.
+pub(super) async fn launch(world: &Arc<World>) -> Result<(Client, Injector)> {
+    tokio::task::spawn_local(world.clone().carry_packets());
+    let mut machines = Machine::all(world);
+    machines.iter_mut().for_each(Machine::start);
+    let client = connect(&machines)?;
+    client.found().await;
+    Ok((client, Injector::new(world, machines)))
 }
 
 pub(super) fn run_alone(simulation: impl Future<Output = Result<Passed>>) -> Result<Passed> {

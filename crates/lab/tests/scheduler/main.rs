@@ -31,6 +31,7 @@ mod reference;
 mod scale;
 mod split_waves;
 mod stale;
+mod starvation;
 mod strained;
 mod told;
 mod usage;

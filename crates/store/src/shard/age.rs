@@ -25,6 +25,10 @@ pub(super) struct Reading {
 }
 
 impl AgeClock {
+    pub fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     /// The first lane to open the shard sets the clock, to the highest age that is stored.
     pub(super) fn start(&self, stored: Millis, mono: Millis) -> Reading {
         *self.0.get_or_init(|| Reading { age: stored, mono })

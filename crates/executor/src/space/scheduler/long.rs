@@ -81,6 +81,20 @@ impl Scheduler {
         }
     }
 
+    fn awaits_room(&self, id: JobId) -> bool {
+        self.get(id).is_some_and(|job| job.slices > 0 && job.paused.is_none())
+    }
+
+    /// Of the long runs that need room to start, only the oldest handler's may take it.
+    pub(super) fn next_for_room(&self) -> Option<JobId> {
+        self.long
+            .ready
+            .iter()
+            .copied()
+            .filter(|&id| self.awaits_room(id))
+            .min_by_key(|&id| self[id].owner(id))
+    }
+
     /// Those that have lost may have done so to each other, so they start again one at a time, the oldest first.
     pub(super) fn pop_long_run(&mut self) -> Option<JobId> {
         self.long.ready.retain(|id| self.jobs.contains_key(id));
@@ -92,7 +106,10 @@ impl Scheduler {
         let (has_room, has_loser) = (running.clone().count() < AT_ONCE, running.any(has_lost));
         let starter =
             ready.clone().filter(|id| has_room && must_start(*id) && !(has_loser && has_lost(*id))).min();
-        let at = ready.clone().position(|id| !must_start(id) || Some(id) == starter)?;
+        let firsts = [starter, self.next_for_room()];
+        let at = ready
+            .clone()
+            .position(|id| !must_start(id) && !self.awaits_room(id) || firsts.contains(&Some(id)))?;
         self.long.ready.rotate_left(at);
         self.long.ready.pop_front()
     }

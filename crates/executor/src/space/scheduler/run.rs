@@ -201,7 +201,13 @@ impl Space {
             return self.resume(cx, engine, other);
         }
         // Most runs end within one slice and need no room, so long ones must not keep them from trying.
-        let has_room = stand_in.is_none() && engine.take_room(self.id, self.scheduler[id].slices > 0, cx.now);
+        let is_behind = stand_in.is_some()
+            || self.scheduler[id].is_writer()
+                && self
+                    .scheduler
+                    .next_for_room()
+                    .is_some_and(|next| self.scheduler[next].owner(next) < owner);
+        let has_room = !is_behind && engine.take_room(self.id, self.scheduler[id].slices > 0, cx.now);
         if !has_room && self.scheduler[id].slices > 0 {
             mark!("there is no room to start a run");
             self.scheduler[id].slices +=

@@ -343,7 +343,12 @@ fn a_cancellation_that_seems_late_may_count_only_if_it_was_truly_in_time() {
         story.add(
             "clock",
             "",
-            Entry::WallClock(super::clocks::WallClock { error_ms: 2_000, from: 0, until: 9_000 }),
+            Entry::WallClock(super::clocks::WallClock {
+                store: Some(0),
+                error_ms: 2_000,
+                from: 0,
+                until: 9_000,
+            }),
         );
         story.remove("delayed effect");
         story.violations().contains(&Violation::EffectLost)
@@ -365,7 +370,12 @@ fn a_cancellation_may_be_left_to_an_operator_only_if_clocks_were_far_enough_apar
             story.add(
                 "clock",
                 "",
-                Entry::WallClock(super::clocks::WallClock { error_ms, from: 0, until: 9_000 }),
+                Entry::WallClock(super::clocks::WallClock {
+                    store: Some(0),
+                    error_ms,
+                    from: 0,
+                    until: 9_000,
+                }),
             );
         }
         story.remove("delayed effect");
@@ -399,7 +409,11 @@ fn only_a_clock_that_was_far_enough_ahead_in_between_excuses_an_ignored_cancella
         story.set("second post", post(cancellation, 8, Outcome::Pending));
         story.receipt("second run").accepted_at = 100;
         for (error_ms, from, until) in [(0, 0, 9_000), (error_ms, from, until)] {
-            story.add("clock", "", Entry::WallClock(super::clocks::WallClock { error_ms, from, until }));
+            story.add(
+                "clock",
+                "",
+                Entry::WallClock(super::clocks::WallClock { store: Some(0), error_ms, from, until }),
+            );
         }
         story.violations()
     };

@@ -51,11 +51,17 @@ impl Injector {
 
     /// Every machine's clock, up to now.
     pub fn wall_clocks(&self) -> Vec<WallClock> {
-        let start = WallClock { error_ms: 0, from: EPOCH_MS, until: EPOCH_MS + self.world.elapsed() };
-        let (mut past, mut present) = (Vec::new(), vec![start; self.machines.len()]);
+        let until = EPOCH_MS + self.world.elapsed();
+        let start = |node: usize| WallClock {
+            store: self.machines[node].is_store().then_some(node),
+            error_ms: 0,
+            from: EPOCH_MS,
+            until,
+        };
+        let (mut past, mut present) = (Vec::new(), Vec::from_iter((0..self.machines.len()).map(start)));
         for &(node, at, error_ms) in &self.clock_settings {
             past.push(WallClock { until: EPOCH_MS + at, ..present[node] });
-            present[node] = WallClock { error_ms, from: EPOCH_MS + at, ..start };
+            present[node] = WallClock { error_ms, from: EPOCH_MS + at, ..start(node) };
         }
         [past, present].concat()
     }

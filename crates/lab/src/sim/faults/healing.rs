@@ -143,7 +143,7 @@ impl Injector {
         })
     }
 
-    pub(super) fn copies(&self) -> Vec<Copies> {
+    pub fn copies(&self) -> Vec<Copies> {
         self.stores().filter_map(|store| store.hardware.copies.lock().clone()).collect()
     }
 

@@ -54,8 +54,6 @@ pub struct Injector {
     calm_at: Millis,
     /// Each setting of a wall clock: its machine, when, and its error.
     clock_settings: Vec<(usize, Millis, i64)>,
-    /// The only machine whose clock may go wrong, if not all may.
-    pub only_wrong_clock: Option<usize>,
     /// How much further the stores may age before the first key may expire.
     age_left: Millis,
     /// Requests that the injector has made.
@@ -82,7 +80,6 @@ impl Injector {
             leaving,
             calm_at,
             clock_settings: Vec::new(),
-            only_wrong_clock: None,
             age_left: RETENTION,
             errands,
             done,
@@ -134,9 +131,9 @@ impl Injector {
             Kind::Cut => self.cut_some_links(),
             Kind::Weather => self.spoil_weather(),
             Kind::ClockJump if self.rng.random_ratio(1, 4) => {
-                self.suspend(self.only_wrong_clock.unwrap_or(node)).await
+                self.suspend(self.world.knobs.only_wrong_clock.unwrap_or(node)).await
             }
-            Kind::ClockJump => self.jump_clock(self.only_wrong_clock.unwrap_or(node)),
+            Kind::ClockJump => self.jump_clock(self.world.knobs.only_wrong_clock.unwrap_or(node)),
             Kind::SlowDisk => self.slow_disk(store),
             Kind::FullDisk => self.fill_disk(store),
             Kind::LimitSizes => self.limit_sizes().await,

@@ -41,6 +41,14 @@ impl Copies {
         })
     }
 
+    /// The copy that has this space, and the bytes of the space's keys and rows.
+    pub fn weigh(&self, space: SpaceHash) -> Option<(&GroupStatus, u64)> {
+        let (copy, _) =
+            self.recovered().find(|(copy, range)| copy.group != CONTROL_GROUP && range.contains(space))?;
+        let rows = self.rows_of(copy.group, HashRange { first: space, last: space });
+        Some((copy, rows.map(|((_, key), row)| (key.len() + row.len()) as u64).sum()))
+    }
+
     /// Only for a store with no copy that is recovering.
     pub fn check_for_strays(&self) -> Result<()> {
         let owned: usize =

@@ -70,6 +70,7 @@ impl Duty {
         let (store_wakes_at, news) = store.work(self.lanes.is_stuck())?;
         self.lanes.watchdog.is_resting = store.note_vitals(&self.lanes.vitals());
         self.lanes.draining = store.has_let_go();
+        news.iter().for_each(|(_, news)| self.port.world.network().audit.read_news(&news.items));
         let is_urgent = news.iter().any(|(_, news)| news.is_urgent());
         news.into_iter().for_each(|(lane, news)| self.lanes.tell(lane, LaneInput::News(news)));
         Ok(store_wakes_at.min(after(if is_urgent { Duration::ZERO } else { patience })))

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use memchr::memmem::Finder;
@@ -13,7 +14,9 @@ use tidewell_model::message::CallId;
 use tidewell_model::outbox::{OutboxRow, RowPlace};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::subscription::SubscriptionId;
-use tidewell_model::{BootId, Epoch, Leadership, Message, Name, NodeId, Seq};
+use tidewell_model::{BootId, Epoch, Leadership, Message, Name, NodeId, Seq, ShardId};
+use tidewell_node::cores::delegation::Item;
+use tidewell_store::AgeClock;
 
 use crate::check::script::SECRET_PREFIX;
 
@@ -41,6 +44,8 @@ pub struct Audit {
     /// The reads that holders have been asked to answer.
     queries: BTreeMap<CallId, (Name, Leadership)>,
     subscriptions: BTreeMap<SubscriptionId, (Name, Leadership)>,
+    /// By shard and term.
+    leaderships: BTreeMap<((ShardId, u64), Leadership), AgeClock>,
     pub hotspot: Option<Hotspot>,
 }
 
@@ -78,6 +83,22 @@ impl Audit {
             }
             _ => {}
         }
+    }
+
+    /// Reads what a store tells one of its lanes.
+    pub fn read_news(&mut self, items: &[Item]) {
+        for item in items {
+            let Item::Begin(session, route, clock) = item else { continue };
+            let first = self.leaderships.entry(((session.group, route.term), session.leadership));
+            assert!(
+                first.or_insert_with(|| clock.clone()).is(clock),
+                "a leader's lanes have different age clocks"
+            );
+        }
+    }
+
+    pub fn leaderships_in(&self, terms: RangeInclusive<(ShardId, u64)>) -> u64 {
+        self.leaderships.keys().filter(|(term, _)| terms.contains(term)).count() as u64
     }
 
     /// After a restore they may be given out again, as may effects' numbers. Epochs and effects' places may not.

@@ -43,6 +43,8 @@ pub struct Knobs {
     pub max_read_delay: Millis,
     /// Each start of a process gets a monotonic clock that is up to this much too fast or too slow.
     pub max_drift_percent: u64,
+    /// The only machine whose clock may go wrong, if not all may.
+    pub only_wrong_clock: Option<usize>,
 
     pub flush_bytes: usize,
     pub chunk_bytes: usize,
@@ -114,6 +116,7 @@ impl Knobs {
             wave_bytes: one_of(rng, [TINY_WAVE, 32 * MIB, 32 * MIB]),
             trigger_bytes: one_of(rng, [TINY_TRIGGERS, limits::TRIGGER_BYTES]),
             backlog_events: None,
+            only_wrong_clock: None,
             stints_loads: rng.random_ratio(1, 3),
             lanes: one_of(rng, [1, 2]),
             executor_memory: one_of(rng, [TINY_CACHE, 256 * KIB, 256 * MIB]),
@@ -142,6 +145,13 @@ impl Knobs {
             headers_per_tick: one_of(rng, [1, 512]),
             reshapes_around_restores: false,
         }
+    }
+
+    /// Without the faults that undo or refuse writes.
+    pub fn sparing_writes(rng: &mut impl Rng) -> Self {
+        let mut knobs = Self::draw(rng);
+        knobs.faults.retain(|(kind, _)| !matches!(kind, Kind::Restore | Kind::LimitSizes | Kind::FullDisk));
+        knobs
     }
 
     /// The tightest limits and slowest links and disks together, under the most load. Few seeds draw that.
@@ -180,6 +190,11 @@ impl Knobs {
         let drawn = Self::draw(rng);
         let faults = [&drawn.faults[..], &[(Kind::ClockJump, one_of(rng, [5, 20]))]].concat();
         Self { stores: one_of(rng, [3, 5]), faults, ..drawn }
+    }
+
+    /// The same for the clock of one store alone, which must break no promise.
+    pub fn with_one_wrong_clock(rng: &mut impl Rng) -> Self {
+        Self { only_wrong_clock: Some(rng.random_range(0..3)), ..Self::with_wrong_clocks(rng) }
     }
 
     /// The defaults of real nodes, on a fast network.
