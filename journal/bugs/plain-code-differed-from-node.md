@@ -11,9 +11,11 @@
 | luxon's locale weeks and weekends | Those of ISO | `Intl.Locale` has `getWeekInfo`. As in the present standard, it has no `minimalDays`. |
 | A weekday with an hour, in German | 3 PM | ICU4X's pattern is replaced if its clock is not that of the hour alone. The comma between them is ours. |
 | 9999-12-31 | An error | It is worked out 400 years earlier. |
+| `return()` at a `yield` within a loop's pattern | An iterator left open | The parser learns only later whether the loop has `of`, so it leaves a gap for the closing and fills it then. Looking ahead for `of` cannot tell it from a variable of that name. |
+| Parameter properties, with `super()` inside `try` | A `ReferenceError` | Their assignments are moved behind it, as `tsc` does. |
 
 **Cost.** A successful match keeps its text alive until the next. Derived values and indexes that met these cases change when they are next computed. A bundle needs a new deploy.
 
-**Still open,** and not attempted: a `yield` within a loop's pattern, and parameter properties with `super()` inside `try`. Both have tests. Not looked at: zones' aliases, `year: "2-digit"` alone, and a spread that closes an iterator which threw.
+Not looked at: zones' aliases, `year: "2-digit"` alone, and a spread that closes an iterator which threw.
 
-**Tests.** `rarer_forms_give_what_they_do_in_node`, `a_commonjs_file_is_strict_only_if_it_says_so`.
+**Tests.** `rarer_forms_give_what_they_do_in_node`, `a_commonjs_file_is_strict_only_if_it_says_so`, `a_generator_that_ends_within_…`, `parameter_properties_are_set_…`.

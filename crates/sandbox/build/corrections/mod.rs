@@ -19,6 +19,7 @@ pub const ALL: &[&[(&str, &str)]] = &[
     variables::CONSTANTS,
     syntax::GRAMMAR,
     runtime::ITERATORS,
+    runtime::LOOP_HEADS,
     runtime::VALUES,
     runtime::SORTING,
     runtime::DATES,

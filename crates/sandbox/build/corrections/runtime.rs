@@ -35,6 +35,38 @@ pub const ITERATORS: &[(&str, &str)] = &[
     ),
 ];
 
+/// A generator that is ended within a loop's pattern closes the loop's iterator.
+///
+/// Only the `of` after the pattern shows that there is one. So each return leaves a gap of four bytes, which holds
+/// the place of the gap before it until it is filled.
+pub const LOOP_HEADS: &[(&str, &str)] = &[
+    ("} BlockEnv;", "bool is_in_head; uint32_t last_gap; $0"),
+    ("be->has_iterator = false;", "$0 be->is_in_head = false; be->last_gap = 0;"),
+    (
+        "label_expr = emit_goto(s, OP_goto, -1);",
+        "$0 break_entry.has_iterator = break_entry.is_async_iterator = is_async;
+        break_entry.is_in_head = !is_async;",
+    ),
+    (
+        "if (top->has_iterator || top->label_finally != -1 ||",
+        "if (top->is_in_head) {
+            emit_op(s, OP_nop);
+            emit_u32(s, top->last_gap);
+            top->last_gap = s->cur_func->byte_code.size - 4;
+        } $0",
+    ),
+    (
+        "if (token_is_pseudo_keyword(s, JS_ATOM_of)) {\n        is_for_of = true;",
+        "break_entry.has_iterator = break_entry.is_async_iterator = break_entry.is_in_head = false;
+        while (break_entry.last_gap && !dbuf_error(&fd->byte_code)) {
+            uint8_t *gap = fd->byte_code.buf + break_entry.last_gap;
+            break_entry.last_gap = get_u32(gap);
+            memcpy(gap, (uint8_t[]){OP_nip_catch, OP_rot3r, OP_undefined, OP_iterator_close}, 4);
+            if (s->token.val == TOK_IN) memset(gap, OP_nop, 4);
+        } $0",
+    ),
+];
+
 pub const VALUES: &[(&str, &str)] = &[
     // Of a negative BigInt and a negative number, the one with the greater exponent is the lesser.
     ("if (f != e) {\n            if (f < e)", "if (f != e) { if ((f < e) != a_sign)"),

@@ -7,6 +7,7 @@ mod language;
 mod nameless;
 mod namespaces;
 mod origin;
+mod parameter_properties;
 mod parts;
 mod print;
 mod renewal;

@@ -20,7 +20,7 @@ use tidewell_model::limits::SOURCE_NESTING;
 use super::namespaces::MemberUses;
 use super::origin::Origin;
 use super::print::print;
-use super::{CompileError, clock_reads, enums, language, nameless, renewal};
+use super::{CompileError, clock_reads, enums, language, nameless, parameter_properties, renewal};
 use crate::stack::SOURCE_NAME;
 
 /// A chain such as `a + b + c` or `else if` nests in the syntax tree, though not to its author's eye.
@@ -90,6 +90,7 @@ pub fn lower<'a>(
     first_error(source, &transformer.build_with_scoping(scoping, program).diagnostics)?;
     members.qualify(arena, program);
     unknowns.guard(arena, program);
+    parameter_properties::move_behind_super(program);
     print(arena, program)
 }
 

@@ -417,16 +417,33 @@ fn rarer_forms_give_what_they_do_in_node() {
 }
 
 #[test]
-fn known_issue_a_generator_that_ends_within_a_loops_pattern_leaves_its_iterator_open() {
-    let body = "let closed = false;
-        function* rows() { try { yield {} } finally { closed = true } }
-        const asking = (function* () { for (const { n = yield } of rows()); })();
-        asking.next(); asking.return(); return closed";
-    assert_eq!(Space::new().result(body), "false");
+fn a_generator_that_ends_within_a_loops_pattern_closes_its_iterator() {
+    for (head, log) in [
+        ("(const { n = yield } of rows(1))", "[1,0]"),
+        ("({ a: log[yield], n: log[yield] } of rows(1))", "[1,0]"),
+        ("(log[yield] of rows(1))", "[1,0]"),
+        ("(const [{ n = yield }] of rows(1, rows(2)))", "[2,1,0]"),
+        ("await (const { n = yield } of rows(1))", "[1,0]"),
+        ("(const { n = yield } in { a: 1 })", "[0]"),
+        ("(const row of rows(1)) for (const { n = yield, m = yield } in { row })", "[1,0]"),
+        ("(const row of yield)", "[0]"),
+        ("await (const row of yield)", "[0]"),
+    ] {
+        let kind = if head.starts_with("await") { "async" } else { "" };
+        let body = format!(
+            "const log = [];
+            function* rows(name, row = {{}}) {{ try {{ yield row }} finally {{ log.push(name) }} }}
+            const asking = ({kind} function* () {{ try {{ for {head}; }} finally {{ log.push(0) }} }})();
+            return (async () => (await asking.next(), await asking.return(), log))()"
+        );
+        assert_eq!(Space::new().result(&body), log, "{head}");
+    }
 }
 
 #[test]
-fn known_issue_parameter_properties_fail_if_super_is_called_within_try() {
-    let body = "return new (class extends Object { constructor(public n: number) { try { super() } finally {} } })(2)";
-    assert!(Space::new().error(body).message.contains("ReferenceError"));
+fn parameter_properties_are_set_after_a_super_within_try() {
+    let body = "return new (class extends Object {
+        constructor(public n: number) { try { n++; try { super(); this.m = this.n } finally {} } finally {} }
+    })(2)";
+    assert_eq!(Space::new().result(body), r#"{"n":3,"m":3}"#);
 }
