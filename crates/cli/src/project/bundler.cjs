@@ -1,7 +1,7 @@
 // Runs esbuild for bundler.rs, since only its API takes a file's text from elsewhere than the disk.
 
 const { readFileSync, realpathSync } = require("node:fs");
-const { createRequire } = require("node:module");
+const { createRequire, SourceMap } = require("node:module");
 const { resolve } = require("node:path");
 
 const [esbuild, entry, options, changes] = JSON.parse(readFileSync(0, "utf8"));
@@ -15,6 +15,25 @@ function load({ path, with: attributes }) {
   // Latin-1 keeps every byte. The sandbox's engine knows this directive, and others pass over it.
   const text = readFileSync(path, "latin1").replace(/^#!/, "//");
   return { contents: Buffer.from(`"use sloppy";${text}`, "latin1"), loader: "default" };
+}
+
+// esbuild makes a `var` of each top-level `const`, `let` and `class`, which gives `undefined` if it is read too early.
+function withDeadZones(bundle) {
+  const mapStart = bundle.lastIndexOf(",") + 1;
+  const map = JSON.parse(Buffer.from(bundle.slice(mapStart), "base64"));
+  const origins = new SourceMap(map);
+  const linesOf = (text) => text.split(/(?<=[\n\u2028\u2029]|\r(?!\n))/);
+  const files = new Map(map.sources.map((name, at) => [name, linesOf(map.sourcesContent[at] ?? "")]));
+  const lines = linesOf(bundle.slice(0, mapStart)).map((line, at) => {
+    const origin = /^var ([[{]|\S+ = )/.test(line) && origins.findEntry(at, 0);
+    if (origin.generatedLine !== at) return line;
+    const written = files.get(origin.originalSource)?.[origin.originalLine]?.slice(origin.originalColumn);
+    return /^(export\s+)?(default\s+)?(const(?!\s+enum)|let|(abstract\s+)?class)[\s[{]/.test(written)
+      ? line.replace("var", "let")
+      : line;
+  });
+  if (options.sourcesContent === false) delete map.sourcesContent;
+  return `${lines.join("")}${Buffer.from(JSON.stringify(map)).toString("base64")}\n`;
 }
 
 createRequire(realpathSync(esbuild))("esbuild")
@@ -31,9 +50,10 @@ createRequire(realpathSync(esbuild))("esbuild")
     write: false,
     plugins: [{ name: "tidewell", setup: (build) => build.onLoad({ filter: /./, namespace: "file" }, load) }],
     ...options,
+    sourcesContent: true,
   })
   .then(
-    ({ outputFiles, metafile }) => console.log(JSON.stringify({ text: outputFiles[0].text, inputs: metafile.inputs })),
+    ({ outputFiles, metafile }) => console.log(JSON.stringify({ text: withDeadZones(outputFiles[0].text), inputs: metafile.inputs })),
     (error) => {
       // esbuild has printed its own.
       if (!error.errors) console.error(error.message);

@@ -113,12 +113,23 @@ fn a_commonjs_file_is_strict_only_if_it_says_so() {
 }
 
 #[test]
-fn known_issue_a_bundled_constant_that_is_read_too_early_is_undefined() {
+fn a_bundled_constant_that_is_read_too_early_throws() {
     let shell = shell_with_esbuild();
-    shell.write("early.ts", "export const early = typeof (() => late)(); const late = [];");
+    shell.write(
+        "early.ts",
+        "const reads = [() => a, () => b, () => c, () => D, () => e, () => F];
+        export const early = reads.map((read) => { try { return typeof read() } catch (it) { return it.name } });
+        const a = []; export let b = []; const [c] = [[]]; export class D { static self = new D() }
+        var e = []; var e = []; enum F { A } enum F { B = 1 }
+        const text = `\nvar g = ${a}`; early.push(text);",
+    );
     shell.write("p.ts", format!("import {{ early }} from './early';\n{}", source("on: { go: () => early }")));
     shell.prints("deploy p.ts");
-    assert_eq!(shell.json("post p/go")["result"], "undefined");
+    let thrown = "ReferenceError";
+    assert_eq!(
+        shell.json("post p/go")["result"],
+        json!([thrown, thrown, thrown, thrown, "undefined", "undefined", "\nvar g = "])
+    );
 }
 
 #[test]
