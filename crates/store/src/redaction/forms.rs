@@ -23,6 +23,8 @@ pub(super) fn forms_of(whole: &str) -> BTreeSet<String> {
     let is_long = |form: &String| form.len() >= SHORTEST_PART;
     let mut forms = BTreeSet::new();
     for text in parts.chain([whole]).chain(basic.as_deref()).collect::<BTreeSet<_>>() {
+        // As in a dump of a request's bytes.
+        forms.extend([hex::encode(text), hex::encode_upper(text)].into_iter().filter(is_long));
         // Many servers read a header's bytes as Latin-1, and that label stands for Windows-1252 in their answers.
         let misread =
             [decode_latin1(text.as_bytes()), WINDOWS_1252.decode_without_bom_handling(text.as_bytes()).0];

@@ -124,6 +124,15 @@ mod tests {
     }
 
     #[test]
+    fn hexadecimal_digits_are_hidden() {
+        assert_eq!(
+            redact(&["Bearer klmnklmn"], "0a6b6c6d6e6b6c6d6e 6B6C6D6E6B6C6D6E"),
+            "0a[secret] [secret]"
+        );
+        assert_eq!(redact(&["klm"], "6b6c6d"), "6b6c6d");
+    }
+
+    #[test]
     fn secrets_that_overlap_each_other_or_the_mask_leave_nothing_behind() {
         assert_eq!(redact(&["abcd", "cdef", "bc", ""], "1 abcdef 2 bc"), "1 [secret] 2 [secret]");
         assert_eq!(redact(&["key", "secret", "e"], "é key"), "é [secret]");
