@@ -31,6 +31,7 @@ mod view;
 use tidewell_model::caller::FOREVER;
 use tidewell_model::near::Near;
 use tidewell_model::request::{Request, Response};
+use tidewell_model::wave::Lack;
 use tidewell_model::{ApiError, Epoch, Millis, Name, Seq};
 
 use crate::cache::span::SpanSet;
@@ -64,7 +65,7 @@ pub struct Start {
     /// The change rows up to `min_seq` cannot be read, so they may have changed anything.
     pub changes_lost: bool,
     /// The store has refused derived values or rows of indexes for want of room.
-    pub lacks_room: bool,
+    pub lack: Option<Lack>,
 }
 
 /// A space's part of its executor's stats.
@@ -124,8 +125,8 @@ impl Space {
             committer: Committer::default(),
             tally: usage::Tally::default(),
         };
-        if start.lacks_room {
-            space.graph.stop_growing(cx.now);
+        if let Some(lack) = start.lack {
+            space.graph.stop_growing(lack, cx.now);
         }
         space.start_opening(start);
         space

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_model::caller::Call;
+use tidewell_model::limits::NO_ROOM_TO_GROW;
 use tidewell_model::message::Issued;
 use tidewell_model::request::{Request, Response, Selection};
 use tidewell_model::watch::{Position, Target};
@@ -167,7 +168,9 @@ async fn read(
 ) -> Result<Answer, ApiError> {
     let read = if topics == 1 {
         let read = calls.select(space, selection, issued).await;
-        read.map_err(|error| if error.code == ErrorCode::LimitExceeded { too_large() } else { error })?
+        let is_too_large =
+            |it: &ApiError| it.code == ErrorCode::LimitExceeded && !it.message.ends_with(NO_ROOM_TO_GROW);
+        read.map_err(|error| if is_too_large(&error) { too_large() } else { error })?
     } else {
         mark!("topics share a read");
         let read =

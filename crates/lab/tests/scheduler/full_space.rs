@@ -1,9 +1,11 @@
-//! A space that is over its limit of size.
+//! A space that is over its limit of size, or on a nearly full disk.
 
-use tidewell_model::request::{LoadFault, Request};
-use tidewell_model::{EventErrorCode, Json, Message};
+use tidewell_model::event::EventId;
+use tidewell_model::index::{Ask, Key};
+use tidewell_model::request::{LoadFault, Refusal, Request, Selection};
+use tidewell_model::{ErrorCode, EventErrorCode, Json, Message};
 
-use crate::language::increment;
+use crate::language::{Op, get, id, increment, name, set};
 use crate::user::SPACE;
 use crate::world::{Setup, World};
 
@@ -51,4 +53,87 @@ fn an_event_that_waited_while_its_space_was_full_commits_once_there_is_room() {
     world.run_for(3_000);
     world.result(&waiting);
     assert_eq!(world.value("cold"), 1);
+}
+
+/// Has them all accepted before the disk fills.
+fn post_before_the_disk_fills(world: &mut World, events: impl Iterator<Item = Vec<Op>>) -> Vec<EventId> {
+    world.filter = Box::new(|message| {
+        (!matches!(message, Message::Call { request: Request::Wave(_), .. })).then_some(0)
+    });
+    let events = events.map(|ops| world.post("p", ops)).collect();
+    world.is_disk_nearly_full = true;
+    world.run_for(100);
+    world.filter = Box::new(|_| Some(0));
+    world.run_for(70_000);
+    events
+}
+
+#[test]
+fn reads_and_deletions_go_on_while_events_wait_for_a_disk() {
+    let mut world = World::new(Setup { space_bytes: 64 << 20, ..Setup::default() });
+    world.finalize();
+    world.deploy_plain(&["p"]);
+    world.deploy("q", vec![("v", vec![get("old")])]);
+    world.put("old", 5);
+    let grow = |n| [increment("n"), vec![Op::Pad(200_000), set(&format!("big/{n}"))]].concat();
+    let events = post_before_the_disk_fills(&mut world, (0..10).map(grow));
+    assert!(!world.is_done(&events[9]));
+    world.commit(SPACE, vec![(id("old"), None)]);
+    assert_eq!(world.value("@q/v"), 0);
+    world.run_until("the wait is told", |world| format!("{:?}", world.waits()).contains("room on a store"));
+
+    world.is_disk_nearly_full = false;
+    world.run_for(6_000);
+    assert_eq!((world.value("n"), world.failures().len()), (10, 0));
+}
+
+#[test]
+fn events_wait_for_derived_values_that_lack_disk() {
+    for is_finalized in [true, false] {
+        let mut world = World::new(Setup { space_bytes: 64 << 20, ..Setup::default() });
+        if is_finalized {
+            world.finalize();
+        }
+        let names = ["a", "b", "c", "d"];
+        let large = |name| vec![get(name), Op::Add(1), Op::IfEven(vec![Op::Pad(600_000)])];
+        world.deploy("p", names.map(|name| (name, large(name))).into());
+        let read = |name| [vec![get(&format!("@p/{name}")), Op::Times(0)], increment("n")].concat();
+        post_before_the_disk_fills(&mut world, names.into_iter().flat_map(|it| [increment(it), read(it)]));
+        assert_eq!(world.failures().len(), 0);
+        if is_finalized {
+            let call =
+                world.start_read(SPACE, Selection::Ids(names.map(|it| id(&format!("@p/{it}"))).into()));
+            let read = world.answer(call);
+            assert!(
+                matches!(&read, Err(Refusal::Error(it)) if it.code == ErrorCode::Overloaded),
+                "{read:.200?}"
+            );
+        }
+
+        world.is_disk_nearly_full = false;
+        world.settle();
+        assert_eq!((world.value("n"), world.failures().len()), (4, 0));
+    }
+}
+
+#[test]
+fn deleting_documents_frees_their_rows_in_an_index_that_has_filled_the_space() {
+    let executor =
+        tidewell_executor::Config { derived_bytes: 200_000, ..tidewell_executor::Config::new(0, 0) };
+    let mut world = World::new(Setup { executor, space_bytes: 5 << 20, ..Setup::default() });
+    let doc = |n| format!("docs/{n:0500}");
+    world.put_all((0..9_000).map(|n| (doc(n), Json::of(&100))));
+    world.deploy_indexed(
+        "p",
+        &[("by", "docs/")],
+        vec![("all", vec![Op::Index(name("by"), Key::default(), Ask::Totals)])],
+    );
+    world.run_for(10_000);
+    assert!(world.try_read(SPACE, Selection::Ids(vec![id("@p/all")])).is_err());
+
+    // Those that stay come first, and the build has passed them.
+    world.commit(SPACE, (600..8_400).map(|n| (id(&doc(n)), None)).collect());
+    world.run_for(30_000);
+    assert_eq!(world.value("@p/all"), 1_200 * 101);
+    world.run("p", increment("n"));
 }

@@ -102,6 +102,7 @@ pub struct World {
     pub generation: u64,
     term: u64,
     pub rollbacks: Vec<Name>,
+    pub is_disk_nearly_full: bool,
     shard: Shard,
     courier: Courier,
     executors: Executors,
@@ -178,6 +179,7 @@ impl World {
         let mut world = Self {
             rng: ChaCha8Rng::seed_from_u64(setup.seed),
             shard: open_shard(&setup, &tables, 1, 0),
+            is_disk_nearly_full: false,
             courier: courier(&setup),
             setup,
             now: 0,
@@ -222,6 +224,10 @@ impl World {
 
     pub fn restart_executor(&mut self, index: usize) {
         self.nodes[index] = self.boot(self.nodes[index].id);
+    }
+
+    pub fn finalize(&mut self) {
+        self.with_shard(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
     }
 
     pub fn change_leader(&mut self) {
@@ -300,6 +306,9 @@ impl World {
                 .tick(self.now)
                 .into_iter()
                 .for_each(|node| self.send(STORE, node, Message::Probe, 0));
+            if self.is_disk_nearly_full {
+                self.shard.on_nearly_full_disk(self.now);
+            }
             self.with_shard(Shard::tick);
             self.courier.tick(self.now);
         }

@@ -93,6 +93,8 @@ pub const OUTBOX_ROWS: u64 = 1_000_000;
 
 /// Why a space that is over `--space-size` takes nothing more.
 pub const SPACE_IS_FULL: &str = "the space is full: it stores more than the limit";
+/// Follows the name of a derived value or index.
+pub const NO_ROOM_TO_GROW: &str = "has no room to grow: the space is full, or a store's disk nearly is";
 
 /// The rows that one request or wave may write. They commit together, so they share a log entry.
 pub const EDIT_BYTES: usize = 80 * MIB;

@@ -331,7 +331,7 @@ pub enum Verdict {
     Full,
     /// Beside its runs' triggers, there is room only for those of this many of its derived updates.
     TooManyValues { fitting: u32 },
-    /// The space, or a disk, has no room for what its derived updates from this one on would add.
+    /// The space, or at version 4 a disk, has no room for what its derived updates from this one on would add.
     ValueTooLarge { at: u32 },
     /// Its derived values, marks and logs make it too much for one commit. The executor must send fewer.
     TooMuchDerived,
@@ -339,4 +339,14 @@ pub enum Verdict {
     FollowedFirst,
     /// A run has failed because the space was full, and it no longer is. The run must be made again.
     HasRoom,
+    /// A disk is nearly full, so runs that add to the space must wait, or else derived values. From version 5 on.
+    LacksDisk { for_derived: bool },
+}
+
+/// What keeps a space from growing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lack {
+    /// It passes by the operator's doing, so nothing fails for it.
+    Disk,
+    Size,
 }

@@ -133,7 +133,11 @@ impl Committer {
 
 impl Space {
     pub(in crate::space) fn finish_handler(&mut self, cx: &mut Context, id: JobId, mut output: RunOutput) {
-        let lacked_room = self.fail_if_full(id, &mut output);
+        let lack = output.outcome.as_ref().err().and_then(|error| self.graph.lack_behind(error));
+        let lacked_room = self.fail_if_full(id, &mut output) || lack.is_some();
+        if self.rests_for_disk(cx.now, id, &output, lack) {
+            return self.scheduler.count_withdrawn(1);
+        }
         if output.outcome.is_ok() && (self.yields_to_starved(id) || !self.check_quota(cx, id, &mut output)) {
             self.scheduler.count_withdrawn(1);
             return;

@@ -9,6 +9,7 @@ mod causes;
 pub mod footprint;
 pub mod gate;
 pub mod journal;
+mod no_disk;
 mod oversize;
 mod quota;
 mod slow_reads;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tidewell_model::feed::Change;
 use tidewell_model::request::Request;
-use tidewell_model::wave::{ALL_STALE, Verdict, Wave, WaveFate, Write};
+use tidewell_model::wave::{ALL_STALE, Lack, Verdict, Wave, WaveFate, Write};
 use tidewell_model::{Millis, mark};
 
 use super::footprint::Footprint;
@@ -53,6 +53,8 @@ pub struct Waves {
     /// The store takes no writes until it hears that the followed values are current. But the commit that it waits to
     /// let in may be refused, so a wave asks again at this time.
     pub must_catch_up: Option<Millis>,
+    /// Until then, no wave has runs that add to the space.
+    pub lacks_disk_until: Millis,
 }
 
 impl Waves {
@@ -272,6 +274,7 @@ impl Space {
             Verdict::Conflict
             | Verdict::Full
             | Verdict::HasRoom
+            | Verdict::LacksDisk { for_derived: false }
             | Verdict::TooLarge
             | Verdict::TooMuchDerived
             | Verdict::FollowedFirst
@@ -295,9 +298,16 @@ impl Space {
                     self.committer.quota.refuses_all = !flight.wave.has_runs_that_add();
                     self.keep_first_runs(cx, 0);
                 }
+                match fate.verdict {
+                    Verdict::HasRoom => self.graph.grow_again(),
+                    Verdict::LacksDisk { .. } => self.wait_for_disk(cx),
+                    _ => {}
+                }
             }
-            Verdict::ValueTooLarge { .. } => {
-                let start = Start { min_seq: fate.seq, lacks_room: true, ..Start::default() };
+            Verdict::ValueTooLarge { .. } | Verdict::LacksDisk { for_derived: true } => {
+                let lack =
+                    if matches!(fate.verdict, Verdict::LacksDisk { .. }) { Lack::Disk } else { Lack::Size };
+                let start = Start { min_seq: fate.seq, lack: Some(lack), ..Start::default() };
                 self.ending = Some(Ending::Reopen(start));
             }
             Verdict::Committed | Verdict::Invalid => {

@@ -77,7 +77,7 @@ pub struct Graph {
     stuck: BTreeSet<CellIx>,
     stuck_retries: u32,
     retry_at: Option<Millis>,
-    lacks_room_until: Millis,
+    stop: Option<no_room::Stop>,
     followers: followers::Followers,
     newborn: witness::Witness,
 }

@@ -1,10 +1,12 @@
 //! Derived values and indexes in a space that has no room for more of them.
 //!
 //! The store refuses the wave that would add too much. An index's rows cannot be taken back, so the space is opened afresh.
-//! From then on whatever would grow is stuck, as on a failed load: it stays marked stale, and its readers fail. So nothing
-//! wrong is stored or told to triggers. Once there is room the store ends the lease, and the next holder catches up.
+//! From then on whatever would grow is stuck, as on a failed load: it stays marked stale, and its readers fail, or wait
+//! for a disk. So nothing wrong is stored or told to triggers. Once there is room the store ends the lease, and the next
+//! holder catches up.
 
-use tidewell_model::wave::{DerivedValue, growth_of_value, value_bytes};
+use tidewell_model::limits::NO_ROOM_TO_GROW;
+use tidewell_model::wave::{DerivedValue, Lack, growth_of_value, value_bytes};
 use tidewell_model::{EventError, EventErrorCode, Millis};
 
 use crate::cache::{Edge, JobId};
@@ -15,13 +17,32 @@ use crate::space::{Graph, Space};
 /// After this the store is asked again, which also has it count the space.
 const ASK_AGAIN_AFTER: Millis = 60_000;
 
+pub(super) struct Stop {
+    lack: Lack,
+    until: Millis,
+}
+
 impl Graph {
-    pub fn stop_growing(&mut self, now: Millis) {
-        self.lacks_room_until = now + ASK_AGAIN_AFTER;
+    pub fn stop_growing(&mut self, lack: Lack, now: Millis) {
+        self.stop = Some(Stop { lack, until: now + ASK_AGAIN_AFTER });
+    }
+
+    pub fn grow_again(&mut self) {
+        self.stop = None;
     }
 
     pub fn lacks_room(&self, now: Millis) -> bool {
-        now < self.lacks_room_until
+        self.lack(now).is_some()
+    }
+
+    pub fn lack(&self, now: Millis) -> Option<Lack> {
+        self.stop.as_ref().filter(|stop| now < stop.until).map(|stop| stop.lack)
+    }
+
+    /// What is lacking, if a reader has this error from a value that could not grow.
+    pub fn lack_behind(&self, error: &EventError) -> Option<Lack> {
+        let is_ours = error.code == EventErrorCode::LimitExceeded && error.message.ends_with(NO_ROOM_TO_GROW);
+        self.stop.as_ref().filter(|_| is_ours).map(|stop| stop.lack)
     }
 }
 
@@ -45,9 +66,7 @@ impl Space {
         let Task::Derive(ix) = self.scheduler[id].task else { unreachable!("no other job stores a value") };
         let (program, name) = self.view.names_of(ix);
         let kind = if self.view.cache[ix].is_index() { "index" } else { "derived value" };
-        let message = format!(
-            "the {kind} {name:?} of {program:?} has no room to grow: the space is full, or a store's disk nearly is"
-        );
+        let message = format!("the {kind} {name:?} of {program:?} {NO_ROOM_TO_GROW}");
         self.fail_job(cx, id, &EventError::new(EventErrorCode::LimitExceeded, message));
     }
 }

@@ -25,7 +25,7 @@ use tidewell_model::request::{Docs, QueryCall, Refusal, Selection};
 use tidewell_model::run::{Blocked, Host};
 use tidewell_model::subscription::QueryResult;
 use tidewell_model::watch::Target;
-use tidewell_model::wave::{DerivedValue, IdRange};
+use tidewell_model::wave::{DerivedValue, IdRange, Lack};
 use tidewell_model::{
     ApiError, DocId, ErrorCode, EventError, EventErrorCode, HashSet, Millis, NodeId, Seq, limits, mark,
 };
@@ -139,6 +139,7 @@ impl Space {
             }
             Err(error)
                 if !is_call
+                    || self.graph.lack_behind(&error) == Some(Lack::Disk)
                     || matches!(error.code, EventErrorCode::LoadFailed | EventErrorCode::NoHandler) =>
             {
                 self.fail_query(cx, id, &error);
@@ -321,6 +322,7 @@ impl Space {
         let code = match error.code {
             EventErrorCode::LoadFailed => ErrorCode::LoadFailed,
             EventErrorCode::NoHandler => ErrorCode::NotFound,
+            _ if self.graph.lack_behind(error) == Some(Lack::Disk) => ErrorCode::Overloaded,
             _ => ErrorCode::LimitExceeded,
         };
         let (query, _) = self.take_query(id);

@@ -162,7 +162,7 @@ impl Space {
     }
 
     /// It keeps its place among the readers.
-    fn set_aside(&mut self, id: JobId) {
+    pub(in crate::space) fn set_aside(&mut self, id: JobId) {
         let place = self.scheduler[id].holding.place.take();
         self.let_go_of_reads(id);
         self.lift_shield(id);

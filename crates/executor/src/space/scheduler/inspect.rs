@@ -31,6 +31,9 @@ impl Scheduler {
 impl Space {
     pub fn waits(&self) -> Waits {
         let programs = self.scheduler.jobs.values().filter_map(|job| match &job.task {
+            Task::Handle(event) if matches!(job.wait, Wait::Rest(_)) && job.lacks_disk => {
+                Some((event.program.clone(), "room on a store's disk".into()))
+            }
             Task::Handle(event) => {
                 Some((event.program.clone(), self.scheduler.describe_wait(&self.view, job)?))
             }

@@ -201,6 +201,10 @@ pub struct Job {
     /// Loads that it makes at most once: its own stored value, and a fresh count of the outbox.
     pub tried_old_value: bool,
     pub counted_outbox: bool,
+    /// Its last run was put off, since a disk is nearly full.
+    pub lacks_disk: bool,
+    /// An index that may not grow has found no deletion up to this document.
+    pub kept_through: Option<DocId>,
 }
 
 impl Job {
@@ -275,6 +279,8 @@ impl Scheduler {
             has_large_value: false,
             tried_old_value: false,
             counted_outbox: false,
+            lacks_disk: false,
+            kept_through: None,
         };
         self.jobs.insert(id, Box::new(job));
         self.line_up(id, first);

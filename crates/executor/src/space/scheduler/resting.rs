@@ -60,7 +60,7 @@ impl Scheduler {
         until > now
     }
 
-    pub(super) fn rest(&mut self, id: JobId, until: Millis) {
+    pub(in crate::space) fn rest(&mut self, id: JobId, until: Millis) {
         let before = std::mem::replace(&mut self[id].wait, Wait::Rest(until));
         self.resting.forget(id, &before);
         self.resting.0.insert((until, id));

@@ -240,7 +240,7 @@ impl Space {
                 self.ending = Some(Ending::Reopen(Start {
                     min_seq,
                     changes_lost: true,
-                    lacks_room: self.graph.lacks_room(cx.now),
+                    lack: self.graph.lack(cx.now),
                 }));
             }
             // Without its other records the space can only wait for a copy that can read them.

@@ -6,6 +6,7 @@
 mod size;
 mod waves;
 
+use tidewell_model::wave::Lack;
 use tidewell_model::{ErrorCode, limits};
 
 pub use self::size::{Count, CountFor};
@@ -34,12 +35,6 @@ pub enum Growth {
     Derived(i64),
     /// A deletion that has several events for one document, each with a copy.
     Copies,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Lack {
-    Disk,
-    Size,
 }
 
 /// What a space has added since it ran short of room. Only its leader remembers it.

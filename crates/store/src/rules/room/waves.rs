@@ -18,7 +18,7 @@ impl Edit<'_> {
     pub(in crate::rules) fn room_for_wave(&mut self, wave: &Wave, fired: usize) -> Result<Option<Verdict>> {
         self.needing_no_room();
         if wave.handled.iter().any(|run| run.lacked_room) && !self.is_full()? {
-            return Ok(Some(Verdict::HasRoom));
+            return if self.setting.lacks_disk { self.make_runs_wait() } else { Ok(Some(Verdict::HasRoom)) };
         }
         let outruns_its_count = self.outruns_its_count()?;
         if !outruns_its_count && !self.is_short_of_room()? {
@@ -31,19 +31,30 @@ impl Edit<'_> {
             by_runs = self.growth_of_runs(wave)? + fired as i64;
             match self.lack(Growth::Runs(by_runs))? {
                 Some(Lack::Size) => return Ok(Some(Verdict::Full)),
-                Some(lack) => return Err(self.refusal(lack, Growth::Runs(by_runs))),
+                Some(Lack::Disk) => return self.make_runs_wait(),
                 None => {}
             }
         }
-        if !self.has_room_for(Growth::Derived(derived))? {
+        if let Some(lack) = self.lack(Growth::Derived(derived))? {
             mark!("derived values or indexes find no room");
             self.overdraft.has_stopped_derived = true;
-            return Ok(Some(Verdict::ValueTooLarge { at: 0 }));
+            return Ok(Some(match lack {
+                Lack::Disk if self.setting.version >= FIFTH => Verdict::LacksDisk { for_derived: true },
+                _ => Verdict::ValueTooLarge { at: 0 },
+            }));
         }
         if outruns_its_count && by_runs + derived > NOTABLE_BYTES {
             return Err(Problem::refused(ErrorCode::Overloaded, "the space's size is being counted"));
         }
         Ok(None)
+    }
+
+    /// At version 4 the whole wave waits, and the reads behind it.
+    fn make_runs_wait(&self) -> Result<Option<Verdict>> {
+        match self.setting.version >= FIFTH {
+            true => Ok(Some(Verdict::LacksDisk { for_derived: false })),
+            false => Err(self.refusal(Lack::Disk, Growth::New)),
+        }
     }
 
     /// What cannot be read counts as large, so that it can be replaced.

@@ -60,6 +60,8 @@ struct Goal {
     range: Option<Arc<IdRange>>,
     batch: usize,
     is_demanded: bool,
+    /// The documents up to this one are passed over.
+    after: Option<DocId>,
 }
 
 impl Graph {
@@ -198,7 +200,8 @@ impl Space {
         let (_, name) = self.view.names_of(index);
         let code = self.program_of_index(index).map(|program| maker_of(program, &name)).unwrap_or_default();
         let (batch, is_demanded) = (self.view.node(index).batch.into(), self.scheduler[id].demanded);
-        let (rows, goal) = (Rows::of(&self.view.cache[index].id), Goal { range, batch, is_demanded });
+        let (rows, goal) =
+            (Rows::of(&self.view.cache[index].id), Goal { range, batch, is_demanded, after: None });
         let was_scanning = self.scheduler[id].is_scanning;
         let scanned = self.read_for(cx, id, |host| {
             let scanned = scanned_through(host, &rows, &code);
@@ -207,23 +210,20 @@ impl Space {
         });
         self.scheduler[id].is_scanning = self.follow_state(index, code, scanned.ok()?);
         let may_not_grow = self.graph.lacks_room(cx.now) && goal.range.is_some();
-        if self.scheduler[id].is_scanning {
-            if may_not_grow {
-                self.fail_for_room(cx, id)
-            } else {
-                self.step_build(cx, runner, id, index)
+        let batch = if !self.scheduler[id].is_scanning {
+            let batch = self.read_for(cx, id, |host| pick_batch(host, &rows, &goal)).ok()?;
+            if self.deserves_retry(cx, id, index, &batch.docs).ok()? {
+                self.retry_index(id, index);
+                return None;
             }
+            Some(batch).filter(|batch| !may_not_grow || batch.docs.iter().all(|(_, value)| value.is_none()))
+        } else if may_not_grow {
+            None
+        } else {
+            self.step_build(cx, runner, id, index);
             return None;
-        }
-        let batch = self.read_for(cx, id, |host| pick_batch(host, &rows, &goal)).ok()?;
-        if self.deserves_retry(cx, id, index, &batch.docs).ok()? {
-            self.retry_index(id, index);
-            return None;
-        }
-        if may_not_grow && batch.docs.iter().any(|(_, value)| value.is_some()) {
-            self.fail_for_room(cx, id);
-            return None;
-        }
+        };
+        let batch = batch.or_else(|| self.next_deletions(cx, id, index, goal))?;
         if !batch.docs.is_empty() && self.graph.rows.bytes >= cx.config.derived_bytes {
             self.spoil(id);
             self.stall(id, index);
@@ -231,6 +231,35 @@ impl Space {
         }
         self.scheduler[id].attempt.indexing().batch = Some(batch.clone());
         Some(batch)
+    }
+
+    /// An index that may not grow still drops the rows of deleted documents, which may be what makes room for the rest.
+    /// Its job fails once none is left.
+    fn next_deletions(
+        &mut self,
+        cx: &mut Context,
+        id: JobId,
+        index: CellIx,
+        goal: Goal,
+    ) -> Option<IndexBatch> {
+        let rows = Rows::of(&self.view.cache[index].id);
+        let goal = Goal { after: self.scheduler[id].kept_through.clone(), is_demanded: false, ..goal };
+        let mut batch = self.read_for(cx, id, |host| pick_batch(host, &rows, &goal)).ok()?;
+        let last = batch.docs.last().map(|(id, _)| id.clone());
+        batch.docs.retain(|(_, value)| value.is_none());
+        if !batch.docs.is_empty() {
+            // A build must begin from these rows.
+            self.graph.builds.abandon(index);
+            return Some(IndexBatch { is_last: false, is_racing: false, ..batch });
+        }
+        if batch.is_last {
+            self.fail_for_room(cx, id);
+        } else {
+            self.scheduler[id].kept_through = last;
+            self.start_afresh(id, false);
+            self.scheduler.line_up_as_long(id);
+        }
+        None
     }
 
     /// `None` for an index that is gone.
@@ -404,7 +433,8 @@ fn scanned_through(host: &mut RunHost<'_>, rows: &Rows, code: &str) -> Result<Op
 
 /// A new `t` row disturbs no one, so this is true only at this instant, or for as long as the batch is racing.
 fn first_to_do(host: &mut RunHost<'_>, rows: &Rows, goal: &Goal) -> Result<Vec<(DocId, Json)>, Blocked> {
-    host.list_rows(rows.range(Section::Todo, ""), goal.batch + 1, false)
+    let above = goal.after.as_ref().map(|id| rows.row(Section::Todo, id).as_str().into());
+    host.list_rows(IdRange { above, ..rows.range(Section::Todo, "") }, goal.batch + 1, false)
 }
 
 fn pick_batch(host: &mut RunHost<'_>, rows: &Rows, goal: &Goal) -> Result<IndexBatch, Blocked> {
