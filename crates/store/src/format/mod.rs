@@ -24,7 +24,7 @@ pub mod usage;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewell_model::version::{Version, Versions};
+use tidewell_model::version::{FIFTH, Version, Versions};
 
 pub use aging::{Aging, period_around, period_of_keys, tables_of};
 pub use header::{
@@ -39,7 +39,7 @@ pub use reader::{Reader, Span};
 
 use crate::problem::{Problem, Result};
 
-/// The first byte of every row that is written.
+/// The first byte of headers and events. Later versions only add variants to its layouts.
 const VERSION: Version = 4;
 /// The latest format that this build can read.
 pub const NEWEST_FORMAT: Version = Versions::OF_THIS_RELEASE.newest + cfg!(feature = "next") as Version;
@@ -69,7 +69,12 @@ pub fn encode<T: Serialize>(row: &T) -> Bytes {
 }
 
 pub fn encode_into<T: Serialize>(bytes: &mut Vec<u8>, row: &T) {
-    postcard::to_io(&(VERSION, row), bytes).expect("rows encode");
+    encode_at(VERSION, bytes, row);
+}
+
+/// Begins the row with its cluster's version, by which a cluster that has an earlier one refuses its backup.
+pub fn encode_at<T: Serialize>(version: Version, bytes: &mut Vec<u8>, row: &T) {
+    postcard::to_io(&(version.min(FIFTH), row), bytes).expect("rows encode");
 }
 
 pub fn encoded_size<T: Serialize>(value: &T) -> usize {
@@ -98,7 +103,7 @@ fn try_decode<T: Row>(bytes: &[u8]) -> Option<T> {
     match bytes.split_first()? {
         #[cfg(feature = "next")]
         (&NEWEST_FORMAT, row) => next::decode(row),
-        (&VERSION, row) => whole(row),
+        (&(VERSION | FIFTH), row) => whole(row),
         (3, row) => T::from_format_3(row),
         (2, row) => T::from_format_2(row),
         (1, row) => T::from_format_1(row),
@@ -109,7 +114,7 @@ fn try_decode<T: Row>(bytes: &[u8]) -> Option<T> {
 /// Decodes the first fields of a row, which must be the same in every format.
 pub fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
     let (version, row) = bytes.split_first()?;
-    (1..=VERSION).contains(version).then(|| postcard::take_from_bytes(row).ok())?
+    (1..=FIFTH).contains(version).then(|| postcard::take_from_bytes(row).ok())?
 }
 
 fn whole<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {

@@ -170,7 +170,7 @@ impl Edit<'_> {
         {
             self.return_to_sender(event)?;
         }
-        self.writes.push(table, |text| text.extend_from_slice(key), None::<&()>);
+        self.writes.push(table, |text| text.extend_from_slice(key), None::<(_, &())>);
         Ok(())
     }
 

@@ -311,6 +311,7 @@ impl<'a> Edit<'a> {
                 &row,
             );
         }
+        let row = row.map(|row| (self.setting.version, row));
         self.writes.push(family.table, |text| self.stored.prefix.write_key(family.tag, key, text), row);
     }
 }

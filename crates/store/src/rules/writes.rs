@@ -3,8 +3,9 @@
 use serde::Serialize;
 use tidewell_model::HashMap;
 use tidewell_model::storage::{Table, Txn};
+use tidewell_model::version::Version;
 
-use crate::format::encode_into;
+use crate::format::encode_at;
 
 /// Enough for most edits.
 const FIRST_BYTES: usize = 2048;
@@ -55,17 +56,22 @@ impl Writes {
     }
 
     /// `None` deletes.
-    pub fn push(&mut self, table: Table, write_key: impl FnOnce(&mut Vec<u8>), row: Option<&impl Serialize>) {
+    pub fn push(
+        &mut self,
+        table: Table,
+        write_key: impl FnOnce(&mut Vec<u8>),
+        row: Option<(Version, &impl Serialize)>,
+    ) {
         let start = self.text.len();
         write_key(&mut self.text);
         let key_end = self.text.len();
-        row.inspect(|row| encode_into(&mut self.text, row));
+        row.inspect(|(version, row)| encode_at(*version, &mut self.text, row));
         self.rows.push(Write { table, start, key_end, end: self.text.len(), is_new: false });
     }
 
     /// Puts a row that is encoded already. An empty one deletes.
     pub fn push_encoded(&mut self, table: Table, key: [&[u8]; 2], row: &[u8]) {
-        self.push(table, |text| key.iter().for_each(|part| text.extend_from_slice(part)), None::<&()>);
+        self.push(table, |text| key.iter().for_each(|part| text.extend_from_slice(part)), None::<(_, &())>);
         self.text.extend_from_slice(row);
         self.rows.last_mut().expect("it was just added").end = self.text.len();
     }
@@ -128,7 +134,7 @@ mod tests {
                 writes.last(table, key.clone()),
                 expected.get(&(table, key.clone())).map(Option::as_deref)
             );
-            writes.push(table, |text| text.extend(&key), row.as_ref());
+            writes.push(table, |text| text.extend(&key), row.as_ref().map(|row| (4, row)));
             expected.insert((table, key), row.as_ref().map(encode));
         }
         let mut tables = MemoryTables::default();

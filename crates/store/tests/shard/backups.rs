@@ -219,6 +219,24 @@ fn a_key_of_format_1_begins_its_retention_anew_in_an_older_cluster() {
 }
 
 #[test]
+fn a_backup_from_after_finalizing_goes_only_into_a_finalized_cluster() {
+    let [old, new] = &mut [Mode::Warm; 2].map(World::new);
+    let finalize = |world: &mut World| {
+        world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH))
+    };
+    finalize(old);
+    old.put("a", "doc", "1");
+    for step in [RestoreStep::Check(rows_of(old)), RestoreStep::Write(rows_of(old))] {
+        let refusal = format!("{:?}", new.call("a", Request::Restore(7, step)));
+        assert!(refusal.contains("was saved at version 5, and this cluster has 4"), "{refusal}");
+    }
+    finalize(new);
+    steps_for(rows_of(old)).into_iter().for_each(|step| _ = new.ok("a", Request::Restore(7, step)));
+    let doc = rows_of(old).into_iter().find(|row| row.key.ends_with(b"doc")).unwrap();
+    assert!(rows_of(new).iter().any(|row| (&row.key, &row.value) == (&doc.key, &doc.value)));
+}
+
+#[test]
 fn an_injected_fault_is_not_restored() {
     let [old, new] = &mut [Mode::Warm; 2].map(World::new);
     old.put("a", "doc", "1");
