@@ -3,7 +3,9 @@
 // A watch gets a new id each time that it is sent, so nothing from an earlier attempt can reach it,
 // and each attempt starts with the whole state. A state older than the last one shown is shown only if
 // the next connection has it too, since the space has then been rolled back.
+
 import { strToU8 } from "fflate";
+import { verdictOf } from "./answers.js";
 import { CHANNEL_ID, type Channel, connect, type Hearer, type Network } from "./channel.js";
 import type { Untyped } from "./context.js";
 import { TidewellError } from "./errors.js";
@@ -235,8 +237,9 @@ export class Live {
     if (!message) return;
     const watch = link.sent.get(message.id);
     if (message.status === 200) link.isAdmitted = true;
-    else if (message.status === 401) this.#refused(link, refusal(401, message.body.error));
-    else if (message.id === CHANNEL_ID) {
+    else if (message.status === 401 && verdictOf(message) === "refused") {
+      this.#refused(link, refusal(401, message.body.error));
+    } else if (message.id === CHANNEL_ID) {
       this.tokens.discardIfDoubted(link.token ?? "", message.body.error?.message);
       this.#drop(link, refusal(message.status, message.body.error));
     } else if (!watch) return;

@@ -1,7 +1,7 @@
 // Calls that edit watched values at once, from the call until its outcome is known. They run in order.
 //
 // A call that has ended without an outcome may still arrive, so it keeps its turn. The client pursues it while
-// a watch shows its edit or another call waits, and else lets it rest until the next call.
+// it has a watch or another call waits, and else lets it rest.
 import { Edit } from "./edit.js";
 import { EventFailedError, PendingError, RequestError, UnavailableError } from "./errors.js";
 import { call, type Done, type EventRequest, follow, WAIT_SLICE_MS } from "./events.js";
@@ -21,6 +21,7 @@ const FIRST_SLICE_MS = 150;
 const SLICE_GROWTH = 1.2;
 /** A pursuit looks this often whether anything is still watched. */
 const ROUND_MS = 10_000;
+const BLOCKED_ROUND_MS = 3000;
 const MOST_COMMITTED_KEYS = 10_000;
 
 interface Open {
@@ -36,6 +37,8 @@ interface Open {
   /** It must not be sent again. */
   isWithdrawn?: boolean;
   isAccepted?: boolean;
+  /** A proxy has refused its last attempt. */
+  isBlocked?: boolean;
   eventId?: string;
   stopPursuit?: (() => void) | undefined;
 }
@@ -59,6 +62,8 @@ export class Optimism {
   /** A watch's first state has every commit that is known by now, so it needs only the open edits. */
   welcome(watch: Watch): void {
     for (const { edit } of [...this.#open.values()]) if (edit) watch.addEdit(edit);
+    // By then the watch has started.
+    void Promise.resolve().then(() => this.#tend());
   }
 
   call(
@@ -150,6 +155,7 @@ export class Optimism {
 
   /** Only a node's last word ends a call, or the application's, if it `givesUp` one that is not accepted. */
   #judge(open: Open, error: unknown, givesUp = false): void {
+    open.isBlocked = isProxysRefusal(error);
     if (error instanceof PendingError) [open.isAccepted, open.eventId] = [true, error.eventId];
     if (error instanceof EventFailedError) this.#end(open);
     else if (isRefusal(error) || (givesUp && !open.isAccepted)) {
@@ -159,12 +165,20 @@ export class Optimism {
     }
   }
 
-  #isWanted({ edit }: Open): boolean {
-    return this.#open.size > this.#left.size || (!this.live.isEmpty && (!!edit || this.#showsAny()));
+  #isWanted({ isWithdrawn }: Open): boolean {
+    return this.#holdsOthersUp() || (!this.live.isEmpty && (!isWithdrawn || this.#awaitsAny()));
   }
 
-  #showsAny(): boolean {
-    for (const { edit } of this.#left) if (edit) return true;
+  #holdsOthersUp(): boolean {
+    return this.#open.size > this.#left.size;
+  }
+
+  #reachesNode(terms: Terms): Promise<boolean> {
+    return this.transport.request({ path: "read", body: '{"ids":[]}' }, terms).then(() => true, isRefusal);
+  }
+
+  #awaitsAny(): boolean {
+    for (const { isWithdrawn } of this.#left) if (!isWithdrawn) return true;
     return false;
   }
 
@@ -192,13 +206,16 @@ export class Optimism {
     };
     for (let failures = 0; !pause.isStopped; failures++) {
       await sleep(backoffMs(failures), pause);
-      const terms = this.transport.terms({ timeoutMs: ROUND_MS, signal: aborter.signal }, open.caller);
+      const timeoutMs = open.isBlocked ? BLOCKED_ROUND_MS : ROUND_MS;
+      const terms = () => this.transport.terms({ timeoutMs, signal: aborter.signal }, open.caller);
+      const othersPass = open.isBlocked && this.#holdsOthersUp() && (await this.#reachesNode(terms()));
       try {
         pause.throwIfStopped();
-        if (open.isWithdrawn) await this.#bar(open, terms);
-        else this.onUnheardCommit((await this.#settle(open, { ...terms, isUnheard: true })).commitSeq);
+        if (open.isWithdrawn) await this.#bar(open, terms());
+        else this.onUnheardCommit((await this.#settle(open, { ...terms(), isUnheard: true })).commitSeq);
       } catch (error) {
-        if (!pause.isStopped) this.#judge(open, error);
+        // A proxy that refuses only this call would otherwise stop all later ones for good.
+        if (!pause.isStopped) this.#judge(open, error, othersPass && isProxysRefusal(error));
       }
       if (this.#left.has(open)) this.#tend([open]);
     }
@@ -237,6 +254,12 @@ export class Optimism {
     open.turn.onEnd();
     this.#hide(open, commitSeq);
   }
+}
+
+function isProxysRefusal(error: unknown): boolean {
+  const cause = error instanceof UnavailableError && error.cause;
+  if (!(cause instanceof RequestError) || finalRefusals.has(cause)) return false;
+  return cause.status < 500 && cause.status !== 408 && cause.status !== 429;
 }
 
 /** Whether asking again would tell no more. */

@@ -58,8 +58,8 @@ const MOST_OPEN_KEYS = 100_000;
 
 export class Transport {
   readonly #retries = new RetryBudget();
-  /** The keys of calls that ended with their outcome unknown, each with its caller. */
-  readonly #openKeys = new Recent<Caller>(MOST_OPEN_KEYS);
+  /** The keys of calls that ended with their outcome unknown to the application, even if they were never sent. */
+  readonly #openKeys = new Recent<Trail>(MOST_OPEN_KEYS);
   #underWay = 0;
 
   constructor(
@@ -76,13 +76,13 @@ export class Transport {
     return {
       deadline: now() + timeoutMs,
       signal,
-      caller: caller ?? this.#openKeys.get(key) ?? new Caller(this.tokens),
+      caller: caller ?? this.#openKeys.get(key)?.caller ?? new Caller(this.tokens),
     };
   }
 
   /** Whether an earlier call under this key may have taken effect, or may yet. */
   isOpen(key: string): boolean {
-    return this.#openKeys.has(key);
+    return this.#openKeys.get(key)?.unanswered ?? false;
   }
 
   /** The body of the final answer. */
@@ -94,6 +94,7 @@ export class Transport {
     const abort = () => outer.stop(reasonOf(signal));
     signal?.addEventListener("abort", abort);
     this.#underWay++;
+    let mayBeRepeated = false;
     try {
       if (this.#underWay > MOST_UNDER_WAY) {
         const message = `this client has ${MOST_UNDER_WAY} requests under way; await some before making more`;
@@ -106,7 +107,8 @@ export class Transport {
       const { key } = request;
       caller.fix();
       // Another call may have left the key open before this one began, or since.
-      trail.unanswered ||= key !== undefined && this.#openKeys.has(key);
+      trail.unanswered ||= key !== undefined && this.isOpen(key);
+      mayBeRepeated = !(error instanceof RequestError) && (isTimeout(error) || this.#openKeys.has(key ?? ""));
       if (signal?.aborted && !trail.unanswered) throw error;
       if (isTimeout(error)) throw new UnavailableError(key, trail.failure ?? error);
       if (error instanceof RequestError && SETTLED_BY_KEY.includes(error.code)) trail.unanswered = false;
@@ -115,7 +117,8 @@ export class Transport {
     } finally {
       const { key } = request;
       request.onNewKey = undefined;
-      if (key !== undefined && trail.unanswered) this.#openKeys.set(key, caller);
+      const { unanswered } = trail;
+      if (key !== undefined && (unanswered || mayBeRepeated)) this.#openKeys.set(key, { caller, unanswered });
       else if (key !== undefined) this.#openKeys.delete(key);
       this.#underWay--;
       signal?.removeEventListener("abort", abort);

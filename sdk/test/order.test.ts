@@ -134,3 +134,40 @@ test("calls that are late or queued stay out of the next tenant", async (t) => {
   await note("c");
   assert.deepEqual(await notes(), ["c"]);
 });
+
+test("a call that timed out before it was sent is not repeated for the next tenant", async (t) => {
+  const { space, holder, link, deploy, note, notes } = await open(t);
+  await note("first");
+  link.post = () => Promise.reject(new Error("lost"));
+  const [, { key }] = await Promise.all(
+    [note("a", { timeoutMs: 200 }), note("b", { timeoutMs: 400 })].map((call) =>
+      call.catch((error) => error),
+    ),
+  );
+  link.post = (send) => send();
+  holder.tenant = await admin.deleteSpace(space);
+  await deploy();
+  await assert.rejects(note("c"), { name: "AuthError" });
+  await note("d");
+  await assert.rejects(note("b", { key }));
+  assert.deepEqual(await notes(), ["d"]);
+});
+
+test("a call that has rested is pursued again once there is a watch", async (t) => {
+  const { client, link, note, notes } = await open(t);
+  await client.get("notes");
+  link.post = () => Promise.reject(new Error("lost"));
+  await assert.rejects(note("a", { timeoutMs: 500 }), UnavailableError);
+  link.post = (send) => send();
+  client.watch({ ids: ["other"] }, () => {});
+  assert.deepEqual(await eventually("the call", notes), ["a"]);
+});
+
+test("a call that a proxy never lets through stops no later one", async (t) => {
+  const { link, note, notes } = await open(t);
+  link.post = async (send, text) => (text === "<script>" ? new Response("Blocked", { status: 403 }) : send());
+  await note("a");
+  await assert.rejects(note("<script>", { timeoutMs: 500 }), UnavailableError);
+  await note("b");
+  assert.deepEqual(await notes(), [..."ab"]);
+});

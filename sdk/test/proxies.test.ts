@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { Admin, signToken } from "tidewell/server";
 import { startNginx } from "./nginx.js";
-import { Cluster, ENV, eventually, ROOT, Service } from "./support.js";
+import { Cluster, ENV, eventually, FORBIDDEN, ROOT, Service } from "./support.js";
 
 const cluster = await Cluster.start(1, 1);
 after(() => cluster.stop());
@@ -34,6 +34,20 @@ test("no id becomes another path behind an nginx that tidies paths", async (t) =
   await assert.rejects(admin.cancelRequest("own", "x/../../../other"), TypeError);
   await assert.rejects(cluster.client("own", { url }).result("../../other/docs/a"), TypeError);
   assert.equal(await other.get("a"), 1);
+});
+
+test("a proxy's own 401 ends no watch", async (t) => {
+  let pages = 5;
+  const client = cluster.client(await cluster.space(), {
+    WebSocket: FORBIDDEN,
+    fetch: async (url, init) =>
+      `${url}`.includes("/v1/watch") && pages-- > 0
+        ? new Response("<p>Sign in.</p>", { status: 401 })
+        : fetch(url, init),
+  });
+  t.after(() => client.close());
+  await new Promise((resolve, onError) => client.watch({ ids: ["a"] }, resolve, { onError }));
+  assert.ok(pages < 0);
 });
 
 test("a proxy's own page settles nothing", async () => {
