@@ -231,7 +231,7 @@ paths:
       parameters: [{ name: id, in: query, schema: *texts }, { name: prefix, in: query, schema: *texts }]
       responses: &updates
         "200":
-          description: Server-sent events, each `{ seq, reset, docs }`
+          description: Server-sent events, each `{ seq, reset, tenant, docs }`
           content: { text/event-stream: { schema: *text } }
         default: *error
     post:
@@ -290,7 +290,7 @@ paths:
               additionalProperties: false
               properties:
                 source: *text
-                code: { type: string, description: "A source's hash, or `previous` for the source and config before the last deploy" }
+                code: { type: string, description: "A source's hash, or `previous` for the source and config before the last change of either" }
                 config: {}
                 acceptFrom: *texts
                 annotation: *text
@@ -708,7 +708,7 @@ paths:
                     properties: { space: *text, ids: *texts, prefixes: *texts, program: *text, query: *text, args: {} }
       responses:
         "200":
-          description: Server-sent events, each `{ id, seq, reset, docs }`, `{ id, status, body }` or `{}`
+          description: Server-sent events, each `{ id, seq, reset, tenant, docs }`, `{ id, status, body }` or `{}`
           content: { text/event-stream: { schema: *text } }
         default: *error
 
@@ -1025,7 +1025,7 @@ components:
     traceparent: { name: traceparent, in: header, description: W3C Trace Context. One that is not valid is ignored, schema: *text }
     ifMatch: { name: If-Match, in: header, schema: *text }
     ifNoneMatch: { name: If-None-Match, in: header, schema: *text }
-    wait: { name: wait, in: query, description: Seconds to wait for the outcome, schema: { type: number, minimum: 0 } }
+    wait: { name: wait, in: query, description: Seconds to wait for the outcome, schema: { type: number, minimum: 0, maximum: 3600 } }
     after: { name: after, in: query, description: The `next` of the page before, schema: *text }
     limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 } }
 
@@ -1048,6 +1048,7 @@ components:
         data: {}
         line: *count
         column: *count
+        cause: { type: object, description: "Of a `derived_error`, the value's own error" }
         file: { type: string, description: Of a compile error in a source with a source map }
     Program:
       type: object
