@@ -1,8 +1,9 @@
 // Runs esbuild for bundler.rs, since only its API takes a file's text from elsewhere than the disk.
 
-const { readFileSync, realpathSync } = require("node:fs");
+const { existsSync, readFileSync, realpathSync, statSync } = require("node:fs");
 const { createRequire, SourceMap } = require("node:module");
 const { resolve } = require("node:path");
+const querystring = require("node:querystring");
 
 const [esbuild, entry, options, changes] = JSON.parse(readFileSync(0, "utf8"));
 const texts = new Map(Object.entries(changes.texts).map(([path, text]) => [resolve(path), text]));
@@ -21,6 +22,11 @@ function load({ path, with: attributes }) {
 function withDeadZones(bundle) {
   const mapStart = bundle.lastIndexOf(",") + 1;
   const map = JSON.parse(Buffer.from(bundle.slice(mapStart), "base64"));
+  // esbuild never ends if it is to embed a file that stops within a character. A package may omit its sources.
+  map.sourcesContent = map.sources.map((url) => {
+    const path = querystring.unescape(url);
+    return existsSync(path) && statSync(path).isFile() ? readFileSync(path, "utf8") : null;
+  });
   const origins = new SourceMap(map);
   const linesOf = (text) => text.split(/(?<=[\n\u2028\u2029]|\r(?!\n))/);
   const files = new Map(map.sources.map((name, at) => [name, linesOf(map.sourcesContent[at] ?? "")]));
@@ -50,7 +56,7 @@ createRequire(realpathSync(esbuild))("esbuild")
     write: false,
     plugins: [{ name: "tidewell", setup: (build) => build.onLoad({ filter: /./, namespace: "file" }, load) }],
     ...options,
-    sourcesContent: true,
+    sourcesContent: false,
   })
   .then(
     ({ outputFiles, metafile }) => console.log(JSON.stringify({ text: withDeadZones(outputFiles[0].text), inputs: metafile.inputs })),
