@@ -1,7 +1,13 @@
-# A retried timer is reported as done
+# A retried timer was reported as done
 
-**Open.** **Found by** a tester who checked a record against the promises. After the retry of a forbidden delayed send, its id showed `done`, although the target's handler threw.
+**Found by** a tester who checked a record against the promises.
 
-**Cause.** The retry records a success once it has sent the letter, which gets an id of its own. The handler's failure is listed under that one. Timers whose cancel was in doubt share this code.
+**How it showed.** A delayed send failed as `forbidden`, and was retried once its program had the right again. Its handler threw, and yet `GET S/events/{id}` said `done`.
 
-No fix was tried. `known_issue_a_retried_timer_is_done_…` shows it.
+**Cause.** The failure had a local id, which no target can give to an event. So the retry recorded a success under it, and sent a new letter with an id of its own. Timers whose cancel was in doubt shared this code.
+
+**Fix.** A timer that can be retried is listed under an effect's id, for which an empty row takes a place in the outbox. It is then retried as a bounced letter is: with that id, as attempt 2, and with its outcome in the target's space.
+
+**Cost.** One small row for each such failure. One that was listed before `finalize` gets a new id at its retry, which the answer names.
+
+**Test.** `a_retried_delayed_send_keeps_its_id_and_has_its_handlers_outcome`.

@@ -440,7 +440,7 @@ fn with_forbidden_timers() -> (Space, Value, Value) {
 }
 
 #[test]
-fn known_issue_a_retried_timer_is_done_although_its_handler_fails() {
+fn a_retried_delayed_send_keeps_its_id_and_has_its_handlers_outcome() {
     let (space, can, failures) = with_forbidden_timers();
     space.deploy("tracker", "on: { update() { throw new Error('no') } }");
     set(&space, json!({ "can": can })).is(200);
@@ -449,7 +449,9 @@ fn known_issue_a_retried_timer_is_done_although_its_handler_fails() {
     eventually("the handler's failure", || {
         space.get("failures").text.contains("handler_threw").then_some(())
     });
-    assert_eq!(space.get(&format!("events/{id}")).is(200)["status"], "done");
+    assert_eq!(space.get(&format!("events/{id}")).is(200)["error"]["code"], "handler_threw");
+    let again = &space.wait_for_failures(2)[1];
+    assert_eq!((&again["id"], &again["attempt"]), (&json!(id), &json!(2)));
 }
 
 #[test]

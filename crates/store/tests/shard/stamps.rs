@@ -1,6 +1,8 @@
 //! Events whose time was not checked when they were accepted.
 
 use tidewell_model::backlog::{PendingEffect, PendingKind};
+use tidewell_model::event::EventId;
+use tidewell_model::outbox::Parcel;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
 use tidewell_model::time::Moment;
@@ -203,8 +205,11 @@ fn retry_the_undecided_send(world: &mut World) {
     assert!(
         failure.error.message.contains("cancelled in time") && world.keys(Table::Queues, "a", 'o').is_empty()
     );
-    world.ok("a", Request::RetryFailure(failure.id.clone()));
-    assert_eq!(sent(world), ["1"]);
+    let retried = crate::expect!(Response::Event, world.ok("a", Request::RetryFailure(failure.id.clone())));
+    let [placeholder, row] = world.outbox("a", "b").try_into().unwrap();
+    let Parcel::Retry { first, attempt: 2, letter, .. } = row.parcel else { panic!("{row:?}") };
+    assert_eq!((placeholder.parcel, placeholder.place, letter.payload), (Parcel::Inquiry, first, json("1")));
+    assert_eq!(retried.id, EventId::Effect { source: name("a"), target: name("b"), place: first });
     assert_eq!(world.failures("a"), []);
 }
 

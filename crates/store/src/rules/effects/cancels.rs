@@ -107,7 +107,7 @@ impl Edit<'_> {
         match deadline.and_then(|it| Some(it.judge(it.cancel?.no_later_than(now.latest(), now), now))) {
             Some(Timeliness::InTime) => {}
             Some(Timeliness::Late) => self.fire_timer(timer)?,
-            Some(Timeliness::Open) | None => self.list_undecided(timer),
+            Some(Timeliness::Open) | None => self.list_undecided(timer)?,
         }
         Ok(())
     }

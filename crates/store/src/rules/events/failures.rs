@@ -7,6 +7,7 @@ use tidewell_model::bounds::Access;
 use tidewell_model::event::{Event, EventId, EventStatus, Failure, Outcome, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, Parcel, RowPlace};
+use tidewell_model::version::FIFTH;
 use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Json, Millis, Name, Seq, Text};
 
 use super::outcomes::is_foreign;
@@ -62,31 +63,45 @@ impl Edit<'_> {
 
     /// Lists a delayed send that its program no longer has the right to make.
     pub(in crate::rules) fn fail_timer(&mut self, timer: Timer, error: EventError) -> Result<()> {
-        let Timer { target, letter, cause, .. } = timer.clone();
-        let again =
-            if letter.reply_to.is_some() { Again::Never } else { Again::Timer(Box::new(timer.clone())) };
-        self.list_timer(target, letter, error.clone(), again, cause);
+        self.list_timer(timer.clone(), error.clone(), timer.letter.reply_to.is_none())?;
         self.reply_for_timer(timer, error)
     }
 
     /// Leaves it to an operator whether a delayed send was cancelled. Its sender gets no reply before it is sent.
-    pub(in crate::rules) fn list_undecided(&mut self, timer: Timer) {
+    pub(in crate::rules) fn list_undecided(&mut self, timer: Timer) -> Result<()> {
         let message = "no clock can tell whether this delayed send was cancelled in time: retry it to send it, or dismiss it";
-        let error = EventError::new(EventErrorCode::Undeliverable, message);
-        let Timer { target, letter, cause, .. } = timer.clone();
-        self.list_timer(target, letter, error, Again::Timer(Box::new(timer)), cause);
+        self.list_timer(timer, EventError::new(EventErrorCode::Undeliverable, message), true)
     }
 
-    fn list_timer(&mut self, target: Name, letter: Letter, error: EventError, again: Again, cause: Cause) {
-        let Letter { program, stream, payload, .. } = letter;
-        let (seq, leadership) = (self.next_seq(), self.setting.leadership);
-        let id = EventId::Local { space: self.space().clone(), seq, leadership };
+    fn list_timer(&mut self, timer: Timer, error: EventError, can_be_retried: bool) -> Result<()> {
+        let Timer { target, letter: Letter { program, stream, payload, .. }, cause, .. } = timer.clone();
+        let again = if can_be_retried { Again::Timer(Box::new(timer)) } else { Again::Never };
+        let id = if can_be_retried && self.setting.version >= FIFTH {
+            self.effect_id(&target, None)?.0
+        } else {
+            let (seq, leadership) = (self.next_seq(), self.setting.leadership);
+            EventId::Local { space: self.space().clone(), seq, leadership }
+        };
         let (target, stream, failed_at) = (Some(target), stream.as_str().into(), self.setting.now.wall);
         self.list_effect(
             Failure { id, target, program, stream, payload, attempt: 1, failed_at, error },
             again,
             cause,
         );
+        Ok(())
+    }
+
+    /// An effect is named by its first place in the outbox. For one that has had none, an empty row takes a place.
+    fn effect_id(&mut self, target: &Name, first: Option<RowPlace>) -> Result<(EventId, RowPlace)> {
+        let place = match first {
+            Some(place) => place,
+            // Without its counter the outbox takes no retry either, so the id need only be unique.
+            None => self.send(target, Hops::NONE, Cause::NONE, Parcel::Inquiry)?.unwrap_or(RowPlace {
+                number: u64::MAX - self.header.seq,
+                leadership: self.setting.leadership,
+            }),
+        };
+        Ok((EventId::Effect { source: self.space().clone(), target: target.clone(), place }, place))
     }
 
     /// Lists the effects that `target` has lost. Only their numbers are left, so they cannot be retried.
@@ -187,7 +202,7 @@ impl Edit<'_> {
         let number = self.unlist(id)?;
         let FailureRow { failure, again, cause } =
             self.stored.get(&FAILURES, &number)?.ok_or_else(|| FAILURES.malformed())?;
-        let Failure { id, program, stream, payload, attempt, .. } = failure;
+        let Failure { mut id, program, stream, payload, attempt, .. } = failure;
         let attempt = attempt.saturating_add(1);
         let again = match again {
             Again::IfForced(again) if is_forced => *again,
@@ -246,10 +261,16 @@ impl Edit<'_> {
                 refuse_if(self.outlived(&timer.target, |it| timer.set_at <= it.seq)?)?;
                 self.check_may_send_again(&timer.sender, Access::Send(&timer.target, &timer.letter))?;
                 self.forget_outcome(&id)?;
-                self.fire_timer(*timer)?;
-                let seq = self.next_seq();
-                self.write_receipt(id.clone(), seq, None, cause, (Ok(Json::NULL), seq));
-                seq
+                let Timer { sender, target, letter, .. } = *timer;
+                // One from before version 5 has a local id, which its target cannot give it. The answer names its new one.
+                let first;
+                (id, first) = match id {
+                    EventId::Effect { place, .. } => self.effect_id(&target, Some(place))?,
+                    EventId::Local { .. } => self.effect_id(&target, None)?,
+                };
+                let retry = Parcel::Retry { first, sender, attempt, letter };
+                self.send(&target, Hops::NONE, cause, retry)?.ok_or_else(|| OUTBOX_ENDS.malformed())?;
+                self.next_seq()
             }
             Again::Request { seq, request } => {
                 self.forget_outcome(&id)?;
