@@ -16,7 +16,7 @@ type Status = Record<"seq" | "tenant" | "pendingEvents" | "pendingEffects" | "ol
 };
 type Backlog = { pending: number; waitingFor: string };
 type Queue = {
-  programs: (Backlog & { program: string; oldest: { id: string; stream: string; waitedMs: number } })[];
+  programs: (Backlog & { program: string; oldest?: { id: string; stream: string; waitedMs: number } })[];
   targets: (Backlog & { space: string })[];
   delayedSends: number;
   httpRequests: number;
@@ -64,7 +64,7 @@ function drawQueue({ programs, targets, delayedSends, httpRequests, unreadable =
       row(
         group("Events for ", code(program)),
         count(pending),
-        group(code(oldest.stream), ` for ${duration(oldest.waitedMs)} `, muted(oldest.id)),
+        oldest ? group(code(oldest.stream), ` for ${duration(oldest.waitedMs)} `, muted(oldest.id)) : "",
         waitingFor,
       ),
     ),

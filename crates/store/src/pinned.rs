@@ -47,4 +47,5 @@ enum Kind {
     ValueChange(rows::ValueChange),
     Farewell(rows::Farewell),
     Bounds(tidewell_model::bounds::Bounds),
+    DeferredTurn(rows::DeferredTurn),
 }

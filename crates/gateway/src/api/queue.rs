@@ -29,7 +29,10 @@ pub async fn queue(scope: &Scope<'_>) -> Answer {
     let wait_of = |waits: &[(Name, String)], name: &Name, otherwise: &str| {
         waits.iter().find(|(waiter, _)| waiter == name).map_or(otherwise, |(_, wait)| wait).to_owned()
     };
-    let program = |ProgramBacklog { program, pending, oldest, stream, waited_ms }: &ProgramBacklog| {
+    let program = |it @ ProgramBacklog { program, pending, oldest, stream, waited_ms }: &ProgramBacklog| {
+        if it.is_only_deferred() {
+            return json!({ "program": program, "pending": pending, "waitingFor": "room for its deferred events" });
+        }
         json!({
             "program": program,
             "pending": pending,

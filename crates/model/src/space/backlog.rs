@@ -29,11 +29,23 @@ pub struct Backlog {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProgramBacklog {
     pub program: Name,
-    /// Its share of the oldest 10,000 events of the space.
+    /// Its share of the oldest 10,000 events of the space, and all its deferred ones.
     pub pending: u64,
     pub oldest: EventId,
     pub stream: Text,
     pub waited_ms: Millis,
+}
+
+impl ProgramBacklog {
+    /// A deferred event has no id yet, so one that no event has stands in.
+    pub fn only_deferred(space: &Name, program: Name, pending: u64) -> Self {
+        let oldest = EventId::Local { space: space.clone(), seq: 0, leadership: crate::Leadership::NONE };
+        Self { program, pending, oldest, stream: Text::default(), waited_ms: 0 }
+    }
+
+    pub fn is_only_deferred(&self) -> bool {
+        matches!(self.oldest, EventId::Local { seq: 0, .. })
+    }
 }
 
 /// What programs and targets wait for, in words, such as `the load of "tasks/42"`.

@@ -86,13 +86,15 @@ pub const DEFERRED_CHANGES: Family<(u64, u64), ValueChange> = Family::new(Queues
 /// By that number: the programs and prefixes that are to be told.
 pub const DEFERRED_TRIGGERS: Family<u64, Vec<(Name, Vec<Text>)>> =
     Family::new(Queues, b'g', "list of deferred triggers");
+/// By the same number. From version 5.
+pub const DEFERRED_TURNS: Family<u64, DeferredTurn> = Family::new(Queues, b'T', "note of deferred events");
 /// How many events are left to be made of those, by program.
 pub const OWED_EVENTS: Family<(), BTreeMap<Name, u64>> =
     Family::new(Queues, b'n', "count of deferred events");
 /// By target and number.
 pub const OUTBOX: Family<(Name, u64), OutboxRow> = Family::new(Queues, b'o', "outbox row");
 pub const TIMERS: Family<TimerKey, Timer> = Family::new(Queues, b't', "delayed send");
-/// By the seq of the marker that they wait for, and their order behind it.
+/// By the seq in the id of the marker that they wait for, and their order behind it.
 pub const DUE_TIMERS: Family<(Seq, u64), DueTimer> = Family::new(Queues, b'u', "delayed send that is due");
 /// By when to look at it, which is when it is due unless it has to wait, and its schedule's number.
 pub const TICKS: Family<(UnixMs, u64), Tick> = Family::new(Queues, b's', "schedule");
@@ -177,6 +179,17 @@ impl ValueChange {
 }
 
 impl super::Row for ValueChange {}
+
+/// What has one number in the line of deferred events.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DeferredTurn {
+    /// A commit's changes, whose events count as accepted at its time.
+    Changes(Stamp),
+    /// The marker of a program's timers that fell due while it was owed events, with the seq that they wait under.
+    Marker(Name, Seq),
+}
+
+impl super::Row for DeferredTurn {}
 
 impl super::Row for Vec<(Name, Vec<Text>)> {}
 

@@ -7,7 +7,7 @@ use tidewell_model::outbox::OutboxSpan;
 use tidewell_model::{HashMap, Name};
 
 use super::{Notes, Snapshot};
-use crate::format::rows::{EVENTS, OUTBOX_ENDS};
+use crate::format::rows::{EVENTS, OUTBOX_ENDS, OWED_EVENTS};
 use crate::format::{Span, number_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::decode_event;
@@ -38,7 +38,7 @@ impl Snapshot<'_> {
         }
         targets.sort_by_key(|span| Reverse(span.rows));
         targets.truncate(ENTRIES);
-        if self.header.pending_events > 0 {
+        if self.header.pending_events > 0 || self.header.cold.setup.deferral.is_some() {
             match self.oldest_programs() {
                 Ok(oldest) => programs = oldest,
                 Err(problem) => do_without(problem, "the space's queued events".into())?,
@@ -87,6 +87,12 @@ impl Snapshot<'_> {
             (count, bytes) = (count + 1, bytes + row.len());
             Ok(count < EVENTS_READ && bytes < BYTES_READ)
         })?;
+        for (program, pending) in absent_if_malformed(self.rows.get(&OWED_EVENTS, &()))?.unwrap_or_default() {
+            match places.get(&program) {
+                Some(&place) => programs[place].pending += pending,
+                None => programs.push(ProgramBacklog::only_deferred(self.rows.space, program, pending)),
+            }
+        }
         programs.truncate(ENTRIES);
         Ok(programs)
     }

@@ -1,9 +1,12 @@
 use tidewell_model::bounds::{Bounds, BoundsChange, Can, Deployer};
-use tidewell_model::request::Request;
+use tidewell_model::outbox::Effect;
+use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
+use tidewell_model::version::FIFTH;
 use tidewell_model::wave::{Verdict, Write};
 use tidewell_model::{ErrorCode, EventErrorCode, limits};
 
+use crate::expect;
 use crate::shorthand::*;
 use crate::world::*;
 
@@ -110,9 +113,12 @@ fn runs_whose_triggers_are_too_many_together_commit_apart_and_lose_none() {
 const LONG_ID: &str = "a-document-that-forty-triggers-follow-it";
 
 fn confine(world: &mut World, space: &str, program: &str, values: &[&str], prefixes: &[&str]) {
-    let mut request = deploy(program, code(program, values, prefixes));
+    confine_to(world, space, deploy(program, code(program, values, prefixes)), &["read"]);
+}
+
+fn confine_to(world: &mut World, space: &str, mut request: Request, rights: &[&str]) {
     let Request::Deploy { bounds, .. } = &mut request else { panic!() };
-    let can = Can::parse(&["read"]).ok();
+    let can = Can::parse(rights).ok();
     *bounds = BoundsChange::to(Bounds { can, ..Bounds::default() }, Deployer::Admin);
     world.ok(space, request);
 }
@@ -128,7 +134,7 @@ pub fn defer_a_change(world: &mut World, space: &str) {
 }
 
 fn deferred_rows(world: &World) -> usize {
-    ['d', 'g', 'n'].into_iter().map(|tag| world.keys(Table::Queues, "a", tag).len()).sum()
+    ['d', 'g', 'n', 'T'].into_iter().map(|tag| world.keys(Table::Queues, "a", tag).len()).sum()
 }
 
 #[test]
@@ -203,4 +209,48 @@ fn a_first_value_that_is_deferred_for_another_program_does_not_fire_its_own() {
     world.pass(200);
     let own = Vec::from_iter(fired(world).into_iter().filter(|it| it.starts_with("own @")));
     assert_eq!(own, [r#"own @own/ {"id":"@own/old","before":1,"after":2}"#]);
+}
+
+#[test]
+fn a_deferred_event_cancels_a_send_only_if_its_commit_was_in_time() {
+    for (written_after, is_in_time) in [(1_000, true), (4_000, false)] {
+        in_every_mode(|world| {
+            world.drive(|shard, context| shard.raise_version(context, FIFTH));
+            world.ok("a", deploy("heavy", code("first", &[], &["arm"])));
+            world.put("a", "arm", "1");
+            world.handle_next("a", Ok(json("1")), vec![send_later("1", 3_000, Some("k"))]);
+            defer_a_change(world, "a");
+            world.jump(written_after);
+            let (written_at, _) = (world.now.wall, world.put("a", "a2", "2"));
+            confine_to(world, "a", deploy("heavy", code("last", &[], &[])), &["read", "send:b/p/add"]);
+            world.jump(5_000 - written_after);
+            world.pass(10);
+            world.change_leader();
+            world.pass(100);
+            for event in world.pending("a") {
+                let cancels = event.program == name("heavy") && event.payload.to_string().contains("a2");
+                assert!(!cancels || event.accepted_at == written_at);
+                world.handle_next(
+                    "a",
+                    Ok(json("1")),
+                    Vec::from_iter(cancels.then(|| Effect::Cancel { key: "k".into() })),
+                );
+            }
+            let letters = world.outbox("a", "b").iter().filter(|row| row.parcel.letter().is_some()).count();
+            assert_eq!(letters, usize::from(!is_in_time));
+            assert_eq!((world.status("a").pending_events, deferred_rows(world)), (0, 0));
+            assert_eq!(world.keys(Table::Queues, "a", 'u'), []);
+        });
+    }
+}
+
+#[test]
+fn the_queue_counts_deferred_events() {
+    let world = &mut World::new(Mode::Warm);
+    defer_a_change(world, "a");
+    for is_only_deferred in [true, false] {
+        let heavy = expect!(Response::Backlog, world.ok("a", Request::Backlog)).programs.remove(1);
+        assert_eq!((heavy.pending, heavy.is_only_deferred()), (40, is_only_deferred));
+        world.pass(10);
+    }
 }

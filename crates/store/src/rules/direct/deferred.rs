@@ -1,14 +1,18 @@
 //! Changes whose events did not fit their commit. Each is stored once, and its events are made later, in the order of the commits.
 //!
 //! A program that is *owed* events gets all those of later changes in the same way, so none overtakes another.
+//! So does the marker of its timers, which those events may yet cancel.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::{Name, Text, mark};
+use tidewell_model::version::FIFTH;
+use tidewell_model::{Name, Seq, Text, mark};
 
 use super::triggers::Triggers;
 use crate::format::Deferral;
-use crate::format::rows::{DEFERRED_CHANGES, DEFERRED_TRIGGERS, OWED_EVENTS, ValueChange};
+use crate::format::rows::{
+    DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, DeferredTurn, OWED_EVENTS, Stamp, ValueChange,
+};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::{Edit, Growth};
 
@@ -25,6 +29,13 @@ impl Debt {
         if !self.prefixes.contains(prefix) {
             self.prefixes.insert(prefix.clone());
         }
+    }
+}
+
+fn pay(owed: &mut BTreeMap<Name, u64>, program: &Name) {
+    match owed.get_mut(program) {
+        Some(events @ 2..) => *events -= 1,
+        _ => drop(owed.remove(program)),
     }
 }
 
@@ -45,13 +56,35 @@ impl Edit<'_> {
             *owed.entry(program.clone()).or_default() += debt.events;
             triggers.push((program, Vec::from_iter(debt.prefixes)));
         }
-        let deferral = self.header.cold.setup.deferral.get_or_insert_default();
-        let commit = deferral.commits;
-        deferral.commits += 1;
-        self.put(&OWED_EVENTS, &(), &owed);
+        self.check_events_can_be_timed()?;
+        self.call_referees();
+        let commit = self.join_deferred(&DeferredTurn::Changes(Stamp::at(self.setting.now)), &owed);
         self.put(&DEFERRED_TRIGGERS, &commit, &triggers);
         (0..).zip(changes).for_each(|(at, change)| self.put(&DEFERRED_CHANGES, &(commit, at), change));
         Ok(())
+    }
+
+    /// The seq that a program's due timers wait under, if their marker has to follow deferred events.
+    pub(in crate::rules) fn defer_marker(&mut self, program: &Name) -> Result<Option<Seq>> {
+        let mut owed = self.owed_events()?;
+        let Some(events) = owed.get_mut(program).filter(|_| self.setting.version >= FIFTH) else {
+            return Ok(None);
+        };
+        *events += 1;
+        let seq = self.next_seq();
+        self.join_deferred(&DeferredTurn::Marker(program.clone(), seq), &owed);
+        Ok(Some(seq))
+    }
+
+    fn join_deferred(&mut self, turn: &DeferredTurn, owed: &BTreeMap<Name, u64>) -> u64 {
+        let deferral = self.header.cold.setup.deferral.get_or_insert_default();
+        let number = deferral.commits;
+        deferral.commits += 1;
+        self.put(&OWED_EVENTS, &(), owed);
+        if self.setting.version >= FIFTH {
+            self.put(&DEFERRED_TURNS, &number, turn);
+        }
+        number
     }
 
     /// Makes the next events, for about `budget` bytes, and takes those off it. True if more are owed.
@@ -63,6 +96,7 @@ impl Edit<'_> {
         let (mut owed, limit) = (self.owed_events()?, self.setting.trigger_bytes.min(*budget));
         while at.commit < at.commits && self.go_on_in_commit(&mut at, &mut owed, limit)? {
             self.delete(&DEFERRED_TRIGGERS, &at.commit);
+            self.delete(&DEFERRED_TURNS, &at.commit);
             at = Deferral { commit: at.commit + 1, change: 0, ..at };
         }
         let has_more = at.commit < at.commits;
@@ -72,6 +106,10 @@ impl Edit<'_> {
         Ok(has_more)
     }
 
+    fn has_spent(&self, limit: usize) -> bool {
+        self.has_raised_seq() && self.written_bytes() >= limit
+    }
+
     /// True if it has come to the end.
     fn go_on_in_commit(
         &mut self,
@@ -79,6 +117,17 @@ impl Edit<'_> {
         owed: &mut BTreeMap<Name, u64>,
         limit: usize,
     ) -> Result<bool> {
+        let stamp = match self.stored.get(&DEFERRED_TURNS, &at.commit) {
+            Ok(Some(DeferredTurn::Changes(stamp))) => Some(stamp),
+            Ok(Some(DeferredTurn::Marker(..))) if self.has_spent(limit) => return Ok(false),
+            Ok(Some(DeferredTurn::Marker(program, seq))) => {
+                pay(owed, &program);
+                return self.queue_marker(&program, Some(seq)).map(|_| true);
+            }
+            Ok(None) => None,
+            Err(Problem::Malformed(kind)) => self.report_loss(kind).map(|()| None)?,
+            Err(problem) => return Err(problem),
+        };
         let mut triggers = Triggers::default();
         match self.stored.get(&DEFERRED_TRIGGERS, &at.commit) {
             Err(Problem::Malformed(kind)) => self.report_loss(kind)?,
@@ -91,16 +140,13 @@ impl Edit<'_> {
                     let Some(change) = row? else { return Ok(true) };
                     let told = triggers.matching(&change.id).filter(|(_, program)| !change.spares(program));
                     for (prefix, program) in BTreeSet::from_iter(told).into_iter().skip(at.trigger as usize) {
-                        if self.has_raised_seq() && self.written_bytes() >= limit {
+                        if self.has_spent(limit) {
                             mark!("a deferred change's events are made in several steps");
                             return Ok(false);
                         }
-                        self.tell(&change, prefix.clone(), program.clone())?;
+                        self.tell(&change, prefix.clone(), program.clone(), stamp)?;
                         at.trigger += 1;
-                        match owed.get_mut(program) {
-                            Some(events @ 2..) => *events -= 1,
-                            _ => drop(owed.remove(program)),
-                        }
+                        pay(owed, program);
                     }
                 }
             }

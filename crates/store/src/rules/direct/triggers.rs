@@ -16,7 +16,7 @@ use tidewell_model::{Cause, DocId, ErrorCode, EventError, EventErrorCode, Json, 
 use super::barrier::Telling;
 use super::deferred::Debt;
 use crate::format::Span;
-use crate::format::rows::{PROGRAMS, ValueChange, values_of};
+use crate::format::rows::{PROGRAMS, Stamp, ValueChange, values_of};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -307,17 +307,30 @@ impl Edit<'_> {
         firings.drop_left_out();
         let mut deferred = Vec::new();
         for Firing { change, triggers, is_deferred, .. } in firings.fired {
-            triggers.into_iter().try_for_each(|(prefix, program)| self.tell(&change, prefix, program))?;
+            triggers
+                .into_iter()
+                .try_for_each(|(prefix, program)| self.tell(&change, prefix, program, None))?;
             deferred.extend(is_deferred.then_some(change));
         }
         self.defer(&deferred, firings.left_out)
     }
 
-    pub(super) fn tell(&mut self, change: &ValueChange, prefix: Text, program: Name) -> Result<()> {
+    /// A deferred change comes with the time of its commit.
+    pub(super) fn tell(
+        &mut self,
+        change: &ValueChange,
+        prefix: Text,
+        program: Name,
+        stamp: Option<Stamp>,
+    ) -> Result<()> {
         if !change.is_gap {
             self.outdate_gaps(&program, &prefix, &change.id)?;
         }
+        let Stamp { at: accepted_at, doubt, moment, .. } = stamp.unwrap_or(Stamp::at(self.setting.now));
         let event = Event {
+            accepted_at,
+            doubt,
+            moment,
             hops: change.hops,
             cause: change.cause.clone(),
             ..self.new_event(program, prefix, change.payload.clone(), Source::Change)

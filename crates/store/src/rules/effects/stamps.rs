@@ -80,6 +80,10 @@ impl Edit<'_> {
 }
 
 impl Stamp {
+    pub(in crate::rules) fn at(now: Now) -> Self {
+        Self { at: now.wall, doubt: now.doubt, moment: now.unchecked_moment(), is_suspect: false }
+    }
+
     pub(super) fn exactly(at: UnixMs) -> Self {
         Self { at, doubt: Doubt::NONE, moment: None, is_suspect: false }
     }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use tidewell_model::bounds::Access;
-use tidewell_model::event::{Event, Source};
+use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Parcel;
 use tidewell_model::{EventError, EventErrorCode, Json, Millis, Name, Seq, Text, UnixMs, mark};
@@ -210,24 +210,30 @@ impl Edit<'_> {
         let mut markers = BTreeMap::new();
         for (place, (timer_key, timer)) in (0..).zip(due) {
             self.counters.count_timer(now.saturating_sub(timer_key.0));
-            if self.header.pending_events == 0 {
+            if self.header.pending_events == 0 && self.header.cold.setup.deferral.is_none() {
                 self.count_deleted_timer();
                 self.take_name(timer_key, &timer)?;
                 self.fire_timer(timer)?;
                 continue;
             }
             if !markers.contains_key(&timer.sender) {
-                markers.insert(timer.sender.clone(), self.queue_marker(&timer.sender)?);
+                let marker = match self.defer_marker(&timer.sender)? {
+                    Some(seq) => seq,
+                    None => self.queue_marker(&timer.sender, None)?,
+                };
+                markers.insert(timer.sender.clone(), marker);
             }
             self.put(&DUE_TIMERS, &(markers[&timer.sender], place), &DueTimer { timer_key, timer });
         }
         Ok(())
     }
 
-    fn queue_marker(&mut self, program: &Name) -> Result<Seq> {
+    /// Returns the seq in its id, which its timers wait under. A deferred marker has been given one before.
+    pub(in crate::rules) fn queue_marker(&mut self, program: &Name, given: Option<Seq>) -> Result<Seq> {
         let marker = self.new_event(program.clone(), MARKER_STREAM.into(), Json::NULL, Source::Timers);
-        let seq = marker.seq;
-        self.accept(marker).map(|()| seq)
+        let seq = given.unwrap_or(marker.seq);
+        let id = EventId::Local { space: self.space().clone(), seq, leadership: self.setting.leadership };
+        self.accept(Event { id, ..marker }).map(|()| seq)
     }
 
     /// Fires the timers behind this marker whose keys still name them.

@@ -4,7 +4,7 @@
 //! the queue, and only the current epoch may do that. A wave is judged once: its fate goes into the
 //! header, and a copy that arrives later finds its number used.
 
-use tidewell_model::event::{Event, Source};
+use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::outbox::{Effect, Parcel};
 use tidewell_model::prefetch::prefetch;
@@ -186,8 +186,8 @@ impl Edit<'_> {
         let is_a_sign = !event.hops.is_far() && !handled.was_parked;
         let wait = is_a_sign.then(|| self.setting.now.wall.saturating_sub(event.accepted_at));
         self.runs.longest_wait = wait.max(self.runs.longest_wait);
-        if event.source == Source::Timers {
-            return self.fire_due_timers(event.seq);
+        if let (Source::Timers, EventId::Local { seq: marker, .. }) = (&event.source, &event.id) {
+            return self.fire_due_timers(*marker);
         }
         self.log(&event.program, &event.id, &handled.logs)?;
         if handled.outcome.is_ok() {

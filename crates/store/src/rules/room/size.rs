@@ -8,7 +8,8 @@ use tidewell_model::mark;
 use tidewell_model::storage::{Scan, Table};
 
 use crate::format::rows::{
-    CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, LOGS, OUTBOX, REQUESTS, SIZE, SPARED_LOGS, Size,
+    CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, LOGS, OUTBOX, REQUESTS, SIZE, SPARED_LOGS,
+    Size,
 };
 use crate::format::usage::is_usage;
 use crate::format::{successor, tables_of};
@@ -147,6 +148,7 @@ impl Edit<'_> {
                     let waits = (OUTBOX.own_key(table, own_key))
                         .or(REQUESTS.own_key(table, own_key))
                         .or(DEFERRED_CHANGES.own_key(table, own_key))
+                        .or(DEFERRED_TURNS.own_key(table, own_key))
                         .or(DEFERRED_TRIGGERS.own_key(table, own_key));
                     let bytes = if is_free { 0 } else { (key.len() + row.len()) as u64 };
                     count.bytes += bytes;
