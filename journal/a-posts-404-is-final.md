@@ -30,11 +30,6 @@ The 404 also takes the key, as a 412 does. Otherwise [another request could make
 
 ## What is left
 
-A space that does not exist keeps no key for a post. Otherwise each stray post to a deleted or mistyped name would leave rows, and a client could no longer post, create the space on a 404, and repeat.
-Those rows would also make a new cluster refuse a restore, if clients found it first.
-
-A full space's 413 has the same race. Keeping it under a post's key was built, and taken back. The simulator's own clients repeat a post under its key until there is room, as 0.3.0 allows, and in 2 of 60 seeds they were then refused for good.
-Such a client would lose each post of the time in which its space was full, to prevent a late run that takes an unanswered attempt which outlasts the making of room. Each refusal would also add a row to a full space.
-In both cases the clients' own reports still apply, and `known_issue_a_late_attempt_can_commit_…` shows them.
+A space that does not exist keeps the 404 too, and a full one says that its 413 is not final: see [the later fix](bugs/a-final-refusal-was-not-final.md).
 
 A post's 403, and a 413 for the payload's size, go by the request's own bytes, so each copy of it gets the same. A 429 promises nothing: a node may give it while its own earlier attempt is open, or without a look at the key.

@@ -100,6 +100,8 @@ struct Failure {
 pub struct Refusal {
     pub code: String,
     pub message: String,
+    #[serde(default)]
+    pub retryable: bool,
     pub stack: Option<String>,
     pub file: Option<String>,
     pub line: Option<u32>,

@@ -13,7 +13,9 @@ fn small_space() -> Space {
 }
 
 fn wait_for_a_write_to_get(space: &Space, status: u16) {
-    eventually("that answer", || (space.send("PUT docs/small", 1).status == status).then_some(()));
+    let reply =
+        eventually("that answer", || Some(space.send("PUT docs/small", 1)).filter(|it| it.status == status));
+    assert_eq!(reply.is(status)["error"]["retryable"] == true, status == 413);
 }
 
 #[test]

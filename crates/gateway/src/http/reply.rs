@@ -41,7 +41,7 @@ pub fn error_reply_with(error: &ApiError, details: impl Serialize) -> Reply {
         details: T,
     }
     let ApiError { code, ref message } = *error;
-    let retryable = code.is_retryable();
+    let retryable = error.leaves_key_open();
     let status = StatusCode::from_u16(code.http_status()).expect("each code has a real status");
     let mut reply = json_reply(status, &Body { error: Shown { code, message, retryable, details } });
     if retryable {

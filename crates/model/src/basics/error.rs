@@ -15,6 +15,12 @@ impl ApiError {
         Self { code, message: message.into() }
     }
 
+    /// Whether a repeat under the same key may fare better, and so may an earlier attempt that is still on its way.
+    pub fn leaves_key_open(&self) -> bool {
+        self.code.is_retryable()
+            || self.code == ErrorCode::LimitExceeded && self.message.starts_with(crate::limits::SPACE_IS_FULL)
+    }
+
     pub fn over_its_share() -> Self {
         Self::new(ErrorCode::OverItsShare, "the cluster gets more requests than it can handle")
     }

@@ -303,7 +303,13 @@ impl Secrets {
 
 impl Header {
     pub fn is_blank(&self) -> bool {
-        self.seq == 0 && *self == Self::default()
+        self.seq == 0 && (*self == Self::default() || self.has_only_keys())
+    }
+
+    /// Clients have asked it for what it does not have, as they may ask a cluster that is about to be restored.
+    pub fn has_only_keys(&self) -> bool {
+        let of_keys = ColdParts { expiry: self.cold.expiry, ..ColdParts::default() };
+        self.seq == 0 && of_keys.expiry != ExpiryPart::default() && *self.cold == of_keys
     }
 
     pub fn check_is_open(&self, space: &Name) -> Result<()> {

@@ -17,6 +17,7 @@ mod tenancy;
 mod usage;
 mod writes;
 
+pub use self::events::idempotency::Claim;
 pub use cache::Cache;
 pub use deletion::{Erasure, being_deleted};
 pub use direct::barrier::{can_stop_a_program, values_are_behind};

@@ -58,7 +58,7 @@ impl Edit<'_> {
             }
             RestoreStep::Open(header) if is_sealed => self.open(self.saved_header(&header)?)?,
             // A repeat.
-            RestoreStep::Seal | RestoreStep::Open(_) if is_open => {}
+            RestoreStep::Seal | RestoreStep::Open(_) if is_open || self.header.has_only_keys() => {}
             RestoreStep::Write(_) | RestoreStep::Seal | RestoreStep::Open(_) => {
                 return Err(refusal(self.space(), "is not being restored from this backup"));
             }

@@ -62,7 +62,7 @@ fn a_post_to_nowhere_changes_nothing() {
     in_every_mode(|world| {
         world.install("a");
         let before = world.disk.tables.clone();
-        assert_eq!(code_of(world.call("b", post("1", Some("k"), 0))), ErrorCode::NotFound);
+        assert_eq!(code_of(world.call("b", post("1", None, 0))), ErrorCode::NotFound);
         for (to, key, code) in
             [("other", None, ErrorCode::NotFound), ("_reply", Some("k"), ErrorCode::Forbidden)]
         {

@@ -3,7 +3,7 @@
 use tidewell_model::backup::{PutBack, RestoreStep};
 use tidewell_model::bounds::BoundsChange;
 use tidewell_model::outbox::Letter;
-use tidewell_model::request::{Commit, Request, Response};
+use tidewell_model::request::{Commit, Refusal, Request, Response};
 use tidewell_model::{ErrorCode, EventErrorCode};
 
 use crate::shorthand::*;
@@ -39,17 +39,14 @@ fn small_writes_count_although_the_leader_forgets_the_space_between_them() {
 
 /// The store cannot tell a client that tries again from a first attempt that was held up on its way.
 #[test]
-fn known_issue_a_late_attempt_can_commit_after_its_repeat_found_the_space_full_or_missing() {
+fn a_full_space_says_that_its_refusal_leaves_the_key_open() {
     let world = &mut limited(Mode::Warm);
     assert!((0..3).all(|number| takes_a_write(world, &number.to_string(), LIMIT * 2 / 5)));
-    assert_eq!(code_of(world.call("a", post("1", Some("k"), 0))), ErrorCode::LimitExceeded);
+    let refusal = crate::expect!(Refusal::Error, world.call("a", post("1", Some("k"), 0)).unwrap_err());
+    assert!(refusal.code == ErrorCode::LimitExceeded && refusal.leaves_key_open());
     world.ok("a", Request::Commit(commit(&[("0", None), ("1", None)])));
     assert!((0..1_000).any(|_| takes_a_write(world, "small", 1)));
     world.ok("a", post("1", Some("k"), 0));
-
-    assert_eq!(code_of(world.call("c", post("1", Some("k"), 0))), ErrorCode::NotFound);
-    world.install("c");
-    world.ok("c", post("1", Some("k"), 0));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use ureq::http::Method;
 
 use super::records::{self, Record, Shape};
 use super::resume::{Batch, Stop};
-use crate::client::{Client, Reply, is_refusal};
+use crate::client::{Client, Refusal, Reply, is_refusal};
 use crate::commands::connection::InSpace;
 use crate::commands::docs::{Doc, Page};
 use crate::{input, output};
@@ -80,14 +80,17 @@ impl Import {
 
     fn write(&self, client: &Client, records: &[Record], mut left: VecDeque<Batch>) -> Result<()> {
         let progress = output::progress("Importing", Some(records.len()));
+        // A full space's refusal leaves the batch's key open, so no part of it may go under another.
+        let is_over_a_limit = |error: &anyhow::Error| {
+            error.downcast_ref().is_some_and(|it: &Refusal| it.code == "limit_exceeded" && !it.retryable)
+        };
         while let Some(batch) = left.pop_front() {
             let Range { start, end } = batch.records;
             let body = commit(&records[start..end], self.triggers.unwrap_or(Triggers::Run));
             let bytes = body.len();
             // Its triggers' events count too, and their size depends on what it replaces.
             let is_too_large = |error: &anyhow::Error| {
-                is_refusal(error, "limit_exceeded")
-                    || is_refusal(error, "forbidden") && bytes > client.largest_body()
+                is_over_a_limit(error) || is_refusal(error, "forbidden") && bytes > client.largest_body()
             };
             match client.call(&self.place.request(Method::POST, "commit").body(body).key(batch.key.clone())) {
                 Ok(_) => progress.set_position(end as u64),
@@ -96,6 +99,8 @@ impl Import {
                     left.push_front(Batch::new(start..start.midpoint(end), self.resume.as_ref()));
                 }
                 Err(error) => {
+                    // Its key would get that refusal again.
+                    let batch = if is_over_a_limit(&error) { Batch::new(start..end, None) } else { batch };
                     return Err(error.context(format!(
                         "stopped at line {}, after {start} documents; to go on without writing any twice, \
                          run it again with `--resume {}`",

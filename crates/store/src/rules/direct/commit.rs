@@ -19,12 +19,17 @@ pub(super) const KEY_ROW_BYTES: i64 = 64;
 impl Edit<'_> {
     /// The inner error is a mismatch. It is remembered under the key like a success, so that a late
     /// copy of the request cannot commit after its client has been told that it did not.
-    pub fn commit(&mut self, commit: Commit) -> Result<std::result::Result<Seq, ApiError>> {
+    pub fn commit(
+        &mut self,
+        commit: Commit,
+        new_claim: &mut Option<Claim>,
+    ) -> Result<std::result::Result<Seq, ApiError>> {
         let claim = Claim::of_commit(&commit);
         let Commit { expect, writes, user, key, skips_triggers } = commit;
         if let Some(seq) = self.earlier_answer(claim.as_ref())? {
             return Ok(Ok(seq));
         }
+        new_claim.clone_from(&claim);
         for id in expect.iter().map(|(id, _)| id).chain(writes.iter().map(|(id, _)| id)) {
             DocId::writable(id).map_err(Problem::Refused)?;
         }

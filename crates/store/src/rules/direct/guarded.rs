@@ -5,20 +5,13 @@ use tidewell_model::event::EventStatus;
 use tidewell_model::request::{Expect, Guard, Request, Response};
 use tidewell_model::{ApiError, ErrorCode, Seq};
 
-use super::commit::KEY_ROW_BYTES;
 use crate::format::rows::{FirstAnswer, SECRETS};
 use crate::problem::{Problem, Result};
-use crate::rules::{Edit, Growth};
+use crate::rules::events::refusals::kept_refusal;
+use crate::rules::{Claim, Edit};
 
 /// Of what exists but has no version: a secret, or a program whose row is malformed.
 const UNKNOWN_VERSION: Seq = Seq::MAX;
-
-/// These go by the space's state, so a late attempt might not meet them. Each is stored as a mismatch with this label in front.
-const KEPT_REFUSALS: [(ErrorCode, &str); 3] = [
-    (ErrorCode::BadRequest, "bad request: "),
-    (ErrorCode::Forbidden, "forbidden: "),
-    (ErrorCode::NotFound, "not found: "),
-];
 
 impl Edit<'_> {
     /// The inner error is kept under the key, so that an earlier attempt cannot take effect after it.
@@ -26,27 +19,16 @@ impl Edit<'_> {
         &mut self,
         write: Request,
         Guard { user, key, expect }: Guard,
+        new_claim: &mut Option<Claim>,
     ) -> Result<std::result::Result<Response, ApiError>> {
         let claim = key.map(|key| self.claim_of((&user, &key), &write, expect)).transpose()?;
         if let Some(answer) = self.first_answer(claim.as_ref())? {
             return Ok(response_of(answer));
         }
-        let answer = match self.answer_to(write, expect) {
-            Err(Problem::Refused(error)) if claim.is_some() && self.can_keep_refusal() => {
-                let kept = KEPT_REFUSALS.iter().find(|(code, _)| *code == error.code);
-                let Some((_, label)) = kept else { return Err(Problem::Refused(error)) };
-                self.check_room_for(Growth::Answer(KEY_ROW_BYTES + error.message.len() as i64))?;
-                FirstAnswer::Mismatch(format!("{label}{}", error.message))
-            }
-            answer => answer?,
-        };
+        new_claim.clone_from(&claim);
+        let answer = self.answer_to(write, expect)?;
         self.keep_first_answer(claim, answer.clone());
         Ok(response_of(answer))
-    }
-
-    /// The edit commits with it, so it must have done nothing else.
-    fn can_keep_refusal(&self) -> bool {
-        self.before.cold.life.is_in_use && self.written_bytes() == 0 && self.header.seq == self.before.seq
     }
 
     fn answer_to(&mut self, write: Request, expect: Option<Expect>) -> Result<FirstAnswer> {
@@ -128,12 +110,7 @@ pub(super) fn miss(expect: Expect, version: Seq) -> Option<String> {
 fn response_of(answer: FirstAnswer) -> std::result::Result<Response, ApiError> {
     match answer {
         FirstAnswer::Seq(seq) | FirstAnswer::Posted(seq, _) => Ok(Response::Committed(seq)),
-        FirstAnswer::Mismatch(text) => {
-            let labelled =
-                KEPT_REFUSALS.iter().find_map(|(code, label)| Some((*code, text.strip_prefix(label)?)));
-            let (code, message) = labelled.unwrap_or((ErrorCode::VersionMismatch, &text));
-            Err(ApiError::new(code, message))
-        }
+        FirstAnswer::Mismatch(text) => Err(kept_refusal(&text)),
         FirstAnswer::NotFound => Err(ApiError::new(ErrorCode::NotFound, "there was no such stream")),
         FirstAnswer::Deployed(code, seq) => Ok(Response::Deployed { code, seq }),
         FirstAnswer::Retried(id, seq) => {

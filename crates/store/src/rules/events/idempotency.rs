@@ -10,6 +10,7 @@ use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::periods::Periods;
+use super::refusals::kept_refusal;
 use crate::format::period_of_keys;
 use crate::format::rows::{FORMER_KEYS, FirstAnswer, KEYS, KeyUse, STAMPED_KEYS};
 use crate::known_keys::{Digest, KeyRow, KeyTime};
@@ -21,7 +22,8 @@ const FRESH_FOR: Millis = 60_000;
 const MOST_AHEAD: Millis = 24 * 3_600_000;
 
 /// A user's key, and the request that it came with.
-pub(in crate::rules) struct Claim {
+#[derive(Clone)]
+pub struct Claim {
     user: Text,
     key: Text,
     /// Stands for those two. It is cryptographic, so that no user can find a key that is taken for another's.
@@ -102,9 +104,7 @@ impl Edit<'_> {
         match self.first_answer(claim)? {
             None => Ok(None),
             Some(FirstAnswer::Seq(seq)) => Ok(Some(seq)),
-            Some(FirstAnswer::Mismatch(message)) => {
-                Err(Problem::refused(ErrorCode::VersionMismatch, message))
-            }
+            Some(FirstAnswer::Mismatch(text)) => Err(Problem::Refused(kept_refusal(&text))),
             Some(_) => Err(STAMPED_KEYS.malformed()),
         }
     }

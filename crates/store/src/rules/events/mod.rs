@@ -11,6 +11,7 @@ pub mod outcomes;
 pub mod periods;
 pub mod post;
 pub mod queue;
+pub(super) mod refusals;
 mod senders;
 pub mod sweep;
 mod ticks;

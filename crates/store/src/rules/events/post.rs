@@ -7,7 +7,7 @@ use tidewell_model::{ApiError, Cause, ErrorCode, Json, Leadership, Name, Text, m
 use super::idempotency::Claim;
 use crate::format::rows::{FirstAnswer, STAMPED_KEYS};
 use crate::problem::{Problem, Result};
-use crate::rules::Edit;
+use crate::rules::{Edit, Growth};
 
 pub struct Post {
     pub program: Name,
@@ -47,12 +47,8 @@ impl Edit<'_> {
             return self.find_event(&id, None)?.map(Ok).ok_or_else(expired);
         }
         match self.check_stream(&program, &stream) {
-            Err(Problem::Refused(error))
-                if error.code == ErrorCode::NotFound
-                    && claim.is_some()
-                    && self.header.cold.life.is_in_use =>
-            {
-                self.check_room()?;
+            Err(Problem::Refused(error)) if error.code == ErrorCode::NotFound && claim.is_some() => {
+                self.check_room_for(Growth::New)?;
                 self.keep_first_answer(claim, FirstAnswer::NotFound);
                 return Ok(Err(error));
             }

@@ -7,13 +7,13 @@ use tidewell_model::era::Era;
 use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::message::{Issued, ReadJob};
 use tidewell_model::request::{Guard, InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
-use tidewell_model::{ErrorCode, Millis, Name, Seq, SpaceHash, Text, mark};
+use tidewell_model::{ApiError, ErrorCode, Millis, Name, Seq, SpaceHash, Text, mark};
 
 use super::{Shard, report};
 use crate::context::Asker;
 use crate::format::encoded_size;
 use crate::problem::{Problem, Result};
-use crate::rules::{Edit, Post};
+use crate::rules::{Claim, Edit, Post};
 use crate::serve::{FOUND_BY_LEADER, involves_derived_values};
 use crate::{Action, Context, Output};
 
@@ -77,8 +77,8 @@ impl Shard {
         match request {
             Request::Commit(commit) => {
                 self.turns.charge(call.space, &commit);
-                let verdict = self.edit(call.context, call.space, |edit| edit.commit(commit))?;
-                verdict.map(|seq| Some(Response::Committed(seq))).map_err(Problem::Refused)
+                let seq = self.write_under_key(call, |edit, claim| edit.commit(commit, claim))?;
+                Ok(Some(Response::Committed(seq)))
             }
             Request::Triggers(ids) => self.run(call, |edit| edit.with_triggers(ids).map(Response::Triggers)),
             Request::Guarded(write, guard) => self.write_guarded(call, *write, guard),
@@ -197,8 +197,24 @@ impl Shard {
     }
 
     fn write_guarded(&mut self, call: &mut Call<'_, '_>, write: Request, guard: Guard) -> Answer {
-        let verdict = self.edit(call.context, call.space, |edit| edit.write_guarded(write, guard))?;
-        verdict.map(Some).map_err(Problem::Refused)
+        self.write_under_key(call, |edit, claim| edit.write_guarded(write, guard, claim)).map(Some)
+    }
+
+    /// The rule hands out its claim if the key is new, so that a refusal can be kept under it.
+    fn write_under_key<T>(
+        &mut self,
+        call: &mut Call<'_, '_>,
+        rule: impl FnOnce(&mut Edit<'_>, &mut Option<Claim>) -> Result<std::result::Result<T, ApiError>>,
+    ) -> Result<T> {
+        let mut claim = None;
+        let verdict = self.edit(call.context, call.space, |edit| rule(edit, &mut claim));
+        if let (Err(Problem::Refused(error)), Some(claim)) = (&verdict, claim) {
+            self.edit(call.context, call.space, |edit| {
+                edit.keep_refusal(claim, error);
+                Ok(())
+            })?;
+        }
+        verdict?.map_err(Problem::Refused)
     }
 
     fn answer_or_wait(&mut self, call: &mut Call<'_, '_>, status: EventStatus, wait: Millis) -> Answer {
