@@ -10,7 +10,7 @@ use tidewell_model::program::Code;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::run::Runner;
 use tidewell_model::version::{FIRST, Version};
-use tidewell_model::{CodeHash, Message, Millis, Name, NodeId, Seq};
+use tidewell_model::{CodeHash, Message, Millis, Name, NodeId, Now, Seq};
 
 use crate::cache::Chunk;
 use crate::codes::Codes;
@@ -54,8 +54,8 @@ pub struct Context {
     pub config: Config,
     pub cluster_version: Version,
     pub now: Millis,
-    /// The wall clock at the start of the present step.
-    pub wall: Millis,
+    /// At the start of the present step.
+    pub time: Now,
     pub caller: Caller<(SpaceId, Purpose)>,
     pub near: Near,
     /// Empty between waves, but it keeps its memory.
@@ -83,7 +83,7 @@ impl Context {
         Self {
             cluster_version: FIRST,
             now: 0,
-            wall: 0,
+            time: Now::default(),
             caller: Caller::new(config.boot, config.lane),
             near: None,
             feeds: Vec::new(),

@@ -119,6 +119,39 @@ fn two_machines_that_start_with_different_times_take_fresh_keys_and_honour_cance
     space.get("docs/fired").is(404);
 }
 
+#[test]
+fn a_handler_that_reads_a_disputed_time_waits_for_the_right_one() {
+    let mut cluster = LocalCluster::start(options("")).unwrap();
+    let name = set_days_ahead(&mut cluster, 0);
+    let first = Space::once_ready(cluster, "first");
+    let spaces = Vec::from_iter((0..24).map(|number| format!("team{number}")));
+    let mut cluster = first.into_cluster();
+    cluster.kill_all().unwrap();
+    let third = cluster.nodes.pop().unwrap();
+    cluster.restart_killed().unwrap();
+    let first = Space::once_ready(cluster, "first");
+
+    let is_led_by_it = |space: &Space| space.send("GET", "").is(200)["leader"] == name;
+    let space = eventually("a space that it leads", || {
+        spaces.iter().map(|name| Space::on(first.cluster.clone(), name)).find(is_led_by_it)
+    });
+    space.deploy("p", "on: { plain: () => 1 }");
+    space.deploy("clock", "on: { tell: () => Date.now() }");
+    let (posted_at, event) = (now(), space.send("POST programs/clock/streams/tell", "null").is(202));
+    space.run("plain", 0);
+    eventually("the wait", || space.get("queue").text.contains("the clocks to agree").then_some(()));
+
+    let name = space.name.clone();
+    drop(space);
+    let mut cluster = first.into_cluster();
+    cluster.nodes.push(third);
+    cluster.restart_killed().unwrap();
+    let space = Space::once_ready(cluster, &name);
+    let path = format!("events/{}?wait=5", event["id"].as_str().unwrap());
+    let told = eventually("the outcome", || space.get(&path).is(200)["result"].as_u64());
+    assert!((posted_at - 1_000..now() + 1_000).contains(&told), "{told} for {posted_at}");
+}
+
 /// Of one attempt at a route that needs nothing but a good token. `None` if nothing listens.
 fn status_at(url: &str, token: &str) -> Option<u16> {
     let request = ureq::get(format!("{url}/metrics")).header("authorization", format!("Bearer {token}"));

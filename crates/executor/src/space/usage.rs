@@ -50,9 +50,9 @@ impl Tally {
         let spread = || space.space_hash() % (WITH_A_WAVE_AFTER - FIRST_WITH_A_WAVE_AFTER);
         self.with_a_wave_at =
             cx.now + WITH_A_WAVE_AFTER - if self.with_a_wave_at == 0 { spread() } else { 0 };
-        self.hour = cx.wall / HOUR;
-        let wait = ALONE_AFTER.min(HOUR - cx.wall % HOUR);
-        self.alone_at = (cx.now + wait, cx.wall + wait);
+        self.hour = cx.time.wall / HOUR;
+        let wait = ALONE_AFTER.min(HOUR - cx.time.wall % HOUR);
+        self.alone_at = (cx.now + wait, cx.time.wall + wait);
         self.due_at = Some(cx.now + wait.min(LOOK_AFTER));
     }
 
@@ -145,7 +145,7 @@ impl Space {
 
     pub(super) fn report_usage_if_old(&mut self, cx: &mut Context) {
         let (mono, wall) = self.tally.alone_at;
-        match mono.saturating_sub(cx.now).min(wall.saturating_sub(cx.wall)) {
+        match mono.saturating_sub(cx.now).min(wall.saturating_sub(cx.time.wall)) {
             0 => self.report_usage(cx),
             left => self.tally.due_at = Some(cx.now + left),
         }

@@ -142,6 +142,11 @@ impl Doubt {
         self.proven != Proven::Both || self.earlier.max(self.later) > Self::SLACK
     }
 
+    /// Whether a clock that was heard says that the reading is over a second off.
+    pub fn is_disputed(self) -> bool {
+        !self.is_unanimous && self.earlier.max(self.later) > Self::SLACK
+    }
+
     /// Whether clocks that were heard leave more than this span open.
     pub fn is_disputed_beyond(self, span: Millis) -> bool {
         !self.is_unanimous && self.earlier.saturating_add(self.later) > span

@@ -63,6 +63,10 @@ pub trait Host {
     fn write(&mut self, id: DocId, value: Option<Json>);
     /// A query has read who calls it, so however it ends, that is for this user alone.
     fn note_user_read(&mut self);
+    /// A handler is about to read its event's time, which clocks dispute.
+    fn await_time(&mut self) -> Result<(), Blocked> {
+        Ok(())
+    }
     /// Rises by the time that a read has spent on a load, in place of blocking. The run is not charged for it.
     fn time_loading(&self) -> Duration {
         Duration::ZERO

@@ -7,6 +7,7 @@ use tidewell_model::Json;
 use tidewell_model::event::{Event, LogLevel, LogLine, Source};
 
 use super::{Refusal, Run, Task};
+use crate::mailbox::Question;
 use crate::value::{Arguments, Reply};
 
 const LOG_LINES: usize = 256;
@@ -87,7 +88,15 @@ pub fn describe(event: &Event, confined_in: Option<&tidewell_model::Name>) -> Js
 }
 
 impl Run {
+    pub(super) fn await_time(&self) -> Result<(), Refusal> {
+        if self.job.event("").is_ok_and(|event| event.doubt.is_disputed()) {
+            self.mailbox.lock().ask(Question::Time).map_err(|_| Refusal::Blocked)?;
+        }
+        Ok(())
+    }
+
     pub(super) fn now(&self, reply: &mut Reply<'_>) -> Result<(), Refusal> {
+        self.await_time()?;
         reply.float(self.event_or_deploy("the current time")?.map_or(0, |event| event.accepted_at) as f64);
         Ok(())
     }

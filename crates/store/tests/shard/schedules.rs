@@ -222,22 +222,11 @@ fn fall_behind(world: &mut World) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a tick from before the deploy")]
-fn known_issue_a_schedule_that_is_deployed_in_a_doubt_can_tick_for_an_earlier_time() {
+fn a_schedule_that_is_deployed_in_a_doubt_ticks_for_no_earlier_time() {
     let world = &mut World::new(Mode::Warm);
     fall_behind(world);
     world.ok("a", deploy("p", ticking("30 * * * *")));
     world.now.doubt = Doubt::NONE;
-    assert_eq!(ticks_by(world, 60), NONE, "known issue: a tick from before the deploy");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the handler's time is off")]
-fn known_issue_an_event_that_is_accepted_in_a_doubt_can_have_a_wrong_time() {
-    let world = &mut World::new(Mode::Warm);
-    world.install("a");
-    fall_behind(world);
-    _ = world.call("a", post("1", None, 0));
-    let is_right = world.pending("a").iter().all(|event| event.accepted_at.abs_diff(START + HOUR) <= 1_000);
-    assert!(is_right, "known issue: the handler's time is off");
+    assert_eq!(ticks_by(world, 60), NONE);
+    assert_eq!(ticks_by(world, 90), [90]);
 }

@@ -393,6 +393,11 @@ impl Host for RunHost<'_> {
         self.attempt.write_count += 1;
     }
 
+    fn await_time(&mut self) -> Result<(), Blocked> {
+        self.attempt.awaits_time = true;
+        Err(Blocked)
+    }
+
     fn note_user_read(&mut self) {
         self.attempt.has_read_user = true;
     }

@@ -76,6 +76,9 @@ impl Space {
             let lacks = host.lacks;
             return self.after_run(cx, engine, id, step, lacks);
         }
+        if self.scheduler.awaits_time(id, cx.time) {
+            return Progress::Little;
+        }
         let (program, target) = match &self.scheduler[id].task {
             Task::Handle(event) => (event.program.clone(), Callee::Handler(event.clone())),
             &(Task::Derive(cell) | Task::Private { cell, .. }) if self.view.cache[cell].is_index() => {
@@ -247,6 +250,9 @@ impl Space {
     ) -> Progress {
         match step {
             Step::Finished(_) => return self.after_run(cx, engine, id, step, lacks),
+            Step::Blocked(_) if self.scheduler[id].attempt.awaits_time => {
+                self.scheduler.rest_for_time(id, cx.now)
+            }
             Step::Blocked(_) => self.on_blocked(cx, id, lacks),
             Step::Preempted(_) => {
                 self.scheduler[id].slices += 1;
@@ -365,6 +371,10 @@ impl Space {
                 self.scheduler.line_up_as_long(id);
                 self.let_a_query_lead(id, cx.now);
                 return Progress::Preempted;
+            }
+            // It starts anew, with its event's right time.
+            Step::Blocked(_) if self.scheduler[id].attempt.awaits_time => {
+                self.scheduler.rest_for_time(id, cx.now)
             }
             Step::Blocked(paused) => {
                 let attempt = &self.scheduler[self.scheduler[id].owner(id)].attempt;

@@ -148,7 +148,7 @@ impl Scheduler {
                     self.effort.waited = self.effort.waited.max(waited);
                 }
                 // Programs take turns, and only some of them may be behind.
-                let arrears = cx.wall.saturating_sub(event.accepted_at).max(self.arrears * 15 / 16);
+                let arrears = cx.time.wall.saturating_sub(event.accepted_at).max(self.arrears * 15 / 16);
                 self.arrears = if self.queue.is_empty() { 0 } else { arrears };
                 let program = event.program.clone();
                 let job = self.spawn(Task::Handle(event), losses, false);

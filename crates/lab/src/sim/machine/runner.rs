@@ -122,6 +122,10 @@ impl Host for Interrupting<'_> {
         self.host.write(id, value);
     }
 
+    fn await_time(&mut self) -> Result<(), Blocked> {
+        self.host.await_time()
+    }
+
     fn note_user_read(&mut self) {
         self.host.note_user_read();
     }

@@ -81,9 +81,10 @@ impl Edit<'_> {
         Ok(())
     }
 
-    /// It is not before the last tick, so none is repeated.
+    /// It is not before the last tick, so none is repeated, nor before the time of any clock that may be right.
     fn arming_time(&self) -> UnixMs {
-        self.setting.now.wall.max(self.last_tick())
+        let now = self.setting.now;
+        self.last_tick().max(if now.doubt.is_disputed() { now.latest() } else { now.wall })
     }
 
     /// 0 if its time cannot have come, even nearly. Wrong clocks have then fired it, and must not hold a new schedule up.

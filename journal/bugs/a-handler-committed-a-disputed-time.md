@@ -1,0 +1,15 @@
+# A handler committed a disputed time
+
+**Found by** a reading of the manual, which admitted it.
+
+**How it showed.** With one wrong clock and one machine down, a handler got the leader's `Date.now()`, however wrong. A schedule that a slow leader armed ticked for a time before its deploy.
+
+**Cause.** An event carries the doubt of its time, but only timers heeded that.
+
+**Fix.** A run that asks for a disputed time is dropped, and starts again once its node knows the time. Its event then gets the latest time that it can have had, which is exact if the process that stamped it runs it. Handlers that do not ask go on. A schedule is armed by the latest clock, and again once the time is known.
+
+**Rejected.** Refusing all events in such a doubt would stop programs that never read the time.
+
+**Cost.** While the clocks disagree, a program that reads the time or `ctx.event` stands still.
+
+**Tests.** `a_handler_that_reads_a_disputed_time_waits_for_the_right_one`, `a_schedule_that_is_deployed_in_a_doubt_ticks_for_no_earlier_time`.
