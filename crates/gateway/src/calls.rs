@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tidewell_model::caller::{Call, Caller};
+use tidewell_model::caller::{Call, Caller, TURNED_AWAY};
 use tidewell_model::feed::Holder;
 use tidewell_model::message::{CallId, Issued};
 use tidewell_model::request::{Docs, Refusal, Request, Response, Selection};
@@ -143,17 +143,20 @@ impl Calls {
         let deadline = self.deadline();
         let ask_store =
             || self.read(space, Call::to_space(space, Request::Read(selection.clone()), issued), deadline);
-        let mut answer = Ok(ask_store().await?);
+        let (mut answer, mut is_repeat) = (Ok(ask_store().await?), false);
         loop {
             answer = match answer {
                 Ok(Response::Docs(docs)) => return Ok(docs),
                 Ok(Response::AskExecutor(holder)) => {
-                    let query = self.call(Call::Query(space.clone(), holder, selection.clone()), deadline);
-                    tokio::select! {
+                    let query =
+                        self.call(Call::Query(space.clone(), holder, selection.clone(), is_repeat), deadline);
+                    let answer = tokio::select! {
                         biased;
                         answer = query => answer,
                         news = until_replaced(holder, ask_store) => Ok(news),
-                    }
+                    };
+                    is_repeat |= !answer.as_ref().is_err_and(|error| error.message == TURNED_AWAY);
+                    answer
                 }
                 Ok(_) => return Err(wrong_response()),
                 Err(error) if error.code == ErrorCode::Unavailable && !self.is_past(deadline) => {

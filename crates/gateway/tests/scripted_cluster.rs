@@ -217,6 +217,7 @@ async fn a_derived_read_asks_the_store_again_when_the_lease_has_moved() {
     let rig = Rig::new(false, [holder(1), Err(Refusal::Elsewhere(None)), holder(2), docs]).await;
     let reply = rig.exchange("GET /v1/spaces/s/docs?prefix=@p/", "").await;
     assert_has(&reply, &[r#"{"seq":3,"docs":[],"next":null}"#]);
+    assert!(matches!(rig.cluster.received.lock()[3].1, Message::Query { id, .. } if !id.is_repeat()));
     let targets: Vec<_> = rig.received().into_iter().map(|(to, _)| to).collect();
     assert_eq!(targets, [STORE, EXECUTOR, STORE, EXECUTOR]);
 }
@@ -304,6 +305,7 @@ async fn a_silent_holder_is_asked_once_and_waited_for_until_the_store_names_anot
     let rig = Rig::new(false, [holder(1), holder(1), holder(2), docs]).await;
     *rig.cluster.unanswered.lock() = Some(1);
     assert_has(&rig.exchange("GET /v1/spaces/s/docs?prefix=@p/", "").await, &["200 OK"]);
+    assert!(matches!(rig.cluster.received.lock()[4].1, Message::Query { id, .. } if id.is_repeat()));
     let targets: Vec<_> = rig.received().into_iter().map(|(to, _)| to).collect();
     assert_eq!(targets, [STORE, EXECUTOR, STORE, STORE, EXECUTOR]);
 }

@@ -1,5 +1,6 @@
 //! When a holder reports usage.
 
+use tidewell_model::caller::{Call, Caller, FOREVER};
 use tidewell_model::request::{QueryCall, Request, Response, Selection};
 use tidewell_model::usage::{By, Question};
 use tidewell_model::{Json, Message, Now};
@@ -7,7 +8,7 @@ use tidewell_model::{Json, Message, Now};
 use crate::language::{get, name};
 use crate::user::SPACE;
 use crate::watchers::Watchers;
-use crate::world::{World, clock};
+use crate::world::{CLIENT, World, clock};
 
 #[test]
 fn usage_is_reported_after_13_seconds_though_the_holders_timeouts_are_slow() {
@@ -107,4 +108,21 @@ fn a_stopping_node_sends_no_report_that_could_overtake_its_last() {
         panic!("no usage")
     };
     assert_eq!(page.items[0].1.runs, 20);
+}
+
+#[test]
+fn a_query_that_is_asked_again_is_counted_once() {
+    let counted = queries_counted(|world, args| {
+        let call = QueryCall { program: name("p"), name: name("ask"), args, user: "ada".into() };
+        let (selection, mut caller) = (Selection::Query(Box::new(call)), Caller::new(1, 0));
+        for is_repeat in [false, true] {
+            let Ok(Response::AskExecutor(holder)) = world.ask(SPACE, Request::FindHolder) else { panic!() };
+            caller.call(0, Call::Query(name(SPACE), holder, selection.clone(), is_repeat), FOREVER, ());
+            let (node, query @ Message::Query { id, .. }) = caller.outgoing.remove(0) else { panic!() };
+            world.history.note_read(id.number, name(SPACE), selection.clone(), holder.seq);
+            world.deliver(CLIENT, node, query);
+            world.answer(id.number).unwrap();
+        }
+    });
+    assert_eq!(counted, 1);
 }

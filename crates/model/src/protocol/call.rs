@@ -21,8 +21,8 @@ pub enum Call {
     /// To the store that keeps a snapshot.
     Pinned(NodeId, Option<Name>, PinnedRead),
     /// It is sent once, and waits until its deadline unless the link breaks. Only the store can tell meanwhile whether the
-    /// holder still has the lease.
-    Query(Name, Holder, Selection),
+    /// holder still has the lease. The flag says that an earlier holder may have answered it: see [`CallId::is_repeat`].
+    Query(Name, Holder, Selection, bool),
     /// It too is sent once.
     Order(Arc<Order>),
     /// Ends with `Unavailable` if the holder does not answer.
@@ -88,7 +88,7 @@ impl Call {
                 Message::Inspect { id, space: space.clone(), epoch: holder.epoch }
             }
             Self::Order(order) => Message::Order { id, order: order.clone() },
-            Self::Query(space, holder, selection) => Message::Query {
+            Self::Query(space, holder, selection, _) => Message::Query {
                 id,
                 space: space.clone(),
                 holder: *holder,

@@ -42,6 +42,16 @@ const SCOUT_PATIENCE: Millis = 100;
 const ATTEMPTS_BEFORE_A_GUESS: u32 = 12;
 /// The low bits of an id's number count a call's attempts, and the rest count the calls.
 const ATTEMPT_BITS: u32 = 16;
+/// A query has only one attempt. A repeat counts that as the last, which a node of any release can pass on.
+const REPEAT: u32 = (1 << ATTEMPT_BITS) - 1;
+/// The message for a query that its holder has surely not answered.
+pub const TURNED_AWAY: &str = "the space has moved on from the node that was asked";
+
+impl CallId {
+    pub fn is_repeat(self) -> bool {
+        self.number as u32 & REPEAT == REPEAT
+    }
+}
 
 /// A call that never gives up.
 pub const FOREVER: Millis = Millis::MAX;
@@ -209,6 +219,7 @@ impl<T> Caller<T> {
     pub fn call(&mut self, now: Millis, call: Call, deadline: Millis, token: T) {
         self.next_number += 1;
         let number = self.next_number;
+        let attempts = if matches!(call, Call::Query(.., true)) { REPEAT - 1 } else { 0 };
         self.send(
             now,
             Pending {
@@ -220,7 +231,7 @@ impl<T> Caller<T> {
                 lost_at: now,
                 sent_at: now,
                 wake_at: now,
-                attempts: 0,
+                attempts,
                 timeouts: 0,
                 has_scouted: false,
                 has_news: false,
@@ -286,6 +297,9 @@ impl<T> Caller<T> {
             }
             Err(Refusal::Error(error)) => self.finished.push((pending.token, Err(error))),
             Err(Refusal::Unsure) => self.fate_unknown(now, pending),
+            Err(Refusal::Elsewhere(_)) if matches!(pending.call, Call::Query(..)) => {
+                self.finished.push((pending.token, Err(ApiError::new(ErrorCode::Unavailable, TURNED_AWAY))));
+            }
             Err(Refusal::Elsewhere(_)) if pending.call.hash().is_none() => self.give_up(pending),
             Err(Refusal::Elsewhere(route)) => {
                 if let Some(route) = route.as_ref().filter(|route| self.router.learn(route)) {
@@ -361,7 +375,7 @@ impl<T> Caller<T> {
     fn send(&mut self, now: Millis, mut pending: Pending<T>) {
         let wait = pending.call.wait();
         let target = match &pending.call {
-            Call::Query(_, holder, _) | Call::Inspect(_, holder) => Some(holder.node),
+            Call::Query(_, holder, ..) | Call::Inspect(_, holder) => Some(holder.node),
             Call::Order(order) => Some(order.holder.node),
             Call::Pinned(node, ..) => Some(*node),
             call => call.hash().and_then(|hash| self.target(now, hash, &pending)),

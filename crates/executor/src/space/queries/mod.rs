@@ -368,7 +368,11 @@ impl Space {
             }
         };
         let seq = docs.as_ref().map_or(self.view.seq(), |docs| docs.seq);
-        let usage = query.program().and_then(|program| usage::of_query(program, &docs, seq));
+        // A former holder may have counted it, with an answer that came too late.
+        let usage = query
+            .program()
+            .filter(|_| !call.is_repeat())
+            .and_then(|program| usage::of_query(program, &docs, seq));
         self.pass_gate(cx, seq, Output::Answer { asker, call, docs, usage });
     }
 
