@@ -159,13 +159,15 @@ impl Shard {
             let Some(space) = self.outbound.agenda.first_due(context.now.mono) else { break };
             self.line_up_requests(context, &space);
         }
+        let led_for = context.now.mono.saturating_sub(self.opened_at);
         let full_at = self.written_bytes + WRITTEN_PER_TICK;
         for _ in 0..TURNS_PER_TICK {
             if self.written_bytes >= full_at {
                 break;
             }
             let Some((space, host, keys)) = self.outbound.next_turn(context.now.mono) else { break };
-            let (jobs, moved) = self.chore(context, &space, |edit| edit.start_requests(host, &keys)).unzip();
+            let (jobs, moved) =
+                self.chore(context, &space, |edit| edit.start_requests(host, &keys, led_for)).unzip();
             self.outbound
                 .with_lane(&space, host, |_, known, _| keys.iter().for_each(|key| _ = known.remove(key)));
             self.outbound.line_up(&space, moved.unwrap_or_default());

@@ -531,7 +531,7 @@ fn known_issue_a_secret_that_was_set_after_a_snapshot_is_not_hidden_after_its_re
 
     world.disk.tables.0 = snapshot;
     world.change_leader();
-    world.pass(10);
+    world.pass(260);
     answer_with(world, 200, &[], HttpBody::Text("hunter2, later value".into()));
     let reply = only_reply(world);
     assert!(!reply.contains("hunter2"), "{reply}");
@@ -597,4 +597,18 @@ fn a_request_from_a_doubt_is_given_up_an_hour_after_it() {
         }
     }
     assert!((60..70).contains(&last_attempt), "{last_attempt}");
+}
+
+#[test]
+fn a_new_leader_waits_before_it_repeats_an_attempt() {
+    let world = &mut requesting(1);
+    let first = world.http.remove(0);
+    answer(world, first, 503);
+    world.pass(300);
+    assert_eq!(world.http.drain(..).count(), 1);
+    for attempts in [0, 0, 1] {
+        world.change_leader();
+        world.pass(200);
+        assert_eq!(world.http.len(), attempts);
+    }
 }

@@ -30,7 +30,7 @@ fn a_space_that_is_split_off_just_after_its_last_answer_is_left_alone() {
 fn a_request_that_leaves_with_a_split_is_made_again_under_its_key_and_answered_once() {
     let world = &mut requesting(1);
     lead_only(world, name("a").space_hash(), SpaceHash::MAX);
-    world.pass(10);
+    world.pass(260);
     let [before, after] = std::mem::take(&mut world.http).try_into().unwrap();
     assert_eq!(before.headers, after.headers);
     [before, after].into_iter().for_each(|job| answer(world, job, 200));

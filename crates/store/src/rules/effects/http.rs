@@ -168,7 +168,12 @@ impl Edit<'_> {
     }
 
     /// Prepares an attempt at each of these that is still to be made, but for those whose secret URL now names another host.
-    pub fn start_requests(&mut self, host: Host, keys: &[RequestKey]) -> Result<(Vec<HttpJob>, Moved)> {
+    pub fn start_requests(
+        &mut self,
+        host: Host,
+        keys: &[RequestKey],
+        led_for: Millis,
+    ) -> Result<(Vec<HttpJob>, Moved)> {
         let (mut jobs, mut moved) = (Vec::new(), Vec::new());
         if self.header.is_being_deleted() {
             return Ok((jobs, moved));
@@ -183,6 +188,11 @@ impl Edit<'_> {
                 row => row?,
             };
             let Some(pending) = pending else { continue };
+            if let wait @ 1.. = self.wait_after_takeover(key, &pending, led_for) {
+                self.delete(&REQUESTS, &key);
+                self.schedule_request((self.setting.now.wall + wait, key.1), &pending);
+                continue;
+            }
             if pending.request.reply_to.is_some() {
                 // Otherwise it would be sent again and again, for an answer that is refused.
                 self.check_events_can_be_timed()?;
@@ -207,6 +217,13 @@ impl Edit<'_> {
             }
         }
         Ok((jobs, moved))
+    }
+
+    /// One that was due under the former leader may have had an attempt, which counts as failed at the takeover.
+    fn wait_after_takeover(&self, (due, _): RequestKey, pending: &PendingRequest, led_for: Millis) -> Millis {
+        let is_inherited =
+            pending.leadership != self.setting.leadership && due + led_for <= self.setting.now.wall;
+        if is_inherited { backoff(pending).min(SHORT_BACKOFF).saturating_sub(led_for) } else { 0 }
     }
 
     fn prepare(
@@ -305,7 +322,7 @@ impl Edit<'_> {
         // Its last attempt comes once the hour has surely passed.
         let left = (pending.since + GIVE_UP_AFTER).saturating_sub(self.setting.now.floor());
         let longest = if left > 0 { longest.min(left) } else { longest };
-        pending.wait = asked.max(longest.min(FIRST_BACKOFF << pending.tries.min(MAX_DOUBLINGS)));
+        pending.wait = asked.max(longest.min(backoff(&pending)));
         let due = self.setting.now.wall + pending.wait;
         // The count of tries keeps a jump of the wall clock from ending them early.
         if pending.tries > MAX_DOUBLINGS && left == 0 {
@@ -374,6 +391,10 @@ impl Edit<'_> {
         let Some(reply_to) = reply_to else { return Ok(()) };
         self.accept_reply(hops, cause, program, reply_to, &Err(Box::new(error)))
     }
+}
+
+fn backoff(pending: &PendingRequest) -> Millis {
+    FIRST_BACKOFF << pending.tries.min(MAX_DOUBLINGS)
 }
 
 fn head_too_large() -> Problem {
