@@ -719,7 +719,7 @@ paths:
       description: >-
         `liveness` is `down` once another node has pinged the node in vain. `groups` counts the shards and the control group.
         Those not known to have three current copies are `underReplicated`: `short` if they are known to lack one, and
-        otherwise `unreported`. Those being split or moved are `changing`. A store is `awaited` while restarted copies
+        otherwise `unreported`. Those being split or moved are `changing`. A store is `awaited` while copies
         cannot serve without it. If the control group is among them, the 503 names the store.
       responses:
         "200":

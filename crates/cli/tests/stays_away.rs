@@ -73,14 +73,24 @@ fn start_all_but(cluster: &mut LocalCluster, away: &str) -> Result<()> {
     names.iter().filter(|name| *name != away).try_for_each(|name| cluster.restart(name))
 }
 
-async fn await_naming(cluster: &LocalCluster, away: &str) -> Result<()> {
+/// The first command for `away` that the status advises.
+async fn advice(cluster: &LocalCluster, away: &str) -> Result<String> {
+    let mut command = None;
     let is_named = async || {
         let mut status = Command::new(&cluster.binary);
         let output = status.env_clear().args(["status", "--dir"]).arg(&cluster.dir).output()?;
-        Ok(String::from_utf8([output.stdout, output.stderr].concat())?
-            .contains(&format!("--without {away}`")))
+        let said = String::from_utf8([output.stdout, output.stderr].concat())?;
+        command = said.split('`').find_map(|it| it.strip_prefix("tidewell cluster ")).map(String::from);
+        Ok(command.as_ref().is_some_and(|it| it.ends_with(&format!(" {away}"))))
     };
-    until("the status to name the store", is_named).await
+    until("the status to name the store", is_named).await?;
+    command.context("there is no advice")
+}
+
+async fn await_naming(cluster: &LocalCluster, away: &str) -> Result<()> {
+    let command = advice(cluster, away).await?;
+    ensure!(command == format!("resume --without {away}"), "{command}");
+    Ok(())
 }
 
 fn refusal(cluster: &LocalCluster, words: &[&str]) -> Result<String> {
@@ -166,6 +176,7 @@ async fn demand_a_refusal(forget: impl FnOnce(&mut LocalCluster) -> Result<()>) 
     tokio::time::sleep(TIME_TO_ELECT).await;
     let said = refusal(&cluster, &["resume", "--without", "store-3", WORD])?;
     ensure!(said.contains("store-1 started with an empty, old or damaged copy"), "{said}");
+    ensure!(advice(&cluster, "store-3").await? == "recover --lost store-3");
     cluster.restart("store-3")?;
     demand_everywhere(&client, "last").await?;
     cluster.check_health()
@@ -198,6 +209,7 @@ async fn resume_beside_a_demoted_store(bring_back: fn(&mut LocalCluster) -> Resu
     let all_would_go_on = format!("{groups} groups would go on");
     let dry_run = || cluster.operate(&["resume", "--without", "store-3"]);
     until("all groups to wait", async || Ok(dry_run().is_ok_and(|it| it.contains(&all_would_go_on)))).await?;
+    await_naming(&cluster, "store-3").await?;
 
     ensure!(cluster.operate(&["resume", "--without", "store-3", WORD])?.contains("store-3 is fenced"));
     demand_everywhere(&client, "last").await?;
@@ -230,4 +242,31 @@ async fn resuming_after_a_loss_of_power_needs_only_one_of_two_voters() -> Result
         cut_power(cluster).and_then(|()| start_all_but(cluster, "store-3"))
     })
     .await
+}
+
+#[tokio::test]
+async fn a_working_control_group_names_the_voter_that_died_beside_a_demoted_store() -> Result<()> {
+    let (mut cluster, client) = start(5).await?;
+    let view = client.cluster().await?;
+    let dead = &view.running(Role::Store).find(|store| !store.control).context("all are in control")?.name;
+    let mut copies = Vec::new();
+    for space in 0..SPACES {
+        if !copies.contains(dead) {
+            copies = client.status(&format!("space-{space}")).await?.replicas;
+        }
+    }
+    let stalled = copies.iter().find(|store| *store != dead).context("it has no partner")?;
+    cluster.pause(stalled);
+    let logs = || String::from_iter(copies.iter().flat_map(|it| fs::read_to_string(cluster.log_path(it))));
+    until("its demotion", async || Ok(logs().contains("Demoted"))).await?;
+    tokio::time::sleep(TIME_TO_ELECT).await;
+    write_everywhere(&client, "last").await?;
+    cluster.kill(dead)?;
+    cluster.resume(stalled);
+    await_naming(&cluster, dead).await?;
+    ensure!(refusal(&cluster, &["remove", dead])?.contains("cluster resume"));
+    cluster.operate(&["resume", "--without", dead, WORD])?;
+    demand_everywhere(&client, "last").await?;
+    write_everywhere(&client, "after").await?;
+    cluster.check_health()
 }

@@ -22,6 +22,10 @@ turns up later cannot bring it back, so try `tidewell cluster recover` first, an
 Each name in the shard, used before or not, gets a new tenant, so no earlier token or request is accepted for it.
 Afterwards retire the lost stores with `tidewell cluster remove`, and put spaces back with `tidewell restore --space`.";
 
+const CONTROL_ALONE: &str = "\
+The control group is rebuilt from the other stores, and no space is given up. The lost stores are fenced, so make sure
+that they are off. Afterwards run `tidewell cluster recover` for the shards that they held.";
+
 #[derive(clap::Args)]
 #[command(after_help = WHAT_IS_LOST)]
 pub struct GiveUp {
@@ -52,15 +56,16 @@ impl GiveUp {
             ensure!(Instant::now() < deadline, UNFINISHED);
             left = client.call(&request).context(UNFINISHED)?.parse::<Survey>()?.groups;
         }
+        let effects = if names == "control" { CONTROL_ALONE } else { WHAT_IS_LOST };
         output::line(if self.connection.json {
             reply.text
         } else if names.is_empty() {
             "Each of those shards has a copy. Nothing was changed.".into()
         } else if self.accept_data_loss {
-            format!("Given up, and empty now: {names}.\n\n{WHAT_IS_LOST}")
+            format!("Given up, and begun again: {names}.\n\n{effects}")
         } else {
             format!(
-                "This would give up {names}.\n\n{WHAT_IS_LOST}\n\nNothing was changed. To go on, add --accept-data-loss."
+                "This would give up {names}.\n\n{effects}\n\nNothing was changed. To go on, add --accept-data-loss."
             )
         })
     }

@@ -205,7 +205,8 @@ impl Salvage {
             ))?;
         }
         output::line(format!(
-            "Start {}, and run `tidewell cluster recover` again without naming it.",
+            "Start {}. Its copies may lack acknowledged writes that the other lost stores have, so salvage and start \
+             each of those whose disk is left. Only then run `tidewell cluster recover` again, naming the rest.",
             self.name
         ))
     }

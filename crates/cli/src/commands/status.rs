@@ -4,13 +4,14 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use serde::Deserialize;
+use serde_json::json;
 use tidewell_model::Name;
 use tidewell_model::version::Version;
 use ureq::http::Method;
 
 use super::connection::Connection;
-use crate::client::Request;
 use crate::client::cluster::Node;
+use crate::client::{Client, Request};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -61,20 +62,21 @@ struct Space {
 impl Status {
     pub fn run(self) -> Result<()> {
         let path = self.space.as_ref().map_or("/v1/cluster".into(), |space| format!("/v1/spaces/{space}"));
-        let reply = self.connection.open()?.call(&Request::new(Method::GET, path).impatient())?;
+        let client = self.connection.open()?;
+        let reply = client.call(&Request::new(Method::GET, path).impatient())?;
         match self.space {
             _ if self.connection.json => output::line(reply.text),
             Some(_) => print_space(reply.parse()?),
-            None => print_cluster(reply.parse()?),
+            None => print_cluster(&client, reply.parse()?),
         }
     }
 }
 
-fn print_cluster(cluster: Cluster) -> Result<()> {
+fn print_cluster(client: &Client, cluster: Cluster) -> Result<()> {
     let head = ["NODE", "ROLE", "MACHINE", "STATE", "SHARDS", "LEADS", "SPACES", "RELEASE", "VERSIONS"]
         .map(String::from);
     let awaited =
-        Vec::from_iter(cluster.nodes.iter().filter(|node| node.awaited).map(|node| &*node.name)).join(",");
+        Vec::from_iter(cluster.nodes.iter().filter(|node| node.awaited).map(|node| node.name.clone()));
     let row =
         |Node {
              name, role, machine, liveness, draining, shards, leads, spaces, release, versions, ..
@@ -107,10 +109,17 @@ fn print_cluster(cluster: Cluster) -> Result<()> {
     if awaited.is_empty() {
         return Ok(());
     }
-    output::line(format!(
-        "Some shards wait for {awaited}: start it, or if it is gone for good, run \
-         `tidewell cluster resume --without {awaited}`"
-    ))
+    let names = awaited.join(",");
+    let dry_run =
+        Request::new(Method::POST, "/v1/cluster/resume").body(json!({ "without": awaited }).to_string());
+    output::line(match client.call(&dry_run.repeatable().impatient()) {
+        Ok(_) => format!(
+            "Some shards wait for {names}: start it, or if it is gone for good, run \
+             `tidewell cluster resume --without {names}`"
+        ),
+        // A refusal names the command that would help.
+        Err(error) => format!("Some shards wait for {names}, and {error:#}"),
+    })
 }
 
 fn describe_version(version: Version, nodes: &[Node]) -> String {

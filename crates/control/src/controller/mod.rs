@@ -149,6 +149,17 @@ impl Controller {
                 tracing::info!(?from, uptime, "got a message of the next version");
                 return self.handle(now, txn, from, ToController::Beat(tidings));
             }
+            // Groups that have no leader cannot move their copies.
+            ToController::Ask { number, question: Question::Retire(name) }
+                if !self.atlas.is_retired(NodeId::of(&name))
+                    && self.awaited(now).contains(&NodeId::of(&name)) =>
+            {
+                ToMember::Awaiting {
+                    number,
+                    stores: vec![NodeId::of(&name)],
+                    question: Question::Retire(name),
+                }
+            }
             ToController::Ask { number, question } => {
                 let answer = match question {
                     Question::Status => Ok(Answer::Status(self.status(now))),

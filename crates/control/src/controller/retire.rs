@@ -2,14 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use tidewell_model::cluster::{Answer, NodeInfo, Question, Role};
+use tidewell_model::cluster::{Answer, NodeInfo, Role};
 use tidewell_model::storage::Txn;
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, NodeId};
 
 use super::Controller;
 use crate::COPIES;
 use crate::atlas::Entry;
-use crate::salvage::awaiting;
 
 /// Stores take a draining executor's leases well within this, but do not tell it of those that were idle.
 const LEASE_HANDOVER: Millis = 2_000;
@@ -22,10 +21,6 @@ impl Controller {
         }
         let unknown = || ApiError::new(ErrorCode::NotFound, format!("the cluster has no node {name}"));
         let info = self.atlas.node(node).ok_or_else(unknown)?.clone();
-        // Groups that have no leader cannot move their copies.
-        if self.awaited(now).contains(&node) {
-            return Err(awaiting(&self.atlas, &Question::Retire(name.clone()), &[node]));
-        }
         if !self.atlas.is_draining(node) {
             self.check_spare(now, &info)?;
             self.store(txn, Entry::Node { info, draining: true });
@@ -33,7 +28,7 @@ impl Controller {
         Ok(Answer::Draining)
     }
 
-    /// The stores that are down, and that restarted copies wait for.
+    /// The stores that are down, and that copies wait for.
     pub(super) fn awaited(&self, now: Millis) -> BTreeSet<NodeId> {
         let activities = self.atlas.nodes().filter_map(|(info, _)| self.roll.activity(now, info.id()));
         activities.flat_map(|it| &it.awaited).copied().filter(|&store| !self.roll.is_up(now, store)).collect()

@@ -33,7 +33,7 @@ use crate::atlas::Atlas;
 use crate::badge::Badge;
 use crate::pace::SMALL_CLUSTER;
 use crate::protocol::{Activity, ToController, ToMember, Unmapped};
-use crate::salvage::{Remedy, Salvage, awaiting};
+use crate::salvage::{Remedy, Salvage};
 use crate::tree;
 
 #[derive(Debug)]
@@ -264,8 +264,7 @@ impl Member {
             ToMember::Excuse(stores) => self.excused.extend(stores.into_iter().map(|store| (store, now))),
             ToMember::CallRoll => self.call_roll(now),
             ToMember::Awaiting { number, question, stores } => {
-                let answer = Err(awaiting(&self.atlas, &question, &stores));
-                self.actions.push(MemberAction::Answer { number, answer });
+                self.survey(Salvage::for_advice(now, number, &question, stores));
             }
             ToMember::Holdings(holdings) => self.surveyed(from, holdings),
             ToMember::ShowMap { since } => self.send(from, ToMember::Shown(self.atlas.news_for(since))),

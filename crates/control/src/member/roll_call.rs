@@ -60,7 +60,7 @@ impl Member {
         }
         if now >= roll.warn_at && !absent.is_empty() {
             roll.warn_at = now + WARN_EVERY;
-            tracing::warn!("{}", why_awaited(&self.atlas, &absent));
+            tracing::warn!("{}: start it, or see `tidewell status`", why_awaited(&self.atlas, &absent));
         }
         if now >= roll.began_at + PATIENCE {
             self.send(self.info.id(), ToForeman::Absent(absent));

@@ -18,12 +18,14 @@ impl Member {
     pub(super) fn survey(&mut self, mut new: Salvage) {
         new.first_version = self.atlas.version();
         new.shown.insert(self.info.id());
-        let mut salvage = match self.salvage.take().filter(|old| old.is_same(&new)) {
-            Some(mut old) => {
+        let mut salvage = match self.salvage.take() {
+            Some(mut old) if old.is_same(&new) => {
                 old.numbers.extend(new.numbers);
+                old.lost.extend(new.lost);
                 old
             }
-            None => new,
+            Some(old) if !new.displaces(&old) => old,
+            _ => new,
         };
         salvage.hearsay.extend(self.whereabouts.callers().map(|info| (info.id(), info.clone())));
         let requests = salvage.to_ask(&self.atlas).map(|to| MemberAction::Send(to, ToForeman::Survey.into()));
@@ -39,7 +41,7 @@ impl Member {
     pub(super) fn surveyed(&mut self, store: NodeId, holdings: Vec<Holding>) {
         self.note_copies(store, &holdings);
         let Some(salvage) = &mut self.salvage else { return };
-        let since = if self.info.role.stores() { self.atlas.version() } else { salvage.map.version() };
+        let since = if self.info.role.stores() { self.atlas.version() } else { salvage.known_version() };
         salvage.hear(store, holdings);
         if !salvage.shown.contains(&store) {
             self.send(store, ToMember::ShowMap { since });
@@ -82,6 +84,7 @@ impl Member {
         }
         let (mut heirs, mut resuming, mut given_up) = (Vec::new(), BTreeMap::new(), Vec::new());
         let groups = match &salvage.remedy {
+            Remedy::Advise(code) => Err(salvage.explain_wait(map, *code)),
             Remedy::TakeOver => salvage.plan_take_over(map, &mut heirs),
             Remedy::Resume => salvage.plan_resumption(map, &mut resuming, &mut heirs),
             Remedy::GiveUp(shards) => {
@@ -196,6 +199,14 @@ mod tests {
         let mut member = surveying(1);
         member.ask(OVER - 1, 2, recover());
         assert_eq!(conclusion(&mut member, OVER), (vec![(1, Ok(2)), (2, Ok(2))], 6));
+    }
+
+    #[test]
+    fn neither_a_status_nor_its_dry_run_displaces_a_remedy() {
+        let mut member = surveying(1);
+        member.survey(Salvage::for_advice(1, 2, &Question::Status, vec![store("b").id()]));
+        member.ask(2, 3, Question::Resume { without: vec![store("b").name], is_attested: false });
+        assert_eq!(conclusion(&mut member, OVER), (vec![(1, Ok(2))], 6));
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! A group is taken over only if it has no leader, and every store that any node knows of has answered or been named
 //! as lost. A copy's own list of members would not do, since the group may have moved on without that copy.
 
+mod advice;
 mod give_up;
 mod resume;
 mod splits;
@@ -14,9 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::cluster::{CONTROL_GROUP, NodeInfo, Stranded};
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, NodeId, ShardId};
 
+pub use self::advice::name_the_awaited;
+pub(crate) use self::advice::why_awaited;
 pub(crate) use self::give_up::named_heir;
-pub use self::resume::name_the_awaited;
-pub(crate) use self::resume::{awaiting, why_awaited};
 use self::splits::bequeath_part;
 use crate::atlas::{Atlas, Entry};
 use crate::census::Copies;
@@ -27,14 +28,16 @@ const SURVEY_TIME: Millis = 2_000;
 /// How long after its end a survey may be acted on. No other can begin and end in less.
 const FRESH_FOR: Millis = SURVEY_TIME;
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Remedy {
+    /// Only finds out which of the others would help, and says so in an error.
+    Advise(ErrorCode),
     TakeOver,
     Resume,
     GiveUp(BTreeSet<ShardId>),
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Salvage {
     /// Of all questions that have joined it. One that got no answer would be repeated, and begin another survey.
     pub numbers: Vec<u64>,
@@ -73,7 +76,22 @@ impl Salvage {
     }
 
     pub fn is_same(&self, other: &Self) -> bool {
-        (&self.lost, &self.remedy, self.acts) == (&other.lost, &other.remedy, other.acts)
+        (&self.remedy, self.acts) == (&other.remedy, other.acts)
+            && (self.advises() || self.lost == other.lost)
+    }
+
+    /// Whoever keeps asking for the status must not hold up a remedy.
+    pub fn displaces(&self, other: &Self) -> bool {
+        self.acts || other.advises() && !self.advises()
+    }
+
+    fn advises(&self) -> bool {
+        matches!(self.remedy, Remedy::Advise(_))
+    }
+
+    /// For an executor: what it need not be shown again. The late answers to a dry run must do for the next survey too.
+    pub fn known_version(&self) -> u64 {
+        if self.acts { self.map.version() } else { 0 }
     }
 
     /// The stores that have yet to answer. Lost ones are asked too, in case they are not. So are the control

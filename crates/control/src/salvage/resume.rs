@@ -9,46 +9,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::cluster::{CONTROL_GROUP, Question, Stranded};
+use tidewell_model::cluster::{CONTROL_GROUP, Stranded};
 use tidewell_model::era::Era;
 use tidewell_model::routing::Route;
-use tidewell_model::{ApiError, BootId, ErrorCode, Message, NodeId, ShardId};
+use tidewell_model::{ApiError, BootId, ErrorCode, NodeId, ShardId};
 
 use super::{Salvage, label, names};
 use crate::atlas::Atlas;
-use crate::protocol::{Bequest, Holding, ToController, ToMember};
-
-const OTHER_REMEDY: &str =
-    "start the stores that are away, or see `tidewell cluster recover`, which may lose writes";
-
-/// What a store whose copy of the control group waits for `stores` answers to an operator's question.
-pub fn name_the_awaited(message: &[u8], stores: Vec<NodeId>) -> Option<Message> {
-    if stores.is_empty() {
-        return None;
-    }
-    let ToController::Ask { number, question } = postcard::from_bytes(message).ok()? else { return None };
-    Some(ToMember::Awaiting { number, question, stores }.into())
-}
-
-/// Why a question cannot be answered, and what to do about it.
-pub(crate) fn awaiting(atlas: &Atlas, question: &Question, stores: &[NodeId]) -> ApiError {
-    let code = if *question == Question::Status { ErrorCode::Unavailable } else { ErrorCode::NodeNeeded };
-    ApiError::new(code, why_awaited(atlas, stores))
-}
-
-pub(crate) fn why_awaited(atlas: &Atlas, stores: &[NodeId]) -> String {
-    let names = names(atlas, stores).join(",");
-    let control = atlas.control();
-    // The map may have yet to hear of the takeover that fenced them.
-    let is_missed =
-        |member: &&NodeId| stores.contains(member) && atlas.fenced_stores().all(|it| it != **member);
-    let is_majority = 2 * control.iter().filter(is_missed).count() > control.len();
-    let command = if is_majority { "recover --lost" } else { "resume --without" };
-    format!(
-        "the restarted stores wait for {names}, since one of their disks might be old: start it, or if it is gone \
-         for good, run `tidewell cluster {command} {names}`"
-    )
-}
+use crate::protocol::{Bequest, Holding};
 
 impl Salvage {
     /// `resuming` gets the starts of the stores that are to go on, and `heirs` those that must take a group over.
@@ -59,7 +27,26 @@ impl Salvage {
         heirs: &mut Vec<(NodeId, Bequest)>,
     ) -> Result<Vec<Stranded>, ApiError> {
         self.check_the_lost_are_silent(atlas)?;
-        let (mut waiting, mut starts, mut halved) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
+        let (mut starts, mut halved) = (BTreeMap::new(), BTreeSet::new());
+        let refuse =
+            |reason| ApiError::new(ErrorCode::NodeNeeded, format!("{reason}: {}", self.advice(atlas)));
+        let waiting = self.try_resumption(atlas, &mut starts, &mut halved).map_err(refuse)?;
+        self.plan_take_over(atlas, heirs)?;
+        heirs.retain(|(_, it)| {
+            halved.contains(&it.group) || it.parts.iter().any(|(part, _)| halved.contains(part))
+        });
+        resuming.extend(starts.into_iter().filter(|_| self.acts));
+        Ok(waiting)
+    }
+
+    /// The groups that wait, or why one of them cannot go on. `halved` gets those that are left with half of their voters.
+    pub(super) fn try_resumption(
+        &self,
+        atlas: &Atlas,
+        starts: &mut BTreeMap<NodeId, BootId>,
+        halved: &mut BTreeSet<ShardId>,
+    ) -> Result<Vec<Stranded>, String> {
+        let mut waiting = Vec::new();
         for (group, copies) in self.copies_by_group(atlas) {
             let newest = copies.iter().map(|(_, copy)| *copy).max_by_key(|copy| copy.route.generation);
             let members = newest.map_or(atlas.members(group), |copy| &copy.route.replicas);
@@ -80,11 +67,6 @@ impl Salvage {
                 waiting.push(Stranded { group, survivors: names(atlas, &survivors), silent: Vec::new() });
             }
         }
-        self.plan_take_over(atlas, heirs)?;
-        heirs.retain(|(_, it)| {
-            halved.contains(&it.group) || it.parts.iter().any(|(part, _)| halved.contains(part))
-        });
-        resuming.extend(starts.into_iter().filter(|_| self.acts));
         Ok(waiting)
     }
 
@@ -93,11 +75,10 @@ impl Salvage {
         atlas: &Atlas,
         group: ShardId,
         newest: Option<&Holding>,
-    ) -> Result<Vec<NodeId>, ApiError> {
-        let refuse = |reason: String| Err(ApiError::new(ErrorCode::NodeNeeded, reason));
+    ) -> Result<Vec<NodeId>, String> {
         let label = label(group);
         let Some(Holding { route, voters, rumour, .. }) = newest else {
-            return refuse(format!("no running store has a copy of {label}: {OTHER_REMEDY}"));
+            return Err(format!("no running store has a copy of {label}"));
         };
         let survivors = Vec::from_iter(voters.iter().copied().filter(|voter| !self.lost.contains(voter)));
         let is_majority = survivors.len() > voters.len() / 2;
@@ -105,12 +86,11 @@ impl Salvage {
         for survivor in needed.iter().filter(|it| !self.lost.contains(it)) {
             let name = names(atlas, &[*survivor]).join("");
             let Some(holdings) = self.holdings.get(survivor) else {
-                return refuse(format!("{name} does not answer either: start it, or name it too"));
+                return Err(format!("{name} does not answer either"));
             };
             if !holdings.iter().any(|copy| copy.seems_sound && covers(&copy.route, route)) {
-                return refuse(format!(
-                    "{name} started with an empty, old or damaged copy of {label}, or from a folder that was copied: \
-                     {OTHER_REMEDY}"
+                return Err(format!(
+                    "{name} started with an empty, old or damaged copy of {label}, or from a folder that was copied"
                 ));
             }
         }
@@ -122,10 +102,10 @@ impl Salvage {
             BTreeSet::from_iter(route.replicas.iter().chain(&rumour.1).chain(atlas.members(group)).copied());
         let is_of_latest_era = Era::of(rumour.0.max(atlas.generation(group))) <= Era::of(route.generation);
         if survivors.is_empty() || members.intersection(&self.lost).count() > 1 || !is_of_latest_era {
-            return refuse(format!("the running stores are no majority of {label}: {OTHER_REMEDY}"));
+            return Err(format!("the running stores are no majority of {label}"));
         }
         match self.silent(atlas).first() {
-            Some(name) => refuse(format!("{name} does not answer either: start it, or name it too")),
+            Some(name) => Err(format!("{name} does not answer either")),
             None => Ok(survivors),
         }
     }

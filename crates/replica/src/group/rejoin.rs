@@ -8,6 +8,7 @@ use tidewell_model::{NodeId, mark};
 
 use super::recover::{Recovery, Step, Survey};
 use super::{Group, Phase};
+use crate::Role;
 use crate::context::Context;
 use crate::layout::{Layout, Record};
 use crate::tickets::{Recall, Since};
@@ -130,14 +131,27 @@ impl<T> Group<T> {
         })
     }
 
-    /// The voters that keep this copy out of a group which nobody is known to lead.
+    /// The voters that this copy waits for, in a group which nobody is known to lead.
     pub fn awaited(&self, context: &Context<T>) -> Vec<NodeId> {
-        let Phase::Recovering(recovery) = &self.phase else { return Vec::new() };
+        let Phase::Recovering(recovery) = &self.phase else {
+            return Vec::from_iter(self.silent_partner(context));
+        };
         let is_waiting = matches!(recovery.step, Step::Probing)
             && recovery.probes_sent >= PROBES_BEFORE_NAMING
             && recovery.takeover.is_none()
             && !recovery.answers.values().any(|answer| answer.leading);
         if is_waiting { self.unheard(context, recovery, &self.survey(context)).collect() } else { Vec::new() }
+    }
+
+    /// Of two voters, neither can demote the other.
+    fn silent_partner(&self, context: &Context<T>) -> Option<NodeId> {
+        let layout = &self.record.layout;
+        if self.role(context.me()) != Role::Follower || layout.voters().count() != 2 {
+            return None;
+        }
+        let partner = layout.voters().find(|&voter| voter != context.me())?;
+        let silence = context.now - context.peers.last_heard(partner);
+        (context.peers.is_silent(partner) && silence >= context.config.stall_ms()).then_some(partner)
     }
 }
 
