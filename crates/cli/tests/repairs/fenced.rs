@@ -110,6 +110,27 @@ async fn data_that_was_set_aside_before_the_fence_was_heard_of_can_be_moved_back
     .await
 }
 
+#[tokio::test]
+async fn a_shard_loses_nothing_if_all_its_stores_are_salvaged_and_the_first_was_behind() -> Result<()> {
+    let mut cluster = start(4, &[]).await?;
+    let (client, lost) = (client_of(&cluster, "node-1")?, ["node-2", "node-3", "node-4"]);
+    until("the shards to spread", async || Ok(client.cluster().await?.is_settled())).await?;
+    let stranded = find_space(&client, false).await?;
+    cluster.kill(lost[0])?;
+    put(&client, &stranded, "last").await?;
+    lost[1..].iter().try_for_each(|store| cluster.kill(store))?;
+    let shards = recover(&client, &lost).await?.join(",");
+    for store in lost {
+        start_in_vain(&mut cluster, store).await?;
+        let complaint = salvage(&cluster, store, &shards)?;
+        ensure!(complaint.is_empty(), "{complaint}");
+        cluster.restart(store)?;
+    }
+    until("every shard to have a copy", async || Ok(recover(&client, &[]).await?.is_empty())).await?;
+    ensure!(client.get(&stranded, "note").await? == "last");
+    cluster.check_health()
+}
+
 async fn start_in_vain(cluster: &mut LocalCluster, store: &str) -> Result<()> {
     cluster.restart(store)?;
     await_exit(cluster, store).await?;

@@ -28,16 +28,16 @@ fn move_the_first(cluster: &mut LocalCluster) -> Result<()> {
     cut_power(cluster, "node-1")
 }
 
-async fn await_naming(cluster: &LocalCluster, store: &str) -> Result<()> {
+async fn await_naming(cluster: &LocalCluster, command: &str, store: &str) -> Result<()> {
     let client = client_of(cluster, "node-1")?;
     let mut said = String::new();
     until("it to say whom it waits for", async || {
         let Ok(reply) = client.send(0, &Request::get("/v1/cluster")).await else { return Ok(false) };
         said = String::from_utf8_lossy(&reply.body).into_owned();
-        Ok(reply.status == 200 || said.contains("--without") && said.contains(store))
+        Ok(reply.status == 200 || said.contains(command) && said.contains(store))
     })
     .await?;
-    ensure!(said.contains("--without"), "it went on by itself");
+    ensure!(said.contains(command), "it went on by itself");
     Ok(())
 }
 
@@ -75,7 +75,7 @@ async fn bring_back_an_only_voter(has_its_marker: bool) -> Result<()> {
         fs::write(&marker, left_behind)?;
     }
     cluster.restart("node-1")?;
-    await_naming(&cluster, "node-2").await?;
+    await_naming(&cluster, "tidewell cluster", "node-2").await?;
     ensure!(client.send(0, &Request::doc(Method::GET, "shop", "note")).await?.status == 503);
     others.iter().for_each(|store| cluster.resume(store));
     await_ready(&cluster, "node-1").await?;
@@ -91,7 +91,7 @@ async fn a_lone_survivor_that_restarts_goes_on_at_the_operators_word() -> Result
     recover(&client, &others).await?;
     put(&client, "shop", "later").await?;
     cluster.restart("node-1")?;
-    await_naming(&cluster, "node-2").await?;
+    await_naming(&cluster, "resume", "node-2").await?;
     cluster.operate(&["resume", "--without", &others.join(","), "--no-disk-was-restored"])?;
     ensure!(client.get("shop", "note").await? == "later");
     cluster.restart_killed()?;
@@ -99,13 +99,13 @@ async fn a_lone_survivor_that_restarts_goes_on_at_the_operators_word() -> Result
     cluster.check_health()
 }
 
-async fn resume_without_the_third(cluster: &mut LocalCluster) -> Result<Result<String>> {
+async fn resume_without_the_third(cluster: &mut LocalCluster, advice: &str) -> Result<Result<String>> {
     for store in ["node-1", "node-2"] {
         cluster.restart(store)?;
         let client = client_of(cluster, store)?;
         until("it to start", async || Ok(client.send(0, &Request::get("/healthz")).await.is_ok())).await?;
     }
-    await_naming(cluster, "--without node-3`").await?;
+    await_naming(cluster, advice, " node-3`").await?;
     Ok(cluster.operate(&["resume", "--without", "node-3", "--no-disk-was-restored"]))
 }
 
@@ -115,7 +115,7 @@ async fn resuming_is_refused_if_a_survivors_folder_has_just_been_copied() -> Res
     let mut cluster = start(3, &[]).await?;
     cluster.kill_all()?;
     move_the_first(&mut cluster)?;
-    let outcome = resume_without_the_third(&mut cluster).await?;
+    let outcome = resume_without_the_third(&mut cluster, "recover").await?;
     ensure!(outcome.as_ref().is_err_and(|it| it.to_string().contains("was copied")), "{outcome:?}");
     let client = client_of(&cluster, "node-1")?;
     recover(&client, &["node-3"]).await?;
@@ -131,7 +131,7 @@ async fn a_copied_folder_that_all_voters_have_met_can_be_resumed() -> Result<()>
     await_ready(&cluster, "node-1").await?;
     cluster.kill_all()?;
     cut_power(&mut cluster, "node-1")?;
-    resume_without_the_third(&mut cluster).await??;
+    resume_without_the_third(&mut cluster, "resume").await??;
     ensure!(client_of(&cluster, "node-1")?.get("shop", "note").await? == "kept");
     cluster.check_health()
 }
