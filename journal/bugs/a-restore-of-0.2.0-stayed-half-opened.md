@@ -10,8 +10,8 @@ With 1,100 spaces, of which 0.2.0 had opened 1,000, the run finished after the u
 
 **Cost.** Such a run makes one more call for each space, one after another.
 
-**Still open.** If none of the closed spaces has a document or a program, there is no proof, and the run is refused as before. Other rows were not taken as proof, since some are written without a restore. No data is lost: the backup restores whole into another cluster, and `tidewell export` gets what was written to the opened spaces since.
+**Without proof.** If the backup has no document or program for any closed space, nothing shows who opened the others. The run then restores and opens the closed ones, so the cluster takes backups again. It still ends with an error that gives both cases, since success could hide a space that a client wrote first.
 
-**Tests.** In `cli/tests/api/put_back.rs`: `a_whole_restore_that_an_earlier_release_left_half_opened_is_finished`, `a_whole_restore_opens_nothing_if_a_client_has_written_…` and `known_issue_a_whole_restore_that_an_earlier_release_left_with_only_empty_spaces_closed_is_refused`.
+**Tests.** In `cli/tests/api/put_back.rs`: `a_whole_restore_that_an_earlier_release_left_half_opened_is_finished`, `a_whole_restore_opens_nothing_if_a_client_has_written_…` and `a_whole_restore_that_an_earlier_release_left_with_only_empty_spaces_closed_opens_them`.
 
 The proof needs a closed space to stay closed. `a_space_that_a_whole_restore_has_closed_cannot_be_deleted` checks that, and was seen to fail when the store lets such a deletion through.

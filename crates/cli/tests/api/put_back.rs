@@ -204,15 +204,15 @@ fn a_whole_restore_that_an_earlier_release_left_half_opened_is_finished() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the empty space stays closed")]
-fn known_issue_a_whole_restore_that_an_earlier_release_left_with_only_empty_spaces_closed_is_refused() {
-    let (_, output) = run_again_when_half_opened(|space| {
+fn a_whole_restore_that_an_earlier_release_left_with_only_empty_spaces_closed_opens_them() {
+    let (spaces, output) = run_again_when_half_opened(|space| {
         space.put("doc", 1);
         space.send("POST commit", json!({ "delete": ["doc"] })).is(200);
     });
-    let is_refused = String::from_utf8_lossy(&output.stderr).contains("is not empty");
-    assert!(!is_refused, "known issue: the empty space stays closed");
-    stdout(&output);
+    assert_contains(stderr(&output), "1 were open already");
+    spaces[1].put("doc", 3);
+    assert_eq!(spaces.each_ref().map(|space| space.doc("doc")), [2, 3]);
+    back_up(&spaces[0]);
 }
 
 #[test]

@@ -222,6 +222,22 @@ fn a_first_value_is_told_apart_from_many_writes_to_other_documents() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: the first value fires")]
+fn known_issue_a_first_value_fires_its_own_program_after_a_change_of_leader() {
+    let fires = |changes_leader: bool| {
+        let mut world = World::default();
+        world.fault("slow", LoadFault::Delay(2_000));
+        world.deploy_following("p", &["@p/"], vec![("v", vec![get("slow")])]);
+        world.run_for(1_500);
+        changes_leader.then(|| world.change_leader());
+        world.settle();
+        world.take_started().iter().any(|run| run != "@p/v")
+    };
+    assert!(!fires(false));
+    assert!(!fires(true), "known issue: the first value fires");
+}
+
 fn neighbours() -> impl Iterator<Item = String> {
     (10_000..27_000).filter(|n| *n != 25_005).map(|n| format!("a/{n}"))
 }

@@ -24,6 +24,7 @@ pub enum Kind {
     /// That of one which was deleted, or has only been sent to.
     Tombstone,
     Document,
+    Program,
     /// A secret, or those that a request has carried.
     Secret,
     Other,
@@ -38,6 +39,7 @@ impl Kind {
                 _ => Self::Tombstone,
             },
             table if DOCS.own_key(table, key).is_some() => Self::Document,
+            table if PROGRAMS.own_key(table, key).is_some() => Self::Program,
             table if SECRETS.own_key(table, key).or(CARRIED.own_key(table, key)).is_some() => Self::Secret,
             _ => Self::Other,
         }

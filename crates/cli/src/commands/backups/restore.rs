@@ -59,13 +59,22 @@ impl Restore {
         );
         let run = Run { client: self.connection.open()?, id: source.id, unfinished };
         let mut counts = Counts::default();
-        let (headers, is_written) =
+        let (headers, progress) =
             run.prepare(&mut source, &mut counts, self.accept_lost_secrets).context(NOTHING)?;
         let began = Instant::now();
-        if !is_written {
+        if progress == Progress::Unwritten {
             run.begin(&headers)?;
         }
-        run.finish(&mut source, &headers, is_written).context(run.unfinished.clone())?;
+        run.finish(&mut source, &headers, &progress).context(run.unfinished.clone())?;
+        if let Progress::Unsure(open) = progress {
+            bail!(
+                "the spaces that were closed are now restored, but {} were open already, such as {:?}, and stay as they \
+                 are. If tidewell 0.2.0 had begun to open them, all is done. If clients wrote to them first, they lack \
+                 the backup's data: use `restore --space` for each",
+                open.len(),
+                open.first().expect("some are open")
+            );
+        }
         for (space, _) in headers.iter().filter(|(_, header)| Kind::of(header) == Kind::Closed) {
             eprintln!(
                 "The space {space:?} was being restored at that time, and is closed until `restore --space` is run again"
@@ -82,6 +91,15 @@ impl Restore {
     }
 }
 
+/// How far earlier runs have got.
+#[derive(PartialEq)]
+enum Progress {
+    Unwritten,
+    Written,
+    /// These spaces are open, and nothing shows who opened them, since all others are empty in the backup.
+    Unsure(BTreeSet<Name>),
+}
+
 /// The restore of a whole cluster.
 struct Run {
     client: Client,
@@ -92,13 +110,13 @@ struct Run {
 }
 
 impl Run {
-    /// Checks the backup and the cluster. Returns the spaces' headers, and whether an earlier run has written all rows.
+    /// Checks the backup and the cluster. Returns the spaces' headers too.
     fn prepare(
         &self,
         source: &mut Source,
         counts: &mut Counts,
         accepts_lost_secrets: bool,
-    ) -> Result<(Vec<(Name, StoredRow)>, bool)> {
+    ) -> Result<(Vec<(Name, StoredRow)>, Progress)> {
         self.check_has_room(Request::new(Method::GET, "/v1/restore"))?;
         let is_header = |row: &StoredRow| row.table == Table::Spaces;
         // One row of each format shows whether the cluster's version has it.
@@ -108,10 +126,13 @@ impl Run {
             !(is_secret && accepts_lost_secrets)
                 && (formats.insert(row.value.first().copied()) || is_secret || is_header(row))
         };
-        let mut pieces = Vec::new();
+        let (mut pieces, mut filled) = (Vec::new(), BTreeSet::new());
         source.read("Checking", |batch| {
             counts.add(&batch);
             for Piece { space, rows } in batch {
+                if rows.iter().any(|row| matches!(Kind::of(row), Kind::Document | Kind::Program)) {
+                    filled.insert(space.clone());
+                }
                 let rows = Vec::from_iter(rows.iter().filter(&mut is_wanted).map(detached));
                 pieces.extend((!rows.is_empty()).then_some(Piece { space, rows }));
             }
@@ -123,29 +144,36 @@ impl Run {
         let given_up = serde_json::to_string(&source.given_up)?;
         let restoring =
             self.check_has_room(Request::new(Method::POST, "/v1/restore/begin").body(given_up).repeatable())?;
-        let is_written = match restoring {
-            Some(Restoring::Sealed(_)) => true,
-            Some(Restoring::Begun(_)) => self.is_half_opened(&headers)?,
-            _ => false,
+        let progress = match restoring {
+            Some(Restoring::Sealed(_)) => Progress::Written,
+            Some(Restoring::Begun(_)) => self.probe(&headers, &filled)?,
+            _ => Progress::Unwritten,
         };
-        if is_written {
+        if progress != Progress::Unwritten {
             // Some spaces may be open already.
             pieces.iter_mut().for_each(|piece| piece.rows.retain(|row| !is_header(row)));
         }
         self.take(steps_of(pieces, RestoreStep::Check))?;
-        Ok((headers, is_written))
+        Ok((headers, progress))
     }
 
     /// 0.2.0 opened spaces without a seal. Rows come only once all spaces are closed, so if a closed one has any,
     /// the open ones were opened by the restore, after its last row.
-    fn is_half_opened(&self, headers: &[(Name, StoredRow)]) -> Result<bool> {
-        let mut states = BTreeSet::new();
+    fn probe(&self, headers: &[(Name, StoredRow)], filled: &BTreeSet<Name>) -> Result<Progress> {
+        let (mut open, mut is_written) = (BTreeSet::new(), false);
         for (space, _) in headers {
             let probe = vec![(space.clone(), RestoreStep::Probe)];
-            let Some(state) = take_steps(&self.client, self.id, probe)? else { return Ok(false) };
-            states.insert(state);
+            let Some(state) = take_steps(&self.client, self.id, probe)? else {
+                return Ok(Progress::Unwritten);
+            };
+            is_written |= state == found::WRITTEN;
+            open.extend((state == found::OPEN).then(|| space.clone()));
         }
-        Ok(states.contains(found::OPEN) && states.contains(found::WRITTEN))
+        Ok(match open.is_empty() {
+            false if is_written => Progress::Written,
+            false if filled.is_subset(&open) => Progress::Unsure(open),
+            _ => Progress::Unwritten,
+        })
     }
 
     /// Returns how far an earlier run has got.
@@ -174,12 +202,15 @@ impl Run {
         })
     }
 
-    fn finish(&self, source: &mut Source, headers: &[(Name, StoredRow)], is_written: bool) -> Result<()> {
+    fn finish(&self, source: &mut Source, headers: &[(Name, StoredRow)], progress: &Progress) -> Result<()> {
         let for_all = |step: fn(&StoredRow) -> RestoreStep| {
             self.take(headers.iter().map(|(space, header)| (space.clone(), step(header))))
         };
-        if !is_written {
-            source.read("Restoring", |pieces| self.take(steps_of(pieces, RestoreStep::Write)))?;
+        if *progress != Progress::Written {
+            source.read("Restoring", |mut pieces| {
+                pieces.retain(|it| !matches!(progress, Progress::Unsure(open) if open.contains(&it.space)));
+                self.take(steps_of(pieces, RestoreStep::Write))
+            })?;
         }
         for_all(|_| RestoreStep::Seal)?;
         for_all(|header| RestoreStep::Open(header.value.clone()))
