@@ -49,7 +49,7 @@ A leader rewrites those that are under its old key, or in plain text as in forma
 | Data | `q` | program | The code hash and version that its last upgrade gave it, in place of those in its own row. Its manifest is then that code's | on a deploy or removal |
 | Data | `X` | program | Its bounds, if it had any when it was removed. From version 5. | when a program of that name is removed that has none |
 | Data | `S` | program | Its `acceptFrom` when it was last removed. From version 5. | never |
-| Data | `R` | program, space | For a removed program's successor: the seq of its first deploy, and the number of its first letter there with `replyTo`. From version 5. | never |
+| Data | `Q` | program, space | For a removed program's successor: the seq of its first deploy, and the number of its first letter there with `replyTo`. From version 5. | never |
 | Data | `F` | space | That space's next tenant, and this one's seq and last outbox number when it heard of the deletion. From version 5. | never |
 | Data | `P` | program | Its previous code hash and annotation, its previous config if that differs, and whether it had `can`. It counts as a program of that code. | on removal, or a restore of its space alone |
 | Data | `c` | code hash | Source, JavaScript, source map, manifest | with its last program |
@@ -88,6 +88,8 @@ A leader rewrites those that are under its old key, or in plain text as in forma
 | History | `h` | digest of a hook and its delivery's key (16) | Seq and leadership of the event | after seven days of the age clock |
 | History | `o` | stamp, that digest | Nothing: the order in which a sweep forgets them. A restore stamps them anew. | with it |
 | History | `l` | number modulo 1,000 | Log line, at most 8 KiB | overwritten |
+| History | `L` | number | A log line that a confined program has pushed out of the ring. From version 5. | beyond its program's last 100, or with that |
+| History | `N` | program | The numbers of those lines. From version 5. | with its program |
 
 [Deleting a space](../docs/spaces.md#deleting) erases all its rows but the header, `m`, `l`, `s`, `y`, Data's `e`, its periods' `f`, its list of periods, its usage and the outbox, which drains.
 

@@ -48,7 +48,7 @@ pub const REMOVED: Family<Name, Vec<Text>> = Family::new(Data, b'S', "note of a 
 /// By a removed program's successor and a target: the seq of its first deploy, and the number of its first letter there
 /// that asked for a reply. From version 5.
 pub const FIRST_QUESTIONS: Family<(Name, Name), (Seq, u64)> =
-    Family::new(Data, b'R', "note of a program's sends");
+    Family::new(Data, b'Q', "note of a program's sends");
 pub const CODE: Family<CodeHash, Arc<Code>> = Family::new(Data, b'c', "source");
 pub const CODE_USES: Family<CodeHash, CodeUse> = Family::new(Data, b'u', "count of a source's programs");
 /// By source.
