@@ -76,6 +76,19 @@ pub(super) fn outlasting<T, E: Display>(
     read()
 }
 
+/// The same without end, for a write that needs a read. It is then only slow, and the other copies go on without it.
+pub(super) fn until_it_reads<T, E: Display>(
+    mut write: impl FnMut() -> Result<T, E>,
+    is_failed_read: impl Fn(&E) -> bool,
+) -> Result<T, E> {
+    loop {
+        match outlasting(&mut write, &is_failed_read) {
+            Err(error) if is_failed_read(&error) => {}
+            result => return result,
+        }
+    }
+}
+
 impl From<io::Error> for Unread {
     fn from(error: io::Error) -> Self {
         match error.to_string() {

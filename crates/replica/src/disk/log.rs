@@ -21,7 +21,7 @@ use raft_engine::{Command, Config, Error, ReadableSize, RecoveryMode};
 use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
 
-use self::patient::PatientFiles;
+use self::patient::{FAILED_READ, PatientFiles};
 use self::synced::{Ends, Note, QUEUES};
 use super::entries::Entries;
 use super::folder::{Damage, LOG};
@@ -275,13 +275,16 @@ impl Files {
         self.guard(purge).ok();
     }
 
-    /// Changes the files, unless an earlier change has failed.
-    fn guard(self: &Arc<Self>, change: impl FnOnce() -> raft_engine::Result<()>) -> Result<(), WriteError> {
+    /// Changes the files, unless an earlier change has failed, and says whether it got to the end. Only a purge reads, and one
+    /// whose read fails has at most copied some entries.
+    fn guard(self: &Arc<Self>, change: impl FnOnce() -> raft_engine::Result<()>) -> Result<bool, WriteError> {
         if let Some(failure) = self.failure.get() {
             return Err(failure.clone());
         }
         let cause = match panics::catch(change) {
-            Ok(Ok(())) => return Ok(()),
+            Ok(Ok(())) => return Ok(true),
+            Ok(Err(error)) if error.to_string().contains(FAILED_READ) => return Ok(false),
+            Err(panic) if panic.contains(FAILED_READ) => return Ok(false),
             Ok(Err(error)) => {
                 if let Error::Corruption(damage) = &error {
                     self.folder.note_damage(Damage::InLog, damage);

@@ -92,8 +92,7 @@ impl Wiper {
         let files: Result<Vec<_>, _> = files.map(|file| file.map(|file| file.path())).collect();
         let mut files = files.map_err(failed)?;
         files.retain(|file| file.extension().is_some());
-        self.log.rewrite_without(&files)?;
-        self.log_rounds += 1;
+        self.log_rounds += u8::from(self.log.rewrite_without(&files)?);
         Ok(())
     }
 

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use crossbeam_channel::{Receiver, Sender};
 use tidewell_model::storage::Table;
 
-use super::blame::outlasting;
+use super::blame::{outlasting, until_it_reads};
 use super::buffer::Buffer;
 use super::full::outlasting_a_full_disk;
-use super::rocks::{Rocks, RocksSnapshot, Shrinkage};
+use super::rocks::{Rocks, RocksSnapshot, Shrinkage, is_failed_read};
 use super::worker::Worker;
 use crate::{EngineWrite, WriteError};
 
@@ -42,7 +42,8 @@ impl WriteBack {
     fn run(&mut self, job: Job) {
         match (job, self.failure.clone()) {
             (Job::Write(buffer), failure) => {
-                let write = || outlasting(|| self.write(&buffer), |error| self.rocks.may_get_past(error));
+                let write = || until_it_reads(|| self.write(&buffer), |error| is_failed_read(&error.0));
+                let write = || outlasting(write, |_| self.rocks.is_obstructed());
                 let result = failure.map_or_else(|| outlasting_a_full_disk(write), Err);
                 self.failure = result.as_ref().err().cloned();
                 self.written.send(result).ok();

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 const BAD_SECTOR_AT: i64 = 1 << 20;
 
 static WITHOUT_STAT: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+static WITHOUT_READS: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 
 #[derive(Default)]
 struct Faults {
@@ -62,7 +63,19 @@ pub fn set_unreadable(file: &Path, is_unreadable: bool) {
     with(file, |faults| faults.is_unreadable = is_unreadable);
 }
 
+/// No file under that name can be read meanwhile, not even a new one.
+pub fn without_reads<T>(folder: &Path, act: impl FnOnce() -> T) -> T {
+    let folder = folder.canonicalize().unwrap();
+    WITHOUT_READS.lock().push(folder.clone());
+    let result = act();
+    WITHOUT_READS.lock().retain(|other| *other != folder);
+    result
+}
+
 fn is_unreadable(fd: c_int) -> bool {
+    if fs::read_link(path_of(fd)).is_ok_and(|file| WITHOUT_READS.lock().iter().any(|it| file.starts_with(it))) {
+        return true;
+    }
     let is_on_a_disk = path_of(fd).metadata().is_ok_and(|it| it.is_file() && it.created().is_ok());
     is_on_a_disk && with(&path_of(fd), |faults| faults.is_unreadable)
 }

@@ -288,3 +288,44 @@ fn only_the_oldest_of_several_states_is_moved_back() {
     let disk = Disk::open_or_reset(&locked, 64 << 20).unwrap();
     assert!(disk.engine.get(Table::Data, &[7, 0].map(u64::to_be_bytes).concat()).unwrap().is_some());
 }
+
+#[test]
+fn a_write_of_rows_and_a_scrub_outlast_a_disk_that_reads_nothing_for_a_while() {
+    let (folder, mut disk, _) = filled(None);
+    let (mut scrub, mut rechecker) = (scrub_of(&disk), Rechecker::of(&disk));
+    std::thread::scope(|scope| {
+        kernel::without_reads(&folder.path().join("state"), || {
+            scope.spawn(|| write_rows(&mut disk, 200, 100).unwrap());
+            scope.spawn(&mut scrub);
+            std::thread::sleep(Duration::from_secs(5));
+        });
+    });
+    write_rows(&mut disk, 1, 100).unwrap();
+    rechecker.look(&[]).unwrap();
+    assert!(!disk.engine.has_bad_file());
+    drop((scrub, rechecker, disk));
+    let row = open(folder.path()).engine.get(Table::Data, &[7, 199].map(u64::to_be_bytes).concat());
+    assert_eq!(row, Ok(Some(vec![7; 100].into())));
+}
+
+#[test]
+fn a_purge_that_cannot_read_the_log_loses_nothing_and_stops_no_write() {
+    let (folder, disk, _) = logged();
+    let write = |group, index: u64, bytes| {
+        let entries = vec![Entry { index, term: 1, data: vec![7; bytes].into() }];
+        let writes = [LogWrite::State("vote".into()), LogWrite::Append(entries), LogWrite::CutBefore(index)];
+        disk.log.write(&[LogBatch { token: 0, writes: writes.map(|it| (group, it)).into() }]).unwrap();
+    };
+    (1..=70).for_each(|index| write(2, index, 1 << 20));
+    kernel::without_reads(&folder.path().join("log"), || {
+        disk.log.shrink();
+        std::thread::sleep(Duration::from_secs(2));
+    });
+    write(2, 71, 1);
+    disk.log.shrink();
+    // That waits for the purge.
+    drop(disk);
+    let log = open(folder.path()).log;
+    assert_eq!(log.entries(1, 1, 201, usize::MAX).unwrap().len(), 200);
+    assert!(log.size_bytes() <= 64 << 20);
+}

@@ -24,6 +24,8 @@ use crate::disk::blame::{PAUSES_BEFORE_A_LOSS_MS, is_hindrance, patiently};
 
 /// Before each repetition of a read that the disk has failed, after the start. One copy is at stake, and other work waits.
 const LATER_PAUSES_MS: &[u64] = &[10, 40];
+/// How the error of such a read begins, once it is given up.
+pub const FAILED_READ: &str = "the disk cannot read";
 /// Of a file without records.
 const HEADER_BYTES: usize = 69;
 /// The kernel caches a file in units as large as the writes that made it. When a file is used again, each sync dirties
@@ -223,8 +225,9 @@ impl Read for Reader {
                 Err(error) => error,
             };
             let Some(&pause) = pauses.split_off_first() else {
-                shared.damage.get_or_init(|| format!("the disk cannot read {file}"));
-                return Err(error.into());
+                let cause = format!("{FAILED_READ} {file}");
+                shared.damage.get_or_init(|| cause.clone());
+                return Err(io::Error::new(error, cause));
             };
             tracing::warn!(%file, %error, "the disk has failed a read, which is repeated");
             std::thread::sleep(Duration::from_millis(pause));

@@ -134,8 +134,8 @@ impl DiskLog {
         2 * stored_bytes + SLACK_BYTES
     }
 
-    /// All entries must be readable. Writes wait meanwhile, since this purge does not spare the file of one under way.
-    pub(in crate::disk) fn rewrite_without(&self, damaged: &[PathBuf]) -> Result<(), WriteError> {
+    /// Says whether it could read all entries. Writes wait meanwhile, since this purge does not spare the file of one under way.
+    pub(in crate::disk) fn rewrite_without(&self, damaged: &[PathBuf]) -> Result<bool, WriteError> {
         let (_no_purge, _no_write) = (self.files.purges.lock(), self.files.record.lock());
         let purger = self.files.engine.purge_manager();
         self.files.guard(|| {

@@ -116,7 +116,7 @@ pub(super) fn is_damage(error: &str) -> bool {
 }
 
 /// The kind of damage that may pass.
-pub(super) fn is_failed_read(error: &str) -> bool {
+pub fn is_failed_read(error: &str) -> bool {
     is_damage(error) && error.contains("IO error") && !error.contains("No such file")
 }
 

@@ -1,6 +1,6 @@
-//! Keeps RocksDB going after a compaction that has met a bad block. It would otherwise refuse all later writes.
+//! Keeps RocksDB going after a compaction or a flush that could not read a file. It would otherwise refuse all later writes.
 //!
-//! Such a compaction has changed nothing, and is tried again. Every other error stays as fatal as it was, which
+//! Such a job has changed nothing, and is tried again. Every other error stays as fatal as it was, which
 //! turning off the paranoid checks would not ensure. The Rust binding has no listeners, so this uses the C interface.
 
 use std::ffi::{CStr, c_void};
@@ -9,10 +9,12 @@ use std::sync::Arc;
 use librocksdb_sys as ffi;
 use rocksdb::{AsRawPtr, Options};
 
-use super::bad_files::BadFileList;
+use super::bad_files::{BadFileList, is_failed_read};
 
 /// `BackgroundErrorReason::kCompaction`.
 const COMPACTION: u32 = 1;
+/// `BackgroundErrorReason::kFlushNoWAL`. A flush reads its new file back.
+const FLUSH: u32 = 5;
 
 pub(super) fn list_what_compactions_cannot_read(options: &mut Options, list: Arc<BadFileList>) {
     // SAFETY: The options take over the listener, and the listener this count of `list`, which `release` gives back.
@@ -40,9 +42,9 @@ unsafe extern "C" fn on_error(list: *mut c_void, reason: u32, status: *mut ffi::
     // SAFETY: The listener keeps `list` alive, `status` lasts for this call, and `error` is a copy that is ours to free.
     unsafe {
         ffi::rocksdb_status_ptr_get_error(status, &mut error);
-        if reason == COMPACTION
-            && !error.is_null()
-            && (*list.cast::<BadFileList>()).note(&CStr::from_ptr(error).to_string_lossy())
+        let text = if error.is_null() { c"" } else { CStr::from_ptr(error) }.to_string_lossy();
+        if reason == COMPACTION && (*list.cast::<BadFileList>()).note(&text)
+            || [COMPACTION, FLUSH].contains(&reason) && is_failed_read(&text)
         {
             ffi::rocksdb_reset_status(status);
         }

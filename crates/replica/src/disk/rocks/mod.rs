@@ -31,7 +31,7 @@ use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
 use tidewell_model::{ShardId, SpaceHash};
 
 use self::bad_files::BadFileList;
-use self::bad_files::is_failed_read;
+pub use self::bad_files::is_failed_read;
 pub use self::emptied::Shrinkage;
 pub use self::gauge::CompactionGauge;
 use self::keys::{NO_ROW, RECORDS, bounded, end_key, row_key};
@@ -175,25 +175,37 @@ impl Rocks {
         Ok(())
     }
 
-    /// Whether the last write failed for a bad block, which a repeat will get round, or for a read that may yet succeed.
-    pub fn may_get_past(&self, error: &WriteError) -> bool {
-        self.is_obstructed.load(Relaxed) || is_failed_read(&error.0)
+    /// Whether the last write failed for a bad block, which a repeat will get round.
+    pub fn is_obstructed(&self) -> bool {
+        self.is_obstructed.load(Relaxed)
     }
 
     /// RocksDB reads its files, newest first, until one has a key in the new file's range. This makes the newest one
-    /// such a file, without reading any.
+    /// such a file, without reading any other. It waits while the disk cannot read that one.
     fn shield_from_search(&self) -> Result<(), rocksdb::Error> {
         // RocksDB would hold these back until a compaction succeeds, which none may. Rows wait in `wait_for_compaction`.
         self.db.set_options(&[
             ("level0_slowdown_writes_trigger", "1000000000"),
             ("level0_stop_writes_trigger", "1000000000"),
+            ("max_write_buffer_number", "8"),
             ("soft_pending_compaction_bytes_limit", "0"),
             ("hard_pending_compaction_bytes_limit", "0"),
         ])?;
         let mut options = rocksdb::WriteOptions::default();
         options.disable_wal(true);
         self.db.delete_opt(NO_ROW, &options)?;
-        self.db.flush()
+        // RocksDB does not repeat a flush that has failed, so its own wait would never end.
+        let mut unawaited = rocksdb::FlushOptions::default();
+        unawaited.set_wait(false);
+        loop {
+            self.db.flush_opt(&unawaited)?;
+            std::thread::sleep(COMPACTION_POLL);
+            if self.count(properties::NUM_IMMUTABLE_MEM_TABLE) == 0 {
+                return Ok(());
+            }
+            // This fails once RocksDB has given up.
+            self.db.write_opt(rocksdb::WriteBatch::default(), &options)?;
+        }
     }
 
     fn compaction_lag(&self) -> f64 {

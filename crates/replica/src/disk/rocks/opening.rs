@@ -113,12 +113,12 @@ impl Rocks {
         result
     }
 
-    /// Has RocksDB write its manifest and `CURRENT` anew, from memory.
+    /// Has RocksDB write its manifest and `CURRENT` anew, from memory, unless a read fails.
     pub fn renew_manifest(&self) -> Result<(), WriteError> {
         let _alone = self.writing.lock();
         tuning::set_manifest_renewal(&self.db, true);
         let written = self.shield_from_search();
         tuning::set_manifest_renewal(&self.db, false);
-        written.map_err(write_error)
+        written.or_else(|error| if is_failed_read(error.as_ref()) { Ok(()) } else { Err(write_error(error)) })
     }
 }
