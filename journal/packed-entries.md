@@ -1,5 +1,7 @@
 # Packed entries: deltas and compression in the log
 
+Since 0.5.0, leaders [log no deltas](bugs/edits-are-lost-with-their-base.md).
+
 ## The problem
 
 A byte between real machines costs about 20 ns of CPU, and each byte of the log is sent twice. A `tidewell` event sent 4.6 KB, and a small

@@ -1,9 +1,13 @@
-# Edits are lost with their base
+# Edits were lost with their base
 
-**Found by** a review of the guarantees. If no copy can ever read a document, the edits that the logs still hold are lost with it.
+**Found by** a review of the guarantees. If no copy could ever read a document, the acknowledged edits that the logs still held were lost with it. While a copy could not read it, those edits piled up there without limit.
 
-**Cause.** The log holds them as [deltas](../waiting-deltas.md).
+**Cause.** The log held them as [deltas](../waiting-deltas.md).
 
-**Fix.** None has been built. Logging no deltas would do, at the cost of [their gain](../packed-entries.md). So would logging a row whole after each checkpoint that all copies share.
+**Fix.** Leaders log each value whole, compressed if that pays. Copies and restores still read the deltas that 0.4.0 has logged, so both faults remain for what a leader of that release writes.
 
-**Test.** `known_issue_edits_that_every_log_holds_are_lost_with_a_base_that_no_copy_can_read`.
+Logging a row whole only after each checkpoint was not built. Copies flush at different times, and one that has taken a snapshot has no log from before it.
+
+**Cost.** By [the earlier figures](../packed-entries.md#figures), a small edit of a 50 KB document sends 46 KB between nodes instead of 1 KB, and takes 8% more CPU on loopback. An event of the main workload sends a third to two thirds more. Logs, and what a continuous backup reads, grow alike.
+
+**Test.** `a_document_that_no_copy_can_read_takes_no_later_edit_with_it`.

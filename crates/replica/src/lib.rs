@@ -50,7 +50,7 @@ pub use jobs::{ChunkRead, SnapshotJob};
 pub use leader::Leader;
 pub use log::{Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
 pub use marker::{Marker, MarkerWords};
-pub use packed::{Packer, Part};
+pub use packed::{Packer, Part, delta_entry};
 pub use pending::{Frozen, Pending};
 pub use pinned::Pinned;
 pub use refetch::records_without_rows;

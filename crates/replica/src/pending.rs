@@ -219,17 +219,10 @@ impl Pending {
         parts
     }
 
-    /// The same, for a group with other copies. A delta's base is what a read would have found just before its part. That is what
-    /// every copy has by then, since no other thread writes these keys, and a part commits only after all earlier ones.
-    pub fn seal_and_pack(&mut self, number: u64, applied: &impl View, packer: &mut Packer) -> Vec<Part> {
-        let (first, mut parts) = (self.sealed.len(), self.seal(number));
-        for (at, part) in (first..).zip(&mut parts) {
-            let base_of = |key: &[u8]| {
-                let earlier = self.sealed.range(..at).rev().map(|(_, part)| part.layer());
-                get(earlier, self.hasher.hash_one(key), applied, Table::Data, key).ok()?
-            };
-            part.packed = Some(packer.pack(&part.rows, base_of));
-        }
+    /// The same, for a group with other copies.
+    pub fn seal_and_pack(&mut self, number: u64, packer: &mut Packer) -> Vec<Part> {
+        let mut parts = self.seal(number);
+        parts.iter_mut().for_each(|part| part.packed = Some(packer.pack(&part.rows)));
         parts
     }
 

@@ -49,11 +49,12 @@ mod tests {
         let document = |last: u8| bytes::Bytes::from_iter((0..200).chain([last]));
         let mut rows = RowWriter::with_capacity(0);
         rows.push(Row { table: Table::Data, key: b"12345678a\0dx", value: Some(&document(1)) });
-        // Only a row that has lately been written becomes a delta.
-        let mut packer = Packer::new(0);
-        let [_, packed] = [(); 2].map(|()| packer.pack(rows.written(), |_| Some(document(0))));
         assert_eq!(
-            hex(&packed),
+            hex(&Packer::default().pack(rows.written())),
+            format!("03df01db0111000a31323334353637386100026478c901{}", hex(&document(1)))
+        );
+        assert_eq!(
+            hex(&crate::packed::delta_entry(b"12345678a\0dx", &document(0), &document(1))),
             "03df012431000a31323334353637386100026478c9011176f36cc714ebdee30000c8010101c90100"
         );
     }

@@ -1,4 +1,4 @@
-//! Deltas that wait beside a base which their copy could not read.
+//! Deltas that wait beside a base which their copy could not read. Only a leader of 0.4.0 logs deltas.
 //!
 //! A failed read may pass, so the base stays as it is, and each delta becomes a row of its own. A read of the row applies them,
 //! so it is whole from the moment that its base can be read. Its next whole write, or its deletion, removes them.

@@ -27,8 +27,6 @@ pub struct Config {
     pub trigger_bytes: usize,
     /// A post is refused if so many events would run before its own.
     pub backlog_events: u64,
-    /// A document of this size may be logged as a delta.
-    pub least_delta_bytes: usize,
     /// A space that stores more than this takes nothing new.
     pub space_bytes: u64,
     /// After this, a call with effects that has no answer gives up its rows' memory.
@@ -50,7 +48,6 @@ impl Config {
             wave_bytes: MAX_WRITTEN_BYTES,
             trigger_bytes: limits::TRIGGER_BYTES,
             backlog_events: limits::PENDING_EVENTS_FOR_POSTS,
-            least_delta_bytes: tidewell_model::delta::LEAST_BYTES,
             space_bytes: u64::MAX,
             delivery_deadline: 5_000,
             own_sends: 256,

@@ -5,7 +5,7 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A shorter value is cheaper to send than its base is to find. See `journal/packed-entries.md`.
-pub const LEAST_BYTES: usize = 256;
+const LEAST_BYTES: usize = 256;
 /// The base is indexed in blocks of this size, so a part is found again if it is twice as long.
 const BLOCK: usize = 16;
 

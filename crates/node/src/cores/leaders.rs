@@ -74,8 +74,7 @@ fn is_congested(led: &BTreeMap<SpaceHash, LedShard>, hash: SpaceHash, pending_by
 impl<S: View> Leaders<S> {
     pub fn new(Config { boot, machine, shard, pending_bytes }: Config) -> Self {
         let (lane, executors) = (shard.lane.index, Executors::new(shard.node, machine));
-        let packer = Packer::new(shard.least_delta_bytes);
-        let (applied, admission, now, proposals) = Default::default();
+        let (packer, applied, admission, now, proposals) = Default::default();
         Self {
             config: shard,
             around: Surroundings {

@@ -139,10 +139,9 @@ impl LedShard {
         let number = self.layers.open;
         self.layers.open += 1;
         self.written_at = None;
-        around.packer.set_time(around.now.mono);
-        let rows = match around.applied.as_deref().filter(|_| self.route.replicas.len() > 1) {
-            Some(applied) => self.pending.seal_and_pack(number, applied, &mut around.packer),
-            None => self.pending.seal(number),
+        let rows = match self.route.replicas.len() {
+            ..=1 => self.pending.seal(number),
+            _ => self.pending.seal_and_pack(number, &mut around.packer),
         };
         let held = std::mem::take(&mut self.out.held);
         let is_awaited = self.pending.sealed_count() >= MAX_LAYERS_IN_FLIGHT / 2

@@ -367,7 +367,7 @@ mod tests {
 
     #[test]
     fn deltas_wait_across_a_restart_and_go_with_their_copy() {
-        use crate::command::{Row, RowWriter, Territory};
+        use crate::command::Territory;
 
         let dir = tempfile::tempdir().unwrap();
         let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
@@ -382,14 +382,9 @@ mod tests {
         let (table, [key, baseless]) = (Table::Data, [&b"11111111a\0doc"[..], b"22222222b\0doc"]);
         let edition = |number: u8| Bytes::from_iter((0..200).chain([number]));
         put(&mut engine, key, &edition(0));
-        let (mut packer, mut queue) = (crate::Packer::new(0), crate::writes::EngineQueue::default());
-        for (key, number) in itertools::iproduct!([key, baseless], 0..3) {
-            let mut rows = RowWriter::with_capacity(0);
-            rows.push(Row { table, key, value: Some(&edition(number)) });
-            let entry = packer.pack(rows.written(), |_| Some(edition(number - 1)));
-            if number > 0 {
-                queue.rows(entry);
-            }
+        let mut queue = crate::writes::EngineQueue::default();
+        for (key, number) in itertools::iproduct!([key, baseless], 1..3) {
+            queue.rows(crate::delta_entry(key, &edition(number - 1), &edition(number)));
             if number == 2 {
                 assert_eq!(queue.unpack(&FailsOnce(true.into())).len(), 2);
                 queue.write_to(&mut engine, 0).unwrap();

@@ -13,7 +13,7 @@ use tidewell_model::{SpaceHash, delta, mark};
 
 pub use self::packer::Packer;
 pub(crate) use self::packer::split_off_space;
-use crate::command::{Row, RowWriter, take_table};
+use crate::command::{Row, RowWriter, table_number, take_table};
 use crate::key::head_of;
 use crate::spoilt::SPOILT;
 use crate::waiting::NewDeltas;
@@ -33,8 +33,8 @@ const DELTA: u8 = 0x30;
 #[derive(Clone, Debug)]
 pub struct Part {
     pub(crate) rows: Bytes,
-    /// The same as an entry of its own. It is right only after all parts that its writer has made before it.
-    pub(crate) packed: Option<Bytes>,
+    /// The same as an entry of its own.
+    pub packed: Option<Bytes>,
 }
 
 /// Packed if that is allowed, and they all are.
@@ -138,6 +138,17 @@ pub(crate) fn writes_in_part(
         }
     }
     Some(())
+}
+
+/// For tests: the entry in which 0.4.0 logs an edit of one row.
+#[doc(hidden)]
+pub fn delta_entry(key: &[u8], base: &[u8], value: &[u8]) -> Bytes {
+    let (table, mut rows) = (Table::Data, RowWriter::with_capacity(0));
+    rows.push(Row { table, key, value: Some(value) });
+    let (form, steps) = (DELTA | table_number(table), delta::between(base, value).expect("the edit is small"));
+    let part = postcard::to_extend(&(form, 0_usize, split_off_space(key), value.len(), steps), Vec::new());
+    let entry = part.and_then(|part| postcard::to_extend(&(PACKED, rows.written().len(), part), Vec::new()));
+    entry.expect("encoding into memory").into()
 }
 
 struct PackedRow<'a> {

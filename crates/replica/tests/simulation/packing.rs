@@ -1,10 +1,9 @@
-//! Rows that another thread packs and hands in: their size, and their bases under faults.
+//! Rows that another thread packs and hands in: their size, and the bases of 0.4.0's deltas under faults.
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewell_model::delta;
 use tidewell_model::storage::{Period, Scan, Table, Txn, View};
-use tidewell_replica::{Draft, Engine, EngineWrite, Packer, Pending};
+use tidewell_replica::{Draft, Engine, EngineWrite, Packer, Pending, delta_entry};
 
 use crate::chaos::tiny;
 use crate::cluster::{Cluster, Disk, id};
@@ -26,21 +25,33 @@ fn edition(number: u64) -> Vec<u8> {
 }
 
 /// A writer on the first node.
-struct Lane(Pending, Packer, u64);
+#[derive(Default)]
+struct Lane {
+    pending: Pending,
+    layer: u64,
+    logs_deltas: bool,
+}
 
 impl Lane {
-    fn new() -> Self {
-        Self(Pending::default(), Packer::new(delta::LEAST_BYTES), 0)
+    /// It logs each edit of the document as a delta.
+    fn of_the_last_release() -> Self {
+        Self { logs_deltas: true, ..Self::default() }
     }
 
     fn hand_in(&mut self, cluster: &mut Cluster, write: impl FnOnce(&mut dyn Txn)) {
-        let (Self(pending, packer, layer), now, core) = (self, cluster.now, cluster.core(0));
+        let (Self { pending, layer, logs_deltas }, core) = (self, cluster.core(0));
         let (applied, range) = (&core.snapshot(), core.leader(1).unwrap().range());
         core.leader(1).unwrap().delegate();
-        write(&mut Draft { group: 1, range, applied, pending });
+        let (draft, key) = (&mut Draft { group: 1, range, applied, pending }, key(6, "doc"));
+        let base = draft.get(Table::Data, &key).unwrap().filter(|_| *logs_deltas);
+        write(draft);
+        let edit = base.zip(draft.get(Table::Data, &key).unwrap()).filter(|(base, value)| base != value);
         *layer += 1;
-        packer.set_time(now);
-        core.hand_in(1, pending.seal_and_pack(*layer, applied, packer), None, Op::default()).unwrap();
+        let mut parts = pending.seal_and_pack(*layer, &mut Packer::default());
+        if let Some((base, value)) = edit {
+            parts[0].packed = Some(delta_entry(&key, &base, &value));
+        }
+        core.hand_in(1, parts, None, Op::default()).unwrap();
         core.end_delegation(1);
     }
 
@@ -50,7 +61,7 @@ impl Lane {
         self.hand_in(cluster, write);
         cluster.run(300);
         assert!(cluster.history.released > released);
-        self.0.drop_applied(self.2);
+        self.pending.drop_applied(self.layer);
         cluster.bytes_sent - before
     }
 
@@ -75,19 +86,16 @@ fn assert_all_hold(cluster: &mut Cluster, number: u64) {
 }
 
 #[test]
-fn a_small_edit_takes_few_bytes_unless_copies_might_have_to_read_their_disks() {
-    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, |_| ()), Lane::new());
+fn a_value_that_repeats_itself_takes_few_bytes() {
+    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, |_| ()), Lane::default());
     assert!(lane.edit(cluster, 0) > 100_000);
-    assert!(lane.edit(cluster, 1) < 2_000);
-    cluster.run(60_000);
-    assert!(lane.edit(cluster, 2) > 100_000);
     assert!(lane.commit(cluster, |txn| txn.put(Table::Queues, &key(6, "event"), &[7; 50_000])) < 2_000);
-    assert_all_hold(cluster, 2);
+    assert_all_hold(cluster, 0);
 }
 
 #[test]
 fn followers_unpack_what_the_leader_wrote_however_layers_share_entries() {
-    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, |_| ()), Lane::new());
+    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, |_| ()), Lane::default());
     let (mut rng, tables) =
         (ChaCha8Rng::seed_from_u64(1), [Table::Data, Table::Queues, Table::Period(Period::from(8))]);
     for _ in 0..300 {
@@ -111,7 +119,7 @@ fn followers_unpack_what_the_leader_wrote_however_layers_share_entries() {
 #[test]
 fn deltas_meet_their_bases_after_a_crash_and_after_a_snapshot() {
     for tune in [tiny, |_: &mut _| ()] {
-        let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, tune), Lane::new());
+        let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, tune), Lane::of_the_last_release());
         for number in 0..60 {
             assert!(lane.edit(cluster, number) < 100_000 || number == 0 || number > 30);
             match number {
@@ -130,7 +138,7 @@ fn deltas_meet_their_bases_after_a_crash_and_after_a_snapshot() {
 #[test]
 fn a_copy_with_an_unreadable_or_wrong_base_shows_no_value_goes_on_and_is_replaced() {
     for is_readable in [false, true] {
-        let (cluster, mut lane) = (&mut Cluster::new(1, 3, 2, |_| ()), Lane::new());
+        let (cluster, mut lane) = (&mut Cluster::new(1, 3, 2, |_| ()), Lane::of_the_last_release());
         lane.edit(cluster, 0);
         let (table, key, mut engine) = (Table::Data, key(6, "doc"), cluster.nodes[1].disk.engine.clone());
         match is_readable {
@@ -152,7 +160,7 @@ fn a_copy_with_an_unreadable_or_wrong_base_shows_no_value_goes_on_and_is_replace
 
 #[test]
 fn a_waiting_row_that_a_split_takes_along_is_repaired_though_nobody_reads_it() {
-    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, |_| ()), Lane::new());
+    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, |_| ()), Lane::of_the_last_release());
     lane.edit(cluster, 0);
     cluster.nodes[1].disk.engine.fail_reads(Table::Data, key(6, "doc").into());
     // The leader does not hear of the damage in time.
@@ -166,21 +174,25 @@ fn a_waiting_row_that_a_split_takes_along_is_repaired_though_nobody_reads_it() {
 }
 
 #[test]
-fn an_only_voter_logs_whole_rows_so_a_bad_block_loses_no_later_write() {
-    let (cluster, mut lane) = (&mut Cluster::new(1, 1, 1, |_| ()), Lane::new());
-    lane.edit(cluster, 0);
-    cluster.nodes[0].disk.engine.flush();
-    lane.edit(cluster, 1);
-    let disk = cluster.nodes[0].disk.duplicate();
-    disk.engine.fail_reads(Table::Data, key(6, "doc").into());
-    cluster.restart_with(0, disk);
-    assert_all_hold(cluster, 1);
+fn a_document_that_no_copy_can_read_takes_no_later_edit_with_it() {
+    for copies in [1, 3] {
+        let (cluster, mut lane) = (&mut Cluster::new(1, copies, 1, |_| ()), Lane::default());
+        lane.edit(cluster, 0);
+        cluster.nodes.iter().for_each(|node| node.disk.engine.flush());
+        (1..=3).for_each(|number| _ = lane.edit(cluster, number));
+        for node in 0..copies {
+            cluster.crash(node);
+            cluster.nodes[node].disk.engine.fail_reads(Table::Data, key(6, "doc").into());
+        }
+        (0..copies).for_each(|node| cluster.start(node));
+        assert_all_hold(cluster, 3);
+    }
 }
 
 /// Otherwise the other survivors would drop their rows for its snapshot without a rehearsal.
 #[test]
 fn an_heir_whose_takeover_spoils_a_row_knows_that_it_is_damaged() {
-    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, tiny), Lane::new());
+    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, tiny), Lane::of_the_last_release());
     lane.edit(cluster, 0);
     cluster.nodes[1].disk.engine.fail_reads(Table::Data, key(6, "doc").into());
     // Both followers log the delta, and neither hears of a commit.
@@ -208,7 +220,7 @@ fn scanned(cluster: &Cluster, node: usize, reverse: bool) -> Option<Vec<Vec<u8>>
 
 /// Editions 1 to 3 are acknowledged deltas, whose base no copy can read as it replays them.
 fn cluster_without_a_base() -> Cluster {
-    let (mut cluster, mut lane) = (Cluster::new(1, 3, 1, |_| ()), Lane::new());
+    let (mut cluster, mut lane) = (Cluster::new(1, 3, 1, |_| ()), Lane::of_the_last_release());
     lane.edit(&mut cluster, 0);
     cluster.nodes.iter().for_each(|node| node.disk.engine.flush());
     (1..=3).for_each(|number| assert!(lane.edit(&mut cluster, number) < 2_000));
@@ -247,12 +259,6 @@ fn a_base_that_no_copy_can_read_during_a_replay_is_whole_once_the_disks_are_mend
 }
 
 #[test]
-fn known_issue_edits_that_every_log_holds_are_lost_with_a_base_that_no_copy_can_read() {
-    let cluster = &mut cluster_without_a_base();
-    assert!((0..3).all(|node| !holds(cluster, node, 3)));
-}
-
-#[test]
 fn a_write_or_a_deletion_drops_the_deltas_that_wait_for_the_row() {
     for value in [Some(edition(0)), None] {
         let cluster = &mut cluster_without_a_base();
@@ -273,7 +279,7 @@ fn a_write_or_a_deletion_drops_the_deltas_that_wait_for_the_row() {
 
 #[test]
 fn a_later_delta_builds_on_those_that_wait() {
-    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, |_| ()), Lane::new());
+    let (cluster, mut lane) = (&mut Cluster::new(1, 3, 1, |_| ()), Lane::of_the_last_release());
     let row = (Table::Data, key(6, "doc").into());
     lane.edit(cluster, 0);
     cluster.nodes[1].disk.engine.fail_reads(Table::Data, key(6, "doc").into());
@@ -293,7 +299,7 @@ fn a_later_delta_builds_on_those_that_wait() {
 fn the_size_of_an_entry_does_not_tell_whether_one_row_repeats_another() {
     let bytes_sent = |guess| {
         let text = |seed| noise(seed, 600);
-        Lane::new().commit(&mut Cluster::new(1, 3, 1, |_| ()), |txn| {
+        Lane::default().commit(&mut Cluster::new(1, 3, 1, |_| ()), |txn| {
             txn.put(Table::Data, &[key(0, ""), text(0)].concat(), &text(0));
             for (table, space) in [(Table::Data, 1), (Table::Queues, 0)] {
                 txn.put(table, &[key(space, ""), text(guess)].concat(), &text(guess));

@@ -69,8 +69,6 @@ impl SimLanes {
                 own_sends: knobs.own_sends,
                 headers_per_tick: knobs.headers_per_tick,
                 trigger_bytes: knobs.trigger_bytes,
-                // The documents of its programs are tiny.
-                least_delta_bytes: 0,
                 space_bytes: port.conditions().space_bytes.unwrap_or(u64::MAX),
                 ..tidewell_store::Config::new(
                     me,
