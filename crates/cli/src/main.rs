@@ -19,7 +19,6 @@ mod signing;
 mod test_engine;
 
 use std::io::{self, IsTerminal};
-use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::error::ErrorKind;
@@ -125,15 +124,18 @@ enum Cluster {
     GiveUp(commands::give_up::GiveUp),
 }
 
-fn main() -> ExitCode {
-    match parse().and_then(run) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) if error.is::<output::ReaderLeft>() => ExitCode::SUCCESS,
+fn main() {
+    let code = match parse().and_then(run) {
+        Ok(()) => 0,
+        Err(error) if error.is::<output::ReaderLeft>() => 0,
         Err(error) => {
             eprintln!("error: {}", output::printable(&format!("{error:#}")));
-            ExitCode::FAILURE
+            1
         }
-    }
+    };
+    std::io::Write::flush(&mut std::io::stdout()).ok();
+    // SAFETY: It takes no pointer. An ordinary exit would destroy RocksDB's static objects under a store's threads.
+    unsafe { libc::_exit(code) }
 }
 
 /// In a project's folder, the project's space is the default wherever `TIDEWELL_SPACE` would be.

@@ -127,6 +127,11 @@ impl DiskEngine {
         self.unwritten().iter().map(|(buffer, _)| buffer.row_bytes() as u64).sum()
     }
 
+    /// Whether it can write nothing until the disk reads again.
+    pub fn awaits_reads(&self) -> bool {
+        self.rocks.awaits_reads.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// The most that compactions of what is on the disk may yet add to it.
     pub fn room_to_compact(&self) -> u64 {
         self.rocks.room_to_compact()

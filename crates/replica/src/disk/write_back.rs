@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crossbeam_channel::{Receiver, Sender};
 use tidewell_model::storage::Table;
@@ -42,14 +43,23 @@ impl WriteBack {
     fn run(&mut self, job: Job) {
         match (job, self.failure.clone()) {
             (Job::Write(buffer), failure) => {
-                let write = || until_it_reads(|| self.write(&buffer), |error| is_failed_read(&error.0));
-                let write = || outlasting(write, |_| self.rocks.is_obstructed());
+                let write = || outlasting(|| self.write_once_it_reads(&buffer), |_| self.rocks.is_obstructed());
                 let result = failure.map_or_else(|| outlasting_a_full_disk(write), Err);
                 self.failure = result.as_ref().err().cloned();
                 self.written.send(result).ok();
             }
             (Job::Flush(done), failure) => done(failure.map_or(Ok(()), Err)),
         }
+    }
+
+    fn write_once_it_reads(&self, buffer: &Buffer) -> Written {
+        let is_unread = |error: &WriteError| is_failed_read(&error.0);
+        let attempt = || {
+            let written = self.write(buffer);
+            self.rocks.awaits_reads.store(written.as_ref().is_err_and(is_unread), Relaxed);
+            written
+        };
+        until_it_reads(attempt, is_unread)
     }
 
     fn write(&self, buffer: &Buffer) -> Written {

@@ -70,6 +70,8 @@ pub struct Rocks {
     headroom: headroom::Headroom,
     /// The last write failed at a bad block, as RocksDB looked for the level to put its file in.
     is_obstructed: AtomicBool,
+    /// The present write has failed for a read, and is being repeated.
+    pub awaits_reads: AtomicBool,
     /// RocksDB has failed to take the last file, which its manifest may name all the same.
     is_in_doubt: AtomicBool,
     writing: Mutex<()>,
@@ -109,6 +111,7 @@ impl Rocks {
             bad_files,
             headroom,
             is_obstructed: false.into(),
+            awaits_reads: false.into(),
             is_in_doubt: false.into(),
             writing: Mutex::default(),
             emptied: Mutex::default(),
