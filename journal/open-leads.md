@@ -3,8 +3,6 @@
 Testers and developers left these, and none has been shown twice.
 
 - Answers that wait for a thread may hold much memory.
-- A garbled `LABEL` in another node's folder is mended, and that folder adopted.
-- A read error of over a second during a scrub ends the store, and one aborted it once.
 - A sweep can delete a point that `restore --space` is reading.
 - The strict checker of triggers has no confined programs, so it does not judge the gaps that their removal leaves.
 - `restore --space` brings back a withdrawn `acceptFrom`, and does not say so.

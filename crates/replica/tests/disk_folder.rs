@@ -118,6 +118,39 @@ fn an_earlier_releases_folder_is_still_wiped_if_its_label_is_written_first() {
 }
 
 #[test]
+fn no_flipped_bit_makes_a_label_pass_for_one_of_another_format() {
+    let folder = filled_folder();
+    let (path, label) = (folder.path(), folder.path().join("LABEL"));
+    for version in [4, 5] {
+        lock(path).raise_format_to(version).unwrap();
+        for bit in 0..8 {
+            let flip = || edit(label.clone(), |bytes| bytes["tidewell data format ".len()] ^= 1 << bit);
+            flip();
+            assert!(lock(path).has_lost_our_label().unwrap(), "{version} {bit}");
+            flip();
+        }
+    }
+    lock(path).raise_format_to(7).unwrap();
+    assert!(matches!(open(path), Err(OpenError::UnknownFormat(7))));
+}
+
+#[test]
+fn a_lost_label_is_written_anew_only_by_the_folders_own_node() {
+    for harm in [fs::remove_file, |file| fs::write(file, "noise")] as [fn(PathBuf) -> _; 2] {
+        let folder = filled_folder();
+        let path = folder.path();
+        harm(path.join("LABEL")).unwrap();
+        let other = DataFolder::lock(path, "store-2").unwrap();
+        assert!(matches!(other.has_lost_our_label(), Err(OpenError::OtherNode { .. })));
+        assert!(matches!(other.mend_label(), Err(OpenError::OtherNode { .. })));
+        drop(other);
+        assert!(lock(path).has_lost_our_label().unwrap());
+        fs::remove_file(path.join("OWNER")).unwrap();
+        assert!(!lock(path).has_lost_our_label().unwrap());
+    }
+}
+
+#[test]
 fn a_part_that_cannot_be_reached_is_not_taken_for_a_missing_one() {
     for part in ["LABEL", "log", "state"] {
         let folder = filled_folder();

@@ -98,7 +98,7 @@ async fn a_fenced_store_without_its_map_sets_nothing_aside() -> Result<()> {
 async fn data_that_was_set_aside_before_the_fence_was_heard_of_can_be_moved_back() -> Result<()> {
     bring_a_shard_back(async |cluster, store| {
         let data = cluster.node(store).data.clone();
-        std::fs::remove_file(data.join("LABEL"))?;
+        ["LABEL", "OWNER"].into_iter().try_for_each(|file| std::fs::remove_file(data.join(file)))?;
         cluster.restart(store)?;
         await_exit(cluster, store).await?;
         for part in ["log", "state"] {

@@ -49,9 +49,9 @@ impl Saved {
         self.0.read_file(MAP_FILE).is_err()
     }
 
-    /// The map has all that a damaged label had, so that costs no data.
+    /// The map has all that a damaged or missing label had, so that costs no data.
     pub fn mend_label_from_map(&self, store: NodeId) -> Result<()> {
-        if matches!(self.0.allegiance(), Err(OpenError::Corrupt(_))) && self.map()?.node(store).is_some() {
+        if self.0.has_lost_our_label()? && self.map()?.node(store).is_some() {
             self.0.mend_label()?;
         }
         Ok(())

@@ -21,12 +21,14 @@ use super::label::Label;
 use super::{DiskLog, page_cache};
 
 const LABEL: &str = "LABEL";
+/// A second label, which tells whose folder it is when the first cannot.
+const OWNER: &str = "OWNER";
 /// Left by a node that met damage which opening the folder would not find again.
-const DAMAGE_NOTE: &str = "DAMAGED";
+pub(super) const DAMAGE_NOTE: &str = "DAMAGED";
 /// There from the raising of the format until the files have been [wiped](super::Wiper).
 const UNWIPED: &str = "UNWIPED";
 pub(super) const LOG: &str = "log";
-const STATE: &str = "state";
+pub(super) const STATE: &str = "state";
 /// Beside a state that was set aside while the log was kept, until its rows have been fetched anew.
 const REFETCHING: &str = "REFETCHING";
 /// Beside such a state, once it has turned out to be sound and needed. The next start moves it back.
@@ -146,8 +148,13 @@ impl DataFolder {
 
     /// The states that were set aside since the store last had all its rows and its present log, oldest first.
     pub(super) fn given_up(&self) -> io::Result<Vec<PathBuf>> {
+        Ok(self.asides_with(REFETCHING)?.iter().map(|aside| aside.join(STATE)).collect())
+    }
+
+    /// The subfolders that have such a file, oldest first.
+    pub(super) fn asides_with(&self, mark: &str) -> io::Result<Vec<PathBuf>> {
         let asides = self.aside_numbers()?.into_iter().map(|number| self.aside_path(number));
-        Ok(asides.filter(|aside| aside.join(REFETCHING).exists()).map(|aside| aside.join(STATE)).collect())
+        Ok(asides.filter(|aside| aside.join(mark).exists()).collect())
     }
 
     /// Leaves those states to the operator.
@@ -347,12 +354,37 @@ impl DataFolder {
     /// Replaces a missing or damaged label, for data that must not be set aside. It has no allegiance then.
     pub fn mend_label(&self) -> Result<(), OpenError> {
         if let Ok(None) | Err(OpenError::Corrupt(_)) = self.read_label() {
+            self.is_noted_as_ours()?;
             tracing::warn!("the folder's label is missing or damaged, and is written anew");
             // It may have been of an earlier format.
             self.write_durably(UNWIPED, "")?;
             self.put_label(self.first_label())?;
         }
         Ok(())
+    }
+
+    /// Whether it has a log and no sound label, and is known to be this node's all the same.
+    pub fn has_lost_our_label(&self) -> Result<bool, OpenError> {
+        let still_names_us = || self.read(LABEL).is_ok_and(|it| it.is_some_and(|it| Label::names(&it, &self.name)));
+        Ok(matches!(self.read_label(), Ok(None) | Err(OpenError::Corrupt(_)))
+            && self.has(LOG)?
+            && (self.is_noted_as_ours()? || still_names_us()))
+    }
+
+    fn is_noted_as_ours(&self) -> Result<bool, OpenError> {
+        match self.parse_label(OWNER) {
+            Err(OpenError::Corrupt(_) | OpenError::UnknownFormat(_)) => Ok(false),
+            noted => noted.map(|it| it.is_some()),
+        }
+    }
+
+    /// The folder must have this node's label.
+    pub(super) fn note_owner(&self) {
+        if !matches!(self.is_noted_as_ours(), Ok(true))
+            && let Err(error) = self.write_durably(OWNER, &self.first_label().to_text())
+        {
+            tracing::warn!(%error, "cannot note whose data folder it is");
+        }
     }
 
     /// Until the map tells the cluster's version.
@@ -363,17 +395,21 @@ impl DataFolder {
     fn read_label(&self) -> Result<Option<Label>, OpenError> {
         let mut known = self.label.lock();
         if known.is_none() {
-            match self.read(LABEL)?.as_deref().map(|text| Label::parse(text, self.versions)).transpose()? {
-                Some(Label { owner, .. }) if owner != self.name => {
-                    return Err(OpenError::OtherNode { owner, name: self.name.clone() });
-                }
-                label => *known = label,
-            }
+            *known = self.parse_label(LABEL)?;
         }
         Ok(known.clone())
     }
 
-    fn read(&self, part: &str) -> Result<Option<String>, OpenError> {
+    fn parse_label(&self, file: &str) -> Result<Option<Label>, OpenError> {
+        match self.read(file)?.as_deref().map(|text| Label::parse(text, self.versions)).transpose()? {
+            Some(Label { owner, .. }) if owner != self.name => {
+                Err(OpenError::OtherNode { owner, name: self.name.clone() })
+            }
+            label => Ok(label),
+        }
+    }
+
+    pub(super) fn read(&self, part: &str) -> Result<Option<String>, OpenError> {
         Ok(self.read_file(part)?.map(|bytes| String::from_utf8_lossy(&bytes).into()))
     }
 

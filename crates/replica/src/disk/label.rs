@@ -1,7 +1,7 @@
 //! The text that says whose a data folder is, and in which format.
 
-use tidewell_model::version::{FIRST, Versions};
-use xxhash_rust::xxh3::xxh3_64;
+use tidewell_model::version::{FIFTH, FIRST, Versions};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::OpenError;
 
@@ -36,14 +36,23 @@ impl Label {
         let is_known = |&format: &u32| {
             EARLY_FORMATS.contains(&format) || format.try_into().is_ok_and(|it| supported.contains(it))
         };
-        if let Some(unknown) = format.filter(|format| !is_known(format)) {
-            return Err(OpenError::UnknownFormat(unknown));
+        let fitting = |format| {
+            let label = Self::new(format, field(OWNER_PREFIX)?, field(ALLEGIANCE_PREFIX).map(Into::into));
+            label.to_text().lines().skip(1).eq(text.lines().skip(1)).then_some(label)
+        };
+        // The checksum may show that only the number is wrong.
+        let mut written = EARLY_FORMATS.into_iter().chain((FIRST..=supported.newest).map(u32::from));
+        let label = written.clone().filter_map(fitting).find(|label| label.to_text() == text);
+        let is_number_damaged = label.is_none() && written.any(|format| fitting(format).is_some());
+        match format {
+            Some(format) if !is_known(&format) && !is_number_damaged => Err(OpenError::UnknownFormat(format)),
+            _ => label.ok_or_else(|| OpenError::Corrupt("its label is damaged".into())),
         }
-        let label = format
-            .zip(field(OWNER_PREFIX))
-            .map(|(format, owner)| Self::new(format, owner, field(ALLEGIANCE_PREFIX).map(Into::into)));
-        let label = label.filter(|label| label.to_text() == text);
-        label.ok_or_else(|| OpenError::Corrupt("its label is damaged".into()))
+    }
+
+    /// Whether what is left of one still has this name.
+    pub fn names(text: &str, owner: &str) -> bool {
+        text.contains(&format!("{OWNER_PREFIX}{owner}\n"))
     }
 
     /// Release 0.1.0 stored secrets as they were.
@@ -56,12 +65,12 @@ impl Label {
         !EARLY_FORMATS.contains(&self.format)
     }
 
-    /// The checksum tells a damaged name from another node's.
+    /// The checksum tells a damaged name from another node's, and from format 5 on a damaged number from a later one.
     pub fn to_text(&self) -> String {
         let Self { format, owner, allegiance } = self;
         let more = allegiance.as_ref().map(|it| format!("\n{ALLEGIANCE_PREFIX}{it}")).unwrap_or_default();
         let checked = format!("{owner}{more}");
-        let checksum = xxh3_64(checked.as_bytes());
+        let checksum = xxh3_64_with_seed(checked.as_bytes(), if *format < FIFTH.into() { 0 } else { (*format).into() });
         format!("{FORMAT_PREFIX}{format}\n{OWNER_PREFIX}{checked}\nchecksum {checksum:016x}\n")
     }
 }

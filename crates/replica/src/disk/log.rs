@@ -21,7 +21,8 @@ use raft_engine::{Command, Config, Error, ReadableSize, RecoveryMode};
 use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
 
-use self::patient::{FAILED_READ, PatientFiles};
+pub(super) use self::patient::FAILED_READ;
+use self::patient::PatientFiles;
 use self::synced::{Ends, Note, QUEUES};
 use super::entries::Entries;
 use super::folder::{Damage, LOG};

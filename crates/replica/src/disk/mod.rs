@@ -29,6 +29,7 @@ mod salvage;
 mod scrub;
 mod tombstones;
 mod tuning;
+mod unread_log;
 mod vouch;
 mod wipe;
 mod worker;
@@ -83,11 +84,13 @@ impl Disk {
         if fresh {
             folder.write_label()?;
         }
+        folder.note_owner();
         Ok(Disk { log, engine })
     }
 
     /// Like [`Disk::open`], but sets aside what is corrupt, and starts without it.
     pub fn open_or_reset(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<Disk, OpenError> {
+        unread_log::move_back_if_wanted(folder)?;
         if folder.move_back_if_wanted()? {
             tracing::warn!("the state that was set aside is sound, and has been moved back");
         }
@@ -101,6 +104,7 @@ impl Disk {
         match open() {
             Err(error @ OpenError::Corrupt(_)) if !Damage::InRows.explains(&error) => {
                 let kept_in = folder.set_aside()?;
+                unread_log::mark_if_unread(&kept_in, &error)?;
                 tracing::error!(%error, kept_in = %kept_in.display(), "starting empty");
                 Disk::open(folder, memory_bytes)
             }

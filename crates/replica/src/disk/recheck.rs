@@ -35,7 +35,7 @@ impl Rechecker {
         Self { log, rocks, damaged: BTreeSet::new(), looks_without_a_source: 0 }
     }
 
-    /// Returns only when the store must stop, to start again with an earlier state.
+    /// Returns only when the store must stop, to start again with an earlier state or log.
     pub fn watch(&mut self, copies: &impl Copies, acquit: impl Fn(ShardId)) -> Result<(), WriteError> {
         loop {
             let (listed, began) = (copies.list(), Instant::now());
@@ -50,6 +50,7 @@ impl Rechecker {
         if self.rocks.bad_file().is_some() {
             self.rocks.reread_bad_files(&pace);
         }
+        super::unread_log::look(&self.log, &pace)?;
         self.look_for_rows(copies)?;
         let damaged = || copies.iter().filter(|copy| copy.damaged);
         let before = std::mem::replace(&mut self.damaged, damaged().map(|copy| copy.group).collect());

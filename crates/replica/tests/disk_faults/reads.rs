@@ -329,3 +329,33 @@ fn a_purge_that_cannot_read_the_log_loses_nothing_and_stops_no_write() {
     assert_eq!(log.entries(1, 1, 201, usize::MAX).unwrap().len(), 200);
     assert!(log.size_bytes() <= 64 << 20);
 }
+
+#[test]
+fn a_log_that_a_start_could_not_read_comes_back_unless_the_store_has_fetched_something() {
+    // Before the store looks, or while it stops.
+    for fetches_at in [None, Some(0), Some(1)] {
+        let (folder, disk, file) = logged();
+        let locked = disk.log.folder();
+        drop(disk);
+        kernel::set_unreadable(&file, true);
+        let disk = Disk::open_or_reset(&locked, 64 << 20).unwrap();
+        let stops = || Rechecker::of(&disk).look(&[]).is_err();
+        assert!(disk.log.groups().unwrap().is_empty() && !stops());
+        kernel::set_unreadable(&file_in(folder.path().join("corrupt-1/log"), ".raftlog"), false);
+        for step in 0..2 {
+            if fetches_at == Some(step) {
+                let entries = vec![Entry { index: 500, term: 2, data: "new".into() }];
+                let writes = vec![(1, LogWrite::State("vote".into())), (1, LogWrite::Append(entries))];
+                disk.log.write(&[LogBatch { token: 1, writes }]).unwrap();
+            }
+            assert!(step > 0 || stops() == (fetches_at != Some(0)));
+        }
+        drop(disk);
+        for _ in 0..2 {
+            let disk = Disk::open_or_reset(&locked, 64 << 20).unwrap();
+            let row = disk.engine.get(Table::Data, &[7, 0].map(u64::to_be_bytes).concat()).unwrap();
+            let expected = if fetches_at.is_none() { (Some(200), true) } else { (Some(500), false) };
+            assert_eq!((disk.log.groups().unwrap()[0].last_index, row.is_some()), expected);
+        }
+    }
+}
