@@ -18,7 +18,7 @@ use tidewell_model::time::TICK;
 use tidewell_model::version::{FIRST, Version};
 use tidewell_model::wave::Wave;
 use tidewell_model::{BootId, DocId, Message, Millis, Name, NodeId, Now, SpaceHash, Text};
-use tidewell_replica::{Frozen, Packer};
+use tidewell_replica::Frozen;
 use tidewell_store::{
     Action, Admission, AgeClock, Arrival, CannotLead, Counters, Courier, Executors, HttpAnswer, Outlook,
     Shard, Stats,

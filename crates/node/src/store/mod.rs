@@ -202,7 +202,9 @@ impl Driver {
                 readings_at = now + READINGS_INTERVAL;
                 self.host.replicas().set_busy((1e3 * busy.div_duration_f32(ended - measured_since)) as u16);
                 let awaits_reads = self.host.replicas().engine_mut().awaits_reads();
-                self.host.replicas().set_stalled(awaits_reads || self.switchboard.parts().duty.lanes.is_stuck());
+                self.host
+                    .replicas()
+                    .set_stalled(awaits_reads || self.switchboard.parts().duty.lanes.is_stuck());
                 (measured_since, busy) = (ended, Duration::ZERO);
                 self.host.replicas().engine_mut().retire_written()?;
                 if self.measure_room() == Some(0) {

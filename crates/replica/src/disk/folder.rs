@@ -365,7 +365,8 @@ impl DataFolder {
 
     /// Whether it has a log and no sound label, and is known to be this node's all the same.
     pub fn has_lost_our_label(&self) -> Result<bool, OpenError> {
-        let still_names_us = || self.read(LABEL).is_ok_and(|it| it.is_some_and(|it| Label::names(&it, &self.name)));
+        let still_names_us =
+            || self.read(LABEL).is_ok_and(|it| it.is_some_and(|it| Label::names(&it, &self.name)));
         Ok(matches!(self.read_label(), Ok(None) | Err(OpenError::Corrupt(_)))
             && self.has(LOG)?
             && (self.is_noted_as_ours()? || still_names_us()))

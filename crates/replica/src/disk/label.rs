@@ -70,7 +70,8 @@ impl Label {
         let Self { format, owner, allegiance } = self;
         let more = allegiance.as_ref().map(|it| format!("\n{ALLEGIANCE_PREFIX}{it}")).unwrap_or_default();
         let checked = format!("{owner}{more}");
-        let checksum = xxh3_64_with_seed(checked.as_bytes(), if *format < FIFTH.into() { 0 } else { (*format).into() });
+        let checksum =
+            xxh3_64_with_seed(checked.as_bytes(), if *format < FIFTH.into() { 0 } else { (*format).into() });
         format!("{FORMAT_PREFIX}{format}\n{OWNER_PREFIX}{checked}\nchecksum {checksum:016x}\n")
     }
 }

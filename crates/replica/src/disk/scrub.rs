@@ -176,7 +176,11 @@ impl Scrubber {
                 }
             }
         }
-        if can_rewrite && !damaged_files.is_empty() && self.has_room_for_log(copies) && self.log.rewrite_without(&damaged_files)? {
+        if can_rewrite
+            && !damaged_files.is_empty()
+            && self.has_room_for_log(copies)
+            && self.log.rewrite_without(&damaged_files)?
+        {
             tracing::info!("the log has been written anew, without its damaged files");
         }
         Ok(())

@@ -43,7 +43,8 @@ impl WriteBack {
     fn run(&mut self, job: Job) {
         match (job, self.failure.clone()) {
             (Job::Write(buffer), failure) => {
-                let write = || outlasting(|| self.write_once_it_reads(&buffer), |_| self.rocks.is_obstructed());
+                let write =
+                    || outlasting(|| self.write_once_it_reads(&buffer), |_| self.rocks.is_obstructed());
                 let result = failure.map_or_else(|| outlasting_a_full_disk(write), Err);
                 self.failure = result.as_ref().err().cloned();
                 self.written.send(result).ok();

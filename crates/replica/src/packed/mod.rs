@@ -145,7 +145,8 @@ pub(crate) fn writes_in_part(
 pub fn delta_entry(key: &[u8], base: &[u8], value: &[u8]) -> Bytes {
     let (table, mut rows) = (Table::Data, RowWriter::with_capacity(0));
     rows.push(Row { table, key, value: Some(value) });
-    let (form, steps) = (DELTA | table_number(table), delta::between(base, value).expect("the edit is small"));
+    let (form, steps) =
+        (DELTA | table_number(table), delta::between(base, value).expect("the edit is small"));
     let part = postcard::to_extend(&(form, 0_usize, split_off_space(key), value.len(), steps), Vec::new());
     let entry = part.and_then(|part| postcard::to_extend(&(PACKED, rows.written().len(), part), Vec::new()));
     entry.expect("encoding into memory").into()

@@ -73,7 +73,8 @@ pub fn without_reads<T>(folder: &Path, act: impl FnOnce() -> T) -> T {
 }
 
 fn is_unreadable(fd: c_int) -> bool {
-    if fs::read_link(path_of(fd)).is_ok_and(|file| WITHOUT_READS.lock().iter().any(|it| file.starts_with(it))) {
+    if fs::read_link(path_of(fd)).is_ok_and(|file| WITHOUT_READS.lock().iter().any(|it| file.starts_with(it)))
+    {
         return true;
     }
     let is_on_a_disk = path_of(fd).metadata().is_ok_and(|it| it.is_file() && it.created().is_ok());
