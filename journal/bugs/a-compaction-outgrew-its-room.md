@@ -8,6 +8,9 @@ Listings of the files showed that compaction. The levels are inferred from it, a
 
 **Fix.** An empty base level that may be dropped does not count, so the one below it does. Four copies side by side on a disk failed 3 of 12 runs before, and 0 of 24 after.
 
+**Review.** RocksDB keeps an empty base level only while the next one's target exceeds the size of a level, 20 files. The estimate discounts it up to 50 files, so it also holds when more free disk doubles that size.
+`the_room_for_compactions_is_enough_if_an_empty_level_is_dropped` shows the level come and go.
+
 **Wrong guesses.**
 - That a crowded machine caused it. Eighty runs side by side passed, as did 36 in memory. Moving the test to a quieter moment did not help.
 - That the new file sank too deep. Shielding every oversized file made 12 of 24 runs fail.

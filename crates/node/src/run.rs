@@ -13,7 +13,7 @@ use tidewell_model::cluster::{NodeInfo, Role};
 use tidewell_model::{BootId, Message, limits, wire};
 use tidewell_net::{Handler, Transport};
 use tidewell_replica::WriteError;
-use tidewell_replica::disk::{DataFolder, Disk, DiskLog, OpenError};
+use tidewell_replica::disk::{DataFolder, Disk, DiskLog, OpenError, is_lack_of_room};
 use tidewell_sandbox::Sandbox;
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
@@ -39,6 +39,9 @@ use crate::timekeeping::{Timekeeper, keep_time};
 use crate::traffic::{Surveyor, keep_history};
 use crate::{Options, https, lanes, marker, store};
 
+/// A variable that a node sets for its own next start.
+const PAUSES_FIRST: &str = "TIDEWELL_PAUSES_FIRST";
+const PAUSE_FOR_ROOM: Duration = Duration::from_secs(5);
 const HANDOVER_POLL: Duration = Duration::from_millis(100);
 /// How long a node that has handed over goes on answering the clients that are still connected.
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
@@ -57,6 +60,9 @@ pub fn run(options: Options) -> anyhow::Result<()> {
 }
 
 pub(crate) fn run_with(options: Options, secrets: Secrets, fakes: Option<Fakes>) -> anyhow::Result<()> {
+    if std::env::var(PAUSES_FIRST).is_ok_and(|it| it == "true") {
+        std::thread::sleep(PAUSE_FOR_ROOM);
+    }
     abort_on_panic();
     keep_files_private();
     make_room_for_files().context("cannot raise the limit on open files")?;
@@ -76,11 +82,21 @@ pub(crate) fn run_with(options: Options, secrets: Secrets, fakes: Option<Fakes>)
             if error.is::<WriteError>() && data.as_deref().is_some_and(DataFolder::is_noted_as_damaged) =>
         {
             tracing::error!(%error, "starting again, to set the data aside and get it from the other copies");
-            let failure = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
-            Err(error.context(format!("cannot start again ({failure})")))
+            start_again(error, false)
+        }
+        Err(error) if data.is_some() && is_lack_of_room(&format!("{error:#}")) => {
+            tracing::error!("{error:#}; starting again, until the disk has room");
+            start_again(error, true)
         }
         result => result,
     }
+}
+
+/// Only a new process reads what the disk really holds, and is rid of this one's threads and sockets.
+fn start_again(cause: anyhow::Error, pauses: bool) -> anyhow::Result<()> {
+    let mut command = Command::new(std::env::current_exe()?);
+    let failure = command.args(std::env::args_os().skip(1)).env(PAUSES_FIRST, pauses.to_string()).exec();
+    Err(cause.context(format!("cannot start again ({failure})")))
 }
 
 /// The data folder holds documents unencrypted.
@@ -253,6 +269,8 @@ impl Node {
         let (mut store, mut drop_spare_buffers) = (None, None);
         if let Some(saved) = saved {
             let data = saved.0.path();
+            let reserve = store::Reserve::new(data, self.options.disk_reserve);
+            store::check_room_to_wipe(&saved.0, reserve.room_to_rewrite()).with_context(|| data.display().to_string())?;
             let disk =
                 self.open_disk(saved, for_store / 4 * 3).with_context(|| data.display().to_string())?;
             drop_spare_buffers = Some(disk.engine.spares_dropper());
@@ -273,7 +291,6 @@ impl Node {
                 pending_bytes,
             });
             let config = store_host::Config { replica, placement: Default::default(), lanes: lanes.count() };
-            let reserve = store::Reserve::new(data, self.options.disk_reserve);
             store = Some(store::start(
                 &self.switchboard,
                 stop,

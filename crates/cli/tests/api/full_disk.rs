@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewell_lab::local::LocalCluster;
+use tidewell_lab::local::{LocalCluster, Options};
 
 use crate::support::{COUNTER, Space, assert_contains, eventually, options};
 
@@ -43,4 +43,23 @@ fn a_nearly_full_leader_or_follower_refuses_new_data_and_serves_all_else() {
         }
         eventually("room", || (space.send("PUT docs/new", 2).status == 200).then_some(()));
     }
+}
+
+#[test]
+fn a_store_whose_log_has_found_no_room_comes_back_by_itself() {
+    let space = Space::once_ready(LocalCluster::start(Options { stores: 1, ..options("") }).unwrap(), "tenant");
+    space.put("kept", 1);
+    let next_file = space.cluster.nodes[0].data.join("log/0000000000000002.raftlog");
+    std::os::unix::fs::symlink("/dev/full", &next_file).unwrap();
+    let (url, token) = (format!("{}/v1/spaces/tenant/docs/large", space.cluster.urls()[0]), &space.cluster.token);
+    let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+    let body = format!("{:?}", "x".repeat(900_000));
+    eventually("the failed write", || {
+        _ = agent.put(&url).header("authorization", format!("Bearer {token}")).send(&body);
+        space.cluster.logs().contains("until the disk has room").then_some(())
+    });
+    std::fs::remove_file(next_file).unwrap();
+    let space = Space::once_ready(space.into_cluster(), "tenant");
+    assert_eq!(space.doc("kept"), 1);
+    space.put("new", 2);
 }

@@ -28,6 +28,7 @@ pub use self::requests::AllowedHost;
 use self::requests::Requester;
 pub(crate) use self::reserve::Reserve;
 use self::warmers::Warmers;
+pub(crate) use self::wipe::check_room_to_wipe;
 use crate::Options;
 use crate::clock::Clock;
 use crate::cores::store_host::{Config, StoreHost};

@@ -55,9 +55,14 @@ impl Reserve {
         self.bytes.map_or(volume.usual_reserve(), |bytes| bytes.as_u64())
     }
 
-    /// The free bytes beyond the reserve, for work that is itself a compaction.
+    /// The part that even fetches and wipes leave alone.
+    fn least_on(&self, volume: Volume) -> u64 {
+        self.bytes_on(volume).min(volume.usual_reserve()) / 2
+    }
+
+    /// The free bytes beyond that part, for work that is itself a compaction.
     pub fn room_to_rewrite(&self) -> Option<u64> {
-        Volume::of(&self.folder).map(|volume| volume.free.saturating_sub(self.bytes_on(volume)))
+        Volume::of(&self.folder).map(|volume| volume.free.saturating_sub(self.least_on(volume)))
     }
 
     /// The free bytes beyond the reserve and the engine's claims. A disk that cannot be measured is left to fail a write.
@@ -74,7 +79,7 @@ impl Reserve {
         // A new row takes its bytes twice: in its file, and while that is compacted.
         let claimed = for_compactions + 2 * buffered;
         let unclaimed = free.saturating_sub(claimed);
-        let room_to_fetch = unclaimed.saturating_sub(reserve.min(volume.usual_reserve()) / 2) / 2;
+        let room_to_fetch = unclaimed.saturating_sub(self.least_on(volume)) / 2;
         if room_to_fetch == 0 && self.room_to_fetch > 0 {
             tracing::error!(free, claimed, "the disk is too full for its copies to fetch rows");
         }

@@ -288,6 +288,10 @@ impl DataFolder {
         Ok(())
     }
 
+    pub(super) fn is_of_first_format(&self) -> bool {
+        self.read_label().is_ok_and(|label| label.is_some_and(|it| it.may_cover_plain_secrets()))
+    }
+
     pub(super) fn is_unwiped(&self) -> io::Result<bool> {
         self.has(UNWIPED)
     }

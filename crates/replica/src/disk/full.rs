@@ -6,11 +6,16 @@ use std::time::Duration;
 const WAITS_FOR_ROOM: usize = 60;
 const WAIT_FOR_ROOM: Duration = Duration::from_millis(500);
 
+/// It goes by the text: the system's, or the kind that raft-engine keeps in its errors and its panics.
+pub fn is_lack_of_room(error: &str) -> bool {
+    ["No space left on device", "no storage space", "StorageFull"].iter().any(|it| error.contains(it))
+}
+
 /// `write` must begin a new file each time, since a failed sync leaves the old one in doubt.
 pub(super) fn outlasting_a_full_disk<T, E: Display>(mut write: impl FnMut() -> Result<T, E>) -> Result<T, E> {
     for _ in 0..WAITS_FOR_ROOM {
         match write() {
-            Err(error) if error.to_string().contains("No space left on device") => {
+            Err(error) if is_lack_of_room(&error.to_string()) => {
                 tracing::warn!(%error, "waiting for room on the disk");
                 std::thread::sleep(WAIT_FOR_ROOM);
             }

@@ -39,6 +39,7 @@ use std::sync::Arc;
 
 pub use engine::DiskEngine;
 pub use folder::{DataFolder, OpenError};
+pub use full::is_lack_of_room;
 pub use give_up::BadFiles;
 pub use layers::DiskSnapshot;
 pub use log::DiskLog;

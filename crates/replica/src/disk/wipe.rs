@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use tidewell_model::storage::{ReadError, Scan, Table, View};
 
-use super::rocks::Rocks;
+use super::folder::bytes_in;
+use super::rocks::{self, Rocks};
 use super::tuning::LARGEST_BUFFER_BYTES;
-use super::{Disk, DiskLog};
+use super::{DataFolder, Disk, DiskLog};
 use crate::command::Rows;
 use crate::{Log, WriteError};
 
@@ -39,6 +40,16 @@ pub struct Wiper {
 }
 
 impl Wiper {
+    /// The free bytes that all steps need together, for a folder that an earlier release can still open. It changes nothing.
+    pub fn room_for_upgrade(folder: &DataFolder) -> Option<u64> {
+        folder.is_of_first_format().then(|| {
+            let log = bytes_in(&folder.log_path());
+            2 * log.min(LARGEST_BUFFER_BYTES as u64)
+                + DiskLog::room_to_rewrite(log.min(DiskLog::SHORT_BYTES))
+                + rocks::room_to_rewrite(&folder.state_path()).unwrap_or(0)
+        })
+    }
+
     /// `None` if the folder needs none. `is_unwanted` judges a row by its table, key and value.
     pub fn of(disk: &Disk, is_unwanted: fn(Table, &[u8], &[u8]) -> bool) -> std::io::Result<Option<Self>> {
         let (log, rocks) = (disk.log.clone(), disk.engine.rocks.clone());

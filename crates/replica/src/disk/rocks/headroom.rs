@@ -14,7 +14,7 @@ use crate::disk::tuning::Scale;
 pub(super) struct Headroom {
     bytes: AtomicU64,
     free_bytes: AtomicU64,
-    scale: Mutex<Scale>,
+    pub scale: Mutex<Scale>,
     /// The number of the set of files that `bytes` is for. Weighing goes through them all.
     weighed: Mutex<u64>,
 }
@@ -42,6 +42,20 @@ impl Rocks {
 
     pub fn free_disk(&self) -> u64 {
         self.headroom.free_bytes.load(Relaxed)
+    }
+
+    /// Whether they need more than they were fitted to, as when they lag.
+    pub(super) fn claims_too_much(&self) -> bool {
+        self.room_to_compact() > self.free_disk() / 3
+    }
+
+    /// Then a further file must wait. A backlog would otherwise claim all of the free disk, and the store count as nearly full.
+    pub(super) fn is_working_off_its_claim(&self) -> bool {
+        self.measure_headroom();
+        self.claims_too_much()
+            && self.count(properties::COMPACTION_PENDING) > 0
+            && self.count(properties::NUM_RUNNING_COMPACTIONS) > 0
+            && self.awaits_compaction(0)
     }
 
     pub(super) fn scale(&self) -> Scale {

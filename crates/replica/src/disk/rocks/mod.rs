@@ -38,6 +38,7 @@ use self::keys::{NO_ROW, RECORDS, bounded, end_key, row_key};
 use self::new_file::{is_empty_range, read_into_page_cache, write_file};
 use self::opening::open_error;
 pub use self::opening::{check_at_start, is_sound};
+pub use self::rewrite::room_to_rewrite;
 pub use self::scrub::{Rereader, read_records};
 use super::blame::{blames_the_disk, outlasting, patiently};
 use super::leisure::Leisure;
@@ -172,8 +173,8 @@ impl Rocks {
         self.note_sequence();
         self.errors_survived.store(errors, Relaxed);
         self.weigh_files();
-        self.leisure.end_write_back(stints, self.compaction_lag());
         self.measure_headroom();
+        self.leisure.end_write_back(stints, if self.claims_too_much() { 1.0 } else { self.compaction_lag() });
         self.check_crowding();
         Ok(())
     }
@@ -230,7 +231,7 @@ impl Rocks {
 
     /// RocksDB holds back only the writes that go to its memtables.
     fn wait_for_compaction(&self) {
-        while self.awaits_compaction(tuning::MAX_FIRST_LEVEL_FILES) {
+        while self.awaits_compaction(tuning::MAX_FIRST_LEVEL_FILES) || self.is_working_off_its_claim() {
             std::thread::sleep(COMPACTION_POLL);
         }
     }

@@ -1,8 +1,12 @@
 //! Rewrites every file, which leaves out the rows that have been replaced or deleted.
 
-use rocksdb::{BottommostLevelCompaction, CompactOptions, LiveFile};
+use std::path::Path;
+
+use rocksdb::{BottommostLevelCompaction, CompactOptions, DB, LiveFile};
 
 use super::Rocks;
+use super::headroom::Headroom;
+use crate::disk::tuning::{self, Budget};
 
 /// RocksDB drops an empty base level once the next one's target is small enough, and new files then meet all of that one.
 /// The last level's target is the size of the largest, and each above has a tenth of the next.
@@ -27,6 +31,34 @@ fn largest_overlap(files: &[LiveFile]) -> u64 {
     each.max().unwrap_or(0)
 }
 
+/// `limit` is the size of a compaction.
+fn room_for(db: &DB, limit: u64) -> Option<u64> {
+        let files = db.live_files().ok()?;
+        let base = db.property_int_value("rocksdb.base-level").ok()?? as i32;
+        let base = base + i32::from(may_be_dropped(base, &files, limit));
+        let bytes_from = |level| files.iter().filter(|it| it.level >= level).map(|it| it.size as u64).sum();
+        let (all, deeper): (u64, u64) = (bytes_from(0), bytes_from(base + 1));
+        // The first two levels go in one compaction, which does not compress what may have been compressed.
+        let first = (all - deeper).max(raw_bytes(db, 0)? + raw_bytes(db, base)?);
+        // While a later one writes, the files of the one before are still being given back.
+        Some(first + if deeper == 0 { 0 } else { all.min(2 * limit.max(largest_overlap(&files))) })
+    }
+
+    fn raw_bytes(db: &DB, level: i32) -> Option<u64> {
+        let about = db.property_value(&format!("rocksdb.aggregated-table-properties-at-level{level}"));
+        let about = about.ok()??;
+        let number = |name| about.split("; ").find_map(|it| it.strip_prefix(name))?.parse::<u64>().ok();
+        Some(number("raw key size=")? + number("raw value size=")?)
+    }
+
+/// [`Rocks::room_to_rewrite`] for a state that is not open. It changes nothing.
+pub fn room_to_rewrite(state: &Path) -> Option<u64> {
+    let mut options = tuning::database(&Budget::of(0), false);
+    let limit = Headroom::at_start(state, &mut options).scale.into_inner().compaction_bytes();
+    // The binding would create the folder.
+    room_for(&state.exists().then(|| DB::open_for_read_only(&options, state, false))?.ok()?, limit)
+}
+
 impl Rocks {
     /// Names the present state.
     pub fn sequence(&self) -> u64 {
@@ -40,23 +72,7 @@ impl Rocks {
 
     /// The most that [`Rocks::rewrite`] adds to the disk at one time.
     pub fn room_to_rewrite(&self) -> Option<u64> {
-        let files = self.db.live_files().ok()?;
-        let base = self.db.property_int_value("rocksdb.base-level").ok()?? as i32;
-        let base = base + i32::from(may_be_dropped(base, &files, self.scale().compaction_bytes()));
-        let bytes_from = |level| files.iter().filter(|it| it.level >= level).map(|it| it.size as u64).sum();
-        let (all, deeper): (u64, u64) = (bytes_from(0), bytes_from(base + 1));
-        // The first two levels go in one compaction, which does not compress what may have been compressed.
-        let first = (all - deeper).max(self.raw_bytes(0)? + self.raw_bytes(base)?);
-        let limit = self.scale().compaction_bytes();
-        // While a later one writes, the files of the one before are still being given back.
-        Some(first + if deeper == 0 { 0 } else { all.min(2 * limit.max(largest_overlap(&files))) })
-    }
-
-    fn raw_bytes(&self, level: i32) -> Option<u64> {
-        let about = self.db.property_value(&format!("rocksdb.aggregated-table-properties-at-level{level}"));
-        let about = about.ok()??;
-        let number = |name| about.split("; ").find_map(|it| it.strip_prefix(name))?.parse::<u64>().ok();
-        Some(number("raw key size=")? + number("raw value size=")?)
+        room_for(&self.db, self.scale().compaction_bytes())
     }
 
     /// Returns whether it did.

@@ -414,3 +414,42 @@ fn the_scrub_takes_no_file_for_damaged_that_is_deleted_and_shortened_under_it() 
     assert!(Rereader::new(rocks.clone()).reread(territory, &shorten).is_ok());
     assert_eq!((shortenings.get(), rocks.bad_file()), (3, None));
 }
+
+/// It spans all keys.
+fn write_small_rows(rocks: &Rocks, count: usize, value: &[u8]) {
+    let keys = BTreeSet::<[u8; 16]>::from_iter(rand::random_iter().take(count));
+    rocks.write(keys.iter().map(|key| EngineWrite::Put { table: Table::Data, key, value })).unwrap();
+}
+
+#[test]
+fn compactions_that_lag_claim_at_most_half_of_the_free_disk() {
+    const FREE: u64 = 42 << 20;
+    let dir = tempfile::tempdir().unwrap();
+    let rocks = open(dir.path());
+    rocks.note_free_disk(FREE);
+    for file in 0..60 {
+        write_small_rows(&rocks, 20_000, &[7; 20]);
+        assert!(rocks.room_to_compact() <= FREE / 2, "{} at file {file}", rocks.room_to_compact());
+    }
+}
+
+#[test]
+fn the_room_for_compactions_is_enough_if_an_empty_level_is_dropped() {
+    let dir = tempfile::tempdir().unwrap();
+    let rocks = open(dir.path());
+    let fit_to = |free| {
+        rocks.note_free_disk(free);
+        rocks.measure_headroom();
+        rocks.count(properties::BASE_LEVEL)
+    };
+    // With a level above it, the last one is compressed, to a little more than that level may hold.
+    write_small_rows(&rocks, 40_000, &[7; 200]);
+    fit_to(10 << 20);
+    assert!(rocks.rewrite());
+    assert_eq!(fit_to(10 << 20), 5);
+    let claimed = rocks.room_to_compact();
+    assert_eq!(fit_to(20 << 20), 6);
+    assert!(rocks.rewrite());
+    let written = rocks.count(properties::LIVE_SST_FILES_SIZE);
+    assert!(written > 8_000_000 && written <= claimed + claimed / 20, "{written} of {claimed}");
+}
