@@ -10,7 +10,7 @@
 
 The abort, "pthread lock: Invalid argument", was not seen again. By reasoning, an exit destroyed RocksDB's static objects while its threads still ran.
 
-**Fix.** A write of the state waits until the disk reads again. A purge gives up, and the next one begins anew. A store that cannot write its state gives up leading, as one with a stuck lane does. A process ends without running destructors.
+**Fix.** A write of the state waits until the disk reads again. A purge gives up, and the next one begins anew. A store that cannot write its state gives up leading, as one with a stuck lane does. It reads a file once more before it gives up its state for it. A process ends without running destructors.
 
 **Cost.** A store whose disk never reads again no longer exits.
 

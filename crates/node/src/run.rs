@@ -270,7 +270,8 @@ impl Node {
         if let Some(saved) = saved {
             let data = saved.0.path();
             let reserve = store::Reserve::new(data, self.options.disk_reserve);
-            store::check_room_to_wipe(&saved.0, reserve.room_to_rewrite()).with_context(|| data.display().to_string())?;
+            store::check_room_to_wipe(&saved.0, reserve.room_to_rewrite())
+                .with_context(|| data.display().to_string())?;
             let disk =
                 self.open_disk(saved, for_store / 4 * 3).with_context(|| data.display().to_string())?;
             drop_spare_buffers = Some(disk.engine.spares_dropper());

@@ -107,3 +107,20 @@ fn the_scrub_writes_a_damaged_log_anew_only_if_it_fits() {
         assert_eq!(oldest.exists(), is_left, "with {mib} MiB");
     }
 }
+
+#[test]
+fn a_long_log_is_not_copied_to_make_room_even_if_most_of_its_entries_are_tiny() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = Disk::open(&Arc::new(DataFolder::lock(folder.path(), "store-1").unwrap()), 0).unwrap().log;
+    let append = |indexes: std::ops::RangeInclusive<u64>, bytes| {
+        let entries = indexes.map(|index| Entry { index, term: 1, data: vec![7; bytes].into() }).collect();
+        log.write(&[LogBatch { token: 0, writes: vec![(1, LogWrite::Append(entries))] }]).unwrap();
+    };
+    append(1..=2_500, 10);
+    (2_501..=2_570).for_each(|index| append(index..=index, MIB as usize));
+    let before = files(folder.path().join("log"), "raftlog");
+    log.shrink();
+    // That waits for the purge.
+    drop(log);
+    assert_eq!(files(folder.path().join("log"), "raftlog"), before);
+}

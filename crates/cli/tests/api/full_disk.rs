@@ -47,11 +47,13 @@ fn a_nearly_full_leader_or_follower_refuses_new_data_and_serves_all_else() {
 
 #[test]
 fn a_store_whose_log_has_found_no_room_comes_back_by_itself() {
-    let space = Space::once_ready(LocalCluster::start(Options { stores: 1, ..options("") }).unwrap(), "tenant");
+    let space =
+        Space::once_ready(LocalCluster::start(Options { stores: 1, ..options("") }).unwrap(), "tenant");
     space.put("kept", 1);
     let next_file = space.cluster.nodes[0].data.join("log/0000000000000002.raftlog");
     std::os::unix::fs::symlink("/dev/full", &next_file).unwrap();
-    let (url, token) = (format!("{}/v1/spaces/tenant/docs/large", space.cluster.urls()[0]), &space.cluster.token);
+    let (url, token) =
+        (format!("{}/v1/spaces/tenant/docs/large", space.cluster.urls()[0]), &space.cluster.token);
     let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
     let body = format!("{:?}", "x".repeat(900_000));
     eventually("the failed write", || {

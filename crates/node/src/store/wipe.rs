@@ -74,7 +74,9 @@ mod tests {
         let (lock, label) = (|| DataFolder::lock(dir.path(), "store").unwrap(), dir.path().join("LABEL"));
         let mut engine = Disk::open(&lock().into(), 256 << 20).unwrap().engine;
         for key in (0..40).map(u64::to_be_bytes) {
-            engine.write(&[EngineWrite::Put { table: Table::Data, key: &key, value: &[7; 500_000] }]).unwrap();
+            engine
+                .write(&[EngineWrite::Put { table: Table::Data, key: &key, value: &[7; 500_000] }])
+                .unwrap();
         }
         engine.flush(Result::unwrap);
         drop(engine);

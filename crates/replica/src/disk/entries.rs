@@ -11,3 +11,6 @@ impl raft_engine::MessageExt for Entries {
         entry.index
     }
 }
+
+/// At most what a file holds for an entry beside its data.
+pub const ENTRY_BYTES: u64 = 32;

@@ -6,6 +6,11 @@ use std::time::Duration;
 const WAITS_FOR_ROOM: usize = 60;
 const WAIT_FOR_ROOM: Duration = Duration::from_millis(500);
 
+/// A disk that cannot be measured is left to fail a write.
+pub(super) fn free_bytes(folder: &std::path::Path) -> u64 {
+    rustix::fs::statvfs(folder).map_or(u64::MAX, |about| about.f_bavail * about.f_frsize)
+}
+
 /// It goes by the text: the system's, or the kind that raft-engine keeps in its errors and its panics.
 pub fn is_lack_of_room(error: &str) -> bool {
     ["No space left on device", "no storage space", "StorageFull"].iter().any(|it| error.contains(it))

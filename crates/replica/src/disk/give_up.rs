@@ -44,7 +44,12 @@ impl BadFiles {
                     calm_polls = 0;
                     continue;
                 }
-                (Some(_), 0) => announce(Intent::AskForTurn),
+                (Some(_), 0) => {
+                    // The error may have passed since anyone looked.
+                    self.0.reread_bad_files(&super::vouch::pace);
+                    polled_at = Instant::now();
+                    announce(Intent::AskForTurn);
+                }
                 (Some(file), CALM_POLLS) => {
                     announce(Intent::GiveUp);
                     return Err(self.0.give_up(&file));

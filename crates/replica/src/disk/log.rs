@@ -26,6 +26,7 @@ use self::patient::PatientFiles;
 use self::synced::{Ends, Note, QUEUES};
 use super::entries::Entries;
 use super::folder::{Damage, LOG};
+use super::full::free_bytes;
 use super::outline::Outline;
 use super::purge::{Purges, live_bytes};
 use super::reclaim::Reclaimer;
@@ -259,7 +260,9 @@ impl Files {
             let _no_write = must_shrink.then(|| self.record.lock());
             if must_shrink
                 && self.engine.get_used_size() as u64 > QUEUES.len() as u64 * FILE_BYTES
-                && live_bytes(&self.engine) <= DiskLog::SHORT_BYTES
+                && live_bytes(&self.engine, DiskLog::SHORT_BYTES).is_some_and(|bytes| {
+                    DiskLog::room_to_rewrite(bytes) <= free_bytes(&self.folder.log_path())
+                })
             {
                 self.engine.purge_manager().must_rewrite_append_queue(None, None);
                 self.engine.purge_manager().must_rewrite_rewrite_queue();

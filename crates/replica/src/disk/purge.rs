@@ -8,7 +8,7 @@ use raft_engine::Engine;
 use raft_engine::env::FileSystem;
 use tidewell_model::ShardId;
 
-use super::entries::Entries;
+use super::entries::{ENTRY_BYTES, Entries};
 
 /// Logs that take less of the files than one part in this many are cheap to copy.
 const CHEAP_SHARE: usize = 16;
@@ -37,10 +37,24 @@ impl Purges {
     }
 }
 
-/// An estimate, for the entries that have not been cut.
-pub fn live_bytes(engine: &Engine<impl FileSystem>) -> u64 {
-    let spans = engine.raft_groups().into_iter().filter_map(|group| Span::of(engine, group));
-    spans.map(|span| span.bytes as u64).sum()
+/// Of the entries that have not been cut. `None` if that is over `most`, or one cannot be read.
+pub fn live_bytes(engine: &Engine<impl FileSystem>, most: u64) -> Option<u64> {
+    let mut bytes = 0;
+    for group in engine.raft_groups() {
+        let Some((mut next, last)) = engine.first_index(group).zip(engine.last_index(group)) else {
+            continue;
+        };
+        while next <= last {
+            let mut read = Vec::new();
+            engine.fetch_entries_to::<Entries>(group, next, last + 1, Some(SAMPLE_BYTES), &mut read).ok()?;
+            next = read.last()?.index + 1;
+            bytes += read.iter().map(|entry| ENTRY_BYTES + entry.data.len() as u64).sum::<u64>();
+            if bytes > most {
+                return None;
+            }
+        }
+    }
+    Some(bytes)
 }
 
 /// One group's log.

@@ -185,6 +185,7 @@ fn a_document_that_no_copy_can_read_takes_no_later_edit_with_it() {
             cluster.nodes[node].disk.engine.fail_reads(Table::Data, key(6, "doc").into());
         }
         (0..copies).for_each(|node| cluster.start(node));
+        cluster.run(10_000);
         assert_all_hold(cluster, 3);
     }
 }

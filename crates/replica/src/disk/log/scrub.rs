@@ -17,12 +17,11 @@ use tidewell_model::storage::ReadError;
 use super::synced::QUEUES;
 use super::{DiskLog, PatientFiles, patient};
 use crate::disk::blame::Unread;
+use crate::disk::entries::ENTRY_BYTES;
 use crate::disk::{DataFolder, page_cache, panics};
 use crate::{Entry, Log, WriteError};
 
 const STEP_BYTES: usize = 1 << 20;
-/// At most what a file holds for an entry beside its data.
-const ENTRY_BYTES: u64 = 32;
 /// For the groups' states, and what raft-engine allocates ahead.
 const SLACK_BYTES: u64 = 8 << 20;
 /// What raft-engine makes of the zeros that it allocates ahead of the last record.

@@ -22,7 +22,7 @@ pub(super) struct Headroom {
 impl Headroom {
     /// RocksDB may compact as soon as it opens, before anyone has told of the free disk.
     pub fn at_start(state: &Path, options: &mut Options) -> Self {
-        let free = rustix::fs::statvfs(state).map_or(u64::MAX, |about| about.f_bavail * about.f_frsize);
+        let free = crate::disk::full::free_bytes(state);
         let scale = Scale::fitting(free, bytes_on_disk(state), f64::INFINITY);
         scale.set_in(options);
         Self { bytes: 0.into(), free_bytes: free.into(), scale: scale.into(), weighed: Mutex::default() }

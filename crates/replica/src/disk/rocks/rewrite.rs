@@ -33,23 +33,23 @@ fn largest_overlap(files: &[LiveFile]) -> u64 {
 
 /// `limit` is the size of a compaction.
 fn room_for(db: &DB, limit: u64) -> Option<u64> {
-        let files = db.live_files().ok()?;
-        let base = db.property_int_value("rocksdb.base-level").ok()?? as i32;
-        let base = base + i32::from(may_be_dropped(base, &files, limit));
-        let bytes_from = |level| files.iter().filter(|it| it.level >= level).map(|it| it.size as u64).sum();
-        let (all, deeper): (u64, u64) = (bytes_from(0), bytes_from(base + 1));
-        // The first two levels go in one compaction, which does not compress what may have been compressed.
-        let first = (all - deeper).max(raw_bytes(db, 0)? + raw_bytes(db, base)?);
-        // While a later one writes, the files of the one before are still being given back.
-        Some(first + if deeper == 0 { 0 } else { all.min(2 * limit.max(largest_overlap(&files))) })
-    }
+    let files = db.live_files().ok()?;
+    let base = db.property_int_value("rocksdb.base-level").ok()?? as i32;
+    let base = base + i32::from(may_be_dropped(base, &files, limit));
+    let bytes_from = |level| files.iter().filter(|it| it.level >= level).map(|it| it.size as u64).sum();
+    let (all, deeper): (u64, u64) = (bytes_from(0), bytes_from(base + 1));
+    // The first two levels go in one compaction, which does not compress what may have been compressed.
+    let first = (all - deeper).max(raw_bytes(db, 0)? + raw_bytes(db, base)?);
+    // While a later one writes, the files of the one before are still being given back.
+    Some(first + if deeper == 0 { 0 } else { all.min(2 * limit.max(largest_overlap(&files))) })
+}
 
-    fn raw_bytes(db: &DB, level: i32) -> Option<u64> {
-        let about = db.property_value(&format!("rocksdb.aggregated-table-properties-at-level{level}"));
-        let about = about.ok()??;
-        let number = |name| about.split("; ").find_map(|it| it.strip_prefix(name))?.parse::<u64>().ok();
-        Some(number("raw key size=")? + number("raw value size=")?)
-    }
+fn raw_bytes(db: &DB, level: i32) -> Option<u64> {
+    let about = db.property_value(&format!("rocksdb.aggregated-table-properties-at-level{level}"));
+    let about = about.ok()??;
+    let number = |name| about.split("; ").find_map(|it| it.strip_prefix(name))?.parse::<u64>().ok();
+    Some(number("raw key size=")? + number("raw value size=")?)
+}
 
 /// [`Rocks::room_to_rewrite`] for a state that is not open. It changes nothing.
 pub fn room_to_rewrite(state: &Path) -> Option<u64> {
