@@ -6,6 +6,8 @@
 
 **Fix.** While the claim is over a third of the free disk, compactions do not rest, and a new file waits if one runs and another is due. Writers then slow down as for any slow disk.
 
+At first that overfilled the tests' disk of 50 MB: the waiting write held an iterator, which kept all files that the compactions replaced. It now lets go first.
+
 **Cost.** A tight disk absorbs a shorter burst. The benchmark was not repeated.
 
 **Test.** `compactions_that_lag_claim_at_most_half_of_the_free_disk`.

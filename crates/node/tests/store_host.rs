@@ -305,6 +305,25 @@ fn after_a_split_nobody_vouches_for_the_watches_of_a_part_that_cannot_be_read() 
 }
 
 #[test]
+fn a_shard_that_its_leader_could_not_read_at_first_is_served_once_the_error_has_passed() {
+    let (mut store, space) = (Store::found(), Name::new("team").unwrap());
+    store.call(&space, write()).unwrap();
+    let rows = store.engine.snapshot();
+    let (table, header) = rows.tables().0.keys().find(|(table, _)| *table == Table::Spaces).unwrap();
+    store.engine.fail_reads(*table, header.clone());
+    store.host.replicas().split(SHARD, space.space_hash(), 2).unwrap();
+    store.pass(10_000);
+    store.call(&space, write()).unwrap_err();
+    store.engine.mend();
+    // Only on this pretended disk does an earlier snapshot stay unreadable.
+    let news =
+        tidewell_node::cores::delegation::News { applied: store.engine.snapshot().into(), items: Vec::new() };
+    store.round(LaneId::of(space.space_hash(), LANES).index, Some(LaneInput::News(news)));
+    store.pass(5_000);
+    store.call(&space, write()).unwrap();
+}
+
+#[test]
 fn writes_that_waited_for_a_turn_go_into_entries_of_their_own_and_only_so_many_at_once() {
     let (mut store, space) = (Store::found(), Name::new("team").unwrap());
     let file = |number: usize, value| write_of(&format!("file{number}"), value);

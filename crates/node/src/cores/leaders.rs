@@ -29,6 +29,7 @@ use super::led_shard::{LedShard, Surroundings};
 use super::tick::Cadence;
 
 const READINGS_INTERVAL: Millis = 200;
+const REOPEN_AFTER: Millis = 3_000;
 /// Of a shard that moves.
 const WARMED_SPACES: usize = 2_048;
 
@@ -44,11 +45,20 @@ pub struct Config {
 /// A load, with its space as the leader saw it, pending writes included.
 pub type Load<S> = (Frozen<Arc<S>>, ReadJob);
 
+/// A session whose rows this lane could not read as it began. The error may pass, and no other copy may be able to lead.
+struct Unopened {
+    session: Session,
+    route: Route,
+    age_clock: AgeClock,
+    again_at: Millis,
+}
+
 pub struct Leaders<S> {
     config: tidewell_store::Config,
     around: Surroundings<S>,
     /// By their first hashes.
     led: BTreeMap<SpaceHash, LedShard>,
+    unopened: Vec<Unopened>,
     courier: Courier,
     pub(super) cadence: Cadence,
     readings_at: Millis,
@@ -88,6 +98,7 @@ impl<S: View> Leaders<S> {
                 proposals,
             },
             led: BTreeMap::new(),
+            unopened: Vec::new(),
             courier: Courier::new(boot, &shard),
             cadence: Cadence::default(),
             readings_at: 0,
@@ -133,7 +144,7 @@ impl<S: View> Leaders<S> {
         self.around.admission.unpark();
         for item in items {
             match item {
-                Item::Begin(session, route, age_clock) => self.begin(session, route, &age_clock),
+                Item::Begin(session, route, age_clock) => self.begin(session, route, age_clock),
                 Item::End(session) => self.end(session),
                 Item::Survey(session) => {
                     let (now, most) = (self.around.now.mono, WARMED_SPACES / self.config.lane.count);
@@ -155,6 +166,8 @@ impl<S: View> Leaders<S> {
                 Item::Route(route) => {
                     let led = self.led.get_mut(&route.range.first).filter(|it| it.route.range == route.range);
                     led.into_iter().for_each(|led| led.route = route.clone());
+                    let unopened = self.unopened.iter_mut().filter(|it| it.route.range == route.range);
+                    unopened.for_each(|it| it.route = route.clone());
                 }
                 Item::Congested(session, is_congested) => {
                     self.of(session).into_iter().for_each(|led| led.is_group_congested = is_congested);
@@ -186,9 +199,10 @@ impl<S: View> Leaders<S> {
         self.led.values_mut().find(|led| led.session == session)
     }
 
-    fn begin(&mut self, session: Session, route: Route, age_clock: &AgeClock) {
+    fn begin(&mut self, session: Session, route: Route, age_clock: AgeClock) {
         let applied = self.around.applied.as_deref().expect("it came with this news");
-        match Shard::open(self.config, session.leadership, age_clock, route.range, applied, self.around.now) {
+        match Shard::open(self.config, session.leadership, &age_clock, route.range, applied, self.around.now)
+        {
             Ok(rules) => {
                 self.around.admission.on_new_shard();
                 let mut led = LedShard::new(session, rules, route);
@@ -197,28 +211,33 @@ impl<S: View> Leaders<S> {
                 let earlier = self.led.insert(led.route.range.first, led);
                 assert!(earlier.is_none(), "a shard's session begins before its last has ended");
             }
-            Err(error) => {
-                match error {
-                    CannotLead::Disk(error) => self.reports.push(Report::ReadError(route.range.first, error)),
-                    CannotLead::Version(version) => {
-                        self.outgoing.push((self.config.node, tidewell_control::stop_for(version)))
-                    }
-                }
-                let layer = Layer { session, lane: self.around.lane, number: 0, is_awaited: false };
-                let sealed_at = self.around.now.mono;
-                self.around.proposals.push(Proposal {
-                    rows: Vec::new(),
-                    claim: None,
-                    held: Vec::new(),
-                    layer,
-                    is_last: true,
-                    sealed_at,
-                });
+            Err(CannotLead::Disk(error)) => {
+                self.reports.push(Report::ReadError(route.range.first, error));
+                let again_at = self.around.now.mono + REOPEN_AFTER;
+                self.unopened.push(Unopened { session, route, age_clock, again_at });
+            }
+            Err(CannotLead::Version(version)) => {
+                self.outgoing.push((self.config.node, tidewell_control::stop_for(version)));
+                self.end_unopened(session);
             }
         }
     }
 
+    fn end_unopened(&mut self, session: Session) {
+        self.around.proposals.push(Proposal {
+            rows: Vec::new(),
+            claim: None,
+            held: Vec::new(),
+            layer: Layer { session, lane: self.around.lane, number: 0, is_awaited: false },
+            is_last: true,
+            sealed_at: self.around.now.mono,
+        });
+    }
+
     fn end(&mut self, session: Session) {
+        if self.unopened.extract_if(.., |it| it.session == session).count() > 0 {
+            return self.end_unopened(session);
+        }
         self.pass_on_outputs();
         self.attend_to_courier();
         let Some((_, mut led)) = self.led.extract_if(.., |_, led| led.session == session).next() else {
@@ -326,6 +345,9 @@ impl<S: View> Leaders<S> {
         let now = self.around.now.mono;
         self.outgoing.extend(self.around.executors.tick(now).into_iter().map(|to| (to, Message::Probe)));
         self.courier.tick(now);
+        for due in Vec::from_iter(self.unopened.extract_if(.., |it| it.again_at <= now)) {
+            self.begin(due.session, due.route, due.age_clock);
+        }
         let cache_bytes = self.config.cache_bytes / self.led.len().max(1);
         // They share the lane's spare time, so each is first in its turn.
         let mut shards = Vec::from_iter(self.led.values_mut());

@@ -66,7 +66,8 @@ impl WriteBack {
     fn write(&self, buffer: &Buffer) -> Written {
         let mut queues = self.rocks.probe(Table::Queues);
         // Most queue rows come and go within one buffer, and need no tombstone.
-        let is_needed = |write: &EngineWrite<'_>| match *write {
+        // The probe goes with the last row, since it keeps the files that compactions replace.
+        let is_needed = move |write: &EngineWrite<'_>| match *write {
             EngineWrite::Delete { table: Table::Queues, key } => queues(key),
             _ => true,
         };

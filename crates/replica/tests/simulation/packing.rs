@@ -180,12 +180,11 @@ fn a_document_that_no_copy_can_read_takes_no_later_edit_with_it() {
         lane.edit(cluster, 0);
         cluster.nodes.iter().for_each(|node| node.disk.engine.flush());
         (1..=3).for_each(|number| _ = lane.edit(cluster, number));
-        for node in 0..copies {
-            cluster.crash(node);
-            cluster.nodes[node].disk.engine.fail_reads(Table::Data, key(6, "doc").into());
+        let disks = Vec::from_iter(cluster.nodes.iter().map(|node| node.disk.duplicate()));
+        for (node, disk) in disks.into_iter().enumerate() {
+            disk.engine.fail_reads(Table::Data, key(6, "doc").into());
+            cluster.restart_with(node, disk);
         }
-        (0..copies).for_each(|node| cluster.start(node));
-        cluster.run(10_000);
         assert_all_hold(cluster, 3);
     }
 }

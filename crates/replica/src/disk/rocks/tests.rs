@@ -451,5 +451,5 @@ fn the_room_for_compactions_is_enough_if_an_empty_level_is_dropped() {
     assert_eq!(fit_to(20 << 20), 6);
     assert!(rocks.rewrite());
     let written = rocks.count(properties::LIVE_SST_FILES_SIZE);
-    assert!(written > 8_000_000 && written <= claimed + claimed / 20, "{written} of {claimed}");
+    assert!(written > 7_000_000 && written <= claimed, "{written} of {claimed}");
 }
