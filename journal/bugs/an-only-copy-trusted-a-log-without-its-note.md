@@ -6,6 +6,14 @@
 
 **Fix.** An only copy of format 4 or later refuses to start without a sound note, unless the operator accepts the loss. Raising an earlier format first writes a note that claims nothing, so a crash or a refusal in between does no harm.
 
-The first start after 0.3.0 still [cannot tell](../torn-or-damaged.md#not-covered) that the log's end was deleted.
+The first start after 0.3.0 still [cannot tell](../torn-or-damaged.md#not-covered) that the log's end was deleted, and no later release can.
+
+**Proof.** Take a lone store of 0.3.0 whose newest file of the log has just become full.
+
+1. In one history, the power now fails. Nothing acknowledged is lost, so the store must start.
+2. In another, it acknowledges one more write, which changes only a new file. The power fails, and that file is deleted.
+
+Both leave the same files with the same bytes. The marker went with the power, and there is no other store to ask. So a start does the same in both: it loses the write in the second, or refuses a sound folder in the first.
+To refuse every such folder would detect nothing, since the operator knows no more. Only the release that wrote the log could have left a difference. `known_issue_a_log_without_a_note_…` builds both logs and compares their bytes.
 
 **Test.** `an_only_copy_starts_with_an_incomplete_log_just_when_the_loss_is_accepted`.

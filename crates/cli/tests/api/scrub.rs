@@ -406,8 +406,10 @@ fn an_only_store_notices_a_missing_older_log_file_without_a_note_as_after_an_upg
     let data = cluster.nodes[0].data.clone();
     fs::remove_file(data.join("log/SYNCED")).unwrap();
     let label = fs::read_to_string(data.join("LABEL")).unwrap();
-    fs::write(data.join("LABEL"), format!("tidewell data format 3\n{}", label.split_once('\n').unwrap().1))
-        .unwrap();
+    let checked = label.split_once("\nnode ").unwrap().1.split_once("\nchecksum").unwrap().0;
+    let checksum = xxhash_rust::xxh3::xxh3_64(checked.as_bytes());
+    let earlier = format!("tidewell data format 3\nnode {checked}\nchecksum {checksum:016x}\n");
+    fs::write(data.join("LABEL"), earlier).unwrap();
     for file in &older[0] {
         fs::rename(file, data.with_extension("aside")).unwrap();
         assert_refuses_to_start(&mut cluster);
