@@ -157,3 +157,18 @@ fn the_stored_format_has_not_changed() {
     let first_difference = dump.lines().zip(golden.lines()).find(|(now, then)| now != then);
     assert!(dump == golden, "see docs/storage-format.md before changing the format: {first_difference:#?}");
 }
+
+/// It reads the sources, since a list of families could lack the new one.
+#[test]
+fn no_two_families_of_a_table_share_a_tag() {
+    let mut seen = std::collections::BTreeSet::new();
+    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/src/format")).unwrap() {
+        let source = std::fs::read_to_string(file.unwrap().path()).unwrap();
+        let source = source.replace(char::is_whitespace, "").replace("Table::", "");
+        for rest in ["=Family::new(", "=Aging::new("].into_iter().flat_map(|it| source.split(it).skip(1)) {
+            let place = rest.split_once(",\"").unwrap().0;
+            assert!(seen.insert(place.to_owned()), "two families have {place}");
+        }
+    }
+    assert!(["Data,b'd'", "Data,b'U'", "0,b'k'"].iter().all(|place| seen.contains(*place)), "{seen:?}");
+}
