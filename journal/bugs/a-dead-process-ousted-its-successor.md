@@ -13,10 +13,10 @@ takes a higher number and recovers. Safety rests on the numbers alone, as before
 
 | Also tried or considered | Flaw |
 |---|---|
-| The echo alone | A start on an empty disk echoes nothing, and can recover before a peer hears it again. Two tests of twins failed. So a start without an echo also counts if its store had fallen silent. |
+| A start without an echo counts if its store had fallen silent | The first fix, for starts on an empty disk, which echoed nothing. A dead start that had heard nobody then still ousted a successor that was briefly cut off. |
 | Let a refused start leap far ahead | One on an old disk may never be refused. |
 
-**What is left.** A dead start that had heard nothing from the peer still ousts a successor which is silent just as the envelope arrives. The peer sees the same when a stalled store is replaced.
-`known_issue_a_dead_process_ousts_…` shows it, and that a restart mends it.
+A start on an empty disk now echoes each answer that it gets, so silence is no evidence any more. One of 0.4.0 echoes only once it has a copy.
+Until then the process that it replaces is refused, and stops after 4.5 s.
 
-**Test.** `late_envelopes_of_a_dead_process_do_not_oust_its_successor`.
+**Tests.** `late_envelopes_of_a_dead_process_do_not_oust_its_successor`, `a_dead_process_does_not_oust_a_successor_that_is_silent_just_then`.

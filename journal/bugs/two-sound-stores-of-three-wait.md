@@ -11,8 +11,22 @@
 
 S and B have the same disks and messages in both. If they serve, the second run loses writes to one old disk. If they wait, no reboot is survived for as long as a store is dead. So a rule serves either this case or the first run, and the first run is kept.
 
-**Fix.** `cluster resume` now ends the wait. Every commit needed two copies, so if only one member is named and all other stores answer, the best running log has them all. It takes the group over, and fences B. `status` advises `recover` if most of the control group is awaited.
+**The model.** A second developer checked that with `crates/replica/tests/votes.rs`. It searches all runs of three copies with one old disk and any number of reboots, up to four entries and one election, or three and two.
 
-**Cost.** The seqs leap, as after any takeover. `status` still advises `resume` beside an empty or old survivor, or for stores that were fenced before, and that refuses and names `recover`.
+| Rule | Serves this case | Survives a reboot beside a dead store | Loses writes |
+|---|---|---|---|
+| Today's | No | Yes | No |
+| Any two copies go on | Yes | Yes | **Yes** |
+| The same, and a reboot asks demoted copies too | Yes | No | No |
+| A demotion takes one entry | | | **Yes** |
 
-**Tests.** `resuming_ends_the_wait_of_a_store_that_…`, `resuming_after_a_loss_of_power_needs_only_one_of_two_voters`, `known_issue_a_demoted_copy_and_one_of_two_voters_wait_for_the_operator`.
+The third rule would make every reboot wait for a store that has been dead for days. It would not even serve this case if A's machine had rebooted.
+The argument holds for any rule, since it does not depend on what S and A do together. Nor need B die in the second run: it may stall, and nobody can tell those apart. A refused connection is no proof, as a firewall or a proxy can refuse too.
+
+The model first lost a write under today's rules, since its recovery copied a log without the commit index. A copy that held both entries of its demotion could then win an election. The real fetch carries that index, and must.
+
+**Fix.** `cluster resume` now ends the wait. Every commit needed two copies, so if only one member is named and all other stores answer, the best running log has them all. It takes the group over, and fences B.
+
+**Cost.** The seqs leap, as after any takeover.
+
+**Tests.** `a_working_control_group_names_…`, `resuming_ends_the_wait_of_a_store_that_…`, `resuming_after_a_loss_of_power_needs_only_one_of_two_voters`, `known_issue_a_demoted_copy_and_one_of_two_voters_wait_for_the_operator`.

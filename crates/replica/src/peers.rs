@@ -107,6 +107,15 @@ impl Peers {
         }
     }
 
+    /// Shows `node` that this start has run after it sent `header`. The envelopes to a tracked node do so anyway.
+    pub fn echo(&mut self, node: NodeId, header: Header) {
+        if !self.peers.contains_key(&node) {
+            let (mut bytes, heard) = (Vec::new(), BatchId { boot: header.start.boot, token: header.synced });
+            wire::start_envelope(Header { heard, ..self.own }, &mut bytes);
+            self.full.push((node, bytes.into()));
+        }
+    }
+
     pub fn excuse_silence(&mut self, node: NodeId, now: Millis) {
         self.peers.entry(node).and_modify(|peer| peer.heard = now);
     }

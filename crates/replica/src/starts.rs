@@ -92,18 +92,14 @@ impl Starts {
 
     /// Notes what an envelope of this very start shows. Another node's word shows less: after a restore, the start that
     /// it names may have ended before the one known here began.
-    ///
-    /// A start on an empty disk cannot show whom it has heard, but has waited until its store `was_silent`.
-    pub fn hear_directly(&mut self, node: NodeId, header: Header, next: BatchId, was_silent: bool) -> bool {
+    pub fn hear_directly(&mut self, node: NodeId, header: Header, next: BatchId) -> bool {
         let Header { start, heard, .. } = header;
         let earlier = self.others.get(&node).map(|known| known.start.boot).filter(|&boot| boot != start.boot);
         let earlier = earlier.map(|boot| (boot, self.arrivals.get(&node).map_or(0, |it| it.token)));
         let is_news = self.note(node, Latest { start, replaced: None }, next.token);
         if let Some(Arrival { outranked, .. }) = self.arrivals.get_mut(&node) {
             *outranked = earlier.or(*outranked);
-            let is_later = |token| {
-                if heard.boot == 0 { was_silent } else { heard.boot == next.boot && heard.token >= token }
-            };
+            let is_later = |token| heard.boot == next.boot && heard.token >= token;
             if let Some((boot, _)) = outranked.take_if(|it| is_later(it.1)) {
                 self.others.insert(node, Latest { start, replaced: Some(boot) });
                 self.has_changed = true;

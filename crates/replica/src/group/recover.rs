@@ -189,6 +189,7 @@ impl<T> Group<T> {
             return self.ask_too(context, from);
         }
         let known_generation = self.survey(context).newest.layout.generation;
+        let shows_new_era = self.is_new_era(answer.last);
         let Some(recovery) = self.recovery() else { return };
         if answer.nonce != Some(recovery.nonce) || !matches!(recovery.step, Step::Probing) {
             return;
@@ -198,6 +199,11 @@ impl<T> Group<T> {
         }
         if answer.record.layout.generation > known_generation {
             recovery.resend_at = context.now;
+        }
+        if shows_new_era {
+            mark!("a recovering copy asks again, since the others have begun an era");
+            recovery.answers.retain(|_, it| !it.may_be_old);
+            (recovery.nonce, recovery.resend_at) = (context.rng.random(), context.now);
         }
         let splits = answer.record.splits.iter().map(|split| split.at);
         let committed: Vec<_> = splits.chain([answer.oldest, answer.record.applied]).collect();

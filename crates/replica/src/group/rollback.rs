@@ -60,6 +60,16 @@ impl<T> Group<T> {
         matches!(&self.phase, Phase::Recovering(it) if self.awaits_all_layouts(context, it, &self.survey(context)))
     }
 
+    /// Whether a log that ends at `last` is the first of its era that this recovery hears of. Those who have said that
+    /// they may be old may have begun that era since, and this copy would then leap once more.
+    pub(super) fn is_new_era(&self, last: Position) -> bool {
+        let Phase::Recovering(recovery) = &self.phase else { return false };
+        let mut known = recovery.answers.values().map(|answer| answer.last).chain([self.log().last()]);
+        recovery.takeover.is_none()
+            && self.may_be_old()
+            && known.all(|it| Era::of(it.term) < Era::of(last.term))
+    }
+
     /// The leap starts from the best log, so all copies make the same one.
     pub(super) fn term_to_resume_in(
         &self,

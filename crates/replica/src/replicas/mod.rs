@@ -128,6 +128,9 @@ impl<E: Engine, T> Replicas<E, T> {
         for (group, message) in messages {
             self.take_refusal(&message);
             self.note_starts(message.starts());
+            if matches!(message, Message::Answer(_)) {
+                self.context.peers.echo(from, header);
+            }
             // A heartbeat's commit index is true only of the log that its leader has heard of.
             let is_misdelivered = is_for_another_start
                 && matches!(message, Message::Raft { .. })

@@ -45,8 +45,7 @@ impl<E: Engine, T> Replicas<E, T> {
             return false;
         }
         let next = BatchId { boot: self.boot(), token: self.context.log.token() };
-        let was_silent = self.context.peers.last_heard(from) <= since;
-        if self.context.starts.hear_directly(from, header, next, was_silent) {
+        if self.context.starts.hear_directly(from, header, next) {
             self.on_later_start(from);
         }
         self.ousted.is_none()

@@ -306,3 +306,23 @@ fn a_learner_gives_up_entries_of_a_later_term_than_those_that_the_voters_went_on
     cluster.run(10_000);
     assert_eq!(cluster.rows(3, 1), cluster.rows(0, 1));
 }
+
+/// Node 2 has heard from one voter that it may be old, and from the other only once they have both gone on.
+#[test]
+fn a_copy_with_an_outdated_answer_begins_no_second_era() {
+    for unheard in 0..2 {
+        let mut cluster = Cluster::new(1, 3, 1, usual);
+        cluster.map_lags = true;
+        (0..3).for_each(|node| cluster.restart(node));
+        cluster.run(500);
+        cluster.cuts.insert((unheard, 2));
+        (0..2).for_each(|node| cluster.fetch_map(node));
+        cluster.write(0);
+        cluster.run(500);
+        cluster.fetch_map(2);
+        cluster.run(500);
+        (cluster.cuts, cluster.map_lags) = Default::default();
+        cluster.check();
+        assert_eq!(Era::of(cluster.core(2).route(1).unwrap().term), Era::SECOND);
+    }
+}

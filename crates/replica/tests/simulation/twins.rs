@@ -169,14 +169,15 @@ fn late_envelopes_of_a_dead_process_do_not_oust_its_successor() {
     }
 }
 
-/// To its peers, this is the same as if it had stalled and been replaced.
 #[test]
-fn known_issue_a_dead_process_ousts_a_successor_that_is_silent_just_then() {
-    let mut cluster = without_demotions(0, 3);
-    hear_a_dead_process(&mut cluster, true, 2_000);
-    assert_eq!(cluster.ousted, [(0, Ousted::Replaced)]);
-    cluster.restart(0);
-    cluster.check();
+fn a_dead_process_does_not_oust_a_successor_that_is_silent_just_then() {
+    for seed in 0..12 {
+        let mut cluster = without_demotions(seed, 3);
+        let number = hear_a_dead_process(&mut cluster, seed % 2 == 0, 2_000);
+        assert_eq!(cluster.ousted, []);
+        assert!(cluster.core(0).start_number() > number);
+        cluster.check();
+    }
 }
 
 #[test]
