@@ -4,9 +4,9 @@
 
 **Cause.** Documents are replaced by a scan of those that are there, which came only after the space was closed.
 
-**Fix.** A new step, `Inspect`, reads the documents first. If one cannot be read, nothing is restored and the space stays open.
+**Fix.** A new step, `Inspect`, reads the programs, secrets and documents first. If one cannot be read, nothing is restored and the space stays open.
 
-**Left.** A block that goes bad during the restore, or one that holds only the space's other rows, still leaves the space closed. The backup then goes into a new cluster. To open the space would show half of a restore, and reading more rows first would only narrow the case. `known_issue_a_bad_block_in_an_only_copy_leaves_a_restored_space_closed` shows both.
+**Left.** A block that goes bad during the restore, or one that holds only the space's other rows, such as its schedules or webhooks' keys, still leaves the space closed. The backup then goes into a new cluster. To open the space would show half of a restore, and reading more rows first would only narrow the case. `known_issue_a_bad_block_in_an_only_copy_leaves_a_restored_space_closed` shows both.
 
 **Cost.** The documents are read twice.
 

@@ -209,6 +209,18 @@ fn an_inspection_for_a_restore_finds_an_unreadable_document_and_leaves_the_space
 }
 
 #[test]
+fn an_inspection_for_a_restore_finds_an_unreadable_program() {
+    use tidewell_model::backup::{PutBack, RestoreStep};
+    let world = &mut with_documents();
+    world.ok("a", deploy("fragile", code("q", &[], &[])));
+    world.disk.unreadable = Some("fragile");
+    assert!(
+        world.call("a", Request::Restore(7, RestoreStep::PutBack(PutBack::Inspect { after: None }))).is_err()
+    );
+    assert_eq!(world.get("a", "doc-x").as_deref(), Some("1"));
+}
+
+#[test]
 fn the_backlog_names_the_effects_that_no_copy_can_read_and_lists_the_rest() {
     let world = &mut World::new(Mode::Warm);
     world.install("a");

@@ -14,7 +14,9 @@ use tidewell_model::storage::Table;
 use tidewell_model::{DocId, Json, Name, Text};
 
 use super::still_pending::PendingWork;
-use crate::format::rows::{DELETION_KEYS, DOCS, EARLY_TOKENS, HOOK_KEYS, PROGRAMS, REMOVED, SECRETS};
+use crate::format::rows::{
+    CODE_USES, DELETION_KEYS, DOCS, EARLY_TOKENS, HOOK_KEYS, PREVIOUS, PROGRAMS, REMOVED, SECRETS, UPGRADES,
+};
 use crate::format::{Deletion, Family, Header, Span, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::events::idempotency::Claim;
@@ -55,7 +57,12 @@ impl Edit<'_> {
             self.check_disk()?;
         }
         match step {
-            PutBack::Inspect { after } => return self.inspect_documents(after),
+            PutBack::Inspect { after } => {
+                if after.is_none() {
+                    self.inspect_programs_and_secrets()?;
+                }
+                return self.inspect_documents(after);
+            }
             PutBack::Close => self.once(run, "close", |edit| edit.close(run))?,
             PutBack::Open => self.once(run, "open", |edit| {
                 if !is_ours {
@@ -201,6 +208,18 @@ impl Edit<'_> {
             let (tenant, tokens_from) = (own.tenant, own.tokens_from).max((saved.tenant, saved.tokens_from));
             self.header.cold.life.deletion = Some(Deletion { seq, tenant, tokens_from, ..own });
         }
+    }
+
+    fn inspect_programs_and_secrets(&self) -> Result<()> {
+        self.read_through(&PROGRAMS)?;
+        self.read_through(&UPGRADES)?;
+        self.read_through(&PREVIOUS)?;
+        self.read_through(&CODE_USES)?;
+        self.read_through(&SECRETS)
+    }
+
+    fn read_through<K, R>(&self, family: &Family<K, R>) -> Result<()> {
+        self.stored.scan(family, &Span::all(), |_, _| Ok(true))
     }
 
     fn inspect_documents(&self, after: Option<DocId>) -> Result<Option<Text>> {
