@@ -14,7 +14,7 @@ pub enum SuccessionMessage {
         shard: ShardId,
         leadership: Leadership,
         load: u64,
-        /// The sender lags, perhaps because of this very shard.
+        /// The sender lags, perhaps because of this very shard. Only 0.4.0 reads it.
         is_suspect: bool,
         spaces: Vec<WorkingSet>,
     },

@@ -1,7 +1,7 @@
 //! A store's one measure of its health: how long work waits in its own queues.
 //!
-//! That shows a busy neighbour, a quota and a weak machine alike. A node lags if its Raft thread does, or most of its lanes do.
-//! One space runs on one lane, so a space that is itself the load does not count. See `journal/health.md`.
+//! A node is slow if its Raft thread is, or most of its lanes are. It lags if that lasts while it gets little CPU time, as beside a
+//! busy neighbour or under a quota. Too much work of its own is left to the planner and to admission. See `journal/health.md`.
 
 use std::time::Duration;
 
@@ -10,10 +10,8 @@ use tidewell_model::{Millis, mark};
 use super::vitals::Vitals;
 
 const LAGGING: Millis = 20;
-/// A node lags once it has been slow for this long, if it is starved. Load comes in bursts, and a move at the peak costs
-/// more than most of them, so any other waits longer. Quick spells take back half their length.
-const LAGS_AFTER: Millis = 500;
-const LAGS_FOR_LONG: Millis = 3_000;
+/// A move costs more than a shorter spell does. Quick spells take back half their length.
+const LAGS_AFTER: Millis = 1_500;
 /// A slow node whose lanes run for less of the time is not slow for its own work.
 const STARVED_PERMILLE: u16 = 300;
 /// Unless all its threads together get this much of a core for each lane. Lanes do under half of a healthy node's work.
@@ -29,11 +27,11 @@ const CALM_AFTER: Millis = 5_000;
 const ORDERS_LAPSE: Millis = 10_000;
 /// A new leader is slow while it opens its spaces.
 const SETTLING: Millis = 3_000;
-/// A node that is not starved waits so long after each move, until both sides have measured what it did.
-const BETWEEN_MOVES: Millis = 5_000;
 /// After it has shed, a node takes one more shard after this much calm, and further ones at a quarter of it.
-const PROBATION: Millis = 60_000;
-const LONGEST_PROBATION: Millis = 16 * PROBATION;
+const PROBATION: Millis = 15_000;
+const LONGEST_PROBATION: Millis = 64 * PROBATION;
+/// A node that sheds again so soon after its probation has had a relapse.
+const RELAPSE_WITHIN: Millis = 60_000;
 
 #[derive(Debug, Default)]
 pub struct Health {
@@ -49,13 +47,13 @@ pub struct Health {
     slow_for: Millis,
     troubled_at: Option<Millis>,
     settles_at: Millis,
-    next_move_at: Millis,
     probation: Option<Probation>,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Probation {
-    most_leads: u64,
+    /// `None` once it may lead all its copies.
+    most_leads: Option<u64>,
     /// It doubles with each relapse.
     length: Millis,
     rises_at: Millis,
@@ -81,20 +79,21 @@ impl Health {
             && self.cpu_permille < FED_PERMILLE * lanes.len().max(1) as u64;
         self.starved_for = if runs_little { self.starved_for + elapsed } else { 0 };
         self.slow_for = match self.delay >= LAGGING {
-            true => (self.slow_for + elapsed).min(LAGS_FOR_LONG),
+            true => (self.slow_for + elapsed).min(2 * LAGS_AFTER),
             false => self.slow_for.saturating_sub(elapsed.div_ceil(2)),
         };
         if self.slow_for > HICCUP {
             self.troubled_at = self.troubled_at.max(Some(now));
         }
+        self.probation.take_if(|it| it.most_leads.is_none() && now >= it.rises_at + RELAPSE_WITHIN);
         let Some(probation) = &mut self.probation else { return };
+        let Some(most_leads) = probation.most_leads else { return };
         if self.slow_for >= LAGS_AFTER {
             probation.rises_at = probation.rises_at.max(now + probation.length / 4);
         } else if now >= probation.rises_at {
             mark!("a store that lagged may lead one more shard");
-            probation.most_leads += 1;
+            probation.most_leads = (most_leads < copies).then_some(most_leads + 1);
             (probation.rises_at, probation.rises) = (now + probation.length / 4, probation.rises + 1);
-            self.probation.take_if(|it| it.most_leads > copies);
         }
     }
 
@@ -102,28 +101,19 @@ impl Health {
         self.mean_delay / 1_000
     }
 
-    pub fn is_starved(&self) -> bool {
-        self.starved_for >= STARVED_AFTER
-    }
-
     pub fn busy(&self) -> u64 {
         self.busy
     }
 
     pub fn may_come_to_lag(&self) -> bool {
-        self.slow_for > HICCUP
+        self.slow_for >= LAGS_AFTER / 2 && self.starved_for >= STARVED_AFTER
     }
 
     pub fn lags(&self) -> bool {
-        let has_waited = match self.is_starved() {
-            true => self.slow_for >= LAGS_AFTER,
-            false => self.has_lagged_for_long() && self.now >= self.next_move_at,
-        };
-        has_waited && self.delay >= LAGGING && self.now >= self.settles_at
-    }
-
-    pub fn has_lagged_for_long(&self) -> bool {
-        self.slow_for >= LAGS_FOR_LONG
+        self.may_come_to_lag()
+            && self.slow_for >= LAGS_AFTER
+            && self.delay >= LAGGING
+            && self.now >= self.settles_at
     }
 
     pub fn is_calm(&self) -> bool {
@@ -137,7 +127,7 @@ impl Health {
 
     /// How many shards it is willing to lead, if there is a limit.
     pub fn most_leads(&self) -> Option<u64> {
-        if self.slow_for >= LAGS_AFTER { Some(0) } else { self.probation.map(|it| it.most_leads) }
+        self.probation?.most_leads
     }
 
     pub fn on_takeover(&mut self) {
@@ -146,11 +136,10 @@ impl Health {
 
     pub fn on_shed(&mut self, leads_left: u64) {
         self.troubled_at = Some(self.now + ORDERS_LAPSE);
-        self.next_move_at = self.now + BETWEEN_MOVES;
         let length =
             self.probation.map_or(PROBATION, |it| LONGEST_PROBATION.min(it.length << it.rises.min(1)));
         self.probation =
-            Some(Probation { most_leads: leads_left, length, rises_at: self.now + length, rises: 0 });
+            Some(Probation { most_leads: Some(leads_left), length, rises_at: self.now + length, rises: 0 });
     }
 }
 
@@ -170,20 +159,20 @@ mod tests {
 
     #[test]
     fn a_node_lags_if_its_raft_thread_or_most_of_its_lanes_do() {
-        assert_eq!(run(&mut Health::default(), 9_000, 1, [80, 40]), Some(500));
-        assert_eq!(run(&mut Health::default(), 9_000, 80, [0, 0]), Some(500));
+        assert_eq!(run(&mut Health::default(), 9_000, 1, [80, 40]), Some(1_500));
+        assert_eq!(run(&mut Health::default(), 9_000, 80, [0, 0]), Some(1_500));
         assert_eq!(run(&mut Health::default(), 9_000, 1, [5_000, 3]), None, "one space is the load");
     }
 
     #[test]
-    fn a_node_that_is_slow_for_its_own_work_sits_out_a_longer_burst() {
+    fn a_node_that_is_slow_for_its_own_work_does_not_lag() {
         let (mut health, lane) =
             (Health::default(), Vitals { delay: 80, cpu_permille: 600, ..Vitals::default() });
         let lags_at = (100..9_000).step_by(100).find(|&now| {
             health.observe(now, 0, &[lane], 6);
             health.lags()
         });
-        assert_eq!(lags_at, Some(3_000));
+        assert_eq!(lags_at, None);
     }
 
     #[test]
@@ -197,7 +186,7 @@ mod tests {
                 health.lags()
             })
         };
-        assert_eq!([80, 240].map(lags_at), [Some(500), Some(3_000)]);
+        assert_eq!([80, 240].map(lags_at), [Some(1_500), None]);
     }
 
     #[test]
@@ -217,17 +206,23 @@ mod tests {
         let health = &mut Health::default();
         let after_calm = |health: &mut Health, length| run(health, length, 0, [0; 2]).or(health.most_leads());
         health.on_shed(0);
-        assert_eq!([59_000, 1_000, 15_000].map(|it| after_calm(health, it)), [0, 1, 2].map(Some));
+        assert_eq!([14_000, 1_000, 4_000].map(|it| after_calm(health, it)), [0, 1, 2].map(Some));
         health.on_shed(1);
         health.on_shed(0);
-        assert_eq!([119_000, 1_000, 30_000].map(|it| after_calm(health, it)), [0, 1, 2].map(Some));
-        assert_eq!(after_calm(health, 150_000), None);
+        assert_eq!([29_000, 1_000, 8_000].map(|it| after_calm(health, it)), [0, 1, 2].map(Some));
+        assert_eq!(after_calm(health, 60_000), None);
+        health.on_shed(0);
+        assert_eq!([59_000, 1_000].map(|it| after_calm(health, it)), [0, 1].map(Some));
+        assert_eq!(after_calm(health, 200_000), None);
         health.on_shed(0);
         run(health, 600_000, 80, [0; 2]);
-        assert_eq!(
-            [10_000, 10_000].map(|it| after_calm(health, it)),
-            [0, 1].map(Some),
-            "not while it is slow"
-        );
+        assert_eq!([5_000, 3_000].map(|it| after_calm(health, it)), [0, 1].map(Some), "not while it is slow");
+    }
+
+    #[test]
+    fn a_slow_node_that_has_handed_nothing_over_declines_no_shard() {
+        let health = &mut Health::default();
+        run(health, 60_000, 80, [80; 2]);
+        assert_eq!(health.most_leads(), None);
     }
 }

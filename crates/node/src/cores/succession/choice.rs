@@ -10,10 +10,8 @@ use tidewell_model::{NodeId, ShardId};
 const IDLE_WEIGHT: u64 = 20;
 /// A successor's delay must be so many times shorter. Nodes that share their cores are all about as slow.
 const CONTRAST: u64 = 3;
-/// How busy a successor may become that relieves a node of too much load, and one that relieves a slow machine.
-/// Its other threads need about a third of its cores.
-const ROOMY: u64 = 700;
-const FULL: u64 = 900;
+/// A node that lags is the odd one out only beside so many quick copies. A single one would also get all its shards.
+const QUICK_COPIES: usize = 2;
 /// A node that has lagged counts as this much busier.
 const WARINESS: u64 = 300;
 
@@ -27,11 +25,10 @@ pub struct Candidate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
     Stopping,
-    Lagging { is_starved: bool },
+    Lagging,
 }
 
 /// The heaviest shards choose first, and each takes the copy that is then left with the most room.
-/// A node that lags but is not starved gives up one at most, since what a shard costs elsewhere is only an estimate.
 pub fn choose(
     need: Need,
     own: Room,
@@ -39,36 +36,27 @@ pub fn choose(
     rooms: &mut BTreeMap<NodeId, Room>,
 ) -> Vec<(ShardId, NodeId)> {
     shards.sort_by_key(|it| Reverse(it.load));
-    let (mut moves, is_cautious) = (Vec::new(), need == Need::Lagging { is_starved: false });
+    let mut moves = Vec::new();
     for Candidate { shard, load, successors } in shards {
         // What a request costs a nearly idle node says little, and here it costs no more than on one that lags.
         let busy_after = |room: &Room| {
             let more = room.coming_load + load;
-            let there = cost(room, more);
-            room.busy + if is_cautious && 2 * room.load >= load { there } else { there.min(cost(&own, more)) }
+            room.busy + cost(room, more).min(cost(&own, more))
         };
-        let is_relief = |room: &Room| {
-            let Need::Lagging { is_starved } = need else { return true };
-            let is_slow_machine = !room.is_wary && cost(&own, own.load) > 2 * cost(room, own.load);
-            let most = if is_slow_machine { FULL } else { ROOMY.min(own.busy) };
-            // Even a full node serves a shard better than a starved one.
-            let can_take = if is_starved {
-                room.is_calm || !room.is_wary
-            } else {
-                room.is_calm && busy_after(room) < most
-            };
-            can_take && CONTRAST * room.delay < own.delay
+        let may_take = |room: &Room| {
+            need == Need::Stopping || room.is_calm && !room.is_wary && CONTRAST * room.delay < own.delay
         };
         let rank = |room: &Room| {
             (busy_after(room) + WARINESS * u64::from(room.is_wary), room.load + IDLE_WEIGHT * room.leads)
         };
         let offers = successors.into_iter().filter_map(|node| Some((node, rooms.get(&node)?)));
-        let Some((to, _)) = offers.filter(|it| is_relief(it.1)).min_by_key(|it| rank(it.1)) else { continue };
+        let offers = Vec::from_iter(offers.filter(|it| may_take(it.1)));
+        if need == Need::Lagging && offers.len() < QUICK_COPIES {
+            continue;
+        }
+        let Some((to, _)) = offers.into_iter().min_by_key(|it| rank(it.1)) else { continue };
         rooms.entry(to).and_modify(|it| (it.coming_load, it.leads) = (it.coming_load + load, it.leads + 1));
         moves.push((shard, to));
-        if is_cautious {
-            break;
-        }
     }
     moves
 }
@@ -81,9 +69,6 @@ fn cost(room: &Room, load: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    const LAGGING: Need = Need::Lagging { is_starved: false };
-    const STARVED: Need = Need::Lagging { is_starved: true };
 
     fn room(busy: u64, load: u64) -> Room {
         Room { busy, load, is_calm: true, ..Room::default() }
@@ -99,46 +84,24 @@ mod tests {
     }
 
     #[test]
-    fn a_starved_node_gives_all_away_and_a_slow_one_its_heaviest_to_the_copy_with_the_most_room() {
-        let others = [Room { is_calm: false, ..room(500, 2_200) }, room(400, 1_800)];
-        assert_eq!(moves(STARVED, 400, [600, 1_200], others), [Some(0), Some(1)]);
-        assert_eq!(moves(LAGGING, 1_000, [300, 400], [room(700, 3_000), room(200, 900)]), [None, Some(1)]);
-        assert_eq!(
-            moves(LAGGING, 430, [300], [room(700, 3_000), room(290, 1_300)]),
-            [Some(1)],
-            "and then the next"
-        );
+    fn a_node_that_lags_gives_each_shard_to_the_copy_with_the_most_room() {
+        let others = [room(500, 2_200), room(400, 1_800)];
+        assert_eq!(moves(Need::Lagging, 400, [600, 1_200], others), [Some(0), Some(1)]);
     }
 
     #[test]
-    fn a_node_with_too_much_load_gives_away_only_what_evens_it_out() {
-        let moved = moves(LAGGING, 1_000, [1_100, 1_000, 1_000, 1_000], [room(250, 1_000), room(600, 2_400)]);
-        assert_eq!(moved, [Some(0), None, None, None]);
-    }
-
-    #[test]
-    fn nothing_moves_if_all_lag_or_are_nearly_full_or_one_shard_is_the_load() {
-        assert_eq!(moves(STARVED, 400, [1_000; 2], [Room { delay: 15, ..room(300, 2_000) }; 2]), [None; 2]);
-        let restless = Room { is_calm: false, ..room(300, 2_000) };
-        assert_eq!(moves(LAGGING, 1_000, [1_000; 2], [restless; 2]), [None; 2]);
-        assert_eq!(moves(LAGGING, 980, [2_000; 2], [room(700, 3_000); 2]), [None; 2]);
-        assert_eq!(moves(LAGGING, 1_000, [9_000, 100], [room(10, 20); 2]), [None, Some(0)]);
-    }
-
-    #[test]
-    fn a_copy_that_carries_as_much_is_judged_by_what_requests_cost_there() {
-        assert_eq!(moves(LAGGING, 1_000, [1_000; 5], [room(450, 1_000); 2]), [None; 5]);
+    fn a_node_that_lags_keeps_its_shards_if_another_copy_has_trouble_too() {
+        let quick = room(300, 2_000);
+        for other in
+            [Room { delay: 15, ..quick }, Room { is_calm: false, ..quick }, Room { is_wary: true, ..quick }]
+        {
+            assert_eq!(moves(Need::Lagging, 400, [1_000; 2], [quick, other]), [None; 2]);
+        }
     }
 
     #[test]
     fn a_node_that_has_lagged_itself_is_the_last_resort() {
         let others = [Room { is_wary: true, ..room(30, 0) }, room(900, 4_000)];
-        assert_eq!(
-            moves(STARVED, 1_000, [2_100, 2_000], [Room { is_calm: false, ..others[0] }, others[1]]),
-            [Some(1); 2]
-        );
-        assert_eq!(moves(STARVED, 1_000, [2_100, 2_000], others), [Some(0); 2]);
-        assert_eq!(moves(LAGGING, 1_000, [2_100, 2_000], others), [Some(0), None]);
         assert_eq!(moves(Need::Stopping, 100, [200, 100], others), [Some(0); 2]);
         assert_eq!(moves(Need::Stopping, 100, [200, 100], [others[0], room(200, 1_000)]), [Some(1); 2]);
         assert_eq!(moves(Need::Stopping, 100, [200, 100], [others[0], room(300, 1_000)]), [Some(1), Some(0)]);

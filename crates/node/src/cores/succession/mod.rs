@@ -33,8 +33,6 @@ const WARMING_WHILE_LAGGING: Millis = 250;
 const MOVE_LAPSES: Millis = 2_000;
 /// A shard that this node has agreed to take comes within this long, and then finds out as soon which copies keep up.
 const ARRIVAL: Millis = 500;
-/// A shard that came from a node that lagged is not passed on for this long, unless this one is starved.
-const SUSPECTED_FOR: Millis = 600_000;
 /// Until then a new leader has not measured a shard's load, and goes by its predecessor's word.
 const MEASURED_AFTER: Millis = 2_500;
 
@@ -64,7 +62,6 @@ pub(super) struct Succession {
     led: BTreeMap<ShardId, Led>,
     /// The loads of the shards that are coming here, and until when those count.
     coming: BTreeMap<ShardId, (u64, Millis)>,
-    suspected_until: BTreeMap<ShardId, Millis>,
     rooms: BTreeMap<NodeId, Room>,
     heard_at: BTreeMap<NodeId, Millis>,
     asks_at: Millis,
@@ -87,7 +84,6 @@ impl Succession {
             health,
             led,
             coming,
-            suspected_until: BTreeMap::new(),
             rooms,
             heard_at,
             asks_at,
@@ -143,8 +139,7 @@ impl Succession {
                 self.rooms.insert(from, room);
                 self.heard_at.insert(from, now);
             }
-            SuccessionMessage::Prepare { shard, leadership, load, is_suspect, spaces } => {
-                self.suspected_until.extend(is_suspect.then_some((shard, now + SUSPECTED_FOR)));
+            SuccessionMessage::Prepare { shard, leadership, load, spaces, .. } => {
                 self.coming.insert(shard, (load, now + WARMING_FOR_AN_ORDER));
                 self.usual.push(spaces.iter().map(|set| (set.space.clone(), set.usual)).collect());
                 self.warming.add(from, shard, leadership, spaces);
@@ -230,7 +225,6 @@ impl Succession {
     /// Gives the transfers that are due. One that is refused comes again.
     pub fn tick(&mut self, now: Millis, successors: Successors<'_>) -> Vec<(ShardId, NodeId)> {
         self.coming.retain(|_, (_, until)| now < *until);
-        self.suspected_until.retain(|_, until| now < *until);
         for (node, _) in self.heard_at.extract_if(.., |_, at| now >= *at + ROOM_LASTS) {
             self.rooms.remove(&node);
         }
@@ -248,10 +242,6 @@ impl Succession {
 
     fn find_successors(&mut self, now: Millis, successors: Successors<'_>) {
         let staying = self.led.iter().filter(|(_, led)| led.moving.as_ref().is_none_or(|it| !it.is_own));
-        let may_go = |shard| {
-            self.is_stopping() || self.health.is_starved() || !self.suspected_until.contains_key(&shard)
-        };
-        let successors = |shard| if may_go(shard) { successors(shard) } else { Vec::new() };
         let candidate =
             |(&shard, _)| Candidate { shard, load: self.load_of(shard), successors: successors(shard) };
         let shards = Vec::from_iter(staying.map(candidate));
@@ -267,9 +257,7 @@ impl Succession {
             Some(since) if has_heard_all || now >= since + ASK_EVERY => {
                 (Need::Stopping, since + WARMING_BEFORE_A_STOP)
             }
-            None if self.health.lags() && (has_heard_all || self.health.has_lagged_for_long()) => {
-                (Need::Lagging { is_starved: self.health.is_starved() }, now + WARMING_WHILE_LAGGING)
-            }
+            None if self.health.lags() => (Need::Lagging, now + WARMING_WHILE_LAGGING),
             _ => return,
         };
         let (own, count) = (self.room(), shards.len());

@@ -86,20 +86,36 @@ impl Trio {
 fn a_node_that_lags_hands_its_shards_to_warm_copies() {
     let mut trio = Trio::new();
     trio.delays[0] = 80;
-    assert_eq!(trio.run(1_500), [0, 3, 3]);
+    assert_eq!(trio.run(2_500), [0, 3, 3]);
     assert_eq!(trio.moved, trio.warmed);
 }
 
 #[test]
-fn a_busy_node_hands_over_one_shard_and_sees_what_that_does() {
+fn a_node_that_is_slow_for_its_own_work_keeps_its_shards() {
     let mut trio = Trio { cpu_permille: 900, ..Trio::new() };
-    for shard in [1, 2, 4, 5] {
-        trio.nodes[shard as usize % 3].on_end(shard);
-        trio.lead(shard, 0);
-    }
-    trio.run(10_000);
     trio.delays[0] = 80;
-    assert_eq!([4_000, 3_000, 2_000].map(|it| trio.run(it)[0]), [5, 5, 4]);
+    assert_eq!(trio.run(60_000), [2; 3]);
+}
+
+#[test]
+fn small_machines_that_are_each_slow_for_a_second_now_and_then_keep_their_shards() {
+    let mut trio = Trio::new();
+    for slow in (0..3).cycle().take(30) {
+        trio.delays[slow] = 80;
+        trio.run(1_000);
+        trio.delays[slow] = 0;
+        trio.run(7_000);
+    }
+    assert_eq!(trio.moved, []);
+}
+
+#[test]
+fn a_taker_that_is_slow_in_turn_does_not_leave_all_shards_to_the_third() {
+    let mut trio = Trio::new();
+    trio.delays = [80, 0, 0];
+    assert_eq!(trio.run(2_500), [0, 3, 3]);
+    trio.delays = [0, 80, 0];
+    assert_eq!(trio.run(10_000), [0, 3, 3]);
 }
 
 #[test]
