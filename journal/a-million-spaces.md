@@ -64,6 +64,6 @@ That was needless: on six free cores, `tidewell-lab bench --idle-spaces` made a 
 
 ## What is left
 
-The scan takes its 512 headers however busy the lane is. It should give way to clients, as timers do. A split was not timed.
+The scan now [slows down on a full lane](bugs/a-new-leaders-scan-held-up-clients.md). A split was not timed.
 
 A shard is not split for its number of spaces. From about 400,000 in one, a list or backup just after a change of leader can run out of time and must be repeated.

@@ -96,6 +96,10 @@ On three machines at 18,000 a second for ten minutes, the old rules missed 3.4% 
 The two rules that the logs had shown to be wrong were changed, and no others. A separate executor still takes a saturated node's leases. The trial's threshold was 30%, and the one that was kept is 40%,
 nearer the middle between a fifth of the cores and the least that was seen here. Whether handovers for mere lag, and relief, pay on such machines is open. The first row suggests that they do not.
 
+## The odd one out
+
+Since 0.5.0 only a starved store hands shards over, and [only beside two quick copies](bugs/healthy-nodes-kept-giving-their-shards-away.md).
+
 ## Not solved
 
 - The starved node still serves HTTP. A client sends each space's next request there once more before it learns of the new leader, so many rarely used spaces make a long tail.

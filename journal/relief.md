@@ -44,6 +44,10 @@ machine by itself, so each minute begins with saturated machines. **No real mach
 Each store had a budget, but nothing bounded the fleet's sum, and a shard in use is slow for a moment after any change. Now eight may be changing, or one for 16 stores, and each keeps its turn
 for 3 s afterwards. Relief goes first, the busiest machine first. Repairs take turns from the others, and wait for none. The price is that leaderships return more slowly after many stores have restarted under load.
 
+## A full fleet
+
+In the simulator, where moves cost time, relief [did harm in a full fleet](bugs/relief-kept-a-full-fleet-short-of-copies.md). Above a mean of 0.75 it now changes only leaders.
+
 ## What is left
 
 - A shard's part of its machine is counted in requests. One whose handlers are far dearer than its neighbours' is underrated, until it is alone on its machine.

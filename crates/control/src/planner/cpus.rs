@@ -12,6 +12,8 @@ use super::smoothed;
 const ROOMY: f64 = 0.55;
 /// One that is this much busier than that, and than the mean, stands out.
 const MARGIN: f64 = 0.08;
+/// A fleet that is busier on average cannot spare what copying a shard costs.
+const FULL: f64 = 0.75;
 const SATURATED: f64 = 0.93;
 /// What a request costs a follower, against its leader.
 const FOLLOWERS_PART: f64 = 0.25;
@@ -106,6 +108,10 @@ impl Cpus {
     /// Whether the node's machine is much busier than the others, and would stay so.
     pub fn stands_out(&self, node: NodeId) -> bool {
         self.machine(node).is_some_and(|it| it.busy.min(self.busy(node, 0.0)) > self.level + MARGIN)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.level > FULL
     }
 
     pub fn measured_for(&self, node: NodeId) -> Millis {

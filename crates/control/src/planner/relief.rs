@@ -2,7 +2,7 @@
 //!
 //! A machine gives up one shard at a time, in the cheapest way that leaves nobody as busy: to another copy, or else to
 //! other stores. If each of its shards is too much for any taker, the busiest is split. That goes on until a hot space is alone.
-//! A saturated machine also loses the copies that it cannot keep up to date.
+//! In a full fleet only leaders change. A saturated machine also loses the copies that it cannot keep up to date.
 
 use std::collections::BTreeMap;
 
@@ -89,7 +89,11 @@ fn choose<'a>(
         let mut large = shards.iter().filter(|it| fleet.cpus.share(giver, it.recent_load) >= LEAST_TO_SPLIT);
         large.find_map(|&it| Some((it, it.split_by_load(fleet)?)))
     };
-    best(&|it| it.handovers(fleet).collect())
+    let handover = best(&|it| it.handovers(fleet).collect());
+    if fleet.cpus.is_full() {
+        return handover;
+    }
+    handover
         .or_else(|| best(&|it| takers.iter().filter_map(|&to| it.move_to(fleet, teams, to)).collect()))
         .or_else(|| split().filter(|_| fleet.cpus.measured_for(giver) >= MEASURED_BEFORE_A_SPLIT))
 }

@@ -108,8 +108,7 @@ fn a_machine_that_is_busy_just_after_the_controllers_restart_has_a_shard_split_o
     cluster.kill(old.id());
     cluster.run(1_000);
     cluster.start(&old);
-    cluster.busy =
-        cluster.members.keys().map(|&it| (it, if it == busy.id() { 1_000 } else { 800 })).collect();
+    cluster.busy = cluster.members.keys().map(|&it| (it, if it == busy.id() { 850 } else { 680 })).collect();
     cluster.run(9_000);
     assert_eq!(cluster.shards().count(), shards);
     cluster.run(30_000);
@@ -137,6 +136,17 @@ fn nothing_moves_while_all_machines_are_saturated_or_all_have_room() {
         machines.run(60);
         assert_eq!(machines.changes(), before);
     }
+}
+
+#[test]
+fn a_full_fleet_neither_copies_nor_splits_shards_to_relieve_its_slowest_team() {
+    let mut machines = Machines { capacity: 210.0, ..twelve() };
+    machines.run(20);
+    let team = machines.cluster.shards().next().unwrap().replicas.clone();
+    machines.speeds.extend(team.into_iter().map(|node| (node, 0.75)));
+    let before = machines.changes();
+    assert!(machines.run(60) > 0.0);
+    assert_eq!(machines.changes()[1..], before[1..]);
 }
 
 #[test]

@@ -280,6 +280,10 @@ impl Admission {
         self.spare.left() > 0
     }
 
+    pub(crate) fn is_nearly_full(&self) -> bool {
+        self.spare.is_nearly_full()
+    }
+
     /// How many of its timers the space may fire now.
     pub(crate) fn timers_allowed(&mut self, space: &Name) -> usize {
         (self.spare.left() / self.accounts.of(space).timer_cost).max(1) as usize

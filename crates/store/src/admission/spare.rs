@@ -64,6 +64,10 @@ impl Spare {
             (self.balance + per_ms * passed as f32).min(per_ms * KEPT_FOR.max(passed.min(50)) as f32);
     }
 
+    pub fn is_nearly_full(&self) -> bool {
+        self.busy > LEVEL + MORE_FOR_BUILDS
+    }
+
     pub fn is_saturated(&self) -> bool {
         self.busy > SATURATED
     }

@@ -505,6 +505,14 @@ fn bursts_hiccups_and_backlogs_that_shrink_are_not_refused() {
 }
 
 #[test]
+fn known_issue_steady_work_on_a_nearly_full_lane_that_slows_for_two_seconds_is_refused() {
+    let pace = |now| if (25_000..27_000).contains(&now) { 50 } else { 100 };
+    let seconds = Lane::new(3_000).play(|_| 87, pace);
+    assert!(refusals(&seconds) > 0);
+    assert_eq!((refusals(&seconds[..25]), refusals(&seconds[35..])), (0, 0));
+}
+
+#[test]
 fn a_new_leader_whose_caches_are_cold_for_seconds_refuses_nothing() {
     for spaces in [30, 3_000] {
         let mut lane = Lane::new(spaces);

@@ -14,6 +14,9 @@ use crate::Context;
 use crate::format::{Header, number_in, space_of_header_key};
 use crate::problem::Result;
 
+/// A nearly full lane reads so many times fewer headers. It cannot stop, since unread spaces may have timers.
+const SLOWER_WHEN_FULL: usize = 4;
+
 #[derive(Debug, Default)]
 pub(super) struct Intake {
     /// Until it is `None`, whatever spans spaces lacks some of these.
@@ -96,6 +99,7 @@ impl Shard {
 
     pub(super) fn read_more_headers(&mut self, context: &mut Context<'_>, most: usize) {
         let Some(unread) = self.intake.unread else { return };
+        let most = if context.admission.is_nearly_full() { most.div_ceil(SLOWER_WHEN_FULL) } else { most };
         let Slice { headers, rest } = match read_slice(context.txn, unread, self.config.lane, most) {
             Ok(slice) => slice,
             Err(error) => return context.out.read_errors.push(error),

@@ -50,6 +50,22 @@ fn it_serves_before_it_has_read_every_header_and_lists_spaces_only_after() {
 }
 
 #[test]
+fn its_reading_of_headers_gives_way_on_a_full_lane_but_ends() {
+    let [roomy, full] = [3, 10].map(|busy_for| {
+        let (mut world, took) = (crowded().0, std::time::Duration::from_millis(busy_for));
+        let tick = |world: &mut World| {
+            world.admission.time_round(took, took);
+            world.pass(10);
+            listed(world) == Ok(SPACES)
+        };
+        assert!((0..50).all(|_| tick(&mut world)));
+        world.change_leader();
+        (1..100).find(|_| tick(&mut world)).unwrap()
+    });
+    assert!(full >= 3 * roomy, "{full} ticks against {roomy}");
+}
+
+#[test]
 fn it_finds_the_timers_events_and_leases_of_spaces_that_nobody_asks_for() {
     let (mut world, spaces) = crowded();
     let [.., timed, busy, leased] = spaces[..] else { panic!() };
