@@ -15,6 +15,8 @@ use crate::context::SpaceId;
 
 /// A space is set back by one pass for each such time that a stint of its takes.
 const STINT_PER_PASS: Duration = Duration::from_micros(500);
+/// Beyond this, it is one pass for each mean stint of the line, so that spaces with long stints get equal time.
+const LONG_STINT: Duration = Duration::from_millis(2);
 const FOR_BACKLOGS: Duration = Duration::from_millis(3);
 /// The most events that a backlog counts for.
 const LONGEST_BACKLOG: usize = 256;
@@ -71,7 +73,10 @@ impl Rota {
         (self.pass, self.backlog) = (self.pass + length, self.backlog + backlog);
         let (present, since) = self.present;
         let stays = space == present && (self.clock - since + length) * self.backlog < FOR_BACKLOGS * backlog;
-        let due = (!stays).then(|| self.clock + self.pass.mul_f64(length.div_duration_f64(STINT_PER_PASS)));
+        let mean = self.pass / (self.line.len() as u32 + 1);
+        let passes = length.min(LONG_STINT).div_duration_f64(STINT_PER_PASS)
+            + length.saturating_sub(LONG_STINT).div_duration_f64(mean.max(STINT_PER_PASS));
+        let due = (!stays).then(|| self.clock + self.pass.mul_f64(passes));
         self.line.push(Reverse(Stint { due, space, length, backlog }));
     }
 
@@ -135,6 +140,14 @@ mod tests {
             let (longest_wait, got) = contest(&vec![(SLICE, 1_000); loops], 4 * EVENT);
             assert!(longest_wait < 2 * SLICE, "{longest_wait} µs among {loops}");
             assert!(got.iter().all(|&time| time > SPAN / 2 / loops as u64), "{got:?}");
+        }
+    }
+
+    #[test]
+    fn a_space_whose_slices_are_longer_than_its_neighbours_gets_as_much_time() {
+        for (theirs, own) in [(SLICE, 2 * SLICE), (3_000, 10_000), (10_000, 30_000)] {
+            let (_, got) = contest(&[vec![(own, 0)], vec![(theirs, 0); 40]].concat(), SPAN);
+            assert!((8 * got[1]..12 * got[1]).contains(&(10 * got[0])), "{:?}", &got[..2]);
         }
     }
 
