@@ -148,22 +148,23 @@ fn a_run_may_read_between_all_the_writes_that_it_is_allowed() {
 
 #[test]
 fn a_listing_finds_what_its_run_has_set_where_earlier_ones_found_nothing() {
-    let space = Space::running_alone(
-        "on: {
+    for list in ["ctx.list('q/',", "ctx.index('i').list([],"] {
+        let source = "indexes: { i: { prefix: 'q/', key: (value) => [value] } }, on: {
             fill(ctx) { for (const id of 'bdf') ctx.set('q/' + id, id); },
             drain(ctx, reverse) {
                 let seen = '';
-                for (let first; (first = ctx.list('q/', { limit: 1, reverse })[0]); ) {
+                for (let first; (first = LIST { limit: 1, reverse })[0]); ) {
                     ctx.delete(first.id);
-                    if ((seen += first.value).length === 3) for (const id of 'adeg') ctx.set('q/' + id, id);
+                    if ((seen += first.id[2]).length === 3) for (const id of 'adeg') ctx.set('q/' + id, id);
                 }
                 ctx.set('q/c', 'c');
-                return seen + ctx.list('q/').length;
+                return seen + LIST {}).length;
             },
-        }",
-    );
-    for (reverse, seen) in [(false, "bdfadeg1"), (true, "fdcgedba1")] {
-        space.run("fill", 0);
-        assert_eq!(space.post("drain", reverse).is(200)["result"], seen);
+        }";
+        let space = Space::running_alone(&source.replace("LIST", list));
+        for (reverse, seen) in [(false, "bdfadeg1"), (true, "fdcgedba1")] {
+            space.run("fill", 0);
+            assert_eq!(space.post("drain", reverse).is(200)["result"], seen);
+        }
     }
 }

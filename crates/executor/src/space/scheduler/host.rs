@@ -7,7 +7,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_model::ids::INDEX_ROWS;
 use tidewell_model::index::IndexQuery;
 use tidewell_model::near::{NearLeader, Standpoint};
 use tidewell_model::prefetch::prefetch;
@@ -278,8 +277,9 @@ impl RunHost<'_> {
     fn list_documents(&mut self, range: IdRange, limit: usize, reverse: bool) -> Result<Listing, Blocked> {
         let span = Span::of(&range);
         let known = self.cache.listable_part(&range.prefix, &span, reverse);
-        let is_over_writes = !self.attempt.writes.is_empty() && !range.prefix.starts_with(INDEX_ROWS);
-        let rest = is_over_writes.then(|| self.attempt.found_empty.rest_of(&known, reverse));
+        let is_over_writes = !self.attempt.writes.is_empty();
+        let rest =
+            is_over_writes.then(|| self.attempt.found_empty_under(&range.prefix).rest_of(&known, reverse));
         let (listing, cells) =
             self.merge_own_writes(&range.prefix, rest.as_ref().unwrap_or(&known), limit, reverse);
         debug_assert!(
@@ -292,7 +292,7 @@ impl RunHost<'_> {
             self.held_spans.loading.remove(&span);
             self.held_spans.listed.insert(Span::of(&read));
             if is_over_writes {
-                self.attempt.found_empty.insert(match listing.first() {
+                self.attempt.found_empty_under(&read.prefix).insert(match listing.first() {
                     Some((first, _)) if reverse => Span { from: just_above(first), ..known },
                     Some((first, _)) => Span { to: first.as_str().into(), ..known },
                     None => known,

@@ -98,6 +98,10 @@ impl Attempt {
         if id_or_prefix.starts_with(INDEX_ROWS) { &self.indexing().rows } else { &self.writes }
     }
 
+    pub fn found_empty_under(&mut self, prefix: &str) -> &mut SpanSet {
+        if prefix.starts_with(INDEX_ROWS) { &mut self.indexing().found_empty } else { &mut self.found_empty }
+    }
+
     /// For a run that starts again.
     pub fn forget_writes(&mut self) {
         (self.writes, self.write_count, self.found_empty) = Default::default();

@@ -12,7 +12,7 @@ use tidewell_model::{DocId, EventError, EventErrorCode, HashMap, Json};
 
 use super::rows::{Rows, Section, Totals};
 use super::upkeep::IndexBatch;
-use crate::cache::span::Span;
+use crate::cache::span::{Span, SpanSet};
 use crate::cache::{CellIx, Edge};
 use crate::space::scheduler::host::RunHost;
 
@@ -23,6 +23,8 @@ pub struct Indexing {
     pub entries: HashMap<(CellIx, DocId, Json), Option<Json>>,
     /// The rows that the attempt has changed.
     pub rows: BTreeMap<DocId, Option<Json>>,
+    /// Where listings over those have found none.
+    pub found_empty: SpanSet,
     /// For each index that it has read, its prefix, and the own writes that those rows do not show yet.
     pub unseen: BTreeMap<CellIx, (IdRange, BTreeSet<DocId>)>,
     pub batch: Option<IndexBatch>,
@@ -34,8 +36,15 @@ impl Indexing {
         covering.for_each(|(_, ids)| _ = ids.insert(id.clone()));
     }
 
+    pub fn change_row(&mut self, id: DocId, row: Option<Json>) {
+        if row.is_some() {
+            self.found_empty.remove(&id);
+        }
+        self.rows.insert(id, row);
+    }
+
     pub fn forget_writes(&mut self) {
-        (self.rows, self.unseen) = Default::default();
+        (self.rows, self.found_empty, self.unseen) = Default::default();
     }
 
     /// `None` if it has yet to be made.

@@ -185,7 +185,7 @@ impl Rows {
         for ((old, id), delta) in host.get_rows(&ids)?.into_iter().zip(ids).zip(deltas) {
             changes.rows.extend(Totals::parse(old.as_ref()).map(|mut totals| (id, totals.change(&delta))));
         }
-        host.attempt.indexing().rows.extend(changes.rows);
+        changes.rows.into_iter().for_each(|(id, row)| host.attempt.indexing().change_row(id, row));
         Ok(())
     }
 }
