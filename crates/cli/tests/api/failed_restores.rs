@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tidewell_model::backup::VALUES_ARE_CATCHING_UP;
-use tidewell_model::backup::{PutBack, RestoreBatch, RestoreStep};
+use tidewell_model::backup::{PutBack, RestoreBatch, RestoreStep, StoredRow};
+use tidewell_model::storage::Table;
 use tidewell_store::Kind;
 
 use crate::backups::{back_up, new_space};
@@ -109,13 +110,17 @@ fn a_restore_that_is_run_again_after_its_seal_checks_the_secrets_and_not_the_ope
     let manifest = std::fs::read_to_string(backup.path().join("manifest.json")).unwrap();
     let digits = manifest.split_once("\"id\":").unwrap().1.trim_start().split(',').next().unwrap();
     let sealed = json!({ "spaces": 1, "restoring": { "Sealed": digits.parse::<u64>().unwrap() } });
+    // Any other row only shows its format.
+    let is_judged = |row: &StoredRow| row.table == Table::Spaces || Kind::of(row) == Kind::Secret;
     let answer = move |body: &[u8]| match postcard::from_bytes::<RestoreBatch>(body) {
         Err(_) => (200, sealed.clone()),
         Ok(batch) => match &batch.steps[0].1 {
-            RestoreStep::Check(rows) => {
+            RestoreStep::Check(rows) if rows.iter().any(is_judged) => {
                 let message = format!(
                     "secrets: {:?}",
-                    Vec::from_iter(rows.iter().map(|row| Kind::of(row) == Kind::Secret))
+                    Vec::from_iter(
+                        rows.iter().filter(|row| is_judged(row)).map(|row| Kind::of(row) == Kind::Secret)
+                    )
                 );
                 (400, json!({ "error": { "code": "bad_request", "message": message, "retryable": false } }))
             }

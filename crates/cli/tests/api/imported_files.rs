@@ -156,11 +156,11 @@ fn numbered(ids: std::ops::Range<i32>) -> String {
 
 /// Imports three batches, of which the second is refused. Returns the command that goes on.
 fn stopped_import(shell: &Shell) -> String {
-    shell.write("a.csv", &numbered(0..4_001).replace("u/2001\n", "barred\n"));
+    shell.write("a.csv", numbered(0..4_001).replace("u/2001\n", "barred\n"));
     let token = shell.space.token(&["--space", &shell.space.name, "--user", "ann", "--can", "write:u/"]);
     let stopped = stderr(&shell.run(&format!("import a.csv --triggers run --token {token}")));
     assert_contains(&stopped, "after 2000 documents");
-    shell.write("a.csv", &numbered(0..4_001));
+    shell.write("a.csv", numbered(0..4_001));
     format!(
         "import a.csv --resume {}",
         stopped.split("`--resume ").nth(1).unwrap().split('`').next().unwrap()
@@ -195,7 +195,7 @@ fn an_import_is_not_resumed_past_records_that_it_has_not_written() {
         (&shell, 0..4_001, " --prefix p/"),
         (&other, 0..4_001, ""),
     ] {
-        shell.write("a.csv", &numbered(ids));
+        shell.write("a.csv", numbered(ids));
         assert_contains(stderr(&shell.run(&format!("{resume}{options}"))), "--resume is of another file");
     }
     assert_eq!(shell.prints("export").lines().count(), 2_000);
