@@ -230,3 +230,19 @@ fn a_schedule_that_is_deployed_in_a_doubt_ticks_for_no_earlier_time() {
     assert_eq!(ticks_by(world, 60), NONE);
     assert_eq!(ticks_by(world, 90), [90]);
 }
+
+#[test]
+fn a_schedule_that_is_resumed_after_the_clocks_went_back_repeats_no_tick() {
+    each_minute(|world| {
+        assert_eq!([1, 2, 3].map(|by| ticks_by(world, by)), [[1], [2], [3]]);
+        world.now.wall = START + MINUTE + 1;
+        change(world, None, Some(true));
+        change(world, None, Some(false));
+        assert_eq!([3, 4].map(|by| ticks_by(world, by)), [vec![], vec![4]]);
+
+        world.now.wall = START + MINUTE + 1;
+        world.install("a");
+        world.ok("a", deploy("p", ticking("* * * * *")));
+        assert_eq!(ticks_by(world, 2), [2]);
+    });
+}

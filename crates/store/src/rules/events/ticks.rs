@@ -13,7 +13,7 @@ use crate::rules::{Edit, Growth};
 /// A tick that has to wait is looked at again after an eighth of its delay so far, within these bounds.
 const SHORTEST_WAIT: Millis = 100;
 const LONGEST_WAIT: Millis = 5_000;
-/// A paused schedule has no tick. Its key has this time, and the seq of its last event.
+/// A paused schedule has no tick. Its key has this, less the time that it has ticked up to, and the seq of its last event.
 const PAUSED: UnixMs = UnixMs::MAX;
 
 impl Edit<'_> {
@@ -47,28 +47,33 @@ impl Edit<'_> {
         let name = (program.clone(), schedule.stream.clone());
         if let Some((key, tick)) = self.next_tick_of(&name)? {
             self.delete(&TICKS, &key);
-            self.write(&TICK_KEYS, &name, tick.last_event.map(|seq| TickKey((PAUSED, seq))).as_ref());
+            let at = PAUSED - self.ticked_until(&tick);
+            self.write(&TICK_KEYS, &name, tick.last_event.map(|seq| TickKey((at, seq))).as_ref());
         }
         Ok(())
     }
 
-    fn last_event_before_pause(&mut self, name: &(Name, Name)) -> Result<Option<Seq>> {
+    /// If the clocks have gone back behind this, whatever replaces the schedule waits as that would have.
+    fn ticked_until(&self, next: &Tick) -> UnixMs {
+        self.header.cold.schedule.ticked_at.min(next.due.saturating_sub(1))
+    }
+
+    fn before_pause(&mut self, name: &(Name, Name)) -> Result<Option<(UnixMs, Seq)>> {
         let key = absent_if_malformed(self.get(&TICK_KEYS, name))?;
-        Ok(key.and_then(|TickKey((at, seq))| (at == PAUSED).then_some(seq)))
+        Ok(key.and_then(|TickKey((at, seq))| (at > PAUSED / 2).then_some((PAUSED - at, seq))))
     }
 
     fn arm_one(&mut self, program: &Name, schedule: &Schedule) -> Result<()> {
         let (mut now, mut overdue, name) =
             (self.arming_time(), None, (program.clone(), schedule.stream.clone()));
-        let mut last_event = self.last_event_before_pause(&name)?;
+        let (ticked_until, mut last_event) = self.before_pause(&name)?.unzip();
+        now = now.max(ticked_until.unwrap_or(0));
         if let Some((key, old)) = self.next_tick_of(&name)? {
             if old.schedule == *schedule {
                 return Ok(());
             }
             self.delete(&TICKS, &key);
-            let ticked_at = self.header.cold.schedule.ticked_at;
-            // If the clocks have gone back behind its last tick, it waits as the old one would have.
-            now = if old.due > ticked_at { now.max(ticked_at) } else { now };
+            now = now.max(self.ticked_until(&old));
             // A tick that is owed stands for all times since, so it stays if the new schedule has one of those.
             overdue = schedule.next_after(old.due.saturating_sub(1)).ok().filter(|&due| due <= now);
             last_event = old.last_event;
