@@ -1,6 +1,6 @@
 # An outage after a skipping commit holds up the whole space
 
-**Open. Found by** a tester of [the fix for new followers](a-new-follower-never-got-its-turn.md).
+**Found by** a tester of [the fix for new followers](a-new-follower-never-got-its-turn.md).
 
 **How it shows.** A followed value was behind a commit that had skipped triggers, and one of its inputs had an outage of 25 s. All writes, the writing handlers of other programs and even the follower's removal waited that long. The manual promises that other programs go on through an outage.
 
@@ -19,6 +19,10 @@ The right `before` is the value of the state between the import and the change. 
 
 **Why holding only some writes cannot be right either.** To hold only the writes to the value's known inputs would mend these four rows. But the run that waits has read only some of its inputs, and what it reads next depends on the document that has the outage. So any write may be to a later input, with the same wrong answers. Only holding all writes is right, unless the store keeps the overwritten documents and the executor can compute a value for a past state. Neither can, and waiting is better than a wrong answer.
 
-**Tests.** `known_issue_an_outage_of_a_followed_value_after_an_import_holds_up_other_programs` shows the hang. `an_outage_after_an_import_does_not_change_what_a_trigger_is_told` has the four rows, and `random::triggers_hear_of_each_write_through_long_outages` runs under the strict checker.
+**Fix.** Gaps have since given a third way. Once a load has failed for about 12 s, the followed values that wait for it count as stuck, as after a permanent failure, while their runs go on waiting. Writes then pass, and if one of the other kind does, only those values' next change is listed as a gap.
+
+**Cost.** Such a gap needs an operator, where the whole space used to wait for an exact answer.
+
+**Tests.** `other_programs_go_on_through_a_long_outage_after_an_import_which_leaves_a_gap`. `an_outage_after_an_import_does_not_change_what_a_trigger_is_told` has the four rows, and `random::triggers_hear_of_each_write_through_long_outages` runs under the strict checker.
 
 **The way out.** A tester of rights got the same hang from 5,000 looping values of a confined program, which could be neither paused nor removed. Now such a program's removal, and a change of only its rights, limits or pause, go through once they have waited in line for up to 8 s. If that can change values, each followed value that is behind gets a gap, so no trigger is told anything wrong. `a_confined_program_can_be_removed_while_values_are_behind_an_import_which_leaves_gaps` shows it. The same for every program was tried, and the strict checker refused its gaps. That checker's programs are not confined.

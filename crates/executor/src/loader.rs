@@ -17,6 +17,8 @@ use crate::size::room_for;
 
 const FIRST_RETRY: Millis = 10;
 const MAX_RETRY: Millis = 500;
+/// The pauses between as many add up to about 12 s, which outlasts a change of leader.
+const RETRIES_OF_A_LONG_OUTAGE: u32 = 30;
 
 /// Something to load, and what for.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -183,6 +185,10 @@ impl Loader {
 
     pub fn is_pending(&self, want: &Want) -> bool {
         self.pending.contains_key(want)
+    }
+
+    pub fn has_long_failed(&self, want: &Want) -> bool {
+        self.pending[want].failures >= RETRIES_OF_A_LONG_OUTAGE
     }
 
     pub fn had_waiters(&self, want: &Want) -> bool {

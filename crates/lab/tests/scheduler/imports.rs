@@ -103,8 +103,7 @@ fn a_value_that_gets_stuck_after_a_withdrawn_run_holds_up_no_handler() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: other programs wait through the outage")]
-fn known_issue_an_outage_of_a_followed_value_after_an_import_holds_up_other_programs() {
+fn other_programs_go_on_through_a_long_outage_after_an_import_which_leaves_a_gap() {
     let mut world = following(vec![get("imported"), get("far")]);
     world.deploy_plain(&["other"]);
     world.settle();
@@ -113,9 +112,13 @@ fn known_issue_an_outage_of_a_followed_value_after_an_import_holds_up_other_prog
     import(&mut world, "imported", 100).unwrap();
     let event = world.post("other", increment("unrelated"));
     world.run_for(20_000);
-    let has_gone_on = world.is_done(&event);
-    world.run_until("the event ends", |world| world.is_done(&event));
-    assert!(has_gone_on, "known issue: other programs wait through the outage");
+    assert!(world.is_done(&event));
+    import(&mut world, "imported", 200).unwrap();
+    write(&mut world, "far", false);
+    world.clear_faults();
+    world.settle();
+    assert_eq!((world.failures().len(), world.value("@p/v")), (1, 201));
+    world.finish();
 }
 
 /// Returns once the write is taken.

@@ -25,6 +25,7 @@ pub struct History {
     pub waves: BTreeMap<(Name, Epoch, u64), Arc<Wave>>,
     pub outcomes: BTreeMap<EventId, Outcome>,
     pub loads_may_fail: bool,
+    pub has_long_outage: bool,
     requests: BTreeMap<u64, (Name, Request)>,
     reads: BTreeMap<u64, (Name, Selection, Seq)>,
     spaces: BTreeMap<Name, Log>,
@@ -278,7 +279,10 @@ impl Replay<'_> {
                     self.versions.insert(id.clone(), seq);
                     self.stored.insert(id, value);
                 }
-                DerivedUpdate::Stuck { id } => assert!(self.history.loads_may_fail, "{place}: {id} is stuck"),
+                DerivedUpdate::Stuck { id } => assert!(
+                    self.history.loads_may_fail || self.history.has_long_outage,
+                    "{place}: {id} is stuck"
+                ),
                 DerivedUpdate::Remove { id } => drop(self.stored.remove(&id)),
                 DerivedUpdate::Set { .. } | DerivedUpdate::Mark { .. } | DerivedUpdate::Row { .. } => {}
             }

@@ -297,6 +297,7 @@ impl World {
 
     pub fn fault(&mut self, prefix: &str, mode: LoadFault) {
         self.history.loads_may_fail |= mode == LoadFault::Fail;
+        self.history.has_long_outage |= matches!(mode, LoadFault::Flaky(12_000..));
         self.ask(SPACE, Request::InjectFault(InjectedFault::Load { prefix: prefix.into(), mode })).unwrap();
     }
 

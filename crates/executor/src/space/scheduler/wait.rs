@@ -206,6 +206,21 @@ impl Space {
         }
     }
 
+    /// The followed values that a long outage holds up count as stuck, so that no write waits for them. Their jobs go on waiting.
+    pub(in crate::space) fn go_on_without_followed(&mut self, now: Millis, want: &Want) {
+        if self.graph.followers().is_empty() || !self.view.loader().has_long_failed(want) {
+            return;
+        }
+        for id in self.scheduler.jobs_behind(self.view.loader().waiters(want).to_vec()) {
+            if let Task::Derive(cell) = self.scheduler[id].task
+                && self.graph.is_followed(&self.view, cell)
+                && !self.view.node(cell).stuck
+            {
+                self.mark_stuck(cell, now);
+            }
+        }
+    }
+
     pub(in crate::space) fn fail_job(&mut self, cx: &mut Context, job: JobId, error: &EventError) {
         let waiter = Waiter { job, ticket: self.scheduler[job].ticket };
         self.fail_waiters(cx, vec![waiter], error, self.scheduler.last_job);

@@ -246,6 +246,7 @@ impl Space {
             // Without its other records the space can only wait for a copy that can read them.
             (_, Loaded::Unreadable | Loaded::Unavailable) => {
                 self.set_aside_waiters(cx, &want);
+                self.go_on_without_followed(cx.now, &want);
                 self.view.loader.retry(want, cx.now);
             }
             (_, page) => {
