@@ -16,7 +16,10 @@ the timer a date by it. When that clock was set right, 58 ms later, the date had
 
 **What no rule can see.** If the two wrong clocks agree, all readings are those of a cluster whose clocks were all ahead, and of which two have been set right. Nodes must follow them.
 With the fix, one of 900 seeds with `--wrong-clocks` failed so: in 71011218 two clocks were 1.6 and 2.2 s behind, and a timer was 739 ms early. The checker does not excuse that.
-`known_issue_two_of_three_clocks_that_go_wrong_alike_…` shows it.
+
+**What timers can do.** They need not follow. For an hour after the known time has gone back, new timers are held on their space's stopwatch, and their stamps span both times.
+So none fires early if the clocks return, and a cancel that only one of the two times makes late is listed for an operator. That costs each space with such timers a write a second.
+`two_of_three_clocks_that_go_back_alike_…` shows it. Clocks that drift behind, start behind, or stay behind for longer still look like a suspend when they are set right, as does the clock of a cluster on one machine.
 
 **Tests.** `two_of_three_clocks_that_go_wrong_differently_…` had timers of 30 s fire after 2. `a_median_that_most_clocks_contradict_…` has up to seven machines,
 and `clocks_that_have_slowly_drifted_apart_raise_no_doubt` rules out the first option.

@@ -358,7 +358,6 @@ fn two_of_three_clocks_that_go_wrong_differently_fire_no_timer_before_its_cancel
 }
 
 #[test]
-#[should_panic(expected = r#"["cancelled", "kept"] fired after"#)]
-fn known_issue_two_of_three_clocks_that_go_wrong_alike_fire_a_timer_before_its_cancel() {
-    tidewell_lab::sim::run_two_wrong_clocks(0, 0).unwrap();
+fn two_of_three_clocks_that_go_back_alike_and_return_fire_no_timer_early() {
+    run_all(0..12, |seed| tidewell_lab::sim::run_two_wrong_clocks(seed, 0));
 }

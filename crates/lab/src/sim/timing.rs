@@ -162,7 +162,7 @@ pub fn run_restart_among_few(seed: u64) -> Result<Passed> {
         }
         machines[..2].iter_mut().for_each(Machine::start);
         post(&client, "cancel", json!("cancelled")).await?;
-        demand_only_the_kept_timer(&world, &client, set_at).await
+        demand_only_the_kept_timer(&world, &client, set_at, 0).await
     })
 }
 
@@ -175,20 +175,41 @@ pub fn run_two_wrong_clocks(seed: u64, apart: i64) -> Result<Passed> {
         machines[1].conditions().clock_error_ms = -2 * DELAY as i64 - apart;
         sleep(Duration::from_secs(1)).await;
         let set_at = world.elapsed();
-        post(&client, "arm", json!(["kept", DELAY, "kept"])).await?;
+        let armed = post(&client, "arm", json!(["kept", DELAY, "kept"])).await?;
         post(&client, "arm", json!(["cancelled", DELAY, "cancelled"])).await?;
         sleep(Duration::from_secs(1)).await;
         machines[0].conditions().clock_error_ms = 0;
         sleep(Duration::from_secs(1)).await;
         post(&client, "cancel", json!("cancelled")).await?;
-        demand_only_the_kept_timer(&world, &client, set_at).await
+        if apart == 0 {
+            // To the machine that was set right, a suspend would have looked the same, and made the cancel late.
+            sleep(Duration::from_secs(5)).await;
+            for failure in client.failures(SPACE).await? {
+                ensure!(failure["payload"] == "cancelled", "another has failed: {failure}");
+                let path = format!("failures/{}", failure["id"].as_str().unwrap_or_default());
+                client.call::<Value>(&Request::in_space(Method::DELETE, SPACE, path)).await?;
+            }
+        }
+        // A stopwatch stands still through an election.
+        let [first, last] = [&armed.id, &post(&client, "cancel", json!("none")).await?.id]
+            .map(|id| id.rsplit('-').next().map(String::from));
+        let election = if apart == 0 && first != last { 2_000 } else { 0 };
+        demand_only_the_kept_timer(&world, &client, set_at, election).await
     })
 }
 
-async fn demand_only_the_kept_timer(world: &World, client: &Client, set_at: Millis) -> Result<Passed> {
+async fn demand_only_the_kept_timer(
+    world: &World,
+    client: &Client,
+    set_at: Millis,
+    outage: Millis,
+) -> Result<Passed> {
     until("the timer", async || Ok(!rang(client).await?.is_empty())).await?;
     let (took, all) = (world.elapsed() - set_at, rang(client).await?);
-    ensure!((DELAY..DELAY + 2_000).contains(&took) && all == ["kept"], "{all:?} fired after {took} ms");
+    ensure!(
+        (DELAY..DELAY + 2_000 + outage).contains(&took) && all == ["kept"],
+        "{all:?} fired after {took} ms"
+    );
     sleep(Duration::from_secs(3)).await;
     let (all, failures) = (rang(client).await?, client.failures(SPACE).await?);
     ensure!(

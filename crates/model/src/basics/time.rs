@@ -32,6 +32,8 @@ pub struct Now {
     pub disputed_at: UnixMs,
     /// The cluster may have other machines, but this process has not heard any of their clocks.
     pub is_unwitnessed: bool,
+    /// How far most clocks have lately gone back. They may yet return.
+    pub set_back: Millis,
 }
 
 impl Now {

@@ -30,7 +30,11 @@ impl HeldTimers {
     }
 
     pub fn first_due(&self, now: Now, within: Millis) -> Option<Name> {
-        self.due.first_due(now.moment.ms + within).or_else(|| self.undated.first_due(now.checked_until()?))
+        // None gets a date then, so a look only settles cancels and writes the stopwatch down.
+        let pause = if now.set_back > 0 { RETRY_AFTER } else { 0 };
+        self.due
+            .first_due(now.moment.ms + within)
+            .or_else(|| self.undated.first_due(now.checked_until()?.checked_sub(pause)?))
     }
 }
 

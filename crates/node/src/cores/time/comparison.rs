@@ -343,6 +343,9 @@ impl Comparison {
             let is_right = bounds.is_tight() && agree(bounds.nearest_to(own), own);
             let likeliest = bounds.nearest_to(if is_right { own } else { guess });
             self.agreed = if bounds.is_tight() { Some(likeliest) } else { self.agreed };
+            if bounds.is_tight() {
+                verdict.setback.on_known(likeliest, mono);
+            }
             self.proved_at = Some(mono);
             *verdict = Verdict { likeliest, bounds, proven: Proven::Both, passed: None, ..*verdict };
         } else {

@@ -13,6 +13,7 @@ mod holders;
 mod neighbours;
 mod note;
 mod pace;
+mod setback;
 #[cfg(test)]
 mod tests;
 mod verdict;

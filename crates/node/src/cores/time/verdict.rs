@@ -5,6 +5,7 @@ use tidewell_model::{Doubt, Millis, Now, Proven};
 use tidewell_replica::Clocks;
 
 use super::pace::Lag;
+use super::setback::Setback;
 
 pub fn agree(one: Origin, other: Origin) -> bool {
     one.abs_diff(other) <= Doubt::TOLERANCE
@@ -41,6 +42,7 @@ pub struct Verdict {
     pub(super) breaks: u32,
     /// When it is outdated, if nothing has replaced it.
     pub(super) lapses_at: Millis,
+    pub(super) setback: Setback,
 }
 
 impl Verdict {
@@ -58,6 +60,7 @@ impl Verdict {
             lag: Lag::default(),
             breaks: 0,
             lapses_at: 0,
+            setback: Setback::default(),
         }
     }
 
@@ -112,6 +115,7 @@ impl Reading {
             unchecked_from: verdict.unchecked_from.map(|from| from.saturating_sub(verdict.lag.ms)),
             disputed_at: disputed_at.map_or(0, |at| at.saturating_add_signed(bounds.latest)),
             is_unwitnessed: verdict.is_unwitnessed,
+            set_back: verdict.setback.at(origin, mono),
             passed: verdict.passed.map_or(0, |passed| time(passed.min(bounds.earliest).min(origin))),
         }
     }

@@ -1,6 +1,6 @@
 //! Timers whose event's time has yet to be checked. No date would be both safe and timely for them, so they are held:
 //! they go by their space's stopwatch, which may lose time but gains none. They get a date once the time is known from
-//! clocks that were read after they were set.
+//! clocks that were read after they were set, and have not lately gone back.
 
 use tidewell_model::{Millis, Now, UnixMs, mark};
 
@@ -63,9 +63,12 @@ impl Edit<'_> {
         }
         let (stopwatch @ Stopwatch { batch, .. }, now) = (self.read_stopwatch(), self.setting.now);
         let (reading, is_checked) = (HELD + stopwatch.reading, Some(batch.held_by) <= now.checked_until());
-        let span = HELD + stopwatch.next..=if is_checked { u64::MAX } else { reading };
+        let span = HELD + stopwatch.next..=if is_checked && now.set_back == 0 { u64::MAX } else { reading };
         let is_wanted = |(at, number): TimerKey| at <= reading || number <= batch.last_timer;
         let (mut due, next) = self.take_timers(span, is_wanted, budget)?;
+        if is_checked && now.set_back > 0 {
+            due.append(&mut self.take_timers(OPEN..=u64::MAX, is_wanted, budget)?.0);
+        }
         let batch = if is_checked && *budget > 0 { self.all_held_timers() } else { batch };
         self.header.cold.schedule.stopwatch =
             next.map(|next| Stopwatch { next: next - HELD, batch, ..stopwatch });

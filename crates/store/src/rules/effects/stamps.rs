@@ -131,6 +131,12 @@ impl Stamp {
         Self { at: latest, doubt: Doubt { earlier: latest.saturating_sub(earliest), ..Doubt::NONE }, ..self }
     }
 
+    /// The clocks may have been right before they went back.
+    pub(super) fn or_before_setback(self, now: Now) -> Self {
+        let (earliest, latest) = self.bounds(now);
+        self.between((earliest, latest.max(latest.min(now.wall) + now.set_back)))
+    }
+
     /// It will not be read again.
     fn for_good(self, now: Now) -> Self {
         Self { moment: self.moment.filter(|_| self.age(now).is_none()), ..self }

@@ -43,6 +43,11 @@ impl Edit<'_> {
             self.call_referees_for(cause);
         }
         let due = match self.latest_time_of(start) {
+            _ if now.set_back > 0 => {
+                let due = self.hold(start, delay);
+                start = start.or_before_setback(now);
+                due
+            }
             Some(began) => {
                 start = start.settled(began, now);
                 self.date(began.saturating_add(delay))
