@@ -8,7 +8,7 @@ use tidewell_model::message::CallId;
 use tidewell_model::near::Near;
 use tidewell_model::program::Code;
 use tidewell_model::request::{Refusal, Request, Response};
-use tidewell_model::run::Runner;
+use tidewell_model::run::{Runner, Seed};
 use tidewell_model::version::{FIRST, Version};
 use tidewell_model::{CodeHash, Message, Millis, Name, NodeId, Now, Seq};
 
@@ -53,6 +53,7 @@ pub enum Purpose {
 pub struct Context {
     pub config: Config,
     pub cluster_version: Version,
+    pub seed_of_cluster: Seed,
     pub now: Millis,
     /// At the start of the present step.
     pub time: Now,
@@ -79,9 +80,10 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(config: Config) -> Self {
+    pub fn new(config: Config, seed_of_cluster: Seed) -> Self {
         Self {
             cluster_version: FIRST,
+            seed_of_cluster,
             now: 0,
             time: Now::default(),
             caller: Caller::new(config.boot, config.lane),

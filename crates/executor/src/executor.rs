@@ -74,7 +74,7 @@ pub struct Executor<R: Runner> {
 impl<R: Runner> Executor<R> {
     pub fn new(config: Config, runner: R) -> Self {
         Self {
-            cx: Context::new(config),
+            cx: Context::new(config, runner.seed_of_cluster()),
             engine: Engine::new(runner),
             ids: HashMap::default(),
             slots: HashMap::default(),

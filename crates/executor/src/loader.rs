@@ -52,6 +52,7 @@ pub enum Want {
     OutboxCount,
     Senders,
     LikelyReads,
+    Seed(Box<tidewell_model::event::EventId>),
 }
 
 /// Older jobs go first, so that a few finish and let go of their documents before all have half.

@@ -130,6 +130,7 @@ impl Size for MaybeSecret {
 impl Size for Effect {
     fn size(&self) -> usize {
         match self {
+            Self::KeepSeed(seed) => seed.len(),
             Self::Send { letter, .. } => letter.size(),
             Self::Cancel { .. } => RECORD,
             Self::Request(request) => {

@@ -142,6 +142,10 @@ impl Runner for SandboxRunner {
         self.paused_bytes.load(Relaxed) <= self.shared.config.paused_bytes_per_runner()
     }
 
+    fn seed_of_cluster(&self) -> tidewell_model::run::Seed {
+        self.shared.config.secret
+    }
+
     fn time_spent(&self) -> Duration {
         self.time_spent
     }

@@ -48,4 +48,5 @@ enum Kind {
     Farewell(rows::Farewell),
     Bounds(tidewell_model::bounds::Bounds),
     DeferredTurn(rows::DeferredTurn),
+    KeptSeed(rows::KeptSeed),
 }

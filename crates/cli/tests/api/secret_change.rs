@@ -182,3 +182,16 @@ fn a_secret_file_gives_the_key_that_it_gave_in_0_3_0() {
         assert_eq!(stdout(&command.output().unwrap()).trim(), key);
     }
 }
+
+#[test]
+fn a_retry_draws_the_same_numbers_after_the_secret_has_changed() {
+    let space = space_with_a_secret(LocalCluster::start(Options { stores: 1, ..options("") }).unwrap());
+    let draw = "const id = crypto.randomUUID(); if (ctx.event.attempt === 1) throw new Error(id); return id;";
+    space.deploy("p", &format!("on: {{ draw(ctx) {{ {draw} }} }}"));
+    let failed = space.post("draw", "").is(422);
+    let space = with_new_token(restarted(space, &[0], NEW_AND_OLD));
+    let id = failed["id"].as_str().unwrap();
+    space.send(&format!("POST failures/{id}/retry"), "").is(202);
+    let drawn = space.get(&format!("events/{id}?wait=90")).is(200)["result"].take();
+    assert_contains(&failed["error"]["message"], drawn.as_str().unwrap());
+}

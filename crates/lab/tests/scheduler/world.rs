@@ -460,6 +460,7 @@ impl World {
                 Loaded::Events(page) => shorten(page),
                 Loaded::Doc(_)
                 | Loaded::Code(_)
+                | Loaded::Seed(_)
                 | Loaded::LikelyReads(_)
                 | Loaded::Senders(_)
                 | Loaded::Unreadable

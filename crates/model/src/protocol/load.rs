@@ -50,6 +50,8 @@ pub enum Load {
     },
     /// A few documents that the first pending event is likely to need. None will do.
     LikelyReads,
+    /// That which a failed run of the event has left. From version 5.
+    Seed(crate::event::EventId),
     /// About how many undelivered effects each program has. From version 5 on.
     Senders,
 }
@@ -90,6 +92,7 @@ pub enum Loaded {
     Unreadable,
     /// An outage: ask again later.
     Unavailable,
+    Seed(Option<crate::run::Seed>),
     Senders(Vec<(Name, u64)>),
 }
 

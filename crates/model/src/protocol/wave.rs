@@ -207,7 +207,7 @@ pub struct Handled {
 /// Whether a run that sets no document needs room all the same.
 pub fn needs_room(outcome: &Outcome, effects: &[Effect]) -> bool {
     value_bytes(outcome) > SMALL_OUTCOME_BYTES
-        || effects.iter().any(|it| !matches!(it, Effect::Cancel { .. }))
+        || effects.iter().any(|it| !matches!(it, Effect::Cancel { .. } | Effect::KeepSeed(_)))
 }
 
 /// In place of a count of stale marks: they did not all fit the wave, so any derived value or index may be stale.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::bounds::Bounds;
-use crate::event::{Event, LogLine, Outcome};
+use crate::event::{Event, EventId, LogLine, Outcome};
 use crate::index::IndexQuery;
 use crate::outbox::Effect;
 use crate::program::Code;
@@ -35,6 +35,28 @@ pub enum Entry<'a> {
     Query(&'a QueryCall),
     /// An index's functions. The result has an [`IndexEntry`](crate::index::IndexEntry) for each of the documents.
     Index(&'a Name, &'a [DocId]),
+}
+
+pub type Seed = [u8; 32];
+
+/// What a handler's random numbers come from, besides its event's id.
+#[derive(Clone, Copy, Debug)]
+pub enum Seeding {
+    /// As before version 5.
+    Cluster,
+    /// A seed of the event's own, which can be stored without giving the cluster's away.
+    New,
+    Kept(Seed),
+}
+
+impl Seeding {
+    pub fn seed(self, of_cluster: Seed, event: &EventId) -> Seed {
+        match self {
+            Self::Cluster => of_cluster,
+            Self::New => blake3::keyed_hash(&of_cluster, event.to_string().as_bytes()).into(),
+            Self::Kept(seed) => seed,
+        }
+    }
 }
 
 /// The host cannot answer now. The run pauses, and makes the same call again if it is resumed.
@@ -67,6 +89,9 @@ pub trait Host {
     fn await_time(&mut self) -> Result<(), Blocked> {
         Ok(())
     }
+    fn seeding(&self) -> Seeding {
+        Seeding::Cluster
+    }
     /// Rises by the time that a read has spent on a load, in place of blocking. The run is not charged for it.
     fn time_loading(&self) -> Duration {
         Duration::ZERO
@@ -97,6 +122,10 @@ pub trait Runner {
 
     /// Whether another run can be kept paused beside those that are. It is true while none is.
     fn has_room(&self) -> bool;
+    /// It derives from the node's present secret.
+    fn seed_of_cluster(&self) -> Seed {
+        Seed::default()
+    }
     /// How long all its runs have taken so far, if it can tell. It decides only whose turn is next.
     fn time_spent(&self) -> Duration {
         Duration::ZERO

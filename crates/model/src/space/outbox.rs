@@ -22,6 +22,8 @@ pub enum Effect {
         key: Text,
     },
     Request(Box<HttpRequest>),
+    /// A failed run's only one: it keeps its event's seed for a retry. From version 5.
+    KeepSeed(crate::run::Seed),
 }
 
 /// An event on its way to a stream.

@@ -136,9 +136,14 @@ impl Run {
         let mut stream = match self.ambient.random.take() {
             Some(stream) => stream,
             None => {
-                let id = self.event_or_deploy(feature)?.map(|event| event.id.to_string()).unwrap_or_default();
+                let (secret, id) = match self.event_or_deploy(feature)? {
+                    Some(Event { id, .. }) => {
+                        (self.mailbox.lock().host().seeding().seed(self.ambient.secret, id), id.to_string())
+                    }
+                    None => (self.ambient.secret, String::new()),
+                };
                 let mut seed = blake3::Hasher::new_derive_key("tidewell programs' random numbers");
-                Box::new(seed.update(&self.ambient.secret).update(id.as_bytes()).finalize_xof())
+                Box::new(seed.update(&secret).update(id.as_bytes()).finalize_xof())
             }
         };
         stream.fill(bytes);

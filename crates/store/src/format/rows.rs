@@ -61,6 +61,8 @@ pub const OUTBOX_ENDS: Family<Name, OutboxEnds> = Family::new(Data, b's', "outbo
 pub const FAREWELLS: Family<Name, Farewell> = Family::new(Data, b'F', "note of a target's deletion");
 pub const FAILURES: Family<u64, FailureRow> = Family::new(Data, b'f', "failure");
 pub const FAILURE_NUMBERS: Family<EventId, u64> = Family::new(Data, b'n', "failure's number");
+/// Those of listed failures and their pending retries. From version 5.
+pub const SEEDS: Family<EventId, KeptSeed> = Family::new(Data, b'E', "event's seed");
 /// By program, then [`timer_name`].
 pub const TIMER_KEYS: Family<(Name, (u8, Text)), NamedTimer> =
     Family::new(Data, b'k', "key of a delayed send");
@@ -284,6 +286,11 @@ pub struct Size {
     /// The share of `counted` that goes only by being carried out: the outbox, HTTP requests and deferred changes.
     pub outbox: u64,
 }
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct KeptSeed(pub tidewell_model::run::Seed);
+
+impl super::Row for KeptSeed {}
 
 /// A failure, with what a retry needs besides.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use tidewell_model::{DocId, Json, Seq, mark};
 use super::faults::{Faults, Injected};
 use super::pages::{PAGE_BYTES, id_in};
 use super::{Notes, Snapshot};
-use crate::format::rows::{CHANGES, CODE, DOCS, EVENTS, GRAPH, GraphRow, INDEXES, values_of};
+use crate::format::rows::{CHANGES, CODE, DOCS, EVENTS, GRAPH, GraphRow, INDEXES, SEEDS, values_of};
 use crate::format::{Reader, Span, decode, encoded_size, number_in};
 use crate::problem::Result;
 use crate::rules::decode_event;
@@ -83,6 +83,7 @@ impl Snapshot<'_> {
         match load {
             Load::Doc(id) => self.rows.value_or_row(id).map(Loaded::Doc),
             Load::Range { range, reverse, limit } => self.range(range, *reverse, *limit).map(Loaded::Range),
+            Load::Seed(event) => self.rows.get(&SEEDS, event).map(|row| Loaded::Seed(row.map(|it| it.0))),
             Load::Code(hash) => self.rows.get(&CODE, hash).map(Loaded::Code),
             Load::Programs { after } => self.programs(after.as_ref(), u32::MAX).map(Loaded::Programs),
             Load::Graph { after } => self.graph(after.as_ref(), u32::MAX).map(Loaded::Graph),

@@ -146,6 +146,7 @@ impl Space {
         let has_run_long = self.scheduler.runs_long(id);
         let cpu = self.scheduler[id].cpu();
         let mut job = self.remove_job(id);
+        output.effects.extend(output.outcome.is_err().then(|| job.seed_to_keep(cx)).flatten());
         let Task::Handle(event) = job.task else { unreachable!("the job is a handler's") };
         let footprint = Footprint::of(&mut job.attempt, &mut self.view.cache);
         let has_output =

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidewell_model::index::IndexQuery;
 use tidewell_model::near::{NearLeader, Standpoint};
 use tidewell_model::prefetch::prefetch;
-use tidewell_model::run::{Blocked, Host, ListQuery};
+use tidewell_model::run::{Blocked, Host, ListQuery, Seeding};
 use tidewell_model::wave::{DerivedValue, IdRange};
 use tidewell_model::{DocId, EventError, EventErrorCode, Json, limits, mark};
 
@@ -46,6 +46,7 @@ pub struct RunHost<'a> {
     pub attempt: &'a mut Attempt,
     held_spans: &'a mut HeldSpans,
     stores_inputs: bool,
+    seeding: &'a Option<Seeding>,
     near: Option<(&'a dyn NearLeader, Standpoint<'a>)>,
     quick_loads: &'a mut u16,
     loads: &'a mut u64,
@@ -72,6 +73,7 @@ impl Space {
             graph: &self.graph,
             reader: Reader::Job(owner),
             stores_inputs: matches!(job.task, Task::Derive(_)),
+            seeding: &job.seeding,
             attempt: &mut job.attempt,
             held_spans: &mut job.held_spans,
             lacks: Lacks::default(),
@@ -396,6 +398,10 @@ impl Host for RunHost<'_> {
     fn await_time(&mut self) -> Result<(), Blocked> {
         self.attempt.awaits_time = true;
         Err(Blocked)
+    }
+
+    fn seeding(&self) -> Seeding {
+        self.seeding.expect("a handler has its seed before it runs")
     }
 
     fn note_user_read(&mut self) {

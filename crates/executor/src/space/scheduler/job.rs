@@ -147,6 +147,7 @@ impl HeldSpans {
 
 pub struct Job {
     pub task: Task,
+    pub seeding: Option<tidewell_model::run::Seeding>,
     pub party: Party,
     pub wait: Wait,
     /// Rises with each wake-up, so that claims on an earlier one lapse.
@@ -252,6 +253,7 @@ impl Scheduler {
             is_wanted: !matches!(task, Task::Derive(_)),
             patron: Patron::of(&task, id),
             task,
+            seeding: None,
             wait: Wait::Nothing,
             ticket: 0,
             waiters: Vec::new(),

@@ -18,6 +18,7 @@ mod reruns;
 mod resting;
 mod run;
 mod schedule;
+mod seeds;
 pub mod spare;
 mod stale;
 mod wait;

@@ -299,7 +299,7 @@ impl Space {
         hash: CodeHash,
     ) -> Option<Arc<Code>> {
         let job = self.scheduler.jobs.get_mut(&id).expect("the job has not ended");
-        let mut loads = Vec::new();
+        let mut loads = Vec::from_iter(job.find_seed(cx));
         job.code = job.code.take().filter(|code| code.hash == hash).or_else(|| cx.code(runner, &hash));
         if job.code.is_none() {
             loads.push(Want::Code(hash));

@@ -63,6 +63,7 @@ impl SpaceView {
             Want::Backlog { after } => Load::Events { after, limit: BACKLOG_PAGE },
             Want::Events { first, limit, .. } => Load::Events { after: first - 1, limit },
             Want::LikelyReads => Load::LikelyReads,
+            Want::Seed(event) => Load::Seed(*event),
             Want::Senders => Load::Senders,
             // Every reply carries the count, so any small load will do.
             Want::OutboxCount => Load::Events { after: self.seq, limit: 1 },
@@ -76,7 +77,7 @@ impl SpaceView {
         }
     }
 
-    fn end_load(&mut self, want: &Want) -> Waiters {
+    pub(in crate::space) fn end_load(&mut self, want: &Want) -> Waiters {
         if let Want::Doc(ix) = want {
             self.cache.unpin(*ix);
         }
@@ -192,7 +193,8 @@ impl Space {
         asked: Asked,
     ) {
         self.view.on_landed(&want, asked.seq);
-        let is_own_record = !matches!(want, Want::Doc(_) | Want::Range { .. } | Want::Code(_));
+        let is_own_record =
+            !matches!(want, Want::Doc(_) | Want::Range { .. } | Want::Code(_) | Want::Seed(_));
         let is_dispensable = matches!(want, Want::Changes { .. } | Want::LikelyReads);
         if loaded == Loaded::Unreadable && is_own_record && !is_dispensable {
             self.report_unreadable(cx, &want);
@@ -215,6 +217,7 @@ impl Space {
                     self.on_load_settled(cx.now, waiter, 0);
                 }
             }
+            (Want::Seed(_), Loaded::Seed(seed)) => self.on_seed(cx, &want, seed),
             (Want::LikelyReads, loaded) => {
                 self.view.loader.finish(&want);
                 if let Loaded::LikelyReads(docs) = loaded {
@@ -226,7 +229,7 @@ impl Space {
                 self.settle(cx, &want, 0);
             }
             (Want::OutboxCount, Loaded::Events(_)) => self.settle(cx, &want, 0),
-            (Want::Doc(_) | Want::Range { .. } | Want::Code(_), Loaded::Unreadable) => {
+            (Want::Doc(_) | Want::Range { .. } | Want::Code(_) | Want::Seed(_), Loaded::Unreadable) => {
                 self.fail_load(cx, &want, asked.last_job)
             }
             // The snapshot can hold no such row, so the damage is beside the point.

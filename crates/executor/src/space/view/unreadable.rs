@@ -24,6 +24,7 @@ impl SpaceView {
             Want::Doc(ix) => format!("the document {:?}", self.cache[*ix].id),
             Want::Range { range, .. } => format!("the documents under {:?}", range.prefix),
             Want::LikelyReads => "the first event's likely documents".to_owned(),
+            Want::Seed(_) => "the event's seed".to_owned(),
             Want::Code(_) => "the program's code".to_owned(),
             Want::Programs { .. } => "the space's programs".to_owned(),
             Want::Graph { .. } => "the inputs of the space's derived values".to_owned(),

@@ -18,6 +18,7 @@ pub fn stint(reply: &mut LoadReply, rng: &mut impl Rng) {
             Loaded::Events(page) => cut(page, rng),
             Loaded::Doc(_)
             | Loaded::Code(_)
+            | Loaded::Seed(_)
             | Loaded::LikelyReads(_)
             | Loaded::Senders(_)
             | Loaded::Unreadable

@@ -19,7 +19,7 @@ use crate::sim::world::World;
 
 static SANDBOX: LazyLock<Sandbox> = LazyLock::new(|| {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    Sandbox::new(Config::new([7; 32], threads)).expect("the sandbox starts")
+    Sandbox::new(Config::new(SEED, threads)).expect("the sandbox starts")
 });
 
 thread_local! {
@@ -68,8 +68,14 @@ impl SeededRunner {
     }
 }
 
+const SEED: tidewell_model::run::Seed = [7; 32];
+
 impl Runner for SeededRunner {
     type Paused = (RealPaused, Rc<()>);
+
+    fn seed_of_cluster(&self) -> tidewell_model::run::Seed {
+        SEED
+    }
 
     fn has_room(&self) -> bool {
         Rc::strong_count(&self.paused) - 1 <= self.world.knobs.paused_runs
@@ -124,6 +130,10 @@ impl Host for Interrupting<'_> {
 
     fn await_time(&mut self) -> Result<(), Blocked> {
         self.host.await_time()
+    }
+
+    fn seeding(&self) -> tidewell_model::run::Seeding {
+        self.host.seeding()
     }
 
     fn note_user_read(&mut self) {

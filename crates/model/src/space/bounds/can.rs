@@ -121,7 +121,7 @@ impl<'a> Access<'a> {
             Effect::Send { target, letter, .. } => Some(Self::Send(target, letter)),
             Effect::Request(request) => Some(Self::Request(request, None)),
             // Each program has keys of its own.
-            Effect::Cancel { .. } => None,
+            Effect::Cancel { .. } | Effect::KeepSeed(_) => None,
         }
     }
 }

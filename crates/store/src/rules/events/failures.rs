@@ -12,7 +12,8 @@ use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Json, Millis,
 
 use super::outcomes::is_foreign;
 use crate::format::rows::{
-    Again, FAILURE_NUMBERS, FAILURES, FailureRow, OUTBOX_ENDS, PendingRequest, RECEIPTS, Receipt, Timer,
+    Again, FAILURE_NUMBERS, FAILURES, FailureRow, OUTBOX_ENDS, PendingRequest, RECEIPTS, Receipt, SEEDS,
+    Timer,
 };
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
@@ -186,8 +187,15 @@ impl Edit<'_> {
         Ok(number)
     }
 
+    pub(super) fn forget_seed(&mut self, id: &EventId) {
+        if self.setting.version >= FIFTH {
+            self.delete(&SEEDS, id);
+        }
+    }
+
     pub fn dismiss_failure(&mut self, id: &EventId) -> Result<Seq> {
         let number = self.unlist(id)?;
+        self.forget_seed(id);
         // One that cannot be read can still be dismissed.
         if let Ok(Some(FailureRow {
             failure, again: Again::Event { source: Source::Gap(value), .. }, ..

@@ -80,6 +80,9 @@ impl Edit<'_> {
             Err(error) if event.is_failed_by(error) => self.list_failed_event(&event, error),
             _ => {
                 self.counters.events_done += 1;
+                if event.attempt > 1 {
+                    self.forget_seed(&event.id);
+                }
                 if let Source::Gap(value) = &event.source {
                     self.end_gap(&event.program, &event.stream, value, &event.id)?;
                 }

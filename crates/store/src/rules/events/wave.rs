@@ -12,7 +12,7 @@ use tidewell_model::wave::{DerivedUpdate, Handled, ReadSet, Verdict, Wave, WaveF
 use tidewell_model::{Name, Seq, mark};
 
 use super::queue::{is_stand_in, malformed_row_error};
-use crate::format::rows::{DOCS, EVENTS, GRAPH, INDEXES, Timer};
+use crate::format::rows::{DOCS, EVENTS, GRAPH, INDEXES, KeptSeed, SEEDS, Timer};
 use crate::problem::Result;
 use crate::rules::Edit;
 use crate::rules::direct::triggers::Firings;
@@ -196,6 +196,11 @@ impl Edit<'_> {
                 self.commit_effect(&event, effect)?;
             }
         }
+        if let (Err(error), [Effect::KeepSeed(seed)]) = (&handled.outcome, &handled.effects[..])
+            && event.is_failed_by(error)
+        {
+            self.put(&SEEDS, &event.id, &KeptSeed(*seed));
+        }
         self.conclude(event, handled.outcome.clone(), seq)
     }
 
@@ -226,6 +231,7 @@ impl Edit<'_> {
                     &Timer { set_at, sender, key, target, letter, cause: cause.as_cause() },
                 )
             }
+            Effect::KeepSeed(_) => Ok(()),
             Effect::Cancel { key } => self.cancel_timer(cause, key),
             Effect::Request(request) => {
                 let seq = self.next_seq();

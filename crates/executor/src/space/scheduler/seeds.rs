@@ -1,0 +1,39 @@
+//! A retry draws the random numbers of its first run, although the cluster's secret may have changed since.
+//! So a failed run leaves its event's seed with the store, and a retry loads that.
+
+use tidewell_model::outbox::Effect;
+use tidewell_model::run::{Seed, Seeding};
+use tidewell_model::version::FIFTH;
+
+use super::job::{Job, Task};
+use crate::context::Context;
+use crate::loader::Want;
+use crate::space::Space;
+
+impl Job {
+    /// Comes before a run, and gives the load that it needs.
+    pub(super) fn find_seed(&mut self, cx: &Context) -> Option<Want> {
+        let (Task::Handle(event), None) = (&self.task, self.seeding) else { return None };
+        self.seeding = Some(match event.attempt {
+            _ if cx.cluster_version < FIFTH => Seeding::Cluster,
+            2.. => return Some(Want::Seed(Box::new(event.id.clone()))),
+            _ => Seeding::New,
+        });
+        None
+    }
+
+    pub fn seed_to_keep(&self, cx: &Context) -> Option<Effect> {
+        let (Task::Handle(event), Some(Seeding::New)) = (&self.task, self.seeding) else { return None };
+        Some(Effect::KeepSeed(Seeding::New.seed(cx.seed_of_cluster, &event.id)))
+    }
+}
+
+impl Space {
+    pub(in crate::space) fn on_seed(&mut self, cx: &Context, want: &Want, seed: Option<Seed>) {
+        for waiter in self.view.end_load(want) {
+            let seeding = Some(seed.map_or(Seeding::Cluster, Seeding::Kept));
+            self.scheduler.get_mut(waiter.job).into_iter().for_each(|job| job.seeding = seeding);
+            self.on_load_settled(cx.now, waiter, 0);
+        }
+    }
+}
