@@ -70,3 +70,20 @@ fn known_issue_a_runaway_on_a_document_that_clients_keep_writing_is_not_cut() {
         "known issue: a runaway trigger is not cut while clients keep writing its document"
     );
 }
+
+#[test]
+fn cycles_of_two_triggers_go_on_while_each_round_answers_a_change() {
+    let mut world = with_trigger(vec![get("price"), Op::SetTwin("copy/")]);
+    world
+        .library
+        .on_change
+        .borrow_mut()
+        .insert("copy/".into(), Rc::new(vec![Op::GetChanged, Op::SetTwin("total/")]));
+    world.deploy_following("q", &["copy/"], Vec::new());
+    TOTALS.iter().for_each(|total| _ = world.put(total, 1));
+    keep_writing(&mut world, "price", 1);
+    world.settle();
+    assert_eq!(failures(&mut world), 0);
+    assert_eq!(TOTALS.map(|total| world.value(total)), [3_000_000; 3]);
+    world.finish();
+}

@@ -49,6 +49,8 @@ pub enum Op {
     /// Of the document whose change has fired the trigger.
     GetChanged,
     SetChanged,
+    /// The one with the same last part, under this prefix.
+    SetTwin(&'static str),
     /// Later writes, and the result, take this many bytes more.
     Pad(usize),
     /// To a space and a program, with the payload that [`Library::steps`] gave.
@@ -264,6 +266,10 @@ impl Machine<'_> {
             Op::Delete(doc) => run.write(doc.clone(), None),
             Op::GetChanged => self.step(&Op::Get(self.changed()), run)?,
             Op::SetChanged => self.step(&Op::Set(self.changed()), run)?,
+            Op::SetTwin(prefix) => {
+                let twin = format!("{prefix}{}", self.changed().rsplit('/').next().unwrap());
+                self.step(&Op::Set(id(&twin)), run)?
+            }
             Op::Pad(bytes) => self.pad = *bytes,
             Op::Send(space, program, payload) => {
                 let (program, payload) = (program.clone(), payload.clone());

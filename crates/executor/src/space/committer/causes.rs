@@ -5,8 +5,9 @@
 //! as the event of the nearest change that it read, among those no older than the commit that queued it.
 //!
 //! A change stands in like that once for each handler, and always for a hop more than its writer had. The handler's
-//! other runs that answer it keep their counts, but add no hop. So chains that share an input go on while each of their
-//! steps has a cause, and one that also writes without a cause is cut. Forgetting a change only costs a chain one hop.
+//! other runs that answer it add no hop, nor do the steps since its last run that wrote the same document. So chains and cycles
+//! that share an input go on while each of their rounds has a cause,
+//! and one that also writes without a cause is cut. Forgetting a change only costs a chain one hop.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -49,15 +50,25 @@ pub struct Causes {
     is_wanted: bool,
     written: BTreeMap<DocId, Written>,
     commits: Vec<Seq>,
+    /// The hops of each handler's last run, by the first document that it wrote.
+    rounds: BTreeMap<(Name, Text, DocId), Hops>,
 }
 
 impl Causes {
     pub fn bytes(&self) -> usize {
-        self.written.len() * size_of::<(DocId, Written)>() + self.commits.len() * size_of::<Seq>()
+        self.written.len() * size_of::<(DocId, Written)>()
+            + self.commits.len() * size_of::<Seq>()
+            + self.rounds.len() * size_of::<(Name, Text, DocId, Hops)>()
     }
 
     /// The hops of a run that has output, if they are fewer than its event's.
-    pub fn nearer(&mut self, event: &Event, footprint: &Footprint, cache: &Cache) -> Option<Hops> {
+    pub fn nearer(
+        &mut self,
+        event: &Event,
+        footprint: &Footprint,
+        first_write: Option<&DocId>,
+        cache: &Cache,
+    ) -> Option<Hops> {
         if event.hops.changes < LEAST_CHANGES {
             return None;
         }
@@ -66,10 +77,17 @@ impl Causes {
         let queued_by = earlier.last().copied().unwrap_or(0);
         let mut nearest = event.hops;
         let without_this_hop = Hops { changes: event.hops.changes - 1, ..event.hops };
+        let round = first_write.map(|id| (event.program.clone(), event.stream.clone(), id.clone()));
+        let last_round =
+            round.as_ref().and_then(|round| self.rounds.get(round)).copied().unwrap_or(event.hops);
         let mut consider = |written: &mut Written| {
             let hops = written.hops.through_change();
             if written.seq >= queued_by && hops.changes < event.hops.changes {
-                nearest = nearest.min(if written.is_free_for(event) { hops } else { without_this_hop });
+                nearest = nearest.min(if written.is_free_for(event) {
+                    hops
+                } else {
+                    without_this_hop.min(last_round.max(hops))
+                });
             }
         };
         for id in footprint.docs(cache) {
@@ -78,6 +96,8 @@ impl Causes {
         for span in footprint.ranges().iter().map(Arc::as_ref).map(Span::of) {
             self.written.range_mut::<str, _>(span.bounds()).for_each(|(_, written)| consider(written));
         }
+        self.make_room();
+        self.rounds.extend(round.map(|round| (round, nearest)));
         (nearest < event.hops).then(|| {
             mark!("a run counts its hops from a change that it read");
             nearest
@@ -118,7 +138,7 @@ impl Causes {
     }
 
     fn make_room(&mut self) {
-        if self.written.len() + self.commits.len() >= KEPT {
+        if self.written.len() + self.commits.len() + self.rounds.len() >= KEPT {
             *self = Self { is_wanted: true, ..Self::default() };
         }
     }

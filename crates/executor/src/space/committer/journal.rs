@@ -151,8 +151,16 @@ impl Space {
         let footprint = Footprint::of(&mut job.attempt, &mut self.view.cache);
         let has_output =
             output.outcome.is_ok() && !(job.attempt.writes.is_empty() && output.effects.is_empty());
-        let nearer_cause =
-            has_output.then(|| self.committer.causes.nearer(&event, &footprint, &self.view.cache)).flatten();
+        let nearer_cause = has_output
+            .then(|| {
+                self.committer.causes.nearer(
+                    &event,
+                    &footprint,
+                    job.attempt.writes.keys().next(),
+                    &self.view.cache,
+                )
+            })
+            .flatten();
         let hops = nearer_cause.unwrap_or(event.hops);
         let handled = Handled {
             seq: event.seq,
