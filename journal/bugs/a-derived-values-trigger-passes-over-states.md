@@ -13,6 +13,8 @@ It breaks the promise that other programs go on beside a slow load, and no direc
 
 **Reasoned about.** Evaluating each past state later needs the old versions of all documents, ranges, indexes and programs, kept across handovers. The store keeps none.
 
+A holder could instead take its feed one change at a time, and send a wave for each. But a wave's fate comes in that same feed, behind the later changes, and so does every load. So it could tell at most one more state, and none that needs a load. Old values in the change rows would mend the loads, but a space has one view, so all its programs would again wait for the slowest followed value.
+
 **What holds.** Each change that is told is between two committed states, none is told twice, the last is always told, and steady writes cannot keep the trigger from running.
 
 **Test.** `known_issue_a_trigger_on_a_derived_value_passes_over_states`.

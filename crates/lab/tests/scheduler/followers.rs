@@ -184,6 +184,15 @@ fn a_value_that_was_too_large_for_its_triggers_comes_back_under_another_holder()
 }
 
 #[test]
+#[should_panic(expected = "known issue: a state is passed over")]
+fn known_issue_a_trigger_on_a_derived_value_passes_over_states() {
+    let mut world = following(vec![get("count")]);
+    (1..=2).for_each(|count| _ = world.put("count", count));
+    world.settle();
+    assert_eq!(told(&world).len(), 2, "known issue: a state is passed over");
+}
+
+#[test]
 fn commits_that_come_faster_than_a_value_is_computed_make_one_change() {
     let mut world = following(vec![get("count")]);
     (1..=2).for_each(|count| _ = world.put("count", count));
