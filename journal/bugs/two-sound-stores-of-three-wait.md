@@ -27,6 +27,9 @@ The model first lost a write under today's rules, since its recovery copied a lo
 
 **Fix.** `cluster resume` now ends the wait. Every commit needed two copies, so if only one member is named and all other stores answer, the best running log has them all. It takes the group over, and fences B.
 
+Among five stores, B can die just as A's replacement has been added. `resume` took that empty learner for a lost disk, and refused in 3 of 18 runs of a new test. A voter that has kept running now says whether its log proposes a third voter, and if not, learners do not matter.
+If that voter has restarted too, the command still refuses.
+
 **Cost.** The seqs leap, as after any takeover.
 
-**Tests.** `a_working_control_group_names_…`, `resuming_ends_the_wait_of_a_store_that_…`, `resuming_after_a_loss_of_power_needs_only_one_of_two_voters`, `known_issue_a_demoted_copy_and_one_of_two_voters_wait_for_the_operator`.
+**Tests.** `an_empty_learner_keeps_…`, `one_of_two_voters_names_…`, `a_working_control_group_names_…`, `resuming_ends_the_wait_of_a_store_that_…`, `resuming_after_a_loss_of_power_needs_only_one_of_two_voters`, `known_issue_a_demoted_copy_and_one_of_two_voters_wait_for_the_operator`.

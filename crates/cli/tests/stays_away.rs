@@ -244,25 +244,39 @@ async fn resuming_after_a_loss_of_power_needs_only_one_of_two_voters() -> Result
     .await
 }
 
-#[tokio::test]
-async fn a_working_control_group_names_the_voter_that_died_beside_a_demoted_store() -> Result<()> {
-    let (mut cluster, client) = start(5).await?;
-    let view = client.cluster().await?;
-    let dead = &view.running(Role::Store).find(|store| !store.control).context("all are in control")?.name;
-    let mut copies = Vec::new();
-    for space in 0..SPACES {
-        if !copies.contains(dead) {
-            copies = client.status(&format!("space-{space}")).await?.replicas;
+/// Of five stores. If the stalled one has been replaced before the other dies, that is another case, in which nothing waits.
+async fn lose_a_voter_outside_the_control_group() -> Result<(LocalCluster, Client, String)> {
+    for _ in 0..3 {
+        let (mut cluster, client) = start(5).await?;
+        let view = client.cluster().await?;
+        let dead =
+            &view.running(Role::Store).find(|store| !store.control).context("all are in control")?.name;
+        let mut copies = Vec::new();
+        for space in 0..SPACES {
+            if !copies.contains(dead) {
+                copies = client.status(&format!("space-{space}")).await?.replicas;
+            }
+        }
+        let stalled = copies.iter().find(|store| *store != dead).context("it has no partner")?;
+        cluster.pause(stalled);
+        let logs =
+            || String::from_iter(copies.iter().flat_map(|it| fs::read_to_string(cluster.log_path(it))));
+        until("its demotion", async || Ok(logs().contains("Demoted"))).await?;
+        tokio::time::sleep(TIME_TO_ELECT / 2).await;
+        write_everywhere(&client, "last").await?;
+        cluster.kill(dead)?;
+        cluster.resume(stalled);
+        tokio::time::sleep(TIME_TO_ELECT).await;
+        if !cluster.operate(&["resume", "--without", dead])?.contains("No group waits") {
+            return Ok((cluster, client, dead.clone()));
         }
     }
-    let stalled = copies.iter().find(|store| *store != dead).context("it has no partner")?;
-    cluster.pause(stalled);
-    let logs = || String::from_iter(copies.iter().flat_map(|it| fs::read_to_string(cluster.log_path(it))));
-    until("its demotion", async || Ok(logs().contains("Demoted"))).await?;
-    tokio::time::sleep(TIME_TO_ELECT).await;
-    write_everywhere(&client, "last").await?;
-    cluster.kill(dead)?;
-    cluster.resume(stalled);
+    bail!("the writes beside a paused store took so long that it was replaced")
+}
+
+#[tokio::test]
+async fn a_working_control_group_names_the_voter_that_died_beside_a_demoted_store() -> Result<()> {
+    let (cluster, client, ref dead) = lose_a_voter_outside_the_control_group().await?;
     await_naming(&cluster, dead).await?;
     ensure!(refusal(&cluster, &["remove", dead])?.contains("cluster resume"));
     cluster.operate(&["resume", "--without", dead, WORD])?;

@@ -333,6 +333,31 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn an_empty_learner_keeps_one_of_two_voters_from_resuming_only_if_it_may_have_voted() {
+        let resumes = |is_recovering, awaited: &[usize]| {
+            let atlas = crate::genesis::lay_out(&stores()[..3], None);
+            let ids = stores().map(|it| it.id());
+            let mut salvage = Salvage::new(0, 1, &[store("b").name], Remedy::Resume, true);
+            let control = Route { shard: CONTROL_GROUP, ..atlas.routes().next().unwrap().clone() };
+            let copy = |route| Holding {
+                voters: ids[..2].to_vec(),
+                awaited: awaited.iter().map(|&it| ids[it]).collect(),
+                is_recovering,
+                ..copy_of(route)
+            };
+            salvage.hear(ids[0], atlas.routes().chain([&control]).map(copy).collect());
+            salvage.hear(ids[2], Vec::new());
+            salvage.shown.extend(ids);
+            let mut heirs = Vec::new();
+            let resumes = salvage.plan_resumption(&atlas, &mut BTreeMap::new(), &mut heirs).is_ok();
+            assert_eq!([!heirs.is_empty(), salvage.advice(&atlas).contains("resume")], [resumes; 2]);
+            resumes
+        };
+        assert!(resumes(false, &[1]));
+        assert!(!resumes(false, &[1, 2]) && !resumes(true, &[1]) && !resumes(false, &[]));
+    }
+
+    #[test]
     fn a_copy_is_superseded_once_all_of_its_range_is_led() {
         let route = crate::genesis::lay_out(&stores(), None).routes().next().unwrap().clone();
         let copy = |shard, first, last, leads: bool| {

@@ -82,7 +82,15 @@ impl Salvage {
         };
         let survivors = Vec::from_iter(voters.iter().copied().filter(|voter| !self.lost.contains(voter)));
         let is_majority = survivors.len() > voters.len() / 2;
-        let needed = if is_majority { voters } else { &route.replicas };
+        // A voter that takes part, and waits for only one other, knows that no learner has got a vote.
+        let has_every_commit = |copy: &Holding| {
+            copy.route.shard == group
+                && copy.voters == *voters
+                && !copy.is_recovering
+                && copy.awaited.len() == 1
+        };
+        let are_voters_known = is_majority || self.holdings.values().flatten().any(has_every_commit);
+        let needed = if are_voters_known { voters } else { &route.replicas };
         for survivor in needed.iter().filter(|it| !self.lost.contains(it)) {
             let name = names(atlas, &[*survivor]).join("");
             let Some(holdings) = self.holdings.get(survivor) else {

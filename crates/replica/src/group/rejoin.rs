@@ -3,6 +3,8 @@
 //! Either the marker proves that (`marker.rs`) and a quorum confirms the copy's ticket (`tickets.rs`). It then carries
 //! on as in plain Raft. Or, after a loss of power, the operator attests it and has the silent voter fenced.
 
+use std::collections::BTreeSet;
+
 use tidewell_model::era::Era;
 use tidewell_model::{NodeId, mark};
 
@@ -134,7 +136,7 @@ impl<T> Group<T> {
     /// The voters that this copy waits for, in a group which nobody is known to lead.
     pub fn awaited(&self, context: &Context<T>) -> Vec<NodeId> {
         let Phase::Recovering(recovery) = &self.phase else {
-            return Vec::from_iter(self.silent_partner(context));
+            return self.awaited_by_one_of_two(context);
         };
         let is_waiting = matches!(recovery.step, Step::Probing)
             && recovery.probes_sent >= PROBES_BEFORE_NAMING
@@ -143,15 +145,21 @@ impl<T> Group<T> {
         if is_waiting { self.unheard(context, recovery, &self.survey(context)).collect() } else { Vec::new() }
     }
 
-    /// Of two voters, neither can demote the other.
-    fn silent_partner(&self, context: &Context<T>) -> Option<NodeId> {
-        let layout = &self.record.layout;
-        if self.role(context.me()) != Role::Follower || layout.voters().count() != 2 {
-            return None;
+    /// Of two voters, neither can demote the other. The silent one may also have gone on with a third that this copy
+    /// knows only as proposed. If there is none, this copy has every commit.
+    fn awaited_by_one_of_two(&self, context: &Context<T>) -> Vec<NodeId> {
+        let (layout, me) = (&self.record.layout, context.me());
+        let is_silent = |voter| {
+            context.peers.is_silent(voter)
+                && context.now - context.peers.last_heard(voter) >= context.config.stall_ms()
+        };
+        if self.role(me) != Role::Follower || layout.voters().count() != 2 || !layout.voters().any(is_silent)
+        {
+            return Vec::new();
         }
-        let partner = layout.voters().find(|&voter| voter != context.me())?;
-        let silence = context.now - context.peers.last_heard(partner);
-        (context.peers.is_silent(partner) && silence >= context.config.stall_ms()).then_some(partner)
+        let mut voters = BTreeSet::from_iter(layout.voters());
+        self.proposed_layouts().for_each(|later| voters.extend(later.voters()));
+        voters.into_iter().filter(|&voter| voter != me).collect()
     }
 }
 

@@ -225,6 +225,27 @@ fn known_issue_a_demoted_copy_and_one_of_two_voters_wait_for_the_operator() {
     assert!(cluster.leader(1).is_some(), "known issue: two sound copies wait");
 }
 
+/// `cluster resume` relies on that.
+#[test]
+fn one_of_two_voters_names_a_learner_too_if_that_may_have_got_its_vote() {
+    let mut seen = std::collections::BTreeSet::new();
+    for moment in (0..1_500).step_by(10) {
+        let mut cluster = with_power(1);
+        cluster.crash(2);
+        await_voters(&mut cluster, &[0, 1]);
+        cluster.run(1_000);
+        cluster.start(2);
+        cluster.run(moment);
+        cluster.isolate(1);
+        cluster.run(6_000);
+        let (votes, awaited) =
+            (cluster.status(0, 1).unwrap().voters.contains(&id(2)), cluster.core(1).awaited(1));
+        assert!(!votes || awaited != [id(0)], "at {moment} ms");
+        seen.insert((votes, awaited.len()));
+    }
+    assert!(seen.contains(&(false, 1)) && seen.contains(&(true, 2)), "{seen:?}");
+}
+
 /// A snapshot then takes several times as long as a silent voter keeps its vote.
 fn with_slow_repairs(seed: u64) -> Cluster {
     let mut cluster = Cluster::new(seed, 3, 1, |config| {
