@@ -351,3 +351,15 @@ fn a_doubt_after_an_events_acceptance_lets_no_late_event_cancel_its_timer() {
     world.pass(200);
     assert_eq!(sent(world), ["1"]);
 }
+
+/// Its monotonic clock would have missed a suspend of that length too.
+#[test]
+#[should_panic(expected = "known issue: it has fired early")]
+fn known_issue_a_clock_that_was_behind_from_the_start_fires_a_timer_when_it_is_set_right() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.emit("a", vec![send_later("1", 30_000, None)]);
+    world.now.wall += HOUR;
+    world.pass(100);
+    assert!(sent(world).is_empty(), "known issue: it has fired early");
+}
