@@ -11,7 +11,7 @@ Only esbuild's API takes such stand-ins, so a short script drives it. A page's s
 
 **Cost.** Each bundle's hash changes once. Making a named function in a bundle takes one more call.
 
-**A twin.** esbuild turns a top-level `const`, `let` or `class` into `var`, so reading it too early gave `undefined` and no error. It has no option for that. The driver now makes a `let` of each one that the source map leads back to such a declaration (`a_bundled_constant_that_is_read_too_early_throws`). A module that is loaded by `require` or `import()`, and a package whose own map leads to files that it omits, keep `var`.
+**A twin.** esbuild turns a top-level `const`, `let` or `class` into `var`, so reading it too early gave `undefined` and no error. It has no option for that. The driver now makes a `let` of each one that the source map leads back to such a declaration (`a_bundled_constant_that_is_read_too_early_throws`). A module that is loaded by `require` or `import()` keeps `var`. So does a built file with a map of its own: a tester showed that following that map broke packages.
 Asking esbuild for the sources made it loop on a file that ends in Latin-1, as it already did for a page's script, so the driver reads them itself.
 
 **Tests.** `a_bundle_keeps_names_and_enums_…`, and `generated_programs_give_the_same_in_a_bundle_…`, which sends the differential tests' programs through the command.

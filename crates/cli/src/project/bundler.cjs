@@ -19,7 +19,7 @@ function load({ path, with: attributes }) {
 }
 
 // esbuild makes a `var` of each top-level `const`, `let` and `class`, which gives `undefined` if it is read too early.
-function withDeadZones(bundle) {
+function withDeadZones(bundle, inputs) {
   const mapStart = bundle.lastIndexOf(",") + 1;
   const map = JSON.parse(Buffer.from(bundle.slice(mapStart), "base64"));
   // esbuild never ends if it is to embed a file that stops within a character. A package may omit its sources.
@@ -32,9 +32,10 @@ function withDeadZones(bundle) {
   const files = new Map(map.sources.map((name, at) => [name, linesOf(map.sourcesContent[at] ?? "")]));
   const lines = linesOf(bundle.slice(0, mapStart)).map((line, at) => {
     const origin = /^var ([[{]|\S+ = )/.test(line) && origins.findEntry(at, 0);
-    if (origin.generatedLine !== at) return line;
+    // A file with a map of its own may have been built with `var`.
+    if (origin.generatedLine !== at || !(querystring.unescape(origin.originalSource ?? "") in inputs)) return line;
     const written = files.get(origin.originalSource)?.[origin.originalLine]?.slice(origin.originalColumn);
-    return /^(export\s+)?(default\s+)?(const(?!\s+enum)|let|(abstract\s+)?class)[\s[{]/.test(written)
+    return /^(export\s+)?(default\s+)?(const(?!\s+enum\s)|let|(abstract\s+)?class)[\s[{]/.test(written)
       ? line.replace("var", "let")
       : line;
   });
@@ -59,7 +60,7 @@ createRequire(realpathSync(esbuild))("esbuild")
     sourcesContent: false,
   })
   .then(
-    ({ outputFiles, metafile }) => console.log(JSON.stringify({ text: withDeadZones(outputFiles[0].text), inputs: metafile.inputs })),
+    ({ outputFiles, metafile }) => console.log(JSON.stringify({ text: withDeadZones(outputFiles[0].text, metafile.inputs), inputs: metafile.inputs })),
     (error) => {
       // esbuild has printed its own.
       if (!error.errors) console.error(error.message);

@@ -133,6 +133,17 @@ fn a_bundled_constant_that_is_read_too_early_throws() {
 }
 
 #[test]
+fn a_built_file_keeps_its_var_whatever_its_source_had() {
+    let shell = shell_with_esbuild();
+    shell.write("source.ts", "const a = [];");
+    shell.write("built.js.map", r#"{"version":3,"sources":["source.ts"],"names":[],"mappings":"AAAA"}"#);
+    shell.write("built.js", "var a = [typeof a]; export { a };\n//# sourceMappingURL=built.js.map");
+    shell.write("p.ts", format!("import {{ a }} from './built.js';\n{}", source("on: { go: () => a }")));
+    shell.prints("deploy p.ts");
+    assert_eq!(shell.json("post p/go")["result"], json!(["undefined"]));
+}
+
+#[test]
 fn enums_disturb_neither_jsx_nor_a_cycle_of_imports() {
     let shell = shell_with_esbuild();
     shell.write("tsconfig.json", r#"{ "compilerOptions": { "jsx": "react", "jsxFactory": "h" } }"#);
