@@ -75,7 +75,14 @@ fn a_program_that_is_made_again_at_once_does_not_hear_of_its_first_value() {
         world.take_started();
         let mut deploy = |_| {
             let call = world.deploy_following("p", &["@p/"], vec![("v", vec![Op::Add(2)])]);
-            world.answer(call).inspect_err(|_| world.run_for(10)).is_ok()
+            let Err(refusal) = world.answer(call) else { return true };
+            let lingers = tidewell_model::program::PREDECESSOR_LINGERS;
+            assert!(
+                matches!(&refusal, tidewell_model::request::Refusal::Error(it) if it.message == lingers),
+                "{refusal:?}"
+            );
+            world.run_for(10);
+            false
         };
         assert!((0..20).any(&mut deploy));
         world.settle();
