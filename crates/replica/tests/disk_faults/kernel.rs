@@ -48,6 +48,15 @@ pub fn fail_reads(file: &Path, errno: c_int, count: usize) -> usize {
     with(file, |faults| std::mem::replace(&mut faults.passing_errnos, vec![errno; count]).len())
 }
 
+/// One read of that sector succeeds before those fail.
+pub fn spare_next_read(file: &Path) {
+    with(file, |faults| faults.passing_errnos.push(0));
+}
+
+pub fn has_failures_left(file: &Path) -> bool {
+    with(file, |faults| !faults.passing_errnos.is_empty())
+}
+
 /// As on Linux, what is written until then stays readable from the cache, and later syncs succeed without writing it.
 pub fn fail_next_sync(file: &Path) {
     let on_disk = fs::read(file).unwrap();
@@ -155,7 +164,7 @@ unsafe extern "C" fn pread(fd: c_int, buffer: *mut c_void, bytes: usize, at: i64
         return fail(libc::EIO) as isize;
     }
     let meets_it = (at..at + bytes as i64).contains(&BAD_SECTOR_AT);
-    let errno = |faults: &mut Faults| faults.passing_errnos.pop().or(faults.read_errno);
+    let errno = |faults: &mut Faults| faults.passing_errnos.pop().filter(|&it| it != 0).or(faults.read_errno);
     match meets_it.then(|| with(&path_of(fd), errno)).flatten() {
         Some(errno) => fail(errno) as isize,
         // SAFETY: The caller vouches for its buffer.

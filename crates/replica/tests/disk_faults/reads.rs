@@ -310,17 +310,22 @@ fn a_write_of_rows_and_a_scrub_outlast_a_disk_that_reads_nothing_for_a_while() {
 
 #[test]
 fn a_purge_that_cannot_read_the_log_loses_nothing_and_stops_no_write() {
-    let (folder, disk, _) = logged();
+    let (folder, disk, file) = logged();
     let write = |group, index: u64, bytes| {
         let entries = vec![Entry { index, term: 1, data: vec![7; bytes].into() }];
         let writes = [LogWrite::State("vote".into()), LogWrite::Append(entries), LogWrite::CutBefore(index)];
         disk.log.write(&[LogBatch { token: 0, writes: writes.map(|it| (group, it)).into() }]).unwrap();
     };
     (1..=70).for_each(|index| write(2, index, 1 << 20));
-    kernel::without_reads(&folder.path().join("log"), || {
-        disk.log.shrink();
-        std::thread::sleep(Duration::from_secs(2));
-    });
+    // The entries are weighed, and then read again for their copy.
+    kernel::fail_reads(&file, libc::EIO, 3);
+    kernel::spare_next_read(&file);
+    disk.log.shrink();
+    let deadline = std::time::Instant::now() + Duration::from_secs(60);
+    while kernel::has_failures_left(&file) {
+        assert!(std::time::Instant::now() < deadline);
+        std::thread::sleep(Duration::from_millis(10));
+    }
     write(2, 71, 1);
     disk.log.shrink();
     // That waits for the purge.
