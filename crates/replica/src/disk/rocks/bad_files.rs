@@ -184,6 +184,7 @@ impl Rocks {
     /// Has the next start set the state aside. The store must stop with the returned error.
     pub fn give_up(&self, file: &str) -> WriteError {
         let damage = format!("{file} has a bad block");
+        self.note_last_records();
         self.folder.note_damage(Damage::InRows, &damage);
         WriteError(format!("state: {damage}"))
     }

@@ -6,6 +6,7 @@ mod frozen;
 mod gauge;
 mod headroom;
 mod keys;
+mod last_records;
 mod listener;
 mod new_file;
 mod opening;
@@ -117,6 +118,7 @@ impl Rocks {
             writing: Mutex::default(),
             emptied: Mutex::default(),
         };
+        last_records::forget(&folder.state_path());
         rocks.measure_headroom();
         Ok(rocks)
     }

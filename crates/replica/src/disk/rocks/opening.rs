@@ -23,13 +23,13 @@ use crate::disk::{DataFolder, OpenError};
 /// Among the state's files. One that is missing or damaged claims nothing.
 const NOTE: &str = "SEQUENCE";
 
-type Records = Vec<(ShardId, Bytes)>;
+pub(super) type Records = Vec<(ShardId, Bytes)>;
 
 fn text_of_note(sequence: u64) -> String {
     format!("{sequence} {:016x}\n", xxh3_64(&sequence.to_le_bytes()))
 }
 
-fn noted_sequence(state: &Path) -> u64 {
+pub(super) fn noted_sequence(state: &Path) -> u64 {
     let text = fs::read_to_string(state.join(NOTE)).unwrap_or_default();
     let sequence = text.split_once(' ').and_then(|(sequence, _)| sequence.parse().ok());
     sequence.filter(|&sequence| text_of_note(sequence) == text).unwrap_or(0)

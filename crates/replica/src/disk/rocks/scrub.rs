@@ -34,7 +34,8 @@ pub fn read_records(folder: &DataFolder) -> Vec<(ShardId, Bytes)> {
     };
     // The binding would create the folder.
     let state = Some(folder.state_path()).filter(|state| state.exists());
-    state.and_then(|state| open_unused(&state, false).ok()).and_then(read).unwrap_or_default()
+    let records = state.and_then(|state| open_unused(&state, false).ok()).and_then(read);
+    records.or_else(|| super::last_records::read(&folder.state_path())).unwrap_or_default()
 }
 
 /// Repeats a read of the linked files until it succeeds or meets the same damage again. A file that compaction has just

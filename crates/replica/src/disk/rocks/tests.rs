@@ -393,6 +393,35 @@ fn a_state_that_is_set_aside_leaves_its_records_behind() {
 }
 
 #[test]
+fn the_records_outlast_damage_at_the_end_of_a_file_unless_they_are_outdated() {
+    use crate::disk::Disk;
+    use crate::layout::{Contents, Position, Record, encode_stored};
+
+    for is_outdated in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
+        let record =
+            |contents| encode_stored(&Record { contents, applied: Position::BIRTH, ..Record::BLANK });
+        let disk = Disk::open(&folder, 64 << 20).unwrap();
+        let rocks = &disk.engine.rocks;
+        let write = |contents| {
+            rocks.write([EngineWrite::Record { group: 1, record: &record(contents) }].into_iter()).unwrap()
+        };
+        write(Contents::Whole);
+        let file = folder.state_path().join(&rocks.db.live_files().unwrap()[0].name[1..]);
+        let file = fs::File::options().write(true).open(file).unwrap();
+        file.write_all_at(&[0; 20], file.metadata().unwrap().len() - 20).unwrap();
+        rocks.give_up("a file");
+        if is_outdated {
+            write(Contents::Absent);
+        }
+        drop(disk);
+        let kept = Disk::open_or_reset(&folder, 64 << 20).unwrap().engine.rocks.records().unwrap();
+        assert_eq!(kept, Vec::from_iter((!is_outdated).then(|| (1, record(Contents::Partial)))));
+    }
+}
+
+#[test]
 fn the_scrub_takes_no_file_for_damaged_that_is_deleted_and_shortened_under_it() {
     let dir = tempfile::tempdir().unwrap();
     let rocks = Arc::new(open(dir.path()));
