@@ -4,7 +4,7 @@
 
 **Cause.** Compactions are sized to need under a third of the free disk, but their backlog was bounded only by a count of files in the first level. So that level and the next outgrew their sizes, and the claim grew with them.
 
-**Fix.** While the claim is over a third of the free disk, compactions do not rest, and a new file waits if one runs and another is due. Writers then slow down as for any slow disk.
+**Fix.** While the claim is over a third of the free disk, compactions do not rest, and a new file waits while one is due. Waiting only beside a running one missed those whose thread was slow to begin. Writers then slow down as for any slow disk.
 
 At first that overfilled the tests' disk of 50 MB: the waiting write held an iterator, which kept all files that the compactions replaced. It now lets go first.
 

@@ -4,12 +4,16 @@ use std::fs;
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rocksdb::{Options, properties};
 
 use super::Rocks;
 use crate::disk::tuning::Scale;
+
+/// Of a compaction that is due. Its thread gives way to all others.
+const LONGEST_WAIT_FOR_A_START: Duration = Duration::from_secs(30);
 
 pub(super) struct Headroom {
     bytes: AtomicU64,
@@ -50,11 +54,11 @@ impl Rocks {
     }
 
     /// Then a further file must wait. A backlog would otherwise claim all of the free disk, and the store count as nearly full.
-    pub(super) fn is_working_off_its_claim(&self) -> bool {
+    pub(super) fn is_working_off_its_claim(&self, waited: Duration) -> bool {
         self.measure_headroom();
         self.claims_too_much()
             && self.count(properties::COMPACTION_PENDING) > 0
-            && self.count(properties::NUM_RUNNING_COMPACTIONS) > 0
+            && (waited < LONGEST_WAIT_FOR_A_START || self.count(properties::NUM_RUNNING_COMPACTIONS) > 0)
             && self.awaits_compaction(0)
     }
 

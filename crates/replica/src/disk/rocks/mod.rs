@@ -233,7 +233,10 @@ impl Rocks {
 
     /// RocksDB holds back only the writes that go to its memtables.
     fn wait_for_compaction(&self) {
-        while self.awaits_compaction(tuning::MAX_FIRST_LEVEL_FILES) || self.is_working_off_its_claim() {
+        let began = std::time::Instant::now();
+        while self.awaits_compaction(tuning::MAX_FIRST_LEVEL_FILES)
+            || self.is_working_off_its_claim(began.elapsed())
+        {
             std::thread::sleep(COMPACTION_POLL);
         }
     }

@@ -407,6 +407,8 @@ fn the_records_outlast_damage_at_the_end_of_a_file_unless_they_are_outdated() {
         let write = |contents| {
             rocks.write([EngineWrite::Record { group: 1, record: &record(contents) }].into_iter()).unwrap()
         };
+        // A compaction would mend the file.
+        let_compact(rocks, false);
         write(Contents::Whole);
         let file = folder.state_path().join(&rocks.db.live_files().unwrap()[0].name[1..]);
         let file = fs::File::options().write(true).open(file).unwrap();
