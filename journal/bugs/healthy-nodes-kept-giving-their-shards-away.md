@@ -25,7 +25,11 @@ just then, even one that had been slow a moment before. The taker was slow in tu
 The host's load average went from 40 to 200 over these runs, so their waits and misses cannot be compared.
 
 **Cost.** A starved store keeps its shards a second longer, and for as long as a second copy is down or slow. One that stays starved gets two more trials in its first minutes.
-A store that is slow for its own work waits for the planner. None of that was timed, and the change has not run on separate machines.
+A store that is slow for its own work waits for the planner. In one run of `bench --fault throttle` at 1,000 events a second, the throttled store still shed both its shards: the longest wait was 2.4 s, and nothing was refused.
+The change has not run on separate machines.
+
+**Still open.** Rolling restarts on a busy host still fail calls. In one run each of `--fault rolling` at 2,500 events a second, 16,706 were refused or cut before, with three verdicts of lag, and 1,386 now, with none.
+The host was far busier in the first, and the second had a miss before any restart, so no gain is shown.
 
 **Tests.** `small_machines_that_are_each_slow_for_a_second_now_and_then_keep_their_shards`, `a_taker_that_is_slow_in_turn_does_not_leave_all_shards_to_the_third`,
 `a_node_that_is_slow_for_its_own_work_keeps_its_shards` and `a_slow_node_that_has_handed_nothing_over_declines_no_shard`.

@@ -24,6 +24,9 @@ The last rule let a burst of moves go whenever all copies had caught up for a mo
 **Still open.** In no seed did all copies catch up promptly after every fault. Admission goes by the leader and its quorum, so nothing slows the clients of a shard whose third copy is on a saturated machine.
 Making them wait for it would let one slow machine hold up its shards, and was not tried.
 
+Four groups once [lacked a copy for minutes after the load](../service-on-machines.md#1-the-whole-service-no), on six real machines. That was not reproduced. A repair waits for a store with twice
+the shard's size free, and those disks had been nearly full, which may explain it.
+
 **Cost.** In a full fleet a slow team keeps its shards, and relief does not isolate a hot space.
 
 **Tests.** `a_full_fleet_neither_copies_nor_splits_shards_to_relieve_its_slowest_team`, and `known_issue_a_slow_fleet_under_five_times_that_load_may_stay_short_of_copies` for the rest.
