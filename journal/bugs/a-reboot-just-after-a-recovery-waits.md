@@ -12,6 +12,6 @@ A lone survivor now waits in any case, since its disk may be [the one old disk](
 | A roll call does without fenced stores | A fence outlives its store's return with an empty disk, and that store may have every later write. |
 | The takeover notes the absence at once | In those seconds the heir is the only voter. A snapshot of it from then, and any store that has been down since, would go on without the present members. |
 
-**Test.** `a_lone_survivor_that_restarts_goes_on_at_the_operators_word` shows the wait and its end.
+**Test.** `known_issue_a_survivor_that_reboots_just_after_a_recovery_…` shows the wait and its end.
 
 The same tester flipped a bit in the format's digit in `LABEL`. The checksum leaves that out, so the store refuses to start, as for a later release, and does not write the label anew.

@@ -99,6 +99,23 @@ async fn a_lone_survivor_that_restarts_goes_on_at_the_operators_word() -> Result
     cluster.check_health()
 }
 
+#[tokio::test]
+async fn known_issue_a_survivor_that_reboots_just_after_a_recovery_waits_for_the_fenced_stores() -> Result<()>
+{
+    let mut cluster = start(3, &[]).await?;
+    let (client, others) = (client_of(&cluster, "node-1")?, ["node-2", "node-3"]);
+    others.iter().try_for_each(|store| cluster.kill(store))?;
+    recover(&client, &others).await?;
+    put(&client, "shop", "later").await?;
+    cut_power(&mut cluster, "node-1")?;
+    cluster.restart("node-1")?;
+    await_naming(&cluster, "resume", "node-2").await?;
+    ensure!(client.send(0, &Request::doc(Method::GET, "shop", "note")).await?.status == 503);
+    cluster.operate(&["resume", "--without", &others.join(","), "--no-disk-was-restored"])?;
+    ensure!(client.get("shop", "note").await? == "later");
+    cluster.check_health()
+}
+
 async fn resume_without_the_third(cluster: &mut LocalCluster, advice: &str) -> Result<Result<String>> {
     for store in ["node-1", "node-2"] {
         cluster.restart(store)?;
