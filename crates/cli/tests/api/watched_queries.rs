@@ -1,10 +1,12 @@
 //! What watchers of queries may cost each other, and which updates a watcher can ask for.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewell_lab::client::{Client, Socket};
 use tidewell_lab::local::{LocalCluster, Options};
+use tokio::time::{sleep, timeout};
 
 use crate::support::{Space, eventually, options};
 
@@ -44,10 +46,21 @@ async fn a_client_that_leaves_more_results_than_a_node_holds_ends_no_watch_and_g
     let mut behind = BTreeSet::from_iter(1..=220);
     let large = behind.iter().map(|id| watch(&space, *id, json!({ "bytes": 1_000_000, "id": id })));
     slow.send(Value::from_iter(large)).await.unwrap();
-    eventually("the results to pile up", || (watch_bytes(&space) > 150 << 20).then_some(()));
-    // Its result comes behind all the others.
-    other.send(watch(&space, 2, json!(2))).await.unwrap();
-    assert_eq!(next_value(&mut other).await, (2, json!(0)));
+    let pile_up = async {
+        while watch_bytes(&space) <= 150 << 20 {
+            sleep(Duration::from_millis(20)).await;
+        }
+        // Its result comes behind all the others.
+        other.send(watch(&space, 2, json!(2))).await.unwrap();
+        assert_eq!(next_value(&mut other).await, (2, json!(0)));
+    };
+    let mut pile_up = Box::pin(pile_up);
+    // A client that takes nothing for 30 s is closed.
+    while timeout(Duration::from_secs(5), &mut pile_up).await.is_err() {
+        assert!(behind.len() > 200, "waited in vain for the results to pile up");
+        assert!(behind.remove(&next_value(&mut slow).await.0));
+    }
+    drop(pile_up);
     assert!(watch_bytes(&space) < 162 << 20);
     while !behind.is_empty() {
         assert!(behind.remove(&next_value(&mut slow).await.0));
@@ -85,7 +98,7 @@ async fn a_seq_to_reach_is_not_forgotten_for_a_lower_one() {
     socket.send(watch(&space, 1, json!(1))).await.unwrap();
     let (first, seq) = (socket.receive().await.unwrap().seq, space.put("unread", 1));
     socket.send(json!([{ "id": 1, "reach": seq }, { "id": 1, "reach": first }])).await.unwrap();
-    let update = tokio::time::timeout(std::time::Duration::from_secs(20), socket.receive()).await;
+    let update = timeout(Duration::from_secs(20), socket.receive()).await;
     assert!(update.unwrap().unwrap().seq >= seq);
 }
 
@@ -120,7 +133,7 @@ async fn many_different_watches_follow_writes_deploys_and_a_broken_index() {
     socket.send(Value::from_iter((0..MANY).map(|n| watch(&space, n + 1, json!(n))))).await.unwrap();
     let mut all_show = async |expected: [i64; 7]| {
         while shown.iter().enumerate().any(|(n, value)| *value != expected[n % 7]) {
-            let update = tokio::time::timeout(std::time::Duration::from_secs(20), socket.receive()).await;
+            let update = timeout(Duration::from_secs(20), socket.receive()).await;
             let update = update.unwrap_or_else(|_| panic!("{shown:?} and not {expected:?}")).unwrap();
             shown[update.id.unwrap() as usize - 1] = update.docs[0].value.clone();
         }
