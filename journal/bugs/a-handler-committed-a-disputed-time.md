@@ -8,6 +8,8 @@
 
 **Fix.** A run that asks for a disputed time is dropped, and starts again once its node knows the time. Its event then gets the latest time that it can have had, which is exact if the process that stamped it runs it. Handlers that do not ask go on. A schedule is armed by the latest clock, and again once the time is known.
 
+**A wrong guess.** Another process at first took the time of the run if a clock had been far ahead. With `--wrong-clocks`, seed 9237 then had a timer fire before its sender's `Date.now()` plus its delay. Now a clock whose time has still not come is ruled out. One that was ahead by less than the wait can still make the time later than the acceptance.
+
 **Rejected.** Refusing all events in such a doubt would stop programs that never read the time.
 
 **Cost.** While the clocks disagree, a program that reads the time or `ctx.event` stands still.

@@ -15,6 +15,14 @@ const LOOK_AFTER: Millis = 100;
 /// and its run.
 fn time_of(&Event { accepted_at, doubt, moment, .. }: &Event, now: Now) -> UnixMs {
     let age = moment.and_then(|moment| now.moment.since(moment));
+    // A clock whose time has still not come was the wrong one.
+    let has_come = |time: &UnixMs| *time <= now.wall + Doubt::SLACK;
+    if age.is_none()
+        && !has_come(&doubt.latest(accepted_at))
+        && let Some(time) = [accepted_at, doubt.earliest(accepted_at)].into_iter().find(has_come)
+    {
+        return time;
+    }
     let latest =
         now.wall.saturating_sub(age.unwrap_or(0)).clamp(doubt.floor(accepted_at), doubt.ceiling(accepted_at));
     if latest.abs_diff(accepted_at) <= Doubt::SLACK { accepted_at } else { latest }
