@@ -262,12 +262,14 @@ fn stores_whose_compactions_all_meet_a_bad_block_give_up_their_states_in_turn() 
     drop(doomed);
     let bearer = format!("Bearer {}", space.token(&["--admin"]));
     // The deletion is compacted once it has left the write buffers.
-    for file in &files {
+    for (file, node) in files.iter().zip(&space.cluster.nodes) {
+        // The new state soon has a file of the same name.
+        let aside = node.data.join("corrupt-1/state").join(file.file_name().unwrap());
         eventually("a bad file to go", || {
             // That node may be restarting.
             let request = ureq::put(format!("{}/v1/spaces/cold/docs/filler", space.cluster.nodes[0].url));
             request.header("authorization", &bearer).send(value(0)).ok();
-            (!file.exists()).then_some(())
+            aside.exists().then_some(())
         });
     }
     assert!((0..3).all(|node| log_of(&space, node).contains("a file of the state is damaged")));
