@@ -10,7 +10,7 @@ use tidewell_lab::sim::{
 #[global_allocator]
 static ALLOCATOR: tidewell_node::Allocator = tidewell_node::Allocator;
 
-/// Every seed that has ever failed. Any change to a core changes what a seed does, so each bug also has
+/// The ordinary seeds that are known to have failed. Any change to a core changes what a seed does, so each bug also has
 /// a test of its own, which `journal/simulator.md` names.
 const ONCE_FAILED: &[u64] = &[
     76, 370, 560, 600, 719, 885, 1003, 1421, 1461, 1602, 1668, 1739, 1999, 2052, 1215, 1220, 1394, 2075,
@@ -95,21 +95,16 @@ fn one_wrong_clock_doubles_and_loses_no_tick_of_a_schedule_that_is_changed_or_re
     run_all((0..16).step_by(3), |seed| run_schedules_with(seed, WrongClocks::One));
 }
 
-/// About one such seed in ten shows it.
+/// Few seeds show it, and any change of the code moves them, so this looks for the first.
 #[test]
-fn known_issue_a_schedule_that_is_changed_under_wrong_clocks_may_double_or_lose_a_tick() {
-    for seed in [36, 267] {
-        match run_schedules_with(seed, WrongClocks::Any) {
-            Err(error)
-                if ["a tick ran twice", "a tick was lost"]
-                    .iter()
-                    .any(|it| error.to_string().starts_with(it)) =>
-            {
-                println!("known issue: {error}")
-            }
-            result => drop(result.unwrap()),
-        }
-    }
+#[should_panic(expected = "known issue: a tick")]
+fn known_issue_a_schedule_that_is_changed_under_wrong_clocks_doubles_or_loses_a_tick() {
+    let error = (0..3_000).step_by(3).find_map(|seed| {
+        run_schedules_with(seed, WrongClocks::Any).err().map(|error| format!("{error}, in seed {seed}"))
+    });
+    let error = error.expect("no seed fails");
+    assert!(["a tick ran twice", "a tick was lost"].iter().any(|it| error.starts_with(it)), "{error}");
+    panic!("known issue: {error}");
 }
 
 #[test]
@@ -122,7 +117,7 @@ fn each_tick_of_a_schedule_runs_once_and_none_is_lost() {
 
 #[test]
 fn each_webhook_runs_once_however_often_it_is_delivered() {
-    let summary = run_all(0..16, tidewell_lab::sim::run_hooks);
+    let summary = run_all((0..16).chain([92_000_184]), tidewell_lab::sim::run_hooks);
     assert!(summary.counts["webhooks"] > 1_000, "{summary}");
 }
 
@@ -155,6 +150,12 @@ fn seeds_with_one_clock_that_keeps_jumping_keep_every_promise() {
 }
 
 #[test]
+fn once_all_stores_are_ready_the_loss_of_any_one_stops_nothing() {
+    let summary = run_all(0..16, tidewell_lab::sim::run_readiness);
+    assert!(summary.counts["writes beside a dead store"] > 1_000, "{summary}");
+}
+
+#[test]
 fn seeds_with_imports_keep_every_promise() {
     let seeds = (120..).filter(|seed| seed % 12 == 1 && seed % 11 != 0);
     assert!(run_all(seeds.take(20), run_seed).counts.contains_key("commits that skipped triggers"));
@@ -177,9 +178,10 @@ fn a_slow_fleet_that_starts_at_once_forms_and_comes_back_from_its_faults() {
     .unwrap();
 }
 
-/// Whether it settles in time depends on the seed. No promise may break either way.
+/// Not every seed shows it.
 #[test]
-fn known_issue_a_slow_fleet_under_five_times_that_load_may_stay_short_of_copies() {
+#[should_panic(expected = "the fleet has not settled")]
+fn known_issue_a_slow_fleet_under_five_times_that_load_does_not_settle() {
     let shape = FleetShape {
         separate: true,
         start_over: Duration::ZERO,
@@ -187,12 +189,7 @@ fn known_issue_a_slow_fleet_under_five_times_that_load_may_stay_short_of_copies(
         full_load: true,
         only_copies: false,
     };
-    match run_fleet(0, 20, shape) {
-        Err(error) if error.to_string().starts_with("the fleet has not settled") => {
-            println!("known issue: {error}")
-        }
-        result => drop(result.unwrap()),
-    }
+    (0..4).for_each(|seed| drop(run_fleet(seed, 20, shape).unwrap()));
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod last_word;
 mod lost_majority;
 mod machine;
 mod missed_splits;
+mod ready;
 mod schedules;
 mod stays_away;
 mod straddled;
@@ -54,6 +55,7 @@ pub use self::lost_majority::{
     run_copies_behind_the_map, run_lost_majority, run_lost_splits, run_newest_state_lost,
 };
 pub use self::missed_splits::{run_return_after_missed_splits, run_return_of_a_named_store};
+pub use self::ready::run_readiness;
 pub use self::schedules::{WrongClocks, run_schedules, run_schedules_with};
 pub use self::stays_away::{run_missed_roll_call, run_store_stays_away};
 pub use self::straddled::{run_restore_of_strangers, run_restore_without_a_roll_call, run_straddled_restore};
@@ -126,6 +128,9 @@ pub struct Args {
     /// Checks only that long timers and their cancels keep to the true time under one wrong clock
     #[arg(long, group = "scenario")]
     timers: bool,
+    /// Checks only that the loss of a store stops nothing once all are ready
+    #[arg(long, group = "scenario")]
+    ready: bool,
     /// Starts no more seeds once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -177,6 +182,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         _ if args.twins => run_twins,
         _ if args.full => run_full_spaces,
         _ if args.timers => run_timers,
+        _ if args.ready => run_readiness,
         _ => run_seed,
     };
     Ok(Batch { threads, timeout: args.timeout, fail_fast: args.fail_fast }

@@ -1,5 +1,5 @@
 //! The real sandbox, made to repeat itself: its own preemption follows the real clock, so it is hidden,
-//! and the seed preempts runs instead.
+//! and the seed preempts runs instead. For the same reason, runs have no limit of CPU time.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -23,7 +23,7 @@ static SANDBOX: LazyLock<Sandbox> = LazyLock::new(|| {
 });
 
 thread_local! {
-    static RUNNER: RefCell<SandboxRunner> = RefCell::new(SANDBOX.runner());
+    static RUNNER: RefCell<SandboxRunner> = RefCell::new(SANDBOX.runner().without_cpu_limit());
 }
 
 /// Every seed deploys the same few sources.
