@@ -470,8 +470,8 @@ Each names its layout: nodes of both roles, or stores and executors apart.
 | **Once faults end, all accepted work drains**, except effects for a [full space](../docs/limits.md#disk). | the run fails after two minutes, or later for [some simulated backlogs](../docs/simulator.md#what-is-checked) | |
 
 On real clocks the checker allows a delayed effect 250 ms of error. The simulator tells it each clock's error and each event's true time. It then accepts a cancellation that seems late only if it was truly in time, and one that is [left to an operator](../docs/time.md#cancels) only if clocks were far enough apart to leave it open. It does not judge the reads of runs that fail. After a deploy or
-upgrade that got no answer, it accepts either release. Its watchers use the WebSocket, not server-sent events. No automated test
-cuts the power to a real disk: `kill -9` leaves the kernel's cache and the store's marker intact. These promises have only direct tests:
+upgrade that got no answer, it accepts either release. Its watchers use the WebSocket, not server-sent events. `cli/tests/promises/power.rs`
+runs it across imitated losses of power. [Further scenarios](new-invariants.md) judge rejected runs' reads and all options of an index. These promises have only direct tests:
 
 | Promise | Test, under `crates/` |
 |---|---|

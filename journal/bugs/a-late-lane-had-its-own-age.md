@@ -9,4 +9,4 @@ On real machines it takes a pause of over 22 minutes between two lanes' openings
 
 **Fix.** A leadership has one clock, which the first lane to open sets. Passing only the leadership's starting time would not do: a late lane reads headers that the others have written since, and would count that time twice.
 
-**Tests.** `a_lane_that_opens_hours_late_has_the_age_of_the_first` covers the clock, but not that the lanes are given the same one. The seed passes with the fix, though its run differs from the seventh second on.
+**Tests.** `a_lane_that_opens_hours_late_has_the_age_of_the_first` covers the clock, and every simulated run checks that the lanes are given the same one. The seed passes with the fix, though its run differs from the seventh second on.

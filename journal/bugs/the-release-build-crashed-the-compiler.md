@@ -8,4 +8,4 @@ The first guess was the allocator's assembly, but it crashed without that too.
 
 **Fix.** Those two methods are never inlined. What the call costs has not been timed.
 
-**Tests.** None: the checks still make no release build.
+**Tests.** `.ci/run` ends with a release build, and runs the examples on it.
