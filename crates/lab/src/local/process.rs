@@ -1,5 +1,6 @@
 //! Processes that cannot outlive their starter, and what the kernel says about them.
 
+use std::fmt::Display;
 use std::fs;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
@@ -82,7 +83,7 @@ pub fn is_stopped(pid: u32) -> bool {
 }
 
 /// The CPU time of all its threads so far.
-pub fn cpu_time(pid: u32) -> Option<Duration> {
+pub fn cpu_time(pid: impl Display) -> Option<Duration> {
     let fields = stat(pid)?;
     let ticks = fields[11].parse::<u64>().ok()? + fields[12].parse::<u64>().ok()?;
     Some(duration_of(ticks))
@@ -119,7 +120,7 @@ pub fn threads(pid: u32) -> impl Iterator<Item = (u32, Thread)> {
 }
 
 /// The fields of `/proc/PID/stat` from the third on, which follow the command's name.
-fn stat(pid: u32) -> Option<Vec<String>> {
+fn stat(pid: impl Display) -> Option<Vec<String>> {
     let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     Some(text.rsplit_once(") ")?.1.split(' ').map(String::from).collect())
 }

@@ -8,9 +8,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
+use rustix::thread::{Pid, gettid};
 
 use super::summary::Summary;
 use super::trial::Passed;
+use crate::local::process;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(20);
 /// The summary has more.
@@ -37,14 +39,19 @@ impl Batch {
                 && let Some(seed) = seeds.next()
             {
                 let worker = idle.pop().unwrap_or_else(|| start_worker(run_seed, report.clone()));
-                worker.send(seed).expect("an idle worker listens");
-                busy.insert(seed, (Instant::now(), worker));
+                worker.seeds.send(seed).expect("an idle worker listens");
+                busy.insert(seed, (Watch::begin(worker.cpu_time()), worker));
             }
-            let Some((&oldest, (since, _))) = busy.iter().min_by_key(|(_, (since, _))| since) else {
+            let Some((&oldest, (watch, worker))) =
+                busy.iter_mut().min_by_key(|(_, (watch, _))| watch.looked_at)
+            else {
                 return summary;
             };
-            let arrived = outcomes.recv_timeout(self.timeout.saturating_sub(since.elapsed())).ok();
+            let arrived = outcomes.recv_timeout(self.timeout.saturating_sub(watch.looked_at.elapsed())).ok();
             let has_hung = arrived.is_none();
+            if has_hung && watch.lacks_only_a_core(worker.cpu_time(), self.timeout) {
+                continue;
+            }
             let (seed, outcome) =
                 arrived.unwrap_or_else(|| (oldest, Err(anyhow!("it hung for {:?}", self.timeout))));
             let Some((_, worker)) = busy.remove(&seed) else { continue };
@@ -52,6 +59,25 @@ impl Batch {
             summary.add(seed, outcome);
             progress.show(seed, &summary);
         }
+    }
+}
+
+/// The CPU time of a seed's thread.
+struct Watch {
+    at_start: Duration,
+    at_last_look: Duration,
+    looked_at: Instant,
+}
+
+impl Watch {
+    fn begin(cpu: Duration) -> Self {
+        Self { at_start: cpu, at_last_look: cpu, looked_at: Instant::now() }
+    }
+
+    /// A seed that loops uses up the limit, and one that is blocked uses nothing.
+    fn lacks_only_a_core(&mut self, cpu: Duration, limit: Duration) -> bool {
+        self.looked_at = Instant::now();
+        std::mem::replace(&mut self.at_last_look, cpu) < cpu && cpu < self.at_start + limit
     }
 }
 
@@ -84,15 +110,38 @@ impl Progress {
     }
 }
 
-fn start_worker(run_seed: fn(u64) -> Result<Passed>, report: mpsc::Sender<Outcome>) -> mpsc::Sender<u64> {
-    let (worker, seeds) = mpsc::channel();
-    thread::spawn(move || seeds.into_iter().try_for_each(|seed| report.send((seed, run_seed(seed))).ok()));
-    worker
+struct Worker {
+    seeds: mpsc::Sender<u64>,
+    thread: Pid,
+}
+
+impl Worker {
+    fn cpu_time(&self) -> Duration {
+        process::cpu_time(format_args!("self/task/{}", self.thread.as_raw_nonzero())).unwrap_or_default()
+    }
+}
+
+fn start_worker(run_seed: fn(u64) -> Result<Passed>, report: mpsc::Sender<Outcome>) -> Worker {
+    let ((seeds, inbox), (introduce, thread)) = (mpsc::channel(), mpsc::channel());
+    thread::spawn(move || {
+        introduce.send(gettid()).ok()?;
+        inbox.into_iter().try_for_each(|seed| report.send((seed, run_seed(seed))).ok())
+    });
+    Worker { seeds, thread: thread.recv().expect("the worker has started") }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_starved_seed_gets_more_time_until_it_stands_still_or_has_used_its_share() {
+        let verdicts = |readings: [u64; 3]| {
+            let mut watch = Watch::begin(Duration::from_secs(100));
+            readings.map(|cpu| watch.lacks_only_a_core(Duration::from_secs(cpu), Duration::from_secs(10)))
+        };
+        assert_eq!([[101, 109, 110], [101, 102, 102]].map(verdicts), [[true, true, false]; 2]);
+    }
 
     #[test]
     fn a_seed_that_hangs_is_reported_and_the_rest_still_run() {

@@ -84,7 +84,7 @@ pub struct Args {
     /// How many to run at once [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
-    /// A seed that runs for longer than this is reported as hung, and the others go on
+    /// A seed that uses this much CPU time, or none for this long, is reported as hung, and the others go on
     #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
     timeout: Duration,
     /// Runs one seed on a fleet of this many machines, where work takes time

@@ -1,20 +1,19 @@
-//! An operator who trusts `/readyz`: the moment that all stores are ready, the next one is killed or emptied. That must stop no space.
+//! An operator who trusts readiness: the moment that all stores are ready, the next one is killed or emptied. That must stop no space.
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use rand::Rng;
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::machine::Disk;
+use super::machine::{Disk, Machine};
 use super::trial::{Passed, launch, run_alone};
 use super::world::World;
 use super::world::knobs::Knobs;
 use crate::chaos::until;
-use crate::client::Request;
 
 const ROUNDS: u64 = 6;
 const SPACES: usize = 16;
@@ -28,11 +27,11 @@ pub fn run_readiness(seed: u64) -> Result<Passed> {
             let body = json!({ "set": { (number % 97).to_string(): "x".repeat(500) } });
             client.commit(&format!("space-{space}"), &body, &number.to_string()).await
         };
-        let is_ready =
-            async |store| client.send(store, &Request::get("/readyz")).await.is_ok_and(|it| it.status == 200);
+        let is_ready = |store: &Machine| {
+            store.hardware.readings.lock().as_ref().is_some_and(|it| it.readiness().is_ok())
+        };
         for round in 0..ROUNDS {
-            let are_ready =
-                async || Ok(join_all((0..world.knobs.stores).map(is_ready)).await.iter().all(|it| *it));
+            let are_ready = async || Ok(injector.machines.iter().filter(|it| it.is_store()).all(is_ready));
             until("all stores to be ready", are_ready).await?;
             let store = world.rng().random_range(0..world.knobs.stores);
             let (machine, back_at) = (&mut injector.machines[store], world.within(15_000));

@@ -1,0 +1,36 @@
+# Invariants that the simulator lacked
+
+It passed 6,000 seeds while testers found over a hundred bugs, since its workload left their kinds out. Each kind below got a scenario of its own, so the pinned seeds run as before.
+
+## Putting bugs back
+
+One build had all these faults, each behind a variable of the environment. Each test then ran with one of them, on no more seeds than the checks give it.
+
+| Fault | Caught by |
+|---|---|
+| `renew_indexes` keeps a removed program's index | `--twins`, seed 6 |
+| A space that opens skips `renew_indexes`, so only a cold one is wrong | `--twins`, seed 6 |
+| A top level that drew a random number is reused | `a_run_ends_alike_whether_it_is_its_codes_first_…` |
+| `lack` finds room for any arrival, answer, run or derived value (four faults) | `--full`, seed 0: the spaces `Letters`, `Answers`, `Triggers` and `Derived` |
+| Ticks or replies do not ask for room | `--full`, seed 0: `Ticks` and `Replies` |
+| A full space is never counted again | `--full`, seed 0: it does not reopen |
+| `follow_up` has no limit | `no_work_starves_beside_many_programs_…` |
+| Spaces do not wait in line for room | `no_work_starves_beside_other_spaces` |
+| Every cancel that a doubt leaves open counts | `--timers`, seed 3. A hundred ordinary seeds had missed that. |
+| A node goes by its own clock | `--timers`, seed 0 |
+| Each lane gets its own age clock | The audit, in seed 2 of `--twins` |
+
+The test of starvation found [a new bug](bugs/a-long-handler-starved-in-its-own-space.md).
+
+## Wrong first tries
+
+- **Counting turns.** Short runs rightly get many turns for one slice of a long one. The test now demands an end within 4,500 steps, beside a backlog that outlasts them. That figure was fitted: the rota lets about 260 quick steps go before each slice.
+- **Dating an event by its seq's last stamp.** One seed in six failed, and some timers seemed to ring before they were set, probably since a deposed leader had used the seq again. A post is now dated between its sending and its answer.
+- **Counting leaders by terms.** A term can leap, which made the allowance of a full space boundless.
+- **Asking the simulated `/readyz`.** It answers 200 until a store's first readings.
+
+## Limits
+
+- Each new leader grants a full space its allowances anew, and `--full` accepts that. It has no HTTP requests or indexes.
+- The ordinary checker lets one wrong clock excuse a second. Two that are wrong at once still excuse whatever any clock showed, even among five stores.
+- Only direct tests cover the size of a retry, the rows that one step visits, and clients' order of calls.
