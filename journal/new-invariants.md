@@ -20,6 +20,8 @@ One build had all these faults, each behind a variable of the environment. Each 
 | A node goes by its own clock | `--timers`, seed 0 |
 | Each lane gets its own age clock | The audit, in seed 2 of `--twins` |
 
+The test of an only store's loss of power fails if its recorder ignores the log's syncs. `--ready` fails without any such fault, in [2 seeds of 150](bugs/a-ready-cluster-stopped-at-one-loss.md).
+
 The test of starvation found [a new bug](bugs/a-long-handler-starved-in-its-own-space.md).
 
 ## Wrong first tries

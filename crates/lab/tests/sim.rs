@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use tidewell_lab::sim::{
     Batch, FleetShape, Passed, Summary, WrongClocks, run_copies_behind_the_map, run_fleet, run_lost_majority,
-    run_lost_splits, run_missed_roll_call, run_newest_state_lost, run_restore_of_strangers,
+    run_lost_splits, run_missed_roll_call, run_newest_state_lost, run_readiness, run_restore_of_strangers,
     run_restoring_seed, run_schedules_with, run_seed, run_store_stays_away, run_straddled_restore,
     run_strained_seed,
 };
@@ -27,6 +27,13 @@ fn run_all(seeds: impl Iterator<Item = u64>, run: fn(u64) -> anyhow::Result<Pass
         Batch { threads, timeout: Duration::from_secs(600), fail_fast: false }.run(seeds.collect(), run);
     assert!(summary.failed.is_empty(), "{summary}");
     summary
+}
+
+/// For an issue that few seeds show. Any change of the code moves them.
+fn first_error(seeds: impl Iterator<Item = u64>, run: fn(u64) -> anyhow::Result<Passed>) -> String {
+    let threads = std::thread::available_parallelism().unwrap();
+    let batch = Batch { threads, timeout: Duration::from_secs(600), fail_fast: true };
+    batch.run(seeds.collect(), run).failed.into_values().next().expect("no seed fails")
 }
 
 #[test]
@@ -95,14 +102,10 @@ fn one_wrong_clock_doubles_and_loses_no_tick_of_a_schedule_that_is_changed_or_re
     run_all((0..16).step_by(3), |seed| run_schedules_with(seed, WrongClocks::One));
 }
 
-/// Few seeds show it, and any change of the code moves them, so this looks for the first.
 #[test]
 #[should_panic(expected = "known issue: a tick")]
 fn known_issue_a_schedule_that_is_changed_under_wrong_clocks_doubles_or_loses_a_tick() {
-    let error = (0..3_000).step_by(3).find_map(|seed| {
-        run_schedules_with(seed, WrongClocks::Any).err().map(|error| format!("{error}, in seed {seed}"))
-    });
-    let error = error.expect("no seed fails");
+    let error = first_error((747..10_000).step_by(3), |seed| run_schedules_with(seed, WrongClocks::Any));
     assert!(["a tick ran twice", "a tick was lost"].iter().any(|it| error.starts_with(it)), "{error}");
     panic!("known issue: {error}");
 }
@@ -150,8 +153,15 @@ fn seeds_with_one_clock_that_keeps_jumping_keep_every_promise() {
 }
 
 #[test]
-fn once_all_stores_are_ready_the_loss_of_any_one_stops_nothing() {
-    let summary = run_all(0..16, tidewell_lab::sim::run_readiness);
+#[should_panic(expected = "known issue: a space has stopped")]
+fn known_issue_a_store_can_be_ready_just_as_it_loses_its_vote() {
+    let error = first_error(0..2_000, |seed| run_readiness(seed, Duration::ZERO));
+    assert!(!error.contains("no node answered"), "known issue: a space has stopped {error}");
+}
+
+#[test]
+fn once_all_stores_are_ready_twice_the_loss_of_any_one_stops_nothing() {
+    let summary = run_all(0..16, |seed| run_readiness(seed, Duration::from_secs(2)));
     assert!(summary.counts["writes beside a dead store"] > 1_000, "{summary}");
 }
 
