@@ -12,6 +12,6 @@
 
 **Rejected.** Refusing all events in such a doubt would stop programs that never read the time.
 
-**Cost.** While the clocks disagree, a program that reads the time or `ctx.event` stands still.
+**Cost.** While the clocks disagree, a program that reads the time stands still. At first any use of `ctx.event` waited too, as a tester of the fix found.
 
 **Tests.** `a_handler_that_reads_a_disputed_time_waits_for_the_right_one`, `a_schedule_that_is_deployed_in_a_doubt_ticks_for_no_earlier_time`.

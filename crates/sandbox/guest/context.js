@@ -43,6 +43,7 @@ function checkBody(body) {
 }
 
 const askEvent = host(Call.Event);
+const askTime = host(Call.Now);
 const askUser = host(Call.User);
 const get = host(Call.Get, "get");
 const getMany = host(Call.GetMany);
@@ -69,7 +70,14 @@ let event;
 // glue.c adds `space`, `program` and `config`.
 const ctx = {
   get event() {
-    return (event ??= askEvent());
+    if (event === undefined) {
+      event = askEvent();
+      // Clocks dispute it, and only a run that reads it has to wait.
+      if (event.acceptedAt === null) {
+        Object.defineProperty(event, "acceptedAt", { get: () => askTime() });
+      }
+    }
+    return event;
   },
   get user() {
     return askUser();

@@ -135,8 +135,8 @@ fn a_handler_that_reads_a_disputed_time_waits_for_the_right_one() {
     let space = eventually("a space that it leads", || {
         spaces.iter().map(|name| Space::on(first.cluster.clone(), name)).find(is_led_by_it)
     });
-    space.deploy("p", "on: { plain: () => 1 }");
-    space.deploy("clock", "on: { tell: () => Date.now() }");
+    space.deploy("p", "on: { plain: (ctx) => [ctx.event.id, ctx.event.source.user] }");
+    space.deploy("clock", "on: { tell: (ctx) => (ctx.event.acceptedAt + Date.now()) / 2 }");
     let (posted_at, event) = (now(), space.send("POST programs/clock/streams/tell", "null").is(202));
     space.run("plain", 0);
     eventually("the wait", || space.get("queue").text.contains("the clocks to agree").then_some(()));

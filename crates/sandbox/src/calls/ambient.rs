@@ -41,7 +41,8 @@ pub fn describe(event: &Event, confined_in: Option<&tidewell_model::Name>) -> Js
         key: Option<&'a str>,
         stream: &'a str,
         seq: u64,
-        accepted_at: u64,
+        /// `None` has the guest ask for it once it is read.
+        accepted_at: Option<u64>,
         attempt: u32,
         source: ShownSource<'a>,
         cause: tidewell_model::ShownCause,
@@ -68,7 +69,7 @@ pub fn describe(event: &Event, confined_in: Option<&tidewell_model::Name>) -> Js
         key: event.key.as_deref(),
         stream: &event.stream,
         seq: event.seq,
-        accepted_at: event.accepted_at,
+        accepted_at: (!event.doubt.is_disputed()).then_some(event.accepted_at),
         attempt: event.attempt,
         cause: event.cause_as_seen(confined_in),
         source: match &event.source {

@@ -169,7 +169,6 @@ impl Run {
             Call::Program => reply.string(&self.job.program),
             Call::Config => put_json(reply, &self.job.config, &mut self.views)?,
             Call::Event => {
-                self.await_time()?;
                 let confined_in = self.job.bounds.can.as_ref().map(|_| &self.job.space);
                 put_json(
                     reply,
