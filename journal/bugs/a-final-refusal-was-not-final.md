@@ -10,6 +10,6 @@
 
 **What failed.** Keeping the full space's 413 was built earlier and undone: a client that waits for room under one key, such as an order's number, was refused for good. A 429 in its place would have the npm package and the command repeat until their time is up, and then report an unknown outcome.
 
-**Cost.** A post that found no space needs a new key once the space is there, as for a missing program.
+**Cost.** Only a post's 404 is kept before `finalize`. A post that found no space needs a new key once the space is there, as for a missing program.
 
 **Tests.** `a_full_space_says_that_its_refusal_leaves_the_key_open`, and those of `store/tests/shard/refusals.rs`.
