@@ -6,4 +6,9 @@
 
 **Fix.** Both count unpacked bytes, so such edits slow down much more during a repair that lags.
 
-**Test.** None in the project yet. `writers_are_slowed_for_a_copy_…` covers only whole rows.
+**It came back** once the log held whole documents, as a twin that whole writes had always had. The brake let go when the snapshot ended, while the copy still lacked three times as much log.
+Now it stays on while that copy takes entries, and writers get a quarter of their bytes. Letting go after a second without progress, as during the snapshot, still cost a second and a third snapshot.
+
+**Cost.** If such a copy dies, writers wait for up to 5 s.
+
+**Test.** `writers_stay_slowed_while_a_new_copy_takes_the_log_behind_its_snapshot`.

@@ -53,19 +53,28 @@ impl Pace {
     }
 }
 
-/// Holds a group's writers to half the speed of a copy that would otherwise need more log than is kept.
+/// Holds a group's writers to half the speed of a copy that would otherwise need more log than is kept, until it has caught up.
 #[derive(Default)]
 pub(crate) struct Brake {
     pub is_on: bool,
     credit_bytes: i64,
-    /// The copy's last request.
-    asked_at: Millis,
+    /// The copy counts as having stopped if it has taken nothing more by then.
+    awaited_until: Millis,
 }
 
 impl Brake {
     pub fn on_request(&mut self, config: &Config, window: Window, now: Millis) {
-        let credit = self.credit_bytes + window.bytes(config) as i64 / 2;
-        (self.credit_bytes, self.asked_at) = (credit.min(config.pending_bytes as i64), now);
+        self.earn(config, window.bytes(config) as u64 / 2, now + config.election_ms);
+    }
+
+    /// The copy has its snapshot, and has taken so much of the log. Writers get less of that, since it is several times as long.
+    pub fn on_entries_taken(&mut self, config: &Config, bytes: u64, now: Millis) {
+        self.earn(config, bytes / 4, now + config.stall_ms());
+    }
+
+    fn earn(&mut self, config: &Config, bytes: u64, until: Millis) {
+        let credit = self.credit_bytes + bytes as i64;
+        (self.credit_bytes, self.awaited_until) = (credit.min(config.pending_bytes as i64), until);
     }
 
     pub fn spend(&mut self, bytes: usize) {
@@ -73,8 +82,8 @@ impl Brake {
     }
 
     /// Writers do not wait for a copy that has stopped asking.
-    pub fn is_copy_asking(&self, config: &Config, now: Millis) -> bool {
-        now < self.asked_at + config.election_ms
+    pub fn is_copy_asking(&self, now: Millis) -> bool {
+        now < self.awaited_until
     }
 
     pub fn holds_back(&self) -> bool {

@@ -38,6 +38,7 @@ pub(super) struct Retention {
     pub applied_bytes: u64,
     /// Another copy is catching up from this one until then.
     needed_until: Millis,
+    pub copy: Option<NodeId>,
     /// The entry after which that copy last asked for more, or 0 while it pulls a snapshot.
     needed_after: u64,
     /// How much it needs, in percent of the log that may be kept for it.
@@ -113,6 +114,20 @@ impl Retention {
         self.held_at_last_flush < held && oldest_for_lag.is_some_and(|it| held < it.applied.index)
     }
 
+    /// A follower that is behind has taken these entries. Gives about their bytes, if the log is being kept for a new copy.
+    pub fn on_entries_taken<T>(&mut self, context: &Context<T>, after: u64, through: u64) -> Option<u64> {
+        let end = self.checkpoints.iter().position(|it| it.applied.index >= through);
+        let end = end.filter(|_| context.now < self.needed_until)?.max(1);
+        let (first, last) = (self.checkpoints[end - 1], *self.checkpoints.get(end)?);
+        self.keep_log(context);
+        self.needed_after = through;
+        let taken = through.saturating_sub(after.max(self.checkpoints[0].applied.index));
+        Some(
+            taken * (last.applied_bytes - first.applied_bytes)
+                / (last.applied.index - first.applied.index).max(1),
+        )
+    }
+
     fn keep_log<T>(&mut self, context: &Context<T>) {
         self.needed_until = context.now + context.config.stall_ms();
     }
@@ -162,7 +177,7 @@ impl<T> Group<T> {
     /// Another copy has asked for a chunk of rows or entries, here or elsewhere.
     pub fn on_copying(&mut self, context: &mut Context<T>, copy: NodeId, needs_after: u64, window: Window) {
         self.retention.keep_log(context);
-        self.retention.needed_after = needs_after;
+        (self.retention.copy, self.retention.needed_after) = (Some(copy), needs_after);
         if self.retention.needed_percent >= HURRY_AT_PERCENT {
             mark!("a copy is told to hurry");
             self.send(context, copy, Message::Hurry);

@@ -58,14 +58,23 @@ impl<T> Group<T> {
             let is_owed = |&&(_, commit, round): &&_| commit > matched || round > follower.round;
             follower.lag = leadership.beats.iter().find(is_owed).map_or(0, |(at, ..)| context.now - at);
             let is_near = leadership.beats.front().is_some_and(|&(_, commit, _)| matched >= commit);
-            let advances = std::mem::replace(&mut follower.matched, matched) < matched;
+            let before = std::mem::replace(&mut follower.matched, matched);
+            let advances = before < matched;
+            if advances
+                && !follower.keeps_up
+                && self.retention.copy == Some(follower.node)
+                && let Some(bytes) = self.retention.on_entries_taken(context, before, matched)
+            {
+                leadership.brake.on_entries_taken(&context.config, bytes, context.now);
+            }
             if follower.keeps_up || answers && is_near && advances {
                 follower.kept_up_at = context.now;
             }
         }
         leadership.beats.push_back((context.now, committed, leadership.round));
-        leadership.brake.is_on = self.retention.needed_percent >= BRAKE_AT_PERCENT
-            && leadership.brake.is_copy_asking(&context.config, context.now)
+        leadership.brake.is_on = (leadership.brake.is_on
+            || self.retention.needed_percent >= BRAKE_AT_PERCENT)
+            && leadership.brake.is_copy_asking(context.now)
             && leadership.followers.iter().any(|follower| !follower.keeps_up);
         self.steer(context);
         self.beat_or_go_quiet(context);
