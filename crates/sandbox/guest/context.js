@@ -74,7 +74,8 @@ const ctx = {
       event = askEvent();
       // Clocks dispute it, and only a run that reads it has to wait.
       if (event.acceptedAt === null) {
-        Object.defineProperty(event, "acceptedAt", { get: () => askTime() });
+        const set = (value) => Object.defineProperty(event, "acceptedAt", { value, writable: true });
+        Object.defineProperty(event, "acceptedAt", { get: () => askTime(), set });
       }
     }
     return event;

@@ -506,6 +506,13 @@ fn days_ahead_under<const N: usize>(errors: [&str; N]) -> [u64; N] {
     space.put("doc", 1);
     let mut cluster = space.into_cluster();
     let times = errors.map(|error| {
+        if error == "-1d" {
+            // The place has had that clock too.
+            let points = fs::read_dir(place.path().join("points")).unwrap().map(|it| it.unwrap().path());
+            let last = points.filter(|it| it.extension().is_some_and(|it| it == "json")).max().unwrap();
+            let written_at = SystemTime::now() - Duration::from_secs(86_400);
+            fs::File::open(last).unwrap().set_modified(written_at).unwrap();
+        }
         cluster.kill_all().unwrap();
         for (node, command) in cluster.nodes.iter_mut().zip(&commands) {
             let faked = wrong_clock(error).map(|(name, value)| format!("{name}={value}"));
@@ -535,6 +542,11 @@ fn a_leap_of_all_clocks_deletes_no_point_and_leaves_no_date_ahead() {
 #[test]
 fn a_backup_that_begins_while_all_clocks_are_ahead_does_not_keep_their_date() {
     assert_eq!(days_ahead_under(["+30d", "+0"]), [30, 0]);
+}
+
+#[test]
+fn a_clock_that_falls_behind_in_the_cluster_and_the_place_changes_no_date() {
+    assert_eq!(days_ahead_under(["+0", "-1d"]), [0, 0]);
 }
 
 #[test]

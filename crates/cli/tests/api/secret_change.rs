@@ -195,3 +195,18 @@ fn a_retry_draws_the_same_numbers_after_the_secret_has_changed() {
     let drawn = space.get(&format!("events/{id}?wait=90")).is(200)["result"].take();
     assert_contains(&failed["error"]["message"], drawn.as_str().unwrap());
 }
+
+#[test]
+fn a_retry_draws_the_same_numbers_after_its_triggers_were_too_large() {
+    let space = space_with_a_secret(LocalCluster::start(Options { stores: 1, ..options("") }).unwrap());
+    let draw = "const id = crypto.randomUUID(); if (ctx.event.attempt > 1) return id;
+        console.log(id); for (let n = 0; n < 7; n++) ctx.set('large/' + n, 'x'.repeat(1e6));";
+    let triggers = "l() {}, la() {}, lar() {}, larg() {}, large() {}, 'large/'() {}";
+    space.deploy("p", &format!("on: {{ draw(ctx) {{ {draw} }} }}, onChange: {{ {triggers} }}"));
+    let failed = space.post("draw", "").is(422);
+    assert_contains(&failed["error"]["message"], "onChange");
+    let id = failed["id"].as_str().unwrap();
+    space.send(&format!("POST failures/{id}/retry"), "").is(202);
+    let drawn = space.get(&format!("events/{id}?wait=90")).is(200)["result"].take();
+    assert_contains(space.get("logs").is(200), drawn.as_str().unwrap());
+}

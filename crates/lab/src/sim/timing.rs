@@ -185,7 +185,10 @@ pub fn run_two_wrong_clocks(seed: u64, apart: i64) -> Result<Passed> {
             // To the machine that was set right, a suspend would have looked the same, and made the cancel late.
             sleep(Duration::from_secs(5)).await;
             for failure in client.failures(SPACE).await? {
-                ensure!(failure["payload"] == "cancelled", "another has failed: {failure}");
+                ensure!(
+                    failure["payload"] == "cancelled" && failure["error"]["code"] == "undeliverable",
+                    "another has failed: {failure}"
+                );
                 let path = format!("failures/{}", failure["id"].as_str().unwrap_or_default());
                 client.call::<Value>(&Request::in_space(Method::DELETE, SPACE, path)).await?;
             }

@@ -246,3 +246,15 @@ fn a_schedule_that_is_resumed_after_the_clocks_went_back_repeats_no_tick() {
         assert_eq!(ticks_by(world, 2), [2]);
     });
 }
+
+#[test]
+fn a_schedule_that_is_deployed_after_the_clocks_went_back_can_be_changed_at_once() {
+    each_minute(|world| {
+        assert_eq!(ticks_by(world, 90), [1]);
+        world.now.wall = START + MINUTE + 1;
+        world.install("a");
+        world.ok("a", deploy("p", ticking("30 * * * *")));
+        world.ok("a", deploy("p", ticking("* * * * *")));
+        assert_eq!(ticks_by(world, 2), [2]);
+    });
+}

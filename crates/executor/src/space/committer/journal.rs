@@ -36,6 +36,7 @@ pub struct Run {
     pub hops: Hops,
     pub losses: Losses,
     pub cpu: std::time::Duration,
+    has_new_seed: bool,
     size: usize,
 }
 
@@ -146,8 +147,11 @@ impl Space {
         let has_run_long = self.scheduler.runs_long(id);
         let cpu = self.scheduler[id].cpu();
         let mut job = self.remove_job(id);
-        output.effects.extend(output.outcome.is_err().then(|| job.seed_to_keep(cx)).flatten());
+        let has_new_seed = job.has_new_seed();
         let Task::Handle(event) = job.task else { unreachable!("the job is a handler's") };
+        output
+            .effects
+            .extend((has_new_seed && output.outcome.is_err()).then(|| Self::seed_to_keep(cx, &event)));
         let footprint = Footprint::of(&mut job.attempt, &mut self.view.cache);
         let has_output =
             output.outcome.is_ok() && !(job.attempt.writes.is_empty() && output.effects.is_empty());
@@ -202,6 +206,7 @@ impl Space {
             self.follow_up(cx, &event.program);
         }
         self.committer.journal.open.push(Run {
+            has_new_seed,
             event,
             footprint,
             writes,
@@ -260,7 +265,7 @@ impl Space {
     }
 
     /// Takes back its writes and effects. What it read still counts, so a conflict runs it again.
-    pub(super) fn fail_only_run(&mut self, seq: Seq, error: Box<EventError>) {
+    pub(super) fn fail_only_run(&mut self, cx: &Context, seq: Seq, error: Box<EventError>) {
         let mut run =
             self.committer.journal.open.pop().expect("a wave that has lost a run is refused for a conflict");
         assert!(
@@ -269,7 +274,9 @@ impl Space {
         );
         let footprint = std::mem::take(&mut run.footprint);
         self.undo_writes(std::slice::from_ref(&run), Cause::Run { hops: run.hops });
-        let handled = Handled { outcome: Err(error), effects: Vec::new(), ..run.handled };
+        let effects = Vec::from_iter(run.has_new_seed.then(|| Self::seed_to_keep(cx, &run.event)));
+        self.committer.journal.effects += effects.len() as u64;
+        let handled = Handled { outcome: Err(error), effects, ..run.handled };
         let size = handled.size() + footprint.size() + run.event.size();
         self.committer.journal.open_bytes += size;
         self.committer.journal.open.push(Run { footprint, writes: Vec::new(), handled, size, ..run });

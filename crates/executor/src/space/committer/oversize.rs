@@ -63,7 +63,7 @@ impl Space {
                 self.keep_first_runs(cx, (wave.handled.len() / 2).max(1));
                 if let [only] = &wave.handled[..] {
                     mark!("a run fires too many triggers");
-                    self.fail_only_run(only.seq, too_many_triggers("run"));
+                    self.fail_only_run(cx, only.seq, too_many_triggers("run"));
                 }
             }
             Verdict::TooManyValues { fitting } => {

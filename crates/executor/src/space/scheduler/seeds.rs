@@ -22,13 +22,16 @@ impl Job {
         None
     }
 
-    pub fn seed_to_keep(&self, cx: &Context) -> Option<Effect> {
-        let (Task::Handle(event), Some(Seeding::New)) = (&self.task, self.seeding) else { return None };
-        Some(Effect::KeepSeed(Seeding::New.seed(cx.seed_of_cluster, &event.id)))
+    pub fn has_new_seed(&self) -> bool {
+        matches!(self.seeding, Some(Seeding::New))
     }
 }
 
 impl Space {
+    pub(in crate::space) fn seed_to_keep(cx: &Context, event: &tidewell_model::event::Event) -> Effect {
+        Effect::KeepSeed(Seeding::New.seed(cx.seed_of_cluster, &event.id))
+    }
+
     pub(in crate::space) fn on_seed(&mut self, cx: &Context, want: &Want, seed: Option<Seed>) {
         for waiter in self.view.end_load(want) {
             let seeding = Some(seed.map_or(Seeding::Cluster, Seeding::Kept));

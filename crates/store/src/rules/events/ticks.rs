@@ -55,7 +55,12 @@ impl Edit<'_> {
 
     /// If the clocks have gone back behind this, whatever replaces the schedule waits as that would have.
     fn ticked_until(&self, next: &Tick) -> UnixMs {
-        self.header.cold.schedule.ticked_at.min(next.due.saturating_sub(1))
+        let ticked_at = self.header.cold.schedule.ticked_at;
+        // That tick was another schedule's, from before the clocks went back.
+        if next.last_event.is_none() && next.due <= ticked_at {
+            return 0;
+        }
+        ticked_at.min(next.due.saturating_sub(1))
     }
 
     fn before_pause(&mut self, name: &(Name, Name)) -> Result<Option<(UnixMs, Seq)>> {

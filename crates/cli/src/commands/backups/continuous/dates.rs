@@ -56,7 +56,7 @@ impl Ages {
 /// Gives the points that were dated by a clock that was ahead the moments up to `now`. Says whether it has.
 ///
 /// If they cannot all have been taken since the point before them, it is `now` that is behind, and they stay.
-/// If there is no such point, the place's clock must agree that the last was written by `now`.
+/// If there is no such point, the place's clock must agree that the first and the last were written by `now`.
 pub fn take_back_leap(archive: &Archive, last: u64, now: Timestamp, every: Duration) -> Result<bool> {
     let mut numbers = points::numbers(archive)?;
     numbers.retain(|&number| number <= last);
@@ -68,8 +68,11 @@ pub fn take_back_leap(archive: &Archive, last: u64, now: Timestamp, every: Durat
             let (step, steps) = ((every / 2).max(Duration::from_millis(1)), u32::try_from(last + 2 - first)?);
             now.duration_since(before.taken_at).unsigned_abs() < step.saturating_mul(steps)
         }
-        None => match numbers.last() {
-            Some(&number) => archive.written_at(&points::name_of(number))? > now,
+        None => match numbers.first().zip(numbers.last()) {
+            Some((&oldest, &newest)) => {
+                let written_at = |number| archive.written_at(&points::name_of(number));
+                written_at(oldest)?.max(written_at(newest)?) > now
+            }
             None => true,
         },
     };
