@@ -6,7 +6,7 @@
 
 **Fix.** An only copy of format 4 or later refuses to start without a sound note, unless the operator accepts the loss. Raising an earlier format first writes a note that claims nothing, so a crash or a refusal in between does no harm.
 
-The first start after 0.3.0 still [cannot tell](../torn-or-damaged.md#not-covered) that the log's end was deleted, and no later release can.
+The first start after 0.3.0 still [cannot tell](../torn-or-damaged.md#not-covered) that the log's end was deleted. After a loss of power no later release can. After an ordinary stop, a reviewer notes, the marker of 0.3.0 could tell, which is untried.
 
 **Proof.** Take a lone store of 0.3.0 whose newest file of the log has just become full.
 
