@@ -11,4 +11,6 @@ Now it stays on while that copy takes entries, and writers get a quarter of thei
 
 **Cost.** If such a copy dies, writers wait for up to 5 s.
 
+**Still slow.** Under small edits the repair ended after 102 s and one snapshot, and under whole writes after 154 s and two. The tester's script allows 80 s. The copy stalls for seconds at a time while it takes entries, for no known reason.
+
 **Test.** `writers_stay_slowed_while_a_new_copy_takes_the_log_behind_its_snapshot`.
