@@ -13,4 +13,4 @@ Now it stays on while that copy takes entries, and writers get a quarter of thei
 
 **Still slow.** Under small edits the repair ended after 102 s and one snapshot, and under whole writes after 154 s and two. The tester's script allows 80 s. The copy stalls for seconds at a time while it takes entries, for no known reason.
 
-**Test.** `writers_stay_slowed_while_a_new_copy_takes_the_log_behind_its_snapshot`.
+**Test.** `writers_stay_slowed_while_a_new_copy_takes_the_log_behind_its_snapshot` also passes without the second fix, so only the script on real processes shows that one.
