@@ -8,6 +8,7 @@
 
 **Cost.** A handler that leaves a harmless interval runs it a hundred times. A chain of timers that only waits for the clock now ends and fails nothing, so the test's case of that writes at its end, and an endless chain was added.
 
-**Still open.** An interval that counts more turns before it writes is dropped. No number of turns can decide that. Failing every run that leaves an interval would, but it breaks the caches of common packages.
+**Intervals that count.** No number of turns shows that an interval never writes, and failing every run that leaves one breaks caches that sweep themselves. But a program can only write through its argument. So if an interval outlasts its trial, the engine counts the references to `ctx` and its six lasting methods, after a collection. The run fails if there are more than at its start.
+A harmless interval now fails its run too if the program keeps `ctx` in a variable of its module. One without `ctx` that would first log or throw after a hundred turns is still dropped.
 
-**Tests.** `a_timer_with_a_delay_fails_its_run_…`, `known_issue_an_interval_that_counts_over_a_hundred_turns_…`.
+**Tests.** `a_timer_with_a_delay_fails_its_run_…`, `an_interval_that_never_ends_fails_its_run_…`.

@@ -58,8 +58,10 @@ size_t host_call(int call, const void *arguments, size_t length, void *reply, si
 __attribute__((import_module("tidewell"), import_name("wait"))) void host_wait(void);
 
 // What run.js returns, in its order.
-enum { HookAdopt, HookDescribe, HookFollow, HookFinish, HookFail, HookRaise, HookTrack, HookContext, HookCount };
+enum { HookAdopt, HookDescribe, HookFollow, HookFinish, HookFail, HookRaise, HookTrack, HookEndless, HookContext, HookCount };
 static JSValue hooks[HookCount];
+static const char *const LASTING_NAMES[] = {"set", "delete", "send", "cancel", "request", "reject"};
+static JSValue lasting_methods[countof(LASTING_NAMES)];
 
 enum { SectionOn, SectionDerive, SectionOnChange, SectionIndexes, SectionQuery, SectionCount };
 // What `adopt` gave for each.
@@ -228,6 +230,8 @@ EXPORT(initialize) {
                          JS_NewCFunction(ctx, read_library, "readLibrary", 1), JS_NewCFunction(ctx, when_idle, "whenIdle", 1)};
     JSValue list = checked(JS_CallFree(ctx, evaluate(PRELUDE, "prelude", 0), JS_UNDEFINED, countof(natives), vc(natives)));
     for (int i = 0; i < HookCount; i++) hooks[i] = JS_GetPropertyUint32(ctx, list, i);
+    for (size_t i = 0; i < countof(lasting_methods); i++)
+        lasting_methods[i] = JS_GetPropertyStr(ctx, hooks[HookContext], LASTING_NAMES[i]);
     define_on_context("space", CallSpace);
     define_on_context("program", CallProgram);
     define_on_context("config", CallConfig);
@@ -287,9 +291,26 @@ static JSValue call_entry(JSValue named) {
     return checked(JS_Call(ctx, function, section[0], 2, (JSValueConst[]){hooks[HookContext], entry[2]}));
 }
 
+// How many references `ctx` and its methods have. A program can only get at them through its argument.
+static int holders_of_context(void) {
+    JSObject *context = JS_VALUE_GET_OBJ(hooks[HookContext]);
+    int count = JS_REF_COUNT(context);
+    for (size_t i = 0; i < countof(lasting_methods); i++) count += JS_REF_COUNT(JS_VALUE_GET_OBJ(lasting_methods[i]));
+    return count;
+}
+
+// No number of turns shows that an interval never writes. That it has nothing to write with does.
+static void refuse_intervals_that_can_write(int first_holders) {
+    JSValue error = call_hook(HookEndless, 0, NULL);
+    if (JS_IsUndefined(error) || holders_of_context() == first_holders) return;
+    JS_RunGC(rt);
+    if (holders_of_context() != first_holders) checked(JS_Throw(ctx, error));
+}
+
 // Runs one handler or derived value of the loaded module.
 EXPORT(run) {
     JSValue entry = checked(call_host(ctx, JS_UNDEFINED, 0, NULL, CallBegin));
+    int first_holders = holders_of_context();
     JSValue result = JS_IsUndefined(entry) ? call_hook(HookDescribe, countof(sections), sections) : call_entry(entry);
     if (JS_IsObject(result) && JS_IsFunction(ctx, checked(JS_GetProperty(ctx, result, JS_ATOM_then)))) {
         has_promises = true;
@@ -303,4 +324,5 @@ EXPORT(run) {
     if (!(has_returned = section == SectionOn || section == SectionOnChange)) return;
     run_jobs();
     call_hook(HookFinish, 1, &result);
+    refuse_intervals_that_can_write(first_holders);
 }

@@ -13,6 +13,7 @@ const unhandled = new Map();
 let isPending, fulfilment;
 
 const waitingTimers = () => loadedLibraries[Library.Timers]?.waiting;
+const firstTimersError = () => waitingTimers()?.values().next().value?.error;
 
 /** Gives the object that a section's functions are called on, and then an object of only those. */
 function adopt({ default: definition }, index) {
@@ -79,11 +80,7 @@ async function follow(promise) {
 function finish(returned) {
   // Work that was started and not awaited must not fail in silence while the rest commits.
   if (unhandled.size > 0) fail(unhandled.values().next().value);
-  if (isPending) {
-    throw (
-      waitingTimers()?.values().next().value?.error ?? new TypeError("the returned promise never settles")
-    );
-  }
+  if (isPending) throw firstTimersError() ?? new TypeError("the returned promise never settles");
   return isPending === undefined ? returned : fulfilment;
 }
 
@@ -110,4 +107,4 @@ function track(promise, reason, isHandled) {
   else unhandled.set(promise, reason);
 }
 
-const hooks = [adopt, describe, follow, finish, fail, raise, track, ctx];
+const hooks = [adopt, describe, follow, finish, fail, raise, track, firstTimersError, ctx];

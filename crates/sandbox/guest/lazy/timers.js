@@ -1,7 +1,7 @@
 // Timers and `performance`. Time stands still in a run, so a timer with no delay runs once the microtasks are done,
 // and any other is dropped. That must lose nothing, so it is first tried out, after the handler has given its result,
 // under a clock that moves.
-// glue.c fails the run if it then does anything that would outlast the run's memory.
+// glue.c fails the run if it then does anything that would outlast the run's memory, or if an interval is left that could.
 
 /** Node.js makes any shorter delay this one, so packages give it to mean none. */
 const NO_DELAY_MS = 1;

@@ -69,11 +69,27 @@ fn timers_that_only_tend_memory_fail_nothing_and_change_no_result() {
 }
 
 #[test]
-fn known_issue_an_interval_that_counts_over_a_hundred_turns_before_it_writes_is_dropped() {
-    assert_eq!(
-        Space::new().result("let turns = 0; setInterval(() => ++turns > 100 && ctx.set('a', 1), 50)"),
-        "null"
-    );
+fn an_interval_that_never_ends_fails_its_run_unless_it_has_nothing_to_write_with() {
+    let mut space = Space::new();
+    for body in [
+        "setInterval(() => ++turns > 1e6 && ctx.set('a', 1), 50)",
+        "const { send } = ctx; setInterval(() => ++turns > 100 && send('p/a', 1), 50)",
+        "self.held = new Map([[1, ctx]]); setInterval(() => ++turns > 100 && self.held.get(1).delete('a'), 50)",
+        "(async (it) => { await new Promise((go) => setInterval(() => ++turns > 100 && go(), 50)); it.set('a', 1) })(ctx)",
+    ] {
+        let error = space.error(&format!("let turns = 0; {body}"));
+        assert!(error.message.contains("clear it before the run ends"), "{error:?}");
+        assert!(error.stack.is_some_and(|stack| stack.contains("program.ts:1")), "{body}");
+    }
+    for body in [
+        "ctx.set('a', 1)",
+        "[1].forEach((it) => ctx.set('a', it)); ctx.send('p/a', ctx.event.id + ctx.space)",
+        "const ring = { ctx }; ring.self = ring",
+        "return (async () => { await ctx.get('a'); await new Promise(setImmediate); ctx.set('a', 1) })()",
+        "let left = 5; const own = setInterval(() => --left || clearInterval(own) || ctx.user, 50)",
+    ] {
+        assert_eq!(space.result(&format!("let turns = 0; setInterval(() => turns++, 50); {body}")), "null");
+    }
 }
 
 #[test]
