@@ -184,6 +184,22 @@ fn a_restore_of_one_space_forgets_the_keys_of_all_but_pending_webhooks() {
 }
 
 #[test]
+fn a_late_copy_of_a_restores_step_forgets_no_key_that_was_put_back() {
+    in_every_mode(|world| {
+        install(world, "a");
+        let first = deliver(world, "a", "id");
+        world.handle_next("a", Ok(json("1")), vec![]);
+        let saved = Contents::of(rows_of(world)).unwrap().hook_keys;
+        let keys = PutBack::Rows(saved.into_iter().map(|(_, row)| row).collect());
+        let removal = PutBack::KeepOnly { programs: [name("p")].into(), secrets: [name("key")].into() };
+        for step in [PutBack::Close, removal.clone(), keys, removal, PutBack::Open] {
+            world.ok("a", Request::Restore(7, RestoreStep::PutBack(step)));
+        }
+        assert_eq!(deliver(world, "a", "id"), first);
+    });
+}
+
+#[test]
 fn a_repeat_whose_key_is_malformed_does_not_run() {
     let world = &mut World::new(Mode::Warm);
     install(world, "a");

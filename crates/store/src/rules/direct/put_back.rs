@@ -44,6 +44,10 @@ fn document_id(key: &[u8]) -> Result<DocId> {
     str::from_utf8(key).ok().and_then(|id| DocId::new(id).ok()).ok_or(DOCS.malformed())
 }
 
+fn claim_of(run: u64, step: &str) -> Claim {
+    Claim::bare(&format!("restore {run} {step}").into())
+}
+
 impl Edit<'_> {
     /// Returns the last document or name that it has dealt with, if the step has more, or what [`PutBack`] says.
     pub(in crate::rules) fn put_back(&mut self, run: u64, step: PutBack) -> Result<Option<Text>> {
@@ -74,6 +78,11 @@ impl Edit<'_> {
             })?,
             _ if !is_ours => return Err(taken_over(self.space())),
             PutBack::KeepOnly { programs, secrets } => {
+                // A late copy must not forget the keys that have been put back since.
+                let claim = claim_of(run, "keep only");
+                if self.earlier_answer(Some(&claim))?.is_some() {
+                    return Ok(None);
+                }
                 let mut stopped_at = self.remove_all_but(&PROGRAMS, &programs, Self::remove_program)?;
                 if stopped_at.is_none() {
                     stopped_at =
@@ -81,6 +90,9 @@ impl Edit<'_> {
                 }
                 if stopped_at.is_none() && !self.forget_handled_webhooks(ROWS_PER_STEP)? {
                     stopped_at = Some(Text::default());
+                }
+                if stopped_at.is_none() {
+                    self.remember_answer(Some(claim), Ok(self.header.seq));
                 }
                 return Ok(stopped_at);
             }
@@ -132,7 +144,7 @@ impl Edit<'_> {
 
     /// A late copy must not close a space that has been opened since.
     fn once(&mut self, run: u64, what: &str, step: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        let claim = Claim::bare(&format!("restore {run} {what}").into());
+        let claim = claim_of(run, what);
         if self.earlier_answer(Some(&claim))?.is_none() {
             step(self)?;
             self.remember_answer(Some(claim), Ok(self.header.seq));
