@@ -176,7 +176,11 @@ pub struct ValueChange {
 impl ValueChange {
     /// Installing a program must not fire that program.
     pub fn spares(&self, program: &Name) -> bool {
-        self.is_initial && self.id.derived_parts().is_some_and(|(own, _)| own == program.as_str())
+        self.spared() == Some(program.as_str())
+    }
+
+    pub fn spared(&self) -> Option<&str> {
+        self.is_initial.then(|| Some(self.id.derived_parts()?.0)).flatten()
     }
 }
 

@@ -138,6 +138,20 @@ fn deferred_rows(world: &World) -> usize {
 }
 
 #[test]
+fn a_commit_that_owes_millions_of_events_takes_no_memory_for_each() {
+    let world = &mut World::new(Mode::Warm);
+    world.trigger_bytes = 1 << 20;
+    world.reopen();
+    let prefixes = Vec::from_iter((1..=LONG_ID.len()).map(|end| &LONG_ID[..end]));
+    (0..200).for_each(|number| confine(world, "a", &format!("p{number}"), &[], &prefixes));
+    let ids = Vec::from_iter((0..2_000).map(|number| format!("{LONG_ID}{number}")));
+    let writes = commit(&Vec::from_iter(ids.iter().map(|id| (id.as_str(), Some("1")))));
+    let taken = allocation_counter::measure(|| _ = world.ok("a", Request::Commit(writes)));
+    assert!(taken.bytes_max < 64 << 20, "{taken:?}");
+    assert_eq!(world.status("a").pending_events, 40 * 200 * 2_000);
+}
+
+#[test]
 fn events_that_do_not_fit_anothers_commit_come_later_once_and_in_order_through_changes_of_leader() {
     in_every_mode(|world| {
         defer_a_change(world, "a");

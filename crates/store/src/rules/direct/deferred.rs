@@ -24,9 +24,9 @@ pub(super) struct Debt {
 }
 
 impl Debt {
-    pub fn add(&mut self, prefix: &Text) {
-        self.events += 1;
-        if !self.prefixes.contains(prefix) {
+    pub fn add(&mut self, prefix: &Text, events: u64) {
+        self.events += events;
+        if events > 0 && !self.prefixes.contains(prefix) {
             self.prefixes.insert(prefix.clone());
         }
     }

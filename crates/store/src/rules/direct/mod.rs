@@ -11,6 +11,7 @@ mod deferred;
 pub mod deploy;
 mod faults;
 mod fingerprints;
+mod followers;
 mod gaps;
 mod guarded;
 mod notes;

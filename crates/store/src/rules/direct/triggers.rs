@@ -15,6 +15,7 @@ use tidewell_model::{Cause, DocId, ErrorCode, EventError, EventErrorCode, Json, 
 
 use super::barrier::Telling;
 use super::deferred::Debt;
+use super::followers::Followers;
 use crate::format::Span;
 use crate::format::rows::{PROGRAMS, Stamp, ValueChange, values_of};
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -94,8 +95,9 @@ impl Firing {
     fn leave_out(&mut self, debts: &mut BTreeMap<Name, Debt>) {
         let all = self.triggers.len();
         self.triggers
-            .retain(|(prefix, program)| debts.get_mut(program).map(|debt| debt.add(prefix)).is_none());
+            .retain(|(prefix, program)| debts.get_mut(program).map(|debt| debt.add(prefix, 1)).is_none());
         self.is_deferred |= self.triggers.len() < all;
+        self.triggers.shrink_to(2 * self.triggers.len() + 2);
     }
 }
 
@@ -108,6 +110,8 @@ pub(in crate::rules) struct Firings {
     pub(super) changed_bytes: usize,
     /// The programs whose events are deferred.
     pub(super) left_out: BTreeMap<Name, Debt>,
+    /// What is not yet in their debts.
+    followers: Followers,
 }
 
 impl Firings {
@@ -133,6 +137,7 @@ impl Firings {
     }
 
     pub(super) fn drop_left_out(&mut self) {
+        self.followers.settle(&mut self.left_out);
         self.fired.iter_mut().for_each(|firing| firing.leave_out(&mut self.left_out));
     }
 }
@@ -151,7 +156,7 @@ impl Edit<'_> {
     pub(super) fn firings_of_commit(&mut self, writes: &[(DocId, Option<Json>)]) -> Result<Firings> {
         let mut firings = Firings::default();
         for (id, value) in writes {
-            let firing = self.firing(id, value.as_ref(), Hops::NONE, false)?;
+            let firing = self.firing(id, value.as_ref(), Hops::NONE, false, &mut firings)?;
             let firing = firing.map(|firing| Firing { writer: Some(0), ..firing });
             let fits = self.fits(firing, &mut firings) || self.shed(&mut firings, None)?;
             if !fits || firings.are_too_large_to_defer() {
@@ -169,7 +174,13 @@ impl Edit<'_> {
     ) -> Result<std::result::Result<Firings, Verdict>> {
         let mut firings = Firings::default();
         for write in &wave.writes {
-            let firing = self.firing(&write.id, write.value.as_ref(), write.hops.through_change(), false)?;
+            let firing = self.firing(
+                &write.id,
+                write.value.as_ref(),
+                write.hops.through_change(),
+                false,
+                &mut firings,
+            )?;
             let firing = firing.map(|firing| Firing { writer: Some(write.run), ..firing });
             let fits = self.fits(firing, &mut firings) || self.shed_for_run(wave, &mut firings)?;
             if !fits || firings.are_too_large_to_defer() {
@@ -195,7 +206,8 @@ impl Edit<'_> {
             }
             let is_initial =
                 matches!(update, DerivedUpdate::Set { is_initial: true, .. }) && !changed.contains(id);
-            let Some(mut firing) = self.firing(id, after, hops.through_change(), is_initial)? else {
+            let Some(mut firing) = self.firing(id, after, hops.through_change(), is_initial, &mut firings)?
+            else {
                 continue;
             };
             if telling == Telling::Gap {
@@ -248,9 +260,8 @@ impl Edit<'_> {
 
     /// Adds a firing, and says whether all are still within the limit.
     fn fits(&self, firing: Option<Firing>, firings: &mut Firings) -> bool {
-        if let Some(mut firing) = firing {
+        if let Some(firing) = firing {
             firings.changed_bytes += firing.changed_bytes;
-            firing.leave_out(&mut firings.left_out);
             firings.weight += firing.weight(self.space(), audience(firing.triggers.iter()));
             firings.fired.push(firing);
         }
@@ -264,12 +275,13 @@ impl Edit<'_> {
         after: Option<&Json>,
         hops: Hops,
         is_initial: bool,
+        firings: &mut Firings,
     ) -> Result<Option<Firing>> {
         if self.header.cold.setup.triggering_programs == 0 {
             return Ok(None);
         }
         let stored = self.stored;
-        let mut matching = self.triggers()?.matching(id).peekable();
+        let mut matching = self.triggers()?.programs.selecting(id).peekable();
         if matching.peek().is_none() {
             return Ok(None);
         }
@@ -287,13 +299,16 @@ impl Edit<'_> {
             is_gap: false,
             is_initial: is_initial && old.is_none(),
         };
-        let triggers: Vec<_> = matching.filter(|(_, program)| !change.spares(program)).cloned().collect();
+        let (mut triggers, mut is_deferred) = (Vec::new(), false);
+        for of_prefix in matching {
+            is_deferred |= firings.followers.count(&change, of_prefix, &firings.left_out, &mut triggers);
+        }
         let changed_bytes = before.into_iter().chain(after).map(Json::byte_len).sum();
-        Ok((!triggers.is_empty()).then_some(Firing {
+        Ok((is_deferred || !triggers.is_empty()).then_some(Firing {
             change,
             changed_bytes,
             triggers,
-            is_deferred: false,
+            is_deferred,
             writer: None,
         }))
     }
