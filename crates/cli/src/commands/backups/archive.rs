@@ -1,6 +1,6 @@
 //! A backup's place, in a folder or a bucket: files of rows, and sealed ones that are written last and hold their hashes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::Path as Folder;
@@ -245,20 +245,33 @@ impl Archive {
         }
     }
 
+    pub fn folders(&self, parent: &str) -> Result<BTreeSet<String>> {
+        let files = self.list(parent)?;
+        let listed = files.keys().filter_map(|file| Some(file.split('/').nth(1)?.to_owned()));
+        Ok(listed.chain(self.folders_on_disk(parent)?).collect())
+    }
+
+    /// No listing shows the half-written files that a crash has left on a disk.
+    fn folders_on_disk(&self, parent: &str) -> Result<Vec<String>> {
+        let parent = Folder::new(&self.place).join(parent);
+        if !is_folder(&self.place) || !parent.exists() {
+            return Ok(Vec::new());
+        }
+        fs::read_dir(parent)?.map(|folder| Ok(folder?.file_name().to_string_lossy().into())).collect()
+    }
+
+    /// An empty file, which fits in a full place.
+    pub fn touch(&self, name: &str) -> Result<()> {
+        self.put(name, Vec::new(), PutMode::Overwrite)
+    }
+
     /// Deletes the folders in `parent` whose names are chosen, with all that they hold.
     pub fn delete_folders(&self, parent: &str, is_chosen: impl Fn(&str) -> bool) -> Result<()> {
         for file in self.list(parent)?.keys().filter(|file| file.split('/').nth(1).is_some_and(&is_chosen)) {
             self.delete(file)?;
         }
-        // No listing shows the half-written files that a crash has left on a disk.
-        let parent = Folder::new(&self.place).join(parent);
-        if is_folder(&self.place) && parent.exists() {
-            for folder in fs::read_dir(parent)? {
-                let folder = folder?;
-                if folder.file_name().to_str().is_some_and(&is_chosen) {
-                    fs::remove_dir_all(folder.path())?;
-                }
-            }
+        for folder in self.folders_on_disk(parent)?.iter().filter(|it| is_chosen(it)) {
+            fs::remove_dir_all(Folder::new(&self.place).join(parent).join(folder))?;
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ use ureq::http::Method;
 use super::capture::capture;
 use super::dates::{Ages, Clock, take_back_leap};
 use super::layers::{self, Layer};
+use super::leftovers::Notes;
 use super::points::{self, Point, Shard};
 use super::upkeep;
 use crate::client::cluster::Cluster;
@@ -63,6 +64,7 @@ struct Follower<'a> {
     owner: Option<Continuous>,
     clock: Clock,
     ages: Option<Ages>,
+    notes: Notes,
     /// The number and time of the place's last point.
     last: (u64, Timestamp),
     /// That time is after the cluster's, and was not found to be wrong.
@@ -137,6 +139,7 @@ impl<'a> Follower<'a> {
             owner: None,
             clock: Clock::default(),
             ages: settings.keep.map(|keep| Ages::new(keep, settings.every)),
+            notes: Notes::read(&archive)?,
             stays_ahead: false,
             base: None,
             has_failed: false,
@@ -175,6 +178,11 @@ impl<'a> Follower<'a> {
         // Before anything is written, since the place may be full.
         let passed = timestamp(cut.doubt.floor(cut.ended_at))?;
         self.begin_upkeep(passed);
+        if self.has_failed
+            && let Err(error) = self.clear_leftovers(&client)
+        {
+            eprintln!("Unfinished files could not be deleted: {error:#}");
+        }
         self.has_failed = true;
         let (point, bytes, whole) =
             self.make_point(&client, &cut, cut_at).inspect_err(|_| self.sweep_without_base(passed))?;
@@ -303,7 +311,10 @@ impl<'a> Follower<'a> {
         let attempt = |follower: &Self| {
             let is_written = point.write(&follower.archive)?;
             let follows_on = follower.archive.has(&points::name_of(point.number - 1))?;
-            anyhow::Ok((is_written, follows_on, is_written && !follows_on && follower.has_rival(point)?))
+            let is_stale = is_written
+                && (follower.notes.show_a_rival(&follower.archive)?
+                    || !follows_on && follower.has_rival(point)?);
+            anyhow::Ok((is_written, follows_on, is_stale))
         };
         // A write that failed may have arrived, so no other point can be tried in its place.
         let (is_written, follows_on, is_stale) = loop {
@@ -375,6 +386,15 @@ impl<'a> Follower<'a> {
             work.map(|(first, name)| upkeep::merge(&archive, &latest.layers, first, name)).transpose()
         });
         self.upkeep = Some(Upkeep { point, merge, verifies, thread });
+    }
+
+    fn clear_leftovers(&mut self, client: &Client) -> Result<()> {
+        // Another cluster's command is left alone.
+        if self.last.0 > 0 || self.archive.has(MANIFEST)? {
+            self.claim_place(client, false)?;
+        }
+        let own = self.upkeep.as_ref().and_then(|it| Some(&*it.merge.as_ref()?.1));
+        self.notes.clear(&self.archive, self.last.0, self.base.as_ref(), own)
     }
 
     /// After damage, the whole cluster may not fit until old points go.

@@ -12,6 +12,7 @@ mod changes;
 mod dates;
 mod follow;
 mod layers;
+mod leftovers;
 mod points;
 #[cfg(test)]
 mod tests;

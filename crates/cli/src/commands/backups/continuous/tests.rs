@@ -12,6 +12,7 @@ use tidewell_model::{Name, delta};
 
 use super::changes::{Change, folded, surviving};
 use super::layers::{self, Index, Layer, RunWriter, merged};
+use super::leftovers::Notes;
 use super::points::{Point, numbers};
 use super::upkeep::{merge, sweep_beside_damage, verify};
 use crate::commands::backups::archive::{Archive, Damaged};
@@ -148,4 +149,32 @@ fn beside_damage_old_points_go_but_for_the_last_that_can_be_restored() {
         verify(archive, &Point::read(archive, 3).unwrap()).unwrap();
         assert_eq!(sweep_without(&layers[0]), [5]);
     });
+}
+
+#[test]
+fn an_interrupted_commands_layer_goes_unless_its_point_came_first_and_that_command_can_tell() {
+    for is_finished in [false, true] {
+        with_archive(|archive| {
+            let (paused, mut next) = (Notes::read(archive).unwrap(), Notes::read(archive).unwrap());
+            let new =
+                || layer(archive, Vec::new(), vec![vec![change("a", Table::Data, b"d", RowWrite::Delete)]]);
+            let (left, own, time) = (new(), new(), Timestamp::UNIX_EPOCH);
+            let (layers, shards, given_up) = (vec![left.clone()], Vec::new(), Vec::new());
+            let point = Point {
+                number: 1,
+                id: 1,
+                taken_at: time,
+                layers,
+                based_at: time,
+                merging: None,
+                shards,
+                given_up,
+            };
+            assert!(!is_finished || point.write(archive).unwrap());
+            next.clear(archive, 0, None, Some(&own.name)).unwrap();
+            let kept = archive.folders(layers::FOLDER).unwrap();
+            assert_eq!([&own, &left].map(|it| kept.contains(&it.name)), [true, is_finished]);
+            assert_eq!([paused, next].map(|it| it.show_a_rival(archive).unwrap()), [true, false]);
+        });
+    }
 }
