@@ -133,6 +133,15 @@ fn a_bundled_constant_that_is_read_too_early_throws() {
 }
 
 #[test]
+fn known_issue_a_constant_of_a_lazily_loaded_module_is_undefined_when_read_too_early() {
+    let shell = shell_with_esbuild();
+    shell.write("lazy.ts", "const read = () => typeof a; export const early = read(); const a = [];");
+    shell.write("p.ts", source("on: { go: async () => (await import('./lazy')).early }"));
+    shell.prints("deploy p.ts");
+    assert_eq!(shell.json("post p/go")["result"], "undefined");
+}
+
+#[test]
 fn a_built_file_keeps_its_var_whatever_its_source_had() {
     let shell = shell_with_esbuild();
     shell.write("source.ts", "const a = [];");

@@ -202,6 +202,16 @@ fn an_import_is_not_resumed_past_records_that_it_has_not_written() {
 }
 
 #[test]
+fn known_issue_a_resumed_import_that_may_not_read_counts_documents_that_are_gone() {
+    let shell = Shell::new();
+    let resume = stopped_import(&shell);
+    shell.prints("delete u/5");
+    let token = shell.space.token(&["--space", &shell.space.name, "--user", "ann", "--can", "write:u/"]);
+    assert_contains(shell.prints(&format!("{resume} --triggers run --token {token}")), "Imported 4001");
+    assert_eq!(shell.prints("export").lines().count(), 4_000);
+}
+
+#[test]
 fn a_resumed_import_does_not_count_documents_that_are_gone() {
     let shell = Shell::new();
     let resume = stopped_import(&shell);
