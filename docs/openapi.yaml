@@ -1081,7 +1081,7 @@ components:
 
   responses:
     Error:
-      description: An error. 429, 503 and a full space's 413 are retryable, and leave open whether the request took effect
+      description: An error. 429, 503, a full space's 413 and a keyed write's 500 are retryable, and leave open whether the request took effect
       content: { application/json: { schema: { type: object, required: [error], properties: { error: *cause } } } }
     Committed:
       description: The seq of the commit

@@ -17,7 +17,9 @@ const TOO_LARGE = [413, 414, 431];
 /** `open` if the request may have taken effect or not. A node's answer, but for a refusal, has the field that it `gives`. */
 export function verdictOf({ status, body }: Answer, gives = "seq"): "answered" | "refused" | "open" {
   if (body?.[gives] !== undefined && (status < 300 || body.status === "failed")) return "answered";
-  const isNodesRefusal = status >= 400 && body?.error?.retryable === false;
+  // Repeats mend no disk, and the transport knows whether an earlier attempt is open.
+  const isNodesRefusal =
+    status >= 400 && (body?.error?.retryable === false || body?.error?.code === "load_failed");
   return isNodesRefusal || TOO_LARGE.includes(status) ? "refused" : "open";
 }
 

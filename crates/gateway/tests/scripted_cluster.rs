@@ -197,6 +197,24 @@ async fn a_post_of_unknown_fate_is_sent_again_only_with_a_key() {
 }
 
 #[tokio::test]
+async fn a_keyed_write_that_meets_a_bad_disk_is_left_open() {
+    let unreadable = || Err(ApiError::new(ErrorCode::LoadFailed, "a bad block").into());
+    let rig = Rig::new(false, [unreadable(), unreadable(), unreadable()]).await;
+    let (key, open, settled) = ("Idempotency-Key: k\r\n", r#""retryable":true"#, r#""retryable":false"#);
+    assert_has(&rig.exchange(POST, key).await, &["500", "retry-after: 1", open]);
+    assert_has(&rig.exchange(POST, "").await, &["500", settled]);
+    assert_has(&rig.exchange("GET /v1/spaces/s/docs/a", key).await, &["500", settled]);
+}
+
+#[tokio::test]
+async fn known_issue_a_refused_token_is_not_retryable_although_an_earlier_attempt_took_effect() {
+    let mut rig = Rig::new(false, [event(None)]).await;
+    assert_has(&rig.exchange(POST, "Idempotency-Key: k\r\n").await, &["202 Accepted"]);
+    rig.token = TokenKey::from_cluster_secret(b"a former secret").sign(&Claims::admin(1));
+    assert_has(&rig.exchange(POST, "Idempotency-Key: k\r\n").await, &["401", r#""retryable":false"#]);
+}
+
+#[tokio::test]
 async fn a_silent_cluster_gives_503() {
     let rig = Rig::new(false, []).await;
     assert_has(&rig.exchange("GET /v1/spaces/s/docs/a", "").await, &["503", r#""code":"unavailable""#]);

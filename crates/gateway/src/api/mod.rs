@@ -46,7 +46,7 @@ use crate::Gateway;
 use crate::auth::Claims;
 use crate::http::{
     Credentials, Head, JSON, LEADER, Reply, Source, Upload, bad_request, decode, error_reply, is_preflight,
-    json_reply, query_params, reply_of,
+    json_reply, open_error_reply, query_params, reply_of,
 };
 use route::{Route, SpaceRoute};
 use scope::Scope;
@@ -140,12 +140,16 @@ async fn respond(
     let space = route.and_then(Route::space).and_then(|space| decode(space).ok());
     // Backups must not share an account with sockets that have shown no token.
     let account = gateway.memory.account(space.as_deref().unwrap_or("/"));
-    let mut body = Upload::new(account, body);
+    let tenant = match head.credentials {
+        Credentials::Checked(claims) => claims.tenant(),
+        Credentials::Header(_) => None,
+    };
+    let mut body = Upload::new(account.of(tenant), body);
     let mut reply = match route {
         Some(route) => follow(gateway, route, head, &mut body).await.unwrap_or_else(|e| error_reply(&e)),
         None => refuse_path(head.path),
     };
-    let left_unread = body.finish();
+    let (account, left_unread) = (body.account(), body.finish());
     enclose(&mut reply);
     let (reply_head, content) = reply.into_parts();
     let mut reply = match account.hold(content) {
@@ -204,7 +208,7 @@ async fn watch(
         return watches::serve(gateway, claims, issued, space, head.query).await;
     }
     claims.require_space(&space)?;
-    let mut upload = Upload::new(gateway.memory.account(&space), Source::Arriving(body));
+    let mut upload = Upload::new(gateway.memory.account(&space).of(claims.tenant()), Source::Arriving(body));
     let form = upload.read("the form", watches::FORM_BYTES).await?;
     let form = str::from_utf8(&form).ok().filter(|_| head.query.is_empty());
     let form = form.ok_or_else(|| bad_request("a POST has all ids and prefixes in its body, as a form"))?;
@@ -275,6 +279,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
             let claims = admit()?;
             let space = name(space)?;
             claims.require_space(&space)?;
+            body.charge_to(claims.tenant());
             let only_reads = head.method.is_safe()
                 || matches!(route, SpaceRoute::Read | SpaceRoute::Query { .. } | SpaceRoute::Triggers);
             let issued = issued(&claims, head.headers.tenant()?, !only_reads)?;
@@ -284,8 +289,12 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
                 // Boxed, so that a post does not pay for the size of the others' futures.
                 route => Box::pin(follow_in_space(&scope, route, body)).await,
             }
-            // A client that is only ever refused must learn the leader too, or each refusal costs two nodes.
-            .or_else(|e| if e.code.http_status() == 429 { Ok(error_reply(&e)) } else { Err(e) })?;
+            .or_else(|error| match error.code.http_status() {
+                // A client that is only ever refused must learn the leader too, or each refusal costs two nodes.
+                429 => Ok(error_reply(&error)),
+                500 if !only_reads && scope.idempotency_key()?.is_some() => Ok(open_error_reply(&error)),
+                _ => Err(error),
+            })?;
             let leader = gateway.calls.leader_elsewhere(&scope.space);
             if let Some(url) = leader.and_then(|url| HeaderValue::from_str(&url).ok()) {
                 reply.headers_mut().insert(LEADER, url);

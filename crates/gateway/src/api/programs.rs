@@ -241,6 +241,7 @@ async fn compile(scope: &Scope<'_>, source: String) -> Result<Result<Arc<Code>, 
     if let Some(code) = gateway.compiler.remembered.get(&key) {
         return Ok(Ok(code));
     }
+    gateway.calls.check_issued(&scope.space, scope.claims.issued()).await?;
     let turn = gateway.compiler.turn(&scope.space).await?;
     let backend = gateway.backend.clone();
     let compiled = off_thread(gateway, move || {

@@ -121,7 +121,12 @@ pub async fn read(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
 
 fn check_room(scope: &Scope<'_>, docs: &Docs) -> Result<(), ApiError> {
     let values = docs.docs.iter().filter_map(|(_, doc)| doc.as_ref()?.value.as_ref().ok());
-    scope.gateway.memory.account(&scope.space).check_room(values.map(Json::byte_len).sum())
+    scope
+        .gateway
+        .memory
+        .account(&scope.space)
+        .of(scope.claims.tenant())
+        .check_room(values.map(Json::byte_len).sum())
 }
 
 /// The body `{ ids }`, if the token has this right to each.

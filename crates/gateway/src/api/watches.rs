@@ -69,7 +69,7 @@ pub async fn serve_many(
     let [once] = query_params(head.query, ["once"])?;
     let once = parse_param("once", once, "true or false")?.unwrap_or(false);
     let mut upload = Upload::new(
-        gateway.memory.account(claims.space().map_or("/", |space| space)),
+        gateway.memory.account(claims.space().map_or("/", |space| space)).of(claims.tenant()),
         Source::Arriving(body),
     );
     let watches = upload.read("the watches", MESSAGE_BYTES).await?;

@@ -157,6 +157,11 @@ impl Claims {
         (!self.admin).then(|| Issued::Token(self.tenant.unwrap_or(0), at()))
     }
 
+    /// `None` for the admin.
+    pub(crate) fn tenant(&self) -> Option<Tenant> {
+        self.issued().map(Issued::tenant)
+    }
+
     fn check_form(&self) -> Result<(), String> {
         if self.sub.is_empty() || self.sub.len() > limits::KEY_BYTES {
             return Err(format!("the user (`sub`) must be 1 to {} bytes long", limits::KEY_BYTES));

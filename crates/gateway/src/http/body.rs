@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
-use tidewell_model::{ApiError, ErrorCode};
+use tidewell_model::{ApiError, ErrorCode, Tenant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::bad_request;
@@ -64,7 +64,7 @@ impl Default for BodyMemory {
 
 impl BodyMemory {
     pub fn account<'a>(&'a self, space: &'a str) -> Account<'a> {
-        Account { memory: self, space }
+        Account { memory: self, space, tenant: None }
     }
 }
 
@@ -73,6 +73,7 @@ impl BodyMemory {
 pub struct Account<'a> {
     memory: &'a BodyMemory,
     space: &'a str,
+    tenant: Option<Tenant>,
 }
 
 pub type Charge = [OwnedSemaphorePermit; 2];
@@ -98,8 +99,13 @@ pub fn with_charge(body: impl AsRef<[u8]> + Send + 'static, charge: impl Send + 
 }
 
 impl Account<'_> {
+    /// A body arrives before the store has seen its token, which may be a former tenant's. `None` is the admin.
+    pub fn of(self, tenant: Option<Tenant>) -> Self {
+        Self { tenant, ..self }
+    }
+
     fn share(self) -> usize {
-        self.memory.hasher.hash_one(self.space) as usize % SHARES
+        self.memory.hasher.hash_one((self.space, self.tenant)) as usize % SHARES
     }
 
     /// Leave to take in one WebSocket's message for which there is no room, since only a whole one can be refused.
@@ -210,6 +216,15 @@ impl<'a> Upload<'a> {
     pub fn without_token(memory: &'a BodyMemory, body: Incoming) -> Self {
         let among_strangers = Some(memory.strangers.place());
         Self { among_strangers, ..Self::new(memory.account("/strangers"), Source::Arriving(body)) }
+    }
+
+    /// Once the token is known, and before the body is read.
+    pub fn charge_to(&mut self, tenant: Option<Tenant>) {
+        self.account = self.account.of(tenant);
+    }
+
+    pub fn account(&self) -> Account<'a> {
+        self.account
     }
 
     /// Charges for the ids that have been parsed from it. A short one takes many times its length.

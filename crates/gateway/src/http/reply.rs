@@ -28,6 +28,15 @@ pub fn error_reply(error: &ApiError) -> Reply {
 
 /// An error that has the fields of `details` beside the usual ones.
 pub fn error_reply_with(error: &ApiError, details: impl Serialize) -> Reply {
+    shown(error, error.leaves_key_open(), details)
+}
+
+/// An error that the request's key does not keep, so that an earlier attempt may still take effect.
+pub fn open_error_reply(error: &ApiError) -> Reply {
+    shown(error, true, ())
+}
+
+fn shown(error: &ApiError, retryable: bool, details: impl Serialize) -> Reply {
     #[derive(Serialize)]
     struct Body<T> {
         error: T,
@@ -41,7 +50,6 @@ pub fn error_reply_with(error: &ApiError, details: impl Serialize) -> Reply {
         details: T,
     }
     let ApiError { code, ref message } = *error;
-    let retryable = error.leaves_key_open();
     let status = StatusCode::from_u16(code.http_status()).expect("each code has a real status");
     let mut reply = json_reply(status, &Body { error: Shown { code, message, retryable, details } });
     if retryable {

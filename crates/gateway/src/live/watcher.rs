@@ -101,7 +101,11 @@ pub(super) fn hold_rendered(
     framing: Framing,
 ) -> Result<Bytes, ApiError> {
     let bytes = FRAMING_BYTES + update.docs.iter().map(|text| text.len() + 1).sum::<usize>();
-    let text = gateway.memory.account(space).hold_made(bytes, || render(tenant, update, framing, bytes))?;
+    let text = gateway
+        .memory
+        .account(space)
+        .of(Some(tenant))
+        .hold_made(bytes, || render(tenant, update, framing, bytes))?;
     gateway.metrics.count_update(update.reset);
     Ok(text)
 }

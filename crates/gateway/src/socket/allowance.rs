@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewell_model::ApiError;
+use tidewell_model::{ApiError, Tenant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::http::{BodyMemory, Charge, FREE_BYTES, with_charge};
@@ -21,6 +21,8 @@ pub const ANSWER_BYTES: usize = 192;
 pub struct Allowance<'a> {
     memory: &'a BodyMemory,
     free: Arc<Semaphore>,
+    /// That of the connection's token.
+    pub tenant: Option<Tenant>,
 }
 
 pub enum Paid {
@@ -30,13 +32,13 @@ pub enum Paid {
 
 impl<'a> Allowance<'a> {
     pub fn new(memory: &'a BodyMemory) -> Self {
-        Self { memory, free: Arc::new(Semaphore::new(ALLOWANCE_BYTES)) }
+        Self { memory, free: Arc::new(Semaphore::new(ALLOWANCE_BYTES)), tenant: None }
     }
 
     pub fn pay(&self, space: &str, bytes: usize) -> Result<Paid, ApiError> {
         Ok(match self.free.clone().try_acquire_many_owned(bytes as u32) {
             Ok(permit) => Paid::Free(permit),
-            Err(_) => Paid::BySpace(self.memory.account(space).charge_small(bytes)?),
+            Err(_) => Paid::BySpace(self.memory.account(space).of(self.tenant).charge_small(bytes)?),
         })
     }
 

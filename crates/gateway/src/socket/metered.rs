@@ -8,7 +8,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use tidewell_model::Name;
+use tidewell_model::{Name, Tenant};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -21,6 +21,7 @@ pub struct Metered<'a, S> {
     stream: S,
     memory: &'a BodyMemory,
     space: Option<Name>,
+    tenant: Option<Tenant>,
     tab: Tab,
     /// Bytes that have been read, and that the tab had no room for.
     unpaid: usize,
@@ -36,6 +37,7 @@ impl<'a, S> Metered<'a, S> {
             stream,
             memory,
             space: None,
+            tenant: None,
             tab: Tab::default(),
             unpaid: 0,
             overdraft: None,
@@ -44,8 +46,8 @@ impl<'a, S> Metered<'a, S> {
         }
     }
 
-    pub fn charge_to(&mut self, space: Option<&Name>) {
-        self.space = space.cloned();
+    pub fn charge_to(&mut self, space: Option<&Name>, tenant: Option<Tenant>) {
+        (self.space, self.tenant) = (space.cloned(), tenant);
     }
 
     pub fn end_message(&mut self) {
@@ -65,7 +67,7 @@ impl<'a, S> Metered<'a, S> {
     fn pay(&mut self) -> bool {
         if self.unpaid > 0 && self.overdraft.is_none() {
             let was_charged = self.is_charged();
-            let account = self.memory.account(self.space.as_deref().unwrap_or_default());
+            let account = self.memory.account(self.space.as_deref().unwrap_or_default()).of(self.tenant);
             if self.tab.add(account, self.unpaid).is_err() {
                 let Some(overdraft) = account.overdraw() else { return false };
                 (self.tab, self.overdraft) = (Tab::default(), Some(overdraft));

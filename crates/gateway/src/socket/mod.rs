@@ -195,7 +195,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             self.socket.get_mut().end_message();
             let text = self.last_read.insert(message.into_payload().into());
             if let Some(claims) = self.session.on_text(text)? {
-                self.socket.get_mut().charge_to(claims.space());
+                self.socket.get_mut().charge_to(claims.space(), claims.tenant());
                 self.socket.limits_mut().set_max_payload_len(Some(MESSAGE_BYTES));
                 has_new_token = true;
             }

@@ -30,6 +30,8 @@ const REQUEST_BYTES: usize = 2_048;
 pub const MAX_WATCHES: usize = 10_000;
 /// Larger answers go alone, so that they are not copied and stay charged until the client takes them.
 const ARRAY_BYTES: usize = 32 * 1024;
+/// About so many ids and prefixes are checked against a new token before other connections get their turn.
+const TARGETS_IN_A_TURN: usize = 2_000;
 
 /// Futures that each have an id, by which they can be stopped.
 struct Running<'a, T, Note> {
@@ -123,6 +125,8 @@ pub struct Session<'a> {
     requests: Running<'a, Bytes, Paid>,
     allowance: Allowance<'a>,
     watches: Running<'a, (Source, Result<Bytes, ApiError>), (Watched, Reach)>,
+    /// The first watch that the token has yet to admit. No update goes out while there is one.
+    unadmitted: Option<u64>,
     answers: VecDeque<Bytes>,
     /// Answers and updates take turns.
     last_was_answer: bool,
@@ -143,6 +147,7 @@ impl<'a> Session<'a> {
             requests,
             allowance: Allowance::new(&gateway.memory),
             watches,
+            unadmitted: None,
             answers,
             last_was_answer: false,
             takes_arrays: false,
@@ -236,16 +241,27 @@ impl<'a> Session<'a> {
 
     pub fn admit(&mut self, id: u64, claims: Arc<Claims>) {
         self.answers.push_back(wire::message(id, json_reply(StatusCode::OK, &serde_json::json!({}))));
-        let uncovered = self
-            .watches
-            .by_id
-            .iter_mut()
-            .filter_map(|(&id, (_, (watched, _)))| watched.admit(&claims).err().map(|error| (id, error)));
-        for (id, error) in uncovered.collect::<Vec<_>>() {
+        self.unadmitted = self.watches.by_id.keys().next().copied();
+        self.allowance.tenant = claims.tenant();
+        self.token = Some(claims);
+    }
+
+    fn admit_watches(&mut self, context: &mut Context<'_>) {
+        let (Some(first), Some(claims)) = (self.unadmitted.take(), &self.token) else { return };
+        let (mut checked, mut uncovered) = (0, Vec::new());
+        for (&id, (_, (watched, _))) in self.watches.by_id.range_mut(first..) {
+            if checked >= TARGETS_IN_A_TURN {
+                self.unadmitted = Some(id);
+                context.waker().wake_by_ref();
+                break;
+            }
+            checked += if let Subject::Targets(targets) = &watched.subject { targets.len() } else { 1 };
+            uncovered.extend(watched.admit(claims).err().map(|error| (id, error)));
+        }
+        for (id, error) in uncovered {
             self.watches.stop(id);
             self.answers.push_back(wire::refusal(id, &error));
         }
-        self.token = Some(claims);
     }
 
     fn start_request(
@@ -321,13 +337,14 @@ impl<'a> Session<'a> {
 
     /// Requests go on while the client is slow, so that their answers count against the memory for bodies.
     pub fn run_requests(&mut self, context: &mut Context<'_>) {
+        self.admit_watches(context);
         while let Some((_, paid, answer)) = self.requests.next_finished(context) {
             self.answers.push_back(Allowance::pass_on(paid, answer));
         }
     }
 
     pub fn next_message(&mut self, context: &mut Context<'_>) -> Option<Bytes> {
-        let is_updates_turn = self.answers.is_empty() || self.last_was_answer;
+        let is_updates_turn = self.unadmitted.is_none() && (self.answers.is_empty() || self.last_was_answer);
         let update = is_updates_turn.then(|| self.next_update(context)).flatten();
         self.last_was_answer = update.is_none() && !self.answers.is_empty();
         update.or_else(|| self.next_answers())

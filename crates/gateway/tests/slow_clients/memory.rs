@@ -180,3 +180,22 @@ async fn a_leader_that_keeps_no_waiter_is_asked_again_only_after_a_pause() {
     sleep(SECOND + SECOND / 4).await;
     assert_eq!(rig.node.calls.lock().len(), 4);
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_former_tenants_bodies_take_no_room_from_the_next_tenant_or_the_admin() {
+    let admin = Rig::new();
+    let [former, next] = [0, 1].map(|tenant| {
+        let claims = Claims::user("s".parse().unwrap(), "ada", "post".parse().unwrap(), 1).unwrap();
+        let token = token_key().sign(&claims.for_tenant(tenant));
+        Rig { node: admin.node.clone(), gateway: admin.gateway.clone(), token }
+    });
+    let (line, body) = (format!("POST {POST}"), " ".repeat(60_000));
+    let post = json!({ "method": "POST", "path": POST, "body": "x".repeat(60_000) });
+    let mut held = vec![former.repeating(post.clone(), 300).await];
+    for _ in 0..259 {
+        held.push(former.request(&line, body.len() + 1, &body).await);
+    }
+    for (rig, refusal) in [(former, Some(429)), (next, None), (admin, None)] {
+        assert_eq!(first_status(&mut rig.repeating(post.clone(), 400).await).await, refusal);
+    }
+}

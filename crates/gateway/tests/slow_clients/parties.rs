@@ -224,3 +224,24 @@ async fn the_empty_prefix_gets_no_derived_value_that_was_read_for_another() {
         assert_eq!(values(message), json!(["0", format!("@p/{n}"), "a", "a/1", "a/2", "b"]));
     }
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn watches_are_checked_in_turns_and_only_against_the_latest_token() {
+    let (rig, _) = rig_with_store();
+    let ids = |watch| Vec::from_iter((0..300).map(|n| format!("{}/{watch}/{n}", watch % 2)));
+    let mut client = rig.watching((1..=60).map(|watch| json!({ "space": "s", "ids": ids(watch) }))).await;
+    first_messages(&mut client, 60).await;
+    let tokens = ["read:1/", "read:0/"].map(|can| {
+        let claims = Claims::user("s".parse().unwrap(), "ada", can.parse().unwrap(), 1).unwrap();
+        json!({ "id": 0, "token": token_key().sign(&claims) })
+    });
+    send_frame(&mut client, LAST | TEXT, json!(tokens).to_string().as_bytes()).await;
+    let (mut ended, mut turns) = (Vec::new(), 0);
+    while let Ok(answers) = timeout(BRIEFLY, next_message(&mut client)).await {
+        let refusals = answers.as_array().unwrap().iter().filter(|it| it["status"] == 403);
+        ended.extend(refusals.map(|it| it["id"].as_u64().unwrap()));
+        turns += 1;
+    }
+    assert_eq!(ended, Vec::from_iter((1..=60).step_by(2)));
+    assert!(turns > 1);
+}

@@ -228,11 +228,18 @@ async fn a_flood_that_its_leader_refuses_is_refused_alike_without_asking_and_bar
     }
 }
 
+async fn a_users_untaken_answer(rig: &Rig) -> DuplexStream {
+    let user = Claims::user("s".parse().unwrap(), "bo", "read".parse().unwrap(), 1).unwrap();
+    let rig = Rig { node: rig.node.clone(), gateway: rig.gateway.clone(), token: token_key().sign(&user) };
+    let mut untaken = rig.request("GET /v1/spaces/s/docs/a", 0, "").await;
+    assert_eq!(status(&mut untaken).await, 200);
+    untaken
+}
+
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_large_message_for_which_there_is_no_room_gets_429_and_its_socket_goes_on() {
     let rig = Rig::reading(|_| (BRIEFLY, Ok(json!("x".repeat(32 << 20)))));
-    let mut untaken = rig.request("GET /v1/spaces/s/docs/a", 0, "").await;
-    assert_eq!(status(&mut untaken).await, 200);
+    let _untaken = a_users_untaken_answer(&rig).await;
 
     let mut client = rig.socket().await;
     let user = Claims::user("s".parse().unwrap(), "ada", "write".parse().unwrap(), 1).unwrap();
@@ -251,8 +258,7 @@ async fn a_watch_for_whose_update_there_is_no_room_ends_and_does_not_fall_silent
         Selection::Targets(_) | Selection::Query(_) => (BRIEFLY, Ok(json!("x".repeat(20_000)))),
         _ => (BRIEFLY, Ok(json!("x".repeat(32 << 20)))),
     });
-    let mut untaken = rig.request("GET /v1/spaces/s/docs/a", 0, "").await;
-    assert_eq!(status(&mut untaken).await, 200);
+    let _untaken = a_users_untaken_answer(&rig).await;
     let mut client = rig.watching([of_id("a".into()), of_query()]).await;
     for _ in 0..2 {
         assert_eq!(next_message(&mut client).await["status"], 429);
