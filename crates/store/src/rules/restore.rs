@@ -7,6 +7,7 @@ use tidewell_model::backup::{RestoreStep, Restoring, StoredRow, found};
 use tidewell_model::storage::Table;
 use tidewell_model::{ErrorCode, Millis, Name, Seq, Text};
 
+use super::events::idempotency::Claim;
 use super::{Cache, Edit};
 use crate::format::contents::secrets_in;
 use crate::format::rows::{
@@ -19,12 +20,20 @@ pub(super) fn refusal(space: &Name, reason: &str) -> Problem {
     Problem::refused(ErrorCode::BadRequest, format!("the space {space:?} {reason}"))
 }
 
+/// The key under which a step is remembered, so that a late copy of it does nothing.
+pub(super) fn claim_of(run: u64, step: &str) -> Claim {
+    Claim::bare(&format!("restore {run} {step}").into())
+}
+
 impl Edit<'_> {
     /// See [`Self::put_back`] for the answer.
     pub fn restore(&mut self, backup: u64, step: RestoreStep) -> Result<Option<Text>> {
         let is_sealed = self.header.cold.life.restoring == Some(Restoring::Sealed(backup));
         let is_begun = is_sealed || self.header.cold.life.restoring == Some(Restoring::Begun(backup));
-        let is_vacant = is_begun || self.header.is_blank();
+        // A name that has only keys looks blank even once it is open.
+        let opening = claim_of(backup, "whole");
+        let was_opened = self.header.has_only_keys() && self.earlier_answer(Some(&opening))?.is_some();
+        let is_vacant = is_begun || self.header.is_blank() && !was_opened;
         let is_open = !is_vacant && !self.header.is_stand_in();
         let not_empty = |space| refusal(space, "is not empty, and a backup goes only into an empty cluster");
         if let RestoreStep::Check(rows) | RestoreStep::Write(rows) = &step {
@@ -56,9 +65,14 @@ impl Edit<'_> {
             RestoreStep::Seal if is_begun => {
                 self.header.cold.life.restoring = Some(Restoring::Sealed(backup))
             }
-            RestoreStep::Open(header) if is_sealed => self.open(self.saved_header(&header)?)?,
+            RestoreStep::Open(header) if is_sealed => {
+                self.open(self.saved_header(&header)?)?;
+                if self.header.has_only_keys() {
+                    self.remember_answer(Some(opening), Ok(0));
+                }
+            }
             // A repeat.
-            RestoreStep::Seal | RestoreStep::Open(_) if is_open || self.header.has_only_keys() => {}
+            RestoreStep::Seal | RestoreStep::Open(_) if is_open => {}
             RestoreStep::Write(_) | RestoreStep::Seal | RestoreStep::Open(_) => {
                 return Err(refusal(self.space(), "is not being restored from this backup"));
             }

@@ -149,6 +149,21 @@ fn a_space_is_closed_until_its_restore_ends_whoever_leads_and_late_steps_change_
 }
 
 #[test]
+fn a_late_step_does_not_close_a_restored_name_that_has_only_keys() {
+    let [old, new] = &mut [Mode::Uncached, Mode::Warm].map(|mode| {
+        let mut world = World::new(mode);
+        world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
+        world
+    });
+    assert_eq!(code_of(old.call("a", post("1", Some("k"), 0))), ErrorCode::NotFound);
+    let steps = steps_for(rows_of(old)).map(|step| Request::Restore(7, step));
+    steps.iter().flat_map(|step| [step, step]).for_each(|step| _ = new.ok("a", step.clone()));
+    drop(new.call("a", steps[0].clone()));
+    new.install("a");
+    assert_eq!(code_of(new.call("a", post("1", Some("k"), 0))), ErrorCode::NotFound);
+}
+
+#[test]
 fn a_space_that_a_whole_restore_has_closed_cannot_be_deleted() {
     let old = &mut World::new(Mode::Uncached);
     old.put("a", "doc", "1");

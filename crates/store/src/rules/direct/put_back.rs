@@ -19,8 +19,7 @@ use crate::format::rows::{
 };
 use crate::format::{Deletion, Family, Header, Span, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
-use crate::rules::events::idempotency::Claim;
-use crate::rules::restore::refusal;
+use crate::rules::restore::{claim_of, refusal};
 use crate::rules::{Cache, Edit, being_deleted};
 
 const ROWS_PER_STEP: usize = 2_000;
@@ -42,10 +41,6 @@ impl Effort {
 
 fn document_id(key: &[u8]) -> Result<DocId> {
     str::from_utf8(key).ok().and_then(|id| DocId::new(id).ok()).ok_or(DOCS.malformed())
-}
-
-fn claim_of(run: u64, step: &str) -> Claim {
-    Claim::bare(&format!("restore {run} {step}").into())
 }
 
 impl Edit<'_> {
