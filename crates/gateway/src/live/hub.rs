@@ -67,6 +67,39 @@ struct Space {
     bytes: usize,
 }
 
+/// The documents of a push that one target selects.
+#[derive(Default)]
+struct Part<'a> {
+    docs: Vec<&'a (DocId, Entry)>,
+    bytes: usize,
+}
+
+impl Space {
+    /// Also gives each topic's places among the parts. Nothing is done for each pair of a topic and a document.
+    fn sort_out<'a>(&self, docs: &'a [(DocId, Entry)]) -> (Vec<Part<'a>>, BTreeMap<TopicId, Vec<usize>>) {
+        let (mut parts, mut places) = (Vec::<Part<'_>>::new(), HashMap::default());
+        let mut touched = BTreeMap::<_, Vec<_>>::new();
+        for doc @ (id, entry) in docs {
+            for topics in self.by_target.selecting(id) {
+                let at = *places.entry(std::ptr::from_ref(topics)).or_insert_with(|| {
+                    topics.iter().for_each(|&topic| touched.entry(topic).or_default().push(parts.len()));
+                    parts.push(Part::default());
+                    parts.len() - 1
+                });
+                parts[at].docs.push(doc);
+                parts[at].bytes += entry.memory();
+            }
+        }
+        (parts, touched)
+    }
+}
+
+/// New watchers are refused from the bounds on, so that those who are there can still grow by this much.
+fn room(of_space: usize, of_all: usize) -> usize {
+    let left = |used: usize, bound: usize| (bound + bound / 4).saturating_sub(used);
+    left(of_space, SPACE_BYTES).min(left(of_all, MAX_BYTES))
+}
+
 #[derive(Default)]
 struct Channel {
     /// Every push after the first that this node knew of has arrived, up to this one.
@@ -197,10 +230,7 @@ impl Hub {
         let space = self.spaces.get_mut(&slot.errand.space).expect("a topic has its space");
         let topic = &mut slot.topic;
         let memory = |topic: &Topic| TOPIC_BYTES + topic.reader_count() * READER_BYTES + topic.memory();
-        // New watchers are refused from the bound on, so that those who are there can still grow.
-        let growth = memory(topic).saturating_sub(slot.bytes);
-        let is_over = |used: usize, bound: usize| growth > 0 && used + growth > bound + bound / 4;
-        if is_over(space.bytes, SPACE_BYTES) || is_over(self.counts.bytes, MAX_BYTES) {
+        if memory(topic).saturating_sub(slot.bytes) > room(space.bytes, self.counts.bytes) {
             topic.end(overloaded());
         }
         let before = std::mem::replace(&mut slot.bytes, memory(topic));
@@ -254,24 +284,25 @@ impl Hub {
             return self.break_channel(push.channel);
         }
         let Some(space) = self.spaces.get(&push.space) else { return };
-        let mut touched: Vec<_> = space.holding.iter().filter(|_| push.settled).copied().collect();
-        for (id, entry) in &docs {
-            for topic in space.by_target.selecting(id).flatten() {
-                let slot = self.slots.get_mut(topic).expect("only topics are indexed");
-                if slot.channel == Some(push.channel) && !slot.topic.has_ended() {
-                    slot.topic.hold(id, entry, push.seq);
-                    touched.push(*topic);
-                }
+        let (parts, mut touched) = space.sort_out(&docs);
+        space.holding.iter().filter(|_| push.settled).for_each(|&id| _ = touched.entry(id).or_default());
+        // What ends meanwhile gives none back, so this also bounds the time for which the lock is held.
+        let mut room = room(space.bytes, self.counts.bytes);
+        for (id, own_parts) in touched {
+            let Slot { topic, channel, .. } = self.slot(id);
+            if *channel != Some(push.channel) || topic.has_ended() {
+                continue;
             }
-        }
-        touched.sort_unstable();
-        touched.dedup();
-        for id in touched {
-            let slot = self.slot(id);
-            if slot.channel == Some(push.channel) {
-                slot.topic.on_pushed(push.seq, push.settled);
-                if slot.topic.holds_too_much() { self.detach(id) } else { self.account(id) }
+            let own_parts = own_parts.iter().map(|&at| &parts[at]);
+            let growth = own_parts.clone().map(|it| it.bytes).sum::<usize>().saturating_sub(topic.memory());
+            if growth > room {
+                topic.end(overloaded());
+            } else {
+                room -= growth;
+                own_parts.flat_map(|it| &it.docs).for_each(|(id, entry)| topic.hold(id, entry, push.seq));
+                topic.on_pushed(push.seq, push.settled);
             }
+            if topic.holds_too_much() { self.detach(id) } else { self.account(id) }
         }
     }
 
@@ -316,5 +347,34 @@ impl Hub {
                 slot.errand.nudge.notify_one();
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::Json;
+    use tidewell_model::load::Versioned;
+
+    use super::*;
+
+    #[test]
+    fn a_commit_is_not_copied_to_watches_that_have_no_room_for_it() {
+        let (mut hub, space) = (Hub::default(), Name::new("s").unwrap());
+        let topics = Vec::from_iter((0..900).map(|own| {
+            let targets = [Target::Prefix("d/".into()), Target::Prefix(format!("u/{own}").into())];
+            let (id, reader) = hub.join(&space, (None, targets.into())).unwrap();
+            hub.attach(id, &Position { channel: 0, pushed: 0, stale: Vec::new() });
+            hub.slot(id).topic.on_read(1, BTreeMap::new(), reader);
+            id
+        }));
+        let doc = Versioned { version: 2, value: Ok(Json::of(&1)) };
+        let ids = (0..9_000).map(|number| DocId::new(&format!("d/{number}")).unwrap());
+        let docs = ids.map(|id| (id.clone(), Entry::new(&id, Some(&doc)))).collect();
+        let push = Push { channel: 0, number: 1, space, seq: 2, docs: Vec::new(), settled: true };
+        let taken = allocation_counter::measure(|| hub.on_push(NodeId(1), &push, docs));
+        assert!(taken.bytes_total < 1 << 30, "{taken:?}");
+        let fates = topics.iter().map(|id| &hub.slots[id].topic).map(|it| (it.seq(), it.has_ended()));
+        let fates = BTreeSet::from_iter(fates);
+        assert!(fates.contains(&(2, false)) && !fates.contains(&(1, false)));
     }
 }

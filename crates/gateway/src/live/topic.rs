@@ -32,6 +32,10 @@ impl Entry {
         let text = serde_json::to_vec(&ShownDoc::new(id, doc)).expect("a document is plain JSON");
         Self { version: doc.map_or(0, |doc| doc.version), text: text.into_boxed_slice().into() }
     }
+
+    pub fn memory(&self) -> usize {
+        ENTRY_BYTES + self.text.len()
+    }
 }
 
 #[derive(Clone)]
