@@ -65,7 +65,7 @@ fn assert_whole(disk: Disk) {
 
 #[test]
 fn the_scrub_finds_and_mends_what_would_fail_a_start() {
-    let harms: [fn(&Path); 13] = [
+    let harms: [fn(&Path); 14] = [
         |it| flip(&it.join(OLDEST), 20 << 20, 1),
         |it| fs::remove_file(it.join(OLDEST)).unwrap(),
         |it| cut(&it.join(OLDEST), 69),
@@ -77,6 +77,7 @@ fn the_scrub_finds_and_mends_what_would_fail_a_start() {
         |it| fs::remove_file(it.join("state/CURRENT")).unwrap(),
         |it| flip(&manifest(it), 200, 1),
         |it| flip(&manifest(it), record_starts(&manifest(it)).last().unwrap() + 5, 0x40),
+        |it| flip(&manifest(it), record_starts(&manifest(it)).last().unwrap() + 6, 4),
         |it| fs::remove_file(manifest(it)).unwrap(),
         |it| kernel::set_unreadable(&manifest(it), true),
     ];
@@ -104,6 +105,41 @@ fn no_wrong_length_in_the_manifest_passes_for_its_end() {
         flip(&manifest, at + 5, 0x40);
     }
     assert_whole(open(folder.path()));
+}
+
+#[test]
+fn each_wrong_type_in_the_manifest_is_corrupt() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = open(folder.path());
+    (1..=3).for_each(|bytes| write_rows(&mut disk, 10, bytes).unwrap());
+    drop(disk);
+    let manifest = manifest(folder.path());
+    let starts = record_starts(&manifest);
+    for (at, bits) in itertools::iproduct!(&starts, [1, 2, 4, 6, 7, 8, 9, 10, 128, 130]) {
+        flip(&manifest, at + 6, bits);
+        let error = Disk::open(&lock(folder.path()), 0).err();
+        assert!(matches!(error, Some(OpenError::Corrupt(_))), "{bits} at {at}: {error:?}");
+        flip(&manifest, at + 6, bits);
+    }
+    flip(&manifest, starts[2] + 6, 4);
+    Disk::open_or_reset(&lock(folder.path()), 0).unwrap();
+}
+
+#[test]
+fn no_lost_file_passes_for_an_unfinished_change() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, away) = (folder.path(), folder.path().join("away"));
+    drop(filled(folder));
+    let files = fs::read_dir(folder.join("state")).unwrap().map(|it| it.unwrap().path());
+    let files = Vec::from_iter(files.filter(|it| it.extension().is_some_and(|it| it == "sst")));
+    assert_eq!(files.len(), 3);
+    for file in files {
+        fs::rename(&file, &away).unwrap();
+        let error = Disk::open(&lock(folder), 0).err();
+        assert!(matches!(error, Some(OpenError::Corrupt(_))), "{file:?}: {error:?}");
+        fs::rename(&away, &file).unwrap();
+    }
+    assert_whole(open(folder));
 }
 
 #[test]

@@ -29,7 +29,7 @@ pub struct Links {
 impl Frozen {
     pub fn open(folder: &DataFolder) -> Result<Self, String> {
         let links = Links::make(folder)?;
-        let db = open_unused(links.path(), true).map_err(|error| links.describe(error.as_ref()))?;
+        let db = open_unused(links.path(), true).map_err(|error| links.describe(&error))?;
         Ok(Self { db, links })
     }
 
@@ -75,11 +75,11 @@ impl Links {
 }
 
 /// Nothing may have `folder` open for writing.
-pub fn open_unused(folder: &Path, is_direct: bool) -> Result<DB, rocksdb::Error> {
+pub fn open_unused(folder: &Path, is_direct: bool) -> Result<DB, String> {
     let mut options = tuning::database(&Budget::of(0), false);
     options.set_use_direct_reads(is_direct);
     options.set_max_open_files(OPEN_FILES);
     // So that a damaged file fails the reads that need it, and not those of every copy.
     options.set_paranoid_checks(false);
-    DB::open_for_read_only(&options, folder, false)
+    super::manifest::open_for_reading(&options, folder)
 }

@@ -8,6 +8,7 @@ mod headroom;
 mod keys;
 mod last_records;
 mod listener;
+mod manifest;
 mod new_file;
 mod opening;
 mod periods;
@@ -84,7 +85,7 @@ pub struct Rocks {
 impl Rocks {
     pub fn open(folder: &Arc<DataFolder>, fresh: bool, budget: &Budget) -> Result<Rocks, OpenError> {
         if !fresh {
-            check_at_start(folder)?;
+            opening::prepare(folder)?;
         }
         Self::open_with(folder, tuning::database(budget, fresh))
     }

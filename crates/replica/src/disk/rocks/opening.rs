@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::bad_files::{is_damage, is_failed_read, unreadable_file};
 use super::frozen::Links;
 use super::scrub::confirmed;
-use super::{NEW_FILE, Rocks, group_of_record, periods, record_rows, write_error};
+use super::{NEW_FILE, Rocks, group_of_record, manifest, periods, record_rows, write_error};
 use crate::WriteError;
 use crate::disk::blame::{Unread, outlasting};
 use crate::disk::tuning::{self, Budget};
@@ -22,6 +22,8 @@ use crate::disk::{DataFolder, OpenError};
 
 /// Among the state's files. One that is missing or damaged claims nothing.
 const NOTE: &str = "SEQUENCE";
+/// More than one sync of the manifest covers: a record for each of RocksDB's jobs, and one for a write.
+const MOST_RECORDS_IN_DOUBT: usize = 8;
 
 pub(super) type Records = Vec<(ShardId, Bytes)>;
 
@@ -39,7 +41,7 @@ pub(super) fn noted_sequence(state: &Path) -> u64 {
 fn check(state: &Path, noted_sequence: u64, is_direct: bool) -> Result<(DB, Records), String> {
     let mut options = tuning::database(&Budget::of(0), false);
     options.set_use_direct_reads(is_direct);
-    let db = DB::open_for_read_only(&options, state, false)?;
+    let db = manifest::open_for_reading(&options, state)?;
     if db.latest_sequence_number() < noted_sequence {
         return Err("Corruption: the manifest lacks records that were synced".into());
     }
@@ -55,6 +57,20 @@ fn check(state: &Path, noted_sequence: u64, is_direct: bool) -> Result<(DB, Reco
 
 /// Returns the groups' records.
 pub fn check_at_start(folder: &DataFolder) -> Result<Records, OpenError> {
+    examine(folder).map(|(records, _)| records)
+}
+
+/// For a state that is about to be opened for writing.
+pub(super) fn prepare(folder: &DataFolder) -> Result<(), OpenError> {
+    if let (_, Some(length)) = examine(folder)? {
+        tracing::warn!("undoing the last change of the state's files, which was not completed");
+        manifest::cut(&folder.state_path(), length)?;
+    }
+    Ok(())
+}
+
+/// Returns the groups' records, and the length to which the manifest must be cut, if any.
+fn examine(folder: &DataFolder) -> Result<(Records, Option<u64>), OpenError> {
     let state = folder.state_path();
     let check = || outlasting(|| check(&state, noted_sequence(&state), false), |error| is_failed_read(error));
     let checked = check().or_else(|error| {
@@ -68,7 +84,31 @@ pub fn check_at_start(folder: &DataFolder) -> Result<Records, OpenError> {
             _ => Err(error),
         }
     });
-    checked.map(|(_, records)| records).map_err(open_error)
+    match checked {
+        Ok((_, records)) => Ok((records, None)),
+        Err(error) => check_without_last_records(folder, error).map_err(open_error),
+    }
+}
+
+/// RocksDB can also delete a compaction's output after such a sync, but then keeps its inputs. Each beginning of the manifest
+/// is a state that a crash might have left, and the note rules out those that lack a write.
+fn check_without_last_records(folder: &DataFolder, error: String) -> Result<(Records, Option<u64>), String> {
+    let noted = noted_sequence(&folder.state_path());
+    if noted == 0 || unreadable_file(&error).is_none() || !error.contains("No such file") {
+        return Err(error);
+    }
+    let (links, failed) = (Links::make(folder)?, |it| format!("cannot try a shorter manifest: {it}"));
+    for length in
+        manifest::earlier_lengths(links.path()).map_err(failed)?.into_iter().take(MOST_RECORDS_IN_DOUBT)
+    {
+        manifest::cut(links.path(), length).map_err(failed)?;
+        match outlasting(|| check(links.path(), noted, false), |error| is_failed_read(error)) {
+            Ok((_, records)) => return Ok((records, Some(length))),
+            Err(other) if is_damage(&other) => {}
+            Err(other) => return Err(links.describe(&other)),
+        }
+    }
+    Err(error)
 }
 
 /// Whether a state that is not in use would open, and all its rows can be read.

@@ -56,7 +56,7 @@ pub fn room_to_rewrite(state: &Path) -> Option<u64> {
     let mut options = tuning::database(&Budget::of(0), false);
     let limit = Headroom::at_start(state, &mut options).scale.into_inner().compaction_bytes();
     // The binding would create the folder.
-    room_for(&state.exists().then(|| DB::open_for_read_only(&options, state, false))?.ok()?, limit)
+    room_for(&state.exists().then(|| super::manifest::open_for_reading(&options, state))?.ok()?, limit)
 }
 
 impl Rocks {

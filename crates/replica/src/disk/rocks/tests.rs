@@ -226,6 +226,25 @@ fn a_write_gets_round_a_bad_block_however_many_files_await_compaction() {
     assert!(rocks.first_level_files() > 40 && rocks.bad_file().is_some());
 }
 
+/// As after a sync of the manifest that reported an error: it has the record, and the folder has only the inputs.
+#[test]
+fn a_state_opens_without_the_output_of_a_compaction_whose_inputs_are_left() {
+    let dir = tempfile::tempdir().unwrap();
+    let rocks = open(dir.path());
+    let folder = rocks.folder.clone();
+    write_files(&rocks, 3);
+    rocks.write([EngineWrite::Put { table: Table::Data, key: b"key", value: b"last" }].into_iter()).unwrap();
+    rocks.db.disable_file_deletions().unwrap();
+    rocks.db.compact_range::<&[u8], &[u8]>(None, None);
+    let outputs = rocks.db.live_files().unwrap();
+    drop(rocks);
+    outputs.iter().for_each(|it| fs::remove_file(folder.state_path().join(&it.name[1..])).unwrap());
+    for _ in 0..2 {
+        let rocks = Arc::new(Rocks::open(&folder, false, &Budget::of(0)).unwrap());
+        assert_eq!(rocks.snapshot().get(Table::Data, b"key"), Ok(Some("last".into())));
+    }
+}
+
 #[test]
 fn a_compaction_that_cannot_write_still_stops_all_writes() {
     let dir = tempfile::tempdir().unwrap();
