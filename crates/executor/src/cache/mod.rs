@@ -27,6 +27,8 @@ pub use cells::Chunk;
 pub use range_readers::RangeReaders;
 use span::{Span, SpanSet, just_above};
 
+use crate::size::Size;
+
 const CELL_BYTES: usize = size_of::<Cell>() + 48;
 const EDGE_BYTES: usize = 96;
 const SPAN_BYTES: usize = 128;
@@ -156,7 +158,7 @@ impl Cache {
             Edge::Cell(ix) => self[*ix].readers.insert(reader),
             Edge::Range(range) => self.range_readers.insert(range, reader),
         };
-        self.bytes += if is_new { EDGE_BYTES } else { 0 };
+        self.bytes += if is_new { bytes_of(edge) } else { 0 };
         is_new
     }
 
@@ -165,7 +167,7 @@ impl Cache {
             Edge::Cell(ix) => self[*ix].readers.remove(reader),
             Edge::Range(range) => self.range_readers.remove(range, reader),
         };
-        self.bytes -= if existed { EDGE_BYTES } else { 0 };
+        self.bytes -= if existed { bytes_of(edge) } else { 0 };
     }
 
     /// All who read the id, by itself or in a range.
@@ -312,4 +314,8 @@ impl Cache {
             _ => {}
         }
     }
+}
+
+fn bytes_of(edge: &Edge) -> usize {
+    EDGE_BYTES + if let Edge::Range(range) = edge { range.size() } else { 0 }
 }

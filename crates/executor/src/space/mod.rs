@@ -51,6 +51,9 @@ use view::SpaceView;
 const IDLE_UNDER_PRESSURE: Millis = 1_000;
 /// What a look at a space with nothing to evict costs, in looks at a cell.
 const VISITS_IN_VAIN: usize = 50;
+/// An eviction first gathers all spans that jobs have listed. Beyond these, it earns a rest, or no job would get on.
+const CHEAP_SPANS: u64 = 2_048;
+const SPANS_PER_MS: u64 = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Ending {
@@ -96,6 +99,7 @@ pub struct Space {
     near: Near,
     ending: Option<Ending>,
     last_active: Millis,
+    evicts_from: Millis,
     releasing: bool,
     has_logged_unreadable: bool,
 
@@ -116,6 +120,7 @@ impl Space {
             near: cx.near.clone(),
             ending: None,
             last_active: cx.now,
+            evicts_from: 0,
             releasing: false,
             has_logged_unreadable: false,
             view: SpaceView::default(),
@@ -193,11 +198,17 @@ impl Space {
     /// Frees cached values, and is true once it has come to the end of them.
     pub fn evict(&mut self, cx: &mut Context, wanted: usize, visits: &mut usize) -> bool {
         self.set_aside_stalled_jobs(cx);
+        if cx.now < self.evicts_from {
+            *visits = visits.saturating_sub(VISITS_IN_VAIN);
+            return true;
+        }
         let mut held = SpanSet::default();
-        self.scheduler
-            .jobs()
-            .flat_map(|job| job.held_spans.iter())
-            .for_each(|span| held.insert(span.clone()));
+        let spans = self.scheduler.jobs().flat_map(|job| job.held_spans.iter());
+        let count = spans.fold(0u64, |count, span| {
+            held.insert(span.clone());
+            count + 1
+        });
+        self.evicts_from = cx.now + count.saturating_sub(CHEAP_SPANS) / SPANS_PER_MS;
         let before = self.view.cache.bytes();
         let finished = self.view.cache.evict(wanted, visits, &held);
         let nothing_to_free = finished && self.view.cache.bytes() == before;

@@ -5,7 +5,7 @@ use std::cell::Cell;
 
 use tidewell_executor::Config;
 
-use crate::language::{Op, get, id, increment};
+use crate::language::{Op, get, id, increment, list};
 use crate::world::{Setup, World};
 
 const BUDGET: usize = 1 << 20;
@@ -88,4 +88,19 @@ fn spaces_that_each_once_had_a_burst_of_events_do_not_keep_its_room() {
         world.run_for(300);
     }
     assert_within_budget(world);
+}
+
+#[test]
+fn eviction_does_not_copy_all_that_a_run_has_listed_after_each_of_its_slices() {
+    let executor = Config { memory_budget: BUDGET / 4, ..Config::new(0, 0) };
+    let mut world = World::new(Setup { executor, steps_per_ms: 1, ..Setup::default() });
+    world.deploy_plain(&["s:p"]);
+    let listings = (0..6_000).map(|number| list(&format!("docs/{number:0400}/")));
+    world.run("s:p", vec![list("docs/")]);
+    let ops = listings.chain([Op::Spin(1_000)]).collect();
+    let before = BYTES_FREED.get();
+    world.run("s:p", ops);
+    let freed = BYTES_FREED.get() - before;
+    assert!(freed < 80 << 20, "{freed} bytes came and went");
+    world.finish();
 }
