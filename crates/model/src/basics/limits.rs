@@ -34,6 +34,8 @@ pub const SOURCE_NESTING: usize = 256;
 /// What a space's programs declare together, beyond each one's first [`USUAL_DECLARATIONS`]. Its executor holds all of it.
 pub const SPACE_DECLARATIONS: u64 = 1_500_000;
 pub const USUAL_DECLARATIONS: usize = 16;
+/// Those that one upgrade adds, changes or removes. Each has rows of its own.
+pub const UPGRADED_SCHEDULES: usize = 32_000;
 /// The same for their `config` and `acceptFrom`, beyond each one's first [`USUAL_SETTINGS_BYTES`].
 pub const SPACE_SETTINGS_BYTES: u64 = 256 << 20;
 pub const USUAL_SETTINGS_BYTES: usize = KIB;

@@ -258,3 +258,22 @@ fn a_schedule_that_is_deployed_after_the_clocks_went_back_can_be_changed_at_once
         assert_eq!(ticks_by(world, 2), [2]);
     });
 }
+
+#[test]
+fn an_upgrade_that_would_change_too_many_schedules_is_refused_and_one_that_keeps_them_is_not() {
+    let world = &mut World::new(Mode::Warm);
+    let with = |source: &str, count: usize| {
+        let mut code = Arc::unwrap_or_clone(code(source, &[], &[]));
+        let one = ticking("0 0 1 1 *").manifest.schedules[0].clone();
+        code.manifest.schedules =
+            (0..count).map(|at| Schedule { stream: name(&format!("s{at}")), ..one.clone() }).collect();
+        Arc::new(code)
+    };
+    let [none, half, all] = [with("none", 0), with("half", 16), with("all", 32)];
+    (0..1_001).for_each(|number| _ = world.ok("a", deploy(&format!("p{number}"), none.clone())));
+    let mut upgrade =
+        |from: &Code, to: &Arc<Code>| world.call("a", Request::Upgrade { from: from.hash, to: to.clone() });
+    assert_eq!(code_of(upgrade(&none, &all)), tidewell_model::ErrorCode::LimitExceeded);
+    upgrade(&none, &half).unwrap();
+    upgrade(&half, &all).unwrap();
+}

@@ -18,6 +18,7 @@ use crate::format::rows::{
     Upgraded,
 };
 use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::rules::events::ticks::check_upgraded_schedules;
 use crate::rules::{Edit, Growth};
 
 pub fn no_such_program(name: &Name) -> Problem {
@@ -221,6 +222,7 @@ impl Edit<'_> {
         }
         self.check_room()?;
         self.check_declarations(Some(&moved[0].2), &to.manifest, moved.len())?;
+        check_upgraded_schedules(&moved[0].2.schedules, &to.manifest.schedules, moved.len())?;
         let joining = self.joining(Some(&moved[0].2), &to.manifest)?;
         self.store_code(to)?;
         self.begin_change(false)?;

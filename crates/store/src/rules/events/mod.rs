@@ -14,7 +14,7 @@ pub mod queue;
 pub(super) mod refusals;
 mod senders;
 pub mod sweep;
-mod ticks;
+pub(super) mod ticks;
 mod unrunnable;
 pub mod unwritten;
 mod wave;

@@ -2,6 +2,7 @@
 //! so a tick is one event, and nothing that its handler does can end the schedule.
 
 use tidewell_model::event::Source;
+use tidewell_model::limits::UPGRADED_SCHEDULES;
 use tidewell_model::schedule::Schedule;
 use tidewell_model::{Doubt, ErrorCode, Json, Millis, Name, Seq, UnixMs, mark};
 
@@ -15,6 +16,22 @@ const SHORTEST_WAIT: Millis = 100;
 const LONGEST_WAIT: Millis = 5_000;
 /// A paused schedule has no tick. Its key has this, less the time that it has ticked up to, and the seq of its last event.
 const PAUSED: UnixMs = UnixMs::MAX;
+
+pub(in crate::rules) fn check_upgraded_schedules(
+    old: &[Schedule],
+    new: &[Schedule],
+    programs: usize,
+) -> Result<()> {
+    let removed = old.iter().filter(|old| new.iter().all(|it| it.stream != old.stream));
+    let changed = programs * removed.chain(new.iter().filter(|it| !old.contains(it))).count();
+    if changed <= UPGRADED_SCHEDULES {
+        return Ok(());
+    }
+    let message = format!(
+        "the upgrade would change {changed} schedules, and the limit is {UPGRADED_SCHEDULES}; deploy each program instead"
+    );
+    Err(Problem::refused(ErrorCode::LimitExceeded, message))
+}
 
 impl Edit<'_> {
     /// Makes these the program's schedules. One that was running already keeps its next tick.
