@@ -8,4 +8,7 @@
 
 `cluster give-up --shards control` also said that spaces were lost for good and got new tenants. It now says what it does.
 
-**Test.** `a_shard_loses_nothing_if_all_its_stores_are_salvaged_and_the_first_was_behind` plays the new steps.
+**No loss without consent.** The salvaged copy serves nothing by itself, and `cluster recover` changes nothing without `--accept-data-loss`. With all its disks back, the shard goes on without that command.
+So the loss takes an operator who names the better stores as lost for good and accepts it, which is the documented exception. A further refusal would block the case that the command is for: one copy alone cannot show that it is current.
+
+**Test.** `a_shard_loses_nothing_if_all_its_stores_are_salvaged_and_the_first_was_behind` runs the command without the flag beside the old copy, and then gets the last write back with no further recovery.

@@ -125,8 +125,22 @@ async fn a_shard_loses_nothing_if_all_its_stores_are_salvaged_and_the_first_was_
         let complaint = salvage(&cluster, store, &shards)?;
         ensure!(complaint.is_empty(), "{complaint}");
         cluster.restart(store)?;
+        if store == lost[0] {
+            let request =
+                Request::new(Method::POST, "/v1/cluster/recover").json(&json!({ "lost": lost[1..] }));
+            for _ in 0..3 {
+                until("the old copies to be listed, and left waiting", async || {
+                    let groups: Vec<Value> =
+                        serde_json::from_value(client.call::<Value>(&request).await?["groups"].take())?;
+                    let waiting = groups.iter().filter(|it| it["survivors"] == json!([store]));
+                    Ok(waiting.count() == shards.split(',').count())
+                })
+                .await?;
+            }
+        }
     }
-    until("every shard to have a copy", async || Ok(recover(&client, &[]).await?.is_empty())).await?;
+    // Nobody has accepted a loss of these shards' writes.
+    until("the shard to serve", async || Ok(client.get(&stranded, "note").await.is_ok())).await?;
     ensure!(client.get(&stranded, "note").await? == "last");
     cluster.check_health()
 }
