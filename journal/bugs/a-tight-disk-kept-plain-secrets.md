@@ -8,4 +8,7 @@
 
 **Left.** A folder that 0.3.0 or 0.4.0 has already upgraded cannot go back, so it serves on while it waits for room. So does one whose disk something else fills meanwhile.
 
+No start can mend that. A plain secret shares its checksummed block with live rows, so the file can go only after those have been written elsewhere, which takes the room that is lacking.
+Refusing to start would leave the same bytes on the disk, and also prevent the deletions that make room. Deleting the files unasked would cost a copy, or an only one.
+
 **Test.** `a_folder_that_may_hold_plain_secrets_is_upgraded_only_with_room_to_wipe_it`.

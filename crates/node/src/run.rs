@@ -244,11 +244,21 @@ impl Node {
         } else {
             return Ok(Disk::open_or_reset(&saved.0, memory_bytes)?);
         };
-        let open = if has_an_only_copy { Disk::open_only_copy } else { Disk::open };
-        open(&saved.0, memory_bytes).map_err(|error| match error {
+        let opened = match has_an_only_copy {
+            true => Disk::open_only_copy(&saved.0, memory_bytes, &self.open_marker(saved)?),
+            false => Disk::open(&saved.0, memory_bytes),
+        };
+        opened.map_err(|error| match error {
             OpenError::Corrupt(_) => anyhow::anyhow!("{error}; {reason_to_keep}"),
             _ => error.into(),
         })
+    }
+
+    fn open_marker(&self, saved: &Saved) -> anyhow::Result<tidewell_replica::Marker> {
+        let cluster = saved.allegiance()?.cluster().filter(|&id| id != Default::default());
+        // A test's engine never starts again, and a marker would outlive it.
+        let open = || marker::open(&self.secrets, &self.info.name, saved.0.path(), cluster);
+        Ok(if self.fakes.is_none() { open() } else { Default::default() })
     }
 
     fn start_duty(&self, stop: &Stop, sandbox: &Sandbox, saved: Option<&Saved>) -> anyhow::Result<Duty> {
@@ -277,11 +287,7 @@ impl Node {
             drop_spare_buffers = Some(disk.engine.spares_dropper());
             let replica =
                 tidewell_replica::Config::new(self.info.id(), self.boot, rand::random()).within(for_store);
-            let cluster = saved.allegiance()?.cluster().filter(|&id| id != Default::default());
-            // A test's engine never starts again, and a marker would outlive it.
-            let marker =
-                self.fakes.is_none().then(|| marker::open(&self.secrets, &self.info.name, data, cluster));
-            let (marker, first_start_number) = (marker.unwrap_or_default(), self.clock.now().wall);
+            let (marker, first_start_number) = (self.open_marker(saved)?, self.clock.now().wall);
             let is_copied = saved.0.is_copied().with_context(|| data.display().to_string())?;
             let replica = tidewell_replica::Config { marker, is_copied, first_start_number, ..replica };
             let (machine, pending_bytes) = (self.info.machine.clone(), replica.pending_bytes);

@@ -48,6 +48,13 @@ impl Marker {
             .filter(|it| it.boot != 0)
     }
 
+    /// Whether the process that wrote this stamp synced a later batch too.
+    pub(crate) fn is_beyond(&self, stamp: Stamp) -> bool {
+        self.get().is_some_and(|it| {
+            it.boot == stamp.place.boot && (stamp.place.token + 1..u64::MAX).contains(&it.token)
+        })
+    }
+
     /// The boot id goes first. Beside the last start's, this start's low token would prove an old disk current.
     fn set(&self, place: BatchId) {
         let words = (*self.0).as_ref();

@@ -233,3 +233,38 @@ fn entries_whose_file_was_shortened_meanwhile_are_unreadable() {
     file.unwrap().set_len(10_000).unwrap();
     assert!(log.entries(1, 1, 7, usize::MAX).is_err());
 }
+
+fn file_sizes(folder: &Path) -> Vec<u64> {
+    let files = std::fs::read_dir(folder.join("log")).unwrap();
+    files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).collect()
+}
+
+#[test]
+fn a_backlog_makes_no_file_longer_than_its_last_batch_does() {
+    let folder = tempfile::tempdir().unwrap();
+    let batch = |index| LogBatch {
+        token: index,
+        writes: vec![(1, LogWrite::Append(entries(index..index + 1, 1, 1 << 20)))],
+    };
+    let log = open(folder.path());
+    [1..31, 31..101].into_iter().for_each(|backlog| log.write(&Vec::from_iter(backlog.map(batch))).unwrap());
+    let sizes = file_sizes(folder.path());
+    assert!(sizes.iter().all(|&bytes| bytes < 34 << 20), "{sizes:?}");
+}
+
+#[test]
+fn a_log_of_large_batches_shrinks_to_its_limit_and_opens_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = open(folder.path());
+    let append = |index| write(&log, vec![(3, LogWrite::Append(entries(index..index + 1, 1, 50 << 20)))]);
+    (1..21).for_each(append);
+    write(&log, vec![(3, LogWrite::CutBefore(20))]);
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while file_sizes(folder.path()).iter().sum::<u64>() > 768 << 20 {
+        assert!(Instant::now() < deadline, "{:?}", file_sizes(folder.path()));
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    append(21);
+    drop(log);
+    assert!(open(folder.path()).entries(3, 20, 22, usize::MAX).unwrap() == entries(20..22, 1, 50 << 20));
+}

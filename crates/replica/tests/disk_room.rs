@@ -63,6 +63,17 @@ fn each_step_of_a_wipe_waits_for_its_room() {
     assert!(both().1.is_disjoint(&before.1) && !path.join("UNWIPED").exists());
 }
 
+#[test]
+fn known_issue_plain_rows_stay_in_an_upgraded_folder_that_has_no_room() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, disk) = (folder.path(), filled_disk(folder.path()));
+    fs::write(path.join("UNWIPED"), "").unwrap();
+    let mut wiper = Wiper::of(&disk, |_, _, _| false).unwrap().unwrap();
+    let before = files(path.join("state"), "sst");
+    assert!((0..3).all(|_| matches!(wiper.step(|| 0), Ok(Wipe::AwaitsRoom(_)))));
+    assert!(!before.is_empty() && files(path.join("state"), "sst") == before);
+}
+
 /// A store with one copy, and so much room.
 struct Store(u64);
 

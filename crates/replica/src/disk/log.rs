@@ -16,7 +16,7 @@ use std::{fs, io};
 
 use parking_lot::Mutex;
 use raft::eraftpb;
-use raft_engine::internals::FileId;
+use raft_engine::internals::{FileId, LogQueue};
 use raft_engine::{Command, Config, Error, ReadableSize, RecoveryMode};
 use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
@@ -34,11 +34,11 @@ use super::worker::Worker;
 use super::{DataFolder, OpenError, panics};
 use crate::{Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
 
-/// A record of this size takes no further batch. raft-engine refuses one of 2 GiB.
-const FULL_RECORD_BYTES: usize = 64 << 20;
 const FILE_BYTES: u64 = 32 << 20;
 /// Once the files take more than this, those that hold only cut entries are used again.
 const PURGE_BYTES: u64 = 512 << 20;
+/// No file waits to be used again beyond this. raft-engine only counts files, and a large batch makes a longer one.
+const KEPT_BYTES: u64 = 768 << 20;
 const STATE_KEY: &[u8] = b"s";
 const OUTLINE_KEY: &[u8] = b"l";
 
@@ -56,11 +56,12 @@ struct Files {
     failure: OnceLock<WriteError>,
     /// Held while purging copies entries forward, so that their group is not cleared and refilled meanwhile.
     purges: Mutex<Purges>,
-    /// Empty between writes, but it keeps its memory.
+    /// Empty between writes, but it keeps its memory. Whatever may begin a file holds it until its failure is noted.
     record: Mutex<raft_engine::LogBatch>,
     folder: Arc<DataFolder>,
     is_only_copy: AtomicBool,
     must_shrink: AtomicBool,
+    is_purge_due: AtomicBool,
 }
 
 impl DiskLog {
@@ -97,6 +98,11 @@ impl DiskLog {
     pub(super) fn check_note(folder: &DataFolder) -> Result<(), OpenError> {
         let lack = "log: its note SYNCED is missing or damaged, so it may have lost its end";
         Ends::read(&folder.log_path())?.map(drop).ok_or_else(|| OpenError::Corrupt(lack.into()))
+    }
+
+    /// Whether the note is still the one that [`DiskLog::begin_note`] gave it.
+    pub(super) fn has_blank_note(folder: &DataFolder) -> io::Result<bool> {
+        Ok(Ends::read(&folder.log_path())? == Some(Ends::default()))
     }
 
     /// While no other store has what this one logs, each write also waits until the note of it is synced.
@@ -138,6 +144,7 @@ impl DiskLog {
             folder: folder.clone(),
             is_only_copy: false.into(),
             must_shrink: false.into(),
+            is_purge_due: true.into(),
         };
         let files = Arc::new(files);
         let purged = files.clone();
@@ -156,11 +163,14 @@ impl DiskLog {
         let cuts = writes().any(|(_, write)| matches!(write, LogWrite::CutBefore(_)));
 
         let _no_purge = clears.then(|| self.files.purges.lock());
-        let was_large = self.is_large();
-        self.files.guard(|| self.files.append(batches))?;
+        let (was_large, newest) = (self.is_large(), self.files.newest());
+        let record = &mut self.files.record.lock();
+        self.files.guard(|| self.files.append(record, batches))?;
         // A purge does nothing to a small log, so the files that earlier cuts have freed are still there.
         let has_become_large = !was_large && self.is_large();
-        if (clears || cuts || has_become_large) && !self.purger.has_backlog() {
+        let is_purge_due = clears || cuts || has_become_large;
+        self.files.is_purge_due.fetch_or(is_purge_due, Relaxed);
+        if (is_purge_due || self.files.newest() != newest) && !self.purger.has_backlog() {
             self.purger.give(());
         }
         Ok(())
@@ -228,11 +238,15 @@ impl Log for DiskLog {
 }
 
 impl Files {
-    fn append(&self, mut batches: &[LogBatch]) -> raft_engine::Result<()> {
-        let record = &mut *self.record.lock();
+    fn append(
+        &self,
+        record: &mut raft_engine::LogBatch,
+        mut batches: &[LogBatch],
+    ) -> raft_engine::Result<()> {
         while !batches.is_empty() {
             let mut outlines = BTreeMap::new();
-            while record.approximate_size() < FULL_RECORD_BYTES
+            let room = self.room_in_file();
+            while (record.approximate_size() as u64) < room
                 && let Some(batch) = batches.split_off_first()
             {
                 for &(group, ref write) in &batch.writes {
@@ -251,13 +265,25 @@ impl Files {
         Ok(())
     }
 
+    fn newest(&self) -> FileId {
+        FileId { queue: LogQueue::Append, seq: self.engine.file_span(LogQueue::Append).1 }
+    }
+
+    /// A record is never split, and one that follows a full file begins the next.
+    fn room_in_file(&self) -> u64 {
+        let used = self.system.synced_length(self.newest());
+        if used < FILE_BYTES { FILE_BYTES - used } else { FILE_BYTES }
+    }
+
     fn purge(self: &Arc<Self>) {
         let mut purges = self.purges.lock();
+        let must_shrink = self.must_shrink.swap(false, Relaxed);
+        // A forced purge does not spare the file of a write under way.
+        let no_write = must_shrink.then(|| self.record.lock());
         let purge = || {
-            purges.run_if_due(&self.engine)?;
-            let must_shrink = self.must_shrink.swap(false, Relaxed);
-            // A forced purge does not spare the file of a write under way, and a write may take a purged file.
-            let _no_write = must_shrink.then(|| self.record.lock());
+            if self.is_purge_due.swap(false, Relaxed) || must_shrink {
+                purges.run_if_due(&self.engine)?;
+            }
             if must_shrink
                 && self.engine.get_used_size() as u64 > QUEUES.len() as u64 * FILE_BYTES
                 && live_bytes(&self.engine, DiskLog::SHORT_BYTES).is_some_and(|bytes| {
@@ -269,14 +295,25 @@ impl Files {
             }
             // Or the write that uses a purged file again would wait for the note.
             let first = first_files(&self.engine);
-            first.into_iter().try_for_each(|file| self.system.begin_at(file))?;
-            if must_shrink {
-                patient::free_files_before(first[0], &self.folder.log_path())?;
+            Ok(first.into_iter().try_for_each(|file| self.system.begin_at(file))?)
+        };
+        // The next write reports a failure.
+        let is_purged = self.guard(purge).unwrap_or(false);
+        drop(no_write);
+        let free = || {
+            let path = self.folder.log_path();
+            for file in patient::surplus(
+                first_files(&self.engine)[0],
+                if must_shrink { 0 } else { KEPT_BYTES },
+                &path,
+            )? {
+                patient::free(file, &path, self.record.lock())?;
             }
             Ok(())
         };
-        // The next write reports a failure.
-        self.guard(purge).ok();
+        if is_purged {
+            self.guard(free).ok();
+        }
     }
 
     /// Changes the files, unless an earlier change has failed, and says whether it got to the end. Only a purge reads, and one

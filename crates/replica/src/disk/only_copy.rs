@@ -23,7 +23,11 @@ const CONSENT: &str = "ACCEPT_LOSS";
 
 impl Disk {
     /// Like [`Disk::open`], but a log that lacks anything that its copies need is corrupt. It can then still be mended.
-    pub fn open_only_copy(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<Disk, OpenError> {
+    pub fn open_only_copy(
+        folder: &Arc<DataFolder>,
+        memory_bytes: usize,
+        marker: &Marker,
+    ) -> Result<Disk, OpenError> {
         match fs::remove_file(folder.path().join(CONSENT)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             removed => {
@@ -38,7 +42,11 @@ impl Disk {
         }
         let disk = Disk::open_untidied(folder, memory_bytes, |log| {
             let records = BTreeMap::from_iter(rocks::check_at_start(folder)?);
-            match check_log(log, &records).map_err(|lack| OpenError::Corrupt(format!("log: {}", lack.0)))? {
+            // With a note, a log that is behind the marker has been restored on purpose.
+            let marker = DiskLog::has_blank_note(folder)?.then_some(marker);
+            match check_log(log, &records, marker)
+                .map_err(|lack| OpenError::Corrupt(format!("log: {}", lack.0)))?
+            {
                 Some(id) => Err(OpenError::Corrupt(format!("state: it has lost rows of group {id}"))),
                 None => Ok(()),
             }
@@ -76,9 +84,14 @@ impl Disk {
 }
 
 /// Returns a group whose rows are from before its log's start, if there is one.
-fn check_log(log: &Arc<DiskLog>, records: &BTreeMap<ShardId, Bytes>) -> Result<Option<ShardId>, ReadError> {
+fn check_log(
+    log: &Arc<DiskLog>,
+    records: &BTreeMap<ShardId, Bytes>,
+    marker: Option<&Marker>,
+) -> Result<Option<ShardId>, ReadError> {
     let (groups, mut stamper) = (log.groups()?, Stamper::new(Marker::default(), 0));
-    if stamper.note_stored(&groups)?.is_some_and(|stamp| !stamper.adds_up_to(stamp)) {
+    let stamp = stamper.note_stored(&groups)?;
+    if stamp.is_some_and(|it| !stamper.adds_up_to(it) || marker.is_some_and(|marker| marker.is_beyond(it))) {
         return Err(ReadError("it lacks records that were synced, so a file is missing or short".into()));
     }
     for stored in groups.iter().filter(|stored| !is_bookkeeping(stored.group)) {

@@ -5,9 +5,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidewell_model::storage::{Table, View};
+use tidewell_model::NodeId;
+use tidewell_model::storage::{HashRange, Table, View};
 use tidewell_replica::disk::{DataFolder, Disk, OpenError};
-use tidewell_replica::{Engine, Entry, Log, LogBatch, LogWrite};
+use tidewell_replica::{Config, Engine, Entry, Log, LogBatch, LogWrite, Marker, Replicas};
 
 use crate::reads::scrub_of;
 use crate::{file_in, kernel, open, write_rows};
@@ -89,7 +90,7 @@ fn the_scrub_finds_and_mends_what_would_fail_a_start() {
         let passes = std::thread::spawn(move || [scrub(), scrub()]).join().unwrap();
         assert_eq!((passes, disk.engine.has_bad_file()), ([(1, 1), (2, 1)], false), "harm {number}");
         drop(disk);
-        assert_whole(Disk::open_only_copy(&lock(folder.path()), 0).unwrap());
+        assert_whole(Disk::open_only_copy(&lock(folder.path()), 0, &Marker::default()).unwrap());
     }
 }
 
@@ -168,7 +169,8 @@ fn an_only_copy_starts_with_an_incomplete_log_just_when_the_loss_is_accepted() {
     ];
     for (number, harm) in harms.into_iter().enumerate() {
         let folder = tempfile::tempdir().unwrap();
-        let (folder, start) = (folder.path(), || Disk::open_only_copy(&lock(folder.path()), 0));
+        let (folder, start) =
+            (folder.path(), || Disk::open_only_copy(&lock(folder.path()), 0, &Marker::default()));
         drop(filled(folder));
         harm(folder);
         let has_log = folder.join("log").exists();
@@ -181,4 +183,39 @@ fn an_only_copy_starts_with_an_incomplete_log_just_when_the_loss_is_accepted() {
             }
         }
     }
+}
+
+#[test]
+fn the_marker_shows_that_an_only_copy_of_an_early_format_has_lost_the_end_of_its_log() {
+    let (folder, marker) = (tempfile::tempdir().unwrap(), Marker::default());
+    let (folder, start) = (folder.path(), || Disk::open_only_copy(&lock(folder.path()), 0, &marker));
+    let Disk { log, engine } = start().unwrap();
+    let config = Config { marker: marker.clone(), ..Config::new(NodeId(1), 1, 0) };
+    let mut replicas = Replicas::<_, ()>::open(config, log.clone(), engine, 0).unwrap();
+    let images = [1, 2].map(|shard| {
+        replicas.found(shard, HashRange { first: shard, last: shard }, &[NodeId(1)]);
+        for step in 0..30 {
+            replicas.tick(shard * 3_000 + step * 100);
+            let output = replicas.flush().unwrap();
+            if output.flush_engine {
+                let (done, flushed) = std::sync::mpsc::channel();
+                replicas.engine_mut().flush(move |result| done.send(result).unwrap());
+                flushed.recv().unwrap().unwrap();
+                replicas.engine_flushed();
+            }
+            if let Some(batch) = output.log {
+                log.write(std::slice::from_ref(&batch)).unwrap();
+                replicas.log_synced(batch.token);
+            }
+        }
+        fs::read(folder.join(OLDEST)).unwrap()
+    });
+    drop((replicas, log));
+    let label = fs::read_to_string(folder.join("LABEL")).unwrap();
+    fs::write(folder.join("LABEL"), label.replace("format 4", "format 1")).unwrap();
+    fs::remove_file(folder.join("log/SYNCED")).unwrap();
+    fs::write(folder.join(OLDEST), &images[0]).unwrap();
+    (0..2).for_each(|_| assert!(start().is_err_and(|it| it.to_string().contains("lacks records"))));
+    fs::write(folder.join(OLDEST), &images[1]).unwrap();
+    start().unwrap();
 }

@@ -86,3 +86,27 @@ fn an_only_copy_confirms_no_write_before_the_note_of_it_is_synced() {
         assert!(syncs() > before);
     }
 }
+
+/// It went into the file that had just been closed, which a start then refused.
+#[test]
+fn no_write_follows_a_new_file_that_failed_while_the_log_shrank() {
+    for _ in 0..10 {
+        let [before, after] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let disk = open(before.path());
+        for index in 1..=2 {
+            let entries = vec![Entry { index, term: 1, data: vec![7; 32 << 20].into() }];
+            let writes = vec![(1, LogWrite::Append(entries)), (1, LogWrite::CutBefore(index + 1))];
+            disk.log.write(&[LogBatch { token: index, writes }]).unwrap();
+        }
+        append(&disk, 3).unwrap();
+        kernel::misreport_sync(&before.path().join("log"), 0);
+        disk.log.shrink();
+        let failed = (4..100_000).find(|&index| append(&disk, index).is_err()).unwrap();
+        drop(disk);
+        fs::remove_file(before.path().join("log/LOCK")).unwrap();
+        for part in ["LABEL", "log", "state"] {
+            fs::rename(before.path().join(part), after.path().join(part)).unwrap();
+        }
+        assert_eq!(open(after.path()).log.groups().unwrap()[0].last_index, Some(failed - 1));
+    }
+}

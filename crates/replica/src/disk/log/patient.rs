@@ -149,17 +149,32 @@ pub fn list(folder: &Path) -> io::Result<Vec<FileId>> {
     fs::read_dir(folder)?.filter_map(|entry| entry.map(|entry| id_of(&entry.path())).transpose()).collect()
 }
 
-/// Gives back the disk of the purged files, which raft-engine holds open to use them again.
-pub fn free_files_before(first: FileId, folder: &Path) -> io::Result<()> {
-    let purged = list(folder)?.into_iter().filter(|file| file.queue == first.queue && file.seq < first.seq);
-    for path in BTreeSet::from_iter(purged.map(|file| file.build_file_path(folder))) {
-        let file = fs::File::options().write(true).open(&path)?;
-        fs::remove_file(path)?;
-        // A loss of power must not bring back the name of an emptied file.
-        fs::File::open(folder)?.sync_all()?;
-        if file.metadata()?.nlink() == 0 {
-            file.set_len(0)?;
-        }
+/// The purged files that must go for the log to take at most `bytes`. Those go first that would be used again last.
+pub fn surplus(first: FileId, bytes: u64, folder: &Path) -> io::Result<Vec<FileId>> {
+    let is_purged = |file: &FileId| file.queue == first.queue && file.seq < first.seq;
+    let (mut files, mut total) = (list(folder)?, 0);
+    files.sort_by_key(|file| (is_purged(file), file.seq));
+    files.retain(|file| {
+        // A write may have taken it since.
+        total += fs::metadata(file.build_file_path(folder)).map_or(0, |it| it.len());
+        total > bytes && is_purged(file)
+    });
+    Ok(files)
+}
+
+/// Gives back the disk of a purged file, which raft-engine holds open to use it again. `no_write` keeps it from that.
+pub fn free<Guard>(purged: FileId, folder: &Path, no_write: Guard) -> io::Result<()> {
+    let path = purged.build_file_path(folder);
+    if !fs::exists(&path)? {
+        return Ok(());
+    }
+    let file = fs::File::options().write(true).open(&path)?;
+    fs::remove_file(path)?;
+    drop(no_write);
+    // A loss of power must not bring back the name of an emptied file.
+    fs::File::open(folder)?.sync_all()?;
+    if file.metadata()?.nlink() == 0 {
+        file.set_len(0)?;
     }
     Ok(())
 }

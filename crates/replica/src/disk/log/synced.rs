@@ -27,7 +27,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(100);
 pub const QUEUES: [LogQueue; 2] = [LogQueue::Append, LogQueue::Rewrite];
 
 /// Of each of raft-engine's two series of files.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Ends {
     /// The number of the first file, or 0.
     first: [u64; 2],
