@@ -11,6 +11,10 @@ Now it stays on while that copy takes entries, and writers get a quarter of thei
 
 **Cost.** If such a copy dies, writers wait for up to 5 s.
 
-**Still slow.** Under small edits the repair ended after 102 s and one snapshot, and under whole writes after 154 s and two. The tester's script allows 80 s. The copy stalls for seconds at a time while it takes entries, for no known reason.
+**The copy still stalled,** and the repair took 102 s. A count at the link showed it full, with two thirds of its bytes wasted. raft-rs allows 32 appends in flight whatever their size, and adds one for each heartbeat.
+With entries of 2 MiB that overfills the link's queue, and all that follows a dropped append is rejected and sent again. Now a follower that lags has about 8 MiB in flight, and an answer to a heartbeat repeats only what was sent before that heartbeat.
+The brake also let go when one chunk took over 0.9 s. It now stays on while the link is busy.
 
-**Test.** `writers_stay_slowed_while_a_new_copy_takes_the_log_behind_its_snapshot` also passes without the second fix, so only the script on real processes shows that one.
+**Logging a row whole only once after each checkpoint** would save the bytes, but is not as sound. Copies flush at different times, and one that has just taken a snapshot has no log before it. So a delta can still find its only base in a bad block.
+
+**Test.** `a_repair_beside_large_writes_that_outrun_its_link_ends_and_sends_each_entry_once`. It replaces one that passed without the fix.

@@ -11,7 +11,9 @@ The answer of a store that has fallen silent no longer counts either.
 
 **What it cost.** One flag in an answer, a thread, and one more read of the state after each new bad block.
 
-**What is left.** If the second store cannot read a copy that the first has yet to fetch, both still wait, as when only a compaction has met the block and the copy was never replaced. The old state then holds one of the last two sound copies of those rows, so it is kept.
+**If the second store cannot read a copy,** the old state holds one of the last two sound copies of those rows, so it is kept. Fetching all shards at once then used up the room. Now that shard goes first, after which the old state may be deleted.
+
+**What is left.** Both still wait if the first has no room even for that shard, or has filled it before the second store's bad file was known. Each way on would leave one sound copy of those rows, so that one more failure loses them.
 The repair's own compactions can still [fill the disk for a moment](repairs-ignored-the-disk-reserve.md).
 
-**Tests.** `a_store_with_a_bad_file_vouches_for_a_copy_that_it_has_read_since`, `a_copy_is_vouched_for_once_it_reads_whole_and_until_new_damage_is_met` and `a_copy_without_rows_does_not_count_the_answer_of_one_that_has_died_since`. `known_issue_two_stores_with_bad_files_and_little_room_wait_for_each_other` shows the rest.
+**Tests.** `a_store_first_fetches_the_shard_that_another_with_a_bad_file_cannot_vouch_for`, `a_store_with_a_bad_file_vouches_for_a_copy_that_it_has_read_since`, `a_copy_is_vouched_for_once_it_reads_whole_and_until_new_damage_is_met` and `a_copy_without_rows_does_not_count_the_answer_of_one_that_has_died_since`. `known_issue_two_stores_with_bad_files_and_little_room_wait_for_each_other` shows the rest.

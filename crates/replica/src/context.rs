@@ -109,6 +109,8 @@ pub(crate) struct Context<T> {
     pub is_nearly_full: bool,
     /// How many more bytes of snapshots the disk takes.
     pub room_to_fetch: u64,
+    /// See [`Group::is_fetching_scarce_rows`](crate::group::Group::is_fetching_scarce_rows).
+    pub fetches_scarce_rows: bool,
     /// The copies that a bad file of this store is known to spare.
     pub readable_copies: BTreeSet<ShardId>,
     /// Until then, this node's disk counts as slower than its peers'.
@@ -149,6 +151,7 @@ impl<T> Context<T> {
             host_reluctance: Reluctance::Willing,
             is_nearly_full: false,
             room_to_fetch: u64::MAX,
+            fetches_scarce_rows: false,
             readable_copies: BTreeSet::new(),
             slow_until: 0,
             config,

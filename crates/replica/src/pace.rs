@@ -72,6 +72,13 @@ impl Brake {
         self.earn(config, bytes / 4, now + config.stall_ms());
     }
 
+    /// What it has asked for is still on its way.
+    pub fn on_clogged(&mut self, config: &Config, now: Millis) {
+        if self.is_copy_asking(now) {
+            self.awaited_until = self.awaited_until.max(now + config.election_ms);
+        }
+    }
+
     fn earn(&mut self, config: &Config, bytes: u64, until: Millis) {
         let credit = self.credit_bytes + bytes as i64;
         (self.credit_bytes, self.awaited_until) = (credit.min(config.pending_bytes as i64), until);

@@ -95,7 +95,20 @@ impl<T> Group<T> {
         let is_new = self.is_learner(context) && self.record.applied == Position::default();
         let lacks_room = context.is_nearly_full && is_new || self.is_out_of_room(context);
         let has_begun = !pull.rehearsal && pull.from != Cursor::default();
-        lacks_room && (has_begun || context.now < self.drop_at)
+        let yields =
+            context.fetches_scarce_rows && self.id != CONTROL_GROUP && self.sound_sources(context) >= 2;
+        (lacks_room || yields) && (has_begun || context.now < self.drop_at)
+    }
+
+    /// Whether a source has a bad file, and has not vouched for its copy. Such rows get the disk's room first, since
+    /// a state that was set aside is kept until they are here.
+    pub fn is_fetching_scarce_rows(&self, context: &Context<T>) -> bool {
+        let Phase::Recovering(recovery) = &self.phase else { return false };
+        matches!(recovery.step, Step::Installing(..))
+            && !self.record.has_state()
+            && self.record.applied != Position::default()
+            && self.sound_sources(context) < 2
+            && recovery.answers.iter().any(|(&node, it)| !context.peers.is_readable(node, it.vouch))
     }
 
     fn is_out_of_room(&self, context: &Context<T>) -> bool {

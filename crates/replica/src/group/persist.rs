@@ -61,7 +61,10 @@ impl<T> Group<T> {
             let Some(message) = raft_codec::from_raft(&sent) else { continue };
             let (to, term) = (node_id(sent.to), sent.term);
             match message {
-                RaftMessage::Append(_) => self.send_to_follower(context, to, term, message),
+                RaftMessage::Append(ref append) => {
+                    self.fit_window_to(context, append, to);
+                    self.send_to_follower(context, to, term, message)
+                }
                 RaftMessage::TakeOver => self.send(context, to, Message::Raft { term, message }),
                 RaftMessage::Appended { .. } if self.written.is_spare => {
                     let message = Message::Raft { term, message };

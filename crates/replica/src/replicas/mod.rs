@@ -216,6 +216,7 @@ impl<E: Engine, T> Replicas<E, T> {
                 context.peers.retract_vouches();
             }
             context.peers.beat();
+            context.fetches_scarce_rows = self.groups.values().any(|it| it.is_fetching_scarce_rows(context));
         }
         self.groups.values_mut().for_each(|group| group.tick(context, is_beat));
     }

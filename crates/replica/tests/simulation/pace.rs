@@ -111,30 +111,6 @@ fn writers_are_slowed_for_a_copy_that_could_never_catch_up_and_only_while_it_ask
     assert_eq!(taken_in(&mut cluster, 1_000), 100);
 }
 
-#[test]
-fn writers_stay_slowed_while_a_new_copy_takes_the_log_behind_its_snapshot() {
-    let mut cluster = Cluster::new(1, 4, 1, |config| {
-        tiny(config);
-        (config.chunk_bytes, config.snapshot_bytes_per_s, config.flush_bytes) = (40, 1_500, 100);
-    });
-    (0..10).for_each(|_| cluster.write_everywhere());
-    let leader = cluster.leader(1).unwrap();
-    cluster.nodes[3].least_disk_delay_ms = 500;
-    add_fourth_copy(&mut cluster, 0);
-    let mut seconds = Vec::new();
-    for _ in 0..120 {
-        let mut has_state = true;
-        let offer = |_: &i32| {
-            cluster.step();
-            has_state &= cluster.status(3, 1).is_some_and(|it| it.has_state);
-            cluster.begin(leader, 0, true)
-        };
-        seconds.push(((0..100).filter(offer).count(), has_state));
-    }
-    let is_slowed = |&(taken, has_state): &(usize, bool)| has_state && taken < 50;
-    assert!(seconds.windows(3).any(|it| it.iter().all(is_slowed)), "{seconds:?}");
-}
-
 /// A store that waited for its engine fell silent, and all its shards held elections.
 #[test]
 fn followers_whose_engines_are_full_apply_nothing_and_keep_their_leader() {
@@ -372,6 +348,24 @@ fn can_one_of_two_stores_with_bad_files_go_on(is_readable: bool) -> bool {
 #[test]
 fn a_store_with_a_bad_file_vouches_for_a_copy_that_it_has_read_since() {
     assert!(can_one_of_two_stores_with_bad_files_go_on(true));
+}
+
+/// Its old state may go as soon as it has that one, so it needs no room for the others.
+#[test]
+fn a_store_first_fetches_the_shard_that_another_with_a_bad_file_cannot_vouch_for() {
+    for scarce in 1..=4 {
+        let mut cluster = Cluster::new(scarce, 3, 4, slow_snapshots);
+        fill(&mut cluster);
+        let others = || (1..=4).filter(|&shard| shard != scarce);
+        cluster.core(1).engine_mut().list_bad_file();
+        others().for_each(|shard| cluster.core(1).engine_mut().prove_readable(shard));
+        cluster.run(5_000);
+        cluster.restart_without_rows(2);
+        cluster.await_that("the copy", |cluster| cluster.status(2, scarce).unwrap().has_state);
+        let bytes = |shard| cluster.status(2, shard).unwrap().size_bytes;
+        assert!(others().map(bytes).sum::<u64>() < bytes(scarce), "{:?}", [1, 2, 3, 4].map(bytes));
+        cluster.check();
+    }
 }
 
 #[test]

@@ -6,18 +6,24 @@ use bytes::Bytes;
 use tidewell_model::Millis;
 use tidewell_model::storage::{Table, Txn, View};
 
-use crate::cluster::{Cluster, STEP_MS, id};
+use crate::cluster::{Cluster, Disk, STEP_MS, id};
 use crate::serving::usual;
 
 const BYTES_PER_MS: usize = 1_000;
+/// A link's queue drops what comes beyond this, as a real one does.
+const QUEUE_BYTES: usize = 32 << 20;
 const KEY: &[u8] = &[0; 9];
 
-/// By sender and receiver: the envelopes under way, and when each arrives.
 #[derive(Default)]
-struct Links(BTreeMap<(usize, usize), VecDeque<(Millis, Bytes)>>);
+struct Links {
+    /// By sender and receiver: the envelopes under way, and when each arrives.
+    queues: BTreeMap<(usize, usize), VecDeque<(Millis, Bytes)>>,
+    /// If set, the links to all other nodes are fast.
+    only_to: Option<usize>,
+}
 
 impl Links {
-    /// Returns the bytes that were sent.
+    /// Returns the bytes that slow links took on.
     fn run(&mut self, cluster: &mut Cluster, span: Millis) -> usize {
         let mut sent = 0;
         cluster.parked.get_or_insert_default();
@@ -25,12 +31,16 @@ impl Links {
             cluster.step();
             let now = cluster.now;
             for (from, to, bytes) in cluster.parked.replace(Vec::new()).unwrap() {
-                sent += bytes.len();
-                let queue = self.0.entry((from, to)).or_default();
+                let queue = self.queues.entry((from, to)).or_default();
+                if queue.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() >= QUEUE_BYTES {
+                    continue;
+                }
+                let slow_bytes = if self.only_to.is_none_or(|it| it == to) { bytes.len() } else { 0 };
+                sent += slow_bytes;
                 let starts = queue.back().map_or(now, |last| last.0);
-                queue.push_back((starts + (bytes.len() / BYTES_PER_MS) as Millis, bytes));
+                queue.push_back((starts + (slow_bytes / BYTES_PER_MS) as Millis, bytes));
             }
-            for (&(from, to), queue) in &mut self.0 {
+            for (&(from, to), queue) in &mut self.queues {
                 while let Some((_, bytes)) = queue.pop_front_if(|(due, _)| *due <= now) {
                     cluster.core(to).receive(id(from), bytes);
                 }
@@ -76,4 +86,30 @@ fn a_recovering_copy_asks_once_for_an_entry_that_takes_seconds_to_send() {
     let sent = Links::default().run(&mut cluster, 20_000);
     assert!(stored(&cluster, 2) == value);
     assert!(sent < 13_000 * BYTES_PER_MS, "{sent}");
+}
+
+#[test]
+fn a_repair_beside_large_writes_that_outrun_its_link_ends_and_sends_each_entry_once() {
+    const ROWS: u8 = 30;
+    let mut cluster = Cluster::new(1, 3, 1, |config| config.flush_bytes = 4 << 20);
+    let mut value = vec![0; 1 << 20];
+    rand::RngCore::fill_bytes(&mut cluster.rng, &mut value);
+    for row in 0..ROWS {
+        cluster.core(0).leader(1).unwrap().put(Table::Data, &[KEY, &[row]].concat(), &value);
+        cluster.run(100);
+    }
+    cluster.run(400_000);
+    cluster.restart_with(2, Disk::default());
+    let mut links = Links { only_to: Some(2), ..Links::default() };
+    let (mut sent, mut written, began) = (0, usize::from(ROWS), cluster.now);
+    let applied = |cluster: &Cluster, node| cluster.status(node, 1).map_or(0, |it| it.applied_index);
+    while applied(&cluster, 2) + 1 < applied(&cluster, 0) {
+        assert!(cluster.now < began + 400_000, "the repair does not end");
+        if let Some(mut leader) = cluster.core(0).leader(1).filter(|it| !it.is_congested()) {
+            leader.put(Table::Data, KEY, &value);
+            written += 1;
+        }
+        sent += links.run(&mut cluster, 300);
+    }
+    assert!(written > 100 && sent < written * value.len() * 11 / 10, "{sent} bytes for {written} rows");
 }

@@ -1,6 +1,7 @@
 //! Leading a group: proposing writes, and releasing what was held for them.
 
 mod beats;
+mod in_flight;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
@@ -11,6 +12,7 @@ use raft::{Progress, StateRole};
 use tidewell_model::storage::HashRange;
 use tidewell_model::{Millis, NodeId, mark};
 
+use self::in_flight::InFlight;
 use super::agreement::{Claim, Echoes};
 use super::slow_disk::DiskWatch;
 use super::spare::Deadline;
@@ -58,6 +60,7 @@ pub(super) struct Follower {
     since: Millis,
     /// A map of this generation or a later one names it, unless it has retired.
     pub mapped_from: u64,
+    in_flight: InFlight,
 }
 
 pub(super) struct Handover {
@@ -134,6 +137,7 @@ impl<T> Leadership<T> {
                     kept_up_at: 0,
                     since: context.now,
                     mapped_from: if layout.contenders().any(|it| it == node) { 0 } else { layout.generation },
+                    in_flight: InFlight::default(),
                 });
             }
         }
@@ -395,7 +399,9 @@ impl<T> Group<T> {
                     (follower.round, follower.damaged, follower.reluctance) = (round, damaged, reluctance);
                 }
                 // raft-rs would ask after every entry that is merely under way.
-                beat != Beat::Confirm && (is_overdue || !follower.keeps_up)
+                beat != Beat::Confirm
+                    && (is_overdue || !follower.keeps_up)
+                    && !follower.in_flight.is_behind(round)
             }
             RaftMessage::Appended { index } | RaftMessage::Rejected { index, .. } => index <= last,
             _ => false,
