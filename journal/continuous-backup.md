@@ -101,4 +101,4 @@ The other had 17 more rows. The two that were looked at were keys of an old peri
 
 A second trial classified every difference. It had `--retention 6s`, and went through deletions, restores of a space and kills of a node. Of 94 points, 93 were equal.
 The other had 8 more rows, all of period tables in which the snapshot had nothing left for their space. So it is the snapshot that loses expired rows while it is read.
-From reading: if those are the first keys that a space ever forgets, the saved header does not say so, and a prompt restore under a longer retention could run one of them again.
+A saved header [allows for that](bugs/a-backup-lost-expired-keys-without-saying-so.md).

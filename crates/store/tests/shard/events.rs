@@ -346,6 +346,25 @@ fn a_longer_retention_does_not_let_a_forgotten_key_run_again() {
 }
 
 #[test]
+fn nor_does_a_backup_that_lost_the_spaces_first_keys_to_their_expiry_while_it_was_read() {
+    let [old, new] = &mut [Mode::Warm; 2].map(World::new);
+    for world in [&mut *old, &mut *new] {
+        world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
+    }
+    old.install("a");
+    let key = uuid_v7(old.now.wall);
+    seq_of(old, &key);
+    old.pass(RETENTION);
+    let mut rows = crate::backups::rows_of(old);
+    rows.retain(|row| row.table.period().is_none());
+    new.retention = 10 * RETENTION;
+    new.reopen();
+    new.pass(RETENTION * 3 / 2);
+    crate::backups::steps_for(rows).into_iter().for_each(|step| _ = new.ok("a", Request::Restore(7, step)));
+    assert_eq!(code_of(new.call("a", post("1", Some(&key), 0))), ErrorCode::KeyExpired);
+}
+
+#[test]
 fn nor_does_a_restore_into_an_older_cluster_with_a_longer_retention() {
     let [old, new] = &mut [Mode::Warm; 2].map(World::new);
     old.install("a");

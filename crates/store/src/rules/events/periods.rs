@@ -10,6 +10,7 @@
 
 use smallvec::SmallVec;
 use tidewell_model::storage::{Period, Table};
+use tidewell_model::version::FIFTH;
 use tidewell_model::{Millis, mark};
 
 use super::sweep::Sweep;
@@ -109,6 +110,14 @@ impl Edit<'_> {
         {
             if self.header.cold.expiry.periods.is_none() {
                 self.header.cold.expiry.marked_after = Some(0.into());
+            }
+            // An expiry also takes rows from the snapshot of a backup under way, whose header must allow for that.
+            if self.setting.version >= FIFTH {
+                self.header
+                    .cold
+                    .expiry
+                    .keys_forgotten
+                    .get_or_insert((self.setting.age, self.setting.retention));
             }
             let (oldest, newest) = self.header.cold.expiry.periods.unwrap_or((period, period));
             self.header.cold.expiry.periods = Some((oldest.min(period), newest.max(period)));
