@@ -152,7 +152,7 @@ never taken for absence by a reader:
 | A request's values of secrets | The request fails, and its answer is not shown | retry or dismiss it |
 | Change | Conflicts with every wave that has not seen it. A holder that must load it recomputes all derived values instead | a wave that has seen its seq deletes it |
 | Outbox counter | Each new effect for that target is listed as a failure | none |
-| Outbox row, delivery mark | Effects between that pair of spaces stop | none |
+| Outbox row, delivery mark | Effects between that pair of spaces stop for 30 s, and those in doubt [are then listed](bugs/an-unreadable-event-held-up-those-behind-it.md) | retry or dismiss them |
 | Idempotency key, outcome | A repeat or look-up fails | none |
 | Failure, log line, usage | Left out of its list | none |
 

@@ -35,6 +35,10 @@ impl Problem {
         Self::refused(ErrorCode::Unavailable, "this depends on the time, and too few machines agree on it")
     }
 
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Disk(_) | Self::Malformed(_))
+    }
+
     /// The error to show once no other copy is left to try.
     pub fn into_error(self) -> ApiError {
         match self {

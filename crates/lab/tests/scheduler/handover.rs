@@ -346,41 +346,6 @@ fn unreadable_events_show_at_once_and_lose_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an event that no copy can read stays queued")]
-fn known_issue_an_unreadable_event_does_not_fail() {
-    let (mut world, ..) = post_in_spite_of_unreadable_events();
-    world.run_for(60_000);
-    assert!(
-        world.status(SPACE).pending_events == 0,
-        "known issue: an event that no copy can read stays queued"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: an effect that no copy can read stays in its outbox")]
-fn known_issue_an_unreadable_effect_does_not_fail() {
-    let mut world = World::default();
-    world.deploy_plain(&["p", "away:p"]);
-    world.filter = Box::new(|message| {
-        (!matches!(message, Message::Call { request: Request::Deliver(_), .. })).then_some(0)
-    });
-    let send = world.send_op("away:p", Vec::new());
-    world.run("p", vec![send]);
-    let is_the_row =
-        |(_, key): &&(_, bytes::Bytes)| key[8..].starts_with(format!("{SPACE}\0oaway").as_bytes());
-    let key = world.tables.0.keys().find(is_the_row).unwrap().clone();
-    world.tables.0.insert(key, bytes::Bytes::from_static(b"\xff"));
-    world.change_leader();
-    world.filter = Box::new(|_| Some(0));
-    world.run_for(60_000);
-    assert_eq!(world.status(SPACE).unreadable.as_deref(), Some(r#"the effects for "away""#));
-    assert!(
-        world.status(SPACE).pending_effects == 0,
-        "known issue: an effect that no copy can read stays in its outbox"
-    );
-}
-
-#[test]
 fn unreadable_events_of_one_program_turn_away_only_its_waiters() {
     let mut world = World::default();
     world.deploy_plain(&["long", "other"]);

@@ -34,6 +34,7 @@ mod stale;
 mod starvation;
 mod strained;
 mod told;
+mod unreadable;
 mod usage;
 mod user;
 mod watched;

@@ -60,6 +60,7 @@ impl History {
             Request::Commit(_)
             | Request::Deploy { .. }
             | Request::Upgrade { .. }
+            | Request::DismissFailure(_)
             | Request::RemoveProgram(_) => {
                 self.spaces.entry(space.clone()).or_default();
                 self.requests.insert(id.number, (space.clone(), request.clone()));

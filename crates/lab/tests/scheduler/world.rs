@@ -20,7 +20,7 @@ use tidewell_model::{Leadership, Message, Millis, Name, NodeId, Now};
 use tidewell_store::{Action, Context, Courier, Executors, Output, Shard, serve};
 
 use crate::language::{Library, name};
-use crate::metered::Metered;
+use crate::metered::{BadBlock, Metered};
 use crate::oracle::History;
 
 pub const STORE: NodeId = NodeId(1);
@@ -95,6 +95,7 @@ pub struct World {
     pub results: Vec<Results>,
     pub calls: u64,
     pub tables: MemoryTables,
+    pub bad_block: Option<BadBlock>,
     /// The most bytes that the store has written in one step.
     pub most_written: usize,
     /// Likewise, the most rows that it has read.
@@ -191,6 +192,7 @@ impl World {
             results: Vec::new(),
             calls: 0,
             tables,
+            bad_block: None,
             most_written: 0,
             most_read: 0,
             generation: route().generation,
@@ -341,7 +343,9 @@ impl World {
             match entry.remove() {
                 Arrival::Message { from, to, message } => self.deliver(from, to, message),
                 Arrival::Read(job) => {
-                    let mut served = serve(*job, &self.tables, clock(self.now));
+                    let (tables, bad_block) = (&mut self.tables, self.bad_block.as_ref());
+                    let view = Metered { tables, bad_block, bytes: 0, read: 0.into() };
+                    let mut served = serve(*job, &view, clock(self.now));
                     self.shorten_pages(&mut served.message);
                     self.send(STORE, served.to, served.message, served.delay);
                 }
@@ -393,7 +397,12 @@ impl World {
         let (mut out, route) = (Output::default(), Route { generation: self.generation, ..route() });
         let (now, executors) = (clock(self.now), &self.executors);
         self.admission.update(now.mono);
-        let mut txn = Metered { tables: &mut self.tables, bytes: 0, read: 0.into() };
+        let mut txn = Metered {
+            tables: &mut self.tables,
+            bad_block: self.bad_block.as_ref(),
+            bytes: 0,
+            read: 0.into(),
+        };
         let context = &mut Context {
             now,
             txn: &mut txn,

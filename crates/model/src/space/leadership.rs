@@ -21,6 +21,9 @@ impl Leadership {
     /// Stands for all that format 1 stored, and for what nothing has written yet.
     pub const NONE: Self = Self([0; BYTES]);
 
+    /// That of an outbox's fillers.
+    pub const FILLER: Self = Self([u8::MAX; BYTES]);
+
     /// `entropy` must hold something that no disk does, such as a [`crate::BootId`].
     pub fn draw(entropy: &[u64]) -> Self {
         let bytes: Vec<u8> = entropy.iter().flat_map(|word| word.to_le_bytes()).collect();

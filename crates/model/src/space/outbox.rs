@@ -92,6 +92,12 @@ pub struct RowPlace {
     pub leadership: Leadership,
 }
 
+impl RowPlace {
+    pub fn is_filler(self) -> bool {
+        self.leadership == Leadership::FILLER
+    }
+}
+
 /// How far a target has taken one source's rows: the last place of each recent leadership, the newest first.
 ///
 /// Its head alone decides what is taken next. The rest tells a source that was rolled back which of its old rows
@@ -101,6 +107,15 @@ pub struct Mark(Vec<RowPlace>);
 
 impl Mark {
     const LEADERSHIPS: usize = 4;
+
+    /// In place of one that could not be read. No row has its place.
+    pub fn lost(leadership: Leadership) -> Self {
+        Self(vec![RowPlace { number: 0, leadership }])
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.head().number == 0 && self.head().leadership != Leadership::NONE
+    }
 
     /// The last row that was taken.
     pub fn head(&self) -> RowPlace {
@@ -145,6 +160,18 @@ pub struct OutboxRow {
 
 impl OutboxRow {
     pub const LEAST_WEIGHT: usize = 512;
+
+    /// Goes in place of a row that is to be set aside. It is never stored.
+    pub fn filler(number: u64) -> Self {
+        let (leadership, cause) = (Leadership::FILLER, ShortCause::new(crate::Cause::NONE, None));
+        Self {
+            place: RowPlace { number, leadership },
+            previous: leadership,
+            hops: Hops::NONE,
+            parcel: Parcel::Inquiry,
+            cause,
+        }
+    }
 
     pub fn follows(&self) -> RowPlace {
         RowPlace { number: self.place.number.saturating_sub(1), leadership: self.previous }

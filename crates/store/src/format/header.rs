@@ -107,7 +107,7 @@ pub struct ExpiryPart {
     pub periods: Option<(Period, Period)>,
     /// `None` once no key or outcome of format 1 is left. None of them has an earlier stamp.
     pub oldest_stamp: Option<Millis>,
-    /// The age at which it last forgot keys, and how far back those reached that it kept.
+    /// The age at which it first stored keys or last forgot some, and how far back those reached that it kept.
     pub keys_forgotten: Option<(Millis, Millis)>,
     pub notes: Notes,
     /// The `key_mark` holds for the periods beyond this one. If `None`, it holds for none, which is always safe.
@@ -302,6 +302,11 @@ impl Secrets {
 }
 
 impl Header {
+    /// An event's row below the queue has been set aside.
+    pub fn may_be_queued(&self, seq: Seq) -> bool {
+        self.pending_events > 0 && seq >= self.first_event
+    }
+
     pub fn is_blank(&self) -> bool {
         self.seq == 0 && (*self == Self::default() || self.has_only_keys())
     }

@@ -57,6 +57,8 @@ pub const MARKS: Family<Name, Mark> = Family::new(Data, b'm', "delivery mark");
 pub const OLD_MARKS: Family<(Name, u64), u64> = Family::new(Data, b'l', "delivery mark");
 /// By target.
 pub const OUTBOX_ENDS: Family<Name, OutboxEnds> = Family::new(Data, b's', "outbox counter");
+/// By target: its outbox rows up to this number are set aside. From version 5.
+pub const OUTBOX_FLOORS: Family<Name, u64> = Family::new(Data, b'W', "floor of an outbox");
 /// By the name of the space that was deleted. From version 5.
 pub const FAREWELLS: Family<Name, Farewell> = Family::new(Data, b'F', "note of a target's deletion");
 pub const FAILURES: Family<u64, FailureRow> = Family::new(Data, b'f', "failure");

@@ -143,7 +143,11 @@ impl Edit<'_> {
             senders.flat_map(Name::new).try_for_each(|sender| self.bid_farewell(&sender))?;
         }
         let is_mark = is(MARKS.table, MARKS.tag) || is(OLD_MARKS.table, OLD_MARKS.tag);
-        if is_mark || is(OUTBOX.table, OUTBOX.tag) || is(PERIODS.table, PERIODS.tag) {
+        let effect = own_key.filter(|_| is(OUTBOX.table, OUTBOX.tag));
+        if is_mark
+            || effect.map(|key| self.stored.is_set_aside(key)).transpose()? == Some(false)
+            || is(PERIODS.table, PERIODS.tag)
+        {
             return Ok(());
         }
         if is_usage(table, &key[self.stored.prefix.bytes().len()..]) {

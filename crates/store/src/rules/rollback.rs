@@ -38,8 +38,7 @@ impl Edit<'_> {
             Ok(targets.len() < TARGETS_PER_STEP)
         })?;
         for (target, OutboxEnds { last, disowned }) in &targets {
-            let has_row =
-                self.header.outbox_rows > 0 && self.stored.first_outbox_row(&Span::under(target))?.is_some();
+            let has_row = self.header.outbox_rows > 0 && self.stored.first_outbox_row(target, 0)?.is_some();
             if target != self.space() && !has_row && last.number > *disowned {
                 self.send(target, Hops::NONE, Cause::NONE, Parcel::Inquiry)?;
             }

@@ -7,7 +7,7 @@ use tidewell_model::outbox::OutboxSpan;
 use tidewell_model::{HashMap, Name};
 
 use super::{Notes, Snapshot};
-use crate::format::rows::{EVENTS, OUTBOX_ENDS, OWED_EVENTS};
+use crate::format::rows::{EVENTS, OUTBOX, OUTBOX_ENDS, OWED_EVENTS};
 use crate::format::{Span, number_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::decode_event;
@@ -58,9 +58,9 @@ impl Snapshot<'_> {
     }
 
     fn outbox_span(&self, target: &Name) -> Result<Option<OutboxSpan>> {
-        let Some((target, first)) = self.rows.first_outbox_row(&Span::under(target))? else {
-            return Ok(None);
-        };
+        let Some(first) = self.rows.first_outbox_row(target, 0)? else { return Ok(None) };
+        let target = target.clone();
+        self.rows.get(&OUTBOX, &(target.clone(), first))?;
         let ends = absent_if_malformed(self.rows.get(&OUTBOX_ENDS, &target))?;
         let (delivered, last) = (first - 1, ends.map_or(first, |ends| ends.last.number));
         let numbers = self.rows.outbox_numbers(&target, first..last + 1)?;

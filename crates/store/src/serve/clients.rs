@@ -86,7 +86,7 @@ impl Snapshot<'_> {
     }
 
     pub(super) fn event(&self, id: &EventId, only_for: Option<&Text>) -> Result<Response> {
-        let status = match find_event(self.rows, id, only_for)? {
+        let status = match find_event(self.rows, self.header, id, only_for)? {
             None if only_for.is_none() => self.pending_effect(id)?,
             status => status,
         };

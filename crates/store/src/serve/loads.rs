@@ -13,7 +13,7 @@ use super::pages::{PAGE_BYTES, id_in};
 use super::{Notes, Snapshot};
 use crate::format::rows::{CHANGES, CODE, DOCS, EVENTS, GRAPH, GraphRow, INDEXES, SEEDS, values_of};
 use crate::format::{Reader, Span, decode, encoded_size, number_in};
-use crate::problem::Result;
+use crate::problem::{Problem, Result};
 use crate::rules::decode_event;
 
 const LIKELY_READS: usize = 4;
@@ -54,11 +54,17 @@ impl Snapshot<'_> {
                 }
                 Injected::Delay(_) => self.load(load),
             };
-            let item = match item.inspect_err(|problem| notes.note(problem)) {
+            let item = match (item.inspect_err(|problem| notes.note(problem)), load) {
+                (Err(problem @ Problem::Disk(_)), &Load::Events { after, limit }) => self
+                    .events_beside_damage(after, limit)
+                    .and_then(|it| it.map(Loaded::Events).ok_or(problem)),
+                (item, _) => item,
+            };
+            let item = match item {
                 Ok(item) => item,
                 // It will come again, as the first of its batch.
                 Err(_) if !loaded.is_empty() => break,
-                Err(problem @ crate::problem::Problem::LaterFormat(_)) => return Err(problem),
+                Err(problem @ Problem::LaterFormat(_)) => return Err(problem),
                 Err(_) if self.is_last_copy => Loaded::Unreadable,
                 Err(problem) => return Err(problem),
             };
@@ -141,6 +147,23 @@ impl Snapshot<'_> {
         }
         let span = Span::all().after(Some(&after.max(self.header.change_floor)));
         self.page(&CHANGES, &span, u32::MAX, |_, row| CHANGES.decode(row).map(Some))
+    }
+
+    /// Those up to the first that cannot be read. `None` if that is the next.
+    fn events_beside_damage(&self, after: Seq, limit: u32) -> Result<Option<Page<Event>>> {
+        let (mut page, mut bytes, mut are_all_readable) = (empty()?, 0, None);
+        self.rows.walk_queue(self.header, after.saturating_add(1), |seq, row| {
+            let check =
+                || self.is_last_copy && self.rows.unreadable_seqs(self.header).is_ok_and(|it| it.is_empty());
+            page.more = self.is_full(&page, bytes, limit)
+                || row.is_none() && !*are_all_readable.get_or_insert_with(check);
+            if let Some(row) = row.filter(|_| !page.more) {
+                bytes += row.len();
+                page.items.push(decode_event(self.rows.space, seq, row));
+            }
+            !page.more
+        })?;
+        Ok(Some(page).filter(|page| !page.more || !page.items.is_empty()))
     }
 
     fn events(&self, after: Seq, limit: u32) -> Result<Page<Event>> {

@@ -123,7 +123,7 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
         }
         Request::Read(selection) => snapshot.read(selection),
         Request::Event { id, wait: FOUND_BY_LEADER, .. } => {
-            Ok(find_event(rows, id, None)?.map(Response::Event))
+            Ok(find_event(rows, snapshot.header, id, None)?.map(Response::Event))
         }
         Request::Event { id, only_for, .. } => snapshot.event(id, only_for.as_ref()).map(Some),
         Request::Program(name) => snapshot.program(name).map(Some),

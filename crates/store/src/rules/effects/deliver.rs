@@ -46,12 +46,12 @@ impl Edit<'_> {
                 Parcel::Farewell(next) if after == mark.head() => !self.take_farewell(source, *next)?,
                 _ => false,
             };
-            if after != mark.head() || must_wait {
+            if after != mark.head() || must_wait || mark.is_lost() && !row.place.is_filler() {
                 mark!("an effect comes ahead of its turn");
                 break;
             }
             let last_taken = after.number.max(Era::origin_of_effect(row.place.number));
-            if row.follows().number > last_taken {
+            if row.follows().number > last_taken && !mark.is_lost() {
                 self.report_gap(source, last_taken + 1, row.follows().number)?;
             }
             after = row.place;
@@ -80,7 +80,7 @@ impl Edit<'_> {
         Ok(is_behind || !self.has_room_for(Growth::Arrival)?)
     }
 
-    pub(super) fn mark_of(&mut self, source: &Name) -> Result<Mark> {
+    pub fn mark_of(&mut self, source: &Name) -> Result<Mark> {
         Ok(self.row_of_partner(&MARKS, |cache| &mut cache.marks, source)?.unwrap_or_default())
     }
 

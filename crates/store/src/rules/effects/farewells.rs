@@ -61,11 +61,11 @@ impl Edit<'_> {
         if known.is_none() && self.header.cold.life.is_in_use {
             self.put(&FAREWELLS, source, &farewell);
         }
-        let first = self.stored.first_outbox_row(&Span::under(source))?;
-        let Some(first) = first.filter(|(_, number)| *number <= farewell.last_row) else { return Ok(true) };
+        let first = self.stored.first_outbox_row(source, 0)?;
+        let Some(first) = first.filter(|number| *number <= farewell.last_row) else { return Ok(true) };
         mark!("a deletion waits for what was sent to its space");
         // No letter follows a farewell, and two deletions must not wait for each other.
-        let row = absent_if_malformed(self.stored.get(&OUTBOX, &first))?;
+        let row = absent_if_malformed(self.stored.get(&OUTBOX, &(source.clone(), first)))?;
         Ok(row.is_none_or(|row| matches!(row.parcel, Parcel::Farewell(_))))
     }
 

@@ -10,6 +10,7 @@ pub mod outbox;
 pub mod own_sends;
 mod responses;
 pub mod secrets;
+mod set_aside;
 mod stamps;
 mod successors;
 mod timers;

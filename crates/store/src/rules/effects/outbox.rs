@@ -6,7 +6,7 @@ use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Mark, OutboxRow, Parcel, RowPlace};
 use tidewell_model::{Cause, Name, ShortCause};
 
-use crate::format::rows::{OUTBOX, OUTBOX_ENDS, OutboxEnds};
+use crate::format::rows::{OUTBOX, OUTBOX_ENDS, OUTBOX_FLOORS, OutboxEnds};
 use crate::format::{Reader, Span, encoded_size, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
@@ -19,6 +19,9 @@ pub(in crate::rules) struct Outgoing {
 
 /// More rows than any outbox holds. Format 1 let the numbers leap further at a takeover.
 pub(super) const GAP: u64 = 1 << 32;
+
+/// More than a few bad blocks hold. A disk that fails every read tells nothing of which rows there are.
+pub(in crate::rules) const MOST_UNREADABLE: usize = 4_096;
 
 /// The numbers of rows that a target has taken, all of which are still in the outbox.
 pub type Trim = (Name, Range<u64>);
@@ -33,16 +36,23 @@ impl<'a> Reader<'a> {
     /// The targets beyond `after` that have rows, each with the number of its first.
     pub fn outbox_heads(self, mut after: Option<Name>) -> impl Iterator<Item = Result<(Name, u64)>> + 'a {
         std::iter::from_fn(move || {
-            let span = Span::all().after(after.clone().map(|target| (target, u64::MAX)).as_ref());
-            let head = self.first_outbox_row(&span).transpose()?;
-            Some(head.inspect(|(target, _)| after = Some(target.clone())))
+            loop {
+                let target = match self.next_target(after.clone()).transpose()? {
+                    Ok(target) => after.insert(target),
+                    Err(problem) => return Some(Err(problem)),
+                };
+                if let Some(first) = self.first_outbox_row(target, 0).transpose() {
+                    return Some(first.map(|first| (target.clone(), first)));
+                }
+            }
         })
     }
 
     /// The first target beyond `after` that may have rows. At a bad block it goes by the counters, so that only the
     /// targets whose rows are there are held up.
     pub fn next_target(&self, after: Option<Name>) -> Result<Option<Name>> {
-        if let Ok(head) = self.outbox_heads(after.clone()).next().transpose() {
+        let span = Span::all().after(after.clone().map(|target| (target, u64::MAX)).as_ref());
+        if let Ok(head) = self.first_outbox_key(&span) {
             return Ok(head.map(|(target, _)| target));
         }
         let mut next = None;
@@ -56,7 +66,37 @@ impl<'a> Reader<'a> {
         Ok(next)
     }
 
-    pub fn first_outbox_row(&self, span: &Span) -> Result<Option<(Name, u64)>> {
+    /// The number of the first that is not set aside, of those above a number.
+    pub fn first_outbox_row(&self, target: &Name, above: u64) -> Result<Option<u64>> {
+        let above = above.max(self.outbox_floor(target)?);
+        match self.first_outbox_key(&Span::under(target).after(Some(&(target.clone(), above)))) {
+            // The rows are consecutive, so at a bad block it goes back from the last.
+            Err(problem @ Problem::Disk(_)) => {
+                let last = self.get(&OUTBOX_ENDS, target)?.unwrap_or_default().last.number;
+                let (mut first, mut failures) = (None, 0);
+                for number in (above + 1..=last).rev() {
+                    match self.get(&OUTBOX, &(target.clone(), number)) {
+                        Ok(None) => break,
+                        Err(_) if failures == MOST_UNREADABLE => return Err(problem),
+                        row => (first, failures) = (Some(number), failures + usize::from(row.is_err())),
+                    }
+                }
+                Ok(first)
+            }
+            first => Ok(first?.map(|(_, number)| number)),
+        }
+    }
+
+    pub fn is_set_aside(&self, outbox_key: &[u8]) -> Result<bool> {
+        target_and_number(outbox_key)
+            .map_or(Ok(false), |(target, number)| Ok(number <= self.outbox_floor(&target)?))
+    }
+
+    fn outbox_floor(&self, target: &Name) -> Result<u64> {
+        Ok(self.get(&OUTBOX_FLOORS, target)?.unwrap_or(0))
+    }
+
+    fn first_outbox_key(&self, span: &Span) -> Result<Option<(Name, u64)>> {
         let mut first = None;
         self.scan(&OUTBOX, span, |key, _| {
             first = Some(target_and_number(key)?);
@@ -68,6 +108,7 @@ impl<'a> Reader<'a> {
     /// The first consecutive rows above a number, until they weigh `most`. Also says whether more follow.
     pub fn outbox_rows(&self, target: &Name, above: u64, most: usize) -> Result<(Vec<OutboxRow>, bool)> {
         let (mut rows, mut weight, mut more) = (Vec::<OutboxRow>::new(), 0, false);
+        let above = above.max(self.outbox_floor(target)?);
         let scanned =
             self.scan(&OUTBOX, &Span::under(target).after(Some(&(target.clone(), above))), |_, row| {
                 let row = OUTBOX.decode(row)?;
@@ -80,9 +121,28 @@ impl<'a> Reader<'a> {
                 Ok(!more)
             });
         match scanned {
+            Err(Problem::Disk(_)) if rows.is_empty() => self.look_up_outbox_rows(target, above, most),
             Err(problem) if rows.is_empty() => Err(problem),
             _ => Ok((rows, more || scanned.is_err())),
         }
+    }
+
+    /// No scan gets through the keys of a bad block, even to rows that lie in other files.
+    fn look_up_outbox_rows(&self, target: &Name, above: u64, most: usize) -> Result<(Vec<OutboxRow>, bool)> {
+        let (mut rows, mut weight) = (Vec::new(), 0);
+        let Some(first) = self.first_outbox_row(target, above)? else { return Ok((rows, false)) };
+        while weight < most {
+            match self.get(&OUTBOX, &(target.clone(), first + rows.len() as u64)) {
+                Ok(Some(row)) => {
+                    weight += row.weight();
+                    rows.push(row);
+                }
+                Ok(None) => return Ok((rows, false)),
+                Err(problem) if rows.is_empty() => return Err(problem),
+                Err(_) => break,
+            }
+        }
+        Ok((rows, true))
     }
 
     /// Those of the numbers that have rows, if the first and the last do.
@@ -181,33 +241,47 @@ impl Edit<'_> {
 
     /// Deletes the rows that `mark` shows to have arrived. None is left up to the number `above`.
     /// Every row that the target has taken has committed, so a mark of no such row proves a rollback.
-    pub fn resume(&mut self, target: &Name, above: u64, mark: &Mark) -> Result<()> {
+    /// False if rows are left that must not be sent. With `is_damaged`, the mark is believed about rows that cannot be read.
+    pub fn resume(&mut self, target: &Name, above: u64, mark: &Mark, is_damaged: bool) -> Result<bool> {
         let (last, head) = (self.outbox_ends(target)?.unwrap_or_default().last, mark.head());
-        let first =
-            self.stored.first_outbox_row(&Span::under(target).after(Some(&(target.clone(), above))))?;
-        let first = first.map_or(last.number + 1, |(_, number)| number);
-        if head.number >= first && !self.holds(target, (first, last), head)? {
+        let mut first = self.stored.first_outbox_row(target, above)?.unwrap_or(last.number + 1);
+        let is_damaged = is_damaged || head.is_filler();
+        if head.number >= first
+            && !head.is_filler()
+            && !self.holds(target, (first, last), head, is_damaged)?
+        {
             let evidence =
                 format!("{target:?} has taken effect number {} from it, which it never sent", head.number);
             self.notice_rollback(0, evidence);
         }
-        for &place in mark.places() {
-            if self.holds(target, (first, last), place)? {
+        for &place in mark.places().iter().filter(|place| !place.is_filler()) {
+            if self.holds(target, (first, last), place, is_damaged)? {
                 let numbers = self.stored.outbox_numbers(target, first..place.number + 1)?;
                 self.counters.effects_delivered += numbers.iter().map(|it| it.end - it.start).sum::<u64>();
                 self.trim(numbers.into_iter().map(|numbers| (target.clone(), numbers)));
+                first = place.number + 1;
                 break;
             }
         }
-        Ok(())
+        Ok(!head.is_filler()
+            || self.needing_no_room().set_effects_aside(target, first..head.number.min(last.number) + 1))
     }
 
     /// Whether the outbox has this very row, and not only one of its number. A malformed one is believed.
-    fn holds(&self, target: &Name, (first, last): (u64, RowPlace), place: RowPlace) -> Result<bool> {
+    fn holds(
+        &self,
+        target: &Name,
+        (first, last): (u64, RowPlace),
+        place: RowPlace,
+        is_damaged: bool,
+    ) -> Result<bool> {
         if place.number < first || place.number > last.number {
             return Ok(false);
         }
-        let row = || absent_if_malformed(self.stored.get(&OUTBOX, &(target.clone(), place.number)));
+        let row = || match self.stored.get(&OUTBOX, &(target.clone(), place.number)) {
+            Err(Problem::Disk(_)) if is_damaged => Ok(None),
+            row => absent_if_malformed(row),
+        };
         Ok(place.leadership == last.leadership || row()?.is_none_or(|row| row.place == place))
     }
 

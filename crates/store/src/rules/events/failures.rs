@@ -11,9 +11,10 @@ use tidewell_model::version::FIFTH;
 use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Json, Millis, Name, Seq, Text};
 
 use super::outcomes::is_foreign;
+use super::queue::{STAND_IN, is_for_a_row};
 use crate::format::rows::{
-    Again, FAILURE_NUMBERS, FAILURES, FailureRow, OUTBOX_ENDS, PendingRequest, RECEIPTS, Receipt, SEEDS,
-    Timer,
+    Again, EVENTS, FAILURE_NUMBERS, FAILURES, FailureRow, OUTBOX, OUTBOX_ENDS, PendingRequest, RECEIPTS,
+    Receipt, SEEDS, Timer,
 };
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
@@ -129,6 +130,23 @@ impl Edit<'_> {
         self.list_effect(failure, Again::Never, Cause::NONE);
     }
 
+    pub(in crate::rules) fn list_set_aside(&mut self, target: &Name, number: u64) {
+        let message = "this effect, or its target's record of those that it has taken, could not be read; \
+                       only in the latter case may it have arrived";
+        let place = RowPlace { number, leadership: self.setting.leadership };
+        let failure = Failure {
+            id: EventId::Effect { source: self.space().clone(), target: target.clone(), place },
+            target: Some(target.clone()),
+            program: Name::new(STAND_IN).expect("a valid name"),
+            stream: Text::default(),
+            payload: Json::NULL,
+            attempt: 1,
+            failed_at: self.setting.now.wall,
+            error: EventError::new(EventErrorCode::LoadFailed, message),
+        };
+        self.list_effect(failure, Again::Never, Cause::NONE);
+    }
+
     pub(in crate::rules) fn list_failed_request(
         &mut self,
         seq: Seq,
@@ -197,11 +215,17 @@ impl Edit<'_> {
         let number = self.unlist(id)?;
         self.forget_seed(id);
         // One that cannot be read can still be dismissed.
-        if let Ok(Some(FailureRow {
-            failure, again: Again::Event { source: Source::Gap(value), .. }, ..
-        })) = self.stored.get(&FAILURES, &number)
-        {
-            self.end_gap(&failure.program, &failure.stream, &value, id)?;
+        if let Ok(Some(FailureRow { failure, again, .. })) = self.stored.get(&FAILURES, &number) {
+            match (id, is_for_a_row(&failure), again) {
+                (EventId::Local { seq, .. }, true, _) => self.delete(&EVENTS, seq),
+                (EventId::Effect { target, place, .. }, true, _) => {
+                    self.delete(&OUTBOX, &(target.clone(), place.number))
+                }
+                (_, _, Again::Event { source: Source::Gap(value), .. }) => {
+                    self.end_gap(&failure.program, &failure.stream, &value, id)?
+                }
+                _ => {}
+            }
         }
         Ok(self.next_seq())
     }
@@ -210,6 +234,22 @@ impl Edit<'_> {
         let number = self.unlist(id)?;
         let FailureRow { failure, again, cause } =
             self.stored.get(&FAILURES, &number)?.ok_or_else(|| FAILURES.malformed())?;
+        if let Some(event) = self.take_back_event(&failure)? {
+            self.forget_outcome(id)?;
+            let (id, attempt) = (event.id, event.attempt.saturating_add(1));
+            let Event { program, stream, payload, source, key, reply_to, cause, .. } = event;
+            let new = self.new_event(program, stream, payload, source);
+            let seq = self.requeue(Event { id: id.clone(), key, attempt, reply_to, cause, ..new })?;
+            return Ok(EventStatus { id, seq, finished: None, cause: Cause::NONE });
+        } else if self.take_back_effect(&failure)? {
+            self.forget_outcome(id)?;
+            return Ok(EventStatus {
+                id: failure.id,
+                seq: self.next_seq(),
+                finished: None,
+                cause: Cause::NONE,
+            });
+        }
         let Failure { mut id, program, stream, payload, attempt, .. } = failure;
         let attempt = attempt.saturating_add(1);
         let again = match again {
@@ -296,7 +336,7 @@ impl Edit<'_> {
         Ok(EventStatus { id, seq, finished: None, cause: Cause::NONE })
     }
 
-    fn check_may_send_again(&mut self, sender: &Name, send: Access<'_>) -> Result<()> {
+    pub(in crate::rules) fn check_may_send_again(&mut self, sender: &Name, send: Access<'_>) -> Result<()> {
         let row = absent_if_malformed(self.program(sender))?;
         if row.is_none() && self.was_removed_confined(sender)? {
             let message = format!("the program {sender:?} was removed, and its rights with it");

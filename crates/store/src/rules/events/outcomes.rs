@@ -7,7 +7,7 @@ use tidewell_model::{Cause, EventError, Name, Seq, Text};
 
 use super::queue::{malformed_row_error, stand_in};
 use crate::format::rows::{Conclusion, EVENTS, OLD_OUTCOMES, OUTCOMES, RECEIPTS, Receipt};
-use crate::format::{Reader, ShortId};
+use crate::format::{Header, Reader, ShortId};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -20,12 +20,18 @@ pub(super) fn is_foreign(id: &EventId, own: &Name) -> bool {
 }
 
 /// Looks an event up by its id. That does not find an effect before its first outcome.
-pub fn find_event(stored: Reader<'_>, id: &EventId, only_for: Option<&Text>) -> Result<Option<EventStatus>> {
-    find_in(stored, &stored.periods()?, id, only_for)
+pub fn find_event(
+    stored: Reader<'_>,
+    header: &Header,
+    id: &EventId,
+    only_for: Option<&Text>,
+) -> Result<Option<EventStatus>> {
+    find_in(stored, header, &stored.periods()?, id, only_for)
 }
 
 fn find_in(
     stored: Reader<'_>,
+    header: &Header,
     periods: &[Period],
     id: &EventId,
     only_for: Option<&Text>,
@@ -40,10 +46,10 @@ fn find_in(
             None => stored.get(&RECEIPTS, id),
         }
     };
+    let queued = |seq: &Seq| if header.may_be_queued(*seq) { stored.get(&EVENTS, seq) } else { Ok(None) };
     let found = match (receipt_of(id)?, id) {
         (Some(receipt), _) => Some((receipt.seq, receipt.user, receipt.finished, receipt.cause)),
-        (None, EventId::Local { seq, .. }) => match stored.get(&EVENTS, seq)?.filter(|event| event.id == *id)
-        {
+        (None, EventId::Local { seq, .. }) => match queued(seq)?.filter(|event| event.id == *id) {
             Some(event) => Some((event.seq, event.poster(), None, event.cause)),
             // A malformed event has lost the leadership in its id.
             None => receipt_of(&stand_in(stored.space, *seq).id)?
@@ -65,7 +71,7 @@ impl Edit<'_> {
     /// Like [`find_event`], but with no scan, since every client of a backlog asks.
     pub fn find_event(&mut self, id: &EventId, only_for: Option<&Text>) -> Result<Option<EventStatus>> {
         let periods = self.periods()?;
-        find_in(self.stored, &periods, id, only_for)
+        find_in(self.stored, self.before, &periods, id, only_for)
     }
 
     /// Gives an event that is not, or no longer, on the queue its outcome.

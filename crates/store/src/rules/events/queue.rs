@@ -3,15 +3,25 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidewell_model::event::{Event, EventId, Source};
+use tidewell_model::event::{Event, EventId, Failure, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::hops::Hops;
 use tidewell_model::{Cause, Doubt, EventError, EventErrorCode, Json, Leadership, Millis, Name, Seq, Text};
 
 use crate::format::rows::EVENTS;
-use crate::format::{Span, decode, encoded_size, number_in};
+use crate::format::{decode, encoded_size};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
+
+/// The program of an event or effect whose row cannot be read.
+pub(in crate::rules) const STAND_IN: &str = "_malformed";
+
+/// A program may have that name too, but its streams have names.
+pub(in crate::rules) fn is_for_a_row(failure: &Failure) -> bool {
+    failure.program.as_str() == STAND_IN
+        && failure.stream.is_empty()
+        && failure.error.code == EventErrorCode::LoadFailed
+}
 
 /// About how much memory an event takes.
 pub fn event_weight(event: &Event) -> usize {
@@ -29,7 +39,7 @@ pub(super) fn stand_in(space: &Name, seq: Seq) -> Event {
     Event {
         id: EventId::Local { space: space.clone(), seq, leadership: Leadership::NONE },
         seq,
-        program: Name::new("_malformed").expect("a valid name"),
+        program: Name::new(STAND_IN).expect("a valid name"),
         stream: Text::default(),
         payload: Json::NULL,
         source: Source::Reply,
@@ -142,7 +152,10 @@ impl Edit<'_> {
         Ok(Some(events))
     }
 
-    pub(in crate::rules) fn stored_event(&self, seq: Seq) -> Result<Option<Event>> {
+    pub fn stored_event(&self, seq: Seq) -> Result<Option<Event>> {
+        if !self.before.may_be_queued(seq) {
+            return Ok(None);
+        }
         match self.stored.get(&EVENTS, &seq) {
             Err(Problem::Malformed(_)) => Ok(Some(stand_in(self.space(), seq))),
             other => other,
@@ -160,12 +173,28 @@ impl Edit<'_> {
             with_rows => self.cache.first_event(with_rows),
         };
         if first.is_none() {
-            self.stored.scan(&EVENTS, &Span::all().from(&self.header.first_event), |key, _| {
-                first = number_in(key).filter(|seq| taken.binary_search(seq).is_err());
-                Ok(first.is_none())
+            // The queue must begin with a real event, if any is sure to be one.
+            let mut doubtful = None;
+            self.stored.walk_queue(self.before, 0, |seq, row| {
+                let seq = Some(seq).filter(|seq| taken.binary_search(seq).is_err());
+                (first, doubtful) =
+                    (seq.filter(|_| row.is_some()), doubtful.or(seq.filter(|_| row.is_none())));
+                first.is_none()
             })?;
+            if doubtful.is_some() && self.readable_events_without(taken)? < self.header.pending_events {
+                first = doubtful;
+            }
         }
         Ok(first.unwrap_or(self.header.first_event))
+    }
+
+    fn readable_events_without(&self, taken: &[Seq]) -> Result<u64> {
+        let mut count = 0;
+        self.stored.walk_queue(self.before, 0, |seq, row| {
+            count += u64::from(row.is_some() && taken.binary_search(&seq).is_err());
+            true
+        })?;
+        Ok(count)
     }
 
     pub fn oldest_pending_ms(&self) -> Result<Millis> {

@@ -2,11 +2,9 @@
 
 use tidewell_model::event::Source;
 use tidewell_model::wave::Handled;
-use tidewell_model::{EventError, EventErrorCode, mark};
+use tidewell_model::{EventError, EventErrorCode, Seq, mark};
 
 use super::queue::{decode_event, is_stand_in};
-use crate::format::rows::EVENTS;
-use crate::format::{Span, number_in};
 use crate::problem::Result;
 use crate::rules::Edit;
 
@@ -22,17 +20,22 @@ impl Edit<'_> {
         if self.header.pending_events == 0 || self.header.last_wave.is_some() {
             return Ok(false);
         }
+        self.fail_oldest_events(Seq::MAX, cause)
+    }
+
+    /// Of those before `end` that can be read.
+    pub(super) fn fail_oldest_events(&mut self, end: Seq, cause: &str) -> Result<bool> {
         let (mut seqs, mut bytes, space) = (Vec::new(), 0, self.space().clone());
-        self.stored.scan(&EVENTS, &Span::all().from(&self.header.first_event), |key, row| {
-            let Some(seq) = number_in(key) else { return Ok(true) };
+        self.stored.walk_queue(&self.header, 0, |seq, row| {
+            let Some(row) = row.filter(|_| seq < end) else { return seq < end };
             seqs.push(seq);
             // A marker fires its timers all the same, which can be megabytes.
             let event = decode_event(&space, seq, row);
             bytes +=
                 if event.source == Source::Timers || is_stand_in(&event) { BYTES_AT_ONCE } else { row.len() };
-            Ok(seqs.len() < EVENTS_AT_ONCE && bytes < BYTES_AT_ONCE)
+            seqs.len() < EVENTS_AT_ONCE && bytes < BYTES_AT_ONCE
         })?;
-        let Some(events) = self.take_events(&seqs)? else { return Ok(false) };
+        let Some(events) = self.take_events(&seqs)?.filter(|all| !all.is_empty()) else { return Ok(false) };
         mark!("events fail, as their space cannot be opened");
         let (commit_seq, error) = (self.next_seq(), EventError::new(EventErrorCode::LoadFailed, cause));
         for event in events {

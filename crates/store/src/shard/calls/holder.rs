@@ -77,15 +77,27 @@ impl Shard {
         }
         let cause = format!("no copy can read {records}");
         // If the events cannot be read either, their waiters are still released.
-        let have_failed = *held_up == HeldUp::All
-            && self
-                .edit(call.context, call.space, |edit| edit.needing_no_room().fail_unrunnable_events(&cause))
-                .unwrap_or(false);
+        let has_lasted = self.unreadable.has_lasted(call.space);
+        let fail = |edit: &mut Edit<'_>| {
+            let edit = edit.needing_no_room();
+            Ok(*held_up == HeldUp::All && edit.fail_unrunnable_events(&cause)?
+                || has_lasted && edit.set_unreadable_events_aside()?)
+        };
+        let have_failed = self.edit(call.context, call.space, fail).unwrap_or(false);
         if !have_failed {
             self.waiters.turn_away(call.space, held_up, &cause, &mut call.context.out.held);
         }
         self.unreadable.report(call.space, records, call.context.now.mono);
         Ok(Some(Response::Done))
+    }
+
+    /// The holder loaded them while they could be read. Only the next one asks the other copies.
+    fn check_events_of(&mut self, call: &mut Call<'_, '_>, wave: &Wave) {
+        let lacks_one =
+            |edit: &mut Edit<'_>| Ok(wave.handled.iter().any(|it| edit.stored_event(it.seq).is_err()));
+        if self.edit(call.context, call.space, lacks_one).unwrap_or(false) {
+            self.chore(call.context, call.space, |edit| edit.revoke());
+        }
     }
 
     pub(super) fn wave(&mut self, call: &mut Call<'_, '_>, wave: &Wave) -> Answer {
@@ -96,6 +108,10 @@ impl Shard {
             Err(Problem::Refused(error)) if error.code == ErrorCode::LimitExceeded => {
                 let refuse = |edit: &mut Edit<'_>| Ok(edit.refuse_large_wave(wave));
                 Some(Some(self.edit(call.context, call.space, refuse)?))
+            }
+            Err(problem @ Problem::Disk(_)) => {
+                self.check_events_of(call, wave);
+                return Err(problem);
             }
             judged => judged?,
         };

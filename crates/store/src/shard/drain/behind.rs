@@ -1,7 +1,7 @@
 //! Sends from the store the rows of pairs that have fallen behind: one delivery at a time for each, until it has
 //! caught up, and in turns among the target shards.
 
-use tidewell_model::outbox::Delivery;
+use tidewell_model::outbox::{Delivery, Mark};
 use tidewell_model::{Millis, Name, Text, mark};
 
 use super::{MAX_RETRY, Pair};
@@ -66,15 +66,29 @@ impl Shard {
         // One row is enough to find out whether a target is back.
         let most = if is_probe { 1 } else { Delivery::FULL_WEIGHT };
         let records = || format!("the effects for {target:?}").into();
-        let resumed = mark.iter().try_for_each(|mark| {
-            self.read_outbox(context, &source, records, |edit| edit.resume(&target, above, mark))
+        let is_damaged = self.unreadable.has_lasted(&source);
+        let resumed = mark.as_ref().map_or(Some(true), |mark| {
+            self.read_outbox(context, &source, records, |edit| edit.resume(&target, above, mark, is_damaged))
         });
-        let read = resumed.and_then(|()| {
-            self.read_outbox(context, &source, records, |edit| edit.stored.outbox_rows(&target, above, most))
-        });
-        let Some((rows, more)) = read else {
-            self.drain.land(pair, true, Some(context.now.mono));
+        if resumed != Some(true) {
+            self.drain.flow(&pair).mark = resumed.and(mark);
+            self.drain.land(pair, true, resumed.is_none().then_some(context.now.mono));
             return None;
+        }
+        let read =
+            self.read_outbox(context, &source, records, |edit| edit.stored.outbox_rows(&target, above, most));
+        let is_lost = mark.as_ref().is_some_and(Mark::is_lost);
+        let Some((rows, more)) = read.filter(|_| !is_lost) else {
+            if !is_damaged && !is_lost {
+                self.drain.land(pair, true, Some(context.now.mono));
+                return None;
+            }
+            // A delivery without rows asks for the mark.
+            let rows = mark.as_ref().and_then(|mark| {
+                self.read_outbox(context, &source, records, |edit| edit.fillers(&target, above, mark))
+            });
+            let (after, rows) = (mark.unwrap_or_default().head(), rows.unwrap_or_default());
+            return Some(Delivery { source, target, after, rows });
         };
         let flow = self.drain.flow(&pair);
         let Some(follows) = rows.first().map(|row| row.follows()) else {

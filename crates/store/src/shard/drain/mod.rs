@@ -194,7 +194,9 @@ impl Shard {
         let Delivery { source, target, after, rows } = delivery;
         let pair = (source, target);
         let flow = self.drain.flow(&pair);
+        let has_effects = rows.last().is_some_and(|row| !row.place.is_filler());
         match acknowledgement {
+            Acknowledgement::Taken if !has_effects => self.drain.land(pair, true, Some(now)),
             Acknowledgement::Taken => {
                 let last = rows.last().map_or(0, |row| row.place.number).max(flow.delivered);
                 let numbers = std::mem::replace(&mut flow.delivered, last) + 1..last + 1;
@@ -205,7 +207,7 @@ impl Shard {
             }
             Acknowledgement::Short(mark) => {
                 mark!("a target takes less than it was sent");
-                let is_full = mark.head() == after;
+                let is_full = mark.head() == after || mark.is_lost() || !has_effects;
                 flow.mark = Some(mark);
                 self.drain.land(pair, true, is_full.then_some(now));
             }
@@ -242,7 +244,21 @@ impl Shard {
         match mark {
             Some(mark) if last.is_some_and(|last| mark.covers(last)) => Acknowledgement::Taken,
             Some(mark) => Acknowledgement::Short(mark),
-            None => Acknowledgement::Failed,
+            None => {
+                self.check_mark(context, &source, &target);
+                Acknowledgement::Failed
+            }
+        }
+    }
+
+    fn check_mark(&mut self, context: &mut Context<'_>, source: &Name, target: &Name) {
+        let records = || format!("the record of effects from {source:?}").into();
+        let is_read = self.read_outbox(context, target, records, |edit| edit.mark_of(source)).is_some();
+        if !is_read && self.unreadable.has_lasted(target) {
+            self.chore(context, target, |edit| {
+                edit.needing_no_room().give_up_mark(source);
+                Ok(())
+            });
         }
     }
 }

@@ -1,0 +1,120 @@
+//! Going past queued events that no copy can read.
+//!
+//! Each is listed as a failure. Its row stays where it is, below the header's `first_event`, since the disk may read
+//! again. A retry then queues the event itself.
+
+use std::iter::once;
+
+use tidewell_model::event::{Event, EventId, Failure, Source};
+use tidewell_model::{EventError, EventErrorCode, Seq, mark};
+
+use super::queue::{is_for_a_row, stand_in};
+use crate::format::rows::EVENTS;
+use crate::format::{Header, Reader, Span, check_format, number_in};
+use crate::problem::{Problem, Result};
+use crate::rules::Edit;
+use crate::rules::effects::outbox::MOST_UNREADABLE;
+
+/// So many seqs are looked up one by one before a scan is tried again.
+const SEQS_PER_SCAN: usize = 4_096;
+const MOST_FRUITLESS_SCANS: usize = 64;
+
+impl Reader<'_> {
+    /// Visits the pending events from a seq on, with `None` for a row that cannot be read. No scan gets through the keys
+    /// of a bad block, even to rows that lie in other files, so there it looks up each seq.
+    pub fn walk_queue(
+        &self,
+        header: &Header,
+        from: Seq,
+        mut visit: impl FnMut(Seq, Option<&[u8]>) -> bool,
+    ) -> Result<()> {
+        let (mut next, mut fruitless, mut failures) = (from.max(header.first_event), 0, 0);
+        loop {
+            let scanned = self.scan(&EVENTS, &Span::all().from(&next), |key, row| {
+                let Some(seq) = number_in(key) else { return Ok(true) };
+                next = seq + 1;
+                Ok(visit(seq, Some(row)))
+            });
+            fruitless += 1;
+            if !matches!(scanned, Err(Problem::Disk(_))) || fruitless > MOST_FRUITLESS_SCANS {
+                return scanned;
+            }
+            for _ in 0..SEQS_PER_SCAN {
+                let mut leaps = header.cold.life.leapt.iter().flatten();
+                next = leaps.find(|&&(from, to)| from < next && next < to).map_or(next, |&(_, to)| to);
+                if next > header.seq {
+                    return Ok(());
+                }
+                if let Some(row) =
+                    self.view.get(EVENTS.table, &self.prefix.key(EVENTS.tag, &next)).transpose()
+                {
+                    match &row {
+                        Ok(row) => check_format(row)?,
+                        Err(_) if failures == MOST_UNREADABLE => return scanned,
+                        Err(_) => failures += 1,
+                    }
+                    if !visit(next, row.as_deref().ok()) {
+                        return Ok(());
+                    }
+                    fruitless = 0;
+                }
+                next += 1;
+            }
+        }
+    }
+
+    /// The seqs that may be those of pending events, and cannot be read. A bad block also fails a few look-ups of seqs
+    /// that have no row, which only the count of the other events can rule out.
+    pub fn unreadable_seqs(&self, header: &Header) -> Result<Vec<Seq>> {
+        let (mut readable, mut others) = (0, Vec::new());
+        self.walk_queue(header, 0, |seq, row| {
+            readable += u64::from(row.is_some());
+            others.extend(once(seq).filter(|_| row.is_none()));
+            readable < header.pending_events
+        })?;
+        Ok(if readable < header.pending_events { others } else { Vec::new() })
+    }
+}
+
+impl Edit<'_> {
+    /// Once they are the oldest. Readable events among them fail first, since the queue has one floor. True if any event has failed.
+    pub fn set_unreadable_events_aside(&mut self) -> Result<bool> {
+        let lost = self.stored.unreadable_seqs(&self.header)?;
+        let (Some(&first), Some(&last)) = (lost.first(), lost.last()) else { return Ok(false) };
+        let (mut oldest, mut readable) = (None, 0);
+        self.stored.walk_queue(&self.header, 0, |seq, row| {
+            (oldest, readable) = (oldest.or(row.map(|_| seq)), readable + u64::from(row.is_some()));
+            true
+        })?;
+        match oldest {
+            Some(seq) if seq < first => return Ok(false),
+            Some(seq) if seq < last => {
+                return self.fail_oldest_events(last, "no copy can read the events around it");
+            }
+            _ => mark!("events that cannot be read are set aside"),
+        }
+        (self.header.pending_events, self.header.first_event) = (readable, oldest.unwrap_or(0));
+        *self.cache = Default::default();
+        let commit_seq = self.next_seq();
+        let error =
+            EventError::new(EventErrorCode::LoadFailed, "no copy can read this event: retry it once one can");
+        for seq in lost {
+            // It may have been a marker.
+            if self.header.cold.schedule.timers > 0 {
+                self.fire_due_timers(seq)?;
+            }
+            self.conclude(stand_in(self.space(), seq), Err(Box::new(error.clone())), commit_seq)?;
+        }
+        self.revoke().map(|()| true)
+    }
+
+    /// The event that a failure stands for, if it was set aside. Fails while it cannot be read.
+    pub(super) fn take_back_event(&mut self, failure: &Failure) -> Result<Option<Event>> {
+        let (EventId::Local { seq, .. }, true) = (&failure.id, is_for_a_row(failure)) else {
+            return Ok(None);
+        };
+        let event = self.stored.get(&EVENTS, seq)?;
+        self.delete(&EVENTS, seq);
+        Ok(event.filter(|event| event.source != Source::Timers))
+    }
+}
