@@ -153,15 +153,8 @@ fn seeds_with_one_clock_that_keeps_jumping_keep_every_promise() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a space has stopped")]
-fn known_issue_a_store_can_be_ready_just_as_it_loses_its_vote() {
-    let error = first_error(0..2_000, |seed| run_readiness(seed, Duration::ZERO));
-    assert!(!error.contains("no node answered"), "known issue: a space has stopped {error}");
-}
-
-#[test]
-fn once_all_stores_are_ready_twice_the_loss_of_any_one_stops_nothing() {
-    let summary = run_all(0..16, |seed| run_readiness(seed, Duration::from_secs(2)));
+fn once_all_stores_are_ready_the_loss_of_any_one_stops_nothing() {
+    let summary = run_all(0..16, run_readiness);
     assert!(summary.counts["writes beside a dead store"] > 1_000, "{summary}");
 }
 

@@ -182,7 +182,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         _ if args.twins => run_twins,
         _ if args.full => run_full_spaces,
         _ if args.timers => run_timers,
-        _ if args.ready => |seed| run_readiness(seed, Duration::ZERO),
+        _ if args.ready => run_readiness,
         _ => run_seed,
     };
     Ok(Batch { threads, timeout: args.timeout, fail_fast: args.fail_fast }

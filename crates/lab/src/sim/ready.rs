@@ -18,8 +18,7 @@ use crate::chaos::until;
 const ROUNDS: u64 = 6;
 const SPACES: usize = 16;
 
-/// The operator looks twice, `pause` apart.
-pub fn run_readiness(seed: u64, pause: Duration) -> Result<Passed> {
+pub fn run_readiness(seed: u64) -> Result<Passed> {
     run_alone(async move {
         let world = World::new(seed, |rng| Knobs { stores: 3, ..Knobs::draw(rng) });
         let ((client, mut injector), writes) = (launch(&world).await?, Cell::new(0_u64));
@@ -33,9 +32,7 @@ pub fn run_readiness(seed: u64, pause: Duration) -> Result<Passed> {
         };
         for round in 0..ROUNDS {
             let are_ready = async || Ok(injector.machines.iter().filter(|it| it.is_store()).all(is_ready));
-            until("all stores to be ready", &are_ready).await?;
-            sleep(pause).await;
-            until("all stores to be ready again", are_ready).await?;
+            until("all stores to be ready", are_ready).await?;
             let store = world.rng().random_range(0..world.knobs.stores);
             let (machine, back_at) = (&mut injector.machines[store], world.within(15_000));
             let is_emptied = world.rng().random_ratio(1, 3);

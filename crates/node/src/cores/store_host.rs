@@ -305,7 +305,7 @@ impl<E: Engine> StoreHost<E> {
             sync_wait: self.replicas.sync_wait(),
             copy_lags: self.replicas.copy_lags(),
             has_rejoined: self.steering.has_rejoined,
-            has_caught_up: self.steering.has_caught_up,
+            has_caught_up: self.steering.has_caught_up && !self.replicas.may_have_lost_a_vote(),
             arriving: groups.iter().filter(|group| self.steering.is_arriving(group)).count() as u64,
             arriving_leaderless: groups
                 .iter()

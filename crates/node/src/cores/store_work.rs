@@ -61,7 +61,7 @@ pub struct StoreReadings {
     pub counters: Counters,
     /// Since its start, it has saved a current map and recovered every copy which that gives it.
     pub has_rejoined: bool,
-    /// At some moment since, all its copies had caught up and voted.
+    /// At some moment since, all its copies had caught up and voted, and none that is needed has lost its vote.
     pub has_caught_up: bool,
     /// The recovering copies that are being moved here, and those of them that know no leader.
     pub arriving: u64,

@@ -31,11 +31,11 @@ impl<T> Group<T> {
             recovered_index: 0,
             contender_index: 0,
 
+            readiness: Default::default(),
             agreement: Default::default(),
             written: Default::default(),
             retention: Default::default(),
             repair_at: 0,
-            best_shown: Position::default(),
             is_spared: false,
             drop_at: 0,
             alarm_at: 0,

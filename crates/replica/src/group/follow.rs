@@ -158,12 +158,20 @@ impl<T> Group<T> {
         } else {
             self.send_by(context, IN_COMPANY, leader, reply);
         }
+        if beat != Beat::Confirm && self.is_vote_in_doubt() {
+            self.ask_for_end_of_log(context, leader);
+        }
         if beat == Beat::Quiet {
-            self.quiet_until = Some(context.now + 2 * context.config.quiet_ms);
+            self.quiet_until = Some(self.end_of_followers_quiet(context));
         }
         if !self.record.layout.is_voter(context.me()) {
             self.begin_repair(context, leader);
         }
+    }
+
+    /// A question that was lost is repeated only at the next heartbeat.
+    pub(super) fn end_of_followers_quiet(&self, context: &Context<T>) -> Millis {
+        context.now + if self.is_vote_in_doubt() { context.config.election_ms } else { 2 * context.config.quiet_ms }
     }
 
     pub(super) fn begin_repair(&mut self, context: &mut Context<T>, leader: NodeId) {
@@ -212,6 +220,7 @@ impl<T> Group<T> {
             return;
         }
         self.election.campaign_at = context.now + context.jittered(context.config.heartbeat_ms);
+        self.doubt_vote();
         // A draining node stands only when nobody else has for a while: its log may be the best.
         let defers =
             context.draining && context.now - self.election.heard_leader < 4 * context.config.election_ms;

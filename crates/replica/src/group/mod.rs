@@ -13,6 +13,7 @@ mod install;
 mod lead;
 mod older_rows;
 mod persist;
+mod readiness;
 mod recover;
 mod rejoin;
 mod reshape;
@@ -39,7 +40,7 @@ use self::recover::Recovery;
 use crate::Role;
 use crate::context::{Context, Fetch};
 use crate::group_log::GroupLog;
-use crate::layout::{Contents, Position, Record, Standing, node_id};
+use crate::layout::{Contents, Record, Standing, node_id};
 use crate::peers::PeerChange;
 use crate::tickets::Ticket;
 use crate::wire::{Message, RaftMessage};
@@ -71,9 +72,8 @@ pub(crate) struct Group<T> {
     recovered_index: u64,
     /// Since this index it has forgotten nothing, and has been a contender in each layout that it has left behind.
     contender_index: u64,
-    /// The end of the best log that its last recovery was shown. All that had committed by then is within it.
-    best_shown: Position,
 
+    readiness: readiness::Readiness,
     agreement: agreement::Agreement,
     written: persist::Written,
     retention: retention::Retention,
@@ -229,6 +229,7 @@ impl<T> Group<T> {
         let has_more = (self.leadership.is_some() || !context.engine_is_full) && self.apply(context);
         self.advance_leadership(context);
         self.advance_recovery(context);
+        self.advance_readiness(context.me());
         self.write_state(context);
         self.dirty = false;
         if has_more {

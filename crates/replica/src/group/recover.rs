@@ -188,6 +188,7 @@ impl<T> Group<T> {
             self.start_recovery(context);
             return self.ask_too(context, from);
         }
+        self.note_end_of_log(context, &answer);
         let known_generation = self.survey(context).newest.layout.generation;
         let shows_new_era = self.is_new_era(answer.last);
         let Some(recovery) = self.recovery() else { return };
@@ -511,7 +512,6 @@ impl<T> Group<T> {
         if recovery.takeover.is_some() {
             return self.take_over(context);
         }
-        self.best_shown = recovery.answers.values().map(|answer| answer.last).max().unwrap_or_default();
         tracing::debug!(group = self.id, last = ?self.log().last(), members = ?self.record.layout.members, "recovered");
         mark!("a copy has recovered");
         self.activate(context);
@@ -536,6 +536,7 @@ impl<T> Group<T> {
         self.ticket.is_claim = false;
         self.note_whole(context, Some(self.recovered_index));
         self.election = Election::new(context);
+        self.doubt_vote();
         context.reshaped = true;
     }
 }

@@ -54,14 +54,6 @@ impl<T> Group<T> {
         !self.lost && context.tickets.own(self.id) != Some(Recall::Faulty)
     }
 
-    /// A copy that is proved current takes part at once, however much it has missed, such as the loss of its vote.
-    pub fn has_caught_up_and_votes(&self, me: NodeId) -> bool {
-        self.is_active()
-            && self.record.applied >= self.best_shown
-            && self.record.layout.is_voter(me)
-            && self.proposed_layouts().all(|layout| layout.is_voter(me))
-    }
-
     pub(super) fn may_do_without(&self, context: &Context<T>, node: NodeId) -> bool {
         context.excused.contains(&node) && self.seems_sound(context)
     }

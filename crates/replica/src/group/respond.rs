@@ -4,6 +4,7 @@ use tidewell_model::{NodeId, mark};
 
 use super::Group;
 use super::birth::is_founding;
+use super::readiness::AFTER_HEARTBEAT;
 use crate::context::{Context, Fetch};
 use crate::group_log::{Run, StoredEntries};
 use crate::layout::Layout;
@@ -12,16 +13,13 @@ use crate::wire::{Answer, Append, Fetched, Message, Probe};
 impl<T> Group<T> {
     pub(super) fn send_probe(&self, context: &mut Context<T>, to: NodeId, nonce: Option<u64>) {
         if to != context.me() {
-            let is_founding = nonce.is_some() && is_founding(self.record.layout.generation, self.raft.term);
-            let probe = Probe {
-                nonce,
-                applied: self.record.applied,
-                is_founding,
-                ticket: self.ticket,
-                halt: self.called_halt(),
-            };
-            context.peers.send(to, self.id, &Message::Probe(probe));
+            context.peers.send(to, self.id, &Message::Probe(self.probe(nonce)));
         }
+    }
+
+    pub(super) fn probe(&self, nonce: Option<u64>) -> Probe {
+        let is_founding = nonce.is_some() && is_founding(self.record.layout.generation, self.raft.term);
+        Probe { nonce, applied: self.record.applied, is_founding, ticket: self.ticket, halt: self.called_halt() }
     }
 
     pub(super) fn on_probe(&mut self, context: &mut Context<T>, from: NodeId, probe: Probe) {
@@ -31,7 +29,7 @@ impl<T> Group<T> {
         if self.leadership.is_some() || self.leader() == Some(from) {
             self.wake(context);
         }
-        if probe.nonce.is_some() {
+        if probe.nonce.is_some() && probe.nonce != AFTER_HEARTBEAT {
             self.forget_progress(from);
         }
         if probe.is_founding && self.record.layout.generation == 0 {

@@ -192,6 +192,9 @@ impl<E: Engine, T> Replicas<E, T> {
 
     /// To be called every few milliseconds under load, and at least twice a heartbeat when idle.
     pub fn tick(&mut self, now: Millis) {
+        if now > self.last_tick + self.context.config.demote_ms / 2 || self.is_disk_stuck() {
+            self.groups.values_mut().for_each(|group| group.on_own_silence(&mut self.context));
+        }
         let context = &mut self.context;
         let elapsed = now.saturating_sub(self.last_tick).min(2 * context.config.heartbeat_ms);
         self.last_tick = now;

@@ -142,11 +142,16 @@ impl<E: Engine, T> Replicas<E, T> {
             && own.all(|(id, _)| self.groups.get(id).is_some_and(|group| group.is_active()))
     }
 
-    /// Whether each copy has a vote, and all that had committed when it recovered.
+    /// Whether each copy has a vote, and all that its leader had when it first heard from the copy.
     pub fn has_caught_up(&self) -> bool {
         self.groups
             .values()
             .all(|group| group.is_dormant() || group.has_caught_up_and_votes(self.context.me()))
+    }
+
+    /// Whether a copy that has voted may have been demoted since, which leaves its group no voter to spare.
+    pub fn may_have_lost_a_vote(&self) -> bool {
+        self.groups.values().any(|group| group.may_have_lost_its_vote(self.context.me()))
     }
 
     fn led(&mut self, group: ShardId) -> Result<(&mut Group<T>, &mut Context<T>), Refused> {

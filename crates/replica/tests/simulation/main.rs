@@ -12,6 +12,7 @@ mod history;
 mod late_takeovers;
 mod pace;
 mod packing;
+mod readiness;
 mod recovery;
 mod rest;
 mod restarts;

@@ -96,6 +96,8 @@ pub(crate) struct Leadership<T> {
     round: u64,
     /// A learner that has answered this round knows the members' latest starts.
     pub(super) briefing_round: u64,
+    /// It may have been deposed, unless a quorum has answered this round.
+    doubted_round: u64,
     /// The first round of the present attempt to go quiet.
     quiet_round: Option<u64>,
     /// The commit index at the last beat, and at the one before.
@@ -153,6 +155,15 @@ impl<T> Leadership<T> {
 
     pub(super) fn brief_learners(&mut self) {
         self.briefing_round = self.round + 1;
+    }
+
+    pub(super) fn doubt(&mut self) {
+        self.doubted_round = self.round + 1;
+        self.forget_quiet_round();
+    }
+
+    pub(super) fn is_in_doubt(&self, layout: &Layout) -> bool {
+        self.confirmed(layout) < self.doubted_round
     }
 
     pub(super) fn wake(&mut self, peers: &Peers) {
@@ -234,6 +245,7 @@ impl<T> Group<T> {
                 reshape_index: 0,
                 round: 0,
                 briefing_round: 0,
+                doubted_round: 0,
                 quiet_round: None,
                 commits_at_beats: [self.raft.raft_log.committed; 2],
                 end_at_last_beat: u64::MAX,
