@@ -1,12 +1,12 @@
 //! Turns the controller's orders into single steps for the groups that a store leads.
 //!
 //! Each step follows from the order and the group as it is now, so nothing is lost with a leader or a
-//! controller. A voter is removed only once every wanted member has caught up, so even an outdated order
-//! cannot thin a group out.
+//! controller. A voter goes only once every wanted member has caught up, or in exchange for one that has. So even an
+//! outdated order cannot thin a group out.
 
 use std::collections::BTreeMap;
 
-use tidewell_model::cluster::CONTROL_GROUP;
+use tidewell_model::cluster::{CONTROL_GROUP, MapChange};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{BootId, Message, Millis, NodeId, ShardId, SpaceHash};
@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::census::Census;
 use crate::fence::Ground;
 use crate::protocol::{Bequest, Holding, Order, ShardReport, ToForeman, ToMember, divides};
+use crate::swaps::Swaps;
 
 /// The controller repeats an order with each answer for as long as it stands.
 const ORDER_LIFETIME: Millis = 10_000;
@@ -29,6 +30,11 @@ type Forfeit = (NodeId, ShardId, HashRange);
 pub enum Step {
     Add(NodeId),
     Remove(NodeId),
+    /// A learner takes the vote of a member that is then removed.
+    Swap {
+        old: NodeId,
+        new: NodeId,
+    },
     Split {
         at: SpaceHash,
         new_shard: ShardId,
@@ -64,9 +70,14 @@ pub struct Foreman {
     unsaved: Option<(u64, Vec<Forfeit>)>,
     tell_at: Millis,
     stamps_drawn: u64,
+    swaps: Swaps,
 }
 
 impl Foreman {
+    pub fn on_map(&mut self, change: &MapChange) {
+        self.swaps.on_map(change);
+    }
+
     /// `holdings` lists this store's copies.
     pub fn receive(
         &mut self,
@@ -161,7 +172,7 @@ impl Foreman {
             if now >= *expires_at || state.as_ref().is_some_and(|state| order.is_fulfilled(&state.route)) {
                 return false;
             }
-            steps.extend(state.and_then(|state| next_step(order, &state)).map(|step| (group, step)));
+            steps.extend(state.and_then(|state| next_step(order, &state, &self.swaps)).map(|step| (group, step)));
             true
         });
         steps
@@ -173,7 +184,7 @@ impl Foreman {
     }
 }
 
-fn next_step(order: &Order, state: &ShardReport) -> Option<Step> {
+fn next_step(order: &Order, state: &ShardReport, swaps: &Swaps) -> Option<Step> {
     let route = &state.route;
     let transfer = |to: NodeId| {
         let order = ToForeman::Order(route.shard, order.clone());
@@ -190,12 +201,24 @@ fn next_step(order: &Order, state: &ShardReport) -> Option<Step> {
             let unwanted = || route.replicas.iter().copied().filter(|node| !members.contains(node));
             let has_spare = route.replicas.len() > members.len();
             let leader_leaves = unwanted().any(|node| route.leader == Some(node));
+            let swap = swaps.next(state, members);
+            // With five members, the control group would give votes to all.
+            let may_add = route.shard != CONTROL_GROUP || swap.is_none();
             if let Some(learner) = unwanted().find(|node| has_spare && state.learners.contains(node)) {
                 Some(Step::Remove(learner))
             } else if let Some(to) = early_successor(state, members, *leader) {
                 transfer(to)
-            } else if let Some(&missing) = members.iter().find(|node| !route.replicas.contains(node)) {
+            } else if let Some(&missing) = members.iter().find(|node| may_add && !route.replicas.contains(node)) {
                 Some(Step::Add(missing))
+            } else if let Some((old, new)) = swap {
+                if !members.iter().all(|node| state.caught_up.contains(node) || state.learners.contains(node)) {
+                    None
+                } else if route.leader == Some(old) {
+                    let others = state.caught_up.iter().copied().filter(|&node| node != old);
+                    transfer(others.max_by_key(|node| (node == leader, members.contains(node)))?)
+                } else {
+                    Some(Step::Swap { old, new })
+                }
             } else if !members.iter().all(|node| state.caught_up.contains(node)) {
                 None
             } else if leader_leaves || !has_spare {
@@ -207,7 +230,7 @@ fn next_step(order: &Order, state: &ShardReport) -> Option<Step> {
     }
 }
 
-/// A shard that replaces one member has four voters until the old one has gone, and the loss of one zone can stop four.
+/// Without swaps, a shard that replaces one member has four voters until the old one has gone, and the loss of one zone can stop four.
 /// A handover takes seconds, so a leader that is the one to go hands over first.
 fn early_successor(state: &ShardReport, members: &[NodeId], wanted: NodeId) -> Option<NodeId> {
     let Route { shard, replicas, leader, .. } = &state.route;

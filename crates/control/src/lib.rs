@@ -23,6 +23,7 @@ mod planner;
 mod protocol;
 mod roll;
 mod salvage;
+mod swaps;
 mod tree;
 mod versions;
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::storage::HashRange;
+use tidewell_model::version::{FIRST, Version};
 use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
 
 use crate::followed::Followers;
@@ -61,6 +62,8 @@ pub(crate) struct Context<T> {
     pub config: Config,
     /// Stands still while the process does, so that a pause does not look like others' silence.
     pub now: Millis,
+    /// What it has may be sent and stored.
+    pub version: Version,
     pub clocks: Clocks,
     pub referees: Referees,
     pub rng: ChaCha8Rng,
@@ -121,6 +124,7 @@ impl<T> Context<T> {
     pub fn new(config: Config) -> Self {
         Self {
             now: CLOCK_START,
+            version: FIRST,
             clocks: Clocks::default(),
             referees: Referees::default(),
             rng: ChaCha8Rng::seed_from_u64(config.seed ^ config.boot.rotate_left(32)),

@@ -214,7 +214,9 @@ impl Cluster {
     fn run_groups(&mut self) {
         for Group { route, learners } in self.groups.values_mut() {
             let is_up = |node: &NodeId| self.members.contains_key(node);
-            learners.retain(|node, ready_at| self.now < *ready_at || !is_up(node));
+            let enough = if route.shard == CONTROL_GROUP && route.replicas.len() >= 5 { 5 } else { 3 };
+            let awaits_swap = route.replicas.len() - learners.len() == enough;
+            learners.retain(|node, ready_at| awaits_swap || self.now < *ready_at || !is_up(node));
             let voters = || route.replicas.iter().copied().filter(|node| !learners.contains_key(node));
             let has_quorum = 2 * voters().filter(is_up).count() > voters().count();
             let leader = route.leader.filter(is_up).or(voters().find(is_up)).filter(|_| has_quorum);
@@ -276,8 +278,18 @@ impl Cluster {
 
     fn take_step(&mut self, leader: NodeId, id: ShardId, step: Step) {
         let Group { route, learners } = self.groups.get_mut(&id).unwrap();
+        if let Step::Swap { new, .. } = step
+            && (self.now < learners[&new] || !self.members.contains_key(&new))
+        {
+            return;
+        }
         route.generation += 1;
         match step {
+            Step::Swap { old, new } => {
+                assert!(old != leader && !learners.contains_key(&old));
+                route.replicas.retain(|&member| member != old);
+                learners.remove(&new);
+            }
             Step::Add(node) => {
                 self.copies_added += 1;
                 route.replicas.push(node);
@@ -309,6 +321,9 @@ impl Cluster {
     }
 
     fn act(&mut self, node: NodeId, action: MemberAction) {
+        if let MemberAction::Map(change) = &action {
+            self.foremen.entry(node).and_modify(|foreman| foreman.on_map(change));
+        }
         match action {
             MemberAction::Send(to, message) => self.send(node, to, message),
             MemberAction::Map(change) if change.is_genesis && self.groups.is_empty() => {

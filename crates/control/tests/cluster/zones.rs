@@ -41,6 +41,24 @@ fn a_removal_keeps_each_shard_in_three_zones_throughout() {
 }
 
 #[test]
+fn each_zone_keeps_one_vote_while_shards_move_to_new_teams() {
+    let mut cluster = under_load(3);
+    (3..12).for_each(|number| cluster.start(&store(number)));
+    let mut most_learners = 0;
+    for _ in 0..2_400 {
+        cluster.run(50);
+        for group in cluster.groups.values() {
+            let voters = group.route.replicas.iter().filter(|node| !group.learners.contains_key(node));
+            let mut zones = Vec::from_iter(voters.flat_map(|node| cluster.infos[node].zone.as_deref()));
+            zones.sort_unstable();
+            assert_eq!(zones, ["0", "1", "2"]);
+            most_learners = most_learners.max(group.learners.len());
+        }
+    }
+    assert_eq!(most_learners, 3);
+}
+
+#[test]
 fn a_zone_that_returns_busy_gets_its_copies_back() {
     for stores in [6, 12] {
         let (mut cluster, zone) = (under_load(stores), Vec::from_iter((2..stores).step_by(3).map(store)));

@@ -75,6 +75,8 @@ impl Steering {
             groups.note_other_stores(Some(has_others));
         }
         self.genesis = Some(if change.is_genesis { change.clone() } else { MapChange::default() });
+        change.cluster_version.into_iter().for_each(|version| groups.note_version(version));
+        self.foreman.on_map(change);
         if change.is_genesis {
             let shards = change.routes.iter().map(|route| (route.shard, route.range, &route.replicas));
             let control = change.control.iter().map(|members| (CONTROL_GROUP, HashRange::ALL, members));
@@ -206,6 +208,7 @@ impl Steering {
             let begun = match step {
                 Step::Add(node) => groups.add_copy(group, node),
                 Step::Remove(node) => groups.remove_copy(group, node),
+                Step::Swap { old, new } => groups.swap(group, old, new),
                 Step::Split { .. } if !succession.is_ready(now, group, self.me) => Err(Refused::Busy),
                 Step::Transfer(to, _) if !succession.is_ready(now, group, to) => Err(Refused::Busy),
                 Step::Split { at, new_shard } => {

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use raft::Raft;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use tidewell_model::storage::ReadError;
-use tidewell_model::{ShardId, mark};
+use tidewell_model::{NodeId, ShardId, mark};
 
 use super::recover::Step;
 use super::{Election, Group, MAX_APPENDS_IN_FLIGHT, Phase};
 use crate::context::{Birth, Context};
 use crate::group_log::{GroupLog, LogState};
-use crate::layout::{Contents, Layout, Position, Record, decode_stored, raft_id};
+use crate::layout::{Contents, Layout, Position, Record, Standing, decode_stored, raft_id};
 use crate::refetch::note_lost_rows;
 use crate::tickets::{Recall, Ticket};
 use crate::{Config, Log, LogWrite, StoredGroup};
@@ -223,17 +223,36 @@ fn new_raft(config: &Config, log: GroupLog) -> Raft<GroupLog> {
     Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!())).expect("a valid configuration")
 }
 
-/// Tells raft-rs who the members are, new voters first so that there always is one.
+/// Tells raft-rs who the members are.
 pub(super) fn set_members(raft: &mut Raft<GroupLog>, old: &Layout, new: &Layout) {
+    match (old.swap(), new.swap()) {
+        _ if old.members == new.members => {}
+        (Some(swap), _) => {
+            change_members(raft, &[]);
+            set_members(raft, &old.with_both(swap, Standing::Learner, Standing::Voter), new);
+        }
+        (None, Some(swap)) => {
+            change_one_by_one(raft, old, &new.with_both(swap, Standing::Voter, Standing::Learner));
+            change_members(raft, &[(swap.new, ConfChangeType::AddNode), (swap.old, ConfChangeType::AddLearnerNode)]);
+        }
+        (None, None) => change_one_by_one(raft, old, new),
+    }
+}
+
+/// New voters come first, so that there always is one.
+fn change_one_by_one(raft: &mut Raft<GroupLog>, old: &Layout, new: &Layout) {
     let voters = new.voters().filter(|&node| !old.is_voter(node));
     let learners = new.nodes().filter(|&node| !new.is_voter(node) && (old.is_voter(node) || !old.has(node)));
     let changes = voters
         .map(|node| (node, ConfChangeType::AddNode))
         .chain(learners.map(|node| (node, ConfChangeType::AddLearnerNode)))
         .chain(old.nodes().filter(|&node| !new.has(node)).map(|node| (node, ConfChangeType::RemoveNode)));
-    for (node, change_type) in changes {
-        let change = ConfChangeSingle { node_id: raft_id(node), change_type, ..Default::default() };
-        let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
-        raft.apply_conf_change(&change).expect("a single change that leaves a voter");
-    }
+    changes.for_each(|change| change_members(raft, &[change]));
+}
+
+/// Several changes at once begin a joint consensus, and none ends it.
+fn change_members(raft: &mut Raft<GroupLog>, changes: &[(NodeId, ConfChangeType)]) {
+    let single = |&(node, change_type)| ConfChangeSingle { node_id: raft_id(node), change_type, ..Default::default() };
+    let change = ConfChangeV2 { changes: changes.iter().map(single).collect(), ..Default::default() };
+    raft.apply_conf_change(&change).expect("a change that leaves a voter");
 }

@@ -40,7 +40,7 @@ use self::recover::Recovery;
 use crate::Role;
 use crate::context::{Context, Fetch};
 use crate::group_log::GroupLog;
-use crate::layout::{Contents, Record, Standing, node_id};
+use crate::layout::{Contents, Record, node_id};
 use crate::peers::PeerChange;
 use crate::tickets::Ticket;
 use crate::wire::{Message, RaftMessage};
@@ -132,7 +132,7 @@ impl<T> Group<T> {
 
     pub fn route(&self) -> Option<Route> {
         let layout = &self.record.layout;
-        let others = layout.members.iter().filter(|(_, standing)| *standing != Standing::Voter);
+        let others = layout.members.iter().filter(|(_, standing)| !standing.votes());
         (layout.generation > 0).then(|| Route {
             shard: self.id,
             range: layout.range,

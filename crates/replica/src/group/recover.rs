@@ -431,7 +431,7 @@ impl<T> Group<T> {
         };
         let layout = &survey.newest.layout;
         survey.term > Position::BIRTH.term
-            && layout.voters().filter(is_lost).count() >= layout.quorum().max(2)
+            && layout.is_quorum(is_lost) && layout.voters().count() > 1
     }
 
     pub(super) fn spend_vote(&mut self, context: &mut Context<T>, term: u64) {

@@ -71,7 +71,7 @@ impl<T> Group<T> {
         // Only another copy can tell an only voter that its store has run elsewhere since.
         let least = 1 + usize::from(context.has_other_stores != Some(false));
         let is_confirmed =
-            |layout: &Layout| layout.voters().filter(is_confirmed_by).count() >= layout.quorum().max(least);
+            |layout: &Layout| layout.is_quorum(is_confirmed_by) && layout.voters().count() >= least;
         // A start that superseded this one asked the contenders of some layout from this one on. Across a wider gap
         // there are layouts whose contenders need not include a quorum of any that is known here. A copy that was a
         // contender in all of them was asked in any case, and if it recovered just before, it asked this one.

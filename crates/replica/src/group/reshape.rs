@@ -1,12 +1,13 @@
 //! A leader's changes to its group: members, splits, and who leads.
 //!
-//! One change is in flight at a time, and each adds or takes away at most one voter, so the quorums of
+//! One change is in flight at a time, and each adds, takes away or swaps at most one voter, so the quorums of
 //! neighbouring layouts overlap. A layout takes effect when it is applied.
 
 use bytes::Bytes;
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::era::Era;
 use tidewell_model::storage::HashRange;
+use tidewell_model::version::FIFTH;
 use tidewell_model::{Millis, NodeId, ShardId, SpaceHash, mark};
 
 use super::Group;
@@ -14,7 +15,7 @@ use super::apply::SPLITS_KEPT;
 use super::lead::{Follower, Handover};
 use crate::command::Reshape;
 use crate::context::Context;
-use crate::layout::{Contents, Layout, Standing};
+use crate::layout::{Contents, Layout, Standing, Swap};
 use crate::wire::Message;
 use crate::{CopyStatus, Refused, Reluctance};
 
@@ -49,6 +50,30 @@ impl<T> Group<T> {
             Some(Standing::Voter) => self.set_standing(context, node, Some(Standing::Leaving)),
             Some(_) => self.set_standing(context, node, None),
         }
+        Ok(())
+    }
+
+    /// A leader that is to give up its own vote must hand over first.
+    pub fn swap(&mut self, context: &mut Context<T>, swap: Swap) -> Result<(), Refused> {
+        self.check_ready()?;
+        let layout = &self.record.layout;
+        if swap.old == context.me() || !layout.is_voter(swap.old) || layout.standing(swap.new) != Some(Standing::Learner) {
+            return Err(Refused::Invalid("a swap needs a follower and a learner"));
+        }
+        if context.version < FIFTH || !self.are_children_in_map(context, SPLITS_KEPT) {
+            return Err(Refused::Busy);
+        }
+        let joint = layout.with_both(swap, Standing::Outgoing, Standing::Incoming);
+        let is_fit = self.follower(swap.new).is_some_and(|it| self.is_fit_to_vote(context, it));
+        let is_alive = |node| node == swap.old || !context.peers.is_silent(node);
+        if !is_fit || layout.voters().count() <= MIN_VOTERS || !joint.voters().all(is_alive) {
+            // Only heartbeats can show that the learner is fit.
+            self.wake(context);
+            return Err(Refused::TooFewVoters);
+        }
+        tracing::info!(group = self.id, ?swap, "swapping a voter");
+        mark!("a learner is to take a voter's place");
+        self.propose_layout(context, joint, None);
         Ok(())
     }
 
@@ -124,25 +149,17 @@ impl<T> Group<T> {
         let leadership = self.leadership.as_ref().ok_or(Refused::NotLeader)?;
         let is_ready = leadership.serving.is_some()
             && leadership.reshape_index <= self.record.applied.index
-            && self.unsettled_member().is_none();
+            && self.record.layout.sequel().is_none();
         if is_ready { Ok(()) } else { Err(Refused::Busy) }
     }
 
-    fn unsettled_member(&self) -> Option<(NodeId, Option<Standing>)> {
-        self.record.layout.members.iter().find_map(|&(node, standing)| match standing {
-            Standing::Demoted => Some((node, Some(Standing::Learner))),
-            Standing::Leaving => Some((node, None)),
-            Standing::Voter | Standing::Learner => None,
-        })
-    }
-
-    /// Takes the second step for a member that has stopped being a voter.
+    /// Takes the next step of a change of voters.
     pub(super) fn settle_members(&mut self, context: &mut Context<T>) {
         let applied = self.record.applied.index;
-        if let Some((node, standing)) = self.unsettled_member()
+        if let Some(layout) = self.record.layout.sequel()
             && self.serving().is_some_and(|leadership| leadership.reshape_index <= applied)
         {
-            self.set_standing(context, node, standing);
+            self.propose_layout(context, layout, None);
         }
     }
 
@@ -171,8 +188,6 @@ impl<T> Group<T> {
             self.order_repair(context);
         }
         let Some(leadership) = &self.leadership else { return };
-        // A damaged leader cannot repair others, so it treats them as sound.
-        let needs_repair = |follower: &Follower| follower.damaged && !is_damaged;
         let change = leadership.followers.iter().find_map(|follower| {
             let standing = if self.record.layout.is_voter(follower.node) {
                 let is_silent =
@@ -180,11 +195,8 @@ impl<T> Group<T> {
                 let must_go = is_silent && self.can_spare(context, follower.node);
                 must_go.then_some(Standing::Demoted)
             } else {
-                let is_briefed = follower.round >= leadership.briefing_round;
-                let follows = follower.keeps_up || follower.kept_up_at == context.now;
-                let is_fit = follows && is_briefed && !needs_repair(follower);
-                (is_fit && self.is_in_map(context, follower) && !self.awaits_learners(context))
-                    .then_some(Standing::Voter)
+                let is_fit = self.is_fit_to_vote(context, follower);
+                (is_fit && !self.awaits_swap(context) && !self.awaits_learners(context)).then_some(Standing::Voter)
             };
             Some((follower.node, standing?))
         });
@@ -193,8 +205,22 @@ impl<T> Group<T> {
         }
     }
 
-    /// Of four voters two share a zone, whose loss would stop the group. So while three are sound, new copies
-    /// wait for each other, and get their votes in quick succession.
+    fn is_fit_to_vote(&self, context: &Context<T>, learner: &Follower) -> bool {
+        let is_briefed = self.leadership.as_ref().is_some_and(|it| learner.round >= it.briefing_round);
+        let follows = learner.keeps_up || learner.kept_up_at + context.config.heartbeat_ms > context.now;
+        // A damaged leader cannot repair others, so it treats them as sound.
+        let needs_repair = learner.damaged && self.record.contents != Contents::Damaged;
+        follows && is_briefed && !needs_repair && self.is_in_map(context, learner)
+    }
+
+    /// Of four voters two share a zone, whose loss would stop the group. Only the control group may be meant to have five.
+    fn awaits_swap(&self, context: &Context<T>) -> bool {
+        let layout = &self.record.layout;
+        let enough = if self.id == CONTROL_GROUP && layout.members.len() >= 5 { 5 } else { 3 };
+        context.version >= FIFTH && layout.voters().count() == enough
+    }
+
+    /// Where three sound voters are to get more, those wait for each other, and get their votes in quick succession.
     fn awaits_learners(&self, context: &Context<T>) -> bool {
         let layout = &self.record.layout;
         let is_sound = |node| self.is_sound(context, node, context.config.election_ms);

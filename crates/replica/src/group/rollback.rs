@@ -39,7 +39,7 @@ impl<T> Group<T> {
             None => context.excused.contains(voter),
         };
         let layout = &survey.newest.layout;
-        layout.voters().filter(may_be_old).count() >= layout.quorum()
+        layout.is_quorum(may_be_old)
             && !is_founding(layout.generation, survey.term)
             && !recovery.answers.values().any(|answer| answer.leading)
     }

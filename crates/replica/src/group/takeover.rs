@@ -110,13 +110,12 @@ impl<T> Group<T> {
             return false;
         }
         let layout = &survey.newest.layout;
-        let voters = || layout.voters().filter_map(|node| recovery.answers.get(&node));
         let best = recovery.answers.values().max_by_key(|answer| answer.last);
         let is_out_of_reach = best.is_some_and(|it| {
             it.last > self.log().last() && it.oldest.index > self.reach_of_states(recovery)
         });
-        voters().filter(|answer| answer.contender_since.is_some()).count() >= layout.quorum()
-            || voters().count() >= layout.quorum()
+        layout.is_quorum(|voter| recovery.answers.get(voter).is_some_and(|it| it.contender_since.is_some()))
+            || layout.is_quorum(|voter| recovery.answers.contains_key(voter))
                 && !is_out_of_reach
                 && self.has_all_answers(context, recovery, survey)
     }

@@ -8,12 +8,13 @@ use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::era::Era;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
+use tidewell_model::version::Version;
 use tidewell_model::{BootId, NodeId, ShardId, SpaceHash};
 
 use super::Replicas;
 use crate::context::Context;
 use crate::group::Group;
-use crate::layout::{Contents, MAX_MEMBERS, Rumour};
+use crate::layout::{Contents, MAX_MEMBERS, Rumour, Swap};
 use crate::{CopyStatus, Engine, GroupStatus, Refused, Reluctance};
 
 impl<E: Engine, T> Replicas<E, T> {
@@ -95,6 +96,11 @@ impl<E: Engine, T> Replicas<E, T> {
         self.context.is_map_current = true;
     }
 
+    /// The cluster has been finalized at this version.
+    pub fn note_version(&mut self, version: Version) {
+        self.context.version = version;
+    }
+
     /// Whether the map has other stores, so that a group with one voter may have grown. `None` makes such a voter wait.
     pub fn note_other_stores(&mut self, are_any: Option<bool>) {
         self.context.has_other_stores = are_any;
@@ -158,13 +164,18 @@ impl<E: Engine, T> Replicas<E, T> {
         Ok((self.groups.get_mut(&group).ok_or(Refused::NotLeader)?, &mut self.context))
     }
 
-    /// The node gets a snapshot, and becomes a voter when it has caught up.
+    /// The node gets a snapshot, and becomes a voter when it has caught up. In a group that lacks no voter, it waits for [`Replicas::swap`].
     pub fn add_copy(&mut self, group: ShardId, node: NodeId) -> Result<(), Refused> {
         self.led(group).and_then(|(group, context)| group.add_copy(context, node))
     }
 
     pub fn remove_copy(&mut self, group: ShardId, node: NodeId) -> Result<(), Refused> {
         self.led(group).and_then(|(group, context)| group.remove_copy(context, node))
+    }
+
+    /// Gives the vote of `old` to the learner `new`, and removes `old`.
+    pub fn swap(&mut self, group: ShardId, old: NodeId, new: NodeId) -> Result<(), Refused> {
+        self.led(group).and_then(|(group, context)| group.swap(context, Swap { old, new }))
     }
 
     /// The copies that could take over a group that this node leads, now or in a moment.

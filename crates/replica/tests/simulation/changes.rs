@@ -71,16 +71,40 @@ fn a_group_that_moves_outlives_a_zone_while_only_one_new_copy_is_ready() {
     cluster.write_everywhere();
 }
 
-/// Node 3 replaces node 2, in the same zone. Only a change of two voters at once would spare the group this moment.
+/// Node 3 replaces node 2, in the same zone.
 #[test]
-#[should_panic(expected = "known issue: two of four voters wait")]
-fn known_issue_a_zone_that_is_lost_between_a_promotion_and_a_removal_stops_the_group() {
-    let mut cluster = Cluster::new(1, 4, 1, usual);
-    cluster.write_everywhere();
-    cluster.set_members(1, &[0, 1, 2, 3]);
-    [2, 3].into_iter().for_each(|node| cluster.crash(node));
-    cluster.run(60_000);
-    assert!(cluster.leader(1).is_some(), "known issue: two of four voters wait");
+fn any_zone_may_be_lost_at_any_moment_of_a_move() {
+    let mut had_four_voters = false;
+    for (seed, zone) in (0..450).zip([&[2, 3][..], &[0], &[1]].into_iter().cycle()) {
+        let mut cluster = Cluster::new(seed, 4, 1, usual);
+        (cluster.has_power, cluster.weather.max_sync_ms) = (true, 20);
+        cluster.set_version(tidewell_model::version::FIFTH);
+        cluster.write(0);
+        cluster.core(0).add_copy(1, id(3)).unwrap();
+        for _ in 0..seed / 3 {
+            cluster.core(0).swap(1, id(2), id(3)).ok();
+            cluster.offer_write(1);
+            cluster.step();
+        }
+        let voters = cluster.status(0, 1).unwrap().voters;
+        assert!(seed < 440 || voters == [0, 1, 3].map(id), "the move has not ended");
+        had_four_voters |= voters.len() == 4 && zone.len() == 2;
+        zone.iter().for_each(|&node| cluster.crash(node));
+        if seed % 2 == 1 {
+            cluster.restart(usize::from(zone == [0]));
+        }
+        cluster.run(3_000);
+        cluster.write(0);
+        zone.iter().for_each(|&node| cluster.start(node));
+        cluster.await_that("the end of the move", |cluster| {
+            let Some(leader) = cluster.leader(1) else { return false };
+            cluster.core(leader).transfer(1, id(0)).ok();
+            cluster.core(0).add_copy(1, id(3)).and(cluster.core(0).swap(1, id(2), id(3))).ok();
+            cluster.role(2, 1).is_none()
+        });
+        cluster.check();
+    }
+    assert!(had_four_voters);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewell_model::storage::{Table, View};
+use tidewell_model::version::{FIFTH, FIRST};
 use tidewell_model::{BootId, Millis, ShardId};
 use tidewell_replica::{Claim, Config, Marker, Ousted};
 
@@ -43,6 +44,7 @@ struct Chaos {
     twins: Vec<Option<Stalled>>,
     /// The last to wake. Its disk is an old one, although it does not know.
     woken: Option<BootId>,
+    swaps: bool,
 }
 
 /// Returns how many operations were released.
@@ -58,12 +60,18 @@ pub fn run_with_clocks(seed: u64) -> u64 {
     storm(seed, Extra::Clocks)
 }
 
+pub fn run_finalized(seed: u64) -> u64 {
+    storm(seed, Extra::Finalized)
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Extra {
     None,
     Twins,
     /// Each write waits for other clocks to agree with its time, as a shard's do.
     Clocks,
+    /// Voters are swapped, and logs keep the records.
+    Finalized,
 }
 
 fn storm(seed: u64, extra: Extra) -> u64 {
@@ -82,13 +90,16 @@ fn storm(seed: u64, extra: Extra) -> u64 {
         writes_everywhere: seed.is_multiple_of(2),
         twins: (0..nodes).filter(|_| extra == Extra::Twins).map(|_| None).collect(),
         woken: None,
+        swaps: extra == Extra::Finalized,
     };
+    chaos.cluster.set_version(if chaos.swaps { FIFTH } else { FIRST });
     let mean_gap_ms = *[100.0, 300.0, 1_000.0].choose(&mut chaos.cluster.rng).unwrap();
     for _ in 0..STORM_MS / STEP_MS {
         if extra == Extra::Clocks {
             chaos.disturb_clocks();
         }
         chaos.offer_load();
+        chaos.swap_voters();
         if chaos.cluster.rng.random_bool(STEP_MS as f64 / mean_gap_ms) {
             chaos.disturb();
         }
@@ -100,6 +111,8 @@ fn storm(seed: u64, extra: Extra) -> u64 {
     chaos.cluster.nodes.iter_mut().for_each(|node| (node.max_disk_delay_ms, node.clock_error_ms) = (0, 0));
     chaos.cluster.claim.iter_mut().for_each(|claim| claim.latest = 0);
     chaos.cluster.map_lags = false;
+    // The learners that are left then get votes.
+    chaos.cluster.set_version(FIRST);
     chaos.repair();
     chaos.cluster.check();
     chaos.judge_oustings();
@@ -280,6 +293,26 @@ impl Chaos {
             }
             None if self.cluster.rng.random() => self.cluster.restart_with(node, copy),
             None => self.cluster.start(node),
+        }
+    }
+
+    /// A swap is soon over, so a fault often comes with it.
+    fn swap_voters(&mut self) {
+        if !self.swaps || !self.cluster.rng.random_ratio(1, 10) {
+            return;
+        }
+        let routes = self.cluster.learn_routes();
+        let Cluster { rng, nodes, .. } = &mut self.cluster;
+        let (route, new) = (routes.choose(rng).unwrap(), id(rng.random_range(0..nodes.len())));
+        let (old, mut has_begun) = (*route.replicas.choose(rng).unwrap(), false);
+        for core in nodes.iter_mut().filter_map(|node| node.core.as_mut()) {
+            has_begun |= core.add_copy(route.shard, new).and(core.swap(route.shard, old, new)).is_ok();
+        }
+        if has_begun {
+            let moment = rng.random_range(0..10) * STEP_MS;
+            self.cluster.run(moment);
+            self.judge_oustings();
+            self.disturb();
         }
     }
 

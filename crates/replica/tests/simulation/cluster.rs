@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
+use tidewell_model::version::{FIRST, Version};
 use tidewell_model::{BootId, Millis, NodeId, ShardId};
 use tidewell_replica::memory::{MemoryEngine, MemoryLog};
 use tidewell_replica::{
@@ -77,6 +78,7 @@ pub struct Cluster {
     /// While set, a crash ends only the process. Otherwise it is a loss of power.
     pub has_power: bool,
     pub weather: Weather,
+    version: Version,
     /// From and to.
     pub cuts: BTreeSet<(usize, usize)>,
     /// While set, envelopes collect here, by sender and receiver, instead of travelling.
@@ -134,6 +136,7 @@ impl Cluster {
             markers: (0..nodes).map(|_| Marker::default()).collect(),
             has_power: false,
             weather: Weather::default(),
+            version: FIRST,
             cuts: BTreeSet::new(),
             parked: None,
             history: History::default(),
@@ -165,12 +168,18 @@ impl Cluster {
             let mut core =
                 Replicas::open(config, Arc::new(disk.log.clone()), disk.engine.clone(), self.now).unwrap();
             disk.map.iter().for_each(|route| core.note_route(route));
+            core.note_version(self.version);
             let others = (0..self.nodes.len()).filter(|&it| it != node);
             let machines = Arc::new(others.clone().map(|it| (id(it), it.to_string().into())).collect());
             let referees =
                 Referees { machines, at_hand: others.map(id).collect(), needed: (self.nodes.len() - 1) / 2 };
             self.nodes[node] = Node { disk, core: Some(core), referees, ..Node::default() };
         }
+    }
+
+    pub fn set_version(&mut self, version: Version) {
+        self.version = version;
+        self.nodes.iter_mut().flat_map(|node| &mut node.core).for_each(|core| core.note_version(version));
     }
 
     pub fn found(&mut self, node: usize) {

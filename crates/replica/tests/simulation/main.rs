@@ -44,6 +44,11 @@ fn storms_in_which_writes_wait_for_clocks_lose_nothing_and_keep_no_stale_write()
     run_storms("0..150", chaos::run_with_clocks);
 }
 
+#[test]
+fn storms_with_swaps_of_voters_lose_nothing() {
+    run_storms("0..150", chaos::run_finalized);
+}
+
 fn run_storms(usual_seeds: &str, storm: fn(u64) -> u64) {
     if let Ok(filter) = std::env::var("RUST_LOG") {
         tracing_subscriber::fmt()

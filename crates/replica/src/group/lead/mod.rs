@@ -20,7 +20,7 @@ use super::{Election, Group, MAX_APPENDS_IN_FLIGHT};
 use crate::command::Reshape;
 use crate::context::Context;
 use crate::holds::Holds;
-use crate::layout::{Layout, MAX_MEMBERS, raft_id};
+use crate::layout::{Layout, raft_id};
 use crate::pace::Brake;
 use crate::peers::Peers;
 use crate::pending::Pending;
@@ -197,12 +197,7 @@ impl<T> Leadership<T> {
 
     /// The greatest value that a quorum of voters has reached. The leader has reached any.
     fn reached_by_quorum(&self, layout: &Layout, value: impl Fn(&Follower) -> u64) -> u64 {
-        let mut values = [0; MAX_MEMBERS];
-        for (slot, voter) in values.iter_mut().zip(layout.voters()) {
-            *slot = self.follower(voter).map_or(u64::MAX, &value);
-        }
-        values.sort_unstable();
-        values[MAX_MEMBERS - layout.quorum()]
+        layout.reached_by_quorum(|voter| self.follower(voter).map_or(u64::MAX, &value))
     }
 }
 
