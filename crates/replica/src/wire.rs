@@ -129,7 +129,7 @@ pub(crate) struct Refusal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum RaftMessage {
     Append(Append),
-    /// The leader has no entries up to this one. A follower that lacks it needs a snapshot.
+    /// The leader offers no entries up to this one. A follower that lacks it needs a snapshot, and one that has it keeps the later ones.
     Oldest(Position),
     Appended {
         index: u64,

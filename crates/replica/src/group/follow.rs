@@ -77,13 +77,20 @@ impl<T> Group<T> {
                 mark!("a follower is behind the leader's oldest entry");
                 return self.start_catching_up(context, from, term);
             }
+            RaftMessage::Oldest(oldest) if is_current => self.retention.held_by_voters = oldest.index,
             RaftMessage::Heartbeat { commit, .. } if is_current && *commit > self.log().last().index => {
                 mark!("a follower has less than it acknowledged");
                 self.start_recovery(context);
                 self.note_forgetfulness(context);
                 return self.ask_too(context, from);
             }
-            RaftMessage::Heartbeat { round, beat, .. } => heartbeat = Some((*round, *beat)),
+            RaftMessage::Heartbeat { commit, round, beat, .. } => {
+                heartbeat = Some((*round, *beat));
+                // If a voter lags, `Oldest` follows.
+                if is_current && *beat != Beat::Confirm {
+                    self.retention.held_by_voters = *commit;
+                }
+            }
             RaftMessage::TakeOver if context.draining || !self.may_campaign(context) => return,
             RaftMessage::AskVote { last, .. } => self.prepare_to_vote(context, from, *last),
             RaftMessage::Appended { .. }

@@ -44,6 +44,8 @@ pub(super) struct Retention {
     /// How much it needs, in percent of the log that may be kept for it.
     pub needed_percent: u64,
     held_at_last_flush: u64,
+    /// All voters have the entries up to here, as far as its leader has said.
+    pub held_by_voters: u64,
     pub followers: Followers,
 }
 
@@ -145,7 +147,7 @@ impl<T> Group<T> {
         if !self.is_active() {
             self.mark_dirty(context);
         }
-        let (held, claim) = (self.index_held_by_all(), self.claim());
+        let (held, claim) = (self.index_held_by_all(context.me()), self.claim());
         // raft-rs is told of an applied entry only once it is synced, and may read it until then.
         let told = self.raft.raft_log.applied;
         let cut = self.log().base().index;
@@ -168,10 +170,20 @@ impl<T> Group<T> {
         self.is_active().then(|| self.log().applied(self.record.applied.index, &self.record.layout))
     }
 
-    /// Only a leader knows of anyone who lags.
-    fn index_held_by_all(&self) -> u64 {
+    /// Should the leader fail, a voter that lags has only the other voters to catch up from, and their rows may be damaged.
+    fn index_held_by_all(&self, me: NodeId) -> u64 {
+        let by_hearsay = if self.record.layout.is_voter(me) { self.retention.held_by_voters } else { u64::MAX };
         let matched = self.raft.prs().iter().map(|(_, progress)| progress.matched);
-        matched.min().filter(|_| self.leadership.is_some()).unwrap_or(u64::MAX)
+        matched.min().filter(|_| self.leadership.is_some()).unwrap_or(by_hearsay)
+    }
+
+    /// Where this leader's log must begin for the voters that lag, if any do.
+    pub(super) fn start_of_needed_log(&self) -> Option<Position> {
+        let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
+        let lagging = followers.filter(|it| !it.keeps_up && self.record.layout.is_voter(it.node));
+        let held = lagging.map(|it| self.matched(it.node)).min()?;
+        let places = self.retention.checkpoints.iter().map(|it| it.applied).filter(|it| it.index <= held);
+        Some(places.fold(self.log().oldest(), Position::max))
     }
 
     /// Another copy has asked for a chunk of rows or entries, here or elsewhere.

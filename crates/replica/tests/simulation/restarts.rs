@@ -178,15 +178,20 @@ fn known_issue_a_reboot_beside_a_store_that_has_just_died_stops_the_group() {
     assert!(cluster.leader(1).is_some(), "known issue: two sound copies wait");
 }
 
-/// Node 2 misses more than the logs keep, and is back just as the leader falls silent.
-fn serves_without_its_leader(is_damaged: bool) -> bool {
+/// Node 2 misses so many flushes' worth of log, and is back just as the leader falls silent.
+fn serves_without_its_leader(is_damaged: bool, flushes: usize) -> bool {
     let mut cluster = Cluster::new(1, 3, 1, |config| {
         tiny(config);
         config.demote_ms = 600_000;
     });
     (0..3).for_each(|_| cluster.write_everywhere());
     cluster.isolate(2);
-    (0..100).for_each(|_| cluster.write_everywhere());
+    for _ in 0..flushes {
+        cluster.write(0);
+        cluster.run(1_000);
+        (0..2).for_each(|node| cluster.core(node).want_engine_flush());
+    }
+    cluster.run(1_000);
     cluster.cuts.clear();
     cluster.isolate(0);
     if is_damaged {
@@ -206,10 +211,16 @@ fn serves_without_its_leader(is_damaged: bool) -> bool {
 }
 
 #[test]
+fn a_damaged_follower_has_the_log_that_its_silent_leader_kept_for_a_third_voter() {
+    (1..8).for_each(|flushes| assert!(serves_without_its_leader(true, flushes), "{flushes} flushes"));
+}
+
+/// No store that runs has the damaged rows.
+#[test]
 #[should_panic(expected = "known issue: the shard waits for its leader")]
 fn known_issue_a_shard_waits_for_a_silent_leader_if_its_only_other_current_copy_is_damaged() {
-    assert!(serves_without_its_leader(false));
-    assert!(serves_without_its_leader(true), "known issue: the shard waits for its leader");
+    assert!(serves_without_its_leader(false, 100));
+    assert!(serves_without_its_leader(true, 100), "known issue: the shard waits for its leader");
 }
 
 /// If they went on, an old disk of node 0 and node 1 could later take themselves for all the voters.

@@ -135,6 +135,8 @@ impl<T> Group<T> {
             leadership.quiet_round = None;
         }
         let (round, oldest) = (leadership.round, self.log().oldest());
+        let needed = self.start_of_needed_log();
+        self.retention.held_by_voters = needed.map_or(u64::MAX, |it| it.index);
         for node in self.record.layout.nodes() {
             let is_wanted =
                 node != context.me() && (beat != Beat::Confirm || self.record.layout.is_voter(node));
@@ -149,6 +151,8 @@ impl<T> Group<T> {
             );
             if beat == Beat::Periodic && progress.next_idx <= oldest.index {
                 self.send_raft(context, node, RaftMessage::Oldest(oldest));
+            } else if let Some(needed) = needed.filter(|it| beat != Beat::Confirm && it.index < commit) {
+                self.send_raft(context, node, RaftMessage::Oldest(needed));
             }
         }
     }
