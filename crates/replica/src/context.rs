@@ -14,6 +14,7 @@ use crate::layout::{Contents, Layout, Record, Rumour};
 use crate::marker::Stamper;
 use crate::pace::Pace;
 use crate::peers::{AT_ONCE, Peers};
+use crate::refetch::{LoggedRecords, RECORDS};
 use crate::starts::{STARTS, Start, Starts};
 use crate::tickets::{TICKETS, Ticket, Tickets};
 use crate::window::Window;
@@ -75,6 +76,7 @@ pub(crate) struct Context<T> {
     pub starts: Starts,
     /// The last batch that held either.
     tickets_token: u64,
+    pub records: LoggedRecords,
     /// The operator has had these fenced, and attests that this start's disk was not restored.
     pub excused: BTreeSet<NodeId>,
     pub engine: EngineQueue,
@@ -134,6 +136,7 @@ impl<T> Context<T> {
             new_ticket: Ticket { boot: config.boot, is_claim: false },
             starts: Starts::default(),
             tickets_token: 0,
+            records: LoggedRecords::default(),
             excused: BTreeSet::new(),
             engine: EngineQueue::default(),
             engine_is_full: false,
@@ -180,6 +183,7 @@ impl<T> Context<T> {
     }
 
     pub fn write_tickets(&mut self) {
+        self.records.take_change().into_iter().for_each(|state| self.log.push_state(RECORDS, state, 0));
         for (id, change) in [(TICKETS, self.tickets.take_change()), (STARTS, self.starts.take_change())] {
             if let Some(state) = change {
                 self.tickets_token = self.log.token();

@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::StoredGroup;
 use crate::group_log::LogState;
 use crate::layout::decode_stored;
+use crate::refetch::RECORDS;
 use crate::starts::STARTS;
 use crate::tickets::TICKETS;
 
@@ -26,7 +27,7 @@ pub(crate) const STAMP: ShardId = (1 << 20) - 1;
 
 /// Whether the log has one of the store's own records under this id, and no Raft group.
 pub(crate) fn is_bookkeeping(group: ShardId) -> bool {
-    [STAMP, TICKETS, STARTS].contains(&group)
+    [STAMP, TICKETS, STARTS, RECORDS].contains(&group)
 }
 
 pub type MarkerWords = [AtomicU64; 2];
@@ -130,7 +131,7 @@ impl Stamper {
         for &StoredGroup { group, ref state, last_index } in groups {
             match group {
                 STAMP => stamp = Some(decode_stored(group, state)?),
-                TICKETS | STARTS => self.note_state(group, state, 0),
+                TICKETS | STARTS | RECORDS => self.note_state(group, state, 0),
                 _ => {
                     let base = decode_stored::<LogState>(group, state)?.base;
                     self.note_state(group, state, last_index.unwrap_or(0).max(base.index));

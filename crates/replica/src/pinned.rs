@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{command, group_log, layout, marker, starts, tickets, wire};
+use crate::{command, group_log, layout, marker, refetch, starts, tickets, wire};
 
 #[derive(Serialize, Deserialize)]
 pub struct Pinned(Kind);
@@ -17,6 +17,7 @@ enum Kind {
     Stamp(marker::Stamp),
     Starts(starts::Starts),
     Tickets(tickets::Tickets),
+    Records(refetch::LoggedRecords),
 }
 
 #[cfg(test)]

@@ -3,13 +3,55 @@
 //! It has then forgotten no vote, entry or member. Each copy is like one that lagged, and had dropped its rows for a
 //! snapshot when it restarted. So it too does without a silent voter, once its ticket is confirmed.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tidewell_model::ShardId;
 
 use crate::group_log::LogState;
-use crate::layout::{Contents, Record, decode_stored, encode_stored};
+use crate::layout::{Contents, Position, Record, decode_stored, encode_stored};
+use crate::starts::STARTS;
 use crate::tickets::{Recall, Tickets};
 use crate::waiting::WAITING;
+
+/// The log keeps the [`LoggedRecords`] as the state of this group.
+pub(crate) const RECORDS: ShardId = STARTS - 1;
+
+/// Each copy's record as of its last change of layout, for a start that cannot read the engine's. One is logged no later
+/// than any cut of the log beyond it, so it holds for the log's start too.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct LoggedRecords {
+    by_group: BTreeMap<ShardId, Record>,
+    /// Since version 5. A start that finds any goes on keeping them, whatever its map says.
+    #[serde(skip)]
+    pub are_kept: bool,
+    #[serde(skip)]
+    has_changed: bool,
+}
+
+impl LoggedRecords {
+    pub fn note(&mut self, group: ShardId, record: &Record) {
+        let is_same = |it: &Record| it.layout == record.layout && it.splits.last() == record.splits.last();
+        if record.contents == Contents::Absent {
+            self.has_changed |= self.by_group.remove(&group).is_some();
+        } else if self.are_kept && !self.by_group.get(&group).is_some_and(is_same) {
+            self.by_group.insert(group, Record { contents: Contents::Partial, ..record.clone() });
+            self.has_changed = true;
+        }
+    }
+
+    /// For a copy that is known to have forgotten nothing else. Its log starts at `base`.
+    pub fn stand_in(&self, tickets: &Tickets, group: ShardId, base: Position) -> Option<Record> {
+        let is_current = tickets.own(group).is_some_and(|recall| recall != Recall::Faulty);
+        let record = self.by_group.get(&group).filter(|_| is_current)?;
+        Some(Record { applied: record.applied.max(base), ..record.clone() })
+    }
+
+    pub fn take_change(&mut self) -> Option<Bytes> {
+        std::mem::take(&mut self.has_changed).then(|| encode_stored(self))
+    }
+}
 
 /// What an engine that has lost all rows keeps of these records.
 pub fn records_without_rows(records: Vec<(ShardId, Bytes)>) -> Vec<(ShardId, Bytes)> {

@@ -230,6 +230,7 @@ impl<T> Group<T> {
         self.advance_leadership(context);
         self.advance_recovery(context);
         self.advance_readiness(context.me());
+        context.records.note(self.id, &self.record);
         self.write_state(context);
         self.dirty = false;
         if has_more {

@@ -1,14 +1,16 @@
 //! A copy that has lost its rows, and has a newer log than any other that answers.
 //!
 //! Their states may all be older than the one that it had. Its own log leads up from there, so it goes back to where
-//! an earlier flush would have left it. It never goes back past a change of members or a split.
+//! an earlier flush would have left it. It never goes back past a change of members or a split, so the others also
+//! fetch its log and bring their states up to it.
 
-use tidewell_model::mark;
+use tidewell_model::{NodeId, mark};
 
 use super::Group;
 use super::recover::Recovery;
 use crate::context::Context;
 use crate::layout::{Contents, Position};
+use crate::wire::Answer;
 
 impl<T> Group<T> {
     /// The newest sound state of another copy that lies within this log, if this copy needs one.
@@ -18,6 +20,18 @@ impl<T> Group<T> {
         let sound = states.filter(|it| it.contents == Contents::Whole && it.layout == self.record.layout);
         let newest = sound.map(|it| it.applied).filter(|it| within.contains(&it.index)).max();
         newest.filter(|_| self.record.contents == Contents::Partial && recovery.takeover.is_none())
+    }
+
+    /// No leader will bring this copy the entries that a copy without rows has, since that one cannot stand.
+    pub(super) fn catch_up_for(&mut self, context: &mut Context<T>, node: NodeId, theirs: &Answer) {
+        let is_stranded = theirs.record.contents == Contents::Partial && !theirs.may_be_old;
+        let leads_on = (theirs.oldest.index..=theirs.last.index).contains(&self.raft.raft_log.committed)
+            && theirs.last > self.log().last()
+            && theirs.last.term >= self.raft.term;
+        if self.is_active() && self.leader().is_none() && is_stranded && leads_on {
+            mark!("a copy fetches the log of one without rows");
+            self.start_catching_up(context, node, self.raft.term);
+        }
     }
 
     /// Says whether a state at `applied` can now be installed.

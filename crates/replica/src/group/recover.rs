@@ -54,6 +54,8 @@ pub(super) struct Recovery {
     pub takeover: Option<Takeover>,
     /// Set if the copy has forgotten nothing: the term of the leader that it could not follow.
     pub lagged_in: Option<u64>,
+    /// It has taken part in this start, and forgotten nothing since.
+    has_only_lagged: bool,
     pub probes_sent: u32,
     pub resend_at: Millis,
     pub window: Window,
@@ -107,6 +109,7 @@ impl<T> Group<T> {
         let earlier =
             self.recovery().map(|it| (std::mem::take(&mut it.contacts), it.takeover.take(), it.lagged_in));
         let (contacts, takeover, lagged_in) = earlier.unwrap_or_default();
+        let has_only_lagged = self.recovery().is_some_and(|it| it.has_only_lagged);
         self.phase = Phase::Recovering(Box::new(Recovery {
             nonce: context.rng.random(),
             start_number: context.starts.own_number(),
@@ -116,6 +119,7 @@ impl<T> Group<T> {
             search: Search::default(),
             takeover,
             lagged_in,
+            has_only_lagged,
             probes_sent: 0,
             resend_at: context.now,
             window: Window::default(),
@@ -134,7 +138,7 @@ impl<T> Group<T> {
         context.tickets.set_own(self.id, Some(Recall::Lagging(self.ticket.boot, term)));
         self.ask_too(context, leader);
         if let Some(recovery) = self.recovery() {
-            recovery.lagged_in = Some(term);
+            (recovery.lagged_in, recovery.has_only_lagged) = (Some(term), true);
         }
     }
 
@@ -189,6 +193,7 @@ impl<T> Group<T> {
             return self.ask_too(context, from);
         }
         self.note_end_of_log(context, &answer);
+        self.catch_up_for(context, from, &answer);
         let known_generation = self.survey(context).newest.layout.generation;
         let shows_new_era = self.is_new_era(answer.last);
         let Some(recovery) = self.recovery() else { return };
@@ -523,12 +528,14 @@ impl<T> Group<T> {
     }
 
     pub(super) fn activate(&mut self, context: &mut Context<T>) {
+        let has_only_lagged = self.recovery().is_some_and(|it| it.has_only_lagged);
         (self.phase, self.is_spared) = (Phase::Active, false);
         let last = self.log().last().index;
         (self.recovered_index, self.contender_index) = match context.tickets.own(self.id) {
             Some(Recall::WholeSince(_, since)) if self.ticket.is_claim => {
                 (since.recovered.unwrap_or(last), self.contender_index)
             }
+            Some(Recall::Lagging(boot, _)) if has_only_lagged && boot == self.ticket.boot => (self.recovered_index, last),
             _ => (last, last),
         };
         let since = self.record.splits.iter().filter(|split| split.at.index > self.recovered_index);

@@ -15,10 +15,12 @@ use tidewell_model::{Millis, NodeId, ShardId, SpaceHash, mark};
 use self::succession::Rivalry;
 use crate::context::{Context, Offspring};
 use crate::group::Group;
+use crate::group_log::LogState;
 use crate::jobs::{ChunkRead, Job, Read, SnapshotJob};
 use crate::layout::{Contents, Layout, Record, Standing, decode_stored};
 use crate::marker::{STAMP, Verdict, is_bookkeeping};
 use crate::peers::PeerChange;
+use crate::refetch::RECORDS;
 use crate::sources::{Sources, State};
 use crate::starts::STARTS;
 use crate::tickets::TICKETS;
@@ -51,7 +53,7 @@ impl<E: Engine, T> Replicas<E, T> {
         for (id, record) in engine.records()? {
             found.insert(id, (decode_stored(id, &record)?, None));
         }
-        let logged = log.groups()?;
+        let (has_lost_records, logged) = (found.is_empty(), log.groups()?);
         let stamp = context.log.stamper.note_stored(&logged)?;
         for stored in logged {
             match stored.group {
@@ -61,6 +63,10 @@ impl<E: Engine, T> Replicas<E, T> {
                     context.rumours = context.tickets.halts().clone();
                 }
                 STARTS => context.starts = decode_stored(STARTS, &stored.state)?,
+                RECORDS => {
+                    context.records = decode_stored(RECORDS, &stored.state)?;
+                    context.records.are_kept = true;
+                }
                 id => found.entry(id).or_insert((Record::BLANK, None)).1 = Some(stored),
             }
         }
@@ -72,7 +78,15 @@ impl<E: Engine, T> Replicas<E, T> {
         context.peers.renumber(context.start());
         context.peers.own_condition().has_bad_file = engine.has_bad_file();
         let mut groups = BTreeMap::new();
-        for (id, (record, stored)) in found {
+        for (id, (mut record, stored)) in found {
+            if let Some(stored) = stored.as_ref().filter(|_| has_lost_records)
+                && let LogState { base, .. } = decode_stored(id, &stored.state)?
+                && let Some(logged) = context.records.stand_in(&context.tickets, id, base)
+            {
+                mark!("a record is taken from the log");
+                record = logged;
+                context.engine.record(id, &record);
+            }
             groups.insert(id, Box::new(Group::open(&mut context, id, log.clone(), record, stored)?));
         }
         for child in Vec::from_iter(groups.values().flat_map(|group| group.known_children())) {

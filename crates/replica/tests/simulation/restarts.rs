@@ -519,26 +519,42 @@ fn goes_on_without_a_state(mut cluster: Cluster, restart: impl FnOnce(&mut Clust
     goes_on
 }
 
+fn restart_without_records(cluster: &mut Cluster) {
+    cluster.restart_with(1, Disk { engine: Default::default(), ..cluster.nodes[1].disk.clone() });
+}
+
 #[test]
-#[should_panic(expected = "known issue: the copy waits for the dead voter")]
-fn known_issue_a_store_without_its_state_waits_for_a_dead_voter_in_three_cases() {
-    let keeping_records = |cluster: &mut Cluster| cluster.restart_without_rows(1);
-    let without_records = goes_on_without_a_state(with_power(1), |cluster| {
-        let disk = Disk { engine: Default::default(), ..cluster.nodes[1].disk.clone() };
-        cluster.restart_with(1, disk);
-    });
-    let after_a_reboot = goes_on_without_a_state(Cluster::new(1, 3, 1, usual), keeping_records);
-
-    let mut cluster = with_power(1);
-    cluster.await_that("node 0 to lead", |cluster| cluster.is_whole() && cluster.leader(1) == Some(0));
-    cluster.isolate(2);
-    cluster.core(0).split(1, hash(8), 2).unwrap();
-    cluster.write_everywhere();
-    let beside_a_missed_split = goes_on_without_a_state(cluster, keeping_records);
-
-    let goes_on = [without_records, after_a_reboot, beside_a_missed_split];
-    assert!(goes_on != [false; 3], "known issue: the copy waits for the dead voter");
-    assert_eq!(goes_on, [true; 3]);
+fn a_store_without_its_state_or_records_goes_on_beside_a_dead_voter_whatever_the_third_has_missed() {
+    for seed in 0..96 {
+        let mut cluster = Cluster::new(seed, 4, 1, usual);
+        (cluster.has_power, cluster.weather.max_sync_ms) = (true, seed % 3 * 10);
+        cluster.set_version(tidewell_model::version::FIFTH);
+        cluster.write_everywhere();
+        cluster.run(200);
+        cluster.isolate(2);
+        let [splits, adds, flushes, loses_records] = [1, 2, 4, 8].map(|bit| seed & bit > 0);
+        if splits {
+            cluster.core(0).split(1, hash(8), 2).unwrap();
+        }
+        cluster.write_everywhere();
+        if adds {
+            cluster.core(0).add_copy(1, id(3)).unwrap();
+        }
+        for _ in 0..3 * usize::from(flushes) {
+            cluster.write(0);
+            cluster.run(1_000);
+            (0..2).for_each(|node| cluster.core(node).want_engine_flush());
+        }
+        cluster.core(1).announce(Intent::AskForTurn);
+        cluster.run(1_000);
+        cluster.crash(0);
+        if loses_records { restart_without_records(&mut cluster) } else { cluster.restart_without_rows(1) }
+        cluster.cuts.clear();
+        cluster.write_everywhere();
+        cluster.start(0);
+        cluster.set_members(1, &[0, 1, 2]);
+        cluster.check();
+    }
 }
 
 #[test]
