@@ -172,7 +172,9 @@ impl Foreman {
             if now >= *expires_at || state.as_ref().is_some_and(|state| order.is_fulfilled(&state.route)) {
                 return false;
             }
-            steps.extend(state.and_then(|state| next_step(order, &state, &self.swaps)).map(|step| (group, step)));
+            steps.extend(
+                state.and_then(|state| next_step(order, &state, &self.swaps)).map(|step| (group, step)),
+            );
             true
         });
         steps
@@ -208,10 +210,13 @@ fn next_step(order: &Order, state: &ShardReport, swaps: &Swaps) -> Option<Step> 
                 Some(Step::Remove(learner))
             } else if let Some(to) = early_successor(state, members, *leader) {
                 transfer(to)
-            } else if let Some(&missing) = members.iter().find(|node| may_add && !route.replicas.contains(node)) {
+            } else if let Some(&missing) =
+                members.iter().find(|node| may_add && !route.replicas.contains(node))
+            {
                 Some(Step::Add(missing))
             } else if let Some((old, new)) = swap {
-                if !members.iter().all(|node| state.caught_up.contains(node) || state.learners.contains(node)) {
+                if !members.iter().all(|node| state.caught_up.contains(node) || state.learners.contains(node))
+                {
                     None
                 } else if route.leader == Some(old) {
                     let others = state.caught_up.iter().copied().filter(|&node| node != old);

@@ -23,7 +23,8 @@ impl Swaps {
 
     /// A voter that is not among the `wanted`, and a learner that is. The leader's turn comes last.
     pub fn next(&self, state: &ShardReport, wanted: &[NodeId]) -> Option<(NodeId, NodeId)> {
-        let mut old = Vec::from_iter(state.route.replicas.iter().copied().filter(|it| !state.learners.contains(it)));
+        let mut old =
+            Vec::from_iter(state.route.replicas.iter().copied().filter(|it| !state.learners.contains(it)));
         // Other groups promote their learners by themselves.
         if !self.are_allowed || !matches!(old.len(), 3 | 5) {
             return None;

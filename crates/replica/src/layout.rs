@@ -122,7 +122,10 @@ impl Layout {
     }
 
     pub fn swap(&self) -> Option<Swap> {
-        Some(Swap { old: self.those(Standing::Outgoing).next()?, new: self.those(Standing::Incoming).next()? })
+        Some(Swap {
+            old: self.those(Standing::Outgoing).next()?,
+            new: self.those(Standing::Incoming).next()?,
+        })
     }
 
     /// The next generation, with the standings of both changed.
@@ -160,7 +163,10 @@ impl Layout {
             && self.nodes().collect::<BTreeSet<_>>().len() == self.members.len()
             && self.nodes().all(|node| raft_id(node) != raft::INVALID_ID)
             && self.those(Standing::Voter).next().is_some()
-            && matches!([Standing::Incoming, Standing::Outgoing].map(|it| self.those(it).count()), [0, 0] | [1, 1])
+            && matches!(
+                [Standing::Incoming, Standing::Outgoing].map(|it| self.those(it).count()),
+                [0, 0] | [1, 1]
+            )
     }
 }
 
@@ -260,15 +266,18 @@ mod tests {
         for voters in [3, 5] {
             let members = (0..voters).map(|node| (NodeId(node), Standing::Voter)).collect();
             let swap = Swap { old: NodeId(0), new: NodeId(voters) };
-            let first = Layout { generation: 1, range: HashRange::ALL, members }.with(swap.new, Some(Standing::Learner));
+            let first = Layout { generation: 1, range: HashRange::ALL, members }
+                .with(swap.new, Some(Standing::Learner));
             let joint = first.with_both(swap, Standing::Outgoing, Standing::Incoming);
-            let steps = Vec::from_iter([first].into_iter().chain(std::iter::successors(Some(joint), Layout::sequel)));
+            let steps =
+                Vec::from_iter([first].into_iter().chain(std::iter::successors(Some(joint), Layout::sequel)));
             assert!(steps.len() == 4 && !steps[3].has(swap.old) && steps[3].is_voter(swap.new));
             for (before, step) in steps.iter().zip(&steps[1..]) {
                 assert!(step.is_valid() && before.voters().all(|voter| step.is_contender(voter)));
                 assert!(quorums(before).iter().all(|one| quorums(step).iter().all(|other| one & other != 0)));
                 assert!(step.is_quorum(|node| ![swap.old, swap.new].contains(node)));
-                let is_majority = |set: &u64| step.voters().filter(|it| set >> it.0 & 1 == 1).count() >= step.quorum();
+                let is_majority =
+                    |set: &u64| step.voters().filter(|it| set >> it.0 & 1 == 1).count() >= step.quorum();
                 assert!((0..1 << 6).filter(is_majority).all(|set| quorums(step).contains(&set)));
             }
         }

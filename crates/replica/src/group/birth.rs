@@ -233,7 +233,10 @@ pub(super) fn set_members(raft: &mut Raft<GroupLog>, old: &Layout, new: &Layout)
         }
         (None, Some(swap)) => {
             change_one_by_one(raft, old, &new.with_both(swap, Standing::Voter, Standing::Learner));
-            change_members(raft, &[(swap.new, ConfChangeType::AddNode), (swap.old, ConfChangeType::AddLearnerNode)]);
+            change_members(
+                raft,
+                &[(swap.new, ConfChangeType::AddNode), (swap.old, ConfChangeType::AddLearnerNode)],
+            );
         }
         (None, None) => change_one_by_one(raft, old, new),
     }
@@ -252,7 +255,8 @@ fn change_one_by_one(raft: &mut Raft<GroupLog>, old: &Layout, new: &Layout) {
 
 /// Several changes at once begin a joint consensus, and none ends it.
 fn change_members(raft: &mut Raft<GroupLog>, changes: &[(NodeId, ConfChangeType)]) {
-    let single = |&(node, change_type)| ConfChangeSingle { node_id: raft_id(node), change_type, ..Default::default() };
+    let single =
+        |&(node, change_type)| ConfChangeSingle { node_id: raft_id(node), change_type, ..Default::default() };
     let change = ConfChangeV2 { changes: changes.iter().map(single).collect(), ..Default::default() };
     raft.apply_conf_change(&change).expect("a change that leaves a voter");
 }

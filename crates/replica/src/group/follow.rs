@@ -178,7 +178,8 @@ impl<T> Group<T> {
 
     /// A question that was lost is repeated only at the next heartbeat.
     pub(super) fn end_of_followers_quiet(&self, context: &Context<T>) -> Millis {
-        context.now + if self.is_vote_in_doubt() { context.config.election_ms } else { 2 * context.config.quiet_ms }
+        context.now
+            + if self.is_vote_in_doubt() { context.config.election_ms } else { 2 * context.config.quiet_ms }
     }
 
     pub(super) fn begin_repair(&mut self, context: &mut Context<T>, leader: NodeId) {
@@ -211,6 +212,11 @@ impl<T> Group<T> {
             mark!("a candidate's short log hurries a better one");
             self.election.hurry(context.now);
         }
+    }
+
+    pub(super) fn misses_a_leader(&self, context: &Context<T>) -> bool {
+        let is_waiting = self.is_active() && self.leadership.is_none() && self.quiet_until.is_none();
+        is_waiting && context.now - self.election.heard_leader >= context.config.election_ms
     }
 
     /// A candidate must count votes among the newest members that it knows to be committed.

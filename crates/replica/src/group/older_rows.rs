@@ -25,10 +25,11 @@ impl<T> Group<T> {
     /// No leader will bring this copy the entries that a copy without rows has, since that one cannot stand.
     pub(super) fn catch_up_for(&mut self, context: &mut Context<T>, node: NodeId, theirs: &Answer) {
         let is_stranded = theirs.record.contents == Contents::Partial && !theirs.may_be_old;
-        let leads_on = (theirs.oldest.index..=theirs.last.index).contains(&self.raft.raft_log.committed)
+        let leads_on = (theirs.oldest.index..theirs.record.applied.index)
+            .contains(&self.raft.raft_log.committed)
             && theirs.last > self.log().last()
             && theirs.last.term >= self.raft.term;
-        if self.is_active() && self.leader().is_none() && is_stranded && leads_on {
+        if self.misses_a_leader(context) && is_stranded && leads_on {
             mark!("a copy fetches the log of one without rows");
             self.start_catching_up(context, node, self.raft.term);
         }

@@ -75,7 +75,8 @@ impl<T> Group<T> {
     }
 
     fn has_caught_up(&self) -> bool {
-        self.is_active() && matches!(self.readiness.inquiry, Inquiry::Shown(end) if self.record.applied >= end)
+        self.is_active()
+            && matches!(self.readiness.inquiry, Inquiry::Shown(end) if self.record.applied >= end)
     }
 
     fn is_and_stays(&self, holds: impl Fn(&Layout) -> bool) -> bool {
@@ -88,6 +89,7 @@ impl<T> Group<T> {
 
     /// Whether it may have lost a vote that the group needs to outlive a failure. No move does that.
     pub fn may_have_lost_its_vote(&self, me: NodeId) -> bool {
-        self.readiness.has_voted && !self.is_and_stays(|it| it.is_voter(me) || it.voters().count() > it.quorum())
+        self.readiness.has_voted
+            && !self.is_and_stays(|it| it.is_voter(me) || it.voters().count() > it.quorum())
     }
 }

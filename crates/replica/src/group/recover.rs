@@ -56,6 +56,8 @@ pub(super) struct Recovery {
     pub lagged_in: Option<u64>,
     /// It has taken part in this start, and forgotten nothing since.
     has_only_lagged: bool,
+    /// Another voter has until then to begin its snapshot: see `runner_up.rs`.
+    pub yields_until: Option<Millis>,
     pub probes_sent: u32,
     pub resend_at: Millis,
     pub window: Window,
@@ -120,6 +122,7 @@ impl<T> Group<T> {
             takeover,
             lagged_in,
             has_only_lagged,
+            yields_until: None,
             probes_sent: 0,
             resend_at: context.now,
             window: Window::default(),
@@ -336,8 +339,9 @@ impl<T> Group<T> {
             }
             Step::Installing(goal, install) => {
                 self.send(context, install.source, Message::Pull(install.pull.clone()));
-                if goal.source != install.source {
-                    self.send(context, goal.source, Message::KeepLog(recovery.window));
+                let others = self.bystanders(recovery, install.source).filter(|(_, it)| it.may_be_old);
+                for node in others.map(|it| it.0).chain([goal.source]).filter(|&it| it != install.source) {
+                    self.send(context, node, Message::KeepLog(recovery.window));
                 }
             }
             Step::Fetching { goal, after } => self.send(
@@ -435,8 +439,7 @@ impl<T> Group<T> {
             None => *node == context.me() && self.lost,
         };
         let layout = &survey.newest.layout;
-        survey.term > Position::BIRTH.term
-            && layout.is_quorum(is_lost) && layout.voters().count() > 1
+        survey.term > Position::BIRTH.term && layout.is_quorum(is_lost) && layout.voters().count() > 1
     }
 
     pub(super) fn spend_vote(&mut self, context: &mut Context<T>, term: u64) {
@@ -501,6 +504,9 @@ impl<T> Group<T> {
             self.repair_at = context.now + context.config.quiet_ms;
         }
         match install {
+            Some(install) if needs_snapshot && self.lets_another_go_first(context, install.source) => {
+                mark!("a copy keeps its rows while an older one fetches")
+            }
             Some(install) => self.set_step(context, Step::Installing(goal, install)),
             None if older.is_some_and(|it| self.go_back_to(context, it)) => self.pursue_best_log(context),
             None if needs_snapshot => self.retry_recovery(context),
@@ -535,7 +541,9 @@ impl<T> Group<T> {
             Some(Recall::WholeSince(_, since)) if self.ticket.is_claim => {
                 (since.recovered.unwrap_or(last), self.contender_index)
             }
-            Some(Recall::Lagging(boot, _)) if has_only_lagged && boot == self.ticket.boot => (self.recovered_index, last),
+            Some(Recall::Lagging(boot, _)) if has_only_lagged && boot == self.ticket.boot => {
+                (self.recovered_index, last)
+            }
             _ => (last, last),
         };
         let since = self.record.splits.iter().filter(|split| split.at.index > self.recovered_index);

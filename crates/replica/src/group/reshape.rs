@@ -57,7 +57,10 @@ impl<T> Group<T> {
     pub fn swap(&mut self, context: &mut Context<T>, swap: Swap) -> Result<(), Refused> {
         self.check_ready()?;
         let layout = &self.record.layout;
-        if swap.old == context.me() || !layout.is_voter(swap.old) || layout.standing(swap.new) != Some(Standing::Learner) {
+        if swap.old == context.me()
+            || !layout.is_voter(swap.old)
+            || layout.standing(swap.new) != Some(Standing::Learner)
+        {
             return Err(Refused::Invalid("a swap needs a follower and a learner"));
         }
         if context.version < FIFTH || !self.are_children_in_map(context, SPLITS_KEPT) {
@@ -196,7 +199,8 @@ impl<T> Group<T> {
                 must_go.then_some(Standing::Demoted)
             } else {
                 let is_fit = self.is_fit_to_vote(context, follower);
-                (is_fit && !self.awaits_swap(context) && !self.awaits_learners(context)).then_some(Standing::Voter)
+                (is_fit && !self.awaits_swap(context) && !self.awaits_learners(context))
+                    .then_some(Standing::Voter)
             };
             Some((follower.node, standing?))
         });

@@ -19,7 +19,13 @@ impl<T> Group<T> {
 
     pub(super) fn probe(&self, nonce: Option<u64>) -> Probe {
         let is_founding = nonce.is_some() && is_founding(self.record.layout.generation, self.raft.term);
-        Probe { nonce, applied: self.record.applied, is_founding, ticket: self.ticket, halt: self.called_halt() }
+        Probe {
+            nonce,
+            applied: self.record.applied,
+            is_founding,
+            ticket: self.ticket,
+            halt: self.called_halt(),
+        }
     }
 
     pub(super) fn on_probe(&mut self, context: &mut Context<T>, from: NodeId, probe: Probe) {

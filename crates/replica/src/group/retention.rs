@@ -72,7 +72,7 @@ impl Retention {
         followed: Option<u64>,
         size: impl FnOnce() -> Option<u64>,
     ) -> Position {
-        let is_in_use = context.now < self.needed_until;
+        let is_in_use = self.is_in_use(context.now);
         if is_in_use && self.is_follower_catching_up(held) {
             self.keep_log(context);
         }
@@ -130,6 +130,10 @@ impl Retention {
         )
     }
 
+    pub fn is_in_use(&self, now: Millis) -> bool {
+        now < self.needed_until
+    }
+
     fn keep_log<T>(&mut self, context: &Context<T>) {
         self.needed_until = context.now + context.config.stall_ms();
     }
@@ -172,7 +176,8 @@ impl<T> Group<T> {
 
     /// Should the leader fail, a voter that lags has only the other voters to catch up from, and their rows may be damaged.
     fn index_held_by_all(&self, me: NodeId) -> u64 {
-        let by_hearsay = if self.record.layout.is_voter(me) { self.retention.held_by_voters } else { u64::MAX };
+        let by_hearsay =
+            if self.record.layout.is_voter(me) { self.retention.held_by_voters } else { u64::MAX };
         let matched = self.raft.prs().iter().map(|(_, progress)| progress.matched);
         matched.min().filter(|_| self.leadership.is_some()).unwrap_or(by_hearsay)
     }

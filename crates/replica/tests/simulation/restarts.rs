@@ -548,7 +548,11 @@ fn a_store_without_its_state_or_records_goes_on_beside_a_dead_voter_whatever_the
         cluster.core(1).announce(Intent::AskForTurn);
         cluster.run(1_000);
         cluster.crash(0);
-        if loses_records { restart_without_records(&mut cluster) } else { cluster.restart_without_rows(1) }
+        if loses_records {
+            restart_without_records(&mut cluster)
+        } else {
+            cluster.restart_without_rows(1)
+        }
         cluster.cuts.clear();
         cluster.write_everywhere();
         cluster.start(0);

@@ -4,6 +4,7 @@ use tidewell_model::era::Era;
 use tidewell_model::storage::Table;
 use tidewell_replica::Role;
 
+use crate::chaos::tiny;
 use crate::cluster::{Cluster, Disk, id};
 use crate::history::key;
 use crate::revival::backup;
@@ -325,4 +326,40 @@ fn a_copy_with_an_outdated_answer_begins_no_second_era() {
         cluster.check();
         assert_eq!(Era::of(cluster.core(2).route(1).unwrap().term), Era::SECOND);
     }
+}
+
+/// Each node's snapshot is later than the one before, by more than the logs keep.
+fn restored_far_apart(seed: u64) -> (Cluster, u64) {
+    let mut cluster = Cluster::new(seed, 3, 1, |config| {
+        tiny(config);
+        config.snapshot_bytes_per_s = 10_000;
+    });
+    let disks = [0, 1, 2].map(|node| {
+        (0..20).for_each(|_| cluster.write_everywhere());
+        cluster.run(500);
+        (cluster.nodes[node].disk.duplicate(), cluster.status(node, 1).unwrap().applied_index)
+    });
+    let second = disks[1].1;
+    (0..3).for_each(|node| cluster.crash(node));
+    disks.into_iter().enumerate().for_each(|(node, (disk, _))| cluster.restart_with(node, disk));
+    (cluster, second)
+}
+
+#[test]
+fn a_restored_group_whose_newest_disk_is_lost_at_any_moment_goes_on_from_the_next_at_least() {
+    for moment in (0..30_000).step_by(1_000) {
+        let (mut cluster, second) = restored_far_apart(moment);
+        cluster.run(moment);
+        cluster.restart_with(2, Disk::default());
+        cluster.await_that("three copies", |cluster| cluster.is_whole());
+        assert!(cluster.status(0, 1).unwrap().applied_index > second, "at {moment} ms");
+    }
+}
+
+#[test]
+fn a_restored_group_does_not_wait_for_an_oldest_copy_that_has_no_room() {
+    let (mut cluster, _) = restored_far_apart(1);
+    cluster.core(0).set_room_to_fetch(3_000);
+    cluster.await_that("a leader", |cluster| cluster.leader(1).is_some());
+    assert_eq!(cluster.role(0, 1), Some(Role::Recovering));
 }
