@@ -203,7 +203,7 @@ fn next_step(order: &Order, state: &ShardReport, swaps: &Swaps) -> Option<Step> 
             let unwanted = || route.replicas.iter().copied().filter(|node| !members.contains(node));
             let has_spare = route.replicas.len() > members.len();
             let leader_leaves = unwanted().any(|node| route.leader == Some(node));
-            let swap = swaps.next(state, members);
+            let swap = swaps.next(state, members, *leader);
             // With five members, the control group would give votes to all.
             let may_add = route.shard != CONTROL_GROUP || swap.is_none();
             if let Some(learner) = unwanted().find(|node| has_spare && state.learners.contains(node)) {

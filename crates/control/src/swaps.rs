@@ -21,8 +21,13 @@ impl Swaps {
         change.retired.iter().for_each(|node| _ = self.sites.remove(node));
     }
 
-    /// A voter that is not among the `wanted`, and a learner that is. The leader's turn comes last.
-    pub fn next(&self, state: &ShardReport, wanted: &[NodeId]) -> Option<(NodeId, NodeId)> {
+    /// A voter that is not among the `wanted`, and a learner that is. The leader's turn comes last, after its successor's.
+    pub fn next(
+        &self,
+        state: &ShardReport,
+        wanted: &[NodeId],
+        successor: NodeId,
+    ) -> Option<(NodeId, NodeId)> {
         let mut old =
             Vec::from_iter(state.route.replicas.iter().copied().filter(|it| !state.learners.contains(it)));
         // Other groups promote their learners by themselves.
@@ -33,7 +38,7 @@ impl Swaps {
         let new = || state.learners.iter().copied().filter(|learner| wanted.contains(learner));
         let mut pairs = Vec::from_iter(old.into_iter().flat_map(|old| new().map(move |new| (old, new))));
         let follows = |node| Some(node) != state.route.leader;
-        pairs.sort_by_key(|&(old, new)| (self.nearness(old, new), follows(old)));
+        pairs.sort_by_key(|&(old, new)| (self.nearness(old, new), follows(old), new == successor));
         let best = pairs.pop()?;
         let second = pairs.into_iter().rfind(|&(old, new)| old != best.0 && new != best.1);
         Some(second.filter(|_| !follows(best.0)).unwrap_or(best))
