@@ -65,17 +65,23 @@ fn a_lost_member_is_repaired_onto_many_stores_and_its_team_forms_again_with_the_
     assert_eq!(peers(&cluster), 2.0);
 }
 
+/// A single loss can cost several times its copies, if it lets a new team form.
 #[test]
 fn losses_in_several_teams_copy_little_more_than_was_lost() {
-    let mut cluster = grown_to(47);
-    let (added, mut lost) = (cluster.copies_added, 0);
-    for dead in [10, 20, 30, 40].map(|number| store(number).id()) {
-        lost += cluster.groups.values().filter(|group| group.route.replicas.contains(&dead)).count() as u64;
-        cluster.kill(dead);
-        cluster.settle();
+    let (mut added, mut lost) = (0, 0);
+    for first in 10..17 {
+        let mut cluster = grown_to(47);
+        cluster.copies_added = 0;
+        for dead in (first..47).step_by(10).map(|number| store(number).id()) {
+            lost +=
+                cluster.groups.values().filter(|group| group.route.replicas.contains(&dead)).count() as u64;
+            cluster.kill(dead);
+            cluster.settle();
+        }
+        assert_whole(&mut cluster);
+        added += cluster.copies_added;
     }
-    assert_whole(&mut cluster);
-    assert!(cluster.copies_added - added <= lost * 3 / 2, "{} for {lost}", cluster.copies_added - added);
+    assert!(added <= lost * 3 / 2, "{added} for {lost}");
 }
 
 #[test]
