@@ -140,6 +140,24 @@ async fn resuming_is_refused_if_a_survivors_folder_has_just_been_copied() -> Res
     cluster.check_health()
 }
 
+/// Its log may have lost its end unseen. The first start writes a new note.
+#[tokio::test]
+async fn resuming_is_refused_if_a_survivors_log_has_lost_its_note() -> Result<()> {
+    let mut cluster = start(3, &[]).await?;
+    cluster.kill_all()?;
+    cut_power(&mut cluster, "node-1")?;
+    fs::remove_file(cluster.node("node-1").data.join("log/SYNCED"))?;
+    for _ in 0..2 {
+        let outcome = resume_without_the_third(&mut cluster, "recover").await?;
+        ensure!(outcome.as_ref().is_err_and(|it| it.to_string().contains("damaged")), "{outcome:?}");
+        cluster.kill_all()?;
+    }
+    cluster.restart_killed()?;
+    await_ready(&cluster, "node-1").await?;
+    ensure!(client_of(&cluster, "node-1")?.get("shop", "note").await? == "kept");
+    cluster.check_health()
+}
+
 #[tokio::test]
 async fn a_copied_folder_that_all_voters_have_met_can_be_resumed() -> Result<()> {
     let mut cluster = start(3, &[]).await?;

@@ -27,6 +27,11 @@ impl DataFolder {
         Ok(self.replace(IDENTITY, self.identity()?.as_bytes())?)
     }
 
+    /// It then counts as a copy, which may be old.
+    pub(super) fn void_identity(&self) -> Result<(), OpenError> {
+        Ok(self.replace(IDENTITY, &[])?)
+    }
+
     /// Reboots, renames and other mounts keep it. Some file systems have no time of birth.
     fn identity(&self) -> Result<String, OpenError> {
         let log = fs::metadata(self.path().join(LOG))?;

@@ -77,6 +77,10 @@ impl Disk {
     ) -> Result<Disk, OpenError> {
         let fresh = folder.is_fresh()?;
         folder.raise_format()?;
+        if !fresh && matches!(DiskLog::check_note(folder), Err(OpenError::Corrupt(_))) {
+            // The log may have lost its end, and is about to get a new note.
+            folder.void_identity()?;
+        }
         let log = Arc::new(DiskLog::open(folder)?);
         if !fresh {
             check(&log)?;
