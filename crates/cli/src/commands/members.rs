@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -16,6 +16,8 @@ use crate::client::cluster::Cluster;
 use crate::{local, output};
 
 const POLL: Duration = Duration::from_millis(250);
+const TIME_TO_RECOVER: Duration = Duration::from_secs(30);
+const UNFINISHED: &str = "the recovery has begun, but some groups have yet to go on: run the command again";
 
 #[derive(clap::Args)]
 #[command(
@@ -123,9 +125,8 @@ pub(super) struct Stranded {
 
 impl Recover {
     pub fn run(self) -> Result<()> {
-        let body = json!({ "lost": self.lost, "acceptDataLoss": self.accept_data_loss }).to_string();
-        let request = Request::new(Method::POST, "/v1/cluster/recover").body(body).repeatable();
-        let reply = self.connection.open()?.call(&request)?;
+        let client = self.connection.open()?;
+        let reply = client.call(&self.request(self.accept_data_loss))?;
         let Survey { groups, fenced } = reply.parse()?;
         if self.connection.json {
             output::line(reply.text)?;
@@ -150,7 +151,18 @@ impl Recover {
         }
         let left = groups.iter().filter(|it| it.survivors.is_empty() || !it.silent.is_empty()).count();
         ensure!(left == 0 || !self.accept_data_loss, "{left} groups were not recovered");
+        let (mut groups, deadline) = (groups, Instant::now() + TIME_TO_RECOVER);
+        while self.accept_data_loss && !groups.is_empty() {
+            ensure!(Instant::now() < deadline, UNFINISHED);
+            // A repeated order would make a slow heir start over.
+            groups = client.call(&self.request(false)).context(UNFINISHED)?.parse::<Survey>()?.groups;
+        }
         Ok(())
+    }
+
+    fn request(&self, acts: bool) -> Request {
+        let body = json!({ "lost": self.lost, "acceptDataLoss": acts }).to_string();
+        Request::new(Method::POST, "/v1/cluster/recover").body(body).repeatable()
     }
 
     fn fate(&self, Stranded { survivors, silent, .. }: &Stranded) -> String {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tidewell_lab::chaos::until;
 use tidewell_lab::client::{Method, Request};
 use tidewell_lab::local::LocalCluster;
@@ -38,6 +38,10 @@ async fn await_naming(cluster: &LocalCluster, command: &str, store: &str) -> Res
     })
     .await?;
     ensure!(said.contains(command), "it went on by itself");
+    let advice =
+        said.split_once("`tidewell cluster ").and_then(|it| it.1.split_once('`')).context("no advice")?.0;
+    let plan = cluster.operate(&Vec::from_iter(advice.split(' ')))?;
+    ensure!(plan.contains("would go on") && !plan.contains("waits for"), "`{advice}` does not help: {plan}");
     Ok(())
 }
 
@@ -75,7 +79,9 @@ async fn bring_back_an_only_voter(has_its_marker: bool) -> Result<()> {
         fs::write(&marker, left_behind)?;
     }
     cluster.restart("node-1")?;
-    await_naming(&cluster, "tidewell cluster", "node-2").await?;
+    // Without its marker, the folder is known for a copy.
+    let command = if has_its_marker { "resume --without" } else { "recover --lost" };
+    await_naming(&cluster, command, "node-2").await?;
     ensure!(client.send(0, &Request::doc(Method::GET, "shop", "note")).await?.status == 503);
     others.iter().for_each(|store| cluster.resume(store));
     await_ready(&cluster, "node-1").await?;
@@ -100,8 +106,7 @@ async fn a_lone_survivor_that_restarts_goes_on_at_the_operators_word() -> Result
 }
 
 #[tokio::test]
-async fn known_issue_a_survivor_that_reboots_just_after_a_recovery_waits_for_the_fenced_stores() -> Result<()>
-{
+async fn known_issue_a_lone_survivor_that_reboots_waits_for_the_fenced_stores() -> Result<()> {
     let mut cluster = start(3, &[]).await?;
     let (client, others) = (client_of(&cluster, "node-1")?, ["node-2", "node-3"]);
     others.iter().try_for_each(|store| cluster.kill(store))?;
@@ -113,6 +118,29 @@ async fn known_issue_a_survivor_that_reboots_just_after_a_recovery_waits_for_the
     ensure!(client.send(0, &Request::doc(Method::GET, "shop", "note")).await?.status == 503);
     cluster.operate(&["resume", "--without", &others.join(","), "--no-disk-was-restored"])?;
     ensure!(client.get("shop", "note").await? == "later");
+    cluster.check_health()
+}
+
+#[tokio::test]
+async fn two_survivors_may_reboot_the_moment_that_their_recovery_has_ended() -> Result<()> {
+    let mut cluster = start(4, &[]).await?;
+    let status =
+        client_of(&cluster, "node-1")?.call::<serde_json::Value>(&Request::get("/v1/cluster")).await?;
+    let mut nodes = status["nodes"].as_array().context("no nodes")?.clone();
+    nodes.sort_by_key(|node| node["control"] == true);
+    let names = Vec::from_iter(nodes.iter().filter_map(|node| node["name"].as_str()));
+    let (survivors, lost) = names.split_at(2);
+    lost.iter().try_for_each(|store| cluster.kill(store))?;
+    let recover = ["recover", "--lost", &lost.join(","), "--accept-data-loss"];
+    // A leader steps down within 2 s.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    cluster.operate(&recover)?;
+    survivors.iter().try_for_each(|store| cut_power(&mut cluster, store))?;
+    survivors.iter().try_for_each(|store| cluster.restart(store))?;
+    for store in survivors {
+        await_ready(&cluster, store).await?;
+    }
+    ensure!(client_of(&cluster, survivors[0])?.get("shop", "note").await? == "kept");
     cluster.check_health()
 }
 

@@ -93,9 +93,12 @@ impl Member {
         };
         let mut fenced = Vec::new();
         let goes_on = !heirs.is_empty() || !resuming.is_empty() || !given_up.is_empty();
-        if goes_on || groups.is_ok() && salvage.ends_roll_call() {
+        let excuses = goes_on || groups.is_ok() && salvage.ends_roll_call();
+        if excuses || salvage.acts && salvage.is_unfinished(map) {
             let named = salvage.lost.iter().filter_map(|&node| map.node(node));
             fenced.extend(named.filter(|info| info.role.stores()).map(|info| info.name.clone()));
+        }
+        if excuses {
             for store in salvage.control_copies() {
                 self.send(store, ToMember::Excuse(salvage.lost.clone()));
             }

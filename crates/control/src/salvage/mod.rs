@@ -45,7 +45,7 @@ pub(crate) struct Salvage {
     named: Vec<Name>,
     pub remedy: Remedy,
     /// Otherwise it only says what it would do.
-    acts: bool,
+    pub acts: bool,
     deadline: Millis,
     holdings: BTreeMap<NodeId, Vec<Holding>>,
     /// For an executor: the newest map among the stores.
@@ -246,7 +246,17 @@ impl Salvage {
             }
             stranded.push(Stranded { group, survivors: names(atlas, &survivors), silent: silent.clone() });
         }
+        if stranded.is_empty() && self.is_unfinished(atlas) {
+            let survivors = names(atlas, &self.control_copies());
+            stranded.push(Stranded { group: CONTROL_GROUP, survivors, silent: Vec::new() });
+        }
         Ok(stranded)
+    }
+
+    /// After a takeover, a reboot would wait for the lost stores until the map has them as absent.
+    pub fn is_unfinished(&self, atlas: &Atlas) -> bool {
+        atlas.fenced_stores().any(|store| self.lost.contains(&store))
+            && atlas.stores().any(|store| self.lost.contains(&store) && atlas.open_absence(store).is_none())
     }
 
     fn with_later_routes(&self, atlas: &Atlas) -> Atlas {
