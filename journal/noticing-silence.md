@@ -36,7 +36,7 @@ Watchers without calls need a heartbeat, which went from 15 s to 3. That is 20,0
 | Followers stood after a random 0.9 to 1.35 s, and a machine's slowest group counts. | They stand in turns, 0.15 s apart. | Simulated, 100 seeds: a median of 1,180 ms and at most 1,440 before, and now all under 1,050. A leader that stalls for 0.9 s is now always replaced. |
 | A call that is moved at 0.95 s reaches a node whose link to the silent leader may be idle, and would need its own second. | That node asked the other copies anyway, but threw their answers away. It now learns the new leader from them. | In its test, within 250 ms of the election |
 | After a handover, watches waited for their node's next renewal. | The leader's last push skips a number. | See below |
-| A group that moved to another team gave each new copy its vote when that was ready. Two of four voters share a zone, whose loss then stops the group. A benchmark's log showed such a state for 0.7 s; large shards would have it for far longer. | New copies wait for each other. | A move still passes through four voters: for milliseconds, or while its next leader warms up. Joint consensus would end that, and was not built. |
+| A group that moved to another team gave each new copy its vote when that was ready. Two of four voters share a zone, whose loss then stops the group. A benchmark's log showed such a state for 0.7 s; large shards would have it for far longer. | New copies wait for each other. | A move still passes through four voters: for milliseconds, or while its next leader warms up. [Joint consensus](bugs/a-zone-lost-during-a-move-stopped-a-shard.md) has since ended that. |
 
 A wrong guess: that the follower with the longest log should stand first. The test of a lagging follower then took 1,050 ms against 970, and failed. The lagging one has gone longest without news, so its timer ends first, and it
 hurries the other. Now the follower that is usually spare goes first: 950 against 980. Where the other one lags, the 80 ms remain.

@@ -20,7 +20,11 @@
 
 **Sixth fix.** A running store has each file's footer in memory, so it can mostly read records that a start cannot. It notes them in `state/RECORDS` as it gives up, and a later write voids that note. The test is `the_records_outlast_damage_at_the_end_of_a_file_…`.
 
-**What is left.** A copy still waits for all voters if the records cannot be read, if its machine has restarted too, or if the one other voter is from before its log or its last split or change of members. A tester found that damage at the end of any file is enough for the first, if a start finds it before the running store does, since every file spans the records. Skipping that file could bring back an outdated record, so none is kept. Without records it does not know whose word counts. After a reboot it [cannot tell its disk from an old one](a-restart-in-a-split-waited-for-a-dead-voter.md). And going back past a split would apply it twice. `known_issue_a_store_without_its_state_waits_for_a_dead_voter_in_three_cases` shows them.
+**Seventh fix.** The copy still waited if a start could not read the records, as after damage at the end of any file. From `finalize` on, the log has each record as of its last change of layout, and a start that is proved current takes those if the state has none.
+It also waited if the other voter had missed a split or a change of members, since it cannot go back past those. That voter now fetches the log of the copy without rows and applies it. A copy that has only lagged still vouches for the shards that split off meanwhile.
+And followers [keep the log](a-silent-leader-and-a-damaged-copy.md) for a voter that lags. The test is `a_store_without_its_state_or_records_goes_on_…`. Each change of layout now writes all of a store's records to its log.
+
+**What is left.** After a reboot the store [cannot tell its disk from an old one](a-restart-in-a-split-waited-for-a-dead-voter.md), with or without its state. And if the other voter has missed more than the log holds, no running store has the writes between.
 
 **Tests.** `a_bad_block_that_a_read_has_found_does_not_stay_…`, `a_file_in_which_a_read_has_failed_…`, `states_that_all_stores_have_set_aside_can_be_moved_back`, `dropping_a_damaged_copys_rows_does_not_cost_the_whole_state` and `a_state_is_given_up_before_its_replacement_ends_…`. The fourth fix has `a_store_that_has_given_up_its_state_goes_on_beside_a_dead_voter` and `a_state_that_is_set_aside_leaves_its_records_behind`, and is among the random faults of the replicas' simulation.
 The first of those two fails if the copy does not count as lagging, or the flush before a turn is left out, and the second if no records are kept. `a_state_is_given_up_before_…` fails if the other stores' condition is ignored, and `a_state_that_is_given_up_costs_…` if the log goes too.

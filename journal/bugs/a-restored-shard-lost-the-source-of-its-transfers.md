@@ -29,14 +29,21 @@ A scripted run showed a worse form that no seed had. If both older copies have d
 | Option | Verdict |
 |---|---|
 | Keep the old rows until the new ones are whole | The only full cure. But a snapshot's rows go straight into the tables so that a nearly full disk can still catch up. Not tried. |
-| Older voters fetch one at a time, the oldest first | Some whole state would always be left. But an oldest copy that answers and cannot fetch, as on a full disk, would then keep the shard from a majority. That trades a fault within the model for one beyond it. Not tried. |
+| Older voters fetch one at a time, the oldest first | Some whole state would always be left. But an oldest copy that answers and cannot fetch, as on a full disk, must not keep the shard from a majority. Built later: see below. |
 | The simulator harms no disk until a restore has settled | It would no longer check that a shard goes on from older copies that are whole. |
 | The simulator runs `cluster recover` | That has nothing to go on from in the worse form, and takes over other stuck groups too, which could hide a bug. |
 | The simulator puts back the disk that it took | Chosen. It is the manual's first remedy, serves both forms, and loses nothing of that shard. |
 
-**Fix.** The simulator does so only after a restore, 15 s after all faults have ended, and only if all copies of some group recover, the newest of them is on another store and lacks its rows,
+**First fix.** The simulator does so only after a restore, 15 s after all faults have ended, and only if all copies of some group recover, the newest of them is on another store and lacks its rows,
 and the disk that was taken has a newer state of that group. So a copy that drops its rows with no such source is not rescued. It draws no random number, so other runs stay as they are.
-At the same commit the seed then ran as before up to that point, and passed. The product is unchanged, and the wait is a known issue.
+At the same commit the seed then ran as before up to that point, and passed.
 
-**Tests.** `a_restored_shard_that_loses_the_source_of_its_transfers_is_whole_once_that_disk_is_back` plays both forms, and demands every document of the newest snapshot.
-`known_issue_a_restored_shard_waits_if_its_newest_copy_is_lost_while_the_others_fetch_it` pins the wait. The seed is among those that once failed.
+**Second fix.** The newer of the two older voters keeps its rows until the oldest has fetched. If the source is lost meanwhile, the shard goes on from that copy, as it would have a moment earlier. It has served nothing by then.
+The oldest shows its progress with `KeepLog`, which 0.4.0 has too. After 4.5 s without that the other goes ahead, so a full disk holds nothing up.
+
+**Cost.** The first transfer has the link to itself, so the shard serves no later. Beside a stalled copy it serves 4.5 s later.
+
+**What is left.** The wait remains if the oldest stalls and the newest is then lost, and the simulator still puts that disk back. If only the lost disk had a later layout, the shard needs `cluster recover`, which now has a copy to go on from.
+
+**Tests.** `a_restored_group_whose_newest_disk_is_lost_at_any_moment_…`, `a_restored_group_does_not_wait_for_an_oldest_copy_…` and `a_restored_shard_that_loses_the_source_of_its_transfers_…`.
+`known_issue_a_restored_shard_waits_if_its_newest_copy_is_lost_while_the_oldest_stalls` pins the rest.

@@ -1,5 +1,5 @@
-//! After a restore, older copies drop their rows to fetch those of the newest. If its disk is lost before they have them
-//! all, which is beyond the fault model, the shard waits until that disk is back.
+//! After a restore, both older copies drop their rows if the oldest stalls while it fetches those of the newest. If that disk
+//! is then lost, which is beyond the fault model, the shard waits until that disk is back.
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -56,7 +56,7 @@ fn is_lost_source(stores: &[Copies], owner: NodeId, disk: &Disk) -> bool {
     })
 }
 
-/// The newest of three snapshots is wiped once the second has dropped its rows. In odd seeds the oldest has too.
+/// The newest of three snapshots is wiped once another has dropped its rows: the oldest, or the second in even seeds, where the oldest stalls.
 pub fn run_lost_source(seed: u64) -> Result<Passed> {
     run_alone(async move {
         let world = World::new(seed, |rng| Knobs {
@@ -87,7 +87,7 @@ pub fn run_lost_source(seed: u64) -> Result<Passed> {
             let mut groups = copies.iter().flat_map(|it| &it.groups);
             groups.any(|copy| !copy.has_state && copy.applied_index > DOCUMENTS as u64)
         };
-        until("transfers", async || Ok(has_dropped_rows(1) && has_dropped_rows(0) != spares_oldest)).await?;
+        until("transfers", async || Ok(has_dropped_rows(spares_oldest.into()))).await?;
         injector.machines[2].kill().await;
         injector.set_disk_aside(2);
         injector.machines[2].disk = Disk::default();
@@ -97,7 +97,10 @@ pub fn run_lost_source(seed: u64) -> Result<Passed> {
         injector.heal().await?;
         for number in 0..DOCUMENTS {
             let found = client.get("bulky", &number.to_string()).await?;
-            ensure!(found == text(2), "document {number} is not that of the newest snapshot");
+            ensure!(
+                found == text(1 + usize::from(spares_oldest)),
+                "document {number} is not that of the newest disk"
+            );
         }
         injector.demand_equal_copies().await?;
         Ok(Passed::of(&world, injector.done))
