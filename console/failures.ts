@@ -98,7 +98,7 @@ export const failures: View = (api, space) => {
   );
   const { panel } = list;
 
-  function actions({ id, replied }: Failure) {
+  function actions({ id, program, replied }: Failure) {
     const path = `${space}/failures/${encodeURIComponent(id)}`;
     const act = async (method: string, path: string, done: string) => {
       buttons.disabled = true;
@@ -113,7 +113,8 @@ export const failures: View = (api, space) => {
     };
     const dismiss = () => confirm(`Dismiss ${id}? It will never run.`) && act("DELETE", path, "Dismissed");
     const retry = () => act("POST", `${path}/retry`, "Queued again:");
-    const again = replied ? muted("Final: its sender was told") : button("Retry", retry);
+    const final = replied ? "its sender was told" : program === "_lost" && "nothing is left to send";
+    const again = final ? muted(`Final: ${final}`) : button("Retry", retry);
     const buttons = h("fieldset", {}, again, button("Dismiss", dismiss));
     return buttons;
   }

@@ -20,6 +20,6 @@ A lone cell yields to a wider row that names the id, and a row's first cell alwa
 **Cost.** A file whose only fractions all look like `1.234` now needs `--decimal point`. One that mixes both marks needs `--text` for one kind.
 
 **Not done.** Settling the width from the body was considered, but a column of lists makes the wrong delimiter look wider. A column of only `NA` stays text, with a note, since that is also Namibia.
-Databases' tab-separated dumps, which quote nothing and use backslashes, are still read as CSV. A row of totals is a record.
+[Databases' dumps](a-dump-was-read-as-csv.md) and [rows of totals](a-row-of-sums-became-a-document.md) were mended later.
 
 **Tests.** `ordinary_files_are_not_misread`, `the_types_are_printed_…`, and seven cases of `a_file_that_is_wrong_or_ambiguous_…`.

@@ -10,4 +10,4 @@ Found by testers of the connectors and of the clients' record. The code is in `n
 
 **Cost.** In a doubt, another machine's slow clock makes delays as much longer.
 
-**What stays.** Idempotency keys age by the leader's monotonic clock, so one that is 8% fast keeps them 8% shorter.
+**A twin.** Such a clock also [forgot keys early](a-fast-clock-forgot-keys-early.md).

@@ -16,6 +16,6 @@
 
 **Cost.** A successful match keeps its text alive until the next. Derived values and indexes that met these cases change when they are next computed. A bundle needs a new deploy.
 
-Not looked at: zones' aliases, `year: "2-digit"` alone, and a spread that closes an iterator which threw.
+[Settled later](../settled-leads.md): zones' aliases, `year: "2-digit"` alone, and a spread that closes an iterator which threw.
 
 **Tests.** `rarer_forms_give_what_they_do_in_node`, `a_commonjs_file_is_strict_only_if_it_says_so`, `a_generator_that_ends_within_…`, `parameter_properties_are_set_…`.

@@ -36,6 +36,8 @@ export interface Request {
 export interface Attempt {
   url: string;
   token: string;
+  /** For a later copy, by when the first token may have expired. */
+  currentToken(): Promise<string>;
   tenant: number | undefined;
   patienceMs: number;
   /** Only an answer over HTTP has one. */
@@ -122,13 +124,16 @@ export class Carrier {
     stop: Stop,
   ) {
     const { send } = this;
-    const headers = headersOf({
-      authorization: `Bearer ${attempt.token}`,
+    const fields = {
       ...(key && { "idempotency-key": key }),
       ...(traceparent && { traceparent }),
       ...(attempt.tenant !== undefined && { "tidewell-tenant": `${attempt.tenant}` }),
-    });
+    };
+    let copies = 0;
     const exchange = async (stop: Stop, renew: () => void): Promise<Answer> => {
+      const token = copies++ === 0 ? attempt.token : await attempt.currentToken();
+      stop.throwIfStopped();
+      const headers = headersOf({ authorization: `Bearer ${token}`, ...fields });
       const controller = newAborter();
       const { signal } = controller;
       stop.listener = (reason) => controller.abort(reason);

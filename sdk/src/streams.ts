@@ -4,6 +4,7 @@
 // replaces both. A watch that must reach a seq begins again, as a first state has every acknowledged commit.
 //
 // Where a response cannot stay open, the same request is made again and again for first states only.
+// A watch that keeps such a poll waiting, as for an index, goes into a request apart.
 // A request that is too large for a node or a proxy goes in parts, each with a response of its own.
 import { readText } from "./body.js";
 import { CHANNEL_ID, type Channel, type Hearer } from "./channel.js";
@@ -24,6 +25,11 @@ const REFETCH_RATE = 200;
 const GATHERED_MS = 3000;
 /** A request that still owes first states is not replaced sooner, or watches that keep beginning would all starve. */
 const FIRST_STATES_MS = 1000;
+/** A poll that brings nothing for this long is waiting for something to be computed. */
+const SLOW_MS = 3000;
+/** The other polls would hide that its connection has died. */
+const LONGEST_APART_MS = 60_000;
+const MAY_NEED_COMPUTING = /"query":|"@/;
 const STREAMING_CLIENTS_IN_A_PAGE = 2;
 /** What a node takes in one body. A character has up to three bytes. */
 const [WATCHES_IN_A_PART, CHARACTERS_IN_A_PART] = [10_000, 3_000_000];
@@ -38,6 +44,9 @@ interface Entry {
   /** Of its last update in that request. */
   seq?: number;
   goal?: { seq: number; dueAt: number };
+  hasHadState?: boolean;
+  /** It waits apart for its next state. */
+  isSlow?: boolean;
 }
 
 /** A watch's id, and the message that begins it. */
@@ -50,7 +59,10 @@ export class Streams implements Channel {
   #longestPart = CHARACTERS_IN_A_PART;
   #first: Stop | undefined;
   #second: Stop | undefined;
+  #slow: Stop | undefined;
   #secondSentAt = 0;
+  /** When a request last began, or brought some of a state. */
+  #movedAt = 0;
   #renewAt = Infinity;
   /** Of the first states in the first request. */
   #characters = 0;
@@ -88,12 +100,14 @@ export class Streams implements Channel {
 
   close(): void {
     this.#watches.clear();
-    this.#stopRequests();
+    this.#restart();
     this.#stopTimer?.();
     this.#stopListening();
   }
 
   #restart(): void {
+    this.#slow?.stop(undefined);
+    this.#slow = undefined;
     this.#stopRequests();
     this.#tidyIn(0);
   }
@@ -118,7 +132,11 @@ export class Streams implements Channel {
   }
 
   #tidy(): void {
-    const [time, entries] = [now(), [...this.#watches.values()]];
+    const [time, all] = [now(), [...this.#watches.values()]];
+    if (this.#isPolling) this.#setSlowOnesApart(all);
+    const entries = all.filter(({ isSlow }) => !isSlow);
+    if (entries.length < all.length) this.#slow ??= this.#request(true);
+    if (entries.length === 0) return;
     for (const entry of entries) {
       if (entry.seq !== undefined && time >= (entry.goal?.dueAt ?? Infinity)) entry.request = undefined;
     }
@@ -137,7 +155,20 @@ export class Streams implements Channel {
       [this.#second, this.#secondSentAt] = [this.#request(), time];
       this.#renewIn(RENEW_MS.second);
     }
-    if (this.#renewAt < Infinity || entries.some(({ goal }) => goal)) this.#tidyIn(TICK_MS);
+    if (this.#isPolling || this.#renewAt < Infinity || entries.some(({ goal }) => goal))
+      this.#tidyIn(TICK_MS);
+  }
+
+  #setSlowOnesApart(all: Entry[]): void {
+    const owed = all.filter(({ seq, request, isSlow }) => seq === undefined && request && !isSlow);
+    if (owed.length === 0 || now() < this.#movedAt + SLOW_MS) return;
+    // A gathered response does not show which it waits for, and a wrong guess must leave no state standing.
+    const isPlain = (it: Entry) => !this.#isGathered && it.request === this.#first && this.#characters > 0;
+    const slow = owed.filter(
+      (it) => MAY_NEED_COMPUTING.test(it.subject.fields) && (!it.hasHadState || isPlain(it)),
+    );
+    for (const entry of slow) entry.isSlow = true;
+    if (slow.length > 0) this.#restart();
   }
 
   /** Tabs that are not looked at leave the browser's connections to those that are. */
@@ -149,16 +180,18 @@ export class Streams implements Channel {
     return true;
   }
 
-  /** For all watches that the first request does not carry. */
-  #request(): Stop {
+  /** For all slow watches, or all others that the first request does not carry. */
+  #request(isSlow = false): Stop {
+    this.#movedAt = now();
     const [request, wishes] = [new Stop(), [] as Wish[]];
     for (const [id, entry] of this.#watches) {
-      if (this.#first && entry.request === this.#first) continue;
-      this.#watches.set(id, { subject: entry.subject, request });
+      if (isSlow === !entry.isSlow || (this.#first && entry.request === this.#first)) continue;
+      this.#watches.set(id, { subject: entry.subject, request, isSlow, hasHadState: !!entry.hasHadState });
       wishes.push([id, `{"id":${id},${entry.subject.fields}}`]);
     }
     const [parts, endings] = [this.#partsOf(wishes), [] as (() => void)[]];
-    const once = this.#isPolling || (parts.length > 1 && hasFewConnections());
+    const once = isSlow || this.#isPolling || (parts.length > 1 && hasFewConnections());
+    if (isSlow) endings.push(after(LONGEST_APART_MS, () => this.#restart()));
     request.listener = () => {
       for (const end of endings) end();
     };
@@ -230,7 +263,7 @@ export class Streams implements Channel {
       const lines = piece.split("\n");
       lines[0] = rest + lines[0];
       rest = lines.pop() ?? "";
-      if (rest) acquit = suspect();
+      if (rest) [acquit, this.#movedAt] = [suspect(), now()];
       this.hearer.onMessage();
       for (const line of lines) {
         if (line.startsWith("data:") && !request.isStopped)
@@ -251,7 +284,9 @@ export class Streams implements Channel {
     if (message.status) this.#watches.delete(message.id);
     else if (entry) {
       if (entry.seq === undefined && request === this.#first) this.#characters += length;
-      entry.seq = message.seq;
+      Object.assign(entry, { seq: message.seq, hasHadState: true, isSlow: false });
+      this.#movedAt = now();
+      if (request === this.#slow) this.#renewIn(RENEW_MS.poll);
       if (message.seq >= (entry.goal?.seq ?? 0)) entry.goal = undefined;
     }
     this.hearer.onMessage(message);

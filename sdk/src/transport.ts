@@ -187,6 +187,7 @@ export class Transport {
       const attempt = {
         url,
         token,
+        currentToken: async () => (await caller.token()).text,
         tenant,
         patienceMs,
         needsDate,

@@ -38,6 +38,7 @@ test("init overwrites nothing, and takes the package from no registry", async ()
   await tidewell("init", "--sdk-only");
   assert.match(read("web/main.ts"), /^\/\/ mine/);
   assert.equal(JSON.parse(read("package.json")).dependencies.tidewell, "file:vendor/tidewell");
+  assert.ok(JSON.parse(read("package.json")).dependencies.typescript, "`npm ci --omit=dev` builds it too");
   assert.equal(read("vendor/tidewell/src/client.ts"), readFileSync(join(ROOT, "sdk/src/client.ts"), "utf8"));
 });
 
@@ -116,12 +117,17 @@ test("several files and a package are bundled, and errors name their own file an
   await dev.prints(/No more errors/);
 });
 
-test("saving an imported text deploys it, and a deleted space is deployed again", async () => {
+test("saving an imported text deploys it, and what was rolled back or deleted is deployed again", async () => {
   write("mail.ts", 'import mail from "./lib/mail.txt";\nexport default { on: { read: () => mail } };');
   write("tidewell.json", '{ "space": "team", "programs": { "post/mail": { "source": "mail.ts" } } }');
   await dev.prints(/Could not resolve ".\/lib\/mail.txt"/);
   write("lib/mail.txt", "first");
   await dev.prints(/Deployed post\/mail/);
+  write("lib/mail.txt", "second");
+  await dev.prints(/Deployed post\/mail/);
+  assert.equal(await tidewell("post", "post/mail/read"), '"second"');
+
+  await tidewell("rollback", "--space", "post", "mail");
   write("lib/mail.txt", "second");
   await dev.prints(/Deployed post\/mail/);
   assert.equal(await tidewell("post", "post/mail/read"), '"second"');

@@ -6,6 +6,7 @@ import { type AddressInfo, createServer, type Socket } from "node:net";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { Admin, signToken } from "tidewell/server";
+import { knownIssue } from "./known-issue.js";
 import { startNginx } from "./nginx.js";
 import { Cluster, ENV, eventually, FORBIDDEN, ROOT, Service } from "./support.js";
 
@@ -72,6 +73,22 @@ test("the 401 of a copy that the client did not send leaves the outcome open", a
     fetch: (url, init) => fetch(url, init).then(() => Response.json({ error }, { status: 401 })),
   });
   await assert.rejects(client.put("a", 1), { name: "UnavailableError" });
+});
+
+knownIssue("known_issue_a_full_spaces_refusal_of_a_hidden_copy_looks_final", /took effect/, async () => {
+  const space = await cluster.space();
+  const error = { code: "limit_exceeded", message: "the space is full", retryable: true };
+  let sendLate = async (): Promise<unknown> => undefined;
+  const client = cluster.client(space, {
+    async fetch(url, init) {
+      if (!`${url}`.endsWith("/commit")) return fetch(url, init);
+      sendLate = () => fetch(url, { ...init, signal: null });
+      return Response.json({ error }, { status: 413 });
+    },
+  });
+  const { status } = await client.put("a", 1).catch((it) => it);
+  await sendLate();
+  assert.ok(status !== 413 || (await client.get("a")) === undefined, "a refused write took effect");
 });
 
 for (const fate of ["closes", "ignores"]) {

@@ -203,3 +203,22 @@ test("uploads that need most of their timeout are not cut off, and only one has 
   assert.equal(signals.filter((signal) => !signal?.aborted).length, 21);
   await Promise.all(writes);
 });
+
+test("the double of an upload on a dead connection has a token that is still good", async (t) => {
+  const now = () => Math.floor(Date.now() / 1000);
+  const token = () => new UnsecuredJWT({ sub: "ada", iat: now(), exp: now() + 2 }).encode();
+  let first: string | null | undefined;
+  const fetch = async (_: unknown, init?: RequestInit) => {
+    if (init?.method !== "POST" && init?.method !== "PUT") return new Response("ok");
+    const authorization = new Headers(init.headers).get("authorization");
+    if (first === undefined) {
+      first = authorization;
+      return new Promise<Response>(() => {});
+    }
+    const error = { code: "unauthorized", message: "the token has expired", retryable: false };
+    return authorization === first ? Response.json({ error }, { status: 401 }) : Response.json({ seq: 1 });
+  };
+  const client = new Client({ url: "http://127.0.0.1:1", space: "s", token, fetch, timeoutMs: 60_000 });
+  t.after(() => client.close());
+  assert.equal(await client.put("d", "x".repeat(17_000)), 1);
+});

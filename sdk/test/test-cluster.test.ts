@@ -102,6 +102,14 @@ test("a timer's derived value, trigger, request and reply all come before the ne
   assert.equal((await notes()).join("; "), "alarm,7; 200,a 7 7,7; next,8");
 });
 
+test("onRequest gets the body of a GET", async (t) => {
+  const onRequest = async (request: Request) => new Response(`${request.method} ${await request.text()}`);
+  const { cluster, relay, notes } = await start(t, { onRequest });
+  await relay.call("ask", { url: "https://search.test/", method: "GET", body: "words" });
+  await cluster.advance(0);
+  assert.deepEqual(await notes(), [[[200, "GET words"], 0]]);
+});
+
 test("tokens and keys outlast a month and a century", async (t) => {
   const { cluster, client, relay } = await start(t, { now: undefined });
   const began = cluster.now;

@@ -124,6 +124,27 @@ test("polls go on when the clock is set back", async (t) => {
 });
 
 describe("watches", { concurrency: true }, () => {
+  test("that are polled go on beside a derived value that has to wait, which starts once it can", async (t) => {
+    let endWait = () => {};
+    const wait = new Promise<void>((resolve) => {
+      endWait = resolve;
+    });
+    const gathering: typeof fetch = async (url, init) => {
+      if (`${init?.body}`.includes('"@p/slow"')) await wait;
+      const response = await fetch(url, init);
+      return new Response(await response.text(), response);
+    };
+    const client = await open(t, { WebSocket: FORBIDDEN, fetch: gathering });
+    const [quick, slow] = [observer(), observer()];
+    client.watch({ ids: ["@p/slow"] }, () => slow.take(1), slow.options);
+    client.watch({ ids: ["n"] }, (state) => quick.take(state.get("n") ?? 0), quick.options);
+    await quick.shows(0);
+    await client.put("n", 1);
+    await quick.shows(1);
+    endWait();
+    await slow.shows(1);
+  });
+
   for (const fate of ["closes at", "loses"]) {
     test(`stay on HTTP while a WebSocket opens but ${fate} its first message`, async (t) => {
       let sockets = 0;

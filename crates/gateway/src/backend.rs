@@ -4,6 +4,7 @@ use futures_util::future::BoxFuture;
 use tidewell_model::cluster::{Answer, Question};
 use tidewell_model::program::Code;
 use tidewell_model::traffic::Traffic;
+use tidewell_model::version::{Version, Versions};
 use tidewell_model::{ApiError, Message, Millis, Name, NodeId, Now, Text};
 
 pub trait Backend: Send + Sync + 'static {
@@ -15,6 +16,11 @@ pub trait Backend: Send + Sync + 'static {
     /// For timeouts, which need none of the rest.
     fn mono(&self) -> Millis {
         self.now().mono
+    }
+
+    /// The cluster's, from the cached map.
+    fn version(&self) -> Version {
+        Versions::OF_THIS_RELEASE.newest
     }
 
     /// From the cached map.

@@ -60,6 +60,10 @@ impl Backend for NodeBackend {
         self.switchboard.parts().membership.name_of(node)
     }
 
+    fn version(&self) -> tidewell_model::version::Version {
+        self.switchboard.parts().membership.version()
+    }
+
     fn url_of_other(&self, node: NodeId) -> Option<tidewell_model::Text> {
         (node != self.me).then(|| self.switchboard.parts().membership.url_of(node))?
     }

@@ -42,13 +42,20 @@ fn translate(code: &Code, trace: &str) -> Option<String> {
     frames.peek()?;
     let map = SourceMap::from_json_string(&code.source_map).ok()?;
     let table = map.generate_lookup_table();
-    let lines: Vec<&str> = code.javascript.split('\n').collect();
+    let starts =
+        Vec::from_iter([0].into_iter().chain(code.javascript.match_indices('\n').map(|it| it.0 + 1)));
+    // The map also ends a line at these, but the engine does not within a literal.
+    let breaks =
+        Vec::from_iter(code.javascript.match_indices(['\u{2028}', '\u{2029}']).map(|(at, it)| at + it.len()));
     let frames = frames.filter_map(|(before, line, column, after)| {
         // The engine counts bytes from 1, and the map UTF-16 units from 0.
         let (line, bytes) = (line.checked_sub(1)?, column.saturating_sub(1) as usize);
-        let text = lines.get(line as usize)?;
-        let units = text[..text.floor_char_boundary(bytes)].encode_utf16().count();
-        let token = map.lookup_token_approx(&table, line, units as u32)?;
+        let start = *starts.get(line as usize)?;
+        let end = code.javascript.floor_char_boundary(start + bytes);
+        let breaks = &breaks[..breaks.partition_point(|&at| at <= end)];
+        let units =
+            code.javascript[breaks.last().map_or(start, |&at| start.max(at))..end].encode_utf16().count();
+        let token = map.lookup_token_approx(&table, line + breaks.len() as u32, units as u32)?;
         let (line, column) = (token.get_src_line().checked_add(1)?, token.get_src_col().checked_add(1)?);
         let file = map.get_source(token.get_source_id()?)?;
         Some(format!("{}{file}:{line}:{column}{after}", excerpt(before)))

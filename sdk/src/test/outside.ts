@@ -60,10 +60,9 @@ export class Outside {
       name,
       values.join(", "),
     ]);
-    const body = ["GET", "HEAD"].includes(method) ? null : new Uint8Array(bytes);
     this.unanswered.set(reply, `${method} ${url}`);
     reply.on("close", () => this.unanswered.delete(reply));
-    const response = await this.onRequest(new Request(url, { method, headers, body }), { space, now });
+    const response = await this.onRequest(requestOf(method, url, headers, bytes), { space, now });
     if (typeof response?.arrayBuffer !== "function") {
       throw new TypeError(`\`onRequest\` must return a Response, and did not for ${method} ${url}`);
     }
@@ -75,6 +74,16 @@ export class Outside {
     reply.writeHead(response.status, head.flat());
     reply.end(method === "HEAD" ? undefined : answer);
   }
+}
+
+function requestOf(method: string, url: string, headers: [string, string][], bytes: Buffer): Request {
+  const body = new Uint8Array(bytes);
+  if (!["GET", "HEAD"].includes(method)) return new Request(url, { method, headers, body });
+  if (body.length === 0) return new Request(url, { method, headers });
+  // A program may send a body with these, which the constructor refuses.
+  return Object.defineProperty(new Request(url, { method: "POST", headers, body }), "method", {
+    value: method,
+  });
 }
 
 function refuse({ method, url }: Request): never {

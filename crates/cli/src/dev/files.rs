@@ -21,6 +21,8 @@ type Listing = Vec<(PathBuf, u64, SystemTime)>;
 pub struct Files {
     root: PathBuf,
     cluster_folder: PathBuf,
+    /// Files of any type count in it.
+    page: Option<PathBuf>,
     reported: Listing,
     last_seen: Listing,
     /// Of all files, in hidden folders too, since an import that is missing may have any name.
@@ -29,14 +31,15 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn scan(cluster_folder: &Path) -> Result<Self> {
-        Self::under(Path::new("."), cluster_folder)
+    pub fn scan(cluster_folder: &Path, page: Option<&Path>) -> Result<Self> {
+        Self::under(Path::new("."), cluster_folder, page)
     }
 
-    fn under(root: &Path, cluster_folder: &Path) -> Result<Self> {
+    fn under(root: &Path, cluster_folder: &Path, page: Option<&Path>) -> Result<Self> {
         let (root, cluster_folder) = (root.canonicalize()?, cluster_folder.canonicalize()?);
         let (reported, last_seen, paths) = Default::default();
-        let mut files = Self { root, cluster_folder, reported, last_seen, paths, restless_looks: 0 };
+        let page = page.and_then(|it| it.canonicalize().ok()).filter(|it| !root.starts_with(it));
+        let mut files = Self { root, cluster_folder, page, reported, last_seen, paths, restless_looks: 0 };
         files.have_changed(false);
         files.reported = files.last_seen.clone();
         files.note_paths();
@@ -80,8 +83,10 @@ impl Files {
     }
 
     fn list(&self, paths: &[PathBuf]) -> Listing {
-        let is_source =
-            |path: &&PathBuf| path.extension().is_some_and(|it| EXTENSIONS.iter().any(|e| it == *e));
+        let is_source = |path: &&PathBuf| {
+            path.extension().is_some_and(|it| EXTENSIONS.iter().any(|e| it == *e))
+                || self.page.as_ref().is_some_and(|page| path.starts_with(page) && path.is_file())
+        };
         let stamp = |path: PathBuf| {
             let metadata = path.metadata().ok()?;
             Some((path, metadata.len(), metadata.modified().ok()?))
@@ -103,7 +108,7 @@ mod tests {
             let hidden = project.path().join(".generated");
             std::fs::create_dir(&hidden).unwrap();
             std::fs::write(project.path().join("program.ts"), "1").unwrap();
-            let mut files = Files::under(project.path(), cluster.path()).unwrap();
+            let mut files = Files::under(project.path(), cluster.path(), None).unwrap();
             let mut notices = || (0..3).any(|_| files.have_changed(had_problems));
             assert!(!notices());
             std::fs::write(hidden.join("x.ts"), "1").unwrap();
@@ -112,11 +117,23 @@ mod tests {
     }
 
     #[test]
+    fn a_file_of_any_type_counts_in_the_pages_folder() {
+        let [project, cluster] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let page = project.path().join("web");
+        std::fs::create_dir(&page).unwrap();
+        let mut files = Files::under(project.path(), cluster.path(), Some(&page)).unwrap();
+        for (name, counts) in [("a.txt", false), ("web/a.txt", true)] {
+            std::fs::write(project.path().join(name), "1").unwrap();
+            assert_eq!((0..3).any(|_| files.have_changed(false)), counts);
+        }
+    }
+
+    #[test]
     fn a_save_counts_although_other_files_keep_changing() {
         for (extension, had_problems) in [("tmp", true), ("json", false)] {
             let [project, cluster] = [(); 2].map(|()| tempfile::tempdir().unwrap());
             let save = |name: &str| std::fs::write(project.path().join(name), "1").unwrap();
-            let mut files = Files::under(project.path(), cluster.path()).unwrap();
+            let mut files = Files::under(project.path(), cluster.path(), None).unwrap();
             save("program.ts");
             let look = (0..100).position(|number| {
                 save(&format!("{number}.{extension}"));

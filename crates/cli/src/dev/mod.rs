@@ -73,9 +73,9 @@ impl Dev {
             Setup { dir: &self.dir, first_port: self.port + 1, origins: &origins, hosts: &self.allow_host };
         let (mut cluster, access) = Cluster::start(setup, stopped)?;
         let key = read_key(&Folder::new(&self.dir)?.secret_path())?;
+        let mut files = Files::scan(&self.dir, project.page.as_deref())?;
         let page = Page::serve(listener, origins.clone(), access.urls(), key, project)?;
 
-        let mut files = Files::scan(&self.dir)?;
         let mut session = Session::new(Client::new(access.urls(), &access.token)?, self.json);
         session.deploy(&page)?;
         self.announce(&origins[0], &access.urls())?;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use serde::Deserialize;
 use serde_json::json;
 use tidewell_model::{Json, Name};
 use ureq::http::Method;
@@ -16,10 +17,15 @@ use crate::project::{Program, Project};
 pub struct Session {
     client: Client,
     as_json: bool,
-    /// What each program was last deployed with, by space and name.
-    deployed: BTreeMap<(Name, Name), Json>,
+    /// What each program was last deployed with, and the code that it got, by space and name.
+    deployed: BTreeMap<(Name, Name), (Json, String)>,
     seen: BTreeMap<Name, Seen>,
     pub had_problems: bool,
+}
+
+#[derive(Deserialize)]
+struct Running {
+    code: String,
 }
 
 /// How far a space's logs and failures have been shown.
@@ -65,19 +71,23 @@ impl Session {
         let address = (program.space.clone(), program.name.clone());
         program.source.install(|source| {
             let body = program.body(&source);
-            if self.deployed.get(&address) != Some(&body) || !self.exists(program)? {
+            let last = self.deployed.get(&address).filter(|last| last.0 == body);
+            if !last.map_or(Ok(false), |(_, code)| self.runs(program, code))? {
                 let deployed = program.send(&self.client, &source)?;
-                self.deployed.insert(address.clone(), body);
+                self.deployed.insert(address.clone(), (body, deployed.code.clone()));
                 program.report(&deployed, self.as_json)?;
             }
             Ok(())
         })
     }
 
-    /// It may have been removed, or its space deleted.
-    fn exists(&self, Program { space, name, .. }: &Program) -> Result<bool> {
+    /// It may have been rolled back or removed, or its space deleted.
+    fn runs(&self, Program { space, name, .. }: &Program, code: &str) -> Result<bool> {
         let request = Request::new(Method::GET, format!("/v1/spaces/{space}/programs/{name}"));
-        Ok(self.client.send(&request)?.status != 404)
+        match self.client.call(&request) {
+            Err(error) if is_refusal(&error, "not_found") => Ok(false),
+            reply => Ok(reply?.parse::<Running>()?.code == code),
+        }
     }
 
     /// Passes over what earlier runs have left.

@@ -414,6 +414,19 @@ fn points_go_on_while_a_space_is_half_restored_and_have_it_closed() {
 }
 
 #[test]
+fn a_flipped_bit_in_a_points_format_is_damage_like_any_other() {
+    let (space, place) = (new_space(), TempDir::new().unwrap());
+    space.put("doc", 1);
+    add_point(&space, &place);
+    let file = files_in(&place.path().join("points")).pop().unwrap();
+    let spoiled = fs::read_to_string(&file).unwrap().replace(r#""format": 4"#, r#""format": 6"#);
+    assert_contains(&spoiled, r#""format": 6"#);
+    fs::write(file, spoiled).unwrap();
+    add_point(&space, &place);
+    stdout(&run(&space, "restore --space team --from", place.path()));
+}
+
+#[test]
 fn a_wrong_byte_in_a_needed_file_is_found_at_the_start_and_later() {
     let (space, place) = (new_space(), TempDir::new().unwrap());
     let spoil_newest_layer = || {

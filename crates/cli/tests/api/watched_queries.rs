@@ -92,6 +92,21 @@ async fn a_space_with_too_many_watches_leaves_its_executor_room_for_anothers() {
 }
 
 #[tokio::test]
+async fn a_seq_that_is_too_high_hides_no_later_one_to_reach() {
+    let space = Space::running(QUERIES);
+    for watch in
+        [watch(&space, 1, json!(1)), json!({ "id": 1, "watch": { "space": space.name, "ids": ["doc"] } })]
+    {
+        let mut socket = connect(&space).await;
+        socket.send(watch).await.unwrap();
+        let seq = space.put("unread", socket.receive().await.unwrap().seq);
+        socket.send(json!([{ "id": 1, "reach": seq + 1_000 }, { "id": 1, "reach": seq }])).await.unwrap();
+        let update = timeout(Duration::from_secs(20), socket.receive()).await;
+        assert!(update.unwrap().unwrap().seq >= seq);
+    }
+}
+
+#[tokio::test]
 async fn a_seq_to_reach_is_not_forgotten_for_a_lower_one() {
     let space = Space::running(QUERIES);
     let mut socket = connect(&space).await;

@@ -15,6 +15,7 @@
 //!
 //! Pushes and results wait in the `inbox` for the first of the `writers`, which also makes all those calls.
 
+mod goals;
 mod hub;
 mod inbox;
 mod line;

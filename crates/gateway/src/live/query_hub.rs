@@ -16,6 +16,7 @@ use tidewell_model::subscription::{
 use tidewell_model::{ApiError, BootId, DocId, HashMap, Name, NodeId, Seq, Tenant, mark};
 use tokio::sync::Notify;
 
+use super::goals::Goals;
 use super::hub::{Counts, overloaded};
 use super::query_memory::{HeldResult, Need, QueryMemory, Usage};
 use super::topic::{Entry, Update};
@@ -48,8 +49,7 @@ struct Watch {
     has_lost_result: bool,
     /// Of the last update.
     told: Option<(Seq, Digest)>,
-    /// The watcher wants an update at this seq or later.
-    goal: Seq,
+    goals: Goals,
     /// While it is among its group's `asking`, the hub's number when it last had a reason to be.
     asks_since: Option<u64>,
     ending: Option<ApiError>,
@@ -167,7 +167,7 @@ impl QueryHub {
             unsent: None,
             has_lost_result: false,
             told: None,
-            goal: 0,
+            goals: Goals::default(),
             asks_since: None,
             ending: None,
             waker: None,
@@ -238,7 +238,7 @@ impl QueryHub {
 
     pub fn reach(&mut self, id: WatchId, seq: Seq) {
         let watch = self.watch(id);
-        watch.goal = watch.goal.max(seq);
+        watch.goals.add(watch.told.map_or(0, |it| it.0), seq);
         if watch.seq < seq { self.ask(id) } else { watch.wake() }
     }
 
@@ -257,7 +257,7 @@ impl QueryHub {
             }
             (.., Some(error)) => Err(error.clone()),
             (_, Some((told, digest)), _)
-                if (told + 1..=watch.seq).contains(&watch.goal) && !watch.has_lost_result =>
+                if watch.goals.want_update(told, watch.seq) && !watch.has_lost_result =>
             {
                 Ok((Update::unchanged(watch.seq), digest))
             }

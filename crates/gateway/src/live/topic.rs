@@ -12,6 +12,7 @@ use tidewell_model::load::Versioned;
 use tidewell_model::watch::Target;
 use tidewell_model::{ApiError, DocId, ErrorCode, Seq, Tenant, limits, mark};
 
+use super::goals::Goals;
 use crate::shown_doc::ShownDoc;
 
 const ENTRY_BYTES: usize = 96;
@@ -120,8 +121,8 @@ pub struct Topic {
     /// Those that have had every change. A change costs nothing for the others.
     current: BTreeSet<ReaderId>,
     joining: Vec<ReaderId>,
-    /// The readers that are owed an update at this seq or later.
-    goals: BTreeMap<ReaderId, Seq>,
+    /// The readers that are owed an update even if nothing changes.
+    goals: BTreeMap<ReaderId, Goals>,
     error: Option<ApiError>,
 }
 
@@ -298,7 +299,7 @@ impl Topic {
 
     pub fn reach(&mut self, id: ReaderId, seq: Seq) {
         if let Some(reader) = self.readers.get_mut(&id).filter(|reader| reader.told < seq) {
-            self.goals.entry(id).and_modify(|goal| *goal = seq.max(*goal)).or_insert(seq);
+            self.goals.entry(id).or_default().add(reader.told, seq);
             reader.waker.take().into_iter().for_each(Waker::wake);
         }
     }
@@ -310,9 +311,11 @@ impl Topic {
         }
         let reader = self.readers.get_mut(&id).expect("a reader takes nothing once it has left");
         let dropped = self.change_count - self.changes.len() as u64;
-        let goal = self.goals.get(&id).copied().unwrap_or(Seq::MAX);
+        let goals = self.goals.get(&id).copied().unwrap_or_default();
         let update = match reader.place {
-            Bookmark::After(count) if count == self.change_count && goal <= self.seq => {
+            Bookmark::After(count)
+                if count == self.change_count && goals.want_update(reader.told, self.seq) =>
+            {
                 Update::unchanged(self.seq)
             }
             place if place == Bookmark::Joining || place == Bookmark::After(self.change_count) => {
@@ -336,7 +339,7 @@ impl Topic {
         if reader.place == Bookmark::After(self.change_count) {
             self.current.insert(id);
         }
-        if goal <= reader.told {
+        if goals.are_met(reader.told) {
             self.goals.remove(&id);
         }
         Ok(Some(update))

@@ -170,6 +170,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a number counts with its digits")]
+    fn known_issue_a_number_with_thousands_of_digits_is_no_key() {
+        let key = format!("[1.{}]", "1".repeat(5_000));
+        Key::parse(key.as_bytes()).expect("known issue: a number counts with its digits");
+    }
+
+    #[test]
     fn keys_sort_by_their_parts() {
         let keys = [
             "[]",

@@ -1,14 +1,14 @@
 //! What the rest of a node tells its member, and learns from it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidewell_control::Badge;
 use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question};
-use tidewell_model::version::Version;
+use tidewell_model::version::{FIRST, Version};
 use tidewell_model::{ApiError, BootId, ErrorCode, HashMap, Name, NodeId, Text};
 use tidewell_net::Admission;
 use tokio::sync::{mpsc, oneshot};
@@ -49,6 +49,7 @@ pub(crate) struct Membership {
     inbox: mpsc::Sender<Input>,
     directory: RwLock<HashMap<NodeId, NodeInfo>>,
     has_map: AtomicBool,
+    version: AtomicU8,
     pub(super) is_cut_off: AtomicBool,
     pub(super) badge: RwLock<Badge>,
     /// Set in the handshake itself, so that nothing commits while the member saves it.
@@ -60,15 +61,19 @@ pub(crate) struct Membership {
 impl Membership {
     pub(super) fn new(badge: Badge) -> (Arc<Self>, mpsc::Receiver<Input>) {
         let (inbox, inputs) = mpsc::channel(INBOX_SLOTS);
-        let (directory, has_map, is_cut_off, is_fenced, refusals) = Default::default();
+        let (directory, has_map, version, is_cut_off, is_fenced, refusals) = Default::default();
         let badge = RwLock::new(badge);
-        (Arc::new(Self { inbox, directory, has_map, is_cut_off, badge, is_fenced, refusals }), inputs)
+        (
+            Arc::new(Self { inbox, directory, has_map, version, is_cut_off, badge, is_fenced, refusals }),
+            inputs,
+        )
     }
 
     pub(super) fn on_map(&self, change: &MapChange) {
         let mut directory = self.directory.write();
         directory.extend(change.nodes.iter().map(|it| (it.id(), it.clone())));
         change.retired.iter().for_each(|node| drop(directory.remove(node)));
+        self.version.fetch_max(change.cluster_version.unwrap_or(FIRST), Ordering::Relaxed);
         self.has_map.store(true, Ordering::Release);
     }
 
@@ -79,6 +84,11 @@ impl Membership {
     /// If so, the node's other parts have got it too.
     pub fn has_map(&self) -> bool {
         self.has_map.load(Ordering::Acquire)
+    }
+
+    /// The cluster's.
+    pub fn version(&self) -> Version {
+        self.version.load(Ordering::Relaxed)
     }
 
     pub fn is_cut_off(&self) -> bool {

@@ -14,6 +14,8 @@ pub const ITERATORS: &[(&str, &str)] = &[
     ),
     ("/* call the next method */", "set_flag(s, is_in_turn, false);"),
     ("emit_op(s, OP_iterator_get_value_done);", "$0 set_flag(s, is_in_turn, true);"),
+    // A spread does not close an iterator that has thrown.
+    ("exception:\n    JS_IteratorClose(ctx, enumobj, true);", "exception:"),
     // A plain iterator is closed if a promise that it gives is rejected.
     (
         "static JSValue js_async_from_sync_iterator_next(",

@@ -264,6 +264,14 @@ fn errors_point_at_the_sources_own_lines() {
 }
 
 #[test]
+fn a_line_separator_in_a_template_counts_as_a_line_of_the_source() {
+    let code =
+        compile("export default { on: { go() { const text = `a\u{2028}b`;\nthrow new Error(text);\n} } };");
+    let stack = Space::new().handle(&code).outcome.unwrap_err().stack.unwrap();
+    assert!(stack.contains("at go (program.ts:3:"), "{stack}");
+}
+
+#[test]
 fn structured_clone_copies_deeply_and_keeps_cycles() {
     let body = "const a = { at: new Date(5), m: new Map([[1, new Set([2])]]), list: [1] }; a.self = a;
         const b = structuredClone(a); a.list.push(2); a.m.get(1).clear();

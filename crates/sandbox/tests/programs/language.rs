@@ -407,6 +407,11 @@ fn rarer_forms_give_what_they_do_in_node() {
         ("return (async function () { await 0; return arguments.length })(...Array(70000).fill({}))", "70000"),
         ("return new (class extends Number { valueOf() { return 5 } })(500)", "5"),
         ("return [new (class extends String { toString() { return 'b' } })('a')]", r#"["b"]"#),
+        (
+            "let isClosed = false; const broken = { next() { throw 1 }, return() { isClosed = true } };
+            try { [...{ [Symbol.iterator]: () => broken }] } catch { return isClosed }",
+            "false",
+        ),
         ("return new Intl.Locale('he').getWeekInfo()", r#"{"firstDay":7,"weekend":[5,6]}"#),
         ("return new Intl.Locale('de').getWeekInfo()", r#"{"firstDay":1,"weekend":[6,7]}"#),
         (&date("de", "weekday: 'long', hour: 'numeric'", "2027-02-05T15:00Z"), r#""Freitag, 15 Uhr""#),

@@ -87,6 +87,10 @@ impl Backlogs {
             let stays_full = is_full && backlog.emptied_at.is_none_or(|at| now > at + RELEASE);
             backlog.gauge.close(now, wait, pending, std::mem::take(&mut backlog.was_refused) || stays_full);
         }
+        if pending == 0 {
+            // Only the next wave can renew the limit, and slow events make that late.
+            backlog.gauge.release_by(now + RELEASE + 2 * gap);
+        }
     }
 
     pub fn room_of(&self, now: Millis, space: &Name) -> Option<f32> {
@@ -111,5 +115,20 @@ impl Backlogs {
     /// In any order.
     pub fn limited(&self, now: Millis) -> impl Iterator<Item = &Name> {
         self.0.iter().filter(move |(_, backlog)| backlog.gauge.stands(now)).map(|(space, _)| space)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_limit_ends_soon_after_its_backlog_however_long_the_events_had_waited() {
+        let (mut backlogs, space) = (Backlogs::default(), Name::new("a").unwrap());
+        let wave = Finished { events: 100, longest_wait: Some(3_600_000), ..Finished::default() };
+        (1..50).for_each(|step| backlogs.on_wave(100 * step, &space, wave, 1_000, 0, false));
+        assert!(backlogs.room_of(5_000, &space).is_some());
+        backlogs.on_wave(5_000, &space, wave, 0, 0, false);
+        assert_eq!(backlogs.room_of(7_000, &space), None);
     }
 }

@@ -69,6 +69,10 @@ impl Gauge {
         self.spell.iter_mut().for_each(|spell| (spell.began_at, spell.peak_backlog) = (now, 0));
     }
 
+    pub fn release_by(&mut self, time: Millis) {
+        self.stands_until = self.stands_until.min(time);
+    }
+
     /// A limit is not needed while there is no work.
     pub fn leave_out(&mut self, idle: Millis) {
         self.idle += idle;

@@ -5,7 +5,7 @@ use tidewell_model::roster::Figures;
 use tidewell_model::storage::{Scan, Table};
 
 use super::Snapshot;
-use crate::format::rows::SIZE;
+use crate::format::rows::{OWED_EVENTS, SIZE};
 use crate::format::{successor, tables_of};
 use crate::problem::{Result, absent_if_malformed};
 
@@ -15,11 +15,12 @@ const BYTES_READ: u64 = 2 << 20;
 
 impl Snapshot<'_> {
     pub(super) fn figures(&self) -> Result<Response> {
+        let owed = absent_if_malformed(self.rows.get(&OWED_EVENTS, &()))?.unwrap_or_default();
         Ok(Response::Figures(Figures {
             bytes: self.bytes()?,
             failures: self.header.failures(),
             failed_queries: self.header.cold.usage.failed_queries(),
-            pending_events: self.header.pending_events,
+            pending_events: self.header.pending_events + owed.values().sum::<u64>(),
             is_being_deleted: self.header.is_being_deleted(),
         }))
     }

@@ -1,10 +1,12 @@
 //! Bodies that arrive in parts, through any of the gateways, and wait here for their request.
 //!
-//! A client sends a lost one again. So the oldest make room, and none can keep others out by lying here.
+//! A client sends a lost one again. So the owner with the largest share gives up its oldest, and none can keep
+//! others out.
 //!
 //! Equal bodies have one name. So an upload stays until it has been taken as often as it was sent.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use tidewell_model::{Millis, Name, limits};
@@ -18,6 +20,13 @@ struct Upload {
     /// The bytes that have come, less those that have been taken.
     untaken: usize,
     added_at: Millis,
+}
+
+impl Upload {
+    /// Before version 5, names have none.
+    fn owner(&self) -> &str {
+        self.name.as_str().split_once('-').map_or("", |(_, owner)| owner)
+    }
 }
 
 /// Oldest first.
@@ -46,8 +55,17 @@ impl Uploads {
         while self.0.len() > MOST
             || self.0.iter().map(|it| it.bytes.len()).sum::<usize>() > limits::UPLOAD_BYTES
         {
-            self.0.pop_front();
+            self.make_room();
         }
+    }
+
+    fn make_room(&mut self) {
+        let mut shares = BTreeMap::<&str, usize>::new();
+        for upload in &self.0 {
+            *shares.entry(upload.owner()).or_default() += upload.bytes.len().max(limits::UPLOAD_BYTES / MOST);
+        }
+        let oldest = (0..self.0.len()).min_by_key(|&at| Reverse(shares[self.0[at].owner()]));
+        self.0.remove(oldest.unwrap_or_default());
     }
 
     pub fn take(&mut self, name: &Name) -> Bytes {
@@ -93,6 +111,18 @@ mod tests {
         assert_eq!(uploads.take(&name(0)), "abcd");
         uploads.add(&name(0), 2, b"cd", 0);
         assert_eq!([uploads.take(&name(0)), uploads.take(&name(0))], ["abcd", ""]);
+    }
+
+    #[test]
+    fn one_owners_uploads_push_out_no_others() {
+        for (count, size) in [(MOST, 1), (4, limits::UPLOAD_BYTES / 4)] {
+            let (uploads, modest) = (&mut Uploads::default(), Name::new("0-a").unwrap());
+            uploads.add(&modest, 0, b"ab", 0);
+            for number in 0..count {
+                uploads.add(&Name::new(&format!("{number}-b")).unwrap(), 0, &vec![0; size], 0);
+            }
+            assert_eq!(uploads.take(&modest), "ab");
+        }
     }
 
     #[test]

@@ -212,6 +212,18 @@ fn a_uuid_key_from_further_ahead_than_the_retention_is_kept_or_refused() {
 }
 
 #[test]
+fn a_key_lasts_its_retention_under_a_monotonic_clock_that_is_a_tenth_fast() {
+    for start in 0..8 {
+        let world = &mut World::new(Mode::Warm);
+        world.install("a");
+        world.pass(start * RETENTION / 32);
+        let seq = seq_of(world, "k");
+        world.pass(RETENTION * 11 / 10);
+        assert_eq!(seq_of(world, "k"), seq);
+    }
+}
+
+#[test]
 fn a_full_queue_refuses_new_posts_but_answers_repeats() {
     let world = &mut World::new(Mode::Warm);
     world.install("a");

@@ -108,6 +108,17 @@ fn a_time_that_may_be_right_is_not_refused_for_good() {
 }
 
 #[test]
+fn a_signature_that_is_stale_by_another_clock_waits_for_the_doubt_to_end() {
+    let world = &mut World::new(Mode::Warm);
+    install(world, "a");
+    let delivery = signed(SECRET, "id", world.now.wall);
+    world.now.doubt = Doubt { later: 2 * HOUR, ..Doubt::NONE };
+    assert_eq!(code_of(world.call("a", delivery.clone())), ErrorCode::Unavailable);
+    world.now.doubt.later = 60_000;
+    world.ok("a", delivery);
+}
+
+#[test]
 fn a_key_lasts_seven_days_through_leaders_and_splits_and_is_then_swept() {
     in_every_mode(|world| {
         install(world, "a");
@@ -117,13 +128,14 @@ fn a_key_lasts_seven_days_through_leaders_and_splits_and_is_then_swept() {
         world.change_leader();
         let second = deliver(world, "a", "second");
         world.now.wall += 30 * DAY;
-        wait(world, 4 * DAY);
+        // The leader's clock may have been an eighth fast.
+        wait(world, 4 * DAY + 21 * HOUR);
         assert_eq!(deliver(world, "a", "first"), first);
         world.change_leader();
         wait(world, 3 * HOUR);
         assert_eq!((key_rows(world), deliver(world, "a", "second")), ([1, 1], second));
         let again = deliver(world, "a", "first");
-        wait(world, 7 * DAY);
+        wait(world, 7 * DAY + 21 * HOUR);
         assert!(again != first && deliver(world, "a", "first") == again);
         wait(world, 3 * HOUR);
         assert_eq!(key_rows(world), [0, 0]);
@@ -160,7 +172,7 @@ fn each_kind_of_restore_keeps_the_keys_for_seven_days_of_its_own_clock() {
             new.pass(10);
         }
         install(new, "a");
-        wait(new, 7 * DAY);
+        wait(new, 7 * DAY + 21 * HOUR);
         assert_eq!((key_rows(new), deliver(new, "a", "id")), ([1, 1], first.clone()));
         wait(new, 3 * HOUR);
         assert_eq!(key_rows(new), [0, 0]);

@@ -301,6 +301,27 @@ fn retry_after_is_honoured_in_each_of_its_forms_also_by_a_new_leader() {
     assert!(world.failures("a")[0].error.message.contains("over an hour"));
 }
 
+#[test]
+fn a_wrong_clock_does_not_end_the_wait_that_a_server_has_asked_for() {
+    for (earlier, later) in [(0, 600_000), (3_600_000, 0)] {
+        let world = &mut requesting(1);
+        answer_with(world, 503, &[("retry-after", "120")], HttpBody::Text(String::new()));
+        world.now.wall = world.now.wall + earlier - later;
+        (world.now.doubt.earlier, world.now.doubt.later) = (earlier, later);
+        world.reopen();
+        world.pass(20_000);
+        assert_eq!(world.http, []);
+        world.emit("a", vec![request_without_reply()]);
+        world.pass(10);
+        assert_eq!(std::mem::take(&mut world.http).len(), 1, "another request goes on");
+        (world.now.wall, world.now.doubt) = (world.now.wall + later - earlier, Default::default());
+        world.pass(90_000);
+        assert_eq!(world.http, []);
+        world.pass(11_000);
+        assert_eq!(world.http.len(), 1);
+    }
+}
+
 /// Without a reply.
 fn request_to(url: MaybeSecret) -> Effect {
     let request = crate::expect!(Effect::Request, request_without_reply());

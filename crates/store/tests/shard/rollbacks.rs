@@ -1,7 +1,7 @@
 //! Noticing that a space has lost commits.
 
 use tidewell_model::era::{Era, FORCED_LEAP};
-use tidewell_model::request::Request;
+use tidewell_model::request::{Request, Response};
 use tidewell_model::watch::Target;
 
 use crate::shorthand::*;
@@ -65,4 +65,17 @@ fn a_space_whose_first_write_is_lost_with_a_snapshot_or_a_majority_gives_out_no_
         versions.sort();
         assert!(versions.is_sorted_by(|low, high| high - low > 1_000_000), "{versions:?}");
     }
+}
+
+#[test]
+fn lost_effects_are_not_listed_as_replied() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.install("b");
+    world.emit("b", vec![send("a", letter("p", "1"))]);
+    let mut rows = world.outbox("b", "a");
+    rows[0].parcel = tidewell_model::outbox::Parcel::Missed { first: 1, last: 2 };
+    world.ok("a", crate::carrying::delivery("b", "a", &rows));
+    let page = crate::expect!(Response::Failures, world.ok("a", Request::Failures { after: 0, limit: 9 }));
+    assert_eq!((page.items[0].failure.program.as_str(), page.items[0].replied), ("_lost", false));
 }

@@ -259,6 +259,14 @@ fn a_deferred_event_cancels_a_send_only_if_its_commit_was_in_time() {
 }
 
 #[test]
+fn the_list_of_spaces_counts_deferred_events() {
+    let world = &mut World::new(Mode::Warm);
+    defer_a_change(world, "a");
+    let listed = expect!(Response::Figures, world.ok("a", Request::Figures)).pending_events;
+    assert!(listed >= 40 && listed == world.status("a").pending_events, "{listed}");
+}
+
+#[test]
 fn the_queue_counts_deferred_events() {
     let world = &mut World::new(Mode::Warm);
     defer_a_change(world, "a");

@@ -199,11 +199,12 @@ impl Archive {
     pub fn sealed(&self, name: &str) -> Result<Option<Sealed>> {
         let (Some(bytes), path) = (self.get(name)?, self.path(name)) else { return Ok(None) };
         let sealed: Sealed = serde_json::from_slice(&bytes).context(Damaged(format!("{path} is damaged")))?;
-        let format = sealed.format;
-        ensure!(
-            (1..=CONTINUOUS_FORMAT).contains(&format),
-            "{path} has format {format}, which this version cannot read"
-        );
+        if !(1..=CONTINUOUS_FORMAT).contains(&sealed.format) {
+            let unknown = format!("{path} has format {}, which this version cannot read", sealed.format);
+            // The hash leaves the format out. The manifest names that of the whole place.
+            ensure!(name == MANIFEST, Damaged(unknown));
+            anyhow::bail!(unknown);
+        }
         Ok(Some(Sealed { path, ..sealed }))
     }
 

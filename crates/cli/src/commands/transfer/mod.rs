@@ -1,6 +1,7 @@
 //! `tidewell import` and `export`.
 
 mod cells;
+mod dumps;
 mod export;
 mod import;
 mod json;

@@ -20,6 +20,9 @@ const SUMS: [&str; 5] = ["total", "totals", "grand total", "subtotal", "sum"];
 /// Reads the rows twice, since a column's type follows from all its cells.
 pub(super) fn read(text: &str, shape: &Shape, records: &mut Records<'_>) -> Result<()> {
     let (delimiter, header, id) = find_header(text, shape)?;
+    if delimiter == b'\t' {
+        super::dumps::check(text, &header)?;
+    }
     let names = header.names();
     check_names(&names, shape).map_err(|cause| anyhow!("line {}: {cause}", header.line))?;
     let body =

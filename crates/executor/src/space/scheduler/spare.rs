@@ -146,3 +146,23 @@ impl Space {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_whose_sends_bounce_goes_on_although_more_are_made() {
+        let cx = &mut Context::new(crate::Config::new(0, 0), Default::default());
+        let mut scheduler = Scheduler::default();
+        (scheduler.portion.own_sends, scheduler.portion.spent_at) = (1_000, Some(1));
+        let released_at = (0..10_000).step_by(50).find(|&now| {
+            cx.now = now;
+            scheduler.portion.own_sends += 1;
+            scheduler.portion.awaited = Some((1, now));
+            scheduler.renew_portion(cx, 1);
+            scheduler.portion.spent_at.is_none()
+        });
+        assert_eq!(released_at, Some(OWN_SENDS_PATIENCE));
+    }
+}

@@ -27,6 +27,8 @@ const LONGEST_BACKOFF: Millis = FIRST_BACKOFF << MAX_DOUBLINGS;
 pub const SHORT_BACKOFF: Millis = 8_000;
 const AGE_PER_BACKOFF: Millis = 8;
 const PUT_OFF_BY: Millis = 10_000;
+/// Bounds a look for due requests behind those whose wait may not be over.
+const MOST_PASSED_IN_A_DOUBT: usize = 256;
 /// Receivers refuse a signature for good if its time is five minutes off.
 const SIGNED_WITHIN: Millis = 120_000;
 const GIVE_UP_AFTER: Millis = 60 * 60 * 1_000;
@@ -131,7 +133,7 @@ impl Edit<'_> {
         if self.header.cold.http.requests == 0 {
             return Ok(due);
         }
-        let (mut found, mut first) = (Vec::new(), None);
+        let (mut found, mut first, mut in_doubt, now) = (Vec::new(), None, Vec::new(), self.setting.now);
         self.stored.scan(&REQUESTS, &Span::all().from(&due.cursor), |key, row| {
             let Some(key) = pair_in(key) else { return Ok(true) };
             first.get_or_insert(key);
@@ -139,7 +141,14 @@ impl Edit<'_> {
             if known.contains(&key) {
                 return Ok(true);
             }
-            let (pending, left) = (REQUESTS.decode(row).ok(), key.0.saturating_sub(self.setting.now.wall));
+            let (pending, left) = (REQUESTS.decode(row).ok(), key.0.saturating_sub(now.wall));
+            if now.doubt.is_disputed()
+                && key.0 > now.earliest()
+                && pending.as_ref().is_some_and(was_asked_to_wait)
+            {
+                in_doubt.push(key);
+                return Ok(in_doubt.len() < MOST_PASSED_IN_A_DOUBT);
+            }
             // If more is left than was ever meant, the time came from a clock that was ahead of this one.
             let longest = pending.as_ref().map_or(0, |pending| pending.wait).max(LONGEST_BACKOFF);
             let left = if left > longest { 0 } else { left };
@@ -151,6 +160,9 @@ impl Edit<'_> {
             found.push((key, pending.map(|pending| pending.request.url)));
             Ok(true)
         })?;
+        if let Some(&key) = in_doubt.first() {
+            (due.cursor, due.next_in) = (key, Some(PUT_OFF_BY.min(due.next_in.unwrap_or(Millis::MAX))));
+        }
         let floor = first.iter().chain(known.first()).min();
         self.header.cold.http.request_floor = floor.map_or(self.header.cold.http.request_floor, |key| key.0);
         for (key, url) in found {
@@ -391,6 +403,11 @@ impl Edit<'_> {
         let Some(reply_to) = reply_to else { return Ok(()) };
         self.accept_reply(hops, cause, program, reply_to, &Err(Box::new(error)))
     }
+}
+
+/// Whether its server has asked for more than the last backoff.
+fn was_asked_to_wait(pending: &PendingRequest) -> bool {
+    pending.wait > FIRST_BACKOFF << pending.tries.saturating_sub(1).min(MAX_DOUBLINGS)
 }
 
 fn backoff(pending: &PendingRequest) -> Millis {

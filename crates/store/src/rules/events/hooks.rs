@@ -27,13 +27,14 @@ pub struct Genuine {
 
 /// The age at which a space whose oldest key has this stamp is swept.
 pub(super) fn due(oldest: Millis) -> Millis {
-    oldest.saturating_add(HOOK_KEY_MS + 2 * MARGIN)
+    oldest.saturating_add(super::periods::surely(HOOK_KEY_MS) + 2 * MARGIN)
 }
 
 fn check_time(signed_at: UnixMs, now: Now) -> Result<()> {
     let distance = signed_at.abs_diff(now.wall);
     if distance <= HOOK_TOLERANCE_MS {
-        return Ok(());
+        let may_be_stale = now.doubt.is_disputed() && signed_at + HOOK_TOLERANCE_MS < now.latest();
+        return if may_be_stale { Err(Problem::time_in_doubt()) } else { Ok(()) };
     }
     // A sender takes a refusal as final, and the clock that is outvoted may be the right one.
     let is_disputed = now.disputed_at.saturating_add(HOOK_TOLERANCE_MS) >= now.wall;

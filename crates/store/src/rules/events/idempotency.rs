@@ -206,7 +206,7 @@ impl Edit<'_> {
         let (ahead, age) = (ahead.min(self.most_ahead()), self.setting.age);
         // Each period has tables of its own, so far ones are few.
         let step = if ahead > self.setting.retention { MOST_AHEAD / 4 } else { 1 };
-        let period = self.enter_period((age + ahead).next_multiple_of(step) - age);
+        let period = self.enter_period((age + super::periods::surely(ahead)).next_multiple_of(step) - age);
         self.put(&KEYS.of(period), &digest, &KeyUse { fingerprint, answer });
         self.key_time = made_at.map_or(KeyTime::None, KeyTime::MadeAt);
     }

@@ -1,8 +1,7 @@
 //! Keeping idempotency keys and outcomes by age, and dropping them a period at a time.
 //!
 //! Time is the shard's age clock, never the wall clock. A leader starts that clock at the last reading that
-//! was saved, and advances it with its own monotonic clock. So it never runs faster than real time, and nothing
-//! expires early, whatever any wall clock does.
+//! was saved, and advances it with its own monotonic clock. So nothing expires early, however a wall clock jumps.
 //!
 //! A row goes into a table of the period in which it is written, and needs no stamp. A period is named by its
 //! end, so it stays safe to drop a retention later, whichever retention it was begun under. Each space lists the
@@ -21,8 +20,8 @@ use crate::rules::{Edit, Setting};
 
 /// With more, expired rows would go sooner, and a new key would be looked for in more tables.
 const PERIODS_PER_RETENTION: Millis = 4;
-/// Lanes read the age clock a moment apart, and one drops the rows of all. So it waits this part of a retention.
-const MARGIN_PARTS: Millis = 64;
+/// A monotonic clock that is being slewed can run a tenth fast, and lanes read the age clock a moment apart.
+const MARGIN_PARTS: Millis = 8;
 
 /// Newest first.
 pub type Periods = SmallVec<[Period; 8]>;
@@ -42,9 +41,14 @@ impl CachedPeriods {
     }
 }
 
+/// The growth in age by which `span` has surely passed.
+pub(super) fn surely(span: Millis) -> Millis {
+    span.saturating_add(span / MARGIN_PARTS)
+}
+
 /// The age at which a period is dropped.
 pub fn due(period: Period, retention: Millis) -> Millis {
-    period.end().saturating_add(retention).saturating_add(retention / MARGIN_PARTS)
+    period.end().saturating_add(surely(retention))
 }
 
 /// The age at which a space next has something to forget.
