@@ -15,4 +15,8 @@
 
 **What stays.** A signer whose clock was so far ahead that its token is dated after the restore. That token has the bytes of a newcomer's, and only a new secret voids it.
 
+Nor can a time of the restore that lies in the future be lowered. Clocks that were ahead and have been set right give the same readings as clocks that were right and have been set back. In the first case a token that is dated between the two times is a newcomer's, and in the second a deleted tenant's. So it is refused.
+
+`known_issue_a_token_from_a_fast_clock_outlasts_…` and `known_issue_a_restore_under_clocks_that_are_all_ahead_…` show the two.
+
 **Tests.** `a_cluster_that_is_restored_under_its_old_secret_…` in `cli/tests/api/put_back.rs`, and `a_name_that_was_vacant_in_the_backup_…` in `store/tests/shard/backups.rs`.

@@ -19,10 +19,8 @@ A sender cannot know its target's tenant, so a deletion sends a *farewell* to ea
 
 **Cost.** A deletion takes up to a few seconds longer, and waits for a partner that is unavailable. Entries of `acceptFrom` for a reused name, or one whose shard was given up, must be rewritten.
 
-**What stays.** The target knows nothing of a space that only `"*"` admits, until one delivery has reached it. If a fault holds that up for a whole deletion, it reaches the next tenant (`known_issue_a_strangers_first_send_…`). Without clocks no rule can do better: a sender that is cut off has the same rows whether it sent before that deletion or after it.
+**Timers from before `finalize`** are made known to their targets by the leader that raises the version, or restores their space (`so_does_one_from_before_version_5`).
 
-**Timers from before `finalize`** are made known to their targets by the leader that raises the version, or restores their space (`so_does_one_from_before_version_5`). That comes too late for a target that was deleted earlier, and the next leader does not finish it.
-
-**Giving a shard up** sends no farewells, since the marks are lost (`known_issue_a_delayed_send_outlasts_…`). Senders could go by the tenant in their map. That was not built, because it would fail sound timers for good: those that 0.4.0 set after a giving up, and those of a restored cluster, whose shards inherit that tenant for names that never had it.
+What no farewell can stop [goes by dates](a-strangers-send-reached-the-next-tenant.md).
 
 **Test.** `store/tests/shard/farewells.rs`, and `a_names_next_tenant_is_another_sender` in `cli/tests/api/tenants.rs`.

@@ -10,6 +10,6 @@
 
 **Real deliveries** still shared that line with forged ones. So a leader now tries each signature on arrival, by secrets that it reads once a second. That only chooses the line, and the answer still rests on the check after admission. Forgeries have a third line, which is short, since each that waits holds memory at its gateway. It costs a second keyed hash for each delivery.
 
-**Left.** Whoever has a copy of a real delivery can flood the line of real ones with it.
+[Copies of a real delivery](copies-of-a-webhook-got-others-refused.md) stand in that third line too.
 
 **Tests.** `forged_webhooks_do_not_take_the_room_of_…`, `forgeries_are_told_from_real_deliveries_as_they_arrive`.

@@ -10,8 +10,8 @@ A wave with too much derived growth is refused. Its holder opens the space afres
 
 **Considered.** Storing an error in such a value would tell triggers of a change that never happened, and nothing would compute it again after the limit was raised. Failing events on a nearly full disk would turn a passing fault into failures.
 
-**Cost.** On a nearly full disk, accepted events run only until they have added their allowance, and then wait. Nothing bounds what a queue's runs write, so running them all would end the store. Near a limit, a wave reads each row that it replaces. Each new leader grants the small allowances anew. A request that waits is written again every 10 s. An executor of 0.4.0 repeats a refused wave until there is room.
+**Cost.** On a nearly full disk, accepted events run only until they have added their allowance, and then wait. Nothing bounds what a queue's runs write, so running them all would end the store. Near a limit, a wave reads each row that it replaces. Until `finalize`, [each new leader](each-new-leader-let-a-full-space-grow.md) grants the small allowances anew. A request that waits is written again every 10 s. An executor of 0.4.0 repeats a refused wave until there is room.
 
-**Still open.** Programs share their space's size and log, so a confined one can get others' writes refused. A quota for each program was not tried: documents do not record their writer. `known_issue_a_confined_program_can_fill_its_space_for_everyone` shows it.
+Confined programs have since got [a lower limit](a-confined-program-filled-its-space.md).
 
 **Tests.** `full_space` of the API, and `room` of the shard.

@@ -43,6 +43,7 @@ pub use http_answer::HttpAnswer;
 pub use keyring::Keyring;
 pub use pinned::Pinned;
 pub use places::{HttpSlot, HttpSlots};
+pub use rules::CLEAR_GAP;
 pub use serve::{Pins, Served, rehearse, serve};
 pub use shard::{AgeClock, CannotLead, Outlook, Shard};
 pub use stats::{Counters, Stats};

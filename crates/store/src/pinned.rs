@@ -49,4 +49,6 @@ enum Kind {
     Bounds(tidewell_model::bounds::Bounds),
     DeferredTurn(rows::DeferredTurn),
     KeptSeed(rows::KeptSeed),
+    Vacated(rows::Vacated),
+    Overdrawn(rows::Overdrawn),
 }

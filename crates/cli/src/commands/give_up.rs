@@ -56,6 +56,10 @@ impl GiveUp {
             ensure!(Instant::now() < deadline, UNFINISHED);
             left = client.call(&request).context(UNFINISHED)?.parse::<Survey>()?.groups;
         }
+        if self.accept_data_loss && !names.is_empty() {
+            // Whatever is sent sooner may count as sent to a former tenant.
+            std::thread::sleep(Duration::from_millis(tidewell_store::CLEAR_GAP));
+        }
         let effects = if names == "control" { CONTROL_ALONE } else { WHAT_IS_LOST };
         output::line(if self.connection.json {
             reply.text

@@ -55,12 +55,72 @@ fn an_index_that_outgrows_its_space_fails_its_readers_and_can_be_removed() {
     wait_for_a_write_to_get(&space, 200);
 }
 
+fn deploy_confined(space: &Space, body: &str) {
+    space.send("PUT programs/p", json!({ "source": source(body), "can": ["read", "write:own/"] })).is(200);
+}
+
+/// For longer than a space rests between two counts.
+fn assert_owner_has_room(space: &Space) {
+    space.deploy("free", "derive: { copy: (ctx) => 'x'.repeat(1000 + ctx.get('small')) }");
+    for n in 0..25 {
+        space.send("PUT docs/small", n).is(200);
+        space.get("docs/@free/copy").is(200);
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+}
+
 #[test]
-fn known_issue_a_confined_program_can_fill_its_space_for_everyone() {
+fn a_confined_programs_runs_leave_room_for_everyone_else() {
     let space = small_space();
-    let source =
-        source("on: { hoard(ctx) { for (const n of [1, 2, 3]) ctx.set('own/' + n, 'x'.repeat(1e6)) } }");
-    space.send("PUT programs/p", json!({ "source": source, "can": ["write:own/"] })).is(200);
-    space.run("hoard", 0);
-    wait_for_a_write_to_get(&space, 413);
+    deploy_confined(
+        &space,
+        "on: {
+           hoard(ctx) { for (const n of [1, 2, 3]) ctx.set('own/' + n, 'x'.repeat(1e6)) },
+           creep(ctx, n) { ctx.set('own/' + n, 'x'.repeat(2e4)); ctx.send('creep', n + 1) },
+           note(ctx) { ctx.set('own/note', 1) },
+         }",
+    );
+    for (count, stream) in [(1, "hoard"), (2, "creep")] {
+        space.send(&format!("POST programs/p/streams/{stream}"), 0).is(202);
+        eventually("its failure", || {
+            let failures = space.get("failures").is(200).to_string();
+            (failures.matches("for confined programs").count() == count).then_some(())
+        });
+    }
+    assert_owner_has_room(&space);
+    let post = || space.send("POST programs/p/streams/note", 0);
+    assert_eq!(post().is(413)["error"]["retryable"], true);
+
+    space
+        .send("POST commit", json!({ "delete": Vec::from_iter((0..50).map(|n| format!("own/{n}"))) }))
+        .is(200);
+    eventually("room", || (post().status == 202).then_some(()));
+    eventually("its write", || (space.get("docs/own/note").status == 200).then_some(()));
+}
+
+#[test]
+fn so_do_its_derived_values_and_indexes() {
+    let space = small_space();
+    let docs = serde_json::Map::from_iter((0..200).map(|n| (format!("d/{n:0>400}"), json!(n))));
+    space.send("POST commit", json!({ "set": docs })).is(200);
+    deploy_confined(
+        &space,
+        "derive: Object.fromEntries(Array.from({ length: 60 }, (_, n) => ['v' + n, () => 'x'.repeat(1e5)])),
+         indexes: { by: { prefix: 'd/', keys: () => Array.from({ length: 200 }, (_, n) => [n]) } },
+         query: { count: (ctx) => ctx.index('by').count() }",
+    );
+    let ask = || Some(space.send("POST programs/p/queries/count", "null")).filter(|it| it.status != 503);
+    assert_contains(eventually("an answer", ask).is(422), "confined to three quarters");
+    assert!((0..60).filter(|n| space.get(&format!("docs/@p/v{n}")).status == 413).count() > 40);
+    assert_owner_has_room(&space);
+}
+
+#[test]
+fn a_confined_programs_derived_value_goes_on_once_the_owner_has_made_room() {
+    let space = small_space();
+    ["a", "b"].iter().for_each(|id| _ = space.put(id, "x".repeat(800_000)));
+    deploy_confined(&space, "derive: { v: () => 'x'.repeat(3e5) }");
+    eventually("a refusal", || (space.get("docs/@p/v").status == 413).then_some(()));
+    space.delete("docs/a").is(200);
+    eventually("the value", || (space.get("docs/@p/v").status == 200).then_some(()));
 }

@@ -178,6 +178,32 @@ fn a_whole_restore_can_be_run_again_wherever_it_was_interrupted() {
     }
 }
 
+#[test]
+fn also_once_a_space_with_a_secret_is_being_deleted_and_waits_for_a_closed_one() {
+    let old = new_space();
+    let source = crate::support::source("on: { note() {} }");
+    old.send("PUT programs/p", json!({ "source": source, "acceptFrom": ["partner"] })).is(200);
+    old.send("PUT secrets/key", json!("text")).is(200);
+    Space::on(old.cluster.clone(), "partner").put("doc", 1);
+    let backup = back_up(&old);
+    let (id, pieces) = opened(backup.path());
+    let dir = TempDir::new().unwrap();
+    fs::copy(old.cluster.dir.join("secret"), dir.path().join("secret")).unwrap();
+    let new = LocalCluster::start(Options { dir: Some(dir.path().into()), ..small("") }).unwrap();
+    let new = Space::once_ready(new, "team");
+    for Piece { space, rows } in &pieces {
+        let open = (space.as_str() == "team").then(|| RestoreStep::Open(rows[0].value.clone()));
+        let steps = [RestoreStep::Begin, RestoreStep::Write(rows.clone()), RestoreStep::Seal];
+        steps.into_iter().chain(open).for_each(|step| take_step(&new, id, space, step));
+    }
+    let delete = || new.send_with("DELETE /v1/spaces/team", &[("idempotency-key", "leave")], "");
+    delete().is(202);
+
+    stdout(&run(&new, "restore --from", backup.path()));
+    assert_eq!(Space::on(new.cluster.clone(), "partner").doc("doc"), 1);
+    crate::support::eventually("the deletion's end", || (delete().status == 200).then_some(()));
+}
+
 /// Leaves what 0.2.0 did when it was interrupted: the first of two spaces is open, and the other has no seal.
 fn run_again_when_half_opened(prepare: impl Fn(&Space)) -> ([Space; 2], Output) {
     let (old, new) = (new_space(), new_space());

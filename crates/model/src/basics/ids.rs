@@ -154,6 +154,11 @@ impl DocId {
         self.starts_with('@')
     }
 
+    /// That of a derived value, an index or its row.
+    pub fn program(&self) -> Option<&str> {
+        Some(self.derived_parts()?.0.trim_start_matches('#'))
+    }
+
     /// The program and name of a derived value.
     pub fn derived_parts(&self) -> Option<(&str, &str)> {
         self.strip_prefix('@')?.split_once('/')

@@ -95,6 +95,8 @@ pub const OUTBOX_ROWS: u64 = 1_000_000;
 
 /// Why a space that is over `--space-size` takes nothing more.
 pub const SPACE_IS_FULL: &str = "the space is full: it stores more than the limit";
+/// Follows "the limit".
+pub const CONFINED_SHARE: &str = "for confined programs, which is three quarters of --space-size";
 /// Follows the name of a derived value or index.
 pub const NO_ROOM_TO_GROW: &str = "has no room to grow: the space is full, or a store's disk nearly is";
 

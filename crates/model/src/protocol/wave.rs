@@ -166,6 +166,15 @@ pub enum DerivedUpdate {
 }
 
 impl DerivedUpdate {
+    pub fn id(&self) -> &DocId {
+        let (Self::Set { id, .. }
+        | Self::Mark { id, .. }
+        | Self::Stuck { id }
+        | Self::Remove { id }
+        | Self::Row { id, .. }) = self;
+        id
+    }
+
     /// The id, its new value and the hops of its writer, if it changes a value.
     pub fn written(&self) -> Option<(&DocId, Option<&DerivedValue>, Hops)> {
         match self {
@@ -341,6 +350,8 @@ pub enum Verdict {
     HasRoom,
     /// A disk is nearly full, so runs that add to the space must wait, or else derived values. From version 5 on.
     LacksDisk { for_derived: bool },
+    /// The space has no room for what its confined programs' runs add, or else their derived values. From version 5 on.
+    OverShare { for_derived: bool },
 }
 
 /// What keeps a space from growing.
@@ -349,4 +360,6 @@ pub enum Lack {
     /// It passes by the operator's doing, so nothing fails for it.
     Disk,
     Size,
+    /// It stops only confined programs.
+    Share,
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::event::{Outcome, ReplyTo};
 use crate::hops::Hops;
-use crate::{Json, Leadership, Millis, Name, ShortCause, Tenant, Text};
+use crate::{Json, Leadership, Millis, Name, ShortCause, Tenant, Text, UnixMs};
 
 /// Something that a handler asked for, to happen once its run commits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -235,10 +235,12 @@ pub enum Parcel {
     Inquiry,
     /// Its source is being deleted, and this tenant will follow. From version 5.
     Farewell(Tenant),
-    /// A letter, or with `first` a retry, from a tenant other than 0. From version 5.
+    /// A letter for another space, or with `first` a retry from a tenant other than 0. From version 5.
     LetterOfTenant {
         tenant: Tenant,
         first: Option<RowPlace>,
+        /// It is for no tenant that came after this. A retry is an operator's word, and has none.
+        date: Option<UnixMs>,
         sender: Name,
         attempt: u32,
         letter: Letter,
@@ -256,13 +258,13 @@ impl Parcel {
         }
     }
 
-    pub fn sent_by(self, tenant: Tenant) -> Self {
+    pub fn sent_by(self, tenant: Tenant, date: UnixMs) -> Self {
         match self {
-            Self::Letter { sender, attempt, letter } if tenant != 0 => {
-                Self::LetterOfTenant { tenant, first: None, sender, attempt, letter }
+            Self::Letter { sender, attempt, letter } => {
+                Self::LetterOfTenant { tenant, first: None, date: Some(date), sender, attempt, letter }
             }
             Self::Retry { first, sender, attempt, letter } if tenant != 0 => {
-                Self::LetterOfTenant { tenant, first: Some(first), sender, attempt, letter }
+                Self::LetterOfTenant { tenant, first: Some(first), date: None, sender, attempt, letter }
             }
             other => other,
         }

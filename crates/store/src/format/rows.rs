@@ -61,6 +61,8 @@ pub const OUTBOX_ENDS: Family<Name, OutboxEnds> = Family::new(Data, b's', "outbo
 pub const OUTBOX_FLOORS: Family<Name, u64> = Family::new(Data, b'W', "floor of an outbox");
 /// By the name of the space that was deleted. From version 5.
 pub const FAREWELLS: Family<Name, Farewell> = Family::new(Data, b'F', "note of a target's deletion");
+/// From version 5.
+pub const VACATED: Family<(), Vacated> = Family::new(Data, b'D', "time of a deletion");
 pub const FAILURES: Family<u64, FailureRow> = Family::new(Data, b'f', "failure");
 pub const FAILURE_NUMBERS: Family<EventId, u64> = Family::new(Data, b'n', "failure's number");
 /// Those of listed failures and their pending retries. From version 5.
@@ -81,6 +83,8 @@ pub const DELETION_KEYS: Family<[u8; 16], NextTenant> = Family::new(Data, b'y', 
 /// that had come: the space's seq then, or 0 if it was refused.
 pub const EARLY_TOKENS: Family<u64, Seq> = Family::new(Data, b'e', "record of a token");
 pub const SIZE: Family<(), Size> = Family::new(Data, b'z', "size of a space");
+/// Only a full space needs it. From version 5.
+pub const OVERDRAWN: Family<(), Overdrawn> = Family::new(Data, b'O', "allowance of a full space");
 pub const FAULTS: Family<(), Vec<Fault>> = Family::new(Data, b'x', "list of injected faults");
 
 pub const EVENTS: Family<Seq, Event> = Family::new(Queues, b'e', "event");
@@ -284,6 +288,22 @@ pub struct Farewell {
 
 impl super::Row for Farewell {}
 
+/// When a name's last deletion ended, or its shard was given up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Vacated(pub UnixMs);
+
+impl super::Row for Vacated {}
+
+/// The bytes that a space has added since it ran short of room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overdrawn {
+    pub answers: u64,
+    pub runs: u64,
+    pub derived: u64,
+}
+
+impl super::Row for Overdrawn {}
+
 /// A space's keys and rows, in bytes: what its last count found, and what it has written since.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Size {
@@ -389,7 +409,7 @@ pub const OPEN: u64 = 3 * HELD;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct NamedTimer {
     pub timer_key: TimerKey,
-    /// `None` if it cannot be cancelled, or until its date.
+    /// Without one, a timer with a key can be cancelled until its date. From version 5, its start dates the letter.
     pub deadline: Option<Deadline>,
 }
 

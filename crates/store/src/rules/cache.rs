@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidewell_model::event::Event;
 use tidewell_model::outbox::Mark;
 use tidewell_model::trail::{self, Needed};
-use tidewell_model::{HashMap, Name, Seq};
+use tidewell_model::{HashMap, Name, Seq, UnixMs};
 
 use super::direct::changes::Changes;
 use super::direct::declarations::Declarations;
@@ -41,6 +41,9 @@ pub struct Cache {
     pub(super) declarations: Option<Declarations>,
     pub(super) periods: CachedPeriods,
     pub(super) size: Option<Size>,
+    /// What confined programs have added since the last count, while the space may have had no room for it.
+    pub(super) risked_bytes: u64,
+    pub(super) vacated_at: Option<UnixMs>,
 }
 
 fn program_weight(row: &Installed) -> usize {

@@ -15,7 +15,7 @@ use super::events::idempotency::Claim;
 use super::{Cache, Edit, check_tenant};
 use crate::format::rows::{
     DELETION_KEYS, EARLY_TOKENS, EVENTS, FINGERPRINT_KEYS, FORMER_KEYS, Installed, KEYS, MARKS, NextTenant,
-    OLD_MARKS, OUTBOX, OUTBOX_ENDS, OutboxEnds, PERIODS, PROGRAMS,
+    OLD_MARKS, OUTBOX, OUTBOX_ENDS, OutboxEnds, PERIODS, PROGRAMS, VACATED,
 };
 use crate::format::usage::{UsagePart, is_usage};
 use crate::format::{
@@ -141,6 +141,9 @@ impl Edit<'_> {
         {
             let senders = program.accept_from.iter().filter_map(|entry| entry.split(['@', '/']).next());
             senders.flat_map(Name::new).try_for_each(|sender| self.bid_farewell(&sender))?;
+            if program.accept_from.iter().any(|entry| entry == "*") {
+                self.outlast_strangers_letters();
+            }
         }
         let is_mark = is(MARKS.table, MARKS.tag) || is(OLD_MARKS.table, OLD_MARKS.tag);
         let effect = own_key.filter(|_| is(OUTBOX.table, OUTBOX.tag));
@@ -155,6 +158,7 @@ impl Edit<'_> {
         }
         let has_hashed_key = self.header.cold.life.deletion.is_some_and(|it| it.key.is_some());
         if is(DELETION_KEYS.table, DELETION_KEYS.tag)
+            || is(VACATED.table, VACATED.tag)
             || (is(EARLY_TOKENS.table, EARLY_TOKENS.tag) && self.tenant() == 0)
             || (is(FINGERPRINT_KEYS.table, FINGERPRINT_KEYS.tag) && has_hashed_key)
         {
@@ -208,8 +212,10 @@ impl Edit<'_> {
                 return Ok(());
             }
         }
-        mark!("a deletion completes");
-        self.enter_stage(Stage::Complete);
+        if self.vacate()? {
+            mark!("a deletion completes");
+            self.enter_stage(Stage::Complete);
+        }
         Ok(())
     }
 

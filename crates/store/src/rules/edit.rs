@@ -39,6 +39,8 @@ pub struct Setting<'a> {
     pub era: Era,
     /// When the cluster was restored from a backup, or 0.
     pub restored_at: tidewell_model::UnixMs,
+    /// When its shard was given up, or 0.
+    pub given_up_at: tidewell_model::UnixMs,
     pub retention: Millis,
     /// The most that one space may cache.
     pub cache_bytes: usize,
@@ -53,6 +55,8 @@ pub struct Setting<'a> {
     pub lacks_disk: bool,
     /// A count that may find the space full is under way.
     pub is_being_counted: bool,
+    /// Its last count has not failed.
+    pub can_be_counted: bool,
     pub keyring: &'a Keyring,
     pub executors: &'a Executors,
     pub is_watched: bool,

@@ -82,6 +82,9 @@ impl Edit<'_> {
         {
             self.header.cold.life.deletion =
                 Some(Deletion { stage: Stage::Complete, seq: 0, key: None, tenant, tokens_from });
+            if self.setting.given_up_at > 0 {
+                self.set_vacated_at(self.setting.given_up_at);
+            }
         }
     }
 

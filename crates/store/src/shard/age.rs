@@ -75,7 +75,7 @@ impl Shard {
     /// For both halves of a split. If that is aborted, the upper one's row stays, and must not be ahead of a later leader's clock.
     pub fn save_age(&mut self, context: &mut Context<'_>, split_at: SpaceHash) {
         [self.range.first, split_at].into_iter().for_each(|first| self.save_age_for(context, first));
-        self.save_restored_at(context, split_at);
+        self.save_beginnings(context, split_at);
     }
 
     pub(super) fn save_age_for(&mut self, context: &mut Context<'_>, first: SpaceHash) {

@@ -58,6 +58,10 @@ impl Counts {
         self.spaces.get(space).is_some_and(|it| it.purpose() == Some(CountFor::Limit) && !it.has_failed)
     }
 
+    pub fn has_failed(&self, space: &Name) -> bool {
+        self.spaces.get(space).is_some_and(|it| it.has_failed)
+    }
+
     pub fn any_is_due_by(&self, time: Millis) -> bool {
         self.for_limits.first_due(time).is_some()
     }

@@ -93,15 +93,21 @@ impl Shard {
     ) -> Result<()> {
         let (ever, era) = (&self.deletions.ever, Era::of(context.route.generation));
         let is_first = || era.first_tenant() == 0 && (ever.is_empty() || !ever.contains(&space.space_hash()));
-        let is_old = matches!(issued, Some(Issued::Token(_, at)) if at < self.restored_at);
+        let is_old = matches!(issued, Some(Issued::Token(_, at)) if at < self.beginnings.restored_at);
         match issued {
             None => Ok(()),
             Some(issued) if is_first() && !is_old => check_tenant(issued, 0),
             Some(issued) => {
                 let resident = self.residents.load(context.txn, space)?;
                 let stored = Reader { view: context.txn, space, prefix: &resident.prefix };
-                let checked =
-                    check_issued(issued, &resident.header, era, self.restored_at, stored, context.now);
+                let checked = check_issued(
+                    issued,
+                    &resident.header,
+                    era,
+                    self.beginnings.restored_at,
+                    stored,
+                    context.now,
+                );
                 self.residents.evict();
                 let Some(token) = checked? else { return Ok(()) };
                 self.edit_in_any_state(context, space, |edit| {

@@ -7,6 +7,7 @@ mod age;
 mod agenda;
 mod allowance;
 mod alternation;
+mod beginnings;
 mod calls;
 mod channels;
 mod chores;
@@ -28,7 +29,6 @@ mod outlook;
 mod overdrafts;
 mod reencryption;
 mod residents;
-mod restored_at;
 mod restores;
 mod roster;
 mod screening;
@@ -46,7 +46,7 @@ use tidewell_model::storage::{HashRange, Period, View};
 use tidewell_model::succession::WorkingSet;
 use tidewell_model::version::{FIRST, Version};
 use tidewell_model::wire::LaneId;
-use tidewell_model::{Leadership, Message, Millis, Name, NodeId, Now, SpaceHash, UnixMs, mark};
+use tidewell_model::{Leadership, Message, Millis, Name, NodeId, Now, SpaceHash, mark};
 
 pub use self::age::AgeClock;
 use self::agenda::Agenda;
@@ -90,8 +90,7 @@ pub struct Shard {
     intake: Intake,
     range: HashRange,
     version: Version,
-    /// When the cluster was restored from a backup, or 0.
-    restored_at: UnixMs,
+    beginnings: beginnings::Beginnings,
     /// Where the shards will begin that are splitting off.
     split_points: BTreeSet<SpaceHash>,
     opened_at: Millis,
@@ -174,7 +173,7 @@ impl Shard {
             intake: Intake { unread: rest, ..Intake::default() },
             range,
             version,
-            restored_at: restored_at::saved(view, range.first)?,
+            beginnings: beginnings::saved(view, range.first, saved.is_none())?,
             split_points: BTreeSet::new(),
             opened_at: now.mono,
             age_clock: age_clock.start(age, now.mono),

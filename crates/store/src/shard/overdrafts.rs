@@ -5,7 +5,7 @@ use tidewell_model::{HashMap, Millis, Name};
 use super::agenda::Agenda;
 use super::{Shard, report};
 use crate::Context;
-use crate::rules::Overdraft;
+use crate::rules::{Edit, Overdraft};
 
 const LOOK_EVERY: Millis = 500;
 const LOOKS_PER_TICK: usize = 16;
@@ -40,10 +40,14 @@ impl Shard {
     pub(super) fn end_overdraft_if_room(&mut self, context: &mut Context<'_>, space: &Name) {
         let Some(&overdraft) = self.overdrafts.by_space.get(space) else { return };
         if self.range.contains(space.space_hash()) {
-            if self.chore(context, space, |edit| edit.is_short_of_room()) != Some(false) {
+            let has_room = |edit: &mut Edit<'_>| {
+                Ok(!edit.is_short_of_room()?
+                    && overdraft.refused_share.map_or(Ok(true), |it| edit.fits_share(it))?)
+            };
+            if self.chore(context, space, has_room) != Some(true) {
                 return;
             }
-            if overdraft.has_stopped_derived
+            if (overdraft.has_stopped_derived || overdraft.refused_share.is_some())
                 && let Err(problem) = self.revoke(context, space)
             {
                 report(context, space, problem);

@@ -25,6 +25,7 @@ impl Shard {
     pub fn raise_version(&mut self, context: &mut Context<'_>, version: Version) {
         if self.version < FIFTH && version >= FIFTH {
             self.begin_greetings();
+            self.note_giving_up(context);
         }
         self.version = self.version.max(version);
         for first in self.split_points.clone().into_iter().chain([self.range.first]) {

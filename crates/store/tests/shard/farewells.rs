@@ -4,7 +4,7 @@ use tidewell_model::backup::PutBack;
 use tidewell_model::outbox::{Effect, Letter, Parcel};
 use tidewell_model::request::Request;
 use tidewell_model::version::FIFTH;
-use tidewell_model::{ErrorCode, EventErrorCode};
+use tidewell_model::{Doubt, ErrorCode, EventErrorCode};
 
 use crate::backups::put_back;
 use crate::keys::delete;
@@ -162,34 +162,74 @@ fn no_parcel_tells_of_a_tenant_before_version_5() {
     });
 }
 
+/// What is sent from now on arrives, though the sender's clock is as far behind as a right one can be.
+#[track_caller]
+fn assert_only_later_sends_arrive(world: &mut World, earlier: usize) {
+    install(world, "b");
+    world.now.wall -= Doubt::TOLERANCE - 1;
+    world.emit("a", vec![send("b", letter("p", "2")), send_later("3", 100, None)]);
+    world.now.wall += Doubt::TOLERANCE - 1;
+    world.change_leader();
+    world.pass(30_000);
+    carry_all(world);
+    assert_eq!(Vec::from_iter(world.pending("b").into_iter().map(|it| it.payload)), ["2", "3"].map(json));
+    let codes = Vec::from_iter(world.failures("a").into_iter().map(|it| it.error.code));
+    assert_eq!(codes, vec![EventErrorCode::Undeliverable; earlier]);
+}
+
 #[test]
-#[should_panic(expected = "known issue: it reaches the next tenant")]
-fn known_issue_a_strangers_first_send_that_is_held_up_for_a_whole_deletion_arrives() {
+fn a_strangers_first_sends_that_are_held_up_for_a_whole_deletion_bounce() {
     with_two_spaces(|world| {
-        world.emit("a", vec![send("b", letter("p", "1"))]);
-        delete(world, "b", "key");
-        world.pass(1_500);
-        install(world, "b");
-        carry_all(world);
-        assert_eq!(world.pending("b"), [], "known issue: it reaches the next tenant");
+        world.now.wall += Doubt::TOLERANCE;
+        world.emit("a", vec![send("b", letter("p", "1")), send_later("1", 30_000, None)]);
+        world.now.wall -= Doubt::TOLERANCE;
+        while !delete(world, "b", "key") {
+            world.pass(10);
+        }
+        assert_only_later_sends_arrive(world, 2);
     });
 }
 
 #[test]
-#[should_panic(expected = "known issue: it reaches the next tenant")]
-fn known_issue_a_delayed_send_outlasts_the_giving_up_of_its_targets_shard() {
+fn so_does_a_timer_from_before_version_5_that_no_leader_has_made_known() {
+    in_every_mode(|world| {
+        ["a", "b"].into_iter().for_each(|space| install(world, space));
+        world.emit("a", vec![send_later("1", 30_000, None)]);
+        world.drive(|shard, context| shard.raise_version(context, FIFTH));
+        world.change_leader();
+        while !delete(world, "b", "key") {
+            carry_all(world);
+        }
+        assert_only_later_sends_arrive(world, 1);
+    });
+}
+
+#[test]
+fn so_do_the_sends_that_outlast_the_giving_up_of_their_targets_shard() {
     with_two_spaces(|world| {
         world.emit("a", vec![send_later("1", 30_000, None)]);
         carry_all(world);
-        let lost = name("b").space_hash().to_be_bytes();
-        let rows = world.disk.tables.0.clone().into_iter();
-        world.disk.tables.0 = rows.filter(|((_, key), _)| !key.starts_with(&lost)).collect();
+        world.emit("a", vec![send("b", letter("p", "1"))]);
+        // The sender stands for a space of another shard.
+        let (sender, rows) = (name("a").space_hash().to_be_bytes(), std::mem::take(&mut world.disk.tables.0));
         world.route.generation = tidewell_model::era::Era::default().after_giving_up().unwrap().start();
         world.change_leader();
-        install(world, "b");
-        assert!(world.status("b").tenant > 0);
-        world.pass(30_000);
-        carry_all(world);
-        assert_eq!(world.pending("b"), [], "known issue: it reaches the next tenant");
+        world.drive(|shard, context| shard.raise_version(context, FIFTH));
+        world.pass(tidewell_store::CLEAR_GAP);
+        world.disk.tables.0.extend(rows.into_iter().filter(|((_, key), _)| key.starts_with(&sender)));
+        world.change_leader();
+        assert_only_later_sends_arrive(world, 2);
+    });
+}
+
+#[test]
+fn a_deletion_under_clocks_that_were_ahead_bounces_no_later_send() {
+    with_two_spaces(|world| {
+        world.now.wall += 3_600_000;
+        while !delete(world, "b", "key") {
+            world.pass(100);
+        }
+        world.now.wall -= 3_600_000;
+        assert_only_later_sends_arrive(world, 0);
     });
 }

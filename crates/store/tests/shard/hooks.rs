@@ -87,6 +87,26 @@ fn forgeries_are_told_from_real_deliveries_as_they_arrive() {
 }
 
 #[test]
+fn copies_of_a_real_delivery_stand_in_the_line_of_forgeries() {
+    let world = &mut World::new(Mode::Warm);
+    install(world, "a");
+    world.jump(DAY);
+    let now = world.now.wall;
+    let pass_as_real = |world: &mut World, id: &str, at| {
+        let (Request::Hook(delivery), mut real) = (signed(SECRET, id, at), 0) else { panic!() };
+        world.drive(|shard, context| {
+            real = (0..100).filter(|_| !shard.seems_forged(context, &name("a"), &delivery)).count()
+        });
+        world.pass(1_000);
+        real
+    };
+    assert_eq!([0; 2].map(|_| pass_as_real(world, "id", now)), [1, 1]);
+    world.ok("a", signed(SECRET, "id", now));
+    assert_eq!([pass_as_real(world, "id", now), pass_as_real(world, "old", now - HOUR)], [0, 0]);
+    assert_eq!(pass_as_real(world, "new", now), 1);
+}
+
+#[test]
 fn a_time_that_may_be_right_is_not_refused_for_good() {
     let world = &mut World::new(Mode::Warm);
     install(world, "a");

@@ -189,3 +189,21 @@ fn a_space_far_over_its_limit_is_listed_with_its_size_as_it_shrinks() {
         world.ok("a", Request::Commit(commit(&[("0", None)])));
     }
 }
+
+#[test]
+fn a_new_leader_grants_a_full_space_no_new_allowance_but_room_does() {
+    let world = &mut limited(Mode::Warm);
+    world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
+    let mut keys = 0..;
+    let mut answers_kept = |world: &mut World| {
+        let keyed = |key: usize| Request::Commit(Commit { key: Some(key.to_string().into()), ..commit(&[]) });
+        keys.by_ref().take(5_000).take_while(|&key| world.call("a", keyed(key)).is_ok()).count()
+    };
+    for _ in 0..2 {
+        fill(world, "a");
+        assert!((500..2_500).contains(&answers_kept(world)));
+        world.change_leader();
+        assert_eq!(answers_kept(world), 0);
+        empty(world);
+    }
+}

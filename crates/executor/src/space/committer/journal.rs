@@ -136,6 +136,7 @@ impl Space {
     pub(in crate::space) fn finish_handler(&mut self, cx: &mut Context, id: JobId, mut output: RunOutput) {
         let lack = output.outcome.as_ref().err().and_then(|error| self.graph.lack_behind(error));
         let lacked_room = self.fail_if_full(id, &mut output) || lack.is_some();
+        self.fail_if_over_share(cx.now, id, &mut output);
         if self.rests_for_disk(cx.now, id, &output, lack) {
             return self.scheduler.count_withdrawn(1);
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::outbox::Effect;
 use tidewell_model::run::RunOutput;
 use tidewell_model::version::FIFTH;
-use tidewell_model::wave::needs_room;
+use tidewell_model::wave::{Wave, needs_room};
 use tidewell_model::{EventError, EventErrorCode, Millis, Name, Seq, limits, mark};
 
 use crate::cache::JobId;
@@ -18,6 +18,7 @@ use crate::space::{Committer, Space};
 const RESERVE_ONE_IN: u64 = 10;
 /// Such a count may read a million keys.
 const SENDERS_LAST: Millis = 5_000;
+const OVER_SHARE_LASTS: Millis = 1_000;
 
 /// An upper estimate of the outbox's rows: the store's last count, and all sent since it was asked for.
 #[derive(Default)]
@@ -32,6 +33,14 @@ pub struct Quota {
     pub full_at: Seq,
     /// The store is of version 4, which refuses even the runs that add nothing.
     pub refuses_all: bool,
+    over_share: Option<Box<OverShare>>,
+}
+
+/// Which events of confined programs fail if they add to the space. For any other, the store is asked again.
+struct OverShare {
+    refused: BTreeSet<Seq>,
+    /// So do all up to this seq, until that time.
+    through: (Seq, Millis),
 }
 
 impl Quota {
@@ -107,6 +116,26 @@ impl Space {
             fail(output, limits::SPACE_IS_FULL.into());
         }
         lacks_room
+    }
+
+    pub(super) fn stop_confined_runs(&mut self, cx: &mut Context, wave: &Wave, seq: Seq) {
+        let (refused, through) =
+            (wave.handled.iter().map(|run| run.seq).collect(), (seq, cx.now + OVER_SHARE_LASTS));
+        self.committer.quota.over_share = Some(Box::new(OverShare { refused, through }));
+        self.keep_first_runs(cx, 0);
+    }
+
+    pub(super) fn fail_if_over_share(&self, now: Millis, id: JobId, output: &mut RunOutput) {
+        let job = &self.scheduler[id];
+        if let Some(OverShare { refused, through: (seq, until) }) = self.committer.quota.over_share.as_deref()
+            && let Task::Handle(event) = &job.task
+            && (event.seq <= *seq && now < *until || refused.contains(&event.seq))
+            && self.view.is_confined(&event.program)
+            && (output.outcome.is_ok() && job.attempt.writes.values().any(Option::is_some)
+                || needs_room(&output.outcome, &output.effects))
+        {
+            fail(output, format!("the run would take the space past the limit {}", limits::CONFINED_SHARE));
+        }
     }
 
     fn fits_outbox(&mut self, id: JobId, rows: u64) -> bool {

@@ -275,6 +275,7 @@ impl Space {
             | Verdict::Full
             | Verdict::HasRoom
             | Verdict::LacksDisk { for_derived: false }
+            | Verdict::OverShare { for_derived: false }
             | Verdict::TooLarge
             | Verdict::TooMuchDerived
             | Verdict::FollowedFirst
@@ -301,12 +302,18 @@ impl Space {
                 match fate.verdict {
                     Verdict::HasRoom => self.graph.grow_again(),
                     Verdict::LacksDisk { .. } => self.wait_for_disk(cx),
+                    Verdict::OverShare { .. } => self.stop_confined_runs(cx, &flight.wave, fate.seq),
                     _ => {}
                 }
             }
-            Verdict::ValueTooLarge { .. } | Verdict::LacksDisk { for_derived: true } => {
-                let lack =
-                    if matches!(fate.verdict, Verdict::LacksDisk { .. }) { Lack::Disk } else { Lack::Size };
+            Verdict::ValueTooLarge { .. }
+            | Verdict::LacksDisk { for_derived: true }
+            | Verdict::OverShare { for_derived: true } => {
+                let lack = match fate.verdict {
+                    Verdict::LacksDisk { .. } => Lack::Disk,
+                    Verdict::OverShare { .. } => Lack::Share,
+                    _ => Lack::Size,
+                };
                 let start = Start { min_seq: fate.seq, lack: Some(lack), ..Start::default() };
                 self.ending = Some(Ending::Reopen(start));
             }

@@ -9,7 +9,7 @@ use tidewell_model::limits::NO_ROOM_TO_GROW;
 use tidewell_model::wave::{DerivedValue, Lack, growth_of_value, value_bytes};
 use tidewell_model::{EventError, EventErrorCode, Millis};
 
-use crate::cache::{Edge, JobId};
+use crate::cache::{CellIx, Edge, JobId};
 use crate::context::Context;
 use crate::space::scheduler::job::Task;
 use crate::space::{Graph, Space};
@@ -31,26 +31,30 @@ impl Graph {
         self.stop = None;
     }
 
-    pub fn lacks_room(&self, now: Millis) -> bool {
-        self.lack(now).is_some()
-    }
-
     pub fn lack(&self, now: Millis) -> Option<Lack> {
         self.stop.as_ref().filter(|stop| now < stop.until).map(|stop| stop.lack)
     }
 
-    /// What is lacking, if a reader has this error from a value that could not grow.
+    /// What the whole space lacks, if a reader has this error from a value that could not grow.
     pub fn lack_behind(&self, error: &EventError) -> Option<Lack> {
         let is_ours = error.code == EventErrorCode::LimitExceeded && error.message.ends_with(NO_ROOM_TO_GROW);
-        self.stop.as_ref().filter(|_| is_ours).map(|stop| stop.lack)
+        self.stop.as_ref().filter(|_| is_ours).map(|stop| stop.lack).filter(|lack| *lack != Lack::Share)
     }
 }
 
 impl Space {
+    pub(in crate::space) fn may_not_grow(&self, now: Millis, node: CellIx) -> bool {
+        let is_confined = || self.view.is_confined(&self.view.names_of(node).0);
+        self.graph.lack(now).is_some_and(|lack| lack != Lack::Share || is_confined())
+    }
+
     /// Whether the job's result, or the list of what it has read, would take more room than there is.
     pub(in crate::space) fn outgrows_room(&self, cx: &Context, id: JobId, value: &DerivedValue) -> bool {
         let (job, cache) = (&self.scheduler[id], &self.view.cache);
-        let (&Task::Derive(ix), true) = (&job.task, self.graph.lacks_room(cx.now)) else { return false };
+        let Task::Derive(ix) = job.task else { return false };
+        if !self.may_not_grow(cx.now, ix) {
+            return false;
+        }
         let bytes = |edge: &Edge| match edge {
             Edge::Cell(input) => cache[*input].id.len(),
             Edge::Range(range) => range.text_bytes(),
@@ -66,7 +70,12 @@ impl Space {
         let Task::Derive(ix) = self.scheduler[id].task else { unreachable!("no other job stores a value") };
         let (program, name) = self.view.names_of(ix);
         let kind = if self.view.cache[ix].is_index() { "index" } else { "derived value" };
-        let message = format!("the {kind} {name:?} of {program:?} {NO_ROOM_TO_GROW}");
+        let confined = if self.graph.lack(cx.now) == Some(Lack::Share) {
+            ", which is confined to three quarters of --space-size,"
+        } else {
+            ""
+        };
+        let message = format!("the {kind} {name:?} of {program:?}{confined} {NO_ROOM_TO_GROW}");
         self.fail_job(cx, id, &EventError::new(EventErrorCode::LimitExceeded, message));
     }
 }

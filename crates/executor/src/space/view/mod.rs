@@ -44,6 +44,10 @@ impl SpaceView {
         &self.programs
     }
 
+    pub fn is_confined(&self, program: &Name) -> bool {
+        self.programs.get(program).is_some_and(|it| it.bounds.can.is_some())
+    }
+
     pub fn loader(&self) -> &Loader {
         &self.loader
     }

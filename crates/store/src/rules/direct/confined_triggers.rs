@@ -56,7 +56,7 @@ impl Edit<'_> {
 
     /// A deferred change is stored only once. True if the space is short of room, and other programs' events still copy one.
     pub(super) fn defer_copies_without_room(&mut self, firings: &mut Firings) -> Result<bool> {
-        if !self.is_short_of_room()? {
+        if !self.is_short_of_room()? && !self.is_over_ceiling()? {
             return Ok(false);
         }
         for program in firings.sharing_a_change() {

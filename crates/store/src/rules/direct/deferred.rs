@@ -90,7 +90,7 @@ impl Edit<'_> {
     /// Makes the next events, for about `budget` bytes, and takes those off it. True if more are owed.
     pub fn make_deferred_events(&mut self, budget: &mut usize) -> Result<bool> {
         let Some(mut at) = self.header.cold.setup.deferral else { return Ok(false) };
-        if !self.has_room_for(Growth::Arrival)? {
+        if !self.has_room_for(Growth::Arrival)? || self.deferred_events_must_wait()? {
             return Ok(true);
         }
         let (mut owed, limit) = (self.owed_events()?, self.setting.trigger_bytes.min(*budget));

@@ -70,10 +70,9 @@ impl Edit<'_> {
         if deadline.event == cause.seq || cancel.precedes_all_dates() || timeliness == Timeliness::InTime {
             return self.delete_timer(timer_key);
         }
-        let deadline =
-            (timeliness == Timeliness::Open).then_some(Deadline { cancel: Some(cancel), ..deadline });
+        let deadline = Deadline { cancel: (timeliness == Timeliness::Open).then_some(cancel), ..deadline };
         // One that is due has no row, and is set aside when its marker is finished.
-        if let Some(deadline) = deadline
+        if deadline.cancel.is_some()
             && let Some(timer) = absent_if_malformed(self.get(&TIMERS, &timer_key))?
         {
             self.delete(&TIMERS, &timer_key);
@@ -82,7 +81,7 @@ impl Edit<'_> {
             self.put(
                 &TIMER_KEYS,
                 &(name.0, timer_name(None, timer_key.1)),
-                &NamedTimer { timer_key, deadline },
+                &NamedTimer { timer_key, deadline: Some(deadline) },
             );
         }
         Ok(())
@@ -106,7 +105,7 @@ impl Edit<'_> {
         self.count_deleted_timer();
         match deadline.and_then(|it| Some(it.judge(it.cancel?.no_later_than(now.latest(), now), now))) {
             Some(Timeliness::InTime) => {}
-            Some(Timeliness::Late) => self.fire_timer(timer)?,
+            Some(Timeliness::Late) => self.fire_timer(timer, deadline)?,
             Some(Timeliness::Open) | None => self.list_undecided(timer)?,
         }
         Ok(())

@@ -13,7 +13,7 @@ use tidewell_model::event::{Event, EventId, Outcome, ReplyTo, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, Mark, OutboxRow, Parcel, RowPlace};
 use tidewell_model::program::sender_name;
-use tidewell_model::{Cause, EventError, EventErrorCode, Json, Name, Tenant, limits, mark};
+use tidewell_model::{Cause, EventError, EventErrorCode, Json, Name, Tenant, UnixMs, limits, mark};
 
 use super::outbox::GAP;
 use crate::format::rows::{Installed, MARKS, OLD_MARKS};
@@ -112,17 +112,17 @@ impl Edit<'_> {
             return Ok(());
         }
         let cause = cause.whole(Some((source, place.leadership)));
-        let (place, tenant) = match parcel {
-            Parcel::Retry { first, .. } => (first, 0),
-            Parcel::LetterOfTenant { first, tenant, .. } => (first.unwrap_or(place), tenant),
-            _ => (place, 0),
+        let (place, tenant, date) = match parcel {
+            Parcel::Retry { first, .. } => (first, 0, None),
+            Parcel::LetterOfTenant { first, tenant, date, .. } => (first.unwrap_or(place), tenant, date),
+            _ => (place, 0, None),
         };
         let id = EventId::Effect { source: source.clone(), target: self.space().clone(), place };
         match parcel {
             Parcel::Letter { sender, attempt, letter }
             | Parcel::Retry { sender, attempt, letter, .. }
             | Parcel::LetterOfTenant { sender, attempt, letter, .. } => {
-                if let Some(reason) = self.reason_to_refuse(source, tenant, &sender, &letter)? {
+                if let Some(reason) = self.reason_to_refuse(source, tenant, &sender, &letter, date)? {
                     mark!("an effect bounces");
                     let bounce = Parcel::Bounce { place, sender, attempt, letter, reason };
                     return self.send(source, hops.through_send(), cause, bounce).map(drop);
@@ -180,6 +180,7 @@ impl Edit<'_> {
         tenant: Tenant,
         sender: &Name,
         letter: &Letter,
+        date: Option<UnixMs>,
     ) -> Result<Option<String>> {
         let (space, Letter { program, stream, .. }) = (self.space(), letter);
         let installed = match self.program_unless_deleted(program) {
@@ -193,6 +194,9 @@ impl Edit<'_> {
             // One reason for both, so that a stranger cannot find out which programs a space has.
             None => Some(format!(
                 "the space {space:?} has no program {program:?} whose acceptFrom admits \"{named}/{sender}\""
+            )),
+            Some(_) if date.map_or(Ok(false), |date| self.predates_tenant(date))? => Some(format!(
+                "the space {space:?} has been deleted or given up since this was sent, and a retry would go to its next tenant"
             )),
             Some(row) if row.program.manifest.streams.contains(stream) => None,
             Some(_) => Some(format!("the program \"{space}/{program}\" has no stream {stream:?}")),

@@ -208,7 +208,7 @@ impl Edit<'_> {
             if pending.request.reply_to.is_some() {
                 // Otherwise it would be sent again and again, for an answer that is refused.
                 self.check_events_can_be_timed()?;
-                if !self.has_room_for(Growth::Arrival)? {
+                if !self.has_room_for(Growth::Arrival)? || self.answer_must_wait(&pending.program)? {
                     self.put_off(key, pending);
                     continue;
                 }

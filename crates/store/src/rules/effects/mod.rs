@@ -2,6 +2,7 @@
 //! `farewells` for sends, and `http`, `responses` and `secrets` for requests.
 
 mod cancels;
+pub(super) mod dates;
 mod deliver;
 mod farewells;
 mod held_timers;

@@ -173,7 +173,7 @@ impl Edit<'_> {
         if target != self.space() {
             cause.leave_space();
         }
-        let parcel = if self.tells_tenants_to(target) { parcel.sent_by(self.tenant()) } else { parcel };
+        let parcel = self.dated(target, parcel, self.setting.now.latest() + self.setting.now.set_back);
         let cause = ShortCause::new(cause, Some((self.space(), self.setting.leadership)));
         if !self.outgoing.contains_key(target) {
             let ends = match self.outbox_ends(target) {

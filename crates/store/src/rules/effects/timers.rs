@@ -56,7 +56,8 @@ impl Edit<'_> {
         };
         let timer_key @ (_, number) = (due, self.header.cold.schedule.last_timer);
         let deadline = Deadline { event: cause.seq, start, delay, cancel: None };
-        let named = NamedTimer { timer_key, deadline: timer.key.is_some().then_some(deadline) };
+        let is_needed = timer.key.is_some() || self.tells_tenants_to(&timer.target);
+        let named = NamedTimer { timer_key, deadline: is_needed.then_some(deadline) };
         self.put(&TIMERS, &timer_key, timer);
         self.put(&TIMER_KEYS, &(timer.sender.clone(), timer_name(timer.key.as_ref(), number)), &named);
         self.make_known_to(&timer.target)
@@ -217,8 +218,8 @@ impl Edit<'_> {
             self.counters.count_timer(now.saturating_sub(timer_key.0));
             if self.header.pending_events == 0 && self.header.cold.setup.deferral.is_none() {
                 self.count_deleted_timer();
-                self.take_name(timer_key, &timer)?;
-                self.fire_timer(timer)?;
+                let deadline = self.take_name(timer_key, &timer)?.and_then(|(_, deadline)| deadline);
+                self.fire_timer(timer, deadline)?;
                 continue;
             }
             if !markers.contains_key(&timer.sender) {
@@ -260,7 +261,7 @@ impl Edit<'_> {
                     self.set_aside(&timer, deadline);
                     continue;
                 }
-                Some(_) => self.fire_timer(timer)?,
+                Some((_, deadline)) => self.fire_timer(timer, deadline)?,
                 None => mark!("a timer that is due is cancelled by an earlier event"),
             }
             self.count_deleted_timer();
@@ -282,7 +283,7 @@ impl Edit<'_> {
         self.accept_reply(Hops::AFTER_A_DELAY, timer.cause, timer.sender, to, &Err(Box::new(error)))
     }
 
-    pub(in crate::rules) fn fire_timer(&mut self, timer: Timer) -> Result<()> {
+    pub(super) fn fire_timer(&mut self, timer: Timer, deadline: Option<Deadline>) -> Result<()> {
         if self.is_orphaned(&timer)? {
             return Ok(());
         }
@@ -298,7 +299,10 @@ impl Edit<'_> {
         }
         let Timer { sender, target, letter, cause, .. } = timer;
         mark!("a timer fires");
-        self.send(&target, Hops::AFTER_A_DELAY, cause, Parcel::Letter { sender, attempt: 1, letter })?;
+        // Without a deadline it is from before version 5, and so older than any deletion that has a date.
+        let date = deadline.map_or(0, |it| it.start.doubt.latest(it.start.at));
+        let parcel = self.dated(&target, Parcel::Letter { sender, attempt: 1, letter }, date);
+        self.send(&target, Hops::AFTER_A_DELAY, cause, parcel)?;
         Ok(())
     }
 }

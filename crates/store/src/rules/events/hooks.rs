@@ -30,6 +30,13 @@ pub(super) fn due(oldest: Millis) -> Millis {
     oldest.saturating_add(super::periods::surely(HOOK_KEY_MS) + 2 * MARGIN)
 }
 
+/// The hook's name, and what the delivery is known by.
+pub fn hook_and_digest(delivery: &Delivery, key: &Text) -> (Text, Digest) {
+    let hook = format!("{}/{}", delivery.program, delivery.stream).into();
+    let digest = Claim::with_fingerprint(&hook, key, 0).digest;
+    (hook, digest)
+}
+
 fn check_time(signed_at: UnixMs, now: Now) -> Result<()> {
     let distance = signed_at.abs_diff(now.wall);
     if distance <= HOOK_TOLERANCE_MS {
@@ -68,8 +75,7 @@ impl Edit<'_> {
     /// A repeat is answered as the first was.
     pub fn take_webhook(&mut self, delivery: &Delivery, Genuine { key, .. }: Genuine) -> Result<EventStatus> {
         let Delivery { program, stream, .. } = delivery;
-        let hook = format!("{program}/{stream}").into();
-        let digest = Claim::with_fingerprint(&hook, &key, 0).digest;
+        let (hook, digest) = hook_and_digest(delivery, &key);
         let HookKey(seq, leadership) = match self.stored.get(&HOOK_KEYS, &digest)? {
             Some(first) => {
                 mark!("a webhook is delivered again");
@@ -77,7 +83,7 @@ impl Edit<'_> {
             }
             None => {
                 self.check_backlog(std::slice::from_ref(program), &hook, Some(&key))?;
-                self.check_room()?;
+                self.check_room_for_event(program)?;
                 let mut event =
                     self.new_event(program.clone(), stream.as_str().into(), delivery.payload(), Source::Hook);
                 event.key = Some(key);

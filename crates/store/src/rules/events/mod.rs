@@ -3,7 +3,7 @@
 
 pub mod backlog;
 mod failures;
-mod hooks;
+pub(super) mod hooks;
 pub mod idempotency;
 mod lease;
 mod logs;

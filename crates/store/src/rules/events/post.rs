@@ -55,7 +55,7 @@ impl Edit<'_> {
             checked => checked?,
         }
         self.check_backlog(std::slice::from_ref(&program), &user, key.as_ref())?;
-        self.check_room()?;
+        self.check_room_for_event(&program)?;
         let mut event = self.new_event(program, stream.as_str().into(), payload, Source::User { user });
         (event.key, event.cause) = (key, cause);
         let status = EventStatus { id: event.id.clone(), seq: event.seq, finished: None, cause: Cause::NONE };

@@ -210,7 +210,7 @@ impl Edit<'_> {
     }
 
     fn tick_must_wait(&mut self, tick: &Tick) -> Result<bool> {
-        if !self.has_room_for(Growth::New)? {
+        if !self.has_room_for(Growth::New)? || self.is_over_share(&tick.program)? {
             return Ok(true);
         }
         let may_be_pending = |&seq: &u64| self.header.pending_events > 0 && seq >= self.header.first_event;

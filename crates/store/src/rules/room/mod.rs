@@ -3,16 +3,19 @@
 //! A rule says what kind of [`Growth`] it brings. One that says nothing is judged by what it wrote, so none can forget to ask.
 //! `waves` finds the kinds that a wave has.
 
+mod share;
 mod size;
 mod waves;
 
+use tidewell_model::version::FIFTH;
 use tidewell_model::wave::Lack;
 use tidewell_model::{ErrorCode, limits};
 
 pub use self::size::{Count, CountFor};
 use super::Edit;
+use crate::format::rows::{OVERDRAWN, Overdrawn};
 use crate::format::{Header, period_of_keys};
-use crate::problem::{Problem, Result};
+use crate::problem::{Problem, Result, absent_if_malformed};
 
 /// What a rule may put without asking: marks, counters and the like.
 const BOOKKEEPING_BYTES: usize = 4 << 10;
@@ -37,12 +40,13 @@ pub enum Growth {
     Copies,
 }
 
-/// What a space has added since it ran short of room. Only its leader remembers it.
+/// What a leader remembers of a space that is short of room.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Overdraft {
-    answers: u64,
-    runs: u64,
-    derived: u64,
+    /// From version 5, a full space has this in a row instead.
+    spent: Overdrawn,
+    /// The growth for which confined programs' derived values were stopped.
+    pub refused_share: Option<u64>,
     /// A holder has been told to let no derived value or index grow, which holds until its lease ends.
     pub has_stopped_derived: bool,
 }
@@ -71,9 +75,15 @@ impl Edit<'_> {
         };
         let size = self.size()?;
         let is_far_over = size.counted / 2 > limit;
-        // Each new leader grants it anew.
         let allowance = if is_far_over { LEAST_ALLOWANCE } else { allowance };
-        let spent = &mut self.overdraft;
+        let is_kept = is_full
+            && self.setting.version >= FIFTH
+            && matches!(growth, Growth::Answer(_) | Growth::Derived(_));
+        let before = match is_kept {
+            true => absent_if_malformed(self.get(&OVERDRAWN, &()))?.unwrap_or_default(),
+            false => self.overdraft.spent,
+        };
+        let mut spent = before;
         let fits = match growth {
             Growth::New => false,
             // It waits only for rows that the space's owner can delete, so never for another space or for itself.
@@ -86,6 +96,11 @@ impl Edit<'_> {
             Growth::Derived(bytes) => spend(&mut spent.derived, bytes, allowance),
             Growth::Copies => !is_far_over || self.header.failures() == 0,
         };
+        if !is_kept {
+            self.overdraft.spent = spent;
+        } else if spent != before {
+            self.put(&OVERDRAWN, &(), &spent);
+        }
         Ok((!fits).then_some(lack))
     }
 

@@ -8,8 +8,8 @@ use tidewell_model::mark;
 use tidewell_model::storage::{Scan, Table};
 
 use crate::format::rows::{
-    CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, LOGS, OUTBOX, REQUESTS, SIZE, SPARED_LOGS,
-    Size,
+    CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, LOGS, OUTBOX, OVERDRAWN, REQUESTS, SIZE,
+    SPARED_LOGS, Size,
 };
 use crate::format::usage::is_usage;
 use crate::format::{successor, tables_of};
@@ -64,7 +64,7 @@ impl Edit<'_> {
         self.cache.size = Some(size);
     }
 
-    fn ask_for_count(&mut self, purpose: CountFor, is_needed: bool) {
+    pub(super) fn ask_for_count(&mut self, purpose: CountFor, is_needed: bool) {
         self.needs_count = self.needs_count.max(is_needed.then_some(purpose));
     }
 
@@ -105,6 +105,7 @@ impl Edit<'_> {
         if !self.taken.is_empty() || self.writes.has_deletions() {
             // Asks for a count, or events that wait would fail although there is room.
             self.is_full()?;
+            self.recount_if_over_share()?;
         }
         self.header.unsaved_growth += (self.written_bytes() - self.size_row_bytes) as u64;
         if self.header.unsaved_growth < MAX_STEP.min(limit / 64) {
@@ -128,6 +129,12 @@ impl Edit<'_> {
         let written = size.written + self.header.unsaved_growth;
         let written_before = *count.written.get_or_insert(written);
         if count.tables.is_empty() {
+            // Only a count can make it full again.
+            if size.counted <= self.setting.space_bytes
+                && !matches!(self.stored.get(&OVERDRAWN, &()), Ok(None))
+            {
+                self.delete(&OVERDRAWN, &());
+            }
             count.tables = TABLES
                 .into_iter()
                 .chain(self.periods()?.into_iter().flat_map(tables_of).map(Table::Period))
@@ -168,7 +175,7 @@ impl Edit<'_> {
             count.tables_done += 1;
         }
         mark!("a space's size has been counted");
-        self.header.unsaved_growth = 0;
+        (self.header.unsaved_growth, self.cache.risked_bytes) = (0, 0);
         self.set_size(Size {
             counted: count.bytes,
             outbox: count.waiting,

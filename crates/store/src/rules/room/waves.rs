@@ -20,6 +20,11 @@ impl Edit<'_> {
         if wave.handled.iter().any(|run| run.lacked_room) && !self.is_full()? {
             return if self.setting.lacks_disk { self.make_runs_wait() } else { Ok(Some(Verdict::HasRoom)) };
         }
+        if !self.is_full()?
+            && let Some(verdict) = self.share_for_wave(wave, fired)?
+        {
+            return Ok(Some(verdict));
+        }
         let outruns_its_count = self.outruns_its_count()?;
         if !outruns_its_count && !self.is_short_of_room()? {
             return Ok(None);
@@ -28,9 +33,9 @@ impl Edit<'_> {
         // An executor of version 4 fails only runs that succeed.
         let can_fail = self.setting.version >= FIFTH || wave.handled.iter().any(|run| run.outcome.is_ok());
         if wave.has_runs_that_add() && can_fail {
-            by_runs = self.growth_of_runs(wave)? + fired as i64;
+            by_runs = self.growth_of_runs(wave, |_| true)? + fired as i64;
             match self.lack(Growth::Runs(by_runs))? {
-                Some(Lack::Size) => return Ok(Some(Verdict::Full)),
+                Some(Lack::Size | Lack::Share) => return Ok(Some(Verdict::Full)),
                 Some(Lack::Disk) => return self.make_runs_wait(),
                 None => {}
             }
@@ -63,13 +68,14 @@ impl Edit<'_> {
         found.map_or(Some(tidewell_model::limits::DOC_BYTES), |row| row.map(|row| value_bytes(&row.value)))
     }
 
-    fn growth_of_runs(&self, wave: &Wave) -> Result<i64> {
+    /// Of those whose place in the wave `counts`.
+    pub(super) fn growth_of_runs(&self, wave: &Wave, counts: impl Fn(usize) -> bool) -> Result<i64> {
         let mut bytes = 0;
-        for write in &wave.writes {
+        for write in wave.writes.iter().filter(|write| counts(write.run as usize)) {
             let row = |value: Option<usize>| value.map_or(0, |value| (write.id.len() + value) as i64);
             bytes += row(write.value.as_ref().map(Json::byte_len)) - row(self.stored_bytes(&write.id));
         }
-        for run in &wave.handled {
+        for (_, run) in wave.handled.iter().enumerate().filter(|(at, _)| counts(*at)) {
             bytes += (encoded_size(&run.effects) + value_bytes(&run.outcome)) as i64;
             if run.outcome.is_ok() {
                 bytes -= self.stored_event(run.seq)?.map_or(0, |event| encoded_size(&event)) as i64;
@@ -79,7 +85,7 @@ impl Edit<'_> {
     }
 
     /// Nothing that a holder still sends once it has been stopped may count: see its `no_room`.
-    fn growth_of_derived(&self, updates: &[DerivedUpdate]) -> i64 {
+    pub(super) fn growth_of_derived<'w>(&self, updates: impl IntoIterator<Item = &'w DerivedUpdate>) -> i64 {
         let inputs = |node: &GraphNode| node.inputs.iter().map(Input::text_bytes).sum();
         let growth = |update: &DerivedUpdate| match update {
             DerivedUpdate::Set { id, value, node, .. } if !id.is_index() => {
@@ -99,6 +105,6 @@ impl Edit<'_> {
             }
             _ => 0,
         };
-        updates.iter().map(growth).sum()
+        updates.into_iter().map(growth).sum()
     }
 }

@@ -209,7 +209,7 @@ impl Space {
             scanned.inspect_err(|_| _ = (!was_scanning).then(|| first_to_do(host, &rows, &goal)))
         });
         self.scheduler[id].is_scanning = self.follow_state(index, code, scanned.ok()?);
-        let may_not_grow = self.graph.lacks_room(cx.now) && goal.range.is_some();
+        let may_not_grow = self.may_not_grow(cx.now, index) && goal.range.is_some();
         let batch = if !self.scheduler[id].is_scanning {
             let batch = self.read_for(cx, id, |host| pick_batch(host, &rows, &goal)).ok()?;
             if self.deserves_retry(cx, id, index, &batch.docs).ok()? {

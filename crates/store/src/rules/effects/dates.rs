@@ -1,0 +1,57 @@
+//! Keeping from a name's next tenant what no farewell can stop: the letters of a space that the former one never
+//! heard from, and all those for a shard that was given up. Only clocks can order these, so each letter has a date.
+
+use tidewell_model::outbox::Parcel;
+use tidewell_model::version::FIFTH;
+use tidewell_model::{Doubt, Millis, Name, UnixMs};
+
+use crate::format::rows::{VACATED, Vacated};
+use crate::problem::{Result, absent_if_malformed};
+use crate::rules::Edit;
+
+/// What any right clocks put this far apart, no others put within their tolerance.
+pub const CLEAR_GAP: Millis = 2 * Doubt::TOLERANCE;
+
+impl Edit<'_> {
+    pub(super) fn dated(&self, target: &Name, parcel: Parcel, date: UnixMs) -> Parcel {
+        if self.tells_tenants_to(target) { parcel.sent_by(self.tenant(), date) } else { parcel }
+    }
+
+    fn vacated_at(&mut self) -> Result<UnixMs> {
+        if self.cache.vacated_at.is_none() && self.header.cold.life.deletion.is_some() {
+            self.cache.vacated_at = Some(absent_if_malformed(self.get(&VACATED, &()))?.map_or(0, |it| it.0));
+        }
+        Ok(self.cache.vacated_at.unwrap_or(0))
+    }
+
+    pub(in crate::rules) fn set_vacated_at(&mut self, time: UnixMs) {
+        if self.setting.version >= FIFTH {
+            self.put(&VACATED, &(), &Vacated(time));
+            self.cache.vacated_at = Some(time);
+        }
+    }
+
+    /// Makes the deletion last until all that was sent before it is clearly older than its end.
+    pub(in crate::rules) fn outlast_strangers_letters(&mut self) {
+        self.set_vacated_at(self.setting.now.wall + CLEAR_GAP);
+    }
+
+    /// Notes the end of a deletion. False if that has to wait.
+    pub(in crate::rules) fn vacate(&mut self) -> Result<bool> {
+        let left = self.vacated_at()?.saturating_sub(self.setting.now.wall);
+        let must_wait = (1..=CLEAR_GAP + Doubt::TOLERANCE).contains(&left);
+        if !must_wait {
+            self.set_vacated_at(self.setting.now.earliest());
+        }
+        Ok(!must_wait)
+    }
+
+    pub(super) fn predates_tenant(&mut self, date: UnixMs) -> Result<bool> {
+        let now = self.setting.now;
+        // The clocks were ahead then, so all that is sent now would look older.
+        if self.vacated_at()? > now.latest() + CLEAR_GAP + Doubt::TOLERANCE {
+            self.set_vacated_at(0);
+        }
+        Ok(date.saturating_add(Doubt::TOLERANCE) <= self.vacated_at()?)
+    }
+}

@@ -1,0 +1,83 @@
+//! When a shard's cluster was restored from a backup, and when the shard was given up.
+//!
+//! A name that is vacant in the backup may have had tenants since, under the very number that its next one gets.
+//! Only the time of signing tells their tokens apart.
+
+use tidewell_model::era::Era;
+use tidewell_model::storage::{ReadError, Scan, Table, View};
+use tidewell_model::version::FIFTH;
+use tidewell_model::{SpaceHash, UnixMs};
+
+use super::{Shard, age};
+use crate::Context;
+use crate::format::{decode, encode};
+use crate::problem::Problem;
+use crate::rules::CLEAR_GAP;
+
+/// Each time is 0 if that has never happened.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Beginnings {
+    pub restored_at: UnixMs,
+    pub given_up_at: UnixMs,
+    is_first_leader: bool,
+}
+
+/// Each lane has a row of its own, behind those of the age clock.
+fn key(first: SpaceHash, lane: u16) -> Vec<u8> {
+    [&age::key(first, u16::MAX)[..], &lane.to_be_bytes()].concat()
+}
+
+/// The latest of the lanes' times.
+pub(super) fn saved(
+    view: &dyn View,
+    first: SpaceHash,
+    is_first_leader: bool,
+) -> Result<Beginnings, ReadError> {
+    let (start, end, mut latest) = (&key(first, 0), &key(first, u16::MAX), Some((0, 0)));
+    view.scan(Scan { table: Table::Data, start, end: Some(end), reverse: false }, &mut |_, row| {
+        let both = latest.zip(decode::<(UnixMs, UnixMs)>(row));
+        latest = both.map(|(latest, times)| (times.0.max(latest.0), times.1.max(latest.1)));
+        true
+    })?;
+    let (restored_at, given_up_at) =
+        latest.ok_or_else(|| ReadError("the row with the time of a shard's restore is malformed".into()))?;
+    Ok(Beginnings { restored_at, given_up_at, is_first_leader })
+}
+
+impl Shard {
+    /// A time that is ahead would lock new tenants out, and one that is behind would let former ones in.
+    pub(super) fn note_restore(&mut self, context: &mut Context<'_>) -> Result<(), Problem> {
+        if self.version < FIFTH {
+            return Ok(());
+        }
+        if context.now.doubt.is_wide() {
+            return Err(Problem::time_in_doubt());
+        }
+        self.beginnings.restored_at = context.now.wall;
+        self.save_all_beginnings(context);
+        Ok(())
+    }
+
+    /// A shard that was given up begins at the first version, and is raised before it has a space.
+    pub(super) fn note_giving_up(&mut self, context: &mut Context<'_>) {
+        let is_new = self.beginnings.is_first_leader && self.totals.spaces == 0;
+        if is_new && Era::of(context.route.generation).first_tenant() > 0 {
+            self.beginnings.given_up_at = context.now.earliest() + CLEAR_GAP;
+            self.save_all_beginnings(context);
+        }
+    }
+
+    fn save_all_beginnings(&self, context: &mut Context<'_>) {
+        for &first in self.split_points.iter().chain([&self.range.first]) {
+            self.save_beginnings(context, first);
+        }
+    }
+
+    /// For the shard that begins at `first`, or will once it has split off.
+    pub(super) fn save_beginnings(&self, context: &mut Context<'_>, first: SpaceHash) {
+        let times = (self.beginnings.restored_at, self.beginnings.given_up_at);
+        if times != (0, 0) {
+            context.txn.put(Table::Data, &key(first, self.config.lane.index as u16), &encode(&times));
+        }
+    }
+}

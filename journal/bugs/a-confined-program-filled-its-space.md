@@ -1,0 +1,18 @@
+# A confined program filled its space
+
+**Found by** reading the manual, and shown through the API. One run of a customer's program got everyone's writes refused with 413. Derived values and indexes could do that without any right to write.
+
+**Cause.** All programs had their space's one limit.
+
+**Fix,** from version 5. For confined programs a space is full at three quarters (`rules/room/share.rs`). No wave of theirs may take it past seven eighths. A size is known only by a count, so beyond the share their writes ask for one sooner, and they may add a 32nd of the limit while a count may find the space past seven eighths. The store refuses such a wave with `OverShare`. Its holder then fails or stops only what is confined. Past seven eighths, a change is stored once for all their triggers.
+
+| Other option | Verdict |
+|---|---|
+| A quota for each program | Documents record no writer, and an exact size costs a read for each write. |
+| Let their runs wait | Their queue grows as their failures would, and at 1,000,000 it gets the owner's writes refused. |
+
+**Cost.** Confined programs stop at three quarters even if the owner has stored it all. Near there, a wave reads each row that they replace, and the space is counted twice as often. If they outrun a count, the space's waves wait for it. One whose derived values are stopped has the space opened afresh once a minute.
+
+**What stays.** Each write of another's that fires a confined program is kept, as an event or a failure, until that has run or is dismissed. To bound that, the store would have to refuse the write or lose the event.
+
+**Tests.** `a_confined_programs_runs_leave_room_for_everyone_else` and the two after it, in `cli/tests/api/full_space.rs`.
