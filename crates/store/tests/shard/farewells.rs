@@ -162,6 +162,11 @@ fn no_parcel_tells_of_a_tenant_before_version_5() {
     });
 }
 
+/// Nothing is delivered meanwhile.
+fn delete_alone(world: &mut World) {
+    assert!((0..50).any(|_| (world.pass(100), delete(world, "b", "key")).1));
+}
+
 /// What is sent from now on arrives, though the sender's clock is as far behind as a right one can be.
 #[track_caller]
 fn assert_only_later_sends_arrive(world: &mut World, earlier: usize) {
@@ -183,9 +188,7 @@ fn a_strangers_first_sends_that_are_held_up_for_a_whole_deletion_bounce() {
         world.now.wall += Doubt::TOLERANCE;
         world.emit("a", vec![send("b", letter("p", "1")), send_later("1", 30_000, None)]);
         world.now.wall -= Doubt::TOLERANCE;
-        while !delete(world, "b", "key") {
-            world.pass(10);
-        }
+        delete_alone(world);
         assert_only_later_sends_arrive(world, 2);
     });
 }
@@ -218,7 +221,8 @@ fn so_do_the_sends_that_outlast_the_giving_up_of_their_targets_shard() {
         world.pass(tidewell_store::CLEAR_GAP);
         world.disk.tables.0.extend(rows.into_iter().filter(|((_, key), _)| key.starts_with(&sender)));
         world.change_leader();
-        assert_only_later_sends_arrive(world, 2);
+        // The third tells of the row that the lost shard had taken.
+        assert_only_later_sends_arrive(world, 3);
     });
 }
 
@@ -226,10 +230,22 @@ fn so_do_the_sends_that_outlast_the_giving_up_of_their_targets_shard() {
 fn a_deletion_under_clocks_that_were_ahead_bounces_no_later_send() {
     with_two_spaces(|world| {
         world.now.wall += 3_600_000;
-        while !delete(world, "b", "key") {
-            world.pass(100);
-        }
+        delete_alone(world);
         world.now.wall -= 3_600_000;
         assert_only_later_sends_arrive(world, 0);
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue: it reaches the next tenant")]
+fn known_issue_a_timer_whose_target_was_deleted_before_version_5_reaches_the_next_tenant() {
+    let world = &mut World::new(Mode::Warm);
+    ["a", "b"].into_iter().for_each(|space| install(world, space));
+    world.emit("a", vec![send_later("1", 30_000, None)]);
+    delete_alone(world);
+    install(world, "b");
+    world.drive(|shard, context| shard.raise_version(context, FIFTH));
+    world.pass(30_000);
+    carry_all(world);
+    assert_eq!(world.pending("b"), [], "known issue: it reaches the next tenant");
 }

@@ -2,9 +2,12 @@
 
 use tidewell_model::backup::{PutBack, RestoreStep};
 use tidewell_model::bounds::BoundsChange;
+use tidewell_model::event::{LogLevel, LogLine};
 use tidewell_model::outbox::Letter;
 use tidewell_model::request::{Commit, Refusal, Request, Response};
-use tidewell_model::{ErrorCode, EventErrorCode};
+use tidewell_model::storage::Table;
+use tidewell_model::wave::{DerivedUpdate, Handled};
+use tidewell_model::{DocId, ErrorCode, EventErrorCode};
 
 use crate::shorthand::*;
 use crate::world::*;
@@ -206,4 +209,43 @@ fn a_new_leader_grants_a_full_space_no_new_allowance_but_room_does() {
         assert_eq!(answers_kept(world), 0);
         empty(world);
     }
+}
+
+#[test]
+fn the_lines_that_confined_programs_push_aside_stay_within_their_share() {
+    let world = &mut limited(Mode::Warm);
+    world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
+    let mut seqs = Vec::new();
+    for program in (0..30).map(|number| format!("p{number}")) {
+        let (mut deploy, mut post) = (deploy(&program, code("plain", &[], &[])), post("1", None, 0));
+        if let (Request::Deploy { bounds, .. }, Request::Post { program: to, .. }) = (&mut deploy, &mut post)
+        {
+            (bounds.can, *to) = (Some(Some(Default::default())), name(&program));
+        }
+        world.ok("a", deploy);
+        seqs.push(crate::expect!(Response::Event, world.ok("a", post)).seq);
+    }
+    for seq in seqs {
+        let logs = vec![LogLine { level: LogLevel::Info, text: "x".repeat(1_000) }; 100];
+        world.commit_wave("a", |wave| wave.handled.push(Handled { logs, ..handled(seq, vec![]) }));
+        world.pass(100);
+    }
+    assert!((700..900).contains(&world.keys(Table::History, "a", 'L').len()));
+    let page = crate::expect!(Response::Logs, world.ok("a", Request::Logs { after: 0, limit: 1 }));
+    assert!(page.items[0].number == 1 && takes_a_write(world, "doc", 1));
+}
+
+#[test]
+fn an_index_of_a_full_space_may_always_lower_its_totals() {
+    let world = &mut limited(Mode::Warm);
+    let set_totals = |world: &mut World, total: &str| {
+        let id = |number| DocId::index_row(&format!("@#p/#by/n{number:0>500}"));
+        let rows = (0..3_000).map(|number| DerivedUpdate::Row { id: id(number), value: Some(json(total)) });
+        world.commit_wave("a", |wave| wave.derived.extend(rows));
+    };
+    world.post("a");
+    set_totals(world, "2");
+    world.pass(100);
+    assert!(!takes_a_write(world, "doc", 1));
+    set_totals(world, "1");
 }

@@ -1,6 +1,7 @@
 //! Programs' logs: a ring of the last lines of each space.
 //!
 //! A confined program must not erase what others have logged, so it moves their lines aside as it overwrites them.
+//! If there is no room for that, its own are left out.
 
 use std::fmt::Display;
 
@@ -9,6 +10,7 @@ use tidewell_model::event::LogLine;
 use tidewell_model::request::LogEntry;
 use tidewell_model::version::FIFTH;
 
+use crate::format::encoded_size;
 use crate::format::rows::{LOG_LINES, LOGS, SPARED_LOGS, SPARED_NUMBERS};
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
@@ -26,6 +28,7 @@ impl Edit<'_> {
     ) -> Result<()> {
         let spares = !lines.is_empty() && self.setting.version >= FIFTH && self.is_confined(program)?;
         let overwritten = lines.len().saturating_sub(LOG_LINES as usize);
+        let mut last_kept = self.header.last_log;
         self.header.last_log += overwritten as u64;
         for LogLine { level, text } in &lines[overwritten..] {
             self.header.last_log += 1;
@@ -45,9 +48,15 @@ impl Edit<'_> {
                 && let Ok(Some(old)) = self.get(&LOGS, &slot)
                 && old.program != *program
             {
+                let bytes = encoded_size(&old) as u64;
+                if !self.fits_share(bytes)? || !self.may_risk(bytes)? {
+                    self.header.last_log = last_kept;
+                    break;
+                }
                 self.spare(old)?;
             }
             self.put(&LOGS, &slot, &entry);
+            last_kept = entry.number;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ mod waves;
 
 use tidewell_model::version::FIFTH;
 use tidewell_model::wave::Lack;
-use tidewell_model::{ErrorCode, limits};
+use tidewell_model::{ErrorCode, Millis, limits};
 
 pub use self::size::{Count, CountFor};
 use super::Edit;
@@ -45,6 +45,7 @@ pub enum Growth {
 pub struct Overdraft {
     /// From version 5, a full space has this in a row instead.
     spent: Overdrawn,
+    reopens_from: Millis,
     /// The growth for which confined programs' derived values were stopped.
     pub refused_share: Option<u64>,
     /// A holder has been told to let no derived value or index grow, which holds until its lease ends.

@@ -86,7 +86,7 @@ impl Edit<'_> {
 
     /// See [`Self::room_for_wave`].
     pub(super) fn share_for_wave(&mut self, wave: &Wave, fired: usize) -> Result<Option<Verdict>> {
-        let (Size { counted, written, .. }, limit) = (self.size()?, self.setting.space_bytes);
+        let Size { counted, written, .. } = self.size()?;
         if self.setting.version < FIFTH || counted + written + limits::EDIT_BYTES as u64 <= self.share() {
             return Ok(None);
         }
@@ -104,24 +104,30 @@ impl Edit<'_> {
         if let derived @ 1.. = self.growth_of_derived(updates) {
             bytes += derived as u64;
             if !self.fits_share(bytes)? {
+                self.pace_reopening()?;
                 self.overdraft.refused_share = Some(bytes);
                 return Ok(Some(Verdict::OverShare { for_derived: true }));
             }
         }
-        if bytes == 0 {
-            return Ok(None);
-        }
-        let (most, risked) = (counted + written + bytes, self.cache.risked_bytes + bytes);
-        let is_risky = most > self.ceiling();
-        let is_due = most > self.share() && written + bytes > limit / COUNTED_ONE_IN;
-        self.ask_for_count(CountFor::Limit, is_due || is_risky);
-        if is_risky {
-            if risked > limit / RISKED_ONE_IN && self.setting.can_be_counted {
-                return Err(Problem::refused(ErrorCode::Overloaded, "the space's size is being counted"));
-            }
-            self.cache.risked_bytes = risked;
+        if bytes > 0 && !self.may_risk(bytes)? {
+            return Err(Problem::refused(ErrorCode::Overloaded, "the space's size is being counted"));
         }
         Ok(None)
+    }
+
+    /// False if what fits by the last count must wait for the next.
+    pub(in crate::rules) fn may_risk(&mut self, bytes: u64) -> Result<bool> {
+        let (Size { counted, written, .. }, limit) = (self.size()?, self.setting.space_bytes);
+        let written = written + self.written_bytes() as u64 + bytes;
+        let is_risky = counted + written > self.ceiling();
+        let is_due = counted + written > self.share() && written > limit / COUNTED_ONE_IN;
+        self.ask_for_count(CountFor::Limit, is_due || is_risky);
+        let risked = self.cache.risked_bytes + if is_risky { bytes } else { 0 };
+        let may = !is_risky || risked <= limit / RISKED_ONE_IN || !self.setting.can_be_counted;
+        if may {
+            self.cache.risked_bytes = risked;
+        }
+        Ok(may)
     }
 
     /// By their places in the wave.

@@ -9,7 +9,7 @@ use tidewell_model::storage::{Scan, Table};
 
 use crate::format::rows::{
     CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, LOGS, OUTBOX, OVERDRAWN, REQUESTS, SIZE,
-    SPARED_LOGS, Size,
+    Size,
 };
 use crate::format::usage::is_usage;
 use crate::format::{successor, tables_of};
@@ -150,7 +150,6 @@ impl Edit<'_> {
                     let own_key = &key[prefix.len()..];
                     // No user can delete these, and each kind has a bound of its own.
                     let is_free = CHANGES.own_key(table, own_key).or(LOGS.own_key(table, own_key)).is_some()
-                        || SPARED_LOGS.own_key(table, own_key).is_some()
                         || is_usage(table, own_key);
                     let waits = (OUTBOX.own_key(table, own_key))
                         .or(REQUESTS.own_key(table, own_key))

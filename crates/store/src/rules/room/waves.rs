@@ -2,16 +2,17 @@
 
 use tidewell_model::version::FIFTH;
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Input, Verdict, Wave, growth_of_value, value_bytes};
-use tidewell_model::{DocId, ErrorCode, Json, mark};
+use tidewell_model::{DocId, ErrorCode, Json, Millis, mark};
 
 use super::{Growth, Lack};
 use crate::format::encoded_size;
-use crate::format::rows::{GRAPH, values_of};
+use crate::format::rows::GRAPH;
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
 /// A wave that adds less never waits for a count.
 const NOTABLE_BYTES: i64 = 64 << 10;
+const REOPEN_EVERY: Millis = 1_000;
 
 impl Edit<'_> {
     /// The verdict on a wave that lacks room. One that is to wait gets an error, and its holder sends it again.
@@ -42,6 +43,7 @@ impl Edit<'_> {
         }
         if let Some(lack) = self.lack(Growth::Derived(derived))? {
             mark!("derived values or indexes find no room");
+            self.pace_reopening()?;
             self.overdraft.has_stopped_derived = true;
             return Ok(Some(match lack {
                 Lack::Disk if self.setting.version >= FIFTH => Verdict::LacksDisk { for_derived: true },
@@ -54,6 +56,19 @@ impl Edit<'_> {
         Ok(None)
     }
 
+    /// Comes before each refusal after which the holder opens the space afresh.
+    pub(super) fn pace_reopening(&mut self) -> Result<()> {
+        let now = self.setting.now.mono;
+        if now < self.overdraft.reopens_from {
+            return Err(Problem::refused(
+                ErrorCode::Overloaded,
+                "the space's derived values have just been stopped",
+            ));
+        }
+        self.overdraft.reopens_from = now + REOPEN_EVERY;
+        Ok(())
+    }
+
     /// At version 4 the whole wave waits, and the reads behind it.
     fn make_runs_wait(&self) -> Result<Option<Verdict>> {
         match self.setting.version >= FIFTH {
@@ -64,7 +79,7 @@ impl Edit<'_> {
 
     /// What cannot be read counts as large, so that it can be replaced.
     fn stored_bytes(&self, id: &DocId) -> Option<usize> {
-        let found = self.stored.get(values_of(id), id);
+        let found = self.stored.value_or_row(id);
         found.map_or(Some(tidewell_model::limits::DOC_BYTES), |row| row.map(|row| value_bytes(&row.value)))
     }
 
