@@ -2,7 +2,7 @@
 
 Testers and developers left these, and none has been shown twice. [Others are settled](settled-leads.md).
 
-- Answers to programs' HTTP requests are bounded only by the places for attempts: 8,192 of up to 512 KiB each, with their heads.
+- The bodies of programs' HTTP requests are bounded only by the places for attempts.
 - The strict checker of triggers has no confined programs, so it does not judge the gaps that their removal leaves.
 - Recorded checks saw four requests repeated up to 350 ms early, with no handover. The mock may have seen their first attempts late.
 - The reply to a retried timer whose cancel was in doubt may be dropped after its program is replaced.

@@ -6,4 +6,4 @@
 
 **Fix.** That check writes nothing, and now goes on during a deletion.
 
-**Tests.** `the_last_steps_of_a_restore_can_be_repeated_for_a_space_that_is_being_deleted`.
+**Tests.** `the_last_steps_of_a_restore_can_be_repeated_for_a_space_that_is_being_deleted`, and through the command `also_once_a_space_with_a_secret_is_being_deleted_…`.

@@ -12,6 +12,6 @@
 
 **Loads that were already sent.** They all arrived, so with 150 spaces that each asked for 1.5 MiB at once the executor held about 190 MiB. Now each batch tells the store how large its reply may be, which is less the more batches are under way. Large documents then take more round trips. Reserving the largest reply for each call would have allowed a lane about ten calls at once, and ten spaces of a shard that is down would have stopped all others.
 
-**Still open.** A reply has at least one document, of up to 1 MiB, since a size is not known before it is read. To bound that too, the store would have to answer with the size alone, and large documents would wait in a line of the whole lane. That was weighed and not built, because it can starve loads. A place in that line is held until its reply comes, and a call cannot be taken back. So a few spaces of a shard that is down or slow would hold all places, and no other space of the lane could load a large document. If a place lapses after a while, the late replies exceed the bound again. A document can also grow between the two calls, and a hot one would then lose its place each time.
+**One large document in each reply** still exceeded that, since a size is not known before it is read. From version 5, a batch with a small bound asks for nothing large, and may get an empty reply. It then waits in a line of the lane, of which 16 are under way at once. Only a batch that was just answered joins, so a shard that is down takes no places. One that fails between the two calls holds its places for a second. The second call has no bound, so a document that grows loses nothing. This costs such a load a second read and round trip, once over 16 batches are under way. The builds of indexes stay outside this line.
 
-**Tests.** `lab/tests/scheduler/holdings.rs`: `many_runs_that_each_read_little_…`, `a_derived_value_reads_in_the_turn_…`, `replies_do_not_pile_up_…`, `replies_to_loads_that_many_spaces_…`, `known_issue_loads_that_were_sent_while_there_was_memory_all_arrive`.
+**Tests.** `lab/tests/scheduler/holdings.rs`: `many_runs_that_each_read_little_…`, `a_derived_value_reads_in_the_turn_…`, `replies_do_not_pile_up_…`, `replies_to_loads_that_many_spaces_…`, `large_documents_that_many_spaces_load_at_once_come_in_turns`.

@@ -14,6 +14,7 @@ use tidewell_model::{CodeHash, Message, Millis, Name, NodeId, Now, Seq};
 
 use crate::cache::Chunk;
 use crate::codes::Codes;
+use crate::large_loads::LargeLoads;
 use crate::loader::Batch;
 use crate::size::{KIB, MIB};
 use crate::space::{BuildLoad, Errand, Readers, Window};
@@ -75,6 +76,7 @@ pub struct Context {
     pub readers: Readers,
     /// Each batch of loads that is under way has a clone.
     pub batches: Arc<()>,
+    pub large_loads: LargeLoads,
     /// What eviction leaves in the cache on purpose, beyond the budget. It is no sign of a shortage.
     pub spared_bytes: usize,
 }
@@ -99,6 +101,7 @@ impl Context {
             window: Window::default(),
             readers: Readers::default(),
             batches: Arc::default(),
+            large_loads: LargeLoads::default(),
             spared_bytes: 0,
             config,
         }

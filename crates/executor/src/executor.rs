@@ -262,6 +262,11 @@ impl<R: Runner> Executor<R> {
         self.cx.now = now.mono;
         self.cx.litter.pop();
         self.evict();
+        while let Some((id, batch)) = self.cx.large_loads.next(now.mono) {
+            if let Some(slot) = self.slots.get(&id) {
+                slot.space.ask_for_batch(&mut self.cx, batch);
+            }
+        }
         for id in std::mem::take(&mut self.to_flush) {
             let Some(slot) = self.slots.get_mut(&id) else { continue };
             slot.space.flush(&mut self.cx);
@@ -276,7 +281,15 @@ impl<R: Runner> Executor<R> {
     pub fn next_tick(&self) -> Option<Millis> {
         let tidies_up = self.short_evictions > 0 || self.has_orphans && self.cx.caller.in_flight() > 0;
         let timer = self.timers.first().map(|&(at, _)| at);
-        [tidies_up.then_some(self.cx.now), self.cx.caller.next_tick(), timer].into_iter().flatten().min()
+        [
+            tidies_up.then_some(self.cx.now),
+            self.cx.caller.next_tick(),
+            timer,
+            self.cx.large_loads.next_timer(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Whether it holds no space and awaits nothing.

@@ -9,6 +9,7 @@ mod config;
 mod context;
 mod engine;
 mod executor;
+mod large_loads;
 mod loader;
 mod party;
 mod rota;

@@ -97,6 +97,7 @@ pub struct Batch {
     /// How many effects the space had committed by then.
     pub effects_committed: u64,
     pub _under_way: Arc<()>,
+    pub large_place: Option<Arc<()>>,
 }
 
 /// When an unsent load is due, and its number.

@@ -156,16 +156,7 @@ impl Size for Event {
 
 impl Size for Program {
     fn size(&self) -> usize {
-        let manifest = &self.manifest;
-        let names = manifest.streams.len() + manifest.derived.len() + manifest.triggers.len();
-        let names = names
-            + 2 * manifest.indexes.len()
-            + manifest.queries.len()
-            + 3 * (manifest.schedules.len() + manifest.hooks.len());
-        RECORD
-            + self.config.size()
-            + self.bounds.bytes()
-            + (names + self.accept_from.len()) * size_of::<Text>()
+        RECORD + self.heap_bytes()
     }
 }
 

@@ -76,7 +76,7 @@ fn a_confined_programs_runs_leave_room_for_everyone_else() {
         &space,
         "on: {
            hoard(ctx) { for (const n of [1, 2, 3]) ctx.set('own/' + n, 'x'.repeat(1e6)) },
-           creep(ctx, n) { ctx.set('own/' + n, 'x'.repeat(2e4)); ctx.send('creep', n + 1) },
+           creep(ctx, n) { ctx.set('own/' + n, 'x'.repeat(2e4)); ctx.send('p/creep', n + 1) },
            note(ctx) { ctx.set('own/note', 1) },
          }",
     );
@@ -118,7 +118,7 @@ fn so_do_its_derived_values_and_indexes() {
 #[test]
 fn a_confined_programs_derived_value_goes_on_once_the_owner_has_made_room() {
     let space = small_space();
-    ["a", "b"].iter().for_each(|id| _ = space.put(id, "x".repeat(800_000)));
+    ["a", "b"].iter().for_each(|id| _ = space.put(id, json!("x".repeat(800_000))));
     deploy_confined(&space, "derive: { v: () => 'x'.repeat(3e5) }");
     eventually("a refusal", || (space.get("docs/@p/v").status == 413).then_some(()));
     space.delete("docs/a").is(200);

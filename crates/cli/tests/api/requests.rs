@@ -260,3 +260,50 @@ fn a_body_that_json_would_empty_or_garble_is_refused() {
     let url = json!(format!("http://{}/", address_of(|_, _| ())));
     assert_eq!(space.run("judge", url), json!([vec![true; 6], vec![false; 9]]));
 }
+
+#[test]
+fn large_answers_beyond_a_spaces_places_wait_at_their_servers_and_all_arrive() {
+    const HOSTS: usize = 10;
+    const EACH: usize = 16;
+    let listeners = [(); HOSTS].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let hosts = listeners.each_ref().map(|it| it.local_addr().unwrap().to_string());
+    let flags = Vec::from_iter(hosts.iter().map(|host| format!("--allow-host {host}"))).join(" ");
+    let cluster = LocalCluster::start(tidewell_lab::local::Options { stores: 1, ..options(&flags) });
+    let space = Space::on(Arc::new(cluster.unwrap()), "a");
+    space.deploy(
+        "p",
+        "on: {
+           go(ctx, hosts) { for (const host of hosts) ctx.request('http://' + host, { replyTo: '_got' }) },
+           _got(ctx, { body }) { ctx.set('got', [...(ctx.get('got') ?? []), body.length]) },
+         }",
+    );
+    space.run("go", json!(Vec::from_iter(hosts.iter().cycle().take(HOSTS * EACH))));
+    let answer = response("200 OK", "x".repeat(250_000));
+    let (start, end) = answer.split_at(answer.len() - 1);
+    let (taken, may_end) = (Mutex::new(Vec::new()), std::sync::OnceLock::new());
+    let read_whole = std::thread::scope(|scope| {
+        for listener in listeners.iter().cycle().take(HOSTS * EACH) {
+            scope.spawn(|| {
+                let (mut stream, peer) = listener.accept().unwrap();
+                BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+                stream.write_all(start).unwrap();
+                taken.lock().unwrap().push([stream.local_addr().unwrap().port(), peer.port()]);
+                may_end.wait();
+                stream.write_all(end).unwrap();
+            });
+        }
+        // The system shows how many bytes wait at each end of a connection.
+        let count = || {
+            let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+            let is_empty = |from: u16, to: u16| {
+                sockets.contains(&format!(":{from:04X} 0100007F:{to:04X} 01 00000000:00000000"))
+            };
+            taken.lock().unwrap().iter().filter(|&&[a, b]| is_empty(a, b) && is_empty(b, a)).count()
+        };
+        eventually("the first answers", || (count() >= EACH).then_some(()));
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        (count(), may_end.set(())).0
+    });
+    assert!(read_whole <= 64, "the node held {read_whole} large answers");
+    assert_eq!(space.wait_for_items("got", HOSTS * EACH), json!(vec![250_000; HOSTS * EACH]));
+}

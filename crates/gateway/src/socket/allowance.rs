@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewell_model::{ApiError, Tenant};
+use tidewell_model::{ApiError, ErrorCode, Tenant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::http::{BodyMemory, Charge, FREE_BYTES, with_charge};
@@ -15,12 +15,16 @@ const ALLOWANCE_BYTES: usize = 32 * 1024;
 /// No longer than a refusal. The charge for a request covers such a body.
 const TINY_BYTES: usize = 512;
 /// An answer's place in line and its charge.
-pub const ANSWER_BYTES: usize = 192;
+const ANSWER_BYTES: usize = 192;
+/// A client must still hear that its space has no room.
+const UNPAID_REFUSALS: usize = 96;
 
 #[derive(Clone)]
 pub struct Allowance<'a> {
     memory: &'a BodyMemory,
     free: Arc<Semaphore>,
+    /// Each refusal for which there was no room has a weak reference.
+    debts: Arc<()>,
     /// That of the connection's token.
     pub tenant: Option<Tenant>,
 }
@@ -32,7 +36,7 @@ pub enum Paid {
 
 impl<'a> Allowance<'a> {
     pub fn new(memory: &'a BodyMemory) -> Self {
-        Self { memory, free: Arc::new(Semaphore::new(ALLOWANCE_BYTES)), tenant: None }
+        Self { memory, free: Arc::new(Semaphore::new(ALLOWANCE_BYTES)), tenant: None, debts: Arc::default() }
     }
 
     pub fn pay(&self, space: &str, bytes: usize) -> Result<Paid, ApiError> {
@@ -40,6 +44,21 @@ impl<'a> Allowance<'a> {
             Ok(permit) => Paid::Free(permit),
             Err(_) => Paid::BySpace(self.memory.account(space).of(self.tenant).charge_small(bytes)?),
         })
+    }
+
+    /// For an answer that no request has paid for.
+    pub fn hold_refusal(&self, space: &str, text: &[u8]) -> Bytes {
+        let paid = self.pay(space, ANSWER_BYTES + text.len()).map_err(|_| Arc::downgrade(&self.debts));
+        with_charge(text.to_vec(), paid)
+    }
+
+    pub fn check_debts(&self) -> Result<(), ApiError> {
+        match Arc::weak_count(&self.debts) > UNPAID_REFUSALS {
+            true => {
+                Err(ApiError::new(ErrorCode::Overloaded, "the node is carrying too many untaken refusals"))
+            }
+            false => Ok(()),
+        }
     }
 
     /// A tiny answer keeps a part of its request's charge until the client takes it.

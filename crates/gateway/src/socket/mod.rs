@@ -72,6 +72,7 @@ impl End {
             Self::Refused(error) => {
                 let code = match error.code {
                     ErrorCode::Unauthorized => 4401,
+                    ErrorCode::Overloaded => 4429,
                     ErrorCode::Unavailable => 4503,
                     _ => 4400,
                 };
@@ -208,7 +209,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         let was_backed_up = self.session.is_backed_up();
         for _ in 0..TURN {
             if self.socket.poll_ready_unpin(context)?.is_pending() {
-                return Ok(());
+                return Ok(self.session.check_debts()?);
             }
             match self.session.next_message(context) {
                 Some(text) => self.send(text)?,

@@ -59,7 +59,8 @@ async fn relay(
     session.ends_watches_at_once = once;
     session.admit(OWN_ID, claims.clone());
     for watch in watches {
-        session.on_message_paying(watch, claims.space().map_or("/", |space| space))?;
+        session.on_message(watch)?;
+        session.check_debts()?;
     }
     while !session.is_idle()
         && let Ok(room) = sender.reserve().await

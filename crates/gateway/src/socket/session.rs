@@ -16,11 +16,11 @@ use tidewell_model::request::QueryCall;
 use tidewell_model::watch::Target;
 use tidewell_model::{ApiError, ErrorCode, Name, Tenant, Text};
 
-use super::allowance::{ANSWER_BYTES, Allowance, Paid};
+use super::allowance::{Allowance, Paid};
 use super::wire::{self, OwnedHead, Parsed, Wish};
 use crate::api::queries::require_query;
 use crate::auth::{Claims, unauthorized};
-use crate::http::{Head, bad_request, json_reply, with_charge};
+use crate::http::{Head, bad_request, json_reply};
 use crate::live::{Framing, QueryWatcher, Reach, Watcher, require_rights};
 use crate::{Gateway, api};
 
@@ -224,26 +224,28 @@ impl<'a> Session<'a> {
             }
             (Err(error), _) => Err(error),
         };
-        self.answers.extend(started.err().map(|error| wire::refusal(id, &error)));
+        if let Err(error) = started {
+            self.answer(&wire::refusal(id, &error));
+        }
         Ok(None)
     }
 
-    /// For messages that cannot be left unread while answers wait. If there is no room for a refusal, the error ends all.
-    pub fn on_message_paying(&mut self, message: Parsed, payer: &str) -> Result<(), ApiError> {
-        let earlier = self.answers.len();
-        self.on_message(message)?;
-        for refusal in self.answers.range_mut(earlier..) {
-            let paid = self.allowance.pay(payer, ANSWER_BYTES + refusal.len())?;
-            *refusal = with_charge(refusal.to_vec(), paid);
-        }
-        Ok(())
+    /// For an answer that no request has paid for.
+    fn answer(&mut self, text: &[u8]) {
+        let payer = self.token.as_ref().and_then(|claims| claims.space()).map_or("/", Name::as_str);
+        self.answers.push_back(self.allowance.hold_refusal(payer, text));
+    }
+
+    /// An error ends all, since those answers can be neither kept nor left out.
+    pub fn check_debts(&self) -> Result<(), ApiError> {
+        self.allowance.check_debts()
     }
 
     pub fn admit(&mut self, id: u64, claims: Arc<Claims>) {
-        self.answers.push_back(wire::message(id, json_reply(StatusCode::OK, &serde_json::json!({}))));
         self.unadmitted = self.watches.by_id.keys().next().copied();
         self.allowance.tenant = claims.tenant();
         self.token = Some(claims);
+        self.answer(&wire::message(id, json_reply(StatusCode::OK, &serde_json::json!({}))));
     }
 
     fn admit_watches(&mut self, context: &mut Context<'_>) {
@@ -260,7 +262,7 @@ impl<'a> Session<'a> {
         }
         for (id, error) in uncovered {
             self.watches.stop(id);
-            self.answers.push_back(wire::refusal(id, &error));
+            self.answer(&wire::refusal(id, &error));
         }
     }
 
@@ -272,7 +274,7 @@ impl<'a> Session<'a> {
         body: Bytes,
     ) -> Result<(), ApiError> {
         if api::turns_away(self.gateway, &claims, &head.with(&claims)) {
-            self.answers.push_back(wire::refusal_in_a_flood(id));
+            self.answer(&wire::refusal_in_a_flood(id));
             return Ok(());
         }
         self.requests.check_room(MAX_REQUESTS, "requests")?;

@@ -101,6 +101,29 @@ async fn tiny_answers_that_nobody_takes_are_charged() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn refusals_that_nobody_takes_are_charged_and_then_end_their_socket() {
+    let (rig, mut clients) = (Rig::reading(|_| (Duration::ZERO, Ok(1.into()))), Vec::new());
+    let malformed = Value::from_iter((1..=1_000).map(|id| json!({ "id": id }))).to_string();
+    for _ in 0..600 {
+        let client = clients.push_mut(rig.socket().await);
+        send_frame(client, LAST | TEXT, malformed.as_bytes()).await;
+        // A socket that is ending reads no more.
+        if timeout(SECOND, send_frame(client, LAST | TEXT, malformed.as_bytes())).await.is_err() {
+            break;
+        }
+        sleep(SECOND / 1_000).await;
+    }
+    sleep(3 * SECOND).await;
+    let read = json!({ "method": "GET", "path": "/v1/spaces/s/docs/a" });
+    assert_eq!(first_status(&mut rig.repeating(read, 1).await).await, Some(200));
+    for (client, has_ended) in [(0, false), (clients.len() - 1, true)] {
+        let mut taken = Vec::new();
+        assert_eq!(timeout(SECOND, clients[client].read_to_end(&mut taken)).await.is_ok(), has_ended);
+        assert!(has_ended || String::from_utf8_lossy(&taken).matches("bad_request").count() == 2_000);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn refusals_of_watches_over_http_that_nobody_takes_are_charged() {
     let (rig, mut clients) = (Rig::new(), Vec::new());
     let body = Value::from_iter((1..=10_000).map(|id| json!({ "id": id }))).to_string();

@@ -54,6 +54,9 @@ pub enum Load {
     Seed(crate::event::EventId),
     /// About how many undelivered effects each program has. From version 5 on.
     Senders,
+    /// It comes last, and has no answer. With it, no document takes the reply past twice `max_bytes`, even if that
+    /// leaves it empty. From version 5 on.
+    NothingLarge,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,7 +69,7 @@ pub struct LoadReply {
     pub outbox_rows: u64,
     /// The last wave's count of stale marks was [`crate::wave::ALL_STALE`].
     pub all_stale: bool,
-    /// Answers to the first loads, in order: at least one, and fewer than all if the reply grew large.
+    /// Answers to the first loads, in order: fewer than all if the reply grew large, and none only by [`Load::NothingLarge`].
     pub loaded: Vec<Loaded>,
 }
 

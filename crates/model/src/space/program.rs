@@ -81,6 +81,17 @@ pub struct Program {
 }
 
 impl Program {
+    /// About how much memory it takes beyond its own fields.
+    pub fn heap_bytes(&self) -> usize {
+        fn of<T: Serialize>(list: &[T]) -> usize {
+            size_of_val(list) + postcard::experimental::serialized_size(list).expect("declarations encode")
+        }
+        let Manifest { streams, derived, triggers, indexes, queries, schedules, hooks } = &self.manifest;
+        let declared =
+            of(streams) + of(derived) + of(triggers) + of(indexes) + of(queries) + of(schedules) + of(hooks);
+        declared + of(&self.accept_from) + self.config.byte_len() + self.bounds.bytes()
+    }
+
     /// As an upgrade's change names it.
     pub fn without_settings(code: CodeHash, manifest: Manifest) -> Self {
         Self {

@@ -47,9 +47,7 @@ pub struct Cache {
 }
 
 fn program_weight(row: &Installed) -> usize {
-    let program = &row.program;
-    let names = program.manifest.streams.len() + program.manifest.derived.len() + program.accept_from.len();
-    PROGRAM_BYTES + program.config.byte_len() + program.bounds.bytes() + names * size_of::<Name>()
+    PROGRAM_BYTES + row.annotation.len() + row.program.heap_bytes()
 }
 
 impl Cache {

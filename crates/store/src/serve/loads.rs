@@ -40,10 +40,12 @@ impl Snapshot<'_> {
             return Ok(Some(Response::Superseded));
         }
         let faults = Faults::of(self)?;
-        let delay = faults.shared_delay(&batch.loads);
+        let small_ones = batch.loads.strip_suffix(&[Load::NothingLarge]);
+        let loads = small_ones.unwrap_or(&batch.loads);
+        let delay = faults.shared_delay(loads);
         let (mut loaded, mut bytes) = (Vec::new(), 0);
         let page_bytes = PAGE_BYTES.min(batch.max_bytes.max(1) as usize);
-        for load in &batch.loads {
+        for load in loads {
             let item = match faults.on(load) {
                 Injected::Fail => Ok(Loaded::Unreadable),
                 Injected::Outage => Ok(Loaded::Unavailable),
@@ -69,12 +71,18 @@ impl Snapshot<'_> {
                 Err(problem) => return Err(problem),
             };
             bytes += encoded_size(&item);
+            if small_ones.is_some()
+                && bytes > 2 * page_bytes
+                && matches!(item, Loaded::Doc(_) | Loaded::Range(_))
+            {
+                break;
+            }
             loaded.push(item);
             if bytes >= page_bytes {
                 break;
             }
         }
-        notes.delay = delay;
+        notes.delay = if loaded.is_empty() { 0 } else { delay };
         let outbox_rows = header.pending_effects() + header.cold.schedule.timers;
         Ok(Some(Response::Loaded(LoadReply {
             seq: header.seq,
@@ -96,6 +104,7 @@ impl Snapshot<'_> {
             Load::Changes { after } => self.changes(*after).map(Loaded::Changes),
             Load::Events { after, limit } => self.events(*after, *limit).map(Loaded::Events),
             Load::LikelyReads => self.likely_reads().map(Loaded::LikelyReads),
+            Load::NothingLarge => Ok(Loaded::Unavailable),
             Load::Senders => Ok(Loaded::Senders(self.rows.senders(self.header))),
         }
     }

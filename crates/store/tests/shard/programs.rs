@@ -267,3 +267,12 @@ fn a_space_takes_only_so_many_declarations() {
         world.ok("a", deploy("p0", large.clone()));
     }
 }
+
+#[test]
+fn long_names_count_towards_the_leaders_cache() {
+    let world = &mut World::new(Mode::Warm);
+    let names = Vec::from_iter((0..1_000).map(|number| format!("{number:x>128}")));
+    world.ok("a", deploy("p", code("long", &Vec::from_iter(names.iter().map(String::as_str)), &[])));
+    world.post("a");
+    assert!(world.shard.stats().cache_bytes > 128_000);
+}

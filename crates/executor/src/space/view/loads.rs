@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded, Page, Versioned};
 use tidewell_model::request::{Request, Response};
+use tidewell_model::version::FIFTH;
 use tidewell_model::wave::WaveFate;
-use tidewell_model::{EventError, EventErrorCode, Seq, mark};
+use tidewell_model::{EventError, EventErrorCode, Seq, limits, mark};
 
 use crate::cache::{CellIx, JobId};
 use crate::context::{Context, Purpose};
@@ -124,18 +125,24 @@ impl Space {
             return false;
         }
         cx.stats.loads += wants.len() as u64;
-        let loads = wants.iter().map(|want| self.view.load_of(want)).collect();
-        let max_bytes = cx.room_for_a_reply();
-        let request =
-            Request::Load(LoadBatch { epoch: self.epoch, min_seq: self.view.seq, loads, max_bytes });
         let batch = Batch {
             wants,
             asked: Asked { seq: self.view.seq, last_job: self.scheduler.last_job() },
             effects_committed: self.committer.effects_committed(),
             _under_way: cx.batches.clone(),
+            large_place: None,
         };
-        self.call(cx, request, Purpose::Load(batch));
+        self.ask_for_batch(cx, batch);
         true
+    }
+
+    pub fn ask_for_batch(&self, cx: &mut Context, batch: Batch) {
+        let mut loads = Vec::from_iter(batch.wants.iter().map(|want| self.view.load_of(want)));
+        let max_bytes = cx.room_for_a_reply();
+        let is_tight = 2 * (max_bytes as usize) < limits::DOC_BYTES && batch.large_place.is_none();
+        loads.extend((is_tight && cx.cluster_version >= FIFTH).then_some(Load::NothingLarge));
+        let request = LoadBatch { epoch: self.epoch, min_seq: self.view.seq, loads, max_bytes };
+        self.call(cx, Request::Load(request), Purpose::Load(batch));
     }
 
     pub(in crate::space) fn on_loaded(
@@ -149,6 +156,10 @@ impl Space {
                 self.take_answer(cx, want, Loaded::Unavailable, (batch.asked.seq, None), batch.asked);
             });
         };
+        batch.large_place = None;
+        if reply.loaded.is_empty() {
+            return cx.large_loads.line.push_back((self.id, batch));
+        }
         for want in batch.wants.split_off(reply.loaded.len().min(batch.wants.len())) {
             self.view.on_landed(&want, batch.asked.seq);
             mark!("a reply leaves some of its loads out");

@@ -3,7 +3,7 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,12 +21,13 @@ use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 use tower_service::Service;
 
 use super::Reach;
+use super::inflow::Inflow;
 use crate::clock::Clock;
 use crate::https::cryptography;
 use crate::store::resolver::Resolver;
@@ -41,6 +42,9 @@ pub struct Connection {
     pub sender: SendRequest<Full<Bytes>>,
     pub silence: Silence,
     pub upload: Upload,
+    pub inflow: Inflow,
+    /// Its buffer stays as large as an answer has made it.
+    pub for_buffer: Option<OwnedSemaphorePermit>,
     task: AbortHandle,
 }
 
@@ -71,7 +75,7 @@ impl Dialler {
         };
         let (stream, mut extras) = (stream.map_err(anyhow::Error::from_boxed)?, http::Extensions::new());
         stream.connected().get_extras(&mut extras);
-        let (silence, upload) = extras.remove().expect("each stream is watched");
+        let (silence, upload): (Silence, Upload) = extras.remove().expect("each stream is watched");
         // A head that cannot be read is final, so take all that browsers do.
         let (sender, exchanges) = Builder::new()
             .max_headers(RESPONSE_HEADERS)
@@ -80,7 +84,14 @@ impl Dialler {
             .ignore_invalid_headers_in_responses(true)
             .handshake(stream)
             .await?;
-        Ok(Connection { sender, silence, upload, task: tokio::spawn(exchanges).abort_handle() })
+        Ok(Connection {
+            sender,
+            inflow: silence.1.clone(),
+            for_buffer: None,
+            silence,
+            upload,
+            task: tokio::spawn(exchanges).abort_handle(),
+        })
     }
 }
 
@@ -120,11 +131,11 @@ impl Service<Uri> for Connector {
 
 /// One for both directions, since the wait for an answer begins while its request is still being sent.
 #[derive(Clone)]
-pub struct Silence(Arc<Mutex<Instant>>);
+pub struct Silence(Arc<Mutex<Instant>>, Inflow);
 
 impl Silence {
     pub fn since(&self) -> Instant {
-        *self.0.lock()
+        if self.1.is_held_up() { Instant::now() } else { *self.0.lock() }
     }
 }
 
@@ -154,7 +165,7 @@ impl Watched {
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
         Ok(Self {
             stream,
-            silence: Silence(Arc::new(Mutex::new(Instant::now()))),
+            silence: Silence(Arc::new(Mutex::new(Instant::now())), Inflow::default()),
             is_held_up: watch::Sender::new(false),
         })
     }
@@ -179,7 +190,10 @@ impl AsyncRead for Watched {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        ready!(self.silence.1.poll_room(context, || *self.silence.0.lock() = Instant::now()));
+        let before = buffer.filled().len();
         let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
+        self.silence.1.on_read(buffer.filled().len() - before);
         self.watch(poll)
     }
 }

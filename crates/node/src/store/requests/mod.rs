@@ -5,6 +5,7 @@
 mod connections;
 mod digestion;
 mod idle;
+mod inflow;
 mod patience;
 mod places;
 mod reach;
@@ -25,13 +26,14 @@ use percent_encoding::percent_decode_str;
 use tidewell_model::Millis;
 use tidewell_store::{HttpAnswer, HttpJob, HttpResult, HttpSlot, HttpTicket};
 use tokio::runtime::Handle;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 use url::{Position, Url};
 
 use self::connections::{Connection, Dialler};
 use self::digestion::Digestion;
 use self::idle::{Idle, Route};
+use self::inflow::Inflow;
 pub(super) use self::patience::Patience;
 use self::places::Places;
 pub use self::reach::AllowedHost;
@@ -44,6 +46,8 @@ use crate::test_engine::Fakes;
 
 /// For all shards, beside their reserves. One host, or one space, gets half of them at most.
 const PLACES: u64 = 2_048;
+/// The same for attempts whose answers are large. Each of those can hold 1 MiB.
+const LARGE_PLACES: usize = 64;
 /// With the reserves and the idle connections, requests then take an eighth of the open files.
 const FILES_PER_PLACE: u64 = 40;
 /// An attempt that cannot begin goes back to its shard after this, where its rights and secrets are looked up anew.
@@ -59,11 +63,20 @@ pub(super) struct Requester {
     plain: [OnceCell<Dialler>; 2],
     /// Each has at most one connection.
     places: Mutex<Places>,
+    large_places: Mutex<Places>,
+    /// For the connections that are kept after a large answer.
+    large_buffers: Arc<Semaphore>,
     idle: Arc<Idle>,
     digestion: Digestion,
     runtime: Handle,
     clock: Clock,
     fakes: Option<Fakes>,
+}
+
+#[derive(Default)]
+struct LargeClaim {
+    asked: Option<(u64, oneshot::Receiver<HttpSlot>)>,
+    place: Option<HttpSlot>,
 }
 
 impl Requester {
@@ -74,6 +87,8 @@ impl Requester {
             secure: Default::default(),
             plain: Default::default(),
             places: Mutex::new(Places::new(places)),
+            large_places: Mutex::new(Places::new(LARGE_PLACES)),
+            large_buffers: Semaphore::new(2 * LARGE_PLACES).into(),
             idle: Idle::new(places),
             digestion: Digestion::default(),
             runtime: Handle::current(),
@@ -92,7 +107,8 @@ impl Requester {
         let Some(place) = self.place_for(&job.ticket).await else {
             return HttpAnswer::new(job.ticket, HttpResult::Unsent);
         };
-        let received = self.attempt(&job).await;
+        let mut large = LargeClaim::default();
+        let received = self.attempt(&job, &mut large).await;
         let (space, host, ticket) = (job.ticket.space.clone(), job.ticket.host, job.ticket);
         let is_costly = ticket.has_secrets() || received.as_ref().is_ok_and(Received::is_coded);
         let is_small = received.as_ref().ok().is_none_or(Received::is_small);
@@ -100,7 +116,36 @@ impl Requester {
         let answer =
             if is_costly { self.digestion.run(&space, host, is_small, digest).await } else { digest() };
         self.places.lock().give_back(&space, host, place, answer.result(), self.now());
+        if let Some((number, mut asked)) = large.asked {
+            let mut places = self.large_places.lock();
+            places.leave(host, number);
+            if let Some(place) = large.place.or(asked.try_recv().ok()) {
+                places.give_back(&space, host, place, answer.result(), self.now());
+            }
+        }
         answer
+    }
+
+    /// Waits for a part of an answer, and meanwhile for a place if that proves large.
+    async fn with_room<T>(
+        &self,
+        (ticket, inflow): (&HttpTicket, &Inflow),
+        LargeClaim { asked, place }: &mut LargeClaim,
+        part: impl Future<Output = T>,
+    ) -> T {
+        let make_room = async {
+            inflow.held_up().await;
+            if place.is_none() {
+                let ask = || self.large_places.lock().ask(&ticket.space, ticket.host, self.now());
+                *place = (&mut asked.get_or_insert_with(ask).1).await.ok();
+            }
+            inflow.lift_limit();
+            std::future::pending().await
+        };
+        tokio::select! {
+            outcome = part => outcome,
+            never = make_room => never,
+        }
     }
 
     async fn place_for(&self, ticket: &HttpTicket) -> Option<HttpSlot> {
@@ -116,7 +161,7 @@ impl Requester {
         self.clock.elapsed().as_millis() as Millis
     }
 
-    async fn attempt(&self, job: &HttpJob) -> Result<Received, HttpResult> {
+    async fn attempt(&self, job: &HttpJob, large: &mut LargeClaim) -> Result<Received, HttpResult> {
         let (route, mut request) = match &self.fakes {
             Some(fakes) => stand_in::wrapped(fakes, job).map_err(refusal)?,
             None => self.address(job)?,
@@ -128,16 +173,26 @@ impl Requester {
                 None => (self.dial(&route).await?, true),
             };
             let patience = Patience::new(&connection.silence, job.timeout);
-            let head = patience.wait_for(connection.sender.try_send_request(request)).await;
+            let from = (&job.ticket, &connection.inflow);
+            connection.inflow.begin_answer();
+            let head = patience.wait_for(connection.sender.try_send_request(request));
+            let head = self.with_room(from, large, head).await;
             match head.map_err(HttpResult::Failed)? {
                 Ok(response) => {
                     let is_success = response.status().is_success();
-                    let received = Received::read(response, &patience, &job.ticket).await;
+                    let received =
+                        self.with_room(from, large, Received::read(response, &patience, &job.ticket)).await;
+                    connection.inflow.lift_limit();
                     // A server may accept a request before it has read the body.
                     if is_success {
                         _ = patience.wait_for(connection.upload.ended()).await;
                     }
-                    if may_share && received.is_whole() && !connection.upload.is_held_up() {
+                    let is_bloated = connection.inflow.is_large() && connection.for_buffer.is_none();
+                    if is_bloated {
+                        connection.for_buffer = self.large_buffers.clone().try_acquire_owned().ok();
+                    }
+                    let fits = !is_bloated || connection.for_buffer.is_some();
+                    if may_share && fits && received.is_whole() && !connection.upload.is_held_up() {
                         self.idle.keep(route, connection);
                     }
                     return Ok(received);

@@ -22,7 +22,8 @@ use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
 const ROWS_OF_A_FAILURE: usize = 3;
-const PREFIX_BYTES: usize = 64;
+/// Mostly the node of its set of programs.
+const PREFIX_BYTES: usize = 640;
 const GAP: &str = "this value was not computed between a commit that skipped triggers and another change, so its \
                    change may be of either: retry to deliver it, or dismiss it";
 const OLD_VALUE_TOO_LARGE: &str = "so many triggers follow this derived value that its old value does not fit in their \
@@ -32,20 +33,24 @@ const OLD_VALUE_TOO_LARGE: &str = "so many triggers follow this derived value th
 #[derive(Debug, Default)]
 pub(in crate::rules) struct Triggers {
     programs: TargetMap<BTreeSet<(Text, Name)>>,
-    count: usize,
+    bytes: usize,
     on_derived_values: usize,
+}
+
+fn trigger_bytes(program: &Name, prefix: &Text) -> usize {
+    PREFIX_BYTES + program.len() + prefix.len()
 }
 
 impl Triggers {
     pub fn bytes(&self) -> usize {
-        self.count * PREFIX_BYTES
+        self.bytes
     }
 
     pub fn add(&mut self, program: &Name, prefixes: &[Text]) {
         for prefix in prefixes {
             let programs = self.programs.entry(&Target::Prefix(prefix.clone()));
             let added = usize::from(programs.insert((prefix.clone(), program.clone())));
-            self.count += added;
+            self.bytes += added * trigger_bytes(program, prefix);
             self.on_derived_values += if prefix.starts_with('@') { added } else { 0 };
         }
     }
@@ -55,7 +60,7 @@ impl Triggers {
             let target = Target::Prefix(prefix.clone());
             let programs = self.programs.entry(&target);
             let removed = usize::from(programs.remove(&(prefix.clone(), program.clone())));
-            self.count -= removed;
+            self.bytes -= removed * trigger_bytes(program, prefix);
             self.on_derived_values -= if target.is_derived() { removed } else { 0 };
             if programs.is_empty() {
                 self.programs.remove(&target);
