@@ -183,19 +183,70 @@ fn a_value_that_was_too_large_for_its_triggers_comes_back_under_another_holder()
     }
 }
 
+fn steps(states: impl Iterator<Item = u64> + Clone) -> Vec<(Option<u64>, Option<u64>)> {
+    states.clone().map(Some).zip(states.skip(1).map(Some)).collect()
+}
+
+#[test]
+fn a_trigger_on_a_derived_value_hears_of_each_of_many_quick_commits() {
+    for (reads, is_cold) in [get("count"), get("@p/inner")].into_iter().flat_map(|it| [(it.clone(), false), (it, true)]) {
+        let mut world = World::default();
+        world.deploy_following("p", &["@p/v"], vec![("v", vec![reads]), ("inner", vec![get("count")])]);
+        world.settle();
+        if is_cold {
+            world.run_until("the lease is given back", |world| world.status(SPACE).executor.is_none());
+        }
+        // It also changes and changes back.
+        let states = || (0..=40).map(|count| count % 2 * count);
+        states().skip(1).for_each(|count| _ = world.put("count", count));
+        world.run_for(1_000);
+        world.settle();
+        assert_eq!(told(&world), steps(states()), "{is_cold}");
+        world.finish();
+    }
+}
+
+#[test]
+fn a_trigger_hears_of_a_commit_to_what_the_last_one_has_made_an_input() {
+    let mut world = following(vec![get("which"), Op::Follow("options/")]);
+    world.put("which", 1);
+    world.put("options/1", 10);
+    world.run_for(1_000);
+    assert_eq!(told(&world), steps([0, 1, 11].into_iter()));
+    world.finish();
+}
+
+#[test]
+fn commits_that_bear_on_no_followed_value_do_not_wait_for_the_holder() {
+    let mut world = following(vec![get("count")]);
+    slow_down_waves(&mut world, 400);
+    let calls = Vec::from_iter((0..100).map(|count| world.put("other", count)));
+    world.run_for(100);
+    assert!(calls.iter().all(|call| world.answers.get(call).is_some_and(Result::is_ok)));
+    world.finish();
+}
+
+fn two_commits_beside_a_slow_load() -> World {
+    let mut world = following(vec![get("count"), Op::Follow("slow/")]);
+    world.fault("slow/", LoadFault::Delay(2_000));
+    for call in [1, 2].map(|count| world.put("count", count)) {
+        world.answer(call).unwrap();
+    }
+    world
+}
+
 #[test]
 #[should_panic(expected = "known issue: a state is passed over")]
-fn known_issue_a_trigger_on_a_derived_value_passes_over_states() {
-    let mut world = following(vec![get("count")]);
-    (1..=2).for_each(|count| _ = world.put("count", count));
+fn known_issue_a_trigger_on_a_slow_derived_value_passes_over_states() {
+    let mut world = two_commits_beside_a_slow_load();
     world.settle();
     assert_eq!(told(&world).len(), 2, "known issue: a state is passed over");
 }
 
 #[test]
-fn commits_that_come_faster_than_a_value_is_computed_make_one_change() {
-    let mut world = following(vec![get("count")]);
-    (1..=2).for_each(|count| _ = world.put("count", count));
+fn commits_go_on_beside_a_slow_value_and_make_one_change() {
+    let mut world = two_commits_beside_a_slow_load();
+    assert_eq!(told(&world), NOTHING);
     world.settle();
     assert_eq!(told(&world), [(Some(0), Some(2))]);
     world.finish();
@@ -232,19 +283,37 @@ fn a_first_value_is_told_apart_from_many_writes_to_other_documents() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the first value fires")]
-fn known_issue_a_first_value_fires_its_own_program_after_a_change_of_leader() {
-    let fires = |changes_leader: bool| {
-        let mut world = World::default();
-        world.fault("slow", LoadFault::Delay(2_000));
-        world.deploy_following("p", &["@p/"], vec![("v", vec![get("slow")])]);
-        world.run_for(1_500);
-        changes_leader.then(|| world.change_leader());
-        world.settle();
-        world.take_started().iter().any(|run| run != "@p/v")
-    };
-    assert!(!fires(false));
-    assert!(!fires(true), "known issue: the first value fires");
+fn a_first_value_fires_its_own_program_under_another_holder_only_if_it_holds_a_change() {
+    type Step = fn(&mut World);
+    let meanwhile: [(Step, bool); 9] = [
+        (|_| {}, false),
+        (|world| write(world, "other", false), false),
+        (|world| world.deploy("unread", vec![("v", vec![Op::Add(1)])]), false),
+        (|world| write(world, "input", false), true),
+        (|world| _ = world.run("writer", increment("input")), true),
+        (|world| write(world, "listed/1", false), true),
+        (|world| _ = world.commit(SPACE, vec![(id("gone"), None)]), true),
+        (|world| _ = world.request(SPACE, Request::RemoveProgram(name("q"))), true),
+        (|world| world.deploy("r1", vec![("v", vec![Op::Add(1)])]), true),
+    ];
+    for (case, (step, fires)) in meanwhile.into_iter().enumerate() {
+        for moves in [World::change_leader, World::evict] {
+            let mut world = World::default();
+            world.finalize();
+            write(&mut world, "gone", false);
+            world.deploy_plain(&["writer"]);
+            world.deploy("q", vec![("v", vec![get("input"), get("gone")])]);
+            world.fault("slow", LoadFault::Delay(3_000));
+            let reads = vec![get("slow"), get("@q/v"), list("listed/"), list("@r")];
+            world.deploy_following("p", &["@p/"], vec![("v", reads)]);
+            step(&mut world);
+            world.run_for(1_500);
+            moves(&mut world);
+            world.settle();
+            assert_eq!(told(&world).len(), usize::from(fires), "{case}");
+            world.finish();
+        }
+    }
 }
 
 fn neighbours() -> impl Iterator<Item = String> {

@@ -11,6 +11,7 @@ use tidewell_model::{HashMap, Name, Seq, UnixMs};
 
 use super::direct::changes::Changes;
 use super::direct::declarations::Declarations;
+use super::direct::followed_inputs::FollowedInputs;
 use super::direct::triggers::Triggers;
 use super::effects::own_sends::OwnSends;
 use super::events::backlog::Tallies;
@@ -38,6 +39,7 @@ pub struct Cache {
     /// All unconsumed changes, once they have been needed.
     pub(super) changes: Option<Changes>,
     pub(super) triggers: Option<Triggers>,
+    pub(super) followed_inputs: Option<FollowedInputs>,
     pub(super) declarations: Option<Declarations>,
     pub(super) periods: CachedPeriods,
     pub(super) size: Option<Size>,
@@ -58,6 +60,7 @@ impl Cache {
             + self.outbox_ends.bytes()
             + self.changes.as_ref().map_or(0, |changes| changes.bytes)
             + self.triggers.as_ref().map_or(0, Triggers::bytes)
+            + self.followed_inputs.as_ref().map_or(0, |inputs| inputs.bytes)
     }
 
     /// Gives up what grows without end in a space that stays in use.

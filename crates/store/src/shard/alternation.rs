@@ -217,6 +217,7 @@ impl Shard {
 
     /// For a space that has been closed to writes: none of those that wait may reach what it becomes.
     pub(super) fn end_line(&mut self, context: &mut Context<'_>, space: &Name) {
+        self.stop_pacing(context, space);
         while self.alternation.first(space).is_some() {
             self.serve_first(context, space);
         }

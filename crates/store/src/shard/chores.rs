@@ -34,6 +34,7 @@ impl Shard {
             mark!("a turn lapses");
             self.end_turn(context, &space);
         }
+        self.end_lapsed_pacing(context);
         self.move_lapsed_lines(context);
         self.end_lapsed_hold(context);
         self.check_holders(context);
@@ -62,6 +63,7 @@ impl Shard {
             || !self.inquiries.is_empty()
             || self.drain.has_deadline_by(now.mono + span)
             || self.alternation.any_waits()
+            || self.pacing.any_may_lapse()
             || self.turns.any_may_lapse()
             || self.deletions.any_is_under_way()
             || self.counts.any_is_due_by(now.mono + span)

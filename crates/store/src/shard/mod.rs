@@ -27,6 +27,7 @@ mod open_edits;
 mod outbound;
 mod outlook;
 mod overdrafts;
+mod pacing;
 mod reencryption;
 mod residents;
 mod restores;
@@ -64,6 +65,7 @@ use self::open_edits::OpenEdits;
 use self::outbound::Outbound;
 pub use self::outlook::Outlook;
 use self::overdrafts::Overdrafts;
+use self::pacing::Pacing;
 use self::residents::Residents;
 use self::restores::Restores;
 use self::roster::Roster;
@@ -106,6 +108,7 @@ pub struct Shard {
     barrier: WriteBarrier,
     turns: Turns,
     alternation: Alternation,
+    pacing: Pacing,
     /// The writes that come now have waited in a line, and must not join it again.
     is_serving_a_line: bool,
     holds: Holds,
@@ -186,6 +189,7 @@ impl Shard {
             barrier: WriteBarrier::default(),
             turns: Turns::default(),
             alternation: Alternation::default(),
+            pacing: Pacing::default(),
             is_serving_a_line: false,
             holds: Holds::default(),
             unreadable: Unreadable::default(),

@@ -28,6 +28,8 @@ pub enum Reason {
     Turn,
     /// Followed values must catch up with the other kind of change.
     Alternation,
+    /// They must take in the last change.
+    Pacing,
 }
 
 pub type HeldWrite = (Asker, Name, Request);
@@ -43,7 +45,7 @@ struct HeldWrites {
 pub struct WriteBarrier {
     held: BTreeMap<(Reason, Name), HeldWrites>,
     /// By reason.
-    bytes: [usize; 3],
+    bytes: [usize; 4],
 }
 
 fn too_many_writes() -> Problem {
@@ -70,10 +72,18 @@ impl WriteBarrier {
         space: &Name,
         is_free: impl Fn(&Request) -> bool,
     ) -> Vec<HeldWrite> {
+        self.take_some(reason, space, is_free, usize::MAX)
+    }
+
+    pub fn take_first(&mut self, reason: Reason, space: &Name) -> Option<HeldWrite> {
+        self.take_some(reason, space, |_| true, 1).pop()
+    }
+
+    fn take_some(&mut self, reason: Reason, space: &Name, is_free: impl Fn(&Request) -> bool, most: usize) -> Vec<HeldWrite> {
         let (key, total) = ((reason, space.clone()), &mut self.bytes[reason as usize]);
         let Some(held) = self.held.get_mut(&key) else { return Vec::new() };
         let free =
-            Vec::from_iter(held.writes.extract_if(.., |it| is_free(&it.1)).map(|(asker, write, bytes)| {
+            Vec::from_iter(held.writes.extract_if(.., |it| is_free(&it.1)).take(most).map(|(asker, write, bytes)| {
                 (held.bytes, *total) = (held.bytes - bytes, *total - bytes);
                 (asker, space.clone(), write)
             }));
@@ -103,8 +113,12 @@ impl Shard {
         use Request::{Commit, Deploy, RemoveProgram, Upgrade};
         let can_outdate_a_wave =
             matches!(request.unguarded(), Commit(_) | Deploy { .. } | Upgrade { .. } | RemoveProgram(_));
+        // A party whose turn has come must be through before the next one's.
+        let has_its_turn = self.is_serving_a_line && self.alternation.deadline(space).is_some();
         let reason = if self.holds.holds_back(request) {
             return Ok(Some(Reason::Cut));
+        } else if matches!(request, Commit(_)) && !has_its_turn && self.pacing.deadline(space).is_some() {
+            Reason::Pacing
         } else if can_outdate_a_wave && self.turns.holds_back(space, request) {
             Reason::Turn
         } else if can_outdate_a_wave && self.must_wait_in_line(context, space, request)? {
@@ -125,6 +139,7 @@ impl Shard {
                 self.barrier.hold(reason, write)?;
             }
             (Reason::Alternation, write) => self.join_line(context, write)?,
+            (Reason::Pacing, commit) => self.pace(context.now.mono, commit)?,
         }
         Ok(())
     }
@@ -132,8 +147,13 @@ impl Shard {
     /// Takes writes that have waited. Their triggers can make them far larger than they were in the queue, and no
     /// back-pressure reaches them here.
     pub(super) fn let_through(&mut self, context: &mut Context<'_>, writes: Vec<HeldWrite>) {
+        let mut writes = writes.into_iter();
+        self.let_each_through(context, |_| writes.next());
+    }
+
+    pub(super) fn let_each_through(&mut self, context: &mut Context<'_>, mut next: impl FnMut(&mut Self) -> Option<HeldWrite>) {
         let full_at = self.written_bytes + MAX_WRITTEN_BYTES as u64;
-        for (asker, space, request) in writes {
+        while let Some((asker, space, request)) = next(self) {
             if self.written_bytes < full_at {
                 self.call(context, asker, &space, request, None);
             } else {
@@ -148,6 +168,7 @@ impl Shard {
             Reason::Cut => self.holds.lapses_at,
             Reason::Turn => self.turns.deadline(space),
             Reason::Alternation => self.alternation.deadline(space),
+            Reason::Pacing => self.pacing.deadline(space),
         }
     }
 

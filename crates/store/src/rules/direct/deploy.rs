@@ -239,6 +239,7 @@ impl Edit<'_> {
                 }
                 edit.count_manifest(&name, &old, -1);
                 edit.count_manifest(&name, &to.manifest, 1);
+                edit.note_deploy(&name, Some(&old), Some(&to.manifest));
                 edit.put(&UPGRADES, &name, &row);
                 edit.cache.set_program(&name, None, edit.setting.cache_bytes);
                 let manifest = if programs.is_empty() { to.manifest.clone() } else { Manifest::default() };
@@ -295,6 +296,8 @@ impl Edit<'_> {
             });
             let program = row.as_ref().map(|row| row.program.clone());
             edit.count_replacement(&name, old.as_deref(), program.as_ref(), by)?;
+            let [old, new] = [&old, &row].map(|it| it.as_ref().map(|it| &it.program.manifest));
+            edit.note_deploy(&name, old, new);
             match &row {
                 Some(row) => edit.put(&PROGRAMS, &name, row),
                 None => edit.delete(&PROGRAMS, &name),
@@ -315,6 +318,7 @@ impl Edit<'_> {
         let seq = self.next_seq();
         let had_derived_values = self.header.cold.setup.deriving_programs > 0;
         let (programs, skips_triggers) = (write(self, seq)?, self.header.cold.life.restoring.is_some());
+        self.cache.followed_inputs = None;
         programs.iter().for_each(|(name, _)| self.forget_failed_queries(name));
         self.record_change(
             Change { seq, docs: Vec::new(), programs, skips_triggers, is_upgrade },

@@ -29,7 +29,7 @@ impl Edit<'_> {
     pub(in crate::rules) fn put_node(&mut self, id: &DocId, node: GraphNode) -> Result<()> {
         let stuck_at = if node.stale { self.graph_row(id)?.and_then(|old| old.stuck_at) } else { None };
         self.put(&GRAPH, id, &GraphRow { node, stuck_at });
-        Ok(())
+        self.outdate_followed_inputs(id)
     }
 
     /// `stuck_at` is the wave's seq, if that has found the value stuck.

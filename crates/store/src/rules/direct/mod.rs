@@ -11,6 +11,7 @@ mod deferred;
 pub mod deploy;
 mod faults;
 mod fingerprints;
+pub(super) mod followed_inputs;
 mod followers;
 mod gaps;
 mod guarded;

@@ -4,13 +4,14 @@
 //! unless those of confined programs can be [deferred](super::deferred).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use serde::Serialize;
 use tidewell_model::event::{Event, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::triggers::Audience;
 use tidewell_model::watch::{Target, TargetMap};
-use tidewell_model::wave::{DerivedUpdate, ReadSet, Verdict, Wave};
+use tidewell_model::wave::{ReadSet, Verdict, Wave};
 use tidewell_model::{Cause, DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text};
 
 use super::barrier::Telling;
@@ -34,7 +35,7 @@ const OLD_VALUE_TOO_LARGE: &str = "so many triggers follow this derived value th
 pub(in crate::rules) struct Triggers {
     programs: TargetMap<BTreeSet<(Text, Name)>>,
     bytes: usize,
-    on_derived_values: usize,
+    on_derived_values: BTreeSet<(Text, Name)>,
 }
 
 fn trigger_bytes(program: &Name, prefix: &Text) -> usize {
@@ -43,15 +44,15 @@ fn trigger_bytes(program: &Name, prefix: &Text) -> usize {
 
 impl Triggers {
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.on_derived_values.len() * PREFIX_BYTES
     }
 
     pub fn add(&mut self, program: &Name, prefixes: &[Text]) {
         for prefix in prefixes {
             let programs = self.programs.entry(&Target::Prefix(prefix.clone()));
-            let added = usize::from(programs.insert((prefix.clone(), program.clone())));
-            self.bytes += added * trigger_bytes(program, prefix);
-            self.on_derived_values += if prefix.starts_with('@') { added } else { 0 };
+            let trigger = (prefix.clone(), program.clone());
+            self.on_derived_values.extend(prefix.starts_with('@').then(|| trigger.clone()));
+            self.bytes += usize::from(programs.insert(trigger)) * trigger_bytes(program, prefix);
         }
     }
 
@@ -59,9 +60,9 @@ impl Triggers {
         for prefix in prefixes {
             let target = Target::Prefix(prefix.clone());
             let programs = self.programs.entry(&target);
-            let removed = usize::from(programs.remove(&(prefix.clone(), program.clone())));
-            self.bytes -= removed * trigger_bytes(program, prefix);
-            self.on_derived_values -= if target.is_derived() { removed } else { 0 };
+            let trigger = (prefix.clone(), program.clone());
+            self.bytes -= usize::from(programs.remove(&trigger)) * trigger_bytes(program, prefix);
+            self.on_derived_values.remove(&trigger);
             if programs.is_empty() {
                 self.programs.remove(&target);
             }
@@ -193,7 +194,7 @@ impl Edit<'_> {
             }
         }
         let barrier = self.barrier_of(wave);
-        let Some(changed) = self.changed_first_values(wave)? else { return Ok(Err(Verdict::Conflict)) };
+        let Some(initial) = self.initial_values(wave)? else { return Ok(Err(Verdict::Conflict)) };
         for (at, update) in (0..).zip(&wave.derived) {
             let Some((id, value, hops)) = update.written() else { continue };
             if !self.is_followed(id)? {
@@ -209,10 +210,7 @@ impl Edit<'_> {
             if telling == Telling::Silent {
                 continue;
             }
-            let is_initial =
-                matches!(update, DerivedUpdate::Set { is_initial: true, .. }) && !changed.contains(id);
-            let Some(mut firing) = self.firing(id, after, hops.through_change(), is_initial, &mut firings)?
-            else {
+let Some(mut firing) = self.firing(id, after, hops.through_change(), initial.contains(id), &mut firings)? else {
                 continue;
             };
             if telling == Telling::Gap {
@@ -365,7 +363,7 @@ impl Edit<'_> {
     /// Those of the documents whose change may fire a trigger. Any may be what a derived value reads.
     pub fn with_triggers(&mut self, mut ids: Vec<DocId>) -> Result<Vec<DocId>> {
         let triggers = self.triggers()?;
-        ids.retain(|id| triggers.on_derived_values > 0 || triggers.matching(id).next().is_some());
+        ids.retain(|id| !triggers.on_derived_values.is_empty() || triggers.matching(id).next().is_some());
         Ok(ids)
     }
 
@@ -379,7 +377,22 @@ impl Edit<'_> {
     }
 
     pub fn follows_derived_values(&mut self) -> Result<bool> {
-        Ok(self.header.cold.setup.triggering_programs > 0 && self.triggers()?.on_derived_values > 0)
+        Ok(self.header.cold.setup.triggering_programs > 0 && !self.triggers()?.on_derived_values.is_empty())
+    }
+
+    /// The prefixes of derived values that programs follow which are not confined, up to one more than `most`.
+    pub fn freely_followed_prefixes(&mut self, most: usize) -> Result<Vec<Text>> {
+        let (mut prefixes, mut after) = (Vec::new(), Bound::Unbounded);
+        while prefixes.len() <= most
+            && self.follows_derived_values()?
+            && let Some(trigger) = self.triggers()?.on_derived_values.range((after, Bound::Unbounded)).next().cloned()
+        {
+            if prefixes.last() != Some(&trigger.0) && !self.is_confined(&trigger.1)? {
+                prefixes.push(trigger.0.clone());
+            }
+            after = Bound::Excluded(trigger);
+        }
+        Ok(prefixes)
     }
 
     fn triggers(&mut self) -> Result<&Triggers> {

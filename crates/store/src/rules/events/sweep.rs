@@ -5,7 +5,7 @@
 
 use tidewell_model::Millis;
 
-use crate::format::rows::{JOINING, NOTES, RECEIPTS, RETIRED_LISTS, STAMPED_KEYS};
+use crate::format::rows::{BIRTHS, JOINING, NOTED_DEPLOYS, NOTES, RECEIPTS, RETIRED_LISTS, STAMPED_KEYS};
 use crate::format::{Family, Notes, Span, decode_start};
 use crate::problem::Result;
 use crate::rules::Edit;
@@ -49,7 +49,9 @@ impl Edit<'_> {
             if sweep.last_note.is_some() {
                 return Ok(Some(sweep));
             }
-            // There is at most one for each handover.
+            // There is at most one of these for each program, value or handover.
+            self.delete_some(&NOTED_DEPLOYS, None, &mut { usize::MAX })?;
+            self.delete_some(&BIRTHS, None, &mut { usize::MAX })?;
             self.delete_some(&RETIRED_LISTS, None, &mut { usize::MAX })?;
             if !self.header.barrier().side.is_joining() {
                 self.delete(&JOINING, &());

@@ -104,7 +104,7 @@ impl Edit<'_> {
         firings.attribute(|run| events.get(run as usize).map(Event::as_cause));
         let barrier = self.barrier_of(wave);
         let seq = self.record_fate(wave, Verdict::Committed);
-        self.start_or_stop_notes(wave);
+        self.start_or_stop_notes(wave)?;
         self.runs.effort = wave.effort;
         for write in &wave.writes {
             self.write_value(&write.id, write.value.clone().map(Ok), seq);

@@ -127,6 +127,9 @@ impl Shard {
         }
         self.let_allowed_through(call.context, call.space);
         self.move_line_after(call.context, call.space, wave, verdict);
+        if verdict == Some(Verdict::Committed) {
+            self.keep_pace_with(call.context, call.space, wave);
+        }
         match verdict {
             Some(Verdict::Committed | Verdict::Conflict) if wave.takes_turn => {
                 self.take_turn(call, wave.epoch)

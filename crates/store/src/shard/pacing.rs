@@ -1,0 +1,104 @@
+//! A followed value is computed only for the newest state. So after a commit that bears on one, further commits wait
+//! until the holder has stored it, and its triggers hear of each. All wait, since the value may now read anything.
+//!
+//! Values that are too slow for that must not stop their space. Commits then go on for a while, and share events.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidewell_model::wave::Wave;
+use tidewell_model::{Millis, Name, Seq, mark};
+
+use super::Shard;
+use super::write_barrier::{HeldWrite, Reason};
+use crate::Context;
+use crate::problem::Result;
+
+/// The longest that a commit waits.
+const PATIENCE: Millis = 500;
+/// For how long none waits after that.
+const RESPITE: Millis = 4 * PATIENCE;
+
+#[derive(Debug, Default)]
+struct Lag {
+    /// The change that the values have yet to take in, and when it was made.
+    seq: Seq,
+    since: Millis,
+    /// When each of the held commits came.
+    arrivals: VecDeque<Millis>,
+}
+
+impl Lag {
+    fn lapses_at(&self) -> Millis {
+        self.arrivals.front().unwrap_or(&self.since) + PATIENCE
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Pacing {
+    lags: BTreeMap<Name, Lag>,
+    /// When each ends.
+    respites: BTreeMap<Name, Millis>,
+}
+
+impl Pacing {
+    pub fn deadline(&self, space: &Name) -> Option<Millis> {
+        self.lags.get(space).map(Lag::lapses_at)
+    }
+
+    pub fn any_may_lapse(&self) -> bool {
+        !self.lags.is_empty()
+    }
+}
+
+impl Shard {
+    /// After a request that bears on followed values, unless it has left the space as it was at `before`.
+    pub(super) fn await_followed_values(&mut self, context: &mut Context<'_>, space: &Name, before: Seq) {
+        if let Ok(header) = self.header(context, space)
+            && header.derived_change > before
+            && header.lease.is_some()
+            && !self.pacing.respites.contains_key(space)
+        {
+            let lag = self.pacing.lags.entry(space.clone()).or_default();
+            (lag.seq, lag.since) = (header.derived_change, context.now.mono);
+        }
+    }
+
+    pub(super) fn pace(&mut self, now: Millis, commit: HeldWrite) -> Result<()> {
+        mark!("a commit waits until followed values have taken in the last");
+        let space = commit.1.clone();
+        self.barrier.hold(Reason::Pacing, commit)?;
+        self.pacing.lags.entry(space).and_modify(|lag| lag.arrivals.push_back(now));
+        Ok(())
+    }
+
+    /// For one that has committed. Lets commits through, up to the next that bears on followed values.
+    pub(super) fn keep_pace_with(&mut self, context: &mut Context<'_>, space: &Name, wave: &Wave) {
+        let has_caught_up = |lag: &Lag| wave.followed_are_current && wave.seen >= lag.seq;
+        if !self.pacing.lags.get(space).is_some_and(has_caught_up) || self.turns.is_taken(space) {
+            return;
+        }
+        let mut arrivals = self.pacing.lags.remove(space).unwrap_or_default().arrivals;
+        self.let_each_through(context, |shard| {
+            let is_free = !shard.pacing.lags.contains_key(space) && arrivals.pop_front().is_some();
+            is_free.then(|| shard.barrier.take_first(Reason::Pacing, space)).flatten()
+        });
+        self.pacing.lags.entry(space.clone()).and_modify(|lag| lag.arrivals = arrivals);
+    }
+
+    pub(super) fn stop_pacing(&mut self, context: &mut Context<'_>, space: &Name) {
+        if self.pacing.lags.remove(space).is_some_and(|lag| !lag.arrivals.is_empty()) {
+            self.pacing.respites.insert(space.clone(), context.now.mono + RESPITE);
+            let commits = self.barrier.take(Reason::Pacing, space, |_| true);
+            self.let_through(context, commits);
+        }
+    }
+
+    pub(super) fn end_lapsed_pacing(&mut self, context: &mut Context<'_>) {
+        let now = context.now.mono;
+        self.pacing.respites.retain(|_, until| now < *until);
+        let lapsed = self.pacing.lags.iter().filter(|(_, lag)| now >= lag.lapses_at());
+        for space in Vec::from_iter(lapsed.map(|(space, _)| space.clone())) {
+            self.stop_pacing(context, &space);
+        }
+    }
+}
