@@ -42,7 +42,9 @@ A leader rewrites those that are under its old key, or in plain text as in forma
 | Data | `i` | `@#program/#index/` and [the rest](../crates/executor/src/space/graph/index/rows.rs) | A row of an index, as JSON, and version | by a wave |
 | Data | `g` | id | A derived value's or index's inputs, stale mark, and the seq since which it is stuck, if it is. It has a gap if that is before the barrier's last crossing. While the header's count of stale marks is 2^64 − 1, some marks are missing, and all count as stale. | by a wave |
 | Data | `o` | program, length of a trigger's prefix, id | The event ids of a value's gaps that can still be delivered, oldest first | when the last is handled or dismissed, or once the trigger is told of a later change |
-| Data | `a` | id | The seq of its last write. Writes are noted only while a first value that its own program follows is awaited, once the holder's record of 4 MiB of ids is full. | by a sweep, after the first wave that needs none |
+| Data | `a` | id | The seq of its last write. Writes are noted only while a first value that its own program follows is awaited: from its deploy on, or in format 4 once the holder's record of 4 MiB of ids is full. | by a sweep, after the first wave that needs none |
+| Data | `Y` | program | The seq of its last deploy or removal, while writes are noted. From format 5. | by that sweep |
+| Data | `B` | id | The seq of the deploy of such a first value. From format 5. | once the value is stored, or by that sweep |
 | Data | `b` | | Lists that only format 3 kept. Nothing reads them. | by a sweep, as soon as their space has a leader |
 | Data | `j` | none | The triggers that a deploy has added, and those that it replaced, while the values that it was the first to follow catch up with commits that skipped triggers | by the wave in which they have caught up |
 | Data | `p` | program | Code hash, manifest, config, `acceptFrom`, `can`, `limits`, `paused`, seq of first deploy, version, annotation | on removal |

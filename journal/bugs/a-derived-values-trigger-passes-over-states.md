@@ -1,6 +1,6 @@
 # A derived value's trigger passes over states
 
-**Known** from the manual. If commits come faster than a derived value is computed, its `onChange` gets one change for several of them. **This is still so.**
+**Known** from the manual. If commits come faster than a derived value is computed, its `onChange` gets one change for several of them. Clients' commits to a quick value are now told one by one. **The rest is still so.**
 
 **Tried.** Each write was made to wait until the followed values were current, as writes do [after an import](skipped-triggers-fired-for-derived-values.md). The two quick writes of the test were then no longer taken together, since the second was refused. But on the scheduler tests' clock:
 
@@ -15,6 +15,16 @@ It breaks the promise that other programs go on beside a slow load, and no direc
 
 A holder could instead take its feed one change at a time, and send a wave for each. But a wave's fate comes in that same feed, behind the later changes, and so does every load. So it could tell at most one more state, and none that needs a load. Old values in the change rows would mend the loads, but a space has one view, so all its programs would again wait for the slowest followed value.
 
+**Fix for clients' commits.** Related writes can be singled out after all. While all followed values are current, their stored inputs are exact, so the leader knows whether a commit bears on one. Only after such a commit are the inputs unknown. Further commits are then held, not refused, until a wave has stored the values, which on one lane takes no round trip. Handlers never wait. Once a commit has waited 500 ms, all go on, and none waits again until the values have been quick.
+
+**Cost.** Commits to a followed value's inputs go at one for each wave. With over 256 followed values, or some thousands of inputs, all commits do.
+
+**What failed.** To wait after a deploy too broke the rule that no write waits for a new value, and with it 14 tests. To try waiting again every 2 s held a write for 500 ms each time beside a value whose loads take 18 s.
+
+**Why some must stay.** Let a value take 2 s to compute, and its input be written each second. To tell each state, either the writes slow down to the value's pace, or the states that wait grow without end. The first lets any program, a customer's too, stop its space's writers and writing handlers, against "other programs go on". The second fills the space, which stops them too. Handlers' runs already share commits, for documents as well.
+
+**Why it is not reported.** A value that changes and changes back has no event that could say so, and a state that was never computed may not have differed. A failure or log line for each such chance would come with every wave of a busy space.
+
 **What holds.** Each change that is told is between two committed states, none is told twice, the last is always told, and steady writes cannot keep the trigger from running.
 
-**Test.** `known_issue_a_trigger_on_a_derived_value_passes_over_states`.
+**Tests.** `a_trigger_on_a_derived_value_hears_of_each_of_many_quick_commits`, `a_trigger_hears_of_a_commit_to_what_the_last_one_has_made_an_input`, `commits_that_bear_on_no_followed_value_…`, `known_issue_a_trigger_on_a_slow_derived_value_passes_over_states`.

@@ -1,9 +1,11 @@
 # A first value fires after a change of leader
 
-**Open.** Found by reading the manual, which admits it. If the lease ends before a new derived value is stored, its first result can fire its own program although no input has changed.
+**Found by** reading the manual, which admitted it. If the lease ended before a new derived value was stored, its first result fired its own program although no input had changed.
 
 **Cause.** Only the holder remembers what was written since the deploy, once a wave has consumed the change rows. Its successor cannot tell a first result from one that holds a change, and must not lose the latter.
 
-**No fix was built.** A stored mark that the result is the first would hide real changes. The store would also have to [note every write](a-wide-first-value-fired-for-unrelated-writes.md) from the deploy on, and tell each new holder that deploy's seq.
+**Fix.** A stored mark that the result is the first would hide real changes. So the store keeps the deploy's seq, and [notes every write](a-wide-first-value-fired-for-unrelated-writes.md) and deploy until the value is stored. If the holder cannot vouch for a first value, the store follows its inputs through those notes.
 
-**Test.** `lab/tests/scheduler/followers.rs`: `known_issue_a_first_value_fires_its_own_program_after_…`.
+**Cost.** Until then each written id takes a small row. It begins with version 5. A first value still fires after a move if the values that it reads are too many for its wave, or an input is written while that wave is on its way.
+
+**Test.** `a_first_value_fires_its_own_program_under_another_holder_only_if_it_holds_a_change`.

@@ -1,7 +1,15 @@
-# A handover loses a `Retry-After`
+# A handover lost a `Retry-After`
 
-**Open.** **Found by** the tester who made the last recorded check. A leader was stopped during an attempt. The server answered 429 with `Retry-After: 10`, and got the request again after 0.4 s.
+**Found by** the tester who made a recorded check. A leader was stopped during an attempt. The server answered 429 with `Retry-After: 10`, and got the request again after 0.4 s.
+
+Other checks saw hanging attempts repeated up to 350 ms before their timeouts. All came in a cluster's first seconds, and two that began 214 ms apart were repeated in the same millisecond. That fits a takeover as the leaders were first spread, which no record lists as a fault.
 
 **Cause.** The former leader records no answer once it has handed over, and the new one waits only the backoff.
 
-No fix was tried, and there is no test. A planned handover could wait for its attempts, but a crash cannot.
+**Fix.** The last step of a planned move, a split or a stop is to start no more attempts, and to wait up to 3 s for those under way.
+
+**Cost.** A move or a stop takes up to 3 s longer, in which the shard makes no new request. Posts and writes go on.
+
+**What is left.** A crash loses an answer that has not committed, and no successor can know that it came: it would have to wait an hour after each crash. An attempt that outlasts the 3 s, or 250 ms at a node that sheds shards because it lags, is repeated as if it had failed.
+
+**Test.** `a_leader_that_stops_during_an_attempt_records_its_retry_after`.

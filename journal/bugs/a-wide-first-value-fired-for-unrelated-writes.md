@@ -14,4 +14,4 @@
 
 **Tests.** `a_wide_first_value_fires_…`, `a_first_value_is_told_apart_from_…`, which are two, `a_first_value_whose_input_lies_among_…`, `a_first_value_whose_listing_lies_among_…` and `writes_are_noted_only_until_first_values_are_stored`.
 
-**Since 0.4.0** the notes [begin only once the record is full](../imports.md).
+**In version 4** the notes [begin only once the record is full](../imports.md).

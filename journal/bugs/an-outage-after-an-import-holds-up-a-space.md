@@ -21,6 +21,8 @@ The right `before` is the value of the state between the import and the change. 
 
 **Fix.** Gaps have since given a third way. Once a load has failed for about 12 s, the followed values that wait for it count as stuck, as after a permanent failure, while their runs go on waiting. Writes then pass, and if one of the other kind does, only those values' next change is listed as a gap.
 
+The same goes for loads that are only slow. 12 s after such a commit, or after the space has opened without a write since, a followed value counts as stuck if it waits for loads and one has taken 500 ms. One that merely has much to read or compute is still waited for, so an ordinary large import leaves no gap. `other_programs_go_on_beside_very_slow_loads_…` shows it.
+
 **Cost.** Such a gap needs an operator, where the whole space used to wait for an exact answer.
 
 **Tests.** `other_programs_go_on_through_a_long_outage_after_an_import_which_leaves_a_gap`. `an_outage_after_an_import_does_not_change_what_a_trigger_is_told` has the four rows, and `random::triggers_hear_of_each_write_through_long_outages` runs under the strict checker.

@@ -58,6 +58,7 @@ pub struct Context {
     pub now: Millis,
     /// At the start of the present step.
     pub time: Now,
+    pub disputes: crate::space::Disputes,
     pub caller: Caller<(SpaceId, Purpose)>,
     pub near: Near,
     /// Empty between waves, but it keeps its memory.
@@ -82,12 +83,18 @@ pub struct Context {
 }
 
 impl Context {
+    pub fn set_time(&mut self, now: Now) {
+        (self.now, self.time) = (now.mono, now);
+        self.disputes.observe(now);
+    }
+
     pub fn new(config: Config, seed_of_cluster: Seed) -> Self {
         Self {
             cluster_version: FIRST,
             seed_of_cluster,
             now: 0,
             time: Now::default(),
+            disputes: Default::default(),
             caller: Caller::new(config.boot, config.lane),
             near: None,
             feeds: Vec::new(),

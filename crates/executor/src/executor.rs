@@ -98,7 +98,7 @@ impl<R: Runner> Executor<R> {
 
     /// Takes a `Feed`, a `Reply`, a `Query`, an `Order` or an `Inspect`.
     pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
-        (self.cx.now, self.cx.time) = (now.mono, now);
+        self.cx.set_time(now);
         match message {
             Message::Feed(feed) => {
                 let Some(id) = self.leased(&feed.space, feed.holder, feed.epoch) else { return };
@@ -208,7 +208,7 @@ impl<R: Runner> Executor<R> {
     }
 
     pub fn tick(&mut self, now: Now) {
-        (self.cx.now, self.cx.time) = (now.mono, now);
+        self.cx.set_time(now);
         if std::mem::take(&mut self.has_orphans) {
             self.cx.caller.retain(|(id, _)| *id == NO_SPACE || self.slots.contains_key(id));
         }
@@ -227,7 +227,7 @@ impl<R: Runner> Executor<R> {
 
     /// Does a bounded amount of work for the space that is next in the rota. False if there was nothing to do.
     pub fn work(&mut self, now: Now) -> bool {
-        (self.cx.now, self.cx.time) = (now.mono, now);
+        self.cx.set_time(now);
         let Some(id) = self.rota.next() else { return self.cx.litter.pop().is_some() };
         if let Some(slot) = self.slots.get_mut(&id) {
             trail::follow(slot.space.name());

@@ -12,7 +12,9 @@ use aes_siv::KeyInit;
 use aes_siv::siv::Aes256Siv;
 use serde::{Deserialize, Serialize};
 use tidewell_model::Name;
+use tidewell_model::event::EventId;
 use tidewell_model::request::Secret;
+use tidewell_model::run::{Seed, Seeding};
 
 use crate::format::rows::StoredSecret;
 use crate::problem::{Problem, Result};
@@ -106,6 +108,11 @@ impl Keyring {
     pub(crate) fn fingerprint_keys(&self) -> Vec<blake3::Hash> {
         let in_use = self.accepted.as_ref().unwrap_or(&self.own);
         [in_use].into_iter().chain(&self.old).map(|key| key.for_fingerprints).collect()
+    }
+
+    /// For the random numbers of an event that no run has given a seed.
+    pub(crate) fn seed_for(&self, event: &EventId) -> Seed {
+        Seeding::New.seed(blake3::derive_key("tidewell 2027-01 seeds of events without a run", &self.own.bytes), event)
     }
 
     pub(crate) fn encrypt(&self, space: &Name, secret: &Secret) -> StoredSecret {

@@ -1,6 +1,6 @@
 //! A machine whose wall clock is wrong.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::json;
 use tidewell_lab::client::Client;
@@ -121,13 +121,22 @@ fn two_machines_that_start_with_different_times_take_fresh_keys_and_honour_cance
 
 #[test]
 fn a_handler_that_reads_a_disputed_time_waits_for_the_right_one() {
-    let mut cluster = LocalCluster::start(options("")).unwrap();
-    let name = set_days_ahead(&mut cluster, 0);
+    read_a_disputed_time(options(""), "+3d", Duration::ZERO);
+}
+
+#[test]
+fn a_handler_on_another_machine_gets_the_right_time_although_the_wrong_one_has_come_meanwhile() {
+    read_a_disputed_time(options("").apart(), "+10", Duration::from_secs(10));
+}
+
+fn read_a_disputed_time(options: Options, leader_is_off_by: &str, lasting: Duration) {
+    let mut cluster = LocalCluster::start(options).unwrap();
+    let name = set_clock(&mut cluster, 0, leader_is_off_by);
     let first = Space::once_ready(cluster, "first");
     let spaces = Vec::from_iter((0..24).map(|number| format!("team{number}")));
     let mut cluster = first.into_cluster();
     cluster.kill_all().unwrap();
-    let third = cluster.nodes.pop().unwrap();
+    let third = cluster.nodes.remove(2);
     cluster.restart_killed().unwrap();
     let first = Space::once_ready(cluster, "first");
 
@@ -136,10 +145,14 @@ fn a_handler_that_reads_a_disputed_time_waits_for_the_right_one() {
         spaces.iter().map(|name| Space::on(first.cluster.clone(), name)).find(is_led_by_it)
     });
     space.deploy("p", "on: { plain: (ctx) => [ctx.event.id, ctx.event.source.user] }");
-    space.deploy("clock", "on: { tell: (ctx) => (ctx.event.acceptedAt + Date.now()) / 2 }");
-    let (posted_at, event) = (now(), space.send("POST programs/clock/streams/tell", "null").is(202));
+    let posts = [("date", "Date.now()"), ("stamp", "ctx.event.acceptedAt")].map(|(program, time)| {
+        space.deploy(program, &format!("on: {{ tell: (ctx) => {time} }}"));
+        (now(), space.send(&format!("POST programs/{program}/streams/tell"), "null").is(202), now())
+    });
     space.run("plain", 0);
-    eventually("the wait", || space.get("queue").text.contains("the clocks to agree").then_some(()));
+    let waiting = || space.get("queue").text.matches("the clocks to agree").count();
+    eventually("the wait", || (waiting() == posts.len()).then_some(()));
+    std::thread::sleep(lasting);
 
     let name = space.name.clone();
     drop(space);
@@ -147,9 +160,11 @@ fn a_handler_that_reads_a_disputed_time_waits_for_the_right_one() {
     cluster.nodes.push(third);
     cluster.restart_killed().unwrap();
     let space = Space::once_ready(cluster, &name);
-    let path = format!("events/{}?wait=5", event["id"].as_str().unwrap());
-    let told = eventually("the outcome", || space.get(&path).is(200)["result"].as_u64());
-    assert!((posted_at - 1_000..now() + 1_000).contains(&told), "{told} for {posted_at}");
+    for (sent_at, event, answered_at) in posts {
+        let path = format!("events/{}?wait=5", event["id"].as_str().unwrap());
+        let told = eventually("the outcome", || space.get(&path).is(200)["result"].as_u64());
+        assert!((sent_at - 1_000..answered_at + 1_000).contains(&told), "{told} for {sent_at} to {answered_at}");
+    }
 }
 
 /// Of one attempt at a route that needs nothing but a good token. `None` if nothing listens.

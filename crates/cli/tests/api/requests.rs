@@ -2,7 +2,8 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 use tidewell_lab::local::LocalCluster;
@@ -306,4 +307,22 @@ fn large_answers_beyond_a_spaces_places_wait_at_their_servers_and_all_arrive() {
     });
     assert!(read_whole <= 64, "the node held {read_whole} large answers");
     assert_eq!(space.wait_for_items("got", HOSTS * EACH), json!(vec![250_000; HOSTS * EACH]));
+}
+
+#[test]
+fn a_leader_that_stops_during_an_attempt_records_its_retry_after() {
+    let (arrivals, arrived) = mpsc::channel();
+    let server = Server::answering(move |_| {
+        arrivals.send(Instant::now()).ok();
+        std::thread::sleep(Duration::from_millis(500));
+        Some(response("429 Too Many Requests\r\nretry-after: 10", ""))
+    });
+    let space = caller_on(cluster_that_may_reach(&server));
+    space.run("poke", json!(format!("http://{}/", server.address)));
+    let first = eventually("an attempt", || arrived.try_recv().ok());
+    let leader = space.get("").is(200)["leader"].take();
+    let mut cluster = space.into_cluster();
+    cluster.stop(leader.as_str().unwrap()).unwrap();
+    let wait = eventually("another attempt", || arrived.try_recv().ok()) - first;
+    assert!(wait >= Duration::from_secs(10), "{wait:?}");
 }

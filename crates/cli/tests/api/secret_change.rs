@@ -197,6 +197,22 @@ fn a_retry_draws_the_same_numbers_after_the_secret_has_changed() {
 }
 
 #[test]
+fn the_retries_of_a_send_that_never_arrived_draw_the_same_numbers_after_the_secret_has_changed() {
+    let space = space_with_a_secret(LocalCluster::start(Options { stores: 1, ..options("") }).unwrap());
+    space.deploy("p", "on: { go(ctx) { ctx.send('late/draw', 1); } }");
+    space.run("go", 0);
+    let bounced = space.wait_for_failures(1).remove(0);
+    space.deploy("late", "on: { draw() { throw new Error(crypto.randomUUID()); } }");
+    let retry = |space: &Space| {
+        space.send(&format!("POST failures/{}/retry", bounced["id"].as_str().unwrap()), "").is(202);
+        space.wait_for_failures(1)[0]["error"].take()
+    };
+    let first = retry(&space);
+    assert_eq!(first["code"], "handler_threw");
+    assert_eq!(retry(&with_new_token(restarted(space, &[0], NEW_AND_OLD))), first);
+}
+
+#[test]
 fn a_retry_draws_the_same_numbers_after_its_triggers_were_too_large() {
     let space = space_with_a_secret(LocalCluster::start(Options { stores: 1, ..options("") }).unwrap());
     let draw = "const id = crypto.randomUUID(); if (ctx.event.attempt > 1) return id;

@@ -14,6 +14,7 @@ enum Wakeup {
     Query,
     Watches,
     Stuck,
+    Patience,
     Load,
     Rerun,
     Usage,
@@ -21,9 +22,9 @@ enum Wakeup {
 }
 
 /// When any is due, all act in this order, each on what is due of its own.
-const WAKEUPS: [Wakeup; 11] = {
+const WAKEUPS: [Wakeup; 12] = {
     use Wakeup::*;
-    [Repair, Wave, Contention, Rest, Query, Watches, Stuck, Load, Rerun, Usage, Idle]
+    [Repair, Wave, Contention, Rest, Query, Watches, Stuck, Patience, Load, Rerun, Usage, Idle]
 };
 
 impl Space {
@@ -41,6 +42,7 @@ impl Space {
             Wakeup::Query => self.queries.next_deadline(),
             Wakeup::Watches => self.next_timer_of_watches(cx),
             Wakeup::Stuck => self.graph.retry_at(),
+            Wakeup::Patience => self.graph.followers().patience_ends_at,
             Wakeup::Load => self.view.loader().next_retry_at(),
             Wakeup::Rerun => self.scheduler.next_rerun_at(),
             Wakeup::Usage => self.tally.due_at(),
@@ -63,13 +65,14 @@ impl Space {
                 Wakeup::Query => self.drop_abandoned_queries(cx),
                 Wakeup::Watches => self.on_timer_of_watches(cx),
                 Wakeup::Stuck if is_due => self.graph.probe_stuck_nodes(&mut self.view),
+                Wakeup::Patience if is_due => self.go_on_without_slow_values(cx.now),
                 Wakeup::Usage if is_due => self.report_usage_if_old(cx),
                 Wakeup::Idle if is_due => {
                     self.last_active = cx.now;
                     self.release_if_idle(cx);
                 }
                 // The flush that follows retries loads, and the work reruns queries.
-                Wakeup::Load | Wakeup::Rerun | Wakeup::Stuck | Wakeup::Usage | Wakeup::Idle => {}
+                Wakeup::Load | Wakeup::Rerun | Wakeup::Stuck | Wakeup::Patience | Wakeup::Usage | Wakeup::Idle => {}
             }
         }
     }

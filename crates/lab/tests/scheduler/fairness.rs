@@ -142,6 +142,11 @@ fn a_shielded_value_whose_load_hangs_holds_up_no_wave_for_long_on_a_busy_thread(
         vec![("chase", vec![get("direct"), Op::Follow("cold/")]), ("still", vec![Op::Add(1)])],
     );
     world.settle();
+    // Commits outrun the value only once it has been too slow for them.
+    crate::followers::slow_down_waves(&mut world, 600);
+    (0..2).for_each(|_| _ = world.put("direct", 0));
+    world.settle();
+    crate::followers::slow_down_waves(&mut world, 0);
     world.fault("cold/", LoadFault::Delay(20));
     world.fault("cold/4", LoadFault::Flaky(60_000));
     for step in 1..=4 {

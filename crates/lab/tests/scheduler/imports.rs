@@ -121,6 +121,27 @@ fn other_programs_go_on_through_a_long_outage_after_an_import_which_leaves_a_gap
     world.finish();
 }
 
+#[test]
+fn other_programs_go_on_beside_very_slow_loads_after_an_import_which_leaves_a_gap() {
+    for (loads, moves) in [(1, false), (1, true), (60, false), (60, true)] {
+        let far = Vec::from_iter((0..loads).map(|n| get(&format!("far{n}/doc"))));
+        let mut world = following(vec![Op::Add(1), get("imported"), Op::IfEven(far)]);
+        world.deploy_plain(&["other"]);
+        world.settle();
+        world.fault("far", LoadFault::Delay(60_000 / loads));
+        import(&mut world, "imported", 1).unwrap();
+        let event = world.post("other", increment("unrelated"));
+        world.run_for(11_000);
+        world.history.has_long_outage = true;
+        moves.then(|| world.evict());
+        world.run_for(14_000);
+        assert!(world.is_done(&event), "{loads} {moves}");
+        world.settle();
+        assert_eq!((world.failures().len(), world.value("@p/v")), (1, 2), "{loads} {moves}");
+        world.finish();
+    }
+}
+
 /// Returns once the write is taken.
 pub fn write(world: &mut World, doc: &str, by_handler: bool) {
     if by_handler {

@@ -35,6 +35,7 @@ impl<S> News<S> {
             Item::Begin(..)
             | Item::End(_)
             | Item::Survey(_)
+            | Item::WindDown(_)
             | Item::Split(..)
             | Item::Congested(..)
             | Item::NearlyFull(_)
@@ -50,6 +51,8 @@ pub enum Item {
     End(Session),
     /// The lane is to name what the shard's busy spaces use.
     Survey(Session),
+    /// The lane is to start no attempt at a request for a while, and to say when those under way have ended.
+    WindDown(Session),
     /// What is usual for the spaces of a shard that is about to come here.
     Usual(Arc<[(Name, u32)]>),
     /// The session is about to end, and a new shard to begin at this hash.
@@ -83,6 +86,7 @@ pub enum Report {
     ReadError(SpaceHash, ReadError),
     Readings(usize, LaneReadings),
     WorkingSets(Session, Vec<WorkingSet>),
+    WoundDown(Session),
 }
 
 /// What one lane has written in one shard since its last proposal, and what must wait until that has committed.

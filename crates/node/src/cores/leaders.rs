@@ -26,10 +26,13 @@ use tidewell_store::{
 
 use super::delegation::{Item, LaneReadings, Layer, News, Proposal, Report, Session};
 use super::led_shard::{LedShard, Surroundings};
+use super::succession::WINDING_DOWN;
 use super::tick::Cadence;
 
 const READINGS_INTERVAL: Millis = 200;
 const REOPEN_AFTER: Millis = 3_000;
+/// A shard that has wound down, and is still here after this, makes requests again.
+const PAUSE_FOR_A_MOVE: Millis = 1_000;
 /// Of a shard that moves.
 const WARMED_SPACES: usize = 2_048;
 
@@ -153,6 +156,15 @@ impl<S: View> Leaders<S> {
                     sets.iter_mut().for_each(|set| set.usual = self.around.admission.usual_of(&set.space));
                     self.reports.push(Report::WorkingSets(session, sets));
                 }
+                Item::WindDown(session) => {
+                    let until = self.around.now.mono + WINDING_DOWN + PAUSE_FOR_A_MOVE;
+                    if let Some(led) = self.of(session) {
+                        led.is_winding_down = true;
+                        led.rules.pause_attempts_until(until);
+                    } else {
+                        self.reports.push(Report::WoundDown(session));
+                    }
+                }
                 Item::Usual(spaces) => {
                     for (space, usual) in spaces.iter().filter(|it| self.config.lane.has(it.0.space_hash())) {
                         self.around.admission.inherit(space, *usual);
@@ -185,6 +197,11 @@ impl<S: View> Leaders<S> {
                 }
                 Item::Http(done) => self.on_http(*done),
             }
+        }
+        for led in self.led.values_mut().filter(|it| it.is_winding_down && !it.rules.has_attempts_under_way()) {
+            led.is_winding_down = false;
+            led.rules.pause_attempts_until(self.around.now.mono + PAUSE_FOR_A_MOVE);
+            self.reports.push(Report::WoundDown(led.session));
         }
     }
 

@@ -41,6 +41,8 @@ pub(super) struct LedShard {
     pub pending: Pending,
     /// As the Raft thread last said.
     pub is_group_congested: bool,
+    /// The Raft thread waits to hear that no attempt at a request is under way.
+    pub is_winding_down: bool,
     layers: Layers,
     /// Since when something has been written, if it has not been sealed.
     written_at: Option<Millis>,
@@ -58,6 +60,7 @@ impl LedShard {
             out,
             pending,
             is_group_congested: false,
+            is_winding_down: false,
             layers: Layers { open: 1, committed: 0 },
             written_at: None,
             claim: None,

@@ -218,6 +218,7 @@ impl<E: Engine> StoreHost<E> {
             Report::WorkingSets(session, sets) => {
                 self.succession.on_working_sets(self.millis(), session, sets)
             }
+            Report::WoundDown(session) => self.succession.on_wound_down(self.millis(), session),
         }
     }
 
@@ -383,6 +384,9 @@ impl<E: Engine> StoreHost<E> {
         let now = self.millis();
         for session in self.succession.surveys.drain(..) {
             tell_all(&mut self.news, || Item::Survey(session));
+        }
+        for session in self.succession.wind_downs.drain(..) {
+            tell_all(&mut self.news, || Item::WindDown(session));
         }
         for spaces in self.succession.usual.drain(..) {
             tell_all(&mut self.news, || Item::Usual(spaces.clone()));

@@ -33,7 +33,7 @@ pub const GAPS: Family<GapKey, Vec<EventId>> = Family::new(Data, b'o', "list of 
 /// The seq of each document's last write, while the header says [`Notes::Taken`](super::Notes).
 pub const NOTES: Family<DocId, Seq> = Family::new(Data, b'a', "note of a write");
 /// The same for programs. From version 5.
-pub const NOTED_DEPLOYS: Family<Name, Seq> = Family::new(Data, b'D', "note of a deploy");
+pub const NOTED_DEPLOYS: Family<Name, Seq> = Family::new(Data, b'Y', "note of a deploy");
 /// The deploy of each value that its own program follows, until that value is first stored. From version 5.
 pub const BIRTHS: Family<DocId, Seq> = Family::new(Data, b'B', "note of a new value");
 /// Only format 3 wrote these. They are swept with the notes.

@@ -34,6 +34,8 @@ pub struct Outbound {
     places: HttpSlots,
     /// The requests that this leader has put off for long, each with when it may go early, by the monotonic clock.
     dozing: BTreeMap<Name, BTreeMap<Host, BTreeMap<RequestKey, Millis>>>,
+    /// No attempt starts before this, since the shard is about to get another leader.
+    paused_until: Millis,
 }
 
 #[derive(Debug, Default)]
@@ -55,7 +57,7 @@ struct Lane {
 impl Default for Outbound {
     fn default() -> Self {
         let (agenda, spaces, ready, hosts, dozing) = Default::default();
-        Self { agenda, spaces, ready, hosts, places: HttpSlots::new(PLACES), dozing }
+        Self { agenda, spaces, ready, hosts, places: HttpSlots::new(PLACES), dozing, paused_until: 0 }
     }
 }
 
@@ -154,7 +156,19 @@ impl Outbound {
 }
 
 impl Shard {
+    /// By the monotonic clock.
+    pub fn pause_attempts_until(&mut self, until: Millis) {
+        self.outbound.paused_until = until;
+    }
+
+    pub fn has_attempts_under_way(&self) -> bool {
+        self.outbound.spaces.values().flat_map(|it| it.by_host.values()).any(|it| !it.in_flight.is_empty())
+    }
+
     pub(super) fn start_http(&mut self, context: &mut Context<'_>) {
+        if context.now.mono < self.outbound.paused_until {
+            return;
+        }
         for _ in 0..TURNS_PER_TICK {
             let Some(space) = self.outbound.agenda.first_due(context.now.mono) else { break };
             self.line_up_requests(context, &space);

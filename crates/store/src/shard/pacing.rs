@@ -1,10 +1,11 @@
 //! A followed value is computed only for the newest state. So after a commit that bears on one, further commits wait
 //! until the holder has stored it, and its triggers hear of each. All wait, since the value may now read anything.
 //!
-//! Values that are too slow for that must not stop their space. Commits then go on for a while, and share events.
+//! Values that are too slow for that must not stop their space. Commits then go on, and share events, until the values are quick again.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use tidewell_model::request::Request;
 use tidewell_model::wave::Wave;
 use tidewell_model::{Millis, Name, Seq, mark};
 
@@ -15,10 +16,11 @@ use crate::problem::Result;
 
 /// The longest that a commit waits.
 const PATIENCE: Millis = 500;
-/// For how long none waits after that.
-const RESPITE: Millis = 4 * PATIENCE;
+/// For how long none waits once the values have been slower than that.
+const SHORTEST_RESPITE: Millis = 4 * PATIENCE;
+const LONGEST_RESPITE: Millis = 600_000;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Lag {
     /// The change that the values have yet to take in, and when it was made.
     seq: Seq,
@@ -36,7 +38,7 @@ impl Lag {
 #[derive(Debug, Default)]
 pub struct Pacing {
     lags: BTreeMap<Name, Lag>,
-    /// When each ends.
+    /// When the values were last too slow.
     respites: BTreeMap<Name, Millis>,
 }
 
@@ -45,21 +47,26 @@ impl Pacing {
         self.lags.get(space).map(Lag::lapses_at)
     }
 
+    /// One that skips triggers has a line of its own, and need only not overtake.
+    pub fn holds_back(&self, space: &Name, write: &Request) -> bool {
+        let (Request::Commit(commit), Some(lag)) = (write, self.lags.get(space)) else { return false };
+        !(self.respites.contains_key(space) || commit.skips_triggers && lag.arrivals.is_empty())
+    }
+
     pub fn any_may_lapse(&self) -> bool {
         !self.lags.is_empty()
     }
 }
 
 impl Shard {
-    /// After a request that bears on followed values, unless it has left the space as it was at `before`.
+    /// After a commit that bears on followed values, unless it has left the space as it was at `before`.
     pub(super) fn await_followed_values(&mut self, context: &mut Context<'_>, space: &Name, before: Seq) {
         if let Ok(header) = self.header(context, space)
             && header.derived_change > before
             && header.lease.is_some()
-            && !self.pacing.respites.contains_key(space)
         {
-            let lag = self.pacing.lags.entry(space.clone()).or_default();
-            (lag.seq, lag.since) = (header.derived_change, context.now.mono);
+            let lag = Lag { seq: header.derived_change, since: context.now.mono, arrivals: VecDeque::new() };
+            self.pacing.lags.entry(space.clone()).or_insert(lag);
         }
     }
 
@@ -77,7 +84,10 @@ impl Shard {
         if !self.pacing.lags.get(space).is_some_and(has_caught_up) || self.turns.is_taken(space) {
             return;
         }
-        let mut arrivals = self.pacing.lags.remove(space).unwrap_or_default().arrivals;
+        if self.pacing.respites.get(space).is_some_and(|at| context.now.mono >= at + SHORTEST_RESPITE) {
+            self.pacing.respites.remove(space);
+        }
+        let Some(Lag { mut arrivals, .. }) = self.pacing.lags.remove(space) else { return };
         self.let_each_through(context, |shard| {
             let is_free = !shard.pacing.lags.contains_key(space) && arrivals.pop_front().is_some();
             is_free.then(|| shard.barrier.take_first(Reason::Pacing, space)).flatten()
@@ -86,8 +96,9 @@ impl Shard {
     }
 
     pub(super) fn stop_pacing(&mut self, context: &mut Context<'_>, space: &Name) {
-        if self.pacing.lags.remove(space).is_some_and(|lag| !lag.arrivals.is_empty()) {
-            self.pacing.respites.insert(space.clone(), context.now.mono + RESPITE);
+        let has_respite = self.pacing.respites.contains_key(space);
+        if self.pacing.lags.remove(space).is_some_and(|lag| has_respite || !lag.arrivals.is_empty()) {
+            self.pacing.respites.insert(space.clone(), context.now.mono);
             let commits = self.barrier.take(Reason::Pacing, space, |_| true);
             self.let_through(context, commits);
         }
@@ -95,7 +106,7 @@ impl Shard {
 
     pub(super) fn end_lapsed_pacing(&mut self, context: &mut Context<'_>) {
         let now = context.now.mono;
-        self.pacing.respites.retain(|_, until| now < *until);
+        self.pacing.respites.retain(|_, at| now < *at + LONGEST_RESPITE);
         let lapsed = self.pacing.lags.iter().filter(|(_, lag)| now >= lag.lapses_at());
         for space in Vec::from_iter(lapsed.map(|(space, _)| space.clone())) {
             self.stop_pacing(context, &space);

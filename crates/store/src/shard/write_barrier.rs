@@ -117,7 +117,7 @@ impl Shard {
         let has_its_turn = self.is_serving_a_line && self.alternation.deadline(space).is_some();
         let reason = if self.holds.holds_back(request) {
             return Ok(Some(Reason::Cut));
-        } else if matches!(request, Commit(_)) && !has_its_turn && self.pacing.deadline(space).is_some() {
+        } else if !has_its_turn && self.pacing.holds_back(space, request) {
             Reason::Pacing
         } else if can_outdate_a_wave && self.turns.holds_back(space, request) {
             Reason::Turn

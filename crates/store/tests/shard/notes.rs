@@ -26,6 +26,7 @@ fn a_first_value_is_judged_by_the_writes_that_its_state_holds() {
             (wave.needs_notes, wave.stale_count) = (true, 1);
         });
         world.put("a", if when == "earlier" { "in" } else { "other" }, "1");
+        world.pass(600);
         let handled = vec![handled(world.post("a").seq, vec![])];
         let writes = vec![write(if when == "with it" { "in" } else { "other" }, "1")];
         let wave =

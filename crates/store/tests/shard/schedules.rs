@@ -248,6 +248,25 @@ fn a_schedule_that_is_resumed_after_the_clocks_went_back_repeats_no_tick() {
 }
 
 #[test]
+fn nor_does_one_that_is_changed_then_in_a_doubt_or_after_another_has_ticked() {
+    for is_in_a_doubt in [false, true] {
+        each_minute(|world| {
+            assert_eq!([1, 2, 3, 4].map(|by| ticks_by(world, by)), [[1], [2], [3], [4]]);
+            world.now.wall = START + 1;
+            if is_in_a_doubt {
+                world.now.doubt = Doubt { later: 2_000, ..Doubt::NONE };
+            } else {
+                world.ok("a", deploy("q", ticking("1 * * * *")));
+                assert_eq!(ticks_by(world, 1), [1]);
+            }
+            world.ok("a", deploy("p", ticking("0-59 * * * *")));
+            world.now.doubt = Doubt::NONE;
+            assert_eq!([2, 4, 5].map(|by| ticks_by(world, by)), [vec![], vec![], vec![5]], "{is_in_a_doubt}");
+        });
+    }
+}
+
+#[test]
 fn a_schedule_that_is_deployed_after_the_clocks_went_back_can_be_changed_at_once() {
     each_minute(|world| {
         assert_eq!(ticks_by(world, 90), [1]);

@@ -1,11 +1,12 @@
 //! Events whose time was not checked when they were accepted.
 
 use tidewell_model::backlog::{PendingEffect, PendingKind};
-use tidewell_model::event::EventId;
-use tidewell_model::outbox::Parcel;
+use tidewell_model::event::{EventId, Source};
+use tidewell_model::outbox::{Effect, Letter, Parcel};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
 use tidewell_model::time::Moment;
+use tidewell_model::version::FIFTH;
 use tidewell_model::{Doubt, Millis, Proven};
 
 use crate::shorthand::*;
@@ -370,18 +371,71 @@ fn a_lost_leaders_clock_proves_a_cancel_without_referees_late_but_not_in_time() 
     }
 }
 
-/// A limit of the fault model: the same steps could be a suspend that all those clocks missed, and a late cancel.
+/// The leader and its referees may all have missed a suspend of an hour.
+fn lose_a_cancels_leader_before_its_comparison(world: &mut World, has_a_clock_differed: bool) {
+    world.install("a");
+    world.emit("a", vec![send_later("1", HOUR / 2, Some("k"))]);
+    compare(world, 0);
+    world.emit("a", vec![cancel()]);
+    restart(world);
+    world.now.disputed_at = if has_a_clock_differed { world.now.wall + HOUR } else { 0 };
+    compare(world, HOUR);
+    compare(world, 0);
+}
+
 #[test]
-fn a_cancel_that_referees_agreed_with_counts_if_its_leader_dies_before_the_next_comparison() {
+fn a_cancel_that_referees_agreed_with_is_not_guessed_if_its_leader_dies_and_a_clock_has_differed() {
+    in_every_mode(|world| {
+        lose_a_cancels_leader_before_its_comparison(world, true);
+        retry_the_undecided_send(world);
+    });
+}
+
+#[test]
+fn nor_is_one_whose_timer_was_set_so() {
     in_every_mode(|world| {
         world.install("a");
-        world.emit("a", vec![send_later("1", HOUR / 2, Some("k"))]);
+        world.emit("a", vec![send_later("0", HOUR, Some("k")), cancel()]);
         compare(world, 0);
-        world.emit("a", vec![cancel()]);
+        world.emit("a", vec![send_later("1", HOUR / 2, Some("k"))]);
         restart(world);
+        world.now.disputed_at = world.now.wall + HOUR;
         compare(world, HOUR);
         compare(world, 0);
+        world.emit("a", vec![cancel()]);
+        compare(world, 0);
+        retry_the_undecided_send(world);
+    });
+}
+
+/// A limit of the fault model: it could also be a missed suspend, after which all those clocks were set right unseen.
+#[test]
+fn a_cancel_that_referees_agreed_with_counts_after_an_outage_in_which_no_clock_has_differed() {
+    in_every_mode(|world| {
+        lose_a_cancels_leader_before_its_comparison(world, false);
         assert!(['t', 'o'].iter().all(|&tag| world.keys(Table::Queues, "a", tag).is_empty()));
         assert_eq!(world.failures("a"), []);
     });
+}
+
+#[test]
+fn a_removed_programs_successor_gets_the_reply_to_its_own_retried_timer() {
+    let world = &mut World::new(Mode::Warm);
+    world.drive(|shard, context| shard.raise_version(context, FIFTH));
+    world.install("a");
+    world.ok("a", Request::RemoveProgram(name("p")));
+    world.install("a");
+    let letter = Letter { reply_to: reply_to(), ..letter("p", "1") };
+    world.emit("a", vec![Effect::Send { target: name("a"), letter, delay_ms: HOUR / 2, key: Some("k".into()) }]);
+    compare(world, 0);
+    world.emit("a", vec![cancel()]);
+    compare(world, HOUR);
+    compare(world, 0);
+    let undecided = world.failures("a").remove(0);
+    world.ok("a", Request::RetryFailure(undecided.id));
+    world.pass(100);
+    run_next(world, Vec::new());
+    world.pass(100);
+    assert_eq!(world.failures("a"), []);
+    assert_eq!(world.pending("a")[0].source, Source::Reply);
 }

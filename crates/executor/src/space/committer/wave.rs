@@ -259,6 +259,9 @@ impl Space {
                 self.committer.commit_runs(&mut self.view, cx, fate.seq);
                 self.graph.commit_derived(&mut self.view, &flight.wave.derived, &flight.undo, fate.seq);
                 self.wake_builds();
+                if !flight.wave.writes.is_empty() {
+                    self.graph.set_patience(None);
+                }
                 if flight.wave.needs_notes {
                     self.on_notes_taken(cx.now);
                 }

@@ -5,12 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::program::Program;
 use tidewell_model::triggers::Audience;
 use tidewell_model::wave::{IdRange, Write};
-use tidewell_model::{Name, Text};
+use tidewell_model::{Millis, Name, Text};
 
 use super::downstream;
 use crate::cache::span::Span;
 use crate::cache::{CellIx, Status, StoredNode};
 use crate::space::{Graph, Space, SpaceView};
+
+/// As long as an outage is waited for.
+const PATIENCE: Millis = 12_000;
 
 #[derive(Default)]
 pub struct Followers {
@@ -18,6 +21,8 @@ pub struct Followers {
     prefixes: BTreeMap<Text, (usize, Audience)>,
     /// A value that writes have kept out of earlier waves is current, so handlers wait for the cut.
     pub has_a_value_to_catch: bool,
+    /// While the store may hold all writes for the followed values: when to go on without those whose loads are slow.
+    pub patience_ends_at: Option<Millis>,
 }
 
 fn prefixes_of(program: Option<&Program>) -> impl Iterator<Item = &Text> {
@@ -94,6 +99,15 @@ impl Graph {
             let removed = self.removed.range::<str, _>(span.bounds()).filter_map(|id| view.cache.find(id));
             members.chain(removed).all(is_told)
         })
+    }
+
+    /// The store may now hold writes until the followed values are current.
+    pub fn begin_patience(&mut self, now: Millis) {
+        self.set_patience((!self.followers.is_empty()).then_some(now + PATIENCE));
+    }
+
+    pub fn set_patience(&mut self, ends_at: Option<Millis>) {
+        self.followers.patience_ends_at = ends_at;
     }
 
     pub fn is_followed(&self, view: &SpaceView, ix: CellIx) -> bool {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidewell_model::event::Event;
+use tidewell_model::time::Moment;
 use tidewell_model::{Doubt, Millis, Now, UnixMs, mark};
 
 use super::job::Task;
@@ -10,11 +11,65 @@ use crate::cache::JobId;
 use crate::space::Scheduler;
 
 const LOOK_AFTER: Millis = 100;
+/// Nodes learn of a dispute, and of its end, within this of each other.
+const HEARD_WITHIN: Millis = 10_000;
+const DISPUTES_KEPT: usize = 16;
 
-/// Without the monotonic clock that stamped it, the latest time that it can have had. That lies between its acceptance
-/// and its run.
-fn time_of(&Event { accepted_at, doubt, moment, .. }: &Event, now: Now) -> UnixMs {
+/// The times of the clocks that were furthest behind and ahead.
+fn rivals(time: UnixMs, Doubt { earlier, later, .. }: Doubt) -> (UnixMs, UnixMs) {
+    let [earlier, later] = [earlier, later].map(|by| if by == 0 { 0 } else { by + Doubt::SLACK });
+    (time.saturating_sub(earlier), time + later)
+}
+
+/// A while in which this node has seen two clocks stay equally far apart.
+#[derive(Clone, Copy)]
+struct Dispute {
+    from: Moment,
+    lasted: Millis,
+    /// What they showed at its start.
+    rivals: (UnixMs, UnixMs),
+}
+
+impl Dispute {
+    /// How long after its start they showed these times. It holds whichever of them was right.
+    fn time_until(self, (behind, ahead): (UnixMs, UnixMs)) -> Option<i64> {
+        let (one, other) = (behind as i64 - self.rivals.0 as i64, ahead as i64 - self.rivals.1 as i64);
+        let is_within = (-(HEARD_WITHIN as i64)..=(self.lasted + HEARD_WITHIN) as i64).contains(&one);
+        (is_within && one.abs_diff(other) <= Doubt::SLACK).then_some(one.max(other))
+    }
+}
+
+/// The last few. They tell the age of an event that another process has accepted in one.
+#[derive(Default)]
+pub struct Disputes(Vec<Dispute>);
+
+impl Disputes {
+    pub fn observe(&mut self, now: Now) {
+        if !now.doubt.is_disputed() {
+            return;
+        }
+        let rivals = rivals(now.wall, now.doubt);
+        for dispute in &mut self.0 {
+            if let Some((counted, shown)) = now.moment.since(dispute.from).zip(dispute.time_until(rivals))
+                && shown.abs_diff(counted as i64) <= Doubt::SLACK
+            {
+                return dispute.lasted = counted;
+            }
+        }
+        self.0.insert(0, Dispute { from: now.moment, lasted: 0, rivals });
+        self.0.truncate(DISPUTES_KEPT);
+    }
+
+    fn age_of(&self, rivals: (UnixMs, UnixMs), now: Now) -> Option<Millis> {
+        self.0.iter().find_map(|it| Some(now.moment.since(it.from)?.saturating_add_signed(-it.time_until(rivals)?)))
+    }
+}
+
+/// If this process has neither stamped it nor seen its dispute, the latest time that it can have had. That lies between its
+/// acceptance and its run.
+fn time_of(&Event { accepted_at, doubt, moment, .. }: &Event, now: Now, disputes: &Disputes) -> UnixMs {
     let age = moment.and_then(|moment| now.moment.since(moment));
+    let age = age.or_else(|| disputes.age_of(rivals(accepted_at, doubt), now));
     // A clock whose time has still not come was the wrong one.
     let has_come = |time: &UnixMs| *time <= now.wall + Doubt::SLACK;
     if age.is_none()
@@ -30,12 +85,12 @@ fn time_of(&Event { accepted_at, doubt, moment, .. }: &Event, now: Now) -> UnixM
 
 impl Scheduler {
     /// Comes before a run starts. True if the job is not to begin yet.
-    pub(super) fn awaits_time(&mut self, id: JobId, now: Now) -> bool {
+    pub(super) fn awaits_time(&mut self, id: JobId, now: Now, disputes: &Disputes) -> bool {
         let job = &mut self[id];
         let Task::Handle(event) = &mut job.task else { return false };
         if event.doubt.is_disputed() && !now.doubt.is_wide() {
             *event =
-                Arc::new(Event { accepted_at: time_of(event, now), doubt: Doubt::NONE, ..(**event).clone() });
+                Arc::new(Event { accepted_at: time_of(event, now, disputes), doubt: Doubt::NONE, ..(**event).clone() });
         }
         job.attempt.awaits_time &= event.doubt.is_disputed();
         if job.attempt.awaits_time {

@@ -76,7 +76,7 @@ impl Space {
             let lacks = host.lacks;
             return self.after_run(cx, engine, id, step, lacks);
         }
-        if self.scheduler.awaits_time(id, cx.time) {
+        if self.scheduler.awaits_time(id, cx.time, &cx.disputes) {
             return Progress::Little;
         }
         let (program, target) = match &self.scheduler[id].task {

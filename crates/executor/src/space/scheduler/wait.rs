@@ -23,6 +23,7 @@ use crate::space::{Scheduler, Space, SpaceView};
 const FEW_TO_GUESS_FROM: usize = 4;
 /// A shorter load is not worth following through all who wait for its waiter, of whom there may be a long chain.
 const SLOW_LOAD: Millis = 10;
+const VERY_SLOW_LOAD: Millis = 500;
 
 impl Scheduler {
     /// Changes whenever the job, or what it waits for, is woken.
@@ -208,10 +209,24 @@ impl Space {
 
     /// The followed values that a long outage holds up count as stuck, so that no write waits for them. Their jobs go on waiting.
     pub(in crate::space) fn go_on_without_followed(&mut self, now: Millis, want: &Want) {
-        if self.graph.followers().is_empty() || !self.view.loader().has_long_failed(want) {
-            return;
+        if !self.graph.followers().is_empty() && self.view.loader().has_long_failed(want) {
+            self.count_followed_as_stuck(now, self.view.loader().waiters(want).to_vec());
         }
-        for id in self.scheduler.jobs_behind(self.view.loader().waiters(want).to_vec()) {
+    }
+
+    /// The same for those that wait for very slow loads, once writes have waited as long. One that only has much to do is waited for.
+    pub(in crate::space) fn go_on_without_slow_values(&mut self, now: Millis) {
+        let deriving = || self.scheduler.jobs.iter().filter(|(_, job)| matches!(job.task, Task::Derive(_)));
+        let slow = deriving().filter(|(_, job)| {
+            matches!(job.wait, Wait::Loads { .. }) && job.slowest_load.max(now - job.holding.moved_at) >= VERY_SLOW_LOAD
+        });
+        let waiters = slow.map(|(&id, job)| Waiter { job: id, ticket: job.ticket }).collect();
+        self.graph.set_patience(deriving().next().map(|_| now + VERY_SLOW_LOAD));
+        self.count_followed_as_stuck(now, waiters);
+    }
+
+    fn count_followed_as_stuck(&mut self, now: Millis, waiters: Vec<Waiter>) {
+        for id in self.scheduler.jobs_behind(waiters) {
             if let Task::Derive(cell) = self.scheduler[id].task
                 && self.graph.is_followed(&self.view, cell)
                 && !self.view.node(cell).stuck

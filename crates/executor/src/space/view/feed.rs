@@ -150,7 +150,7 @@ impl Space {
             // What opens the barrier is an evaluation on this side of it.
             self.graph.retry_stuck_nodes(&mut self.view);
         }
-        let (mut changed, mut hidden) = (Vec::new(), Vec::new());
+        let (mut changed, mut hidden, has_docs) = (Vec::new(), Vec::new(), !change.docs.is_empty());
         for (id, value) in change.docs {
             self.graph.witness_write(&id, value.is_none(), change.seq);
             let value = value.map(Ok);
@@ -178,6 +178,11 @@ impl Space {
         self.deploy(change.programs);
         if !followed.is_empty() {
             self.want_followed_values();
+        }
+        match change.skips_triggers || !followed.is_empty() {
+            true => self.graph.begin_patience(cx.now),
+            false if has_docs => self.graph.set_patience(None),
+            false => {}
         }
         self.judge_again(cx, &followed | &freed, change.seq);
     }

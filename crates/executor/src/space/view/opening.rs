@@ -181,6 +181,7 @@ impl Space {
             // Writes may be waiting to hear that the followed values are current.
             self.committer.send_no_later_than(cx.now + MARKS_LINGER);
         }
+        self.graph.begin_patience(cx.now);
         let asked_at = std::mem::replace(&mut self.view.seq, seq);
         if asked_at < seq {
             mark!("a space opens at a later seq than it asked at");

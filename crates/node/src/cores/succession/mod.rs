@@ -1,7 +1,8 @@
 //! Planned changes of leader: for an order, before a stop, or because this node lags.
 //!
 //! A node that stops or lags asks the other copies for their room, and makes its `choice`. For any move, the lanes then name
-//! what the shard's busy spaces use, and the successor loads that (`warming`) while this node goes on leading. Each step has
+//! what the shard's busy spaces use, and the successor loads that (`warming`) while this node goes on leading. Last, the
+//! attempts at programs' requests end, whose answers no successor would get. Each step has
 //! a deadline, after which the move goes ahead without it. See `journal/warm-moves.md`.
 
 mod choice;
@@ -29,6 +30,8 @@ const ROOM_LASTS: Millis = 1_000;
 const WARMING_FOR_AN_ORDER: Millis = 8_000;
 const WARMING_BEFORE_A_STOP: Millis = 5_000;
 const WARMING_WHILE_LAGGING: Millis = 250;
+/// How long attempts at requests get to end, within those times.
+pub(super) const WINDING_DOWN: Millis = 3_000;
 /// A move that has not come about this long after that is given up.
 const MOVE_LAPSES: Millis = 2_000;
 /// A shard that this node has agreed to take comes within this long, and then finds out as soon which copies keep up.
@@ -42,8 +45,21 @@ pub(super) type Successors<'a> = &'a dyn Fn(ShardId) -> Vec<NodeId>;
 struct Led {
     leadership: Leadership,
     load: u64,
-    measured_at: Millis,
     moving: Option<Move>,
+    winding_down: Option<WindingDown>,
+}
+
+struct WindingDown {
+    lanes_to_hear: usize,
+    ends_at: Millis,
+}
+
+impl Led {
+    /// When its move may go ahead.
+    fn moves_at(&self) -> Millis {
+        let wound_down_at = self.winding_down.as_ref().map_or(Millis::MAX, |it| it.ends_at);
+        self.moving.as_ref().map_or(Millis::MAX, |it| it.ready_at.max(wound_down_at).min(it.deadline))
+    }
 }
 
 struct Move {
@@ -51,7 +67,9 @@ struct Move {
     to: NodeId,
     /// Otherwise the foreman takes the last step.
     is_own: bool,
+    /// When the successor counts as warm.
     ready_at: Millis,
+    deadline: Millis,
     lanes_to_hear: usize,
     spaces: Vec<WorkingSet>,
 }
@@ -70,6 +88,8 @@ pub(super) struct Succession {
     pub warming: Warming,
     /// The lanes are to name the working sets of these.
     pub surveys: Vec<Session>,
+    /// The lanes are to let the attempts of these end.
+    pub wind_downs: Vec<Session>,
     /// The lanes are to learn these rates.
     pub usual: Vec<Arc<[(Name, u32)]>>,
     pub outgoing: Vec<(NodeId, SuccessionMessage)>,
@@ -91,13 +111,14 @@ impl Succession {
             arrives_until: 0,
             warming,
             surveys,
+            wind_downs: Vec::new(),
             usual: Vec::new(),
             outgoing,
         }
     }
 
     pub fn on_begin(&mut self, now: Millis, Session { group, leadership }: Session) {
-        self.led.insert(group, Led { leadership, load: 0, measured_at: now + MEASURED_AFTER, moving: None });
+        self.led.insert(group, Led { leadership, load: 0, moving: None, winding_down: None });
         self.coming.entry(group).and_modify(|(_, until)| *until = now + MEASURED_AFTER);
         self.health.on_takeover();
         self.arrives_until = now + ARRIVAL;
@@ -179,8 +200,18 @@ impl Succession {
 
     fn begin_move(&mut self, shard: ShardId, to: NodeId, is_own: bool, ready_at: Millis) {
         let led = self.led.get_mut(&shard).expect("only a led shard moves");
-        led.moving = Some(Move { to, is_own, ready_at, lanes_to_hear: self.lanes, spaces: Vec::new() });
+        led.winding_down = None;
+        led.moving = Some(Move { to, is_own, ready_at, deadline: ready_at, lanes_to_hear: self.lanes, spaces: Vec::new() });
         self.surveys.push(Session { group: shard, leadership: led.leadership });
+    }
+
+    pub fn on_wound_down(&mut self, now: Millis, Session { group, leadership }: Session) {
+        let led = self.led.get_mut(&group).filter(|led| led.leadership == leadership);
+        let Some(winding) = led.and_then(|led| led.winding_down.as_mut()) else { return };
+        winding.lanes_to_hear = winding.lanes_to_hear.saturating_sub(1);
+        if winding.lanes_to_hear == 0 {
+            winding.ends_at = winding.ends_at.min(now);
+        }
     }
 
     /// Whether the foreman may now have `to` lead the group afresh. The first call sets that node warming.
@@ -188,12 +219,11 @@ impl Succession {
         let Some(led) = self.led.get(&group) else { return true };
         match &led.moving {
             Some(moving) if moving.is_own => false,
-            Some(moving) if moving.to == to => now >= moving.ready_at,
-            _ if now < led.measured_at || self.load_of(group) > 0 => {
+            Some(moving) if moving.to == to => now >= led.moves_at(),
+            _ => {
                 self.begin_move(group, to, false, now + WARMING_FOR_AN_ORDER);
                 false
             }
-            _ => true,
         }
     }
 
@@ -206,16 +236,21 @@ impl Succession {
         self.stopping_since.is_some()
     }
 
-    /// Whether a node that stops has nothing more to gain by waiting for warm successors.
+    /// Whether a node that stops has nothing more to gain by waiting.
     pub fn must_let_go(&self, now: Millis, successors: Successors<'_>) -> bool {
+        let has_wound_down = |led: &Led| led.winding_down.as_ref().is_some_and(|it| now >= it.ends_at);
+        self.stopping_since.is_some_and(|since| now >= since + WARMING_BEFORE_A_STOP)
+            || self.stops_without_successors(now, successors) && self.led.values().all(has_wound_down)
+    }
+
+    fn stops_without_successors(&self, now: Millis, successors: Successors<'_>) -> bool {
         let Some(since) = self.stopping_since else { return false };
         // One that stops too does not answer.
         let may_take = |node: &NodeId| self.rooms.contains_key(node) || now < since + 2 * ASK_EVERY;
         let may_move = |(&shard, led): (_, &Led)| {
             led.moving.as_ref().is_some_and(|it| it.is_own) || successors(shard).iter().any(may_take)
         };
-        let has_hope = || now < self.arrives_until || self.led.iter().any(may_move);
-        now >= since + WARMING_BEFORE_A_STOP || !has_hope()
+        now >= self.arrives_until && !self.led.iter().any(may_move)
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -228,16 +263,25 @@ impl Succession {
         for (node, _) in self.heard_at.extract_if(.., |_, at| now >= *at + ROOM_LASTS) {
             self.rooms.remove(&node);
         }
+        let is_ending = self.stops_without_successors(now, successors);
         for (&shard, led) in &mut self.led {
             let is_hopeless = |it: &Move| it.is_own && !successors(shard).contains(&it.to);
-            led.moving.take_if(|it| now >= it.ready_at + MOVE_LAPSES || is_hopeless(it));
+            let has_lapsed = now >= led.moves_at().saturating_add(MOVE_LAPSES);
+            if led.moving.take_if(|it| has_lapsed || is_hopeless(it)).is_some() {
+                led.winding_down = None;
+            }
+            let is_near = |it: &Move| now >= it.ready_at || now + WINDING_DOWN >= it.deadline;
+            if led.winding_down.is_none() && (is_ending || led.moving.as_ref().is_some_and(is_near)) {
+                led.winding_down = Some(WindingDown { lanes_to_hear: self.lanes, ends_at: now + WINDING_DOWN });
+                self.wind_downs.push(Session { group: shard, leadership: led.leadership });
+            }
         }
         let has_load = || self.led.keys().any(|&shard| self.load_of(shard) > 0);
         if self.is_stopping() || self.health.may_come_to_lag() && has_load() {
             self.find_successors(now, successors);
         }
-        let moves = self.led.iter().filter_map(|(&shard, led)| Some((shard, led.moving.as_ref()?)));
-        moves.filter(|(_, it)| it.is_own && now >= it.ready_at).map(|(shard, it)| (shard, it.to)).collect()
+        let due = self.led.iter().filter(|(_, led)| now >= led.moves_at());
+        due.filter_map(|(&shard, led)| Some((shard, led.moving.as_ref().filter(|it| it.is_own)?.to))).collect()
     }
 
     fn find_successors(&mut self, now: Millis, successors: Successors<'_>) {

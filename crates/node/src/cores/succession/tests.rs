@@ -66,6 +66,7 @@ impl Trio {
             };
             node.on_working_sets(now, session, vec![set]);
         }
+        std::mem::take(&mut node.wind_downs).into_iter().for_each(|session| node.on_wound_down(now, session));
         if let Some(Warmup { shard, .. }) = node.warming.next(now, usize::from(!self.is_disk_stuck)) {
             node.warming.on_done(shard);
             self.warmed.push((shard, me));

@@ -381,7 +381,7 @@ let Some(mut firing) = self.firing(id, after, hops.through_change(), initial.con
     }
 
     /// The prefixes of derived values that programs follow which are not confined, up to one more than `most`.
-    pub fn freely_followed_prefixes(&mut self, most: usize) -> Result<Vec<Text>> {
+    pub(super) fn freely_followed_prefixes(&mut self, most: usize) -> Result<Vec<Text>> {
         let (mut prefixes, mut after) = (Vec::new(), Bound::Unbounded);
         while prefixes.len() <= most
             && self.follows_derived_values()?

@@ -127,6 +127,9 @@ impl Edit<'_> {
                     let bounce = Parcel::Bounce { place, sender, attempt, letter, reason };
                     return self.send(source, hops.through_send(), cause, bounce).map(drop);
                 }
+                if attempt > 1 {
+                    self.give_seed(&id);
+                }
                 let from = Source::effect(source.clone(), tenant, sender);
                 let mut event =
                     self.new_event(letter.program, letter.stream.as_str().into(), letter.payload, from);

@@ -191,8 +191,13 @@ impl Edit<'_> {
         self.outgoing_bytes += encoded_size(&(&parcel, &cause));
         let place = ends.last;
         let asker = parcel.letter().filter(|(_, it)| it.reply_to.is_some()).map(|(sender, _)| sender.clone());
+        // A retry is answered under its first place.
+        let asked_at = match parcel {
+            Parcel::Retry { first, .. } | Parcel::LetterOfTenant { first: Some(first), .. } => first,
+            _ => place,
+        };
         rows.push(OutboxRow { place, previous, hops, parcel, cause });
-        asker.iter().try_for_each(|asker| self.note_question(asker, target, place.number))?;
+        asker.iter().try_for_each(|asker| self.note_question(asker, target, asked_at.number))?;
         Ok(Some(place))
     }
 

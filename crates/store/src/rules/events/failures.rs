@@ -13,7 +13,7 @@ use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Json, Millis,
 use super::outcomes::is_foreign;
 use super::queue::{STAND_IN, is_for_a_row};
 use crate::format::rows::{
-    Again, EVENTS, FAILURE_NUMBERS, FAILURES, FailureRow, LOST, OUTBOX, OUTBOX_ENDS, PendingRequest,
+    Again, EVENTS, FAILURE_NUMBERS, FAILURES, FailureRow, KeptSeed, LOST, OUTBOX, OUTBOX_ENDS, PendingRequest,
     RECEIPTS, Receipt, SEEDS, Timer,
 };
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -200,6 +200,13 @@ impl Edit<'_> {
         self.delete(&FAILURES, &number);
         self.header.cold.trouble.listed_failures = self.header.cold.trouble.listed_failures.saturating_sub(1);
         Ok(number)
+    }
+
+    /// For an event whose first run will be a retry.
+    pub(in crate::rules) fn give_seed(&mut self, id: &EventId) {
+        if self.setting.version >= FIFTH {
+            self.put(&SEEDS, id, &KeptSeed(self.setting.keyring.seed_for(id)));
+        }
     }
 
     pub(super) fn forget_seed(&mut self, id: &EventId) {

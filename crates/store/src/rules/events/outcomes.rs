@@ -105,6 +105,9 @@ impl Edit<'_> {
     /// Fails a new event in place of queueing it.
     pub(in crate::rules) fn fail_unqueued(&mut self, event: Event, error: EventError) -> Result<()> {
         let seq = event.seq;
+        if event.attempt == 1 {
+            self.give_seed(&event.id);
+        }
         self.conclude(event, Err(Box::new(error)), seq)
     }
 

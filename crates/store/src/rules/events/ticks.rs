@@ -1,6 +1,8 @@
 //! Programs' schedules. Each has one row, for its next tick. The write that accepts the tick's event also moves that row on,
 //! so a tick is one event, and nothing that its handler does can end the schedule.
 
+use std::ops::Range;
+
 use tidewell_model::event::Source;
 use tidewell_model::limits::UPGRADED_SCHEDULES;
 use tidewell_model::schedule::Schedule;
@@ -31,6 +33,17 @@ pub(in crate::rules) fn check_upgraded_schedules(
         "the upgrade would change {changed} schedules, and the limit is {UPGRADED_SCHEDULES}; deploy each program instead"
     );
     Err(Problem::refused(ErrorCode::LimitExceeded, message))
+}
+
+/// The schedule's last time within the span, or else the span's start.
+fn last_time_before(schedule: &Schedule, Range { start: mut last, end }: Range<UnixMs>) -> UnixMs {
+    let after = |time| schedule.next_after(time).ok().filter(|&next| next < end);
+    let mut none_after = end;
+    while let Some(next) = after(last) {
+        let middle = next.midpoint(none_after);
+        (last, none_after) = after(middle).map_or((next, middle), |later| (later, none_after));
+    }
+    last
 }
 
 impl Edit<'_> {
@@ -64,20 +77,22 @@ impl Edit<'_> {
         let name = (program.clone(), schedule.stream.clone());
         if let Some((key, tick)) = self.next_tick_of(&name)? {
             self.delete(&TICKS, &key);
-            let at = PAUSED - self.ticked_until(&tick);
+            let at = PAUSED - self.ticked_until(key.0, &tick);
             self.write(&TICK_KEYS, &name, tick.last_event.map(|seq| TickKey((at, seq))).as_ref());
         }
         Ok(())
     }
 
     /// If the clocks have gone back behind this, whatever replaces the schedule waits as that would have.
-    fn ticked_until(&self, next: &Tick) -> UnixMs {
+    fn ticked_until(&self, look_at: UnixMs, next: &Tick) -> UnixMs {
         let ticked_at = self.header.cold.schedule.ticked_at;
         // That tick was another schedule's, from before the clocks went back.
         if next.last_event.is_none() && next.due <= ticked_at {
             return 0;
         }
-        ticked_at.min(next.due.saturating_sub(1))
+        // Another schedule may have ticked since they went back. A tick that was found in a doubt proves nothing.
+        let own = next.last_event.filter(|_| look_at >= next.due).map_or(0, |_| last_time_before(&next.schedule, ticked_at..next.due));
+        ticked_at.max(own).min(next.due.saturating_sub(1))
     }
 
     fn before_pause(&mut self, name: &(Name, Name)) -> Result<Option<(UnixMs, Seq)>> {
@@ -95,7 +110,7 @@ impl Edit<'_> {
                 return Ok(());
             }
             self.delete(&TICKS, &key);
-            now = now.max(self.ticked_until(&old));
+            now = now.max(self.ticked_until(key.0, &old));
             // A tick that is owed stands for all times since, so it stays if the new schedule has one of those.
             overdue = schedule.next_after(old.due.saturating_sub(1)).ok().filter(|&due| due <= now);
             last_event = old.last_event;
@@ -104,7 +119,8 @@ impl Edit<'_> {
         let due = due.map_err(|why| Problem::refused(ErrorCode::BadRequest, why))?;
         self.header.cold.schedule.last_schedule += 1;
         let tick = Tick { program: program.clone(), schedule: schedule.clone(), due, last_event };
-        self.put_tick(self.first_look(due), self.header.cold.schedule.last_schedule, &tick);
+        let look_at = if now > self.arming_time() { due } else { self.first_look(due) };
+        self.put_tick(look_at, self.header.cold.schedule.last_schedule, &tick);
         Ok(())
     }
 
@@ -184,8 +200,9 @@ impl Edit<'_> {
         let look_at = if tick.due > now {
             mark!("a schedule that was armed in a doubt is looked at again");
             if !self.setting.now.doubt.is_wide() {
+                let ticked_at = tick.last_event.map_or(0, |_| self.header.cold.schedule.ticked_at);
                 tick.due =
-                    tick.schedule.next_after(self.arming_time()).map_or(tick.due, |due| due.min(tick.due));
+                    tick.schedule.next_after(self.arming_time().max(ticked_at)).map_or(tick.due, |due| due.min(tick.due));
             }
             self.first_look(tick.due)
         } else if self.tick_must_wait(&tick)? {

@@ -39,6 +39,9 @@ impl Edit<'_> {
         mark!("events fail, as their space cannot be opened");
         let (commit_seq, error) = (self.next_seq(), EventError::new(EventErrorCode::LoadFailed, cause));
         for event in events {
+            if event.attempt == 1 && event.source != Source::Timers {
+                self.give_seed(&event.id);
+            }
             let (outcome, effects, logs) = (Err(Box::new(error.clone())), Vec::new(), Vec::new());
             let run = Handled {
                 seq: event.seq,

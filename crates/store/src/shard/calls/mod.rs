@@ -204,17 +204,7 @@ impl Shard {
     }
 
     fn write_guarded(&mut self, call: &mut Call<'_, '_>, write: Request, guard: Guard) -> Answer {
-        let (before, mut bears) = (self.header(call.context, call.space)?.seq, false);
-        let response = self.write_under_key(call, |edit, claim| {
-            let response = edit.write_guarded(write, guard, claim)?;
-            bears = edit.header.derived_change > before;
-            Ok(response)
-        })?;
-        let followed = |edit: &mut Edit<'_>| edit.freely_followed_prefixes(0);
-        if bears && self.chore(call.context, call.space, followed).is_some_and(|it| !it.is_empty()) {
-            self.await_followed_values(call.context, call.space, before);
-        }
-        Ok(Some(response))
+        self.write_under_key(call, |edit, claim| edit.write_guarded(write, guard, claim)).map(Some)
     }
 
     /// The rule hands out its claim if the key is new, so that a refusal can be kept under it.
