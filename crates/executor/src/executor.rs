@@ -149,7 +149,8 @@ impl<R: Runner> Executor<R> {
     }
 
     /// For a node that is about to stop. A space waits for its last report, which too many later ones would outdate.
-    pub fn report_usage(&mut self) {
+    /// True once all have been answered.
+    pub fn report_usage(&mut self) -> bool {
         let reports = self.cx.caller.unanswered().filter(|(_, (id, _))| *id == NO_SPACE);
         let waiting = HashSet::from_iter(reports.map(|(space, _)| space.clone()));
         for id in &self.round {
@@ -157,6 +158,7 @@ impl<R: Runner> Executor<R> {
                 slot.space.report_usage(&mut self.cx);
             }
         }
+        self.cx.caller.unanswered().all(|(_, (id, _))| *id != NO_SPACE)
     }
 
     /// Adds the code that has run here, each once, and up to `most_docs` documents in all. Earlier spaces get theirs first.

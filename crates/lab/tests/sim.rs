@@ -98,6 +98,11 @@ fn usage_is_never_too_high_and_is_lost_only_with_its_node() {
 }
 
 #[test]
+fn stops_lose_no_usage() {
+    run_all(0..8, tidewell_lab::sim::run_usage_through_stops);
+}
+
+#[test]
 fn one_wrong_clock_doubles_and_loses_no_tick_of_a_schedule_that_is_changed_or_resumed() {
     run_all((0..16).step_by(3), |seed| run_schedules_with(seed, WrongClocks::One));
 }

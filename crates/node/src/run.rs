@@ -45,6 +45,7 @@ const PAUSE_FOR_ROOM: Duration = Duration::from_secs(5);
 const HANDOVER_POLL: Duration = Duration::from_millis(100);
 /// How long a node that has handed over goes on answering the clients that are still connected.
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
+const LAST_REPORTS: Duration = Duration::from_millis(500);
 const BYTES_PER_CONNECTION: u64 = 16 << 10;
 const MIN_CONNECTIONS: u64 = 4_096;
 const HTTP_BACKLOG: u32 = 8_192;
@@ -184,6 +185,7 @@ impl Node {
         }
         self.hand_over().await;
         let _ = tokio::time::timeout(LAST_ANSWERS, gateway.close()).await;
+        let _ = tokio::time::timeout(LAST_REPORTS, self.report_usage()).await;
         Ok(())
     }
 
@@ -191,8 +193,22 @@ impl Node {
         let duty = &self.switchboard.parts().duty;
         let mut handover = Handover::begin(self.clock.now().mono);
         duty.begin_stopping();
-        while !handover.is_over(self.clock.now().mono, &duty.activity(), duty.lanes.is_stopping()) {
+        while !handover.is_over(
+            self.clock.now().mono,
+            &duty.activity(),
+            duty.lanes.is_stopping(),
+            duty.lanes.have_reported(),
+        ) {
             tokio::time::sleep(HANDOVER_POLL).await;
+        }
+    }
+
+    /// A node that had no successor has worked up to its last answer.
+    async fn report_usage(&self) {
+        let lanes = &self.switchboard.parts().duty.lanes;
+        lanes.have_reported();
+        while !lanes.have_reported() {
+            tokio::time::sleep(HANDOVER_POLL / 10).await;
         }
     }
 

@@ -112,7 +112,10 @@ impl Keyring {
 
     /// For the random numbers of an event that no run has given a seed.
     pub(crate) fn seed_for(&self, event: &EventId) -> Seed {
-        Seeding::New.seed(blake3::derive_key("tidewell 2027-01 seeds of events without a run", &self.own.bytes), event)
+        Seeding::New.seed(
+            blake3::derive_key("tidewell 2027-01 seeds of events without a run", &self.own.bytes),
+            event,
+        )
     }
 
     pub(crate) fn encrypt(&self, space: &Name, secret: &Secret) -> StoredSecret {

@@ -163,7 +163,10 @@ fn read_a_disputed_time(options: Options, leader_is_off_by: &str, lasting: Durat
     for (sent_at, event, answered_at) in posts {
         let path = format!("events/{}?wait=5", event["id"].as_str().unwrap());
         let told = eventually("the outcome", || space.get(&path).is(200)["result"].as_u64());
-        assert!((sent_at - 1_000..answered_at + 1_000).contains(&told), "{told} for {sent_at} to {answered_at}");
+        assert!(
+            (sent_at - 1_000..answered_at + 1_000).contains(&told),
+            "{told} for {sent_at} to {answered_at}"
+        );
     }
 }
 

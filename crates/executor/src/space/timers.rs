@@ -72,7 +72,12 @@ impl Space {
                     self.release_if_idle(cx);
                 }
                 // The flush that follows retries loads, and the work reruns queries.
-                Wakeup::Load | Wakeup::Rerun | Wakeup::Stuck | Wakeup::Patience | Wakeup::Usage | Wakeup::Idle => {}
+                Wakeup::Load
+                | Wakeup::Rerun
+                | Wakeup::Stuck
+                | Wakeup::Patience
+                | Wakeup::Usage
+                | Wakeup::Idle => {}
             }
         }
     }

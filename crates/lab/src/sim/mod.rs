@@ -70,7 +70,7 @@ pub use self::trial::{
 };
 pub use self::troubled_recovery::run_troubled_recovery;
 pub use self::twins::run_twins;
-pub use self::usage::run_usage;
+pub use self::usage::{run_usage, run_usage_through_stops};
 
 #[derive(Debug, clap::Args)]
 #[command(group(clap::ArgGroup::new("scenario").conflicts_with_all(["machines", "sum"])))]

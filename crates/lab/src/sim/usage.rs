@@ -27,8 +27,27 @@ const FRESH_WITHIN: Duration = Duration::from_secs(15);
 
 /// In every fourth seed leases move but no node is harmed, so no count may be lost either.
 pub fn run_usage(seed: u64) -> Result<Passed> {
+    count_usage(seed, seed.is_multiple_of(4).then_some(Kind::Evict))
+}
+
+/// Nodes are stopped and started in turn, which moves leaders and leases. No count may be lost.
+pub fn run_usage_through_stops(seed: u64) -> Result<Passed> {
+    count_usage(seed, Some(Kind::Stop))
+}
+
+async fn restart_in_turn(machines: &mut [Machine]) -> Result<()> {
+    for machine in machines {
+        sleep(Duration::from_secs(8)).await;
+        machine.conditions().stopping = true;
+        crate::chaos::until("the node to stop", async || Ok(!machine.is_running())).await?;
+        machine.restart().await;
+    }
+    Ok(())
+}
+
+fn count_usage(seed: u64, only: Option<Kind>) -> Result<Passed> {
     run_alone(async move {
-        let is_gentle = seed.is_multiple_of(4);
+        let is_gentle = only.is_some();
         let gentle =
             |rng: &mut _| Knobs { length: 40_000, faults: vec![(Kind::Evict, 1)], ..Knobs::draw(rng) };
         let harsh = |rng: &mut _| Knobs { length: 40_000, ..Knobs::draw(rng) };
@@ -41,7 +60,13 @@ pub fn run_usage(seed: u64) -> Result<Passed> {
 
         let (programs, is_over) = (Cell::new(0), Cell::new(false));
         let mut injector = Injector::new(&world, machines);
-        let faults = async { injector.play(world.knobs.length).await.map(|()| is_over.set(true)) };
+        let faults = async {
+            match only {
+                Some(Kind::Stop) => restart_in_turn(&mut injector.machines).await,
+                _ => injector.play(world.knobs.length).await,
+            }
+            .map(|()| is_over.set(true))
+        };
         let call = async || {
             let mut accepted = 0;
             while !is_over.get() {

@@ -189,7 +189,9 @@ fn steps(states: impl Iterator<Item = u64> + Clone) -> Vec<(Option<u64>, Option<
 
 #[test]
 fn a_trigger_on_a_derived_value_hears_of_each_of_many_quick_commits() {
-    for (reads, is_cold) in [get("count"), get("@p/inner")].into_iter().flat_map(|it| [(it.clone(), false), (it, true)]) {
+    for (reads, is_cold) in
+        [get("count"), get("@p/inner")].into_iter().flat_map(|it| [(it.clone(), false), (it, true)])
+    {
         let mut world = World::default();
         world.deploy_following("p", &["@p/v"], vec![("v", vec![reads]), ("inner", vec![get("count")])]);
         world.settle();

@@ -123,12 +123,13 @@ fn other_programs_go_on_through_a_long_outage_after_an_import_which_leaves_a_gap
 
 #[test]
 fn other_programs_go_on_beside_very_slow_loads_after_an_import_which_leaves_a_gap() {
-    for (loads, moves) in [(1, false), (1, true), (60, false), (60, true)] {
+    for (loads, delay, moves) in [(1, 60_000, false), (1, 60_000, true), (3, 8_000, false), (3, 8_000, true)]
+    {
         let far = Vec::from_iter((0..loads).map(|n| get(&format!("far{n}/doc"))));
         let mut world = following(vec![Op::Add(1), get("imported"), Op::IfEven(far)]);
         world.deploy_plain(&["other"]);
         world.settle();
-        world.fault("far", LoadFault::Delay(60_000 / loads));
+        world.fault("far", LoadFault::Delay(delay));
         import(&mut world, "imported", 1).unwrap();
         let event = world.post("other", increment("unrelated"));
         world.run_for(11_000);

@@ -93,7 +93,7 @@ fn a_stopping_node_sends_no_report_that_could_overtake_its_last() {
     for _ in 0..20 {
         world.run("p", vec![]);
         world.run_for(10);
-        world.nodes.iter_mut().for_each(|node| node.executor.report_usage());
+        world.nodes.iter_mut().for_each(|node| _ = node.executor.report_usage());
     }
     world.run_for(15_000);
     let question = Question {

@@ -198,7 +198,8 @@ impl<S: View> Leaders<S> {
                 Item::Http(done) => self.on_http(*done),
             }
         }
-        for led in self.led.values_mut().filter(|it| it.is_winding_down && !it.rules.has_attempts_under_way()) {
+        for led in self.led.values_mut().filter(|it| it.is_winding_down && !it.rules.has_attempts_under_way())
+        {
             led.is_winding_down = false;
             led.rules.pause_attempts_until(self.around.now.mono + PAUSE_FOR_A_MOVE);
             self.reports.push(Report::WoundDown(led.session));

@@ -27,6 +27,8 @@ pub(super) enum Input {
 pub(super) struct Thread {
     pub inbox: Mailbox<Input>,
     pub readings: Mutex<(Vitals, Stats)>,
+    /// It is stopping, and the stores have all its usage.
+    pub has_reported: AtomicBool,
 }
 
 pub(crate) struct Lanes {
@@ -39,7 +41,11 @@ pub(crate) struct Lanes {
 
 impl Lanes {
     pub fn new(boot: BootId, clock: Clock, count: usize, room: &Room) -> Arc<Self> {
-        let thread = || Thread { inbox: Mailbox::sharing(room.clone()), readings: Mutex::default() };
+        let thread = || Thread {
+            inbox: Mailbox::sharing(room.clone()),
+            readings: Mutex::default(),
+            has_reported: false.into(),
+        };
         let threads = std::iter::repeat_with(thread).take(count).collect();
         Arc::new(Self { boot, clock, threads, watchdog: Mutex::default(), stopping: false.into() })
     }
@@ -111,6 +117,13 @@ impl Lanes {
     /// Asks the stores to move this node's leases.
     pub fn begin_stopping(&self) {
         self.stopping.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether each lane has found all its usage reported since the last call.
+    pub fn have_reported(&self) -> bool {
+        let behind = self.threads.iter().filter(|it| !it.has_reported.swap(false, Ordering::Relaxed)).count();
+        self.wake();
+        behind == 0
     }
 
     pub fn is_stopping(&self) -> bool {

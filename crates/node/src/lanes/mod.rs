@@ -4,6 +4,7 @@ mod errands;
 pub mod inbox;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tidewell_executor::Executor;
@@ -97,7 +98,11 @@ fn drive(
         let now = fake_time.map_or(now, |time| time.replace(now));
         let (woke, slice) = (clock.elapsed(), (WORK_SLICE + SLICE_PER_INPUT * batch.len() as u32).min(TICK));
         lane.take_in(now, batch.drain(..).filter_map(|input| input.open(index)));
-        lane.executor.iter_mut().filter(|_| lanes.is_stopping()).for_each(Executor::report_usage);
+        if lanes.is_stopping() {
+            thread
+                .has_reported
+                .store(lane.executor.as_mut().is_none_or(Executor::report_usage), Ordering::Relaxed);
+        }
         let began = clock.elapsed();
         // A tick that is due already waits for this round's handlers, or their waves would need another.
         let end = |seals_at: Option<Duration>| {

@@ -40,6 +40,8 @@ pub struct Pacing {
     lags: BTreeMap<Name, Lag>,
     /// When the values were last too slow.
     respites: BTreeMap<Name, Millis>,
+    /// When the first of the waves came that have left them behind, for any reason.
+    behind_since: BTreeMap<Name, Millis>,
 }
 
 impl Pacing {
@@ -80,6 +82,11 @@ impl Shard {
 
     /// For one that has committed. Lets commits through, up to the next that bears on followed values.
     pub(super) fn keep_pace_with(&mut self, context: &mut Context<'_>, space: &Name, wave: &Wave) {
+        if wave.followed_are_current {
+            self.pacing.behind_since.remove(space);
+        } else {
+            self.pacing.behind_since.entry(space.clone()).or_insert(context.now.mono);
+        }
         let has_caught_up = |lag: &Lag| wave.followed_are_current && wave.seen >= lag.seq;
         if !self.pacing.lags.get(space).is_some_and(has_caught_up) || self.turns.is_taken(space) {
             return;
@@ -109,6 +116,11 @@ impl Shard {
         self.pacing.respites.retain(|_, at| now < *at + LONGEST_RESPITE);
         let lapsed = self.pacing.lags.iter().filter(|(_, lag)| now >= lag.lapses_at());
         for space in Vec::from_iter(lapsed.map(|(space, _)| space.clone())) {
+            self.stop_pacing(context, &space);
+        }
+        let slow = self.pacing.behind_since.extract_if(.., |_, since| now >= *since + SHORTEST_RESPITE);
+        for (space, _) in Vec::from_iter(slow) {
+            self.pacing.respites.insert(space.clone(), now);
             self.stop_pacing(context, &space);
         }
     }

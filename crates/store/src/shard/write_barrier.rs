@@ -79,14 +79,21 @@ impl WriteBarrier {
         self.take_some(reason, space, |_| true, 1).pop()
     }
 
-    fn take_some(&mut self, reason: Reason, space: &Name, is_free: impl Fn(&Request) -> bool, most: usize) -> Vec<HeldWrite> {
+    fn take_some(
+        &mut self,
+        reason: Reason,
+        space: &Name,
+        is_free: impl Fn(&Request) -> bool,
+        most: usize,
+    ) -> Vec<HeldWrite> {
         let (key, total) = ((reason, space.clone()), &mut self.bytes[reason as usize]);
         let Some(held) = self.held.get_mut(&key) else { return Vec::new() };
-        let free =
-            Vec::from_iter(held.writes.extract_if(.., |it| is_free(&it.1)).take(most).map(|(asker, write, bytes)| {
+        let free = Vec::from_iter(held.writes.extract_if(.., |it| is_free(&it.1)).take(most).map(
+            |(asker, write, bytes)| {
                 (held.bytes, *total) = (held.bytes - bytes, *total - bytes);
                 (asker, space.clone(), write)
-            }));
+            },
+        ));
         if held.writes.is_empty() {
             self.held.remove(&key);
         }
@@ -151,7 +158,11 @@ impl Shard {
         self.let_each_through(context, |_| writes.next());
     }
 
-    pub(super) fn let_each_through(&mut self, context: &mut Context<'_>, mut next: impl FnMut(&mut Self) -> Option<HeldWrite>) {
+    pub(super) fn let_each_through(
+        &mut self,
+        context: &mut Context<'_>,
+        mut next: impl FnMut(&mut Self) -> Option<HeldWrite>,
+    ) {
         let full_at = self.written_bytes + MAX_WRITTEN_BYTES as u64;
         while let Some((asker, space, request)) = next(self) {
             if self.written_bytes < full_at {

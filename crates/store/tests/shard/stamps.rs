@@ -426,7 +426,10 @@ fn a_removed_programs_successor_gets_the_reply_to_its_own_retried_timer() {
     world.ok("a", Request::RemoveProgram(name("p")));
     world.install("a");
     let letter = Letter { reply_to: reply_to(), ..letter("p", "1") };
-    world.emit("a", vec![Effect::Send { target: name("a"), letter, delay_ms: HOUR / 2, key: Some("k".into()) }]);
+    world.emit(
+        "a",
+        vec![Effect::Send { target: name("a"), letter, delay_ms: HOUR / 2, key: Some("k".into()) }],
+    );
     compare(world, 0);
     world.emit("a", vec![cancel()]);
     compare(world, HOUR);

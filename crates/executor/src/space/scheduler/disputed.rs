@@ -61,7 +61,9 @@ impl Disputes {
     }
 
     fn age_of(&self, rivals: (UnixMs, UnixMs), now: Now) -> Option<Millis> {
-        self.0.iter().find_map(|it| Some(now.moment.since(it.from)?.saturating_add_signed(-it.time_until(rivals)?)))
+        self.0
+            .iter()
+            .find_map(|it| Some(now.moment.since(it.from)?.saturating_add_signed(-it.time_until(rivals)?)))
     }
 }
 
@@ -89,8 +91,11 @@ impl Scheduler {
         let job = &mut self[id];
         let Task::Handle(event) = &mut job.task else { return false };
         if event.doubt.is_disputed() && !now.doubt.is_wide() {
-            *event =
-                Arc::new(Event { accepted_at: time_of(event, now, disputes), doubt: Doubt::NONE, ..(**event).clone() });
+            *event = Arc::new(Event {
+                accepted_at: time_of(event, now, disputes),
+                doubt: Doubt::NONE,
+                ..(**event).clone()
+            });
         }
         job.attempt.awaits_time &= event.doubt.is_disputed();
         if job.attempt.awaits_time {

@@ -218,7 +218,8 @@ impl Space {
     pub(in crate::space) fn go_on_without_slow_values(&mut self, now: Millis) {
         let deriving = || self.scheduler.jobs.iter().filter(|(_, job)| matches!(job.task, Task::Derive(_)));
         let slow = deriving().filter(|(_, job)| {
-            matches!(job.wait, Wait::Loads { .. }) && job.slowest_load.max(now - job.holding.moved_at) >= VERY_SLOW_LOAD
+            matches!(job.wait, Wait::Loads { .. })
+                && job.slowest_load.max(now - job.holding.moved_at) >= VERY_SLOW_LOAD
         });
         let waiters = slow.map(|(&id, job)| Waiter { job: id, ticket: job.ticket }).collect();
         self.graph.set_patience(deriving().next().map(|_| now + VERY_SLOW_LOAD));

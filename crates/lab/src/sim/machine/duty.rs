@@ -90,6 +90,10 @@ impl Duty {
         }
     }
 
+    pub fn has_reported(&self) -> bool {
+        self.lanes.have_reported()
+    }
+
     pub fn is_draining(&self) -> bool {
         self.lanes.draining
     }

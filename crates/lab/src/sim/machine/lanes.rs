@@ -33,6 +33,7 @@ struct Thread {
     errands: Vec<(Millis, Errand)>,
     vitals: Vitals,
     checks_at: Millis,
+    has_reported: bool,
     rests_until: Duration,
 }
 
@@ -109,6 +110,7 @@ impl SimLanes {
                 errands: Vec::new(),
                 vitals: Vitals::default(),
                 checks_at: 0,
+                has_reported: false,
                 rests_until: Duration::ZERO,
             }
         };
@@ -140,6 +142,10 @@ impl SimLanes {
 
     pub fn vitals(&self) -> Vec<Vitals> {
         self.threads.iter().map(|thread| thread.vitals).collect()
+    }
+
+    pub fn have_reported(&self) -> bool {
+        self.threads.iter().all(|thread| thread.has_reported)
     }
 
     pub fn leases(&self) -> u64 {
@@ -178,6 +184,8 @@ impl SimLanes {
             }
             let mut steps = 1..world.knobs.steps_per_round;
             thread.lane.take_in(now, thread.inbox.drain(..));
+            thread.has_reported =
+                self.draining && thread.lane.executor.as_mut().is_none_or(|it| it.report_usage());
             thread.lane.work(now, |_| steps.next().is_some());
             let work = thread.lane.end_round(at, false);
             // Its rounds take no time, so its lanes would always have some to spare.

@@ -76,6 +76,10 @@ impl Machine {
         self.info.role.stores()
     }
 
+    pub fn is_running(&self) -> bool {
+        self.process.as_ref().is_some_and(|it| !it.is_finished())
+    }
+
     pub fn conditions(&self) -> MutexGuard<'_, Conditions> {
         self.hardware.conditions.lock()
     }

@@ -159,7 +159,7 @@ impl Process {
             self.duty.begin_stopping();
             Handover::begin(now)
         });
-        handover.is_over(now, &self.duty.activity(), self.duty.is_draining())
+        handover.is_over(now, &self.duty.activity(), self.duty.is_draining(), self.duty.has_reported())
     }
 
     fn end_dialling(&mut self) {

@@ -201,7 +201,14 @@ impl Succession {
     fn begin_move(&mut self, shard: ShardId, to: NodeId, is_own: bool, ready_at: Millis) {
         let led = self.led.get_mut(&shard).expect("only a led shard moves");
         led.winding_down = None;
-        led.moving = Some(Move { to, is_own, ready_at, deadline: ready_at, lanes_to_hear: self.lanes, spaces: Vec::new() });
+        led.moving = Some(Move {
+            to,
+            is_own,
+            ready_at,
+            deadline: ready_at,
+            lanes_to_hear: self.lanes,
+            spaces: Vec::new(),
+        });
         self.surveys.push(Session { group: shard, leadership: led.leadership });
     }
 
@@ -263,7 +270,7 @@ impl Succession {
         for (node, _) in self.heard_at.extract_if(.., |_, at| now >= *at + ROOM_LASTS) {
             self.rooms.remove(&node);
         }
-        let is_ending = self.stops_without_successors(now, successors);
+        let is_ending = self.stops_without_successors(now + ASK_EVERY, successors);
         for (&shard, led) in &mut self.led {
             let is_hopeless = |it: &Move| it.is_own && !successors(shard).contains(&it.to);
             let has_lapsed = now >= led.moves_at().saturating_add(MOVE_LAPSES);
@@ -272,7 +279,8 @@ impl Succession {
             }
             let is_near = |it: &Move| now >= it.ready_at || now + WINDING_DOWN >= it.deadline;
             if led.winding_down.is_none() && (is_ending || led.moving.as_ref().is_some_and(is_near)) {
-                led.winding_down = Some(WindingDown { lanes_to_hear: self.lanes, ends_at: now + WINDING_DOWN });
+                led.winding_down =
+                    Some(WindingDown { lanes_to_hear: self.lanes, ends_at: now + WINDING_DOWN });
                 self.wind_downs.push(Session { group: shard, leadership: led.leadership });
             }
         }
@@ -281,7 +289,8 @@ impl Succession {
             self.find_successors(now, successors);
         }
         let due = self.led.iter().filter(|(_, led)| now >= led.moves_at());
-        due.filter_map(|(&shard, led)| Some((shard, led.moving.as_ref().filter(|it| it.is_own)?.to))).collect()
+        due.filter_map(|(&shard, led)| Some((shard, led.moving.as_ref().filter(|it| it.is_own)?.to)))
+            .collect()
     }
 
     fn find_successors(&mut self, now: Millis, successors: Successors<'_>) {

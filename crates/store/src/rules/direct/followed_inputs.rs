@@ -29,7 +29,10 @@ pub(in crate::rules) struct FollowedInputs {
 
 impl Edit<'_> {
     pub fn bears_on_followed_values(&mut self, writes: &[(DocId, Option<Json>)]) -> Result<bool> {
-        if writes.is_empty() || self.header.cold.setup.deriving_programs == 0 || !self.follows_derived_values()? {
+        if writes.is_empty()
+            || self.header.cold.setup.deriving_programs == 0
+            || !self.follows_derived_values()?
+        {
             return Ok(false);
         }
         let inputs = match self.cache.followed_inputs.take() {
@@ -65,7 +68,8 @@ impl Edit<'_> {
                 Ok(values.len() <= MOST_VALUES)
             })?;
         }
-        let mut inputs = FollowedInputs { ids: values.iter().cloned().collect(), ..FollowedInputs::default() };
+        let mut inputs =
+            FollowedInputs { ids: values.iter().cloned().collect(), ..FollowedInputs::default() };
         for searched in 0.. {
             if values.len() > MOST_VALUES || inputs.bytes > MOST_BYTES {
                 return Ok(any);

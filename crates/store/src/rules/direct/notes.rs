@@ -56,7 +56,9 @@ impl Edit<'_> {
             return;
         }
         let (seq, had_notes) = (self.header.seq, self.takes_notes());
-        let followed = |it: Option<&Manifest>| BTreeSet::from_iter(it.iter().flat_map(|it| it.own_followed_values(name)));
+        let followed = |it: Option<&Manifest>| {
+            BTreeSet::from_iter(it.iter().flat_map(|it| it.own_followed_values(name)))
+        };
         let mut born = followed(new);
         if had_notes {
             followed(old).difference(&born).for_each(|id| self.delete(&BIRTHS, id));
@@ -134,7 +136,7 @@ impl Edit<'_> {
 
     fn node_after<'w>(&self, search: &Search<'w>, id: &DocId) -> Result<Cow<'w, GraphNode>> {
         let stored = || self.stored.get(&GRAPH, id).map(|row| row.unwrap_or_default().node);
-        Ok(match search.updates.get(id) {
+        Ok(match search.updates.get(id).filter(|_| search.is_thorough) {
             Some(DerivedUpdate::Set { node: Some(node), .. }) => Cow::Borrowed(node),
             Some(&&DerivedUpdate::Mark { stale, .. }) => Cow::Owned(GraphNode { stale, ..stored()? }),
             _ => Cow::Owned(stored()?),

@@ -210,7 +210,9 @@ impl Edit<'_> {
             if telling == Telling::Silent {
                 continue;
             }
-let Some(mut firing) = self.firing(id, after, hops.through_change(), initial.contains(id), &mut firings)? else {
+            let Some(mut firing) =
+                self.firing(id, after, hops.through_change(), initial.contains(id), &mut firings)?
+            else {
                 continue;
             };
             if telling == Telling::Gap {
@@ -385,7 +387,8 @@ let Some(mut firing) = self.firing(id, after, hops.through_change(), initial.con
         let (mut prefixes, mut after) = (Vec::new(), Bound::Unbounded);
         while prefixes.len() <= most
             && self.follows_derived_values()?
-            && let Some(trigger) = self.triggers()?.on_derived_values.range((after, Bound::Unbounded)).next().cloned()
+            && let Some(trigger) =
+                self.triggers()?.on_derived_values.range((after, Bound::Unbounded)).next().cloned()
         {
             if prefixes.last() != Some(&trigger.0) && !self.is_confined(&trigger.1)? {
                 prefixes.push(trigger.0.clone());

@@ -19,7 +19,8 @@ impl Edit<'_> {
 
     /// Referees may all have missed a suspend too, and a leader that is lost before its next comparison never learns of it.
     pub(super) fn inherited(&self, stamp: Stamp) -> Stamp {
-        let is_unchecked = stamp.moment.is_some() && stamp.age(self.setting.now).is_none() && !stamp.is_suspect;
+        let is_unchecked =
+            stamp.moment.is_some() && stamp.age(self.setting.now).is_none() && !stamp.is_suspect;
         if is_unchecked { self.doubted_if_disputed(stamp) } else { stamp }
     }
 

@@ -91,7 +91,10 @@ impl Edit<'_> {
             return 0;
         }
         // Another schedule may have ticked since they went back. A tick that was found in a doubt proves nothing.
-        let own = next.last_event.filter(|_| look_at >= next.due).map_or(0, |_| last_time_before(&next.schedule, ticked_at..next.due));
+        let own = next
+            .last_event
+            .filter(|_| look_at >= next.due)
+            .map_or(0, |_| last_time_before(&next.schedule, ticked_at..next.due));
         ticked_at.max(own).min(next.due.saturating_sub(1))
     }
 
@@ -201,8 +204,10 @@ impl Edit<'_> {
             mark!("a schedule that was armed in a doubt is looked at again");
             if !self.setting.now.doubt.is_wide() {
                 let ticked_at = tick.last_event.map_or(0, |_| self.header.cold.schedule.ticked_at);
-                tick.due =
-                    tick.schedule.next_after(self.arming_time().max(ticked_at)).map_or(tick.due, |due| due.min(tick.due));
+                tick.due = tick
+                    .schedule
+                    .next_after(self.arming_time().max(ticked_at))
+                    .map_or(tick.due, |due| due.min(tick.due));
             }
             self.first_look(tick.due)
         } else if self.tick_must_wait(&tick)? {
