@@ -37,7 +37,14 @@ A mere change of leader in a doubt is treated like the reboot, although the old 
 and they come back with right clocks. In the other, the cancel is acknowledged just before the suspend, and the same machines die and come back. No other machine has heard of it in either.
 The second run is a plain outage, in which the cancel must count. So it counts in the first, unless each outage is to leave its last second's cancels to an operator.
 Only half of all clocks, read for each event, would rule that out, and then no post could go on while most machines are down.
-The test is `a_cancel_that_referees_agreed_with_counts_if_…`.
+
+| For a stamp whose leader was lost before its comparison | Verdict |
+|---|---|
+| It may be as late as the next leader's first comparison | Built and run. It closes the gap among five machines or more. But 19 of 120 ordinary seeds failed, and all ten that were looked at had left cancels to an operator, up to 16 in a run. Plain crashes would pay each time for a fault that takes five wrong clocks. |
+| Its entry waits for half of all clocks | Above ten machines their readings are relayed, so the whole shard's commits would take seconds. Polling them [failed](bugs/a-missed-suspend-is-believed-for-a-moment.md). |
+| **The first, but only if the next leader has seen a clock differ or jump since** | Chosen, for both the cancel's stamp and its timer's. The next leader needs the vote of a copy that has the entry, so it hears one of the wrong clocks, unless that has restarted with the right time. |
+
+The tests are `a_cancel_that_referees_agreed_with_is_not_guessed_…`, and for what is left, `a_cancel_that_referees_agreed_with_counts_after_…`.
 
 ## Why referees stay
 

@@ -21,5 +21,9 @@ With the fix, one of 900 seeds with `--wrong-clocks` failed so: in 71011218 two 
 So none fires early if the clocks return, and a cancel that only one of the two times makes late is listed for an operator. That costs each space with such timers a write a second.
 `two_of_three_clocks_that_go_back_alike_…` shows it. Clocks that drift behind, start behind, or stay behind for longer still look like a suspend when they are set right, as does the clock of a cluster on one machine.
 
+**Why that stays.** A timer of half an hour is set, and a minute later most wall clocks leap an hour ahead of their monotonic ones. Either they were behind and have been set right, or the machines were
+suspended. All readings and messages are the same. In the first run the timer must wait, and a cancel counts. In the second it is overdue, and a cancel must not count. Only the second is within the fault model.
+Holding every timer on its stopwatch was built and run. In the simulator's missed suspend, overdue timers then did not fire, or late cancels went to an operator.
+
 **Tests.** `two_of_three_clocks_that_go_wrong_differently_…` had timers of 30 s fire after 2. `a_median_that_most_clocks_contradict_…` has up to seven machines,
 and `clocks_that_have_slowly_drifted_apart_raise_no_doubt` rules out the first option.

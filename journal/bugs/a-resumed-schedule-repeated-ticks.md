@@ -8,8 +8,10 @@
 
 **Fix.** A paused schedule's key holds that time, and resuming starts after it, as a changed cron does.
 
+Two twins were found by reading. The space remembers only its last tick, which another schedule could move back, so a schedule's own next tick now also tells how far it has got. And one that was armed in a doubt was armed again without that bound.
+
 **Cost.** After clocks that were far ahead, a schedule must be removed and added again to follow the new time.
 
 **What is left.** A schedule that is armed while most clocks are ahead skips the ticks until then. Nothing tells that from the right time.
 
-**Test.** `a_schedule_that_is_resumed_after_the_clocks_went_back_repeats_no_tick`.
+**Tests.** `a_schedule_that_is_resumed_after_the_clocks_went_back_repeats_no_tick`, `nor_does_one_that_is_changed_then_…`.
