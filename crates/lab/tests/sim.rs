@@ -29,13 +29,6 @@ fn run_all(seeds: impl Iterator<Item = u64>, run: fn(u64) -> anyhow::Result<Pass
     summary
 }
 
-/// For an issue that few seeds show. Any change of the code moves them.
-fn first_error(seeds: impl Iterator<Item = u64>, run: fn(u64) -> anyhow::Result<Passed>) -> String {
-    let threads = std::thread::available_parallelism().unwrap();
-    let batch = Batch { threads, timeout: Duration::from_secs(600), fail_fast: true };
-    batch.run(seeds.collect(), run).failed.into_values().next().expect("no seed fails")
-}
-
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_most_rare_branches() {
     let summary = run_all(0..120, run_seed);
@@ -105,14 +98,6 @@ fn stops_lose_no_usage() {
 #[test]
 fn one_wrong_clock_doubles_and_loses_no_tick_of_a_schedule_that_is_changed_or_resumed() {
     run_all((0..16).step_by(3), |seed| run_schedules_with(seed, WrongClocks::One));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a tick")]
-fn known_issue_a_schedule_that_is_changed_under_wrong_clocks_doubles_or_loses_a_tick() {
-    let error = first_error((747..10_000).step_by(3), |seed| run_schedules_with(seed, WrongClocks::Any));
-    assert!(["a tick ran twice", "a tick was lost"].iter().any(|it| error.starts_with(it)), "{error}");
-    panic!("known issue: {error}");
 }
 
 #[test]

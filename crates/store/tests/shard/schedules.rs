@@ -267,6 +267,18 @@ fn nor_does_one_that_is_changed_then_in_a_doubt_or_after_another_has_ticked() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a tick was skipped")]
+fn known_issue_a_schedule_that_is_resumed_while_the_clocks_are_ahead_skips_ticks() {
+    each_minute(|world| {
+        change(world, None, Some(true));
+        world.now.wall = START + HOUR;
+        change(world, None, Some(false));
+        world.now.wall = START + 1;
+        assert_eq!(ticks_by(world, 1), [1], "known issue: a tick was skipped");
+    });
+}
+
+#[test]
 fn a_schedule_that_is_deployed_after_the_clocks_went_back_can_be_changed_at_once() {
     each_minute(|world| {
         assert_eq!(ticks_by(world, 90), [1]);
