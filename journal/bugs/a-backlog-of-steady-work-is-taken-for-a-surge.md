@@ -1,15 +1,11 @@
-# A backlog of steady work is taken for a surge
+# A backlog of steady work was taken for a surge
 
-**Open. Found by** [runs near the peak](../a-core-for-each-lane.md#wrong-guesses), which twice refused ordinary posts.
+**Found by** [runs at about 85% CPU use](../a-core-for-each-lane.md), in which a lane twice refused ordinary posts. In the model, a lane at 88% that works at half speed for 2 s refused 6,900.
 
-**Cause.** A lane refuses once its queue has grown for 1.1 s, with waits of 300 ms. It does not ask whether clients have sped up or it has slowed down. In admission's model, at 88% of a lane:
+**Cause.** A queue beside usual work was cut after 1.1 s, to guard that work from a surge. But the queue was that very work.
 
-| The lane runs at | Refused among 30 or 300 spaces | Among 3,000 |
-|---|---|---|
-| 65% of its pace for 2 s, or half for 1.5 s | 0 | 0 |
-| 70% for 2.5 s | 0 | 3,933 |
-| Half for 2 s | 0 | 6,891 |
+**Fix.** The early cut, and the holding back of excess on a crowded machine, need a rise in demand: 15% more than in calm times, or waiting calls that are twice as dear as the mean. Otherwise the queue has its 3 s.
 
-**No fix was built.** While it lasts, a slow spell looks like a machine that has slowed for good, where refusing is right. More patience would lengthen the waits in every real overload.
+**Cost.** An overload that builds up slowly is cut up to 2 s later. The real runs were not repeated.
 
-**Test.** `known_issue_steady_work_on_a_nearly_full_lane_that_slows_for_two_seconds_is_refused`.
+**Test.** `steady_work_on_a_nearly_full_lane_that_slows_for_two_seconds_is_not_refused`.

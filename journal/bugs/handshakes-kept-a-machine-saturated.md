@@ -27,6 +27,16 @@ At first it had replaced the old one. A review by another model put that back, s
 **The hang remains at the load at which it was found.** With `--slowdown 4`, machines are 80 to 90% busy, and none of four seeds had all copies back after about a minute. Relief, handovers and moves never cease there, and may do more harm than good.
 At three quarters too, some shard is always changing, and a copy falls behind now and then.
 
+Since a full fleet changes only leaders, the lost copies are back after 47 to 75 s in seeds 0 and 1. But copies on machines that are 100% busy keep falling behind. Two remedies were tried with seed 0:
+
+| In a full fleet | Shards short of a copy, in the second minute |
+|---|---|
+| As it is | 0 to 7 |
+| No copy that lags is replaced | 0 to 11, mostly over 5 |
+| No leader is changed either | 4 to 13 |
+
+So the moves help. What is lacking is CPU time.
+
 **Cost.** A broken path is given up 300 ms later, and one through a proxy that acknowledges what it drops 10 s later. Both are reported as soon as before. Under the light load,
 moves that take turns need longer after half the fleet returns: 59 and 37 s in two seeds.
 

@@ -8,4 +8,7 @@
 
 **Cost.** A program whose time goes mostly to loads is limited only by the 100,000 pending events, as the manual says.
 
-**Test.** `a_backlog_that_slow_loads_cause_gets_no_post_refused`.
+**Places.** By review, 64 programs with slow loads could take all 256 places that a space keeps beyond its cap. A program with no load under way may now take one of 1,024, while its thread has room.
+A thousand such programs still take all. Each place may bring 1 MiB, so some bound must stay.
+
+**Tests.** `a_backlog_that_slow_loads_cause_gets_no_post_refused`, `hundreds_of_programs_with_slow_loads_…`, `known_issue_a_thousand_programs_with_slow_loads_…`.

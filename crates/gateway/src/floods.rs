@@ -2,15 +2,17 @@
 //!
 //! The leader alone decides how much a space gets. While it refuses most of a space's posts, this node passes on twice as many
 //! as it has lately taken, and a few more. So the leader never runs short, and what it takes grows by half with each round trip.
+//! Like the leader, it gives a repeat more room the longer it has been refused.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use tidewell_model::seniority::{Seniority, Ticket};
 use tidewell_model::{HashMap, Millis, Name};
 
 /// Counts fade over this time.
 const SPAN: Millis = 1_000;
-/// Fewer refusals in it cost little, and are all left to the leaders, who let the oldest repeats in first.
+/// Fewer refusals in it cost little, and are all left to the leaders.
 const FEW_REFUSALS: f32 = 300.0;
 const SPARE_POSTS: f32 = 2.0;
 const MOST_SPACES: usize = 50_000;
@@ -47,6 +49,7 @@ struct Tally {
     /// From each one's first refusal.
     spaces: HashMap<Name, Counts>,
     sweep_at: Millis,
+    seniority: Seniority,
 }
 
 #[derive(Default)]
@@ -64,23 +67,33 @@ impl Floods {
     }
 
     /// If so, the post must be refused.
-    pub fn bars(&self, now: Millis, space: &Name) -> bool {
-        let Tally { all, spaces, .. } = &mut *self.tally.lock();
+    pub fn bars(&self, now: Millis, space: &Name, ticket: Ticket) -> bool {
+        let Tally { all, spaces, seniority, .. } = &mut *self.tally.lock();
         let Some(own) = spaces.get_mut(space).map(|it| it.at(now)) else { return false };
         let is_barred = all.at(now).refused > FEW_REFUSALS
             && own.refused > own.taken + SPARE_POSTS
-            && own.passed_on > own.depth();
-        (own.refused, all.refused) = (own.refused + f32::from(is_barred), all.refused + f32::from(is_barred));
+            && own.passed_on > own.depth() * seniority.advantage(ticket, now);
+        if is_barred {
+            (own.refused, all.refused) = (own.refused + 1.0, all.refused + 1.0);
+            seniority.on_refusal(ticket, now);
+        }
         is_barred
     }
 
-    pub fn on_passed_on(&self, now: Millis, space: &Name) {
+    pub fn on_passed_on(&self, now: Millis, space: &Name, ticket: Ticket) {
+        let advantage = self.tally.lock().seniority.advantage(ticket, now);
         // What went before the flood was known is no debt.
-        self.count(now, space, |own| own.passed_on = own.passed_on.min(own.depth()) + 1.0);
+        self.count(now, space, |own| own.passed_on = own.passed_on.min(own.depth() * advantage) + 1.0);
     }
 
     pub fn on_taken(&self, now: Millis, space: &Name) {
         self.count(now, space, |own| (own.taken, own.passed_on) = (own.taken + 1.0, own.passed_on - 1.5));
+    }
+
+    /// After any answer of the leader's. A post that its lane has taken may yet find no room in its space.
+    pub fn on_verdict(&self, now: Millis, ticket: Ticket, will_be_repeated: bool) {
+        let seniority = &mut self.tally.lock().seniority;
+        if will_be_repeated { seniority.on_refusal(ticket, now) } else { seniority.on_success(ticket) }
     }
 
     fn count(&self, now: Millis, space: &Name, add: impl FnOnce(&mut Counts)) {
@@ -91,7 +104,7 @@ impl Floods {
 
     pub fn on_refused(&self, now: Millis, space: &Name) {
         self.last_until.store(now + SPAN, Relaxed);
-        let Tally { all, spaces, sweep_at } = &mut *self.tally.lock();
+        let Tally { all, spaces, sweep_at, .. } = &mut *self.tally.lock();
         if now >= *sweep_at {
             *sweep_at = now + SPAN;
             spaces.retain(|_, own| own.at(now).refused > 0.1);
@@ -108,13 +121,44 @@ impl Floods {
 mod tests {
     use super::*;
 
+    fn ticket(number: u64) -> Ticket {
+        Ticket::new(number, "user", None)
+    }
+
+    #[test]
+    fn the_oldest_repeat_is_passed_on_however_often_others_ask_and_they_are_still_thinned_out() {
+        // The others never repeat, or repeat ten times a second for 10 s.
+        let others: [fn(u64, u64) -> u64; 2] =
+            [|now, n| 10 * now + n, |now, n| (now + 100 * (now % 100)) / 10_000 * 1_000 + now % 100 * 10 + n];
+        for key_of in others {
+            let (floods, space) = (Floods::default(), Name::new("a").unwrap());
+            let reaches_leader = |now, ticket| {
+                let is_barred = floods.bars(now, &space, ticket);
+                if !is_barred {
+                    floods.on_passed_on(now, &space, ticket);
+                    floods.on_refused(now, &space);
+                    floods.on_verdict(now, ticket, true);
+                }
+                !is_barred
+            };
+            let (mut of_others, mut tries) = (0, Vec::new());
+            for now in 0..60_000 {
+                of_others += (0..10).filter(|&n| reaches_leader(now, ticket(key_of(now, n)))).count();
+                if now >= 10_000 && now % 5_000 == 0 {
+                    tries.push(reaches_leader(now, ticket(u64::MAX)));
+                }
+            }
+            assert!(!tries[0] && tries[5..] == [true; 5] && of_others < 600, "{tries:?}, {of_others}");
+        }
+    }
+
     /// For each second, how many posts reach a leader that takes one in each `gap(now)`, and how many it takes.
     fn play(every: usize, gap: impl Fn(Millis) -> Millis) -> [(usize, usize); 8] {
         let (floods, space) = (Floods::default(), Name::new("a").unwrap());
         let (mut seconds, mut free_at) = ([(0, 0); 8], 0);
-        for now in (0..8_000).step_by(every).filter(|&now| !floods.bars(now, &space)) {
-            assert!(!floods.bars(now, &Name::new("b").unwrap()));
-            floods.on_passed_on(now, &space);
+        for now in (0..8_000).step_by(every).filter(|&now| !floods.bars(now, &space, ticket(now))) {
+            assert!(!floods.bars(now, &Name::new("b").unwrap(), ticket(now)));
+            floods.on_passed_on(now, &space, ticket(now));
             let second = &mut seconds[now as usize / 1_000];
             second.0 += 1;
             // A post may wait there for 50 ms.

@@ -154,6 +154,32 @@ fn seeds_with_imports_keep_every_promise() {
     assert!(run_all(seeds.take(20), run_seed).counts.contains_key("commits that skipped triggers"));
 }
 
+/// How many of steady clients' posts fail, and their longest wait.
+fn served(machines: usize, rate: u32, trouble: tidewell_lab::sim::Trouble) -> (u64, u64) {
+    let counts = tidewell_lab::sim::run_served(0, machines, rate, trouble).unwrap().counts;
+    assert!(counts["posts"] >= 10 * u64::from(rate));
+    (counts["failed"], counts["longest wait"])
+}
+
+#[test]
+fn a_rolling_restart_of_a_fleet_with_room_refuses_no_post() {
+    let (failed, longest_wait) = served(3, 500, tidewell_lab::sim::Trouble::RollingRestart);
+    assert!(failed == 0 && longest_wait < 1_000, "{failed}, {longest_wait} ms");
+}
+
+#[test]
+fn a_fleet_of_six_replaces_a_lost_machine_under_load_and_comes_to_rest() {
+    let (failed, longest_wait) = served(6, 500, tidewell_lab::sim::Trouble::LostMachine);
+    assert!(failed == 0 && longest_wait < 3_000, "{failed}, {longest_wait} ms");
+}
+
+#[test]
+#[should_panic(expected = "known issue: posts wait behind large answers")]
+fn known_issue_reads_of_30_mb_delay_other_spaces() {
+    let (_, longest_wait) = served(3, 50, tidewell_lab::sim::Trouble::LargeReads);
+    assert!(longest_wait < 500, "known issue: posts wait behind large answers");
+}
+
 /// Just large enough for relays.
 #[test]
 fn a_slow_fleet_that_starts_at_once_forms_and_comes_back_from_its_faults() {

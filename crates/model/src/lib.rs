@@ -7,7 +7,7 @@ mod seams;
 mod space;
 
 pub use basics::backoff::backoff;
-pub use basics::{error, ids, json, limits, time};
+pub use basics::{error, ids, json, limits, seniority, time};
 pub use protocol::{
     backup, caller, cluster, delta, feed, following, load, message, request, roster, routing, subscription,
     succession, traffic, usage, version, watch, wave, wire,

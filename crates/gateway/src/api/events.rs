@@ -12,6 +12,7 @@ use hyper::StatusCode;
 use tidewell_model::event::EventStatus;
 use tidewell_model::program::check_open_to_clients;
 use tidewell_model::request::{Request, Response};
+use tidewell_model::seniority::Ticket;
 use tidewell_model::{ApiError, Cause, ErrorCode, Json, Millis, ShownCause, Text, limits};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -43,9 +44,11 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
     let user = scope.claims.user_name().clone();
     let wait = millis(wait.unwrap_or_default().min(FIRST_SLICE));
     let cause = scope.headers.traceparent.get().ok().flatten().map_or(Cause::NONE, Cause::traced);
+    let ticket = Ticket::new(scope.space.space_hash(), &user, key.as_deref());
     let request = Request::Post { program, stream, payload, user, key, wait, cause };
-    let mut status =
-        event_status(ask_unless_flooding(scope, request).await.inspect_err(crate::rest::note_error)?)?;
+    let mut status = event_status(
+        ask_unless_flooding(scope, request, ticket).await.inspect_err(crate::rest::note_error)?,
+    )?;
     body.release();
     match until {
         // A repeat is answered like the first post, though the event may be finished by now.
@@ -61,19 +64,22 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
     Ok(status_reply(code, &status, None))
 }
 
-async fn ask_unless_flooding(scope: &Scope<'_>, post: Request) -> Result<Response, ApiError> {
+async fn ask_unless_flooding(scope: &Scope<'_>, post: Request, ticket: Ticket) -> Result<Response, ApiError> {
     let (floods, clock) = (&scope.gateway.floods, || scope.gateway.backend.mono());
     if let Some(now) = floods.now_if_any(clock) {
-        if floods.bars(now, &scope.space) {
+        if floods.bars(now, &scope.space, ticket) {
             return Err(ApiError::over_its_share());
         }
-        floods.on_passed_on(now, &scope.space);
+        floods.on_passed_on(now, &scope.space, ticket);
     }
     let answer = scope.ask(post).await;
     if answer.as_ref().is_err_and(|error| error.code == ErrorCode::OverItsShare) {
         floods.on_refused(clock(), &scope.space);
     } else if let Some(now) = floods.now_if_any(clock) {
         floods.on_taken(now, &scope.space);
+    }
+    if let Some(now) = floods.now_if_any(clock) {
+        floods.on_verdict(now, ticket, answer.as_ref().is_err_and(|error| error.code.is_retryable()));
     }
     answer
 }

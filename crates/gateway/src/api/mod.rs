@@ -40,6 +40,7 @@ use serde::Serialize;
 use serde_json::json;
 use tidewell_model::backup::PinnedRead;
 use tidewell_model::load::Page;
+use tidewell_model::seniority::Ticket;
 use tidewell_model::{ApiError, Json, Name, Now};
 
 use crate::Gateway;
@@ -106,8 +107,11 @@ pub fn turns_away(gateway: &Gateway, claims: &Claims, head: &Head<'_>) -> bool {
     else {
         return false;
     };
-    let is_barred =
-        name(space).is_ok_and(|it| claims.require_space(&it).is_ok() && gateway.floods.bars(now, &it));
+    let is_barred = name(space).is_ok_and(|space| {
+        let ticket =
+            Ticket::new(space.space_hash(), claims.user_name(), head.headers.key.get().ok().flatten());
+        claims.require_space(&space).is_ok() && gateway.floods.bars(now, &space, ticket)
+    });
     if is_barred {
         gateway.metrics.record(route.label(), StatusCode::TOO_MANY_REQUESTS, Default::default());
         crate::rest::note_refusal();

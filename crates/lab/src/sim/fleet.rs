@@ -47,10 +47,10 @@ pub struct FleetShape {
     pub only_copies: bool,
 }
 
-struct Fleet {
+pub(super) struct Fleet {
     world: Arc<World>,
     /// Each machine's nodes.
-    hosts: Vec<Vec<Machine>>,
+    pub hosts: Vec<Vec<Machine>>,
     client: Client,
     /// When the cores were last read.
     reading: (Millis, Vec<Core>),
@@ -83,7 +83,7 @@ pub fn run_fleet(seed: u64, machines: usize, shape: FleetShape) -> Result<Passed
 }
 
 impl Fleet {
-    fn new(world: Arc<World>, machines: usize, shape: FleetShape) -> Result<Self> {
+    pub fn new(world: Arc<World>, machines: usize, shape: FleetShape) -> Result<Self> {
         tokio::task::spawn_local(world.clone().carry_packets());
         // Numbered so that the first three stores, which are the seeds, are on three machines.
         let node = |host, (role, nth)| Machine::new(&world, role, host + nth * machines, host);
@@ -104,7 +104,7 @@ impl Fleet {
         })
     }
 
-    async fn start(&mut self, spread: Millis) -> Result<()> {
+    pub async fn start(&mut self, spread: Millis) -> Result<()> {
         found(&connect(self.hosts.first().and_then(|nodes| nodes.first()))?);
         let mut order: Vec<_> = (0..self.hosts.len()).collect();
         // The seeds are among those that start in the first five seconds.
@@ -147,7 +147,7 @@ impl Fleet {
         self.settle("the loss of all power", self.world.elapsed()).await
     }
 
-    async fn settle(&mut self, event: &str, began: Millis) -> Result<()> {
+    pub async fn settle(&mut self, event: &str, began: Millis) -> Result<()> {
         let nodes = self.hosts.iter().flatten().count();
         loop {
             sleep(Duration::from_secs(1)).await;
@@ -174,7 +174,7 @@ impl Fleet {
     }
 
     /// Since the last call.
-    fn describe_work(&mut self) -> String {
+    pub fn describe_work(&mut self) -> String {
         let (now, cores) =
             (self.world.elapsed(), self.world.network().hosts.as_ref().map(|it| it.cores.clone()));
         let (then, before) = std::mem::replace(&mut self.reading, (now, cores.unwrap_or_default()));

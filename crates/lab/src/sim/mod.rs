@@ -19,6 +19,7 @@ mod machine;
 mod missed_splits;
 mod ready;
 mod schedules;
+mod served;
 mod stays_away;
 mod straddled;
 mod summary;
@@ -57,6 +58,7 @@ pub use self::lost_majority::{
 pub use self::missed_splits::{run_return_after_missed_splits, run_return_of_a_named_store};
 pub use self::ready::run_readiness;
 pub use self::schedules::{WrongClocks, run_schedules, run_schedules_with};
+pub use self::served::{Trouble, run_served};
 pub use self::stays_away::{run_missed_roll_call, run_store_stays_away};
 pub use self::straddled::{run_restore_of_strangers, run_restore_without_a_roll_call, run_straddled_restore};
 pub use self::summary::Summary;

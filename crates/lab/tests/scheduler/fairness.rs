@@ -315,6 +315,31 @@ fn programs_with_slow_loads_leave_others_places_for_theirs() {
     assert!(world.holder_stats().loads_in_flight < 1_100);
 }
 
+fn gets_its_loads_beside(slow_programs: usize) -> bool {
+    let mut world = World::new(Setup { room: 2_000, ..Setup::default() });
+    let programs = Vec::from_iter((0..slow_programs).map(|n| format!("p{n}")));
+    world.deploy_plain(&Vec::from_iter(programs.iter().map(String::as_str).chain(["chat"])));
+    world.run("chat", vec![]);
+    world.fault("slow/", LoadFault::Delay(60_000));
+    let ids = |prefix: &str| Vec::from_iter((0..30).map(|n| id(&format!("{prefix}/{n}"))));
+    programs.iter().for_each(|it| _ = world.post(it, vec![Op::Many(ids(&format!("slow/{it}")))]));
+    world.run_for(500);
+    let event = world.post("chat", vec![Op::Many(ids("quick"))]);
+    world.run_for(5_000);
+    world.is_done(&event)
+}
+
+#[test]
+fn hundreds_of_programs_with_slow_loads_leave_another_a_place() {
+    assert!(gets_its_loads_beside(300));
+}
+
+#[test]
+#[should_panic(expected = "known issue: slow loads have all places")]
+fn known_issue_a_thousand_programs_with_slow_loads_take_all_of_their_spaces_places() {
+    assert!(gets_its_loads_beside(1_100), "known issue: slow loads have all places");
+}
+
 #[test]
 fn a_programs_many_long_values_take_neither_all_turns_nor_all_room_from_anothers_reads() {
     let mut world = World::new(Setup { room: 64, steps_per_ms: 1, ..Setup::default() });

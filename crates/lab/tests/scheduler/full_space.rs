@@ -88,6 +88,27 @@ fn reads_and_deletions_go_on_while_events_wait_for_a_disk() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a query waits for a disk")]
+fn known_issue_before_finalize_a_query_fails_while_events_wait_for_a_disk() {
+    let [after, before] = [true, false].map(|is_finalized| {
+        let mut world = World::new(Setup { space_bytes: 64 << 20, ..Setup::default() });
+        if is_finalized {
+            world.finalize();
+        }
+        world.deploy_plain(&["p"]);
+        post_before_the_disk_fills(
+            &mut world,
+            (0..10).map(|n| vec![Op::Pad(200_000), set(&format!("big/{n}"))]),
+        );
+        let call = world.start_read_within(SPACE, crate::queries::query(&world, vec![get("other")]), 5_000);
+        world.run_for(5_000);
+        world.answers.get(&call).is_some_and(Result::is_ok)
+    });
+    assert!(after);
+    assert!(before, "known issue: a query waits for a disk");
+}
+
+#[test]
 fn events_wait_for_derived_values_that_lack_disk() {
     for is_finalized in [true, false] {
         let mut world = World::new(Setup { space_bytes: 64 << 20, ..Setup::default() });

@@ -36,6 +36,25 @@ fn twice_as_many_slow_queries_as_fit_their_patience_still_get_answers_and_the_re
     world.finish();
 }
 
+/// Whether queries of five slices are answered in time, beside 40 looping spaces and so many loops in their own.
+fn are_answered_beside_loops(own: usize) -> bool {
+    let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });
+    let others = (0..40 * world.nodes.len()).map(|n| format!("s{n}:loop"));
+    let loops = Vec::from_iter(others.chain((0..own).map(|n| format!("loop{n}"))));
+    world.deploy_plain(&Vec::from_iter(loops.iter().map(String::as_str).chain(["p"])));
+    loops.iter().for_each(|program| _ = world.post(program, vec![Op::Spin(100_000)]));
+    (0..5).all(|_| {
+        let (call, began) =
+            (world.start_read_within(SPACE, query(&world, vec![Op::Spin(5)]), PATIENCE), world.now);
+        world.answer(call).is_ok() && world.now - began < 2_000
+    })
+}
+
+#[test]
+fn a_query_gets_its_spaces_share_beside_dozens_of_spaces_with_long_handlers() {
+    assert_eq!([0, 7].map(are_answered_beside_loops), [true; 2]);
+}
+
 #[test]
 fn queries_that_never_leave_the_thread_idle_keep_no_trigger_from_firing() {
     for (clients, slices) in [(12, 15), (400, 0)] {

@@ -6,4 +6,5 @@ pub mod event_error;
 pub mod ids;
 pub mod json;
 pub mod limits;
+pub mod seniority;
 pub mod time;

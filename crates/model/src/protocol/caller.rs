@@ -46,6 +46,9 @@ const ATTEMPT_BITS: u32 = 16;
 const REPEAT: u32 = (1 << ATTEMPT_BITS) - 1;
 /// The message for a query that its holder has surely not answered.
 pub const TURNED_AWAY: &str = "the space has moved on from the node that was asked";
+/// The message for a survey that must wait for a new leader, which is getting on. Its call lasts at least this much longer.
+pub const STILL_READING: &str = "a shard's new leader is still reading its spaces";
+const PROLONGED_BY: Millis = 5_000;
 
 impl CallId {
     pub fn is_repeat(self) -> bool {
@@ -291,6 +294,12 @@ impl<T> Caller<T> {
         self.searches.retain(|_, search| search.by != number && now < search.until);
         match result {
             Ok(response) => self.finished.push((pending.token, Ok(response))),
+            Err(Refusal::Error(error))
+                if matches!(pending.call, Call::Survey(..) | Call::Cut(..))
+                    && &*error.message == STILL_READING =>
+            {
+                self.retry(now, Pending { deadline: pending.deadline.max(now + PROLONGED_BY), ..pending });
+            }
             Err(Refusal::Error(error)) if pending.may_belie(&error) => {
                 let wake_at = pending.deadline.min(now + ATTEMPT_TIMEOUT);
                 self.put(Pending { sent_to: None, wake_at, refusal: Some(error), ..pending });

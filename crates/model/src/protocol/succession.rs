@@ -22,6 +22,8 @@ pub enum SuccessionMessage {
         shard: ShardId,
         leadership: Leadership,
     },
+    /// From version 5. During a surge, the [`WorkingSet::usual`] of at most 4,096 spaces, in case the sender fails.
+    Usual(Vec<(Name, u32)>),
 }
 
 /// How much more a store could lead.

@@ -53,7 +53,7 @@ pub enum Item {
     Survey(Session),
     /// The lane is to start no attempt at a request for a while, and to say when those under way have ended.
     WindDown(Session),
-    /// What is usual for the spaces of a shard that is about to come here.
+    /// What is usual for the spaces of a shard that may come here.
     Usual(Arc<[(Name, u32)]>),
     /// The session is about to end, and a new shard to begin at this hash.
     Split(Session, SpaceHash),
@@ -87,6 +87,8 @@ pub enum Report {
     Readings(usize, LaneReadings),
     WorkingSets(Session, Vec<WorkingSet>),
     WoundDown(Session),
+    /// For the shard's other copies.
+    Usual(Session, Vec<(Name, u32)>),
 }
 
 /// What one lane has written in one shard since its last proposal, and what must wait until that has committed.

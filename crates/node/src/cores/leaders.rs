@@ -15,7 +15,7 @@ use tidewell_model::request::Request;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
-use tidewell_model::version::{FIRST, Version};
+use tidewell_model::version::{FIFTH, FIRST, Version};
 use tidewell_model::wave::Wave;
 use tidewell_model::{BootId, DocId, Message, Millis, Name, NodeId, Now, SpaceHash, Text};
 use tidewell_replica::Frozen;
@@ -35,6 +35,8 @@ const REOPEN_AFTER: Millis = 3_000;
 const PAUSE_FOR_A_MOVE: Millis = 1_000;
 /// Of a shard that moves.
 const WARMED_SPACES: usize = 2_048;
+/// During a surge. The other copies expect the shard for twice as long.
+const TELLS_USUAL_EVERY: Millis = 5_000;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -65,6 +67,7 @@ pub struct Leaders<S> {
     courier: Courier,
     pub(super) cadence: Cadence,
     readings_at: Millis,
+    tells_usual_at: Millis,
     past_counters: Counters,
     is_behind: bool,
     first_to_tick: usize,
@@ -109,6 +112,7 @@ impl<S: View> Leaders<S> {
             is_behind: false,
             first_to_tick: 0,
             cluster_version: FIRST,
+            tells_usual_at: 0,
             outgoing: Vec::new(),
             addressees: Vec::new(),
             loads: Vec::new(),
@@ -385,6 +389,17 @@ impl<S: View> Leaders<S> {
             let shards = Vec::from_iter(self.led.values().map(stats));
             let counters = shards.iter().fold(self.past_counters, |sum, (_, stats)| sum + stats.counters);
             self.reports.push(Report::Readings(self.around.lane, LaneReadings { shards, counters }));
+        }
+        if now >= self.tells_usual_at && self.cluster_version >= FIFTH {
+            self.tell_usual_rates(now);
+        }
+    }
+
+    fn tell_usual_rates(&mut self, now: Millis) {
+        for led in self.led.values() {
+            let Some(spaces) = self.around.admission.usual_in_a_surge(led.route.range) else { return };
+            self.tells_usual_at = now + TELLS_USUAL_EVERY;
+            self.reports.extend((!spaces.is_empty()).then_some(Report::Usual(led.session, spaces)));
         }
     }
 

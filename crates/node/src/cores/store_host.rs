@@ -15,6 +15,7 @@ use tidewell_model::message::{CallId, ReadJob};
 use tidewell_model::request::Refusal;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::ReadError;
+use tidewell_model::succession::SuccessionMessage;
 use tidewell_model::time::TICK;
 use tidewell_model::wire::LaneId;
 use tidewell_model::{BootId, Leadership, Message, Millis, NodeId, ShardId, SpaceHash, mark};
@@ -214,6 +215,12 @@ impl<E: Engine> StoreHost<E> {
                 let parts = || self.readings.iter().flat_map(|lane| &lane.shards);
                 self.succession
                     .set_loads(|shard| parts().filter(|it| it.0 == shard).map(|it| it.1.load).sum());
+            }
+            Report::Usual(session, spaces) => {
+                let copies = self.replicas.successors(session.group).into_iter();
+                self.succession
+                    .outgoing
+                    .extend(copies.map(|to| (to, SuccessionMessage::Usual(spaces.clone()))));
             }
             Report::WorkingSets(session, sets) => {
                 self.succession.on_working_sets(self.millis(), session, sets)

@@ -118,6 +118,11 @@ impl Accounts {
         account
     }
 
+    /// In any order.
+    pub fn spaces(&self) -> impl Iterator<Item = &Name> {
+        self.by_space.keys()
+    }
+
     pub fn usual_of(&self, space: &Name) -> u32 {
         let usual = |it: &Account| it.usual * (-((self.calm_clock - it.called_at.1) as f32) / MEMORY).exp();
         self.by_space.get(space).map_or(0, |it| it.inherited.max((MINUTE * usual(it)) as u32))

@@ -84,8 +84,12 @@ impl Backlogs {
             backlog.gauge.on_empty(now);
         }
         if now >= backlog.gauge.closed_at + INTERVAL {
-            let stays_full = is_full && backlog.emptied_at.is_none_or(|at| now > at + RELEASE);
-            backlog.gauge.close(now, wait, pending, std::mem::take(&mut backlog.was_refused) || stays_full);
+            // A space that keeps running empty is held back by its limit, and not by its pace.
+            let has_had_work_for = |time| backlog.emptied_at.is_none_or(|at| now > at + time);
+            let needs_limit =
+                backlog.was_refused && has_had_work_for(RELEASE / 2) || is_full && has_had_work_for(RELEASE);
+            backlog.was_refused = false;
+            backlog.gauge.close(now, wait, pending, needs_limit);
         }
         if pending == 0 {
             // Only the next wave can renew the limit, and slow events make that late.

@@ -11,27 +11,29 @@
 
 mod accounts;
 mod backlogs;
+mod demand;
 mod gauge;
 mod queue;
-mod seniority;
 mod spare;
 mod surge;
 mod trust;
 mod weight;
 mod window;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewell_model::request::Request;
+pub(crate) use tidewell_model::seniority::{Seniority, Ticket};
 use tidewell_model::storage::HashRange;
 use tidewell_model::wave::Effort;
 use tidewell_model::{ApiError, Message, Millis, Name, NodeId, SpaceHash, mark};
 
 use self::accounts::Accounts;
 use self::backlogs::Backlogs;
+use self::demand::Demand;
 pub use self::queue::Arrival;
 use self::queue::{BURST_WAIT, Proof, Queue, Waiting};
-pub(crate) use self::seniority::{Seniority, Ticket};
 use self::spare::Spare;
 use self::surge::Surge;
 use self::trust::Trust;
@@ -48,6 +50,7 @@ const BULK_WEIGHT: usize = 128;
 /// However full the window is, excess work gets this part of what usual work takes, and a call this often unless it surges.
 const USUAL_PER_EXCESS: Micros = 32;
 const TRICKLE: Millis = 20;
+const MOST_PASSED_ON: usize = 4_096;
 const LONG_BACKLOG: Micros = 1_000_000;
 
 /// What one edit has done to its space's events.
@@ -74,6 +77,7 @@ pub struct Admission {
     signed: Accounts,
     forged: Accounts,
     trust: Trust,
+    demand: Demand,
     window: Window,
     surge: Surge,
     spare: Spare,
@@ -94,8 +98,8 @@ impl Admission {
     pub fn update(&mut self, now: Millis) {
         let passed = now.saturating_sub(std::mem::replace(&mut self.now, now));
         self.spare.update(passed, self.window.is_quick() && self.surge.is_calm(now));
-        let guards_usual_work = self.surge.may_hold_back(now) && self.trust.has_usual_work();
-        self.gives_way = self.spare.crowds_others() && guards_usual_work;
+        let guards_usual_work = self.trust.has_usual_work() && self.demand.has_risen(self.new_work.mean_cost);
+        self.gives_way = self.spare.crowds_others() && self.surge.may_hold_back(now) && guards_usual_work;
         let wants_room = self.new_work.excess > 0 && !self.gives_way && !self.spare.is_saturated();
         self.window.update(now, wants_room, self.new_work.is_surging);
         self.accounts.update(now, passed, self.surge.is_calm(now));
@@ -105,11 +109,12 @@ impl Admission {
             return;
         }
         self.sweep_at = now + SWEEP_EVERY;
-        self.surge.look(now, &self.new_work, self.accounts.unfinished, self.trust.has_usual_work());
+        self.surge.look(now, &self.new_work, self.accounts.unfinished, guards_usual_work);
+        self.demand.review(now, self.surge.is_calm(now));
         self.trust.review(self.window.delay(), self.accounts.unfinished);
         self.new_work.is_surging = self.surge.is_on(now);
-        self.new_work.end_long_waits(now);
-        self.bulk.end_long_waits(now);
+        self.new_work.end_long_waits(now, !self.new_work.is_surging && !self.surge.is_too_much);
+        self.bulk.end_long_waits(now, true);
         self.seniority.tick(now);
         self.backlogs.forget_calm(now);
     }
@@ -123,7 +128,7 @@ impl Admission {
             {
                 return Some(call);
             }
-            self.bulk.push(Waiting { call, weight, cost: 0, since: now, advantage: 1.0 }, true, 0);
+            self.bulk.push(Waiting { call, weight, cost: 0, since: now, advantage: 1.0 }, true, 0, 1.0);
             return None;
         }
         let is_free = self.is_empty() && self.surge.is_calm(now) && !self.window.is_full();
@@ -134,14 +139,15 @@ impl Admission {
         let (cost, used) = (account.cost_of(&call.request, weight), account.used);
         let held = held_by_space.unwrap_or(account.held);
         let by_chance = if is_usual { 1.0 } else { account.exceed(now, is_surging) };
+        self.demand.on_call(weight, cost);
         let may_go = is_usual || !self.gives_way && self.window.has_room(held, cost);
         if may_go && !is_congested && self.new_work.pass(&call, weight, is_usual) {
             self.on_admitted(&call, weight, cost, is_usual);
             return Some(call);
         }
-        let ticket = self.new_work.is_surging.then(|| call.ticket()).flatten();
-        let advantage = ticket.map_or(1.0, |ticket| self.seniority.advantage(ticket, now)).max(by_chance);
-        self.new_work.push(Waiting { call, weight, cost, since: now, advantage }, is_usual, used);
+        let by_age = call.ticket().map_or(1.0, |ticket| self.seniority.advantage(ticket, now));
+        let waiting = Waiting { call, weight, cost, since: now, advantage: by_age.max(by_chance) };
+        self.new_work.push(waiting, is_usual, used, by_age);
         None
     }
 
@@ -195,7 +201,7 @@ impl Admission {
         }
         self.on_admitted(&call, weight, cost, used.is_none() && self.now < since + BURST_WAIT);
         // A space with a backlog has yet to find room for it.
-        if self.new_work.is_surging && self.room_of(&call.space).is_none() {
+        if self.room_of(&call.space).is_none() {
             call.ticket().into_iter().for_each(|ticket| self.seniority.on_success(ticket));
         }
         Some(call)
@@ -221,7 +227,18 @@ impl Admission {
     pub fn inherit(&mut self, space: &Name, usual: u32) {
         self.accounts.of(space).inherited = usual;
         self.signed.of(space).inherited = usual;
-        self.surge.on_planned_move(self.now);
+        self.surge.expect_shard(self.now);
+    }
+
+    /// During a surge, the largest such weights in the range. A new leader could not learn them until it is over.
+    pub fn usual_in_a_surge(&self, range: HashRange) -> Option<Vec<(Name, u32)>> {
+        self.new_work.is_surging.then(|| {
+            let spaces = self.accounts.spaces().chain(self.signed.spaces());
+            let within = spaces.filter(|space| range.contains(space.space_hash()));
+            let all =
+                BTreeSet::from_iter(within.map(|space| (self.usual_of(space), space)).filter(|it| it.0 > 0));
+            all.into_iter().rev().take(MOST_PASSED_ON).map(|(usual, space)| (space.clone(), usual)).collect()
+        })
     }
 
     pub fn on_new_shard(&mut self) {
@@ -335,7 +352,7 @@ impl Arrival {
             Request::Commit(commit) => (&commit.user, &commit.key),
             _ => return None,
         };
-        Some(Ticket::new(self.space.space_hash(), user, key.as_ref()))
+        Some(Ticket::new(self.space.space_hash(), user, key.as_deref()))
     }
 }
 

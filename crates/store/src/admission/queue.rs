@@ -14,7 +14,7 @@ use super::Micros;
 /// After this an excess call is refused in a surge, and after that it counts as usual in a burst.
 const SURGE_WAIT: f32 = 50.0;
 pub const BURST_WAIT: Millis = 1_500;
-/// Only a log that is behind keeps a call this long.
+/// Only a log that is behind, or the start of a flood, keeps a call this long.
 pub const LONGEST_WAIT: Millis = 2_000;
 const MOST_WEIGHT: usize = 32_768;
 const ROUND_WEIGHT: usize = 256;
@@ -101,7 +101,7 @@ pub struct Queue {
     last_turn: u64,
     /// The most that a space has had.
     clock: Micros,
-    mean_cost: Micros,
+    pub mean_cost: Micros,
     pub weight: usize,
     /// The calls that are not usual.
     pub excess: usize,
@@ -121,7 +121,7 @@ impl Queue {
     }
 
     /// A usual call leaves that right to the first of its space that lacks it. `used` is what `pop` last gave for the space.
-    pub fn push(&mut self, waiting: Waiting, is_usual: bool, used: Micros) {
+    pub fn push(&mut self, waiting: Waiting, is_usual: bool, used: Micros, by_age: f32) {
         let id = waiting.call.line();
         // A space may hold no more than is still free, so there is always room for another.
         let held = self.lines.get(&id).map_or(0, |line| line.weight);
@@ -131,7 +131,10 @@ impl Queue {
             // While they wait, they take up their gateway's memory for real deliveries.
             Proof::None => MOST_WEIGHT / 16,
         };
-        if self.weight + held >= most + if is_usual && held == 0 { MOST_WEIGHT / 8 } else { 0 } {
+        let is_full = self.weight + held >= most + if is_usual && held == 0 { MOST_WEIGHT / 8 } else { 0 };
+        // Up to as much again is for repeats. The younger ones cannot take the part that the oldest needs.
+        let most_of_a_repeat = (most as f32 * (2.0 - 1.0 / by_age)) as usize;
+        if is_full && self.weight + held + 2 * waiting.weight > most_of_a_repeat {
             return self.refused.push(waiting.call);
         }
         self.mean_cost = (15 * self.mean_cost + waiting.cost) / 16;
@@ -207,11 +210,11 @@ impl Queue {
         self.renew_turn(id);
     }
 
-    pub fn end_long_waits(&mut self, now: Millis) {
+    pub fn end_long_waits(&mut self, now: Millis, is_burst: bool) {
         self.unpark();
         for id in Vec::from_iter(self.turns.values().cloned()) {
             let line = self.lines.get_mut(&id).expect("a space with a turn has a line");
-            let of_a_burst = |it: &&Waiting| !self.is_surging && now - it.since >= BURST_WAIT;
+            let of_a_burst = |it: &&Waiting| is_burst && now - it.since >= BURST_WAIT;
             let excused = line.calls.range(line.usual..).take_while(of_a_burst).count();
             (line.usual, self.excess) = (line.usual + excused, self.excess - excused);
             if excused > 0 || line.is_first_overdue(now, self.is_surging) {

@@ -16,11 +16,12 @@ const CALM_AGAIN: Millis = 250;
 /// Beside usual work, one that piles up for this long, with such waits, is more than a burst.
 const LONGEST_BURST: Millis = 1_100;
 const LONG_WAIT: Millis = 300;
-/// Otherwise it harms nobody else, and may be a cold start. It must then hold this much of the lane's work.
+/// Otherwise it harms nobody else, and may be a cold start. It must then hold this much of the lane's work, and have lasted
+/// as long, unless it is full or its calls have waited as long as any may.
 const MOST_WORK: Millis = 2 * BURST_WAIT;
 const TRIAL: Millis = 200;
 const TRIAL_EVERY: Millis = 1_500;
-/// After a failure, a new leader knows nothing usual, has cold caches, and gets what has waited for it.
+/// After a failure, a new leader that was told nothing usual has cold caches, and gets what has waited for it.
 const SETTLING: Millis = 5_000;
 const LONGEST_MOVE: Millis = 10_000;
 
@@ -39,6 +40,8 @@ pub struct Surge {
     settled_at: Millis,
     expects_shard_until: Millis,
     pub has_refused: bool,
+    /// What waits is more than can be taken in whole, as a burst is.
+    pub is_too_much: bool,
 }
 
 impl Surge {
@@ -51,7 +54,7 @@ impl Surge {
         }
     }
 
-    pub fn on_planned_move(&mut self, now: Millis) {
+    pub fn expect_shard(&mut self, now: Millis) {
         self.expects_shard_until = now + LONGEST_MOVE;
     }
 
@@ -61,7 +64,7 @@ impl Surge {
         }
     }
 
-    pub fn look(&mut self, now: Millis, queue: &Queue, unfinished: u64, has_usual_work: bool) {
+    pub fn look(&mut self, now: Millis, queue: &Queue, unfinished: u64, guards_usual_work: bool) {
         let (waiting, longest_wait) = (queue.excess, queue.longest_wait(now));
         let backlog = waiting as u64 + unfinished;
         let (was_on, waited) = (self.is_on(now), std::mem::replace(&mut self.waited, waiting));
@@ -82,7 +85,9 @@ impl Surge {
         }
         // Whatever is accepted from a long queue is late, so one that can only get longer is not given time to stand.
         let is_long = lasted >= LONGEST_BURST && longest_wait >= LONG_WAIT && waited >= FEWEST;
-        let does_harm = has_usual_work || overflows || waiting as u64 * lasted > MOST_WORK * self.admitted;
+        self.is_too_much = piles_up && is_long && waiting as u64 * lasted > MOST_WORK * self.admitted;
+        self.is_too_much &= now >= self.settled_at;
+        let does_harm = guards_usual_work || overflows || self.is_too_much && lasted >= MOST_WORK;
         if piles_up && is_long && does_harm && now >= self.settled_at {
             self.gauge.trip(now);
         }

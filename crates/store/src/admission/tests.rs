@@ -1,4 +1,5 @@
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use tidewell_model::Json;
 use tidewell_model::message::CallId;
@@ -48,6 +49,9 @@ struct Lane {
     seconds: Vec<Second>,
     /// When another leader takes over.
     moves_at: Option<Millis>,
+    is_move_planned: bool,
+    /// When it works at half its pace in a `surge`.
+    slow_time: Range<Millis>,
     now: Millis,
 }
 
@@ -70,6 +74,8 @@ impl Lane {
             refused_keys: Vec::new(),
             seconds: vec![Second::default(); 60],
             moves_at: None,
+            is_move_planned: true,
+            slow_time: 0..0,
             now: 0,
         }
     }
@@ -175,7 +181,12 @@ impl Lane {
         if self.moves_at == Some(self.now) {
             let last = std::mem::take(&mut self.admission);
             self.admission.update(self.now);
-            self.names.iter().for_each(|space| self.admission.inherit(space, last.usual_of(space)));
+            if self.is_move_planned {
+                self.names.iter().for_each(|space| self.admission.inherit(space, last.usual_of(space)));
+            } else {
+                let told = last.usual_in_a_surge(HashRange::ALL);
+                told.iter().flatten().for_each(|(space, usual)| self.admission.inherit(space, *usual));
+            }
             self.admission.on_new_shard();
         }
         self.admission.update(self.now);
@@ -222,17 +233,15 @@ fn a_lasting_flood_is_cut_to_what_the_lane_finishes_and_waits_are_held_short() {
         assert_held(&seconds[if spaces == 1 { 8 } else { 4 }..30], 100, spaces);
         let shorter = Lane::new(spaces).play(|now| if now < 2_800 { 200 } else { 50 }, |_| 100);
         assert_eq!((refusals(&shorter[..3]), refusals(&seconds[31..])), (0, 0), "{spaces}");
-        // The next test has the exception.
-        assert!(spaces == 300 || refusals(&seconds[..3]) == 0, "{spaces}");
+        assert_eq!(refusals(&seconds[..3]), 0, "{spaces}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a flood is refused within 3 s")]
-fn known_issue_a_flood_into_300_spaces_is_refused_a_little_early() {
+fn a_flood_into_300_spaces_is_not_refused_early() {
     let seconds =
         Lane { longest_stint: 0, ..Lane::new(300) }.play(|now| if now < 30_000 { 200 } else { 50 }, |_| 100);
-    assert_eq!(refusals(&seconds[..3]), 0, "known issue: a flood is refused within 3 s");
+    assert_eq!(refusals(&seconds[..3]), 0);
 }
 
 /// Draws by Zipf's law from 1 to `count`.
@@ -253,7 +262,7 @@ fn surge(mut lane: Lane, pace: f32, own: f32, others: f32) -> Lane {
             }
             due[side] %= 1.0;
         }
-        lane.step(pace);
+        lane.step(if lane.slow_time.contains(&lane.now) { pace / 2.0 } else { pace });
     }
     lane
 }
@@ -505,11 +514,9 @@ fn bursts_hiccups_and_backlogs_that_shrink_are_not_refused() {
 }
 
 #[test]
-fn known_issue_steady_work_on_a_nearly_full_lane_that_slows_for_two_seconds_is_refused() {
+fn steady_work_on_a_nearly_full_lane_that_slows_for_two_seconds_is_not_refused() {
     let pace = |now| if (25_000..27_000).contains(&now) { 50 } else { 100 };
-    let seconds = Lane::new(3_000).play(|_| 87, pace);
-    assert!(refusals(&seconds) > 0);
-    assert_eq!((refusals(&seconds[..25]), refusals(&seconds[35..])), (0, 0));
+    assert_eq!(refusals(&Lane::new(3_000).play(|_| 87, pace)), 0);
 }
 
 #[test]
@@ -581,6 +588,61 @@ fn steady_tenants_keep_their_standing_when_their_shard_moves_in_a_surge() {
 }
 
 #[test]
+fn steady_tenants_keep_their_standing_when_their_leader_fails_in_a_surge() {
+    let lane =
+        surge(Lane { moves_at: Some(30_000), is_move_planned: false, ..Lane::new(150) }, 100.0, 1.0, 4.0);
+    assert_eq!(lane.refused[..=75].iter().sum::<usize>(), 0);
+}
+
+#[test]
+fn steady_tenants_are_not_refused_when_their_lane_slows_for_a_moment_in_a_surge() {
+    let lane = surge(Lane { slow_time: 25_000..26_500, ..Lane::new(150) }, 100.0, 1.0, 4.0);
+    assert_eq!(lane.refused[..=75].iter().sum::<usize>(), 0);
+}
+
+/// A lane that is so many percent full takes over half as much again, from one of three nodes. At first it is slow.
+fn refusals_in_a_rolling_restart(load: usize) -> usize {
+    let (mut lane, mut keys) = (Lane::new(300), 0u64..);
+    while lane.now < 40_000 {
+        if lane.now == 20_000 {
+            lane.names[201..].iter().for_each(|space| lane.admission.inherit(space, 30 * load as u32));
+            lane.admission.on_new_shard();
+        }
+        let spaces = if lane.now < 20_000 { 200 } else { 300 };
+        for key in keys.by_ref().take(load * spaces / 200) {
+            lane.post(1 + xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes()) as usize % spaces, key);
+        }
+        lane.step(if (20_000..22_000).contains(&lane.now) { 30.0 } else { 100.0 });
+    }
+    refusals(&lane.seconds)
+}
+
+#[test]
+fn a_half_full_lane_refuses_nothing_in_a_rolling_restart() {
+    assert_eq!(refusals_in_a_rolling_restart(50), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the other nodes lack room")]
+fn known_issue_a_rolling_restart_at_three_quarters_of_the_peak_refuses_posts() {
+    assert_eq!(refusals_in_a_rolling_restart(76), 0, "known issue: the other nodes lack room");
+}
+
+#[test]
+fn a_repeat_gets_into_a_queue_that_others_keep_full() {
+    let (mut lane, large) = (Lane::new(1), Json::of(&"x".repeat(1_023 * 1_024)));
+    while !lane.finished_keys.contains(&0) {
+        let own = (lane.now > 10_000 && lane.now.is_multiple_of(3_000)).then_some(0);
+        for key in (1..=20).map(|n| 100 * lane.now + n).chain(own).collect::<Vec<_>>() {
+            let call = lane.call(1, key, large.clone());
+            lane.admission.offer(call, false).into_iter().for_each(|call| lane.accept(call));
+        }
+        lane.step(1.0);
+        assert!(lane.now < 40_000);
+    }
+}
+
+#[test]
 fn bursts_are_let_in_again_soon_after_a_flood() {
     for spaces in [1, 30, 9_000] {
         for (burst, between) in [(200, 70), (800, 0)] {
@@ -629,12 +691,24 @@ fn known_issue_a_flood_far_from_its_executor_waits_longer_than_the_limit() {
 }
 
 #[test]
+fn refusals_end_a_second_after_a_flood_far_from_its_executor() {
+    for (spaces, distance, after) in [(110, 150, 80), (30, 150, 50), (1, 150, 50), (1, 300, 80)] {
+        let seconds = Lane { distance, ..Lane::new(spaces) }
+            .play(|now| if now < 20_000 { 200 } else { after }, |_| 100);
+        assert!(refusals(&seconds[..20]) > 0);
+        assert_eq!(refusals(&seconds[21..]), 0, "{spaces}, {distance}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: refusals outlast the flood")]
-fn known_issue_refusals_outlast_a_flood_far_from_its_executor() {
-    let seconds =
-        Lane { distance: 150, ..Lane::new(110) }.play(|now| if now < 20_000 { 200 } else { 80 }, |_| 100);
-    assert_eq!(refusals(&seconds[35..]), 0);
-    assert_eq!(refusals(&seconds[23..]), 0, "known issue: refusals outlast the flood");
+fn known_issue_refusals_outlast_a_flood_300_ms_from_its_executor() {
+    for spaces in [5, 110] {
+        let seconds = Lane { distance: 300, ..Lane::new(spaces) }
+            .play(|now| if now < 20_000 { 200 } else { 90 }, |_| 100);
+        assert_eq!(refusals(&seconds[23..]), 0);
+        assert_eq!(refusals(&seconds[21..]), 0, "known issue: refusals outlast the flood");
+    }
 }
 
 #[test]

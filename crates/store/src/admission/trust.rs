@@ -3,6 +3,9 @@
 //! It falls where usual work alone is too much: all tenants grow at once, or the machine has slowed down.
 
 const MOST: f32 = 1.5;
+/// It falls below this only once so many reviews have found usual work too much. A lane that is slow for less catches up.
+const LEAST_AT_FIRST: f32 = 1.1;
+const PATIENCE: u32 = 40;
 const LONG_DELAY: f32 = 50.0;
 /// Excess work that gets more than this part of the lane shows that usual work fits.
 const LEAST_SLACK: f32 = 0.12;
@@ -16,6 +19,7 @@ const ESTABLISHED: i32 = 50;
 #[derive(Debug, Default)]
 pub struct Trust {
     lost: f32,
+    falls: u32,
     backlog: u64,
     /// The CPU time that has lately been admitted.
     excess: f32,
@@ -50,6 +54,9 @@ impl Trust {
             true => FALL * lateness.min(3.0),
             false => RISE * lateness - RISE_BY_SLACK * slack.max(0.0),
         };
-        self.lost = (self.lost + step).clamp(0.0, MOST);
+        let has_recovered = lateness <= 0.0 && self.factor() > LEAST_AT_FIRST;
+        self.falls = if has_recovered { 0 } else { PATIENCE.min(self.falls + u32::from(step > 0.0)) };
+        let least = if self.falls < PATIENCE { LEAST_AT_FIRST } else { 0.0 };
+        self.lost = (self.lost + step).clamp(0.0, MOST - least);
     }
 }

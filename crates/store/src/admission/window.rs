@@ -79,8 +79,8 @@ impl Window {
             true => size + step,
             false => size + step.min(0.0),
         };
-        // Room that is not used would let a surge in all at once.
-        let most = (self.in_use().cost + LEAST).max(self.size - self.size / 8);
+        // Room that is not used would let a surge in all at once. During one, calls would be refused until it had grown back.
+        let most = (self.in_use().cost + LEAST).max(self.size - if is_surging { 0 } else { self.size / 8 });
         self.size = (size as Micros).min(most).max(if is_surging { LEAST_IN_A_SURGE } else { LEAST });
     }
 

@@ -23,6 +23,14 @@ pub(super) struct Intake {
     pub unread: Option<HashRange>,
     /// The seq that each known space had when this leadership began. No earlier one can have committed a higher.
     pub inherited: HashMap<Name, Seq>,
+    /// The last read has failed.
+    pub is_stuck: bool,
+}
+
+impl Intake {
+    pub fn gets_on(&self) -> bool {
+        self.unread.is_some() && !self.is_stuck
+    }
 }
 
 pub(super) struct Slice {
@@ -88,7 +96,7 @@ impl Shard {
 
     /// Must come before anything else is done with a space.
     pub(super) fn get_to_know(&mut self, context: &Context<'_>, space: &Name) -> Result<()> {
-        let Intake { unread, inherited } = &self.intake;
+        let Intake { unread, inherited, .. } = &self.intake;
         if unread.is_some_and(|range| range.contains(space.space_hash())) && !inherited.contains_key(space) {
             mark!("a space is used before its new leader has come to its header");
             let header = self.header(context, space)?;
@@ -100,7 +108,9 @@ impl Shard {
     pub(super) fn read_more_headers(&mut self, context: &mut Context<'_>, most: usize) {
         let Some(unread) = self.intake.unread else { return };
         let most = if context.admission.is_nearly_full() { most.div_ceil(SLOWER_WHEN_FULL) } else { most };
-        let Slice { headers, rest } = match read_slice(context.txn, unread, self.config.lane, most) {
+        let slice = read_slice(context.txn, unread, self.config.lane, most);
+        self.intake.is_stuck = slice.is_err();
+        let Slice { headers, rest } = match slice {
             Ok(slice) => slice,
             Err(error) => return context.out.read_errors.push(error),
         };

@@ -42,12 +42,14 @@ mod write_barrier;
 
 use std::collections::BTreeSet;
 
+use tidewell_model::backup::CutStep;
+use tidewell_model::caller::STILL_READING;
 use tidewell_model::request::Refusal;
 use tidewell_model::storage::{HashRange, Period, View};
 use tidewell_model::succession::WorkingSet;
-use tidewell_model::version::{FIRST, Version};
+use tidewell_model::version::{FIFTH, FIRST, Version};
 use tidewell_model::wire::LaneId;
-use tidewell_model::{Leadership, Message, Millis, Name, NodeId, Now, SpaceHash, mark};
+use tidewell_model::{ApiError, ErrorCode, Leadership, Message, Millis, Name, NodeId, Now, SpaceHash, mark};
 
 pub use self::age::AgeClock;
 use self::agenda::Agenda;
@@ -246,6 +248,12 @@ impl Shard {
                 self.call(context, asker, &space, request, issued);
             }
             // These concern all spaces. The caller asks again.
+            Message::Cut { id, step: CutStep::Survey, .. } | Message::Survey { id, .. }
+                if self.intake.gets_on() && self.version >= FIFTH =>
+            {
+                let error = ApiError::new(ErrorCode::Unavailable, STILL_READING);
+                context.out.immediate.push(Asker { node: from, id }.reply(Err(error.into())));
+            }
             Message::ClearFaults { id, .. } | Message::Cut { id, .. } | Message::Survey { id, .. }
                 if self.intake.unread.is_some() =>
             {

@@ -1,9 +1,14 @@
 //! A new leader of more spaces than it reads at once.
 
+use tidewell_model::backup::CutStep;
+use tidewell_model::caller::{Call, Caller};
 use tidewell_model::event::EventId;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::roster::Filter;
-use tidewell_model::{Message, SpaceHash};
+use tidewell_model::routing::Route;
+use tidewell_model::storage::HashRange;
+use tidewell_model::version::FIFTH;
+use tidewell_model::{Message, NodeId, SpaceHash};
 
 use crate::expect;
 use crate::shorthand::*;
@@ -22,10 +27,13 @@ fn crowded() -> (World, Vec<&'static str>) {
     (world, spaces)
 }
 
-fn listed(world: &mut World) -> Result<usize, Refusal> {
-    let (id, hash, limit) = (world.call_id(), SpaceHash::MAX, 2 * SPACES as u32);
+fn everything() -> Filter {
     let (prefix, after, only_failing, with_usage, by_attention) = Default::default();
-    let filter = Filter { prefix, after, only_failing, with_usage, by_attention, limit }.into();
+    Filter { prefix, after, only_failing, with_usage, by_attention, limit: 2 * SPACES as u32 }
+}
+
+fn listed(world: &mut World) -> Result<usize, Refusal> {
+    let (id, hash, filter) = (world.call_id(), SpaceHash::MAX, everything().into());
     world.drive(|shard, context| shard.handle(context, CLIENT, Message::Survey { id, hash, filter }));
     Ok(expect!(Response::Spaces, world.replies.remove(&id.number).unwrap()?).spaces.len())
 }
@@ -63,6 +71,39 @@ fn its_reading_of_headers_gives_way_on_a_full_lane_but_ends() {
         (1..100).find(|_| tick(&mut world)).unwrap()
     });
     assert!(full >= 3 * roomy, "{full} ticks against {roomy}");
+}
+
+#[test]
+fn a_list_or_a_backup_waits_for_the_headers_while_their_reading_gets_on() {
+    for is_readable in [true, false] {
+        for call in [Call::Survey(0, everything()), Call::Cut(0, CutStep::Survey)] {
+            let (mut world, spaces) = crowded();
+            world.disk.unreadable = (!is_readable).then_some(spaces[SPACES / 2]);
+            world.change_leader();
+            world.drive(|shard, context| shard.raise_version(context, FIFTH));
+            let (mut caller, replicas) = (Caller::new(7, 0), [NodeId(1)].into());
+            caller.learn(&Route {
+                shard: 1,
+                range: HashRange::ALL,
+                generation: 0,
+                replicas,
+                term: 1,
+                leader: None,
+            });
+            caller.call(0, call, 4_000, ());
+            for now in (0..20_000).step_by(100) {
+                caller.tick(now);
+                for (_, message) in std::mem::take(&mut caller.outgoing) {
+                    let (Message::Survey { id, .. } | Message::Cut { id, .. }) = message else { panic!() };
+                    world.drive(|shard, context| shard.handle(context, CLIENT, message));
+                    caller.on_reply(now, id, world.replies.remove(&id.number).unwrap());
+                }
+                // Each slice stands for as many as a leader reads in 3 s.
+                (now % 3_000 == 2_900).then(|| world.pass(10));
+            }
+            assert_eq!(caller.finished[0].1.is_ok(), is_readable);
+        }
+    }
 }
 
 #[test]

@@ -90,7 +90,8 @@ impl Space {
     pub(in crate::space) fn send_loads(&mut self, cx: &mut Context) {
         let cap = cx.config.loads_in_flight / if cx.is_short_of_memory() { 16 } else { 1 };
         let free = cap.saturating_sub(cx.stats.loads_in_flight as usize);
-        let limit = (self.view.loader.in_flight + free).min(cap / 4).max(LOADS_OF_ANY_SPACE);
+        let within_cap = self.view.loader.in_flight + free;
+        let limit = within_cap.min(cap / 4).max(LOADS_OF_ANY_SPACE);
         // Further replies would only pile up behind those that wait for the feed.
         let limit = if self.view.lag.reply_bytes > 0 && cx.is_out_of_memory() { 0 } else { limit };
         // Retries go apart, since the store holds a batch that has only slow loads, and they may take
@@ -104,6 +105,9 @@ impl Space {
         while self.send_batch(cx, |it| it.next(it.in_flight < limit)) {}
         let each = if cx.is_short_of_memory() { 1 } else { LOADS_OF_ANY_PROGRAM };
         while limit > 0 && self.send_batch(cx, |it| it.next_beyond_caps(now, each, cap / 16)) {}
+        // Those places too may all be taken by slow loads. One is then enough for a program to get on.
+        let most = |it: &Loader| if it.in_flight < within_cap { cap / 4 } else { 0 };
+        while limit > 0 && self.send_batch(cx, |it| it.next_beyond_caps(now, 1, most(it))) {}
     }
 
     fn send_batch(&mut self, cx: &mut Context, next: impl Fn(&mut Loader) -> Option<Want>) -> bool {

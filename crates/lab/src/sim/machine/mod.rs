@@ -120,6 +120,15 @@ impl Machine {
         }));
     }
 
+    /// In good order.
+    pub async fn stop(&mut self) {
+        self.conditions().stopping = true;
+        while self.process.as_ref().is_some_and(|process| !process.is_finished()) {
+            tokio::time::sleep(tidewell_model::time::TICK).await;
+        }
+        self.end_process().await;
+    }
+
     /// As often as not, the whole machine.
     pub async fn kill(&mut self) {
         let has_power = self.world.rng().random();

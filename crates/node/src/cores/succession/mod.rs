@@ -165,6 +165,7 @@ impl Succession {
                 self.usual.push(spaces.iter().map(|set| (set.space.clone(), set.usual)).collect());
                 self.warming.add(from, shard, leadership, spaces);
             }
+            SuccessionMessage::Usual(spaces) => self.usual.push(spaces.into()),
             SuccessionMessage::Prepared { shard, leadership } => {
                 let led = self.led.get_mut(&shard).filter(|led| led.leadership == leadership);
                 if let Some(moving) = led.and_then(|led| led.moving.as_mut()).filter(|it| it.to == from) {

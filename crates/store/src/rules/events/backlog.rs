@@ -173,7 +173,7 @@ impl Edit<'_> {
         key: Option<&Text>,
     ) -> Result<()> {
         let room = self.setting.room.map(|room| {
-            let ticket = Ticket::new(self.space().space_hash(), user, key);
+            let ticket = Ticket::new(self.space().space_hash(), user, key.map(|key| &**key));
             self.applicant = Some(ticket);
             (room * self.setting.seniority.advantage(ticket, self.setting.now.mono)).ceil() as u64
         });

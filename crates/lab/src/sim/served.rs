@@ -1,0 +1,167 @@
+//! What steady clients notice while a small fleet is in trouble. Work takes time there, as in any `fleet`.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::StreamExt;
+use futures_util::future::try_join_all;
+use futures_util::stream::unfold;
+use serde_json::json;
+use tidewell_model::Millis;
+use tokio::time::{sleep, timeout};
+
+use super::fleet::{Fleet, FleetShape};
+use super::machine::Machine;
+use super::trial::{Passed, connect, run_alone};
+use super::world::World;
+use super::world::knobs::Knobs;
+use crate::chaos::until;
+use crate::client::{Client, EventState, Request};
+
+const SPACES: u64 = 60;
+const CALM: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(30);
+const COUNTER: &str =
+    "export default { on: { go: (ctx) => ctx.set('count', (ctx.get('count') ?? 0) + 1) } };";
+
+#[derive(Clone, Copy, Debug)]
+pub enum Trouble {
+    RollingRestart,
+    LostMachine,
+    /// The clients post so many times as often, for a while. Only their later posts count.
+    Overload(u32),
+    /// Another space has two reads of 30 MB under way, which is as many as a real link takes.
+    LargeReads,
+}
+
+/// Counts the `posts`, those that `failed`, and their `longest wait`. `rate` is for each second.
+pub fn run_served(seed: u64, machines: usize, rate: u32, trouble: Trouble) -> Result<Passed> {
+    run_alone(async move {
+        let world = World::new(seed, |rng| Knobs { stores_execute: true, ..Knobs::of_a_fleet(rng) });
+        let (start_over, (separate, full_load, only_copies)) = Default::default();
+        let slowdown = if matches!(trouble, Trouble::Overload(_)) { 8 } else { 1 };
+        let shape = FleetShape { separate, start_over, slowdown, full_load, only_copies };
+        let mut fleet = Fleet::new(world.clone(), machines, shape)?;
+        fleet.start(0).await?;
+        let (client, (avoided, answers)) = (connect(fleet.hosts.iter().flatten())?, Default::default());
+        let clients = Clients { world: &world, client, rate: Cell::new(rate), avoided, answers };
+        for space in 0..SPACES {
+            clients.client.deploy(&format!("s{space}"), "counter", &json!({ "source": COUNTER })).await?;
+        }
+        let operator = async {
+            sleep(CALM).await;
+            let counts_from = clients.suffer(trouble, &mut fleet).await;
+            sleep(CALM).await;
+            clients.rate.set(0);
+            counts_from
+        };
+        let counts_from = tokio::join!(operator, clients.keep_posting()).0?;
+        fleet.settle("the end of the load", world.elapsed()).await?;
+        let answers =
+            Vec::from_iter(clients.answers.take().into_iter().filter(|it| it.sent_at >= counts_from));
+        let counts = [
+            ("posts", answers.len() as u64),
+            ("failed", answers.iter().filter(|it| !it.is_done).count() as u64),
+            ("longest wait", answers.iter().map(|it| it.took).max().unwrap_or(0)),
+        ];
+        Ok(Passed::of(&world, counts.map(|(what, count)| (what.to_owned(), count)).into()))
+    })
+}
+
+struct Answer {
+    sent_at: Millis,
+    took: Millis,
+    is_done: bool,
+}
+
+struct Clients<'a> {
+    world: &'a World,
+    client: Client,
+    rate: Cell<u32>,
+    /// The node that their balancer has taken out.
+    avoided: Cell<Option<usize>>,
+    answers: RefCell<Vec<Answer>>,
+}
+
+impl Clients<'_> {
+    async fn keep_posting(&self) {
+        let mut due = tokio::time::Instant::now();
+        let numbers = unfold(0, |number| {
+            let gap = Duration::from_secs(1).checked_div(self.rate.get());
+            due += gap.unwrap_or_default();
+            let pause = tokio::time::sleep_until(due);
+            async move {
+                pause.await;
+                gap.map(|_| (number, number + 1))
+            }
+        });
+        numbers.for_each_concurrent(None, |number| self.post(number)).await;
+    }
+
+    async fn post(&self, number: u64) {
+        let event = Request::event(&format!("s{}", number % SPACES), "counter", "go");
+        let (event, sent_at) = (event.key(number.to_string()).wait(PATIENCE), self.world.elapsed());
+        let nodes = (0..self.client.node_count()).filter(|&node| Some(node) != self.avoided.get());
+        let node = nodes.cycle().nth((number % 59) as usize).expect("a fleet has several");
+        let answer = timeout(PATIENCE, self.client.send(node, &event)).await;
+        let is_done =
+            matches!(answer, Ok(Ok(it)) if it.event().is_ok_and(|it| it.status == EventState::Done));
+        self.answers.borrow_mut().push(Answer { sent_at, took: self.world.elapsed() - sent_at, is_done });
+    }
+
+    async fn avoid(&self, node: usize) {
+        self.avoided.set(Some(node));
+        sleep(Duration::from_secs(2)).await;
+    }
+
+    /// Says from when posts count.
+    async fn suffer(&self, trouble: Trouble, fleet: &mut Fleet) -> Result<Millis> {
+        fleet.describe_work();
+        sleep(Duration::from_secs(2)).await;
+        eprintln!("Before the trouble, {}.", fleet.describe_work());
+        let began = self.world.elapsed();
+        match trouble {
+            Trouble::RollingRestart => {
+                let is_ready = |it: &Machine| {
+                    it.hardware.readings.lock().as_ref().is_some_and(|it| it.readiness().is_ok())
+                };
+                for node in 0..fleet.hosts.len() {
+                    self.avoid(node).await;
+                    fleet.hosts[node][0].stop().await;
+                    fleet.hosts[node][0].start();
+                    until("all to be ready", async || Ok(fleet.hosts.iter().flatten().all(is_ready))).await?;
+                }
+                self.avoided.set(None);
+            }
+            Trouble::LostMachine => {
+                self.avoid(0).await;
+                fleet.hosts.remove(0)[0].kill().await;
+                fleet.settle("the loss of a machine", began).await?;
+            }
+            Trouble::Overload(times) => {
+                let usual = self.rate.replace(times * self.rate.get());
+                sleep(CALM).await;
+                self.rate.set(usual);
+                sleep(CALM).await;
+                anyhow::ensure!(self.answers.borrow().iter().any(|it| !it.is_done), "that was no overload");
+                return Ok(self.world.elapsed());
+            }
+            Trouble::LargeReads => {
+                let ids = Vec::from_iter((0..30).map(|number| format!("doc{number}")));
+                for id in &ids {
+                    self.client.commit("large", &json!({ "set": { id: "x".repeat(1_000_000) } }), id).await?;
+                }
+                sleep(CALM).await;
+                let read =
+                    Request::in_space(hyper::Method::POST, "large", "read").json(&json!({ "ids": ids }));
+                let began = self.world.elapsed();
+                for node in 0..2 {
+                    try_join_all([(); 2].map(|()| self.client.send(node, &read))).await?;
+                }
+                return Ok(began);
+            }
+        }
+        Ok(began)
+    }
+}
