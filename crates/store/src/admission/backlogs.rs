@@ -91,7 +91,7 @@ impl Backlogs {
             backlog.was_refused = false;
             backlog.gauge.close(now, wait, pending, needs_limit);
         }
-        if pending == 0 {
+        if pending == 0 || wait < INTERVAL && !is_full {
             // Only the next wave can renew the limit, and slow events make that late.
             backlog.gauge.release_by(now + RELEASE + 2 * gap);
         }
