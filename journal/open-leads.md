@@ -5,9 +5,7 @@ Testers and developers left these, and none has been shown twice. [Others are se
 - The bodies of programs' HTTP requests are bounded only by the places for attempts.
 - The strict checker of triggers has no confined programs, so it does not judge the gaps that their removal leaves.
 - A store that is still starved gets a shard back within 20 s, and sheds it again. One never shed, on a busy host.
-- On a nearly full disk, a derived value's watch says that its space could not be reached.
 - Floods of commits with 1,300 deletions each delayed neighbours by 3 to 8 s.
-- A wipe may wait 30 s for each file if a due compaction cannot start.
 - Reviewers found these tests looser than before: the scheduler's oracle after a long outage, the readiness test's two looks, `bring_back_an_only_voter`'s advice, the fenced store that has lost its label, and the repeated set-up of `a_working_control_group_names_…`.
 - A repeat from Slack is known by its body. Whether that always stays the same cannot be tried without Slack.
 - With one clock 50% fast, 13 of 1,200 cancels were lost, within 0.3 s of their sends. The tool that faked the clock may be to blame.

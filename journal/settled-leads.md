@@ -57,6 +57,8 @@ Testers of 0.4.0 and of its fixes named these beside the bugs that they showed. 
 | Replies, sends, ticks, indexes and kept refusals overfill a space or disk | Fixed | `full_space`, and `room` of the shard | Journal |
 | A full space cannot pause or confine a program | Fixed | The same | Journal |
 | Listings hide a size, or delay its count | Fixed | `a_space_far_over_its_limit_…`, `a_listing_of_many_spaces_delays_…` | Run |
+| A watch calls a nearly full space unreachable | Fixed | `a_watch_whose_reads_keep_being_refused_…` | Run |
+| A wipe waits 30 s for a compaction | No bug | Only while that gets no CPU time, and the wipe then goes on | Read |
 | A repair takes twice a shard's size, not four times | No bug | The manual gives both figures | Read |
 | **Memory and turns** | | | |
 | Manifests, `config` and `acceptFrom` are unbounded | Fixed | `a_space_takes_only_so_many_declarations`, `a_space_takes_only_so_much_config` | Journal |

@@ -85,6 +85,7 @@ fn next_step(gateway: &Gateway, errand: &Errand, overdue: Seq) -> Step {
 
 async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
     let (mut overdue, mut give_up_at, mut most_topics) = (0, None, MOST_TOPICS);
+    let mut last_refusal = None;
     loop {
         let subscribes = match next_step(gateway, &errand, overdue) {
             Step::Remove => return Box::pin(remove(gateway, &errand)).await,
@@ -106,7 +107,7 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
         let Some(Outcome { answer, seen }) =
             Box::pin(call_in_turn(gateway, &errand, need, terms, limit)).await
         else {
-            end(gateway, &errand, out_of_touch());
+            end(gateway, &errand, last_refusal.take().map_or_else(out_of_touch, |it: Box<ApiError>| *it));
             continue;
         };
         if !subscribes && !matches!(answer, Ok(Answer::Read(_))) {
@@ -120,7 +121,7 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
             }
             Ok(Answer::Read(state)) => {
                 if take_state(gateway, &errand, &state, seen) {
-                    (give_up_at, most_topics) = (None, MOST_TOPICS);
+                    (give_up_at, most_topics, last_refusal) = (None, MOST_TOPICS, None);
                 }
             }
             Ok(Answer::Divide(topics)) => most_topics = topics,
@@ -128,6 +129,7 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
             Err(error)
                 if error.code == ErrorCode::Unavailable || (error.code.is_retryable() && !subscribes) =>
             {
+                last_refusal = (error.code == ErrorCode::Overloaded).then(|| Box::new(error));
                 sleep(RETRY_PAUSE).await;
             }
             Err(error) => end(gateway, &errand, error),

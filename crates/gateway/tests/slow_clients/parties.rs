@@ -41,6 +41,7 @@ impl Store {
             _ if issued.is_some_and(|issued| issued.tenant() != self.tenant) => Err(ErrorCode::WrongTenant),
             true if has("no-room") => Err(ErrorCode::Overloaded),
             true => Ok(Response::Watching(position, self.tenant)),
+            _ if has("no-disk") => Err(ErrorCode::Overloaded),
             _ if has("silent") => return None,
             _ if has("unreadable") => Err(ErrorCode::LoadFailed),
             _ if has("@p/slow") => Ok(Response::AskExecutor(Holder {
@@ -244,4 +245,12 @@ async fn watches_are_checked_in_turns_and_only_against_the_latest_token() {
     }
     assert_eq!(ended, Vec::from_iter((1..=60).step_by(2)));
     assert!(turns > 1);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_watch_whose_reads_keep_being_refused_ends_with_that_refusal() {
+    let (rig, _) = rig_with_store();
+    let mut client = rig.watching([of_id("no-disk".to_owned())]).await;
+    let message = first_messages(&mut client, 1).await.remove(0);
+    assert_eq!(json!([message["status"], message["body"]["error"]["message"]]), json!([429, "as scripted"]));
 }
