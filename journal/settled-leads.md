@@ -2,7 +2,7 @@
 
 Testers of 0.4.0 and of its fixes named these beside the bugs that they showed. Those about damaged disks and recovery are not here, nor are those that already were [known issues](../docs/known-issues.md). [The unsettled ones](open-leads.md) have their own page.
 
-**Run** means on real processes or in the named test. **Read** means today's code. **Journal** means that only the fix's file in `bugs` was read, and its test was seen to exist.
+**Run** means on real processes or in the named test. **Read** means today's code. **Journal** means that only the fix's file in `bugs` was read, and its test was seen to exist. **Not shown** means that the code is still as suspected, but a trial met no harm.
 
 | Twin or lead | Result | Test or reason | How |
 |---|---|---|---|
@@ -17,6 +17,7 @@ Testers of 0.4.0 and of its fixes named these beside the bugs that they showed. 
 | Slow resolvers and hung handshakes | Fixed | `a_short_timeout_does_not_end_a_handshake` | Journal |
 | Redacting ordinary downloads deposes leaders | Fixed | `events_go_on_while_secrets_are_hidden_…` | Journal |
 | Tenants share an authenticated connection | Fixed | `spaces_share_a_connection_unless_…` | Journal |
+| Under a clock 50% fast, cancels in a send's last 0.3 s lose | No bug | A send may come up to a second early while a clock is wrong | Read |
 | A deletion waits for a silent host | No bug | It waits for one attempt, so that nothing leaves after it is done. The manual now says so. | Read |
 | Slack's unsigned `ssl_check` gets 401 | No bug | The manual promises 401 without a right signature | Read |
 | **Keys, failures and usage** | | | |
@@ -33,6 +34,7 @@ Testers of 0.4.0 and of its fixes named these beside the bugs that they showed. 
 | A tick is late after a restore in an overload | No bug | Ticks may be late in an overload | Read |
 | **Backups** | | | |
 | A flipped digit in a point's format stops the follower | Fixed | `a_flipped_bit_in_a_points_format_…` | Run |
+| A place too small for a merge stays full | No bug | Freeing it would delete the only copy. The manual now gives a size. | Read |
 | A restore keeps the index of another tenant, cluster or deploy | Fixed | `index_versions` | Journal |
 | A deletion, usage or a list sees a blank space during a restore | Fixed | `nothing_is_said_of_a_space_whose_header_…` | Run |
 | Keys, outcomes and replies pass to a restored tenant | Fixed | `a_later_tenant_is_not_restored_over_…` | Journal |
@@ -59,6 +61,7 @@ Testers of 0.4.0 and of its fixes named these beside the bugs that they showed. 
 | Listings hide a size, or delay its count | Fixed | `a_space_far_over_its_limit_…`, `a_listing_of_many_spaces_delays_…` | Run |
 | A watch calls a nearly full space unreachable | Fixed | `a_watch_whose_reads_keep_being_refused_…` | Run |
 | A wipe waits 30 s for a compaction | No bug | Only while that gets no CPU time, and the wipe then goes on | Read |
+| Planned copies are not taken off a store's room | No bug | It takes two large ones at a time, and each needs twice its size | Read |
 | A repair takes twice a shard's size, not four times | No bug | The manual gives both figures | Read |
 | **Memory and turns** | | | |
 | Manifests, `config` and `acceptFrom` are unbounded | Fixed | `a_space_takes_only_so_many_declarations`, `a_space_takes_only_so_much_config` | Journal |
@@ -68,12 +71,19 @@ Testers of 0.4.0 and of its fixes named these beside the bugs that they showed. 
 | Closed connections leave reads in the line | Fixed | `a_cancelled_read_keeps_its_turn_…` | Journal |
 | Reads of derived values take no turn | Not shown | 600 at once, of 27 MB each, kept nodes within their allowance | Run |
 | Each build's first page is not counted | Not shown | 4,000 builds over 1,000 small documents took 509 of 984 MiB | Run |
+| Each space keeps its programs' first events | Not shown | 9,600 events of 250 KB in 170 spaces with slow loads took 812 of 984 MiB | Run |
+| A handler's own writes are indexed without a bound | Not shown | 10,000 with 256 long keys each failed at the CPU limit, within 131 MiB | Run |
+| An index's rows outgrow a wave | Not shown | 153,600 of the longest keys, under long names, were built | Run |
+| Admission does not weigh effects' and results' bytes | Not shown | Beside 150 runs of 6 MB each, neighbours waited 40 ms | Run |
+| Floods of large deletions delay neighbours for seconds | Not shown | Beside 13,000 commits of 1,300 absent ids each, they waited 0.4 s | Run |
+| A handler that gives way never earns a shield | Not shown | Beside four long handlers on its document, it waited at most 0.3 s | Run |
+| A leader that reaches no executor keeps its shards | No bug | Progress is promised once the fault ends | Read |
 | One space uses up a leader's waiters | No bug | Others' waits then poll, with a pause | Read |
 | Four spaces take a node's room for bodies | No bug | Those are the documented limits, and the excess gets 429 | Read |
 | Watched results grow beyond a space's share | Fixed | `a_space_whose_watches_grow_…` | Journal |
-| An enum compiles to megabytes | No bug | A tester's 59 such deploys harmed nobody, and larger ones get 400 | Journal |
+| An enum compiles to megabytes | No bug | 59 such deploys harmed nobody, and larger ones get 400 | Run by a tester |
 | Each new stack parses the source map | No bug | The map's size bounds that, and a tester saw no harm | Read |
-| A long user name lets confined triggers fail a commit | Not shown | A tester tried up to 23 programs over 10,000 documents | Read |
+| A long user name lets confined triggers fail a commit | Not shown | Up to 23 programs over 10,000 documents were taken | Run by a tester |
 | Ids get a run's writes refused under confined triggers | Fixed | `ids_do_not_make_a_commit_too_large_…` | Journal |
 | Values and queries starve for room to pause | Fixed | `no_work_starves_beside_…` | Journal |
 | Slow loads stop others while memory is short | Fixed | `programs_with_slow_loads_leave_…` | Journal |

@@ -34,7 +34,7 @@ fn written(world: &World, space: &str) -> String {
 }
 
 fn listed(world: &mut World) -> Vec<EventId> {
-    let failures = world.failures().into_iter().map(|it| it.failure);
+    let failures = world.failures().into_iter().inspect(|it| assert!(!it.replied)).map(|it| it.failure);
     failures.inspect(|it| assert_eq!(it.error.code, EventErrorCode::LoadFailed)).map(|it| it.id).collect()
 }
 

@@ -330,16 +330,14 @@ pub struct FailureRow {
     pub cause: Cause,
 }
 
-/// Stands for the program of effects that a rollback has lost.
-pub const LOST: &str = "_lost";
-
 impl FailureRow {
     pub fn listed(self, number: u64) -> ListedFailure {
-        let is_lost = self.failure.program.as_str() == LOST && self.failure.target.is_some();
+        // For effects that are lost or unreadable.
+        let is_stand_in = self.failure.stream.is_empty() && self.failure.target.is_some();
         ListedFailure {
             number,
             failure: self.failure,
-            replied: matches!(self.again, Again::Never) && !is_lost,
+            replied: matches!(self.again, Again::Never) && !is_stand_in,
             cause: self.cause,
         }
     }

@@ -13,11 +13,14 @@ use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Json, Millis,
 use super::outcomes::is_foreign;
 use super::queue::{STAND_IN, is_for_a_row};
 use crate::format::rows::{
-    Again, EVENTS, FAILURE_NUMBERS, FAILURES, FailureRow, KeptSeed, LOST, OUTBOX, OUTBOX_ENDS,
-    PendingRequest, RECEIPTS, Receipt, SEEDS, Timer,
+    Again, EVENTS, FAILURE_NUMBERS, FAILURES, FailureRow, KeptSeed, OUTBOX, OUTBOX_ENDS, PendingRequest,
+    RECEIPTS, Receipt, SEEDS, Timer,
 };
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
+
+/// Stands for the program of effects that a rollback has lost.
+const LOST: &str = "_lost";
 
 fn refuse_if(outlived: Option<EventError>) -> Result<()> {
     outlived.map_or(Ok(()), |it| {
