@@ -13,7 +13,9 @@ Now it stays on while that copy takes entries, and writers get a quarter of thei
 
 **The copy still stalled,** and the repair took 102 s. A count at the link showed it full, with two thirds of its bytes wasted. raft-rs allows 32 appends in flight whatever their size, and adds one for each heartbeat.
 With entries of 2 MiB that overfills the link's queue, and all that follows a dropped append is rejected and sent again. Now a follower that lags has about 8 MiB in flight, and an answer to a heartbeat repeats only what was sent before that heartbeat.
-The brake also let go when one chunk took over 0.9 s. It now stays on while the link is busy.
+The brake also let go when one chunk took over 0.9 s, and the log was cut after 4.5 s. Both now hold for up to 30 s while the link is busy.
+And each probe of a recovering copy made the leader send its next entry, so on a slow link the answers came too late, and the copy began again for ever. A large entry now waits until the copy answers a heartbeat.
+The repair then took 79 s, most of it for a backlog of nearly five times the shard. So a copy now hurries at a third of the log that may be kept, and writers are slowed at half of it, in place of two thirds.
 
 **Logging a row whole only once after each checkpoint** would save the bytes, but is not as sound. Copies flush at different times, and one that has just taken a snapshot has no log before it. So a delta can still find its only base in a bad block.
 

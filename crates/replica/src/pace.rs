@@ -16,8 +16,8 @@ use crate::window::Window;
 const AT_LEISURE: u64 = 300;
 const UNDER_STRAIN: u64 = 600;
 /// Shares of the log that may be kept.
-pub(crate) const HURRY_AT_PERCENT: u64 = 50;
-pub(crate) const BRAKE_AT_PERCENT: u64 = 66;
+pub(crate) const HURRY_AT_PERCENT: u64 = 33;
+pub(crate) const BRAKE_AT_PERCENT: u64 = 50;
 
 #[derive(Default)]
 pub(crate) struct Pace {
@@ -72,11 +72,9 @@ impl Brake {
         self.earn(config, bytes / 4, now + config.stall_ms());
     }
 
-    /// What it has asked for is still on its way.
+    /// What it has asked for may still be on its way.
     pub fn on_clogged(&mut self, config: &Config, now: Millis) {
-        if self.is_copy_asking(now) {
-            self.awaited_until = self.awaited_until.max(now + config.election_ms);
-        }
+        self.awaited_until = self.awaited_until.max(now + config.election_ms);
     }
 
     fn earn(&mut self, config: &Config, bytes: u64, until: Millis) {

@@ -16,9 +16,7 @@ impl<T> Group<T> {
         }
         let followers = self.leadership.iter_mut().flat_map(|leadership| &mut leadership.followers);
         followers.filter(|follower| follower.node == node).for_each(|follower| follower.heard = context.now);
-        if let Some(leadership) = self.leadership.as_mut().filter(|_| self.retention.copy == Some(node)) {
-            leadership.brake.on_clogged(&context.config, context.now);
-        }
+        self.bear_with_copy(context, node);
         let Some(recovery) = self.recovery() else { return };
         let source = match &recovery.step {
             Step::Installing(_, install) => install.source,

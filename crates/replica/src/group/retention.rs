@@ -39,6 +39,8 @@ pub(super) struct Retention {
     /// Another copy is catching up from this one until then.
     needed_until: Millis,
     pub copy: Option<NodeId>,
+    /// When it last took anything.
+    advanced_at: Millis,
     /// The entry after which that copy last asked for more, or 0 while it pulls a snapshot.
     needed_after: u64,
     /// How much it needs, in percent of the log that may be kept for it.
@@ -135,7 +137,7 @@ impl Retention {
     }
 
     fn keep_log<T>(&mut self, context: &Context<T>) {
-        self.needed_until = context.now + context.config.stall_ms();
+        (self.advanced_at, self.needed_until) = (context.now, context.now + context.config.stall_ms());
     }
 }
 
@@ -189,6 +191,15 @@ impl<T> Group<T> {
         let held = lagging.map(|it| self.matched(it.node)).min()?;
         let places = self.retention.checkpoints.iter().map(|it| it.applied).filter(|it| it.index <= held);
         Some(places.fold(self.log().oldest(), Position::max))
+    }
+
+    /// The link to `node` is busy. Other groups can keep it so, and therefore that counts only for a while.
+    pub(super) fn bear_with_copy(&mut self, context: &Context<T>, node: NodeId) {
+        let (Retention { copy, needed_until, advanced_at, .. }, now) = (&mut self.retention, context.now);
+        if *copy == Some(node) && now < (*advanced_at + context.config.quiet_ms).min(*needed_until) {
+            *needed_until = now + context.config.stall_ms();
+            self.leadership.iter_mut().for_each(|it| it.brake.on_clogged(&context.config, now));
+        }
     }
 
     /// Another copy has asked for a chunk of rows or entries, here or elsewhere.

@@ -23,9 +23,13 @@ impl Default for InFlight {
 }
 
 impl InFlight {
+    pub fn is_narrow(&self) -> bool {
+        self.most < MAX_APPENDS_IN_FLIGHT
+    }
+
     /// Whether large appends followed the heartbeat of `round`, whose answer then does not show that they were lost.
     pub fn is_behind(&self, round: u64) -> bool {
-        self.most < MAX_APPENDS_IN_FLIGHT && round <= self.sent_in_round
+        self.is_narrow() && round <= self.sent_in_round
     }
 }
 

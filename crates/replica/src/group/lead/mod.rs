@@ -423,6 +423,8 @@ impl<T> Group<T> {
         {
             (follower.keeps_up, follower.kept_up_at) = (false, 0);
             *progress = Progress::new(next, MAX_APPENDS_IN_FLIGHT);
+            // Or each of its probes would put another large entry on the link, ahead of the answer.
+            progress.paused = follower.in_flight.is_narrow();
         }
     }
 
