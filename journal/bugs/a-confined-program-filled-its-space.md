@@ -11,10 +11,10 @@
 | A quota for each program | Documents record no writer, and an exact size costs a read for each write. |
 | Let their runs wait | Their queue grows as their failures would, and at 1,000,000 it gets the owner's writes refused. |
 
-**Cost.** Confined programs stop at three quarters even if the owner has stored it all. Near there, a wave reads each row that they replace, and the space is counted twice as often. If they outrun a count, the space's waves wait for it. One whose derived values are stopped has the space opened afresh once a minute.
+**Cost.** Confined programs stop at three quarters even if the owner has stored it all. Near there, a wave reads each row that they replace, and the space is counted twice as often. Beyond it, clients' deletions have it counted too, at the slow pace of listings. If they outrun a count, the space's waves wait for it. One whose derived values are stopped has the space opened afresh once a minute.
 
 **A twin,** found by a tester of tenants: the log lines that confined programs push aside were not counted, and a space of 16 MiB kept 762 MiB. They now count, and a line that has no room to push another aside is left out (`the_lines_that_confined_programs_push_aside_…`).
 
-**What stays.** Each write of another's that fires a confined program is kept, as an event or a failure, until that has run or is dismissed. To bound that, the store would have to refuse the write or lose the event.
+**What stays.** Each write of another's that fires a confined program is kept, as an event or a failure, until that has run or is dismissed. To bound that, the store would have to refuse the write or lose the event. `known_issue_the_failures_of_a_confined_trigger_…` shows it.
 
 **Tests.** `a_confined_programs_runs_leave_room_for_everyone_else` and the two after it, in `cli/tests/api/full_space.rs`.

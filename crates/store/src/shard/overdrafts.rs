@@ -42,7 +42,7 @@ impl Shard {
         if self.range.contains(space.space_hash()) {
             let has_room = |edit: &mut Edit<'_>| {
                 Ok(!edit.is_short_of_room()?
-                    && overdraft.refused_share.map_or(Ok(true), |it| edit.fits_share(it))?)
+                    && overdraft.refused_share.map_or(Ok(true), |it| edit.has_share_for(it))?)
             };
             if self.chore(context, space, has_room) != Some(true) {
                 return;

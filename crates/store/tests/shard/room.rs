@@ -1,7 +1,7 @@
 //! The limit on what a space stores.
 
 use tidewell_model::backup::{PutBack, RestoreStep};
-use tidewell_model::bounds::BoundsChange;
+use tidewell_model::bounds::{BoundsChange, Can};
 use tidewell_model::event::{LogLevel, LogLine};
 use tidewell_model::outbox::Letter;
 use tidewell_model::request::{Commit, Refusal, Request, Response};
@@ -248,4 +248,41 @@ fn an_index_of_a_full_space_may_always_lower_its_totals() {
     world.pass(100);
     assert!(!takes_a_write(world, "doc", 1));
     set_totals(world, "1");
+}
+
+fn with_confined_triggers() -> World {
+    let mut world = limited(Mode::Warm);
+    world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
+    let mut deploy = deploy("q", code("following", &[], &["d", "do", "doc"]));
+    if let Request::Deploy { bounds, .. } = &mut deploy {
+        bounds.can = Some(Some(Can::parse(&["read"]).unwrap()));
+    }
+    world.ok("a", deploy);
+    world
+}
+
+#[test]
+fn confined_triggers_make_no_copies_in_the_last_eighth_of_a_space() {
+    let world = &mut with_confined_triggers();
+    world.put("a", "big/0", &text(LIMIT * 9 / 10));
+    world.put("a", "doc", "1");
+    (0..3).for_each(|_| _ = world.handle_next("a", Ok(json("1")), vec![]));
+    world.pass(3_000);
+    assert!(takes_a_write(world, "doc", LIMIT / 30));
+    world.pass(3_000);
+    assert!(world.pending("a").is_empty() && takes_a_write(world, "other", 1));
+    empty(world);
+    assert_eq!(world.pending("a").len(), 3);
+}
+
+#[test]
+#[should_panic(expected = "known issue: its failures fill the space")]
+fn known_issue_the_failures_of_a_confined_trigger_fill_its_space() {
+    let world = &mut with_confined_triggers();
+    for round in 0..30 {
+        assert!(takes_a_write(world, "doc", LIMIT / 20 + round), "known issue: its failures fill the space");
+        while !world.pending("a").is_empty() {
+            world.handle_next("a", failed(EventErrorCode::HandlerThrew), vec![]);
+        }
+    }
 }

@@ -49,7 +49,14 @@ impl Edit<'_> {
 
     /// Beyond the ceiling, a change is stored once for all confined programs' triggers.
     pub(in crate::rules) fn is_over_ceiling(&mut self) -> Result<bool> {
-        Ok(self.setting.version >= FIFTH && self.size()?.counted > self.ceiling())
+        if self.setting.version < FIFTH {
+            return Ok(false);
+        }
+        let Size { counted, written, .. } = self.size()?;
+        let is_due =
+            counted + written > self.ceiling() && written > self.setting.space_bytes - self.ceiling();
+        self.ask_for_count(CountFor::Limit, is_due);
+        Ok(counted > self.ceiling())
     }
 
     pub(in crate::rules) fn deferred_events_must_wait(&mut self) -> Result<bool> {
@@ -72,14 +79,21 @@ impl Edit<'_> {
     /// Else a confined program would be refused by a count from before the owner made room.
     pub(super) fn recount_if_over_share(&mut self) -> Result<()> {
         let is_over = self.setting.version >= FIFTH && self.size()?.counted > self.share();
-        self.ask_for_count(CountFor::Listing, is_over);
+        // Each wave deletes its events.
+        let is_worth_it = self.taken.is_empty() || self.overdraft.refused_share.is_some();
+        self.ask_for_count(CountFor::Listing, is_over && is_worth_it);
         Ok(())
     }
 
     /// By the last count.
-    pub fn fits_share(&mut self, bytes: u64) -> Result<bool> {
+    pub fn has_share_for(&mut self, bytes: u64) -> Result<bool> {
         let counted = self.size()?.counted;
-        let fits = counted <= self.share() && counted + bytes <= self.ceiling();
+        Ok(counted <= self.share() && counted + bytes <= self.ceiling())
+    }
+
+    /// The same, and asks for a count if not.
+    pub(in crate::rules) fn fits_share(&mut self, bytes: u64) -> Result<bool> {
+        let fits = self.has_share_for(bytes)?;
         self.ask_for_count(CountFor::Room, !fits);
         Ok(fits)
     }
