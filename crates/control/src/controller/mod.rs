@@ -360,11 +360,11 @@ impl Controller {
                 secrets: activity.map(|activity| activity.secrets.clone()).unwrap_or_default(),
             }
         };
-        let is_whole = |group| self.planner.sound_copies(now, &self.roll, group) >= COPIES;
+        let is_whole = |group| self.planner.sound_copies(now, &self.atlas, &self.roll, group) >= COPIES;
         let groups = self.atlas.routes().map(|route| route.shard).chain([CONTROL_GROUP]);
         let doubtful = Vec::from_iter(groups.filter(|&group| !is_whole(group)));
         let is_short = |&&group: &&_| {
-            self.planner.is_reported_short(now, &self.roll, group)
+            self.planner.is_reported_short(now, &self.atlas, &self.roll, group)
                 || self.atlas.members(group).iter().any(|&node| self.roll.is_down(node))
         };
         let under_replicated = (doubtful.len() + self.atlas.seams()) as u64;

@@ -12,7 +12,7 @@ mod policy;
 mod relief;
 mod teams;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::{Millis, NodeId, ShardId, mark};
@@ -74,6 +74,11 @@ pub(crate) struct Planner {
     waits_for_lost_until: Millis,
     /// How many groups had an order after the last round, or were waiting for their turn.
     changing: usize,
+}
+
+/// Copies on one machine count as one. They come about when a store starts with another's `--machine`.
+fn count_machines<'a>(atlas: &Atlas, nodes: impl Iterator<Item = &'a NodeId>) -> usize {
+    BTreeSet::from_iter(nodes.map(|&node| atlas.node(node).map(|info| &info.machine).ok_or(node))).len()
 }
 
 impl Planner {
@@ -147,7 +152,7 @@ impl Planner {
     }
 
     /// How many running members are caught up. Until a new leader can tell, its predecessor's word counts.
-    pub fn sound_copies(&self, now: Millis, roll: &Roll, group: ShardId) -> usize {
+    pub fn sound_copies(&self, now: Millis, atlas: &Atlas, roll: &Roll, group: ShardId) -> usize {
         let Some(group) = self.groups.get(&group).filter(|it| roll.is_recent(now, it.heard_at)) else {
             return 0;
         };
@@ -155,13 +160,16 @@ impl Planner {
         let is_new = group.heard_at < since + FIRST_BEATS;
         let was_sound = |node: &NodeId| is_new && inherited.contains(node) && !report.learners.contains(node);
         let is_sound = |node: &&NodeId| report.caught_up.contains(node) || was_sound(node);
-        report.route.replicas.iter().filter(is_sound).filter(|&&node| roll.is_up(now, node)).count()
+        count_machines(
+            atlas,
+            report.route.replicas.iter().filter(is_sound).filter(|&&it| roll.is_up(now, it)),
+        )
     }
 
     /// Whether the group's leader has lately said that it lacks a copy.
-    pub fn is_reported_short(&self, now: Millis, roll: &Roll, group: ShardId) -> bool {
+    pub fn is_reported_short(&self, now: Millis, atlas: &Atlas, roll: &Roll, group: ShardId) -> bool {
         let group = self.groups.get(&group).filter(|it| roll.is_recent(now, it.heard_at));
-        group.is_some_and(|group| group.report.caught_up.len() < COPIES)
+        group.is_some_and(|group| count_machines(atlas, group.report.caught_up.iter()) < COPIES)
     }
 
     /// Whether all of so many groups are known to have no order, so that none is about to add a member.

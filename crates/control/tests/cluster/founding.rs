@@ -123,6 +123,23 @@ fn a_new_controller_still_knows_a_node_that_has_joined() {
 }
 
 #[test]
+fn copies_that_come_to_share_a_machine_count_as_one_until_another_machine_joins() {
+    let mut cluster = Cluster::founded(&["a", "b", "c"]);
+    let moved = info("store-1", "a");
+    cluster.kill(moved.id());
+    cluster.run(5_000);
+    cluster.start(&moved);
+    cluster.run(30_000);
+    let status = cluster.status();
+    assert!(status.nodes.iter().all(|node| node.liveness == Liveness::Up));
+    assert_eq!((status.under_replicated, status.unreported), (status.shards + 1, 0));
+
+    cluster.start(&info("store-3", "d"));
+    cluster.run(120_000);
+    assert_eq!(cluster.status().under_replicated, 0);
+}
+
+#[test]
 fn a_cluster_of_one_copy_refuses_more_stores() {
     let mut cluster = Cluster::founded(&["a"]);
     cluster.start(&info("store-9", "b"));
