@@ -4,12 +4,16 @@
 
 **Cause.** Documents are replaced by a scan of those that are there, which came only after the space was closed.
 
-**Fix.** A new step, `Inspect`, reads the programs, secrets and documents first. If one cannot be read, nothing is restored and the space stays open.
+**Fix.** A new step, `Inspect`, reads the space's rows first: also its schedules, queues and webhooks' keys, but not its indexes or the keys and outcomes that expire. It goes in bounded steps, whose place travels as a document's id, so the message is the same. If one cannot be read, nothing is restored and the space stays open.
 
-**Left.** A block that goes bad during the restore, or one that holds only the space's other rows, such as its schedules or webhooks' keys, still leaves the space closed. The backup then goes into a new cluster. To open the space would show half of a restore, and reading more rows first would only narrow the case. `known_issue_a_bad_block_in_an_only_copy_leaves_a_restored_space_closed` shows both.
+**Left.** A block of an only copy that goes bad during the restore still leaves the space closed, and the backup then goes into a new cluster. So can one among the keys that expire, if the restore's own key falls into it. `known_issue_a_bad_block_in_an_only_copy_leaves_a_restored_space_closed` shows the first.
 
-**Cost.** The documents are read twice.
+**Why it stays closed.** Take two spaces that differ only in a document which the backup lacks, and whose row is in the bad block. Every read gives the same in both, so a restore cannot name that document, nor delete it.
+If the space opened and the disk read again, it would have a document from after its backup. Nor can it go back, since earlier steps have overwritten rows.
+Only an entry that deletes a range unread could end that, and the log has none for a space's rows. RocksDB would keep the bad file even then, so that store needs a new cluster in any case.
 
-**Tests.** `an_inspection_for_a_restore_finds_an_unreadable_document_and_leaves_the_space_open` and `a_failed_restore_says_what_it_has_left_and_what_to_do`.
+**Cost.** All those rows are read once more. A restore is refused for a row that no copy can read, even if it would not have needed that one.
+
+**Tests.** `an_inspection_for_a_restore_reads_each_row_…`, `an_inspection_for_a_restore_finds_an_unreadable_document_and_leaves_the_space_open` and `a_failed_restore_says_what_it_has_left_and_what_to_do`.
 
 **Seen to fail.** `an_inspection_for_a_restore_finds_…` fails if the store skips the inspection.

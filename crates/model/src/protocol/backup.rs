@@ -241,7 +241,7 @@ pub enum PutBack {
     /// The answer says in words what has not been put back.
     Program(SavedProgram),
     Open,
-    /// Comes before `Close`, and only reads documents: one that cannot be read cannot be replaced.
+    /// Comes before `Close`, and only reads: a row that cannot be read cannot be replaced. `after` is the last answer.
     Inspect {
         after: Option<DocId>,
     },

@@ -209,6 +209,43 @@ fn an_inspection_for_a_restore_finds_an_unreadable_document_and_leaves_the_space
 }
 
 #[test]
+fn an_inspection_for_a_restore_reads_each_row_of_its_space_in_bounded_steps() {
+    use tidewell_model::backup::{PutBack, RestoreStep};
+    use tidewell_model::storage::{Table, Txn};
+    let world = &mut with_documents();
+    world.install("a");
+    world.emit("a", vec![send("elsewhere", letter("p", "1"))]);
+    world.put("b", "neighbour", "1");
+    let mut keys = world.disk.tables.0.keys();
+    let prefix = keys.find_map(|(_, key)| key.strip_suffix(b"ddoc-x")).unwrap().to_vec();
+    for table in [Table::Data, Table::Queues, Table::History] {
+        for row in 0..2_100 {
+            let key =
+                format!("~{table:?}-{row:04}{}", "-".repeat(if table == Table::Data { 600 } else { 0 }));
+            world.disk.tables.put(table, &[&prefix, key.as_bytes()].concat(), b"row");
+        }
+    }
+    let mut count_steps = |unreadable| {
+        world.disk.unreadable = Some(unreadable);
+        let mut after = None;
+        for steps in 1..10 {
+            let step = RestoreStep::PutBack(PutBack::Inspect { after });
+            match expect!(Response::Restored, world.call("a", Request::Restore(7, step)).ok()?) {
+                Some(place) => after = Some(id(&place)),
+                None => return Some(steps),
+            }
+        }
+        panic!("the inspection does not end")
+    };
+    assert_eq!(count_steps("neighbour"), Some(4));
+    for unreadable in
+        ["oelsewhere", "Data-2099", "Queues-0000", "Queues-2099", "History-0000", "History-2099"]
+    {
+        assert_eq!(count_steps(unreadable), None, "{unreadable}");
+    }
+}
+
+#[test]
 fn an_inspection_for_a_restore_finds_an_unreadable_program() {
     use tidewell_model::backup::{PutBack, RestoreStep};
     let world = &mut with_documents();

@@ -15,6 +15,7 @@ pub(super) mod followed_inputs;
 mod followers;
 mod gaps;
 mod guarded;
+mod inspection;
 mod notes;
 mod previous;
 mod put_back;

@@ -14,9 +14,7 @@ use tidewell_model::storage::Table;
 use tidewell_model::{DocId, Json, Name, Text};
 
 use super::still_pending::PendingWork;
-use crate::format::rows::{
-    CODE_USES, DELETION_KEYS, DOCS, EARLY_TOKENS, HOOK_KEYS, PREVIOUS, PROGRAMS, REMOVED, SECRETS, UPGRADES,
-};
+use crate::format::rows::{DELETION_KEYS, DOCS, EARLY_TOKENS, HOOK_KEYS, PROGRAMS, REMOVED, SECRETS};
 use crate::format::{Deletion, Family, Header, Span, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::restore::{claim_of, refusal};
@@ -27,19 +25,19 @@ const BYTES_PER_STEP: usize = 2 << 20;
 
 /// What a step has read.
 #[derive(Default)]
-struct Effort {
+pub(super) struct Effort {
     rows: usize,
     bytes: usize,
 }
 
 impl Effort {
-    fn is_spent_by(&mut self, row: &[u8]) -> bool {
+    pub(super) fn is_spent_by(&mut self, row: &[u8]) -> bool {
         (self.rows, self.bytes) = (self.rows + 1, self.bytes + row.len());
         self.rows >= ROWS_PER_STEP || self.bytes >= BYTES_PER_STEP
     }
 }
 
-fn document_id(key: &[u8]) -> Result<DocId> {
+pub(super) fn document_id(key: &[u8]) -> Result<DocId> {
     str::from_utf8(key).ok().and_then(|id| DocId::new(id).ok()).ok_or(DOCS.malformed())
 }
 
@@ -56,12 +54,7 @@ impl Edit<'_> {
             self.check_disk()?;
         }
         match step {
-            PutBack::Inspect { after } => {
-                if after.is_none() {
-                    self.inspect_programs_and_secrets()?;
-                }
-                return self.inspect_documents(after);
-            }
+            PutBack::Inspect { after } => return self.inspect(after),
             PutBack::Close => self.once(run, "close", |edit| edit.close(run))?,
             PutBack::Open => self.once(run, "open", |edit| {
                 if !is_ours {
@@ -215,28 +208,6 @@ impl Edit<'_> {
             let (tenant, tokens_from) = (own.tenant, own.tokens_from).max((saved.tenant, saved.tokens_from));
             self.header.cold.life.deletion = Some(Deletion { seq, tenant, tokens_from, ..own });
         }
-    }
-
-    fn inspect_programs_and_secrets(&self) -> Result<()> {
-        self.read_through(&PROGRAMS)?;
-        self.read_through(&UPGRADES)?;
-        self.read_through(&PREVIOUS)?;
-        self.read_through(&CODE_USES)?;
-        self.read_through(&SECRETS)
-    }
-
-    fn read_through<K, R>(&self, family: &Family<K, R>) -> Result<()> {
-        self.stored.scan(family, &Span::all(), |_, _| Ok(true))
-    }
-
-    fn inspect_documents(&self, after: Option<DocId>) -> Result<Option<Text>> {
-        let (mut effort, mut stopped_at) = (Effort::default(), None);
-        self.stored.scan(&DOCS, &Span::all().after(after.as_ref()), |key, row| {
-            let id = document_id(key)?;
-            stopped_at = effort.is_spent_by(row).then(|| id.as_str().into());
-            Ok(stopped_at.is_none())
-        })?;
-        Ok(stopped_at)
     }
 
     /// Writes only what differs, so the other documents keep their versions.
