@@ -1,6 +1,6 @@
 # Two stores with bad files wait for each other
 
-**Partly open. Found by** a tester of [the fix that caused it](a-store-with-a-bad-file-vouched-for-its-copies.md).
+**Found by** a tester of [the fix that caused it](a-store-with-a-bad-file-vouched-for-its-copies.md).
 
 **How it showed.** Two of three stores each had one flipped byte, in different shards, and room for 0.6 of their state beyond the reserve. In 4 of 4 runs neither was repaired. The first one's free disk fell far into its reserve. In two runs most writes got 429, and in one the store exited. No read was wrong.
 
@@ -13,7 +13,9 @@ The answer of a store that has fallen silent no longer counts either.
 
 **If the second store cannot read a copy,** the old state holds one of the last two sound copies of those rows, so it is kept. Fetching all shards at once then used up the room. Now that shard goes first, after which the old state may be deleted.
 
-**What is left.** Both still wait if the first has no room even for that shard, or has filled it before the second store's bad file was known. Each way on would leave one sound copy of those rows, so that one more failure loses them.
+**If the room runs out all the same,** the first store has the sound copy read throughout, by the rehearsal of a snapshot, which writes nothing. After that the second store's damaged copy counts too, provided that it answers, and the old state is deleted.
+Damage that the sound store did not know of fails the rehearsal, and the old state then stays. On three real stores, both were still stuck after two minutes without this, and were repaired with it.
+**The price:** until the fetch ends, the rows in the second store's bad blocks are on one disk only. Waiting kept them on two, but one of those in a folder that only an operator could use.
 The repair's own compactions can still [fill the disk for a moment](repairs-ignored-the-disk-reserve.md).
 
-**Tests.** `a_store_first_fetches_the_shard_that_another_with_a_bad_file_cannot_vouch_for`, `a_store_with_a_bad_file_vouches_for_a_copy_that_it_has_read_since`, `a_copy_is_vouched_for_once_it_reads_whole_and_until_new_damage_is_met` and `a_copy_without_rows_does_not_count_the_answer_of_one_that_has_died_since`. `known_issue_two_stores_with_bad_files_and_little_room_wait_for_each_other` shows the rest.
+**Tests.** `a_store_first_fetches_the_shard_that_another_with_a_bad_file_cannot_vouch_for`, `a_store_with_a_bad_file_vouches_for_a_copy_that_it_has_read_since`, `a_copy_is_vouched_for_once_it_reads_whole_and_until_new_damage_is_met` and `a_copy_without_rows_does_not_count_the_answer_of_one_that_has_died_since`. `a_store_without_room_goes_on_beside_one_sound_copy_…` shows the last resort.

@@ -134,6 +134,7 @@ pub struct GroupStatus {
     /// It has not started empty, and is not known to have forgotten anything.
     pub seems_sound: bool,
     /// While it recovers: how many other copies have answered that they have all rows, and know of no damage.
+    /// Damaged ones count too once it has had one of those read throughout, as it does if it has no room for them.
     pub sound_sources: usize,
     pub voters: Vec<NodeId>,
     pub others: crate::Others,

@@ -39,6 +39,7 @@ impl<T> Group<T> {
             is_spared: false,
             drop_at: 0,
             alarm_at: 0,
+            proved_source: None,
             is_reading_entries: false,
             dirty: false,
         }

@@ -92,6 +92,9 @@ impl<T> Group<T> {
     pub(super) fn awaits_room(&self, context: &Context<T>) -> bool {
         let Phase::Recovering(recovery) = &self.phase else { return false };
         let Step::Installing(_, Install { pull, .. }) = &recovery.step else { return false };
+        if pull.rehearsal && !self.record.has_state() {
+            return false;
+        }
         let is_new = self.is_learner(context) && self.record.applied == Position::default();
         let lacks_room = context.is_nearly_full && is_new || self.is_out_of_room(context);
         let has_begun = !pull.rehearsal && pull.from != Cursor::default();
@@ -111,7 +114,7 @@ impl<T> Group<T> {
             && recovery.answers.iter().any(|(&node, it)| !context.peers.is_readable(node, it.vouch))
     }
 
-    fn is_out_of_room(&self, context: &Context<T>) -> bool {
+    pub(super) fn is_out_of_room(&self, context: &Context<T>) -> bool {
         context.room_to_fetch == 0 && self.id != CONTROL_GROUP
     }
 
@@ -152,6 +155,7 @@ impl<T> Group<T> {
             context.engine.rows(chunk.rows);
             if chunk.next.is_none() {
                 mark!("a snapshot's last chunk has come");
+                self.proved_source = None;
                 self.end_install(context);
                 return self.rewrite(
                     context,
@@ -161,6 +165,9 @@ impl<T> Group<T> {
             }
         }
         mark!("a snapshot takes more than one chunk");
+        if chunk.next.is_none() && !self.record.has_state() {
+            self.proved_source = Some(source);
+        }
         rehearsal &= chunk.next.is_some();
         let window = self.recovery().map(|recovery| recovery.on_reply(context)).unwrap_or_default();
         let pull = Pull { nonce, from: chunk.next.unwrap_or_default(), rehearsal, window };

@@ -86,6 +86,8 @@ pub(crate) struct Group<T> {
     drop_at: Millis,
     /// A copy that has no sound source does not say so again before then.
     alarm_at: Millis,
+    /// Since it has lacked rows, this node's have proved readable throughout.
+    proved_source: Option<NodeId>,
     /// Another thread reads entries for one copy at a time.
     is_reading_entries: bool,
     dirty: bool,

@@ -297,19 +297,37 @@ impl<T> Group<T> {
         }
     }
 
-    /// How many others have told this recovery of a state with no known damage, which its log could go on from.
+    /// Of the others that have told this recovery of a state which its log could go on from: the sound ones, and how many more.
     /// A store with a bad file vouches only for the copies that it has read since, and a silent one for none.
-    pub fn sound_sources(&self, context: &Context<T>) -> usize {
-        let Phase::Recovering(recovery) = &self.phase else { return 0 };
-        let is_sound = |it: &&Answer| {
+    fn sources(&self, context: &Context<T>) -> (Vec<NodeId>, usize) {
+        let Phase::Recovering(recovery) = &self.phase else { return Default::default() };
+        let is_usable = |&(&node, it): &(&NodeId, &Answer)| {
             let lacks_rows =
                 matches!(recovery.step, Step::Probing) && self.may_hold_orphans(context, &it.record.layout);
-            it.record.contents == Contents::Whole && it.last.index >= self.log().base().index && !lacks_rows
+            it.record.has_state()
+                && it.last.index >= self.log().base().index
+                && !lacks_rows
+                && !context.peers.is_silent(node)
         };
-        let trusted = recovery.answers.iter().filter(|&(&node, answer)| {
-            !context.peers.is_silent(node) && context.peers.is_readable(node, answer.vouch)
-        });
-        trusted.map(|(_, answer)| answer).filter(is_sound).count()
+        let usable = recovery.answers.iter().filter(is_usable);
+        let (sound, others): (Vec<_>, _) = usable.partition(|&(&node, it)| is_sound(context, node, it));
+        (sound.iter().map(|it| *it.0).collect(), others.len())
+    }
+
+    /// Beside one that has been read throughout, a damaged one counts too, since no row that it lacks is then unreadable.
+    pub fn sound_sources(&self, context: &Context<T>) -> usize {
+        let (sound, damaged) = self.sources(context);
+        sound.len() + if self.proved_source.is_some_and(|it| sound.contains(&it)) { damaged } else { 0 }
+    }
+
+    /// Whether only that proof can make room for the snapshot, by letting the store delete the state that it gave up.
+    fn must_prove(&self, context: &Context<T>, source: NodeId) -> bool {
+        let (sound, damaged) = self.sources(context);
+        self.is_out_of_room(context)
+            && !self.record.has_state()
+            && sound == [source]
+            && damaged > 0
+            && self.proved_source != Some(source)
     }
 
     fn send_requests(&mut self, context: &mut Context<T>) {
@@ -476,7 +494,9 @@ impl<T> Group<T> {
                 && (needs_snapshot || (wants_repair && answer.record.contents == Contents::Whole))
         };
         let sources = recovery.answers.iter().filter(|(_, answer)| usable(answer));
-        let source = sources.max_by_key(|(_, it)| (it.record.contents == Contents::Whole, it.record.applied));
+        let source = sources.max_by_key(|&(&node, it)| {
+            (is_sound(context, node, it), it.record.contents == Contents::Whole, it.record.applied)
+        });
         if source.is_some_and(|(_, it)| self.may_hold_orphans(context, &it.record.layout)) {
             return mark!("a copy keeps the rows of a shard that has no other");
         }
@@ -497,8 +517,11 @@ impl<T> Group<T> {
                 "{trouble}; if that lasts, see \"A stuck space\" in docs/operations.md"
             );
         }
-        let install =
-            source.map(|(&node, answer)| Install::new(node, recovery.nonce, &self.record, &answer.record));
+        let install = source.map(|(&node, answer)| {
+            let mut install = Install::new(node, recovery.nonce, &self.record, &answer.record);
+            install.pull.rehearsal |= self.must_prove(context, node);
+            install
+        });
         if wants_repair {
             mark!("a damaged copy looks for a sound one");
             self.repair_at = context.now + context.config.quiet_ms;
@@ -554,6 +577,10 @@ impl<T> Group<T> {
         self.doubt_vote();
         context.reshaped = true;
     }
+}
+
+fn is_sound<T>(context: &Context<T>, node: NodeId, answer: &Answer) -> bool {
+    answer.record.contents == Contents::Whole && context.peers.is_readable(node, answer.vouch)
 }
 
 /// What this copy and the answers so far show together.

@@ -369,10 +369,34 @@ fn a_store_first_fetches_the_shard_that_another_with_a_bad_file_cannot_vouch_for
 }
 
 #[test]
-#[should_panic(expected = "known issue: two stores with bad files wait for each other")]
-fn known_issue_two_stores_with_bad_files_and_little_room_wait_for_each_other() {
-    let can_go_on = can_one_of_two_stores_with_bad_files_go_on(false);
-    assert!(can_go_on, "known issue: two stores with bad files wait for each other");
+fn a_store_without_room_goes_on_beside_one_sound_copy_just_if_that_reads_throughout() {
+    assert!(can_one_of_two_stores_with_bad_files_go_on(false));
+    for trouble in ["none", "hidden damage", "the damaged store is dead"] {
+        let mut cluster = Cluster::new(1, 3, 1, slow_snapshots);
+        fill(&mut cluster);
+        cluster.core(1).engine_mut().list_bad_file();
+        cluster.run(500);
+        if trouble == "hidden damage" {
+            let engine = cluster.core(0).engine_mut();
+            let (table, key) = engine.snapshot().tables().0.keys().next_back().unwrap().clone();
+            engine.fail_reads(table, key);
+        }
+        cluster.restart_without_rows(2);
+        fill_the_reserve(&mut cluster, 2, true);
+        if trouble == "the damaged store is dead" {
+            cluster.crash(1);
+        }
+        let may_delete_its_old_state = (0..800).any(|_| {
+            cluster.run(100);
+            cluster.status(2, 1).unwrap().sound_sources >= 2
+        });
+        assert_eq!(may_delete_its_old_state, trouble == "none", "{trouble}");
+        if may_delete_its_old_state {
+            fill_the_reserve(&mut cluster, 2, false);
+            cluster.await_that("the copy", |cluster| cluster.status(2, 1).unwrap().has_state);
+            cluster.check();
+        }
+    }
 }
 
 #[test]
