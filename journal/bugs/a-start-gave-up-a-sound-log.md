@@ -9,6 +9,8 @@
 | A flipped bit in the format's digit stopped every start. | The checksum left the digit out. | From format 5 on, the digit seeds the checksum. A label whose checksum fits another known format is damaged. |
 | A store adopted another's folder whose label was garbled. | The map names all stores, so it does not tell whose folder it is in. | The file `OWNER` does. Without it, what is left of the label must have the name. |
 
-**Still open.** A log stays aside once the store has fetched any shard, since moving it back would forget what the store has acknowledged since. Among four stores or more, two such stores can repair some shards while those that they share wait.
+**Among four stores or more,** two such stores repaired some shards, after which their logs stayed aside: moving one back would forget what its store had acknowledged since. The shards that they shared waited. On five real stores, 33 of 60 spaces did.
+Such a store now starts again and takes back single copies: those of groups in which it has not taken part since, and of which its state has no other record. It forgets nothing that way. Their rows come too, since all three stores of a shard may have been struck.
+That needs room for four times those rows. With less, only the log comes back, and the rows are fetched. The start waits while a voter is silent, because each copy then asks all its voters. If the store loses its next log as well, the first stays aside.
 
-**Tests.** `a_log_that_a_start_could_not_read_comes_back_…`, `no_flipped_bit_makes_a_label_pass_…`, `a_lost_label_is_written_anew_…`.
+**Tests.** `a_log_that_reads_again_gives_back_…`, `a_log_stays_aside_once_…`, `a_log_that_a_start_could_not_read_comes_back_…`, `no_flipped_bit_makes_a_label_pass_…`, `a_lost_label_is_written_anew_…`.

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use tidewell_model::NodeId;
 use tidewell_model::storage::{HashRange, Scan, Table, Txn, View};
 use tidewell_replica::disk::{
-    BadFiles, Copies, DataFolder, Disk, DiskEngine, DiskLog, OpenError, Scrubber, Wipe, Wiper,
+    BadFiles, Copies, DataFolder, Disk, DiskEngine, DiskLog, OpenError, Rechecker, Scrubber, Wipe, Wiper,
 };
 use tidewell_replica::{
     Config, Engine, EngineWrite, Entry, GroupStatus, Log, LogBatch, LogWrite, Others, Replicas, Role,
@@ -488,6 +488,64 @@ fn either_half_of_a_split_that_only_the_log_has_is_salvaged_whole_and_alone() {
         for (shard, key) in (1..).zip(keys) {
             assert_eq!(core.snapshot().get(Table::Data, key).unwrap().is_some(), shards.contains(&shard));
         }
+    }
+}
+
+#[test]
+fn a_log_that_reads_again_gives_back_the_copies_that_the_store_has_not_fetched() {
+    let keys: [&[u8]; 2] = [&[0x11; 9], &[0xee; 9]];
+    for fetched in [&[1][..], &[2], &[1, 2]] {
+        let folder = folder_after_a_split(keys);
+        let (path, aside) = (folder.path(), folder.path().join("corrupt-1"));
+        let Disk { log, engine } = open(path).unwrap();
+        let before = log.groups().unwrap();
+        let mut core = Replicas::<_, ()>::open(Config::new(NodeId(1), 2, 2), log, engine, 0).unwrap();
+        (0..10).for_each(|_| drop(core.flush().unwrap()));
+        let (done, flushed) = std::sync::mpsc::channel();
+        core.engine_mut().flush(move |result| done.send(result).unwrap());
+        flushed.recv().unwrap().unwrap();
+        drop(core);
+
+        fs::write(path.join("DAMAGED"), "log: the disk cannot read it").unwrap();
+        let disk = Disk::open_or_reset(&lock(path), 64 << 20).unwrap();
+        for &group in fetched {
+            let writes =
+                vec![(group, LogWrite::State("vote".into())), (group, LogWrite::Append(vec![entry(500)]))];
+            disk.log.write(&[LogBatch { token: 1, writes }]).unwrap();
+        }
+        let mut rechecker = Rechecker::of(&disk);
+        assert_eq!((0..100).any(|_| rechecker.look(&[]).is_err()), fetched.len() == 1);
+        drop((disk, rechecker));
+        for _ in 0..2 {
+            let Disk { log, engine } = Disk::open_or_reset(&lock(path), 64 << 20).unwrap();
+            for (group, key) in (1..).zip(keys) {
+                let stored = log.groups().unwrap().into_iter().find(|it| it.group == group).unwrap();
+                let row = engine.get(Table::Data, key).unwrap();
+                if fetched.contains(&group) {
+                    assert_eq!((stored.state, stored.last_index, row), ("vote".into(), Some(500), None));
+                } else {
+                    assert_eq!((before.contains(&stored), row), (true, Some("value".into())));
+                }
+            }
+            assert!(!aside.join("UNREAD").exists());
+        }
+    }
+}
+
+#[test]
+fn a_log_stays_aside_once_a_later_one_with_fetched_copies_is_lost_too() {
+    let folder = filled_folder();
+    for cause in ["log: the disk cannot read it", "log: a wrong checksum"] {
+        fs::write(folder.path().join("DAMAGED"), cause).unwrap();
+        let disk = Disk::open_or_reset(&lock(folder.path()), 64 << 20).unwrap();
+        let is_first = !folder.path().join("corrupt-2").exists();
+        if is_first {
+            let writes = vec![(1, LogWrite::State("vote".into())), (1, LogWrite::Append(vec![entry(500)]))];
+            disk.log.write(&[LogBatch { token: 1, writes }]).unwrap();
+        }
+        let mut rechecker = Rechecker::of(&disk);
+        assert!((0..if is_first { 1 } else { 100 }).all(|_| rechecker.look(&[]).is_ok()));
+        assert_eq!(folder.path().join("corrupt-1/UNREAD").exists(), is_first);
     }
 }
 

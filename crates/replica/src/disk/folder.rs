@@ -118,6 +118,10 @@ impl DataFolder {
         }
     }
 
+    pub(super) fn lock_aside(&self, aside: &Path) -> Result<Self, OpenError> {
+        Self::lock(aside, &self.name)
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }

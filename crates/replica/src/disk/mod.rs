@@ -29,6 +29,7 @@ mod salvage;
 mod scrub;
 mod tombstones;
 mod tuning;
+mod unread_copies;
 mod unread_log;
 mod vouch;
 mod wipe;
@@ -95,7 +96,7 @@ impl Disk {
 
     /// Like [`Disk::open`], but sets aside what is corrupt, and starts without it.
     pub fn open_or_reset(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<Disk, OpenError> {
-        unread_log::move_back_if_wanted(folder)?;
+        unread_log::move_back_if_wanted(folder, memory_bytes)?;
         if folder.move_back_if_wanted()? {
             tracing::warn!("the state that was set aside is sound, and has been moved back");
         }
@@ -108,6 +109,7 @@ impl Disk {
         };
         match open() {
             Err(error @ OpenError::Corrupt(_)) if !Damage::InRows.explains(&error) => {
+                unread_log::unmark_if_overtaken(folder)?;
                 let kept_in = folder.set_aside()?;
                 unread_log::mark_if_unread(&kept_in, &error)?;
                 tracing::error!(%error, kept_in = %kept_in.display(), "starting empty");

@@ -16,10 +16,12 @@ use crate::command::Territory;
 use crate::group_log::LogState;
 use crate::layout::decode_stored;
 use crate::marker::is_bookkeeping;
-use crate::{GroupStatus, Log, WriteError};
+use crate::{GroupStatus, Log, Others, WriteError};
 
 /// For so many looks in a row a copy must have found no rows elsewhere, before the old state is read.
 const LOOKS_WITHOUT_A_SOURCE: u32 = 5;
+/// An earlier log is read at one look in so many, once the store has fetched something. It may have a bad sector for good.
+const LOOKS_PER_OLD_LOG: u64 = 15;
 
 pub struct Rechecker {
     log: Arc<DiskLog>,
@@ -27,12 +29,14 @@ pub struct Rechecker {
     /// At the last look. A repair from a sound copy has mostly begun by the next.
     damaged: BTreeSet<ShardId>,
     looks_without_a_source: u32,
+    /// The looks at which a new start could have taken copies back from an earlier log.
+    chances: u64,
 }
 
 impl Rechecker {
     pub fn of(disk: &Disk) -> Self {
         let (log, rocks) = (disk.log.clone(), disk.engine.rocks.clone());
-        Self { log, rocks, damaged: BTreeSet::new(), looks_without_a_source: 0 }
+        Self { log, rocks, damaged: BTreeSet::new(), looks_without_a_source: 0, chances: 0 }
     }
 
     /// Returns only when the store must stop, to start again with an earlier state or log.
@@ -50,12 +54,26 @@ impl Rechecker {
         if self.rocks.bad_file().is_some() {
             self.rocks.reread_bad_files(&pace);
         }
-        super::unread_log::look(&self.log, &pace)?;
+        self.look_for_log(copies)?;
         self.look_for_rows(copies)?;
         let damaged = || copies.iter().filter(|copy| copy.damaged);
         let before = std::mem::replace(&mut self.damaged, damaged().map(|copy| copy.group).collect());
         let stuck = damaged().filter(|copy| before.contains(&copy.group) && copy.sound_sources == 0);
         Ok(stuck.filter(|copy| self.reads_whole(copy)).map(|copy| copy.group).collect())
+    }
+
+    fn look_for_log(&mut self, copies: &[GroupStatus]) -> Result<(), WriteError> {
+        // After that start each copy waits for all its voters, and an only copy would refuse it.
+        let is_in_the_way = |copy: &GroupStatus| {
+            let is_fetching = !copy.has_state && copy.sound_sources >= 2;
+            is_fetching || copy.others == Others::Away || copy.voters.len() == 1
+        };
+        let may_take_copies = || {
+            self.chances = if copies.iter().any(is_in_the_way) { 1 } else { self.chances + 1 };
+            self.chances.is_multiple_of(LOOKS_PER_OLD_LOG)
+        };
+        let has_record = |group| self.rocks.records().is_ok_and(|all| all.iter().any(|it| it.0 == group));
+        super::unread_log::look(&self.log, may_take_copies, has_record, &pace)
     }
 
     fn reads_whole(&self, copy: &GroupStatus) -> bool {

@@ -72,7 +72,7 @@ fn replay(replicas: &mut Replicas<DiskEngine, ()>) -> Result<(), WriteError> {
     }
 }
 
-fn flush(engine: &mut DiskEngine) -> Result<(), WriteError> {
+pub(super) fn flush(engine: &mut DiskEngine) -> Result<(), WriteError> {
     let (done, flushed) = mpsc::channel();
     engine.flush(move |result| drop(done.send(result)));
     flushed.recv().expect("a flush always reports")?;

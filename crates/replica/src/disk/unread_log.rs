@@ -1,15 +1,17 @@
 //! Takes back a log that was set aside only because the disk could not read it.
 //!
-//! If that befell most copies of a group, they have nobody to fetch from. So the log comes back once it reads again, provided
-//! that the store has fetched nothing meanwhile. It has then promised nothing that it could forget.
+//! If that befell most copies of a group, they have nobody to fetch from. So the log comes back once it reads again. If the store
+//! has fetched anything meanwhile, it may have made promises, and takes back [only the other copies](unread_copies).
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
+use tidewell_model::ShardId;
+
 use super::folder::{DAMAGE_NOTE, Damage, LOG, STATE};
 use super::log::FAILED_READ;
-use super::{DataFolder, DiskLog, OpenError, page_cache};
+use super::{DataFolder, DiskLog, OpenError, page_cache, unread_copies};
 use crate::group_log::LogState;
 use crate::layout::decode_stored;
 use crate::marker::is_bookkeeping;
@@ -17,33 +19,55 @@ use crate::{Log, StoredGroup, WriteError};
 
 /// Beside such a log, for as long as it may come back.
 const UNREAD: &str = "UNREAD";
+/// Beside it too, once the store has fetched something.
+const OVERTAKEN: &str = "OVERTAKEN";
 const READS_AGAIN: &str = "the one that was set aside can be read again";
 
 /// `cause` is why the data is now in `aside`.
 pub(super) fn mark_if_unread(aside: &Path, cause: &OpenError) -> io::Result<()> {
     if Damage::InLog.explains(cause) && cause.to_string().contains(FAILED_READ) {
-        fs::File::create(aside.join(UNREAD))?;
-        fs::File::open(aside)?.sync_all()?;
+        mark(aside, UNREAD)?;
     }
     Ok(())
+}
+
+/// Before another log is set aside. The store could no longer tell in which groups it has taken part meanwhile.
+pub(super) fn unmark_if_overtaken(folder: &DataFolder) -> io::Result<()> {
+    let marked = folder.asides_with(UNREAD)?;
+    if marked.iter().any(|aside| is_overtaken(aside)) { unmark(&marked) } else { Ok(()) }
 }
 
 /// For a running store. After an error it must start again.
-pub(super) fn look(log: &DiskLog, pace: &impl Fn(u64)) -> Result<(), WriteError> {
+pub(super) fn look(
+    log: &DiskLog,
+    may_take_copies: impl FnOnce() -> bool,
+    has_record: impl Fn(ShardId) -> bool,
+    pace: &impl Fn(u64),
+) -> Result<(), WriteError> {
     let folder = log.folder();
     let marked = folder.asides_with(UNREAD).unwrap_or_default();
     let Some(oldest) = marked.first() else { return Ok(()) };
-    if !is_blank(log) {
+    if !is_overtaken(oldest) && !is_blank(log) && mark(oldest, OVERTAKEN).is_err() {
         unmark(&marked).ok();
-    } else if reads_whole(oldest, pace).is_ok() {
-        folder.note_damage(Damage::InLog, READS_AGAIN);
-        return Err(WriteError(format!("log: {READS_AGAIN}")));
+        return Ok(());
     }
-    Ok(())
+    if is_overtaken(oldest) && !may_take_copies() || reads_whole(oldest, pace).is_err() {
+        return Ok(());
+    }
+    if is_overtaken(oldest) {
+        let old = folder.lock_aside(oldest).and_then(|aside| DiskLog::open(&Arc::new(aside)));
+        let Ok(lacking) = old.and_then(|old| unread_copies::lacking(log, &old)) else { return Ok(()) };
+        if lacking.iter().all(|stored| has_record(stored.group)) {
+            unmark(&marked).ok();
+            return Ok(());
+        }
+    }
+    folder.note_damage(Damage::InLog, READS_AGAIN);
+    Err(WriteError(format!("log: {READS_AGAIN}")))
 }
 
 /// For a start. The note goes last, so a start after a crash goes on with the move.
-pub(super) fn move_back_if_wanted(folder: &Arc<DataFolder>) -> Result<(), OpenError> {
+pub(super) fn move_back_if_wanted(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<(), OpenError> {
     if !folder.read(DAMAGE_NOTE).is_ok_and(|note| note.is_some_and(|it| it.ends_with(READS_AGAIN))) {
         return Ok(());
     }
@@ -51,6 +75,7 @@ pub(super) fn move_back_if_wanted(folder: &Arc<DataFolder>) -> Result<(), OpenEr
     folder.raise_format()?;
     let marked = folder.asides_with(UNREAD)?;
     if let Some(aside) = marked.first()
+        && !is_overtaken(aside)
         && (!folder.log_path().exists() || is_blank(&DiskLog::open(folder)?))
     {
         for part in [STATE, LOG].into_iter().filter(|part| aside.join(part).exists()) {
@@ -62,10 +87,28 @@ pub(super) fn move_back_if_wanted(folder: &Arc<DataFolder>) -> Result<(), OpenEr
             fs::File::open(folder.path())?.sync_all()?;
         }
         tracing::warn!("the log that was set aside can be read again, and has been moved back");
+        unmark(&marked)?;
+    } else if let Some(aside) = marked.first() {
+        mark(aside, OVERTAKEN)?;
+        match unread_copies::take_back(folder, aside, memory_bytes) {
+            Ok(()) => unmark(&marked)?,
+            Err(OpenError::Corrupt(error)) => {
+                tracing::error!(error, "cannot take back the copies that were set aside")
+            }
+            Err(error) => return Err(error),
+        }
     }
-    unmark(&marked)?;
     fs::remove_file(folder.path().join(DAMAGE_NOTE))?;
     Ok(fs::File::open(folder.path())?.sync_all()?)
+}
+
+fn mark(aside: &Path, name: &str) -> io::Result<()> {
+    fs::File::create(aside.join(name))?;
+    fs::File::open(aside)?.sync_all()
+}
+
+fn is_overtaken(aside: &Path) -> bool {
+    aside.join(OVERTAKEN).exists()
 }
 
 fn unmark(asides: &[PathBuf]) -> io::Result<()> {
