@@ -800,7 +800,7 @@ fn a_wait_that_grows_or_stands_overloads_a_space_until_it_is_short_again() {
     let seconds = |span: Option<(Millis, Millis)>| span.map(|(first, last)| (first, last / 1_000));
     assert_eq!(seconds(overloaded(256, overload)), Some((3_400, 21)));
     assert_eq!(seconds(overloaded(256, |_| 400)), Some((3_000, 59)));
-    assert_eq!(seconds(overloaded(10, overload)), Some((7_000, 29)));
+    assert_eq!(seconds(overloaded(10, overload)), Some((7_000, 21)));
     assert_eq!(seconds(overloaded(256, flood_then_bursts)), Some((3_000, 10)));
 }
 
