@@ -396,6 +396,13 @@ impl<T> Group<T> {
             return;
         }
         if self.is_removed_by(context, &survey.newest.layout) {
+            let rumour = context.rumour(self.id);
+            let is_back =
+                rumour.generation > survey.newest.layout.generation && rumour.members.contains(&context.me());
+            // It would otherwise go back to sleep whenever an outdated member answered first.
+            if is_back && self.is_empty() {
+                return;
+            }
             if !self.may_be_last_copy(context, recovery, &survey.newest.layout) {
                 return self.remove(context, survey.newest);
             } else if recovery.takeover.is_none() {

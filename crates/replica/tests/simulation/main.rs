@@ -49,6 +49,11 @@ fn storms_with_swaps_of_voters_lose_nothing() {
     run_storms("0..150", chaos::run_finalized);
 }
 
+#[test]
+fn a_voter_that_an_outdated_member_takes_for_removed_comes_back() {
+    chaos::run_finalized(3464);
+}
+
 fn run_storms(usual_seeds: &str, storm: fn(u64) -> u64) {
     if let Ok(filter) = std::env::var("RUST_LOG") {
         tracing_subscriber::fmt()
