@@ -200,7 +200,7 @@ async fn resume_beside_a_demoted_store(bring_back: fn(&mut LocalCluster) -> Resu
     let log_of = |store| fs::read_to_string(cluster.log_path(store));
     until("its demotion", async || {
         write_everywhere(&client, "meanwhile").await?;
-        Ok((log_of("store-1")? + &log_of("store-3")?).matches("Learner").count() >= groups)
+        Ok((log_of("store-1")? + &log_of("store-3")?).matches("Demoted").count() >= groups)
     })
     .await?;
     write_everywhere(&client, "last").await?;
