@@ -245,8 +245,9 @@ async fn resuming_after_a_loss_of_power_needs_only_one_of_two_voters() -> Result
 }
 
 /// Of five stores. If the stalled one has been replaced before the other dies, that is another case, in which nothing waits.
+/// Only the leaders' logs from before that death decide it.
 async fn lose_a_voter_outside_the_control_group() -> Result<(LocalCluster, Client, String)> {
-    for _ in 0..3 {
+    for delay in [TIME_TO_ELECT, TIME_TO_ELECT / 2, TIME_TO_ELECT / 8] {
         let (mut cluster, client) = start(5).await?;
         let view = client.cluster().await?;
         let dead =
@@ -258,16 +259,17 @@ async fn lose_a_voter_outside_the_control_group() -> Result<(LocalCluster, Clien
             }
         }
         let stalled = copies.iter().find(|store| *store != dead).context("it has no partner")?;
+        let paths = Vec::from_iter(copies.iter().map(|it| cluster.log_path(it)));
+        let logs = || String::from_iter(paths.iter().flat_map(fs::read_to_string));
+        let promotions = || logs().matches("Some(Voter)").count();
         cluster.pause(stalled);
-        let logs =
-            || String::from_iter(copies.iter().flat_map(|it| fs::read_to_string(cluster.log_path(it))));
-        until("its demotion", async || Ok(logs().contains("Demoted"))).await?;
-        tokio::time::sleep(TIME_TO_ELECT / 2).await;
+        let (demoted, promoted) = (logs().matches("Demoted").count(), promotions());
+        until("its demotion", async || Ok(logs().matches("Demoted").count() > demoted)).await?;
+        tokio::time::sleep(delay).await;
         write_everywhere(&client, "last").await?;
         cluster.kill(dead)?;
-        cluster.resume(stalled);
-        tokio::time::sleep(TIME_TO_ELECT).await;
-        if !cluster.operate(&["resume", "--without", dead])?.contains("No group waits") {
+        if promotions() == promoted {
+            cluster.resume(stalled);
             return Ok((cluster, client, dead.clone()));
         }
     }

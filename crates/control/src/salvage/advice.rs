@@ -35,6 +35,17 @@ impl Salvage {
         ApiError::new(code, format!("{reason}: {}", self.advice(atlas)))
     }
 
+    /// One of two voters says only after some seconds that it waits for just the other.
+    fn may_soon_resume(&self, atlas: &Atlas, silent: &BTreeSet<NodeId>) -> bool {
+        let mut later = Self { lost: silent.clone(), ..self.clone() };
+        for copy in later.holdings.values_mut().flatten() {
+            if copy.voters.len() == 2 && !copy.is_recovering && copy.awaited.is_empty() {
+                copy.awaited.extend(copy.voters.iter().filter(|voter| silent.contains(voter)));
+            }
+        }
+        later.try_resumption(atlas, &mut BTreeMap::new(), &mut BTreeSet::new()).is_ok()
+    }
+
     /// It prefers the command that loses nothing, and then the one that names fewer stores.
     pub(super) fn advice(&self, atlas: &Atlas) -> String {
         let silent = BTreeSet::from_iter(atlas.stores().filter(|&store| !self.has_holdings_of(store)));
@@ -50,6 +61,9 @@ impl Salvage {
         };
         let (command, stores, risk) = match [&awaited, &silent].into_iter().find(can_resume) {
             Some(stores) => ("resume --without", stores, ""),
+            None if self.may_soon_resume(atlas, &silent) => {
+                return "it has not been silent for long enough to tell what helps, so ask again in a few seconds".into();
+            }
             None => ("recover --lost", &silent, ", which may lose writes"),
         };
         let names = names(atlas, &Vec::from_iter(stores.iter().copied())).join(",");

@@ -361,6 +361,7 @@ pub(crate) mod tests {
             let mut heirs = Vec::new();
             let resumes = salvage.plan_resumption(&atlas, &mut BTreeMap::new(), &mut heirs).is_ok();
             assert_eq!([!heirs.is_empty(), salvage.advice(&atlas).contains("resume")], [resumes; 2]);
+            assert_eq!(salvage.advice(&atlas).contains("recover"), !resumes && !awaited.is_empty());
             resumes
         };
         assert!(resumes(false, &[1]));
