@@ -95,6 +95,23 @@ async fn a_fenced_store_without_its_map_sets_nothing_aside() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_store_whose_label_is_damaged_before_it_hears_of_its_fence_stops_and_keeps_its_data() -> Result<()>
+{
+    bring_a_shard_back(async |cluster, store| {
+        Ok(std::fs::write(cluster.node(store).data.join("LABEL"), "noise")?)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_store_whose_label_is_lost_before_it_hears_of_its_fence_stops_and_keeps_its_data() -> Result<()> {
+    bring_a_shard_back(async |cluster, store| {
+        Ok(std::fs::remove_file(cluster.node(store).data.join("LABEL"))?)
+    })
+    .await
+}
+
+#[tokio::test]
 async fn data_that_was_set_aside_before_the_fence_was_heard_of_can_be_moved_back() -> Result<()> {
     bring_a_shard_back(async |cluster, store| {
         let data = cluster.node(store).data.clone();
