@@ -105,12 +105,12 @@ impl<V: View> Wader<'_, V> {
                 None => far.into(),
             };
             let (near, now) = (std::mem::replace(&mut near, far.clone()), passed());
-            if now - std::mem::replace(&mut before, now)
-                >= LEAST_PASSED + PASSED_PER_FETCH * keys.len() as u64
-            {
+            let passed = now - std::mem::replace(&mut before, now);
+            if passed >= LEAST_PASSED + PASSED_PER_FETCH * keys.len() as u64 {
+                let (since, worth) = (self.as_of, (passed / PASSED_PER_FETCH) as usize);
                 let (start, end) = if reverse { (far, near) } else { (near, far) };
                 let keys = directed(keys.iter().cloned(), reverse).collect();
-                self.newest.add_shortcut(Shortcut { table, start, end, reverse, since: self.as_of, keys });
+                self.newest.add_shortcut(Shortcut { table, start, end, reverse, since, worth, keys });
             }
         };
         let (mut keys, mut wants_more) = (SmallVec::<[Key; STRETCH_ROWS]>::new(), true);

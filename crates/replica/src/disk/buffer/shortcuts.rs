@@ -12,8 +12,8 @@ use crate::key::{Key, head_of};
 
 /// For one lane's spaces. The oldest goes first.
 const MOST_SHORTCUTS: usize = 128;
-/// Beyond this, one is cut short at its far end.
-const MOST_KEY_BYTES: usize = if cfg!(test) { 2 << 10 } else { 32 << 10 };
+/// Beyond this, one is halved if it spares a scan enough. Otherwise it is cut short at its far end.
+const MOST_KEY_BYTES: usize = if cfg!(test) { 1 << 10 } else { 32 << 10 };
 
 #[derive(Clone, Debug)]
 pub struct Shortcut {
@@ -25,6 +25,8 @@ pub struct Shortcut {
     pub reverse: bool,
     /// It says nothing to an older snapshot.
     pub since: Moment,
+    /// About how many keys can be fetched in the time that it takes to wade through it.
+    pub worth: usize,
     /// In order.
     pub keys: Vec<Key>,
 }
@@ -47,12 +49,29 @@ impl Shortcut {
     }
 
     pub fn note_row(&mut self, table: Table, key: &[u8]) {
-        if self.table != table || !(&self.start[..]..&self.end[..]).contains(&key) {
-            return;
-        }
-        let Err(at) = self.keys.binary_search_by(|other| other[..].cmp(key)) else { return };
-        self.keys.insert(at, key.into());
-        while self.keys.iter().map(|key| size_of::<Key>() + key.len()).sum::<usize>() > MOST_KEY_BYTES {
+        self.add_key(table, key);
+        self.cut_short();
+    }
+
+    fn add_key(&mut self, table: Table, key: &[u8]) -> bool {
+        let is_within = self.table == table && (&self.start[..]..&self.end[..]).contains(&key);
+        let place = is_within.then(|| self.keys.binary_search_by(|other| other[..].cmp(key)).err());
+        place.flatten().inspect(|&at| self.keys.insert(at, key.into())).is_some()
+    }
+
+    fn is_overfull(&self) -> bool {
+        self.keys.iter().map(|key| size_of::<Key>() + key.len()).sum::<usize>() > MOST_KEY_BYTES
+    }
+
+    /// Gives its upper half.
+    fn halve(&mut self) -> Self {
+        let keys = self.keys.split_off(self.keys.len() / 2);
+        self.worth /= 2;
+        Self { start: keys[0].clone(), end: std::mem::replace(&mut self.end, keys[0].clone()), keys, ..*self }
+    }
+
+    fn cut_short(&mut self) {
+        while self.is_overfull() {
             match self.reverse {
                 true => self.start = just_above(&self.keys.remove(0)),
                 false => self.end = self.keys.remove(self.keys.len() - 1),
@@ -74,9 +93,10 @@ impl Shortcuts {
         self.all.is_empty()
     }
 
-    pub fn add(&mut self, new: Shortcut) {
+    pub fn add(&mut self, mut new: Shortcut) {
         for old in std::mem::take(&mut self.all) {
             if old.overlaps(new.table, &new.start, &new.end) {
+                new.worth = new.worth.max(old.worth);
                 self.all.extend(old.within(&old.start, &new.start));
                 self.all.extend(old.within(&new.end, &old.end));
             } else {
@@ -90,8 +110,16 @@ impl Shortcuts {
     }
 
     pub fn note_row(&mut self, table: Table, key: &[u8]) {
-        if self.has_head_of(key) {
-            self.all.iter_mut().for_each(|it| it.note_row(table, key));
+        if !self.has_head_of(key) {
+            return;
+        }
+        match self.all.iter_mut().find_map(|it| it.add_key(table, key).then_some(it)) {
+            Some(grown) if grown.worth > grown.keys.len() && grown.is_overfull() => {
+                let half = grown.halve();
+                self.add(half);
+            }
+            Some(grown) => grown.cut_short(),
+            None => {}
         }
     }
 
