@@ -27,6 +27,8 @@ pub struct Oversize {
     fewer_values: Option<usize>,
     /// The same for all its updates and logs of derived values.
     fewer_items: Option<usize>,
+    /// The number of the last wave that had too many runs, and how many the one after it may have.
+    next_runs: Option<(u64, usize)>,
     /// The last deploy that may have made a value too large.
     outgrown_at: Seq,
 }
@@ -60,7 +62,9 @@ impl Space {
         match verdict {
             Verdict::TooLarge => {
                 mark!("a wave is too large");
-                self.keep_first_runs(cx, (wave.handled.len() / 2).max(1));
+                let half = (wave.handled.len() / 2).max(1);
+                self.committer.oversize.next_runs = Some((wave.number, half));
+                self.keep_first_runs(cx, half);
                 if let [only] = &wave.handled[..] {
                     mark!("a run fires too many triggers");
                     self.fail_only_run(cx, only.seq, too_many_triggers("run"));
@@ -76,6 +80,17 @@ impl Space {
         }
         if wave.seen < self.committer.oversize.outgrown_at {
             self.keep_first_runs(cx, 0);
+        }
+    }
+
+    /// A run that was under way at a refusal must not make the next wave as large again.
+    pub(in crate::space) fn withdraw_latecomer(&mut self, cx: &mut Context) {
+        if let Some((refused, most)) = self.committer.oversize.next_runs
+            && refused == self.committer.waves.last_number
+            && self.committer.journal.open.len() > most
+        {
+            mark!("a run ends between a wave that was too large and the next");
+            self.keep_first_runs(cx, most);
         }
     }
 

@@ -40,7 +40,7 @@ struct Flight {
 
 #[derive(Default)]
 pub struct Waves {
-    last_number: u64,
+    pub(super) last_number: u64,
     flight: Option<Flight>,
     /// When a wave must go, even with nothing in it.
     send_by: Option<Millis>,

@@ -408,7 +408,10 @@ impl Space {
             return self.on_entries(cx, id, index, output.outcome);
         }
         match self.scheduler[id].task {
-            Task::Handle(_) => self.finish_handler(cx, id, output),
+            Task::Handle(_) => {
+                self.finish_handler(cx, id, output);
+                self.withdraw_latecomer(cx);
+            }
             Task::Derive(_) if self.outgrows_room(cx, id, &output.outcome) => self.fail_for_room(cx, id),
             Task::Derive(cell) => {
                 if self.puts_value_off(id, &output.outcome) {
