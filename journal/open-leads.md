@@ -3,7 +3,6 @@
 Testers and developers left these, and none has been shown twice. [Others are settled](settled-leads.md).
 
 - The bodies of programs' HTTP requests are bounded only by the places for attempts.
-- The strict checker of triggers has no confined programs, so it does not judge the gaps that their removal leaves.
 - A store that is still starved gets a shard back within 20 s, and sheds it again. One never shed, on a busy host.
 - Reviewers found these tests looser than before: the scheduler's oracle after a long outage, the readiness test's two looks, `bring_back_an_only_voter`'s advice, the fenced store that has lost its label, and the repeated set-up of `a_working_control_group_names_…`.
 - A repeat from Slack is known by its body. Whether that always stays the same cannot be tried without Slack.

@@ -27,4 +27,4 @@ The same goes for loads that are only slow. 12 s after such a commit, or after t
 
 **Tests.** `other_programs_go_on_through_a_long_outage_after_an_import_which_leaves_a_gap`. `an_outage_after_an_import_does_not_change_what_a_trigger_is_told` has the four rows, and `random::triggers_hear_of_each_write_through_long_outages` runs under the strict checker.
 
-**The way out.** A tester of rights got the same hang from 5,000 looping values of a confined program, which could be neither paused nor removed. Now such a program's removal, and a change of only its rights, limits or pause, go through once they have waited in line for up to 8 s. If that can change values, each followed value that is behind gets a gap, so no trigger is told anything wrong. `a_confined_program_can_be_removed_while_values_are_behind_an_import_which_leaves_gaps` shows it. The same for every program was tried, and the strict checker refused its gaps. That checker's programs are not confined.
+**The way out.** A tester of rights got the same hang from 5,000 looping values of a confined program, which could be neither paused nor removed. Now such a program's removal, and a change of only its rights, limits or pause, go through once they have waited in line for up to 8 s. If that can change values, each followed value that is behind gets a gap, so no trigger is told anything wrong. `a_confined_program_can_be_removed_while_values_are_behind_an_import_which_leaves_gaps` shows it. The same for every program was tried, and the strict checker refused its gaps. `stopping_a_confined_program_behind_an_import_…` has it judge these.

@@ -3,6 +3,7 @@
 //! A closure cannot be paused, so it is run again from its start and given the answers that it has
 //! already had. The host sees each call once, as it would from a real program.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -14,6 +15,15 @@ use tidewell_model::request::QueryCall;
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, EventError, Json, Name};
+
+thread_local! {
+    /// How often this thread has told a reader of a change, or noted a document for an index.
+    pub static VISITS: Cell<usize> = const { Cell::new(0) };
+}
+
+pub(crate) fn note_visit() {
+    VISITS.set(VISITS.get() + 1);
+}
 
 /// Ends a script early. Pass it on with `?`.
 #[derive(Debug)]

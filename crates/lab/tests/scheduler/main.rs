@@ -32,6 +32,7 @@ mod scale;
 mod split_waves;
 mod stale;
 mod starvation;
+mod steps;
 mod strained;
 mod told;
 mod unreadable;

@@ -1,6 +1,7 @@
 //! Records what the store commits, and replays it: one run at a time, every derived value from scratch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -12,12 +13,19 @@ use tidewell_model::request::{CodeRef, Docs, Request, Response, Selection};
 use tidewell_model::run::{Entry, Host};
 use tidewell_model::watch::Target;
 use tidewell_model::wave::{DerivedUpdate, DerivedValue, Verdict, Wave, is_under};
-use tidewell_model::{DocId, Epoch, EventErrorCode, Json, Message, Name, NodeId, Seq};
+use tidewell_model::{DocId, Epoch, EventErrorCode, Json, Message, Millis, Name, NodeId, Seq, Text};
 
 use crate::language::Library;
 use crate::reference::State;
 use crate::told::{Change, Told};
 use crate::world::CLIENT;
+
+/// How long writes wait for a followed value whose loads fail.
+const LONG_OUTAGE: Millis = 12_000;
+/// How long the stop of a confined program waits for followed values, at least.
+const LONG_WAIT: Millis = 4_000;
+/// From the last failure of a load to the wave that tells of it.
+const LAST_WORD: Millis = 1_000;
 
 #[derive(Default)]
 pub struct History {
@@ -25,8 +33,12 @@ pub struct History {
     pub waves: BTreeMap<(Name, Epoch, u64), Arc<Wave>>,
     pub outcomes: BTreeMap<EventId, Outcome>,
     pub loads_may_fail: bool,
-    pub has_long_outage: bool,
-    requests: BTreeMap<u64, (Name, Request)>,
+    /// By the world's clock.
+    pub now: Millis,
+    outages: Vec<(Text, Range<Millis>)>,
+    /// For each wave, the prefixes whose loads had long been failing when it first came.
+    long_outages: BTreeMap<(Name, Epoch, u64), Vec<Text>>,
+    requests: BTreeMap<u64, (Name, Request, Millis)>,
     reads: BTreeMap<u64, (Name, Selection, Seq)>,
     spaces: BTreeMap<Name, Log>,
 }
@@ -34,6 +46,7 @@ pub struct History {
 #[derive(Default)]
 struct Log {
     commits: BTreeMap<Seq, Request>,
+    long_awaited: BTreeSet<Seq>,
     events: BTreeMap<Seq, Event>,
     /// The failures that a list has shown, of events that were never queued.
     gaps: BTreeMap<Seq, Change>,
@@ -45,6 +58,14 @@ impl History {
         self.spaces.keys().cloned()
     }
 
+    pub fn note_outage(&mut self, prefix: &str, length: Millis) {
+        self.outages.push((prefix.into(), self.now..self.now + length));
+    }
+
+    pub fn end_outages(&mut self) {
+        self.outages.iter_mut().for_each(|(_, span)| span.end = span.end.min(self.now));
+    }
+
     pub fn note_read(&mut self, call: u64, space: Name, selection: Selection, min_seq: Seq) {
         self.reads.insert(call, (space, selection, min_seq));
     }
@@ -53,9 +74,15 @@ impl History {
         let Message::Call { id, space, request, .. } = message else { return };
         match request {
             Request::Wave(wave) => {
-                let first =
-                    self.waves.entry((space.clone(), wave.epoch, wave.number)).or_insert(wave.clone());
-                assert!(first == wave, "two waves have one name");
+                let name = (space.clone(), wave.epoch, wave.number);
+                assert!(
+                    self.waves.entry(name.clone()).or_insert(wave.clone()) == wave,
+                    "two waves have one name"
+                );
+                let is_long =
+                    |span: &Range<_>| (span.start + LONG_OUTAGE..span.end + LAST_WORD).contains(&self.now);
+                let long = self.outages.iter().filter(|(_, span)| is_long(span)).map(|it| it.0.clone());
+                self.long_outages.entry(name).or_insert_with(|| long.collect());
             }
             Request::Commit(_)
             | Request::Deploy { .. }
@@ -63,7 +90,7 @@ impl History {
             | Request::DismissFailure(_)
             | Request::RemoveProgram(_) => {
                 self.spaces.entry(space.clone()).or_default();
-                self.requests.insert(id.number, (space.clone(), request.clone()));
+                self.requests.insert(id.number, (space.clone(), request.clone(), self.now));
             }
             Request::Read(selection) => self.note_read(id.number, space.clone(), selection.clone(), 0),
             _ => {}
@@ -77,8 +104,14 @@ impl History {
             }
             Message::Reply { id, result: Ok(response) } => match response {
                 Response::Committed(seq) | Response::Deployed { seq, .. } if to == CLIENT => {
-                    let (space, request) = self.requests.remove(&id.number).unwrap();
-                    self.log(&space).commits.insert(*seq, request);
+                    let (space, request, sent) = self.requests.remove(&id.number).unwrap();
+                    let has_waited = self.now - sent >= LONG_WAIT;
+                    let log = self.log(&space);
+                    // A deploy that changes nothing has the seq of the last that did.
+                    log.commits.entry(*seq).or_insert_with(|| {
+                        log.long_awaited.extend(has_waited.then_some(*seq));
+                        request
+                    });
                 }
                 Response::Docs(docs) => {
                     let (space, selection, min_seq) = self.reads.remove(&id.number).unwrap();
@@ -150,9 +183,9 @@ impl History {
 
     fn replay(&self, space: &Name, library: &Rc<Library>, sent: &mut Sent, seed: u64) -> State {
         let (log, state) = (&self.spaces[space], State::new(space, library));
-        let (stored, versions, last_change, last_handled, told) = Default::default();
+        let (stored, versions, last_change, last_handled, confined, told) = Default::default();
         let mut replay =
-            Replay { history: self, log, state, stored, versions, last_change, last_handled, told };
+            Replay { history: self, log, state, stored, versions, last_change, last_handled, confined, told };
         replay.run(sent, seed);
         replay.told.check(self.changes(space), &format!("seed {seed}, {space}"));
         replay.state
@@ -198,6 +231,7 @@ struct Replay<'a> {
     versions: BTreeMap<DocId, Seq>,
     last_change: Seq,
     last_handled: BTreeMap<Name, Seq>,
+    confined: BTreeSet<Name>,
     told: Told,
 }
 
@@ -223,6 +257,7 @@ impl Replay<'_> {
     fn apply_change(&mut self, change: &Request, seq: Seq) {
         self.last_change = seq;
         let skips_triggers = matches!(change, Request::Commit(commit) if commit.skips_triggers);
+        let mut stops_a_confined_one = false;
         match change.clone() {
             Request::Commit(commit) => {
                 self.versions.extend(commit.writes.iter().map(|(id, _)| (id.clone(), seq)));
@@ -232,10 +267,19 @@ impl Replay<'_> {
                 self.state.install(program, Some((code, config)));
             }
             Request::Upgrade { from, to } => self.state.upgrade(from, &to),
-            Request::RemoveProgram(program) => self.state.install(program, None),
+            Request::Deploy { program, code: None, config: None, .. } => {
+                stops_a_confined_one = !self.confined.insert(program)
+            }
+            Request::RemoveProgram(program) => {
+                stops_a_confined_one = self.confined.remove(&program);
+                self.state.install(program, None);
+            }
             other => unreachable!("no test sends {other:?}"),
         }
         self.told.on_commit(seq, &mut self.state, skips_triggers);
+        if stops_a_confined_one && self.log.long_awaited.contains(&seq) {
+            self.told.on_forced_stop(seq);
+        }
     }
 
     fn check_wave(&mut self, wave: &Wave, seq: Seq, sent: &mut Sent, place: &str) {
@@ -281,7 +325,7 @@ impl Replay<'_> {
                     self.stored.insert(id, value);
                 }
                 DerivedUpdate::Stuck { id } => assert!(
-                    self.history.loads_may_fail || self.history.has_long_outage,
+                    self.history.loads_may_fail || self.is_held_up(&id, wave),
                     "{place}: {id} is stuck"
                 ),
                 DerivedUpdate::Remove { id } => drop(self.stored.remove(&id)),
@@ -291,6 +335,16 @@ impl Replay<'_> {
         if wave.stale_count == 0 && wave.seen >= self.last_change && self.state.is_small() {
             assert_eq!(self.stored, self.state.all_derived(), "{place}: stored derived values");
         }
+    }
+
+    /// Whether it is followed, and needs a document that a long outage keeps from it.
+    fn is_held_up(&mut self, id: &DocId, wave: &Wave) -> bool {
+        let outages = &self.history.long_outages[&(self.state.space.clone(), wave.epoch, wave.number)];
+        self.state.all_derived();
+        let is_followed = |(_, prefix): (_, &Text)| {
+            self.state.ids(prefix).iter().any(|root| root == id || self.state.reads(root, id))
+        };
+        self.state.triggers().any(is_followed) && outages.iter().any(|prefix| self.state.reads(id, prefix))
     }
 
     fn check_answer(&mut self, selection: &Selection, docs: &Docs, place: &str) {

@@ -408,6 +408,45 @@ fn follow_and_harm(seed: u64, has_outages: bool) {
 }
 
 #[test]
+fn stopping_a_confined_program_behind_an_import_leaves_gaps_and_tells_nothing_wrong() {
+    let mut gaps = 0;
+    for seed in seeds(0..60) {
+        let mut dice = Dice { has_indexes: seed.is_multiple_of(3), has_triggers: true, ..Dice::new(seed) };
+        let mut setup = dice.setup(seed);
+        setup.executor.derived_bytes = dice.pick(&[100, 4 << 20]);
+        let mut world = World::new(setup);
+        world.deploy_plain(&["sink", "away:sink"]);
+        world.deploy_following("ear", &["@"], Vec::new());
+        for round in 0..5 {
+            world.clear_faults();
+            world.settle();
+            PROGRAMS.iter().for_each(|program| dice.deploy(&mut world, program));
+            for program in PROGRAMS.into_iter().chain(["ear"]).filter(|_| dice.below(3) > 0) {
+                world.confine(program, 0);
+            }
+            world.run_for(dice.pick(&[5, 500]));
+            world.fault(dice.pick(&["a/", "a/1", "b/", "@p1/"]), LoadFault::Flaky(11_000));
+            world.evict();
+            world.commit_as(SPACE, dice.writes(), true);
+            for step in 1..=4 {
+                match dice.below(4) {
+                    0 => _ = world.request(SPACE, Request::RemoveProgram(name(dice.pick(&PROGRAMS)))),
+                    1 => _ = world.confine(dice.pick(&PROGRAMS), 4 * round + step),
+                    _ => dice.act(&mut world),
+                }
+                if dice.below(10) == 0 {
+                    world.evict();
+                }
+                world.run_for(dice.pick(&[2, 100, 9_000]));
+            }
+        }
+        gaps += listed(&mut world).len();
+        world.finish();
+    }
+    assert!(gaps > 0);
+}
+
+#[test]
 fn triggers_hear_of_each_write_through_handovers_between_full_waves() {
     hand_over_between_full_waves(false);
 }

@@ -1,6 +1,6 @@
 //! A space with no cache, no graph and no pauses: what every answer must equal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -148,6 +148,24 @@ impl State {
 
     pub fn all_derived(&mut self) -> BTreeMap<DocId, DerivedValue> {
         self.ids("@").into_iter().map(|id| (id.clone(), self.get(&id).unwrap().unwrap())).collect()
+    }
+
+    /// Whether the value's last evaluation has read anything under the prefix, itself or through other values.
+    pub fn reads(&self, id: &DocId, prefix: &str) -> bool {
+        let (mut seen, mut left) = (BTreeSet::from([id]), vec![id]);
+        while let Some(id) = left.pop() {
+            for (question, answer) in self.inputs.get(id).into_iter().flatten() {
+                let meets_it = match question {
+                    Question::Get(id) => is_under(id, prefix),
+                    Question::List(it) => it.prefix.starts_with(prefix) || prefix.starts_with(&*it.prefix),
+                };
+                if meets_it {
+                    return true;
+                }
+                left.extend(answer.iter().flatten().map(|(id, _)| id).filter(|id| seen.insert(id)));
+            }
+        }
+        false
     }
 
     pub fn ask(&mut self, question: &Question) -> Answer {

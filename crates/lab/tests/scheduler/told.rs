@@ -40,6 +40,8 @@ impl Change {
 #[derive(Default)]
 struct Committed {
     skips_triggers: bool,
+    /// It has stopped a confined program, and may have waited in vain for values to catch up with an import.
+    is_forced: bool,
     triggers: Vec<(Name, Text)>,
     deriving: BTreeSet<Name>,
     /// `None` if there are too many to work out.
@@ -65,7 +67,12 @@ impl Told {
         let values = state.is_small().then(|| state.all_derived());
         let triggers = state.triggers().map(|(program, prefix)| (program.clone(), prefix.clone())).collect();
         let deriving = state.deriving().cloned().collect();
-        self.states.insert(seq, Committed { skips_triggers, triggers, deriving, values });
+        self.states.insert(seq, Committed { skips_triggers, is_forced: false, triggers, deriving, values });
+    }
+
+    pub fn on_forced_stop(&mut self, seq: Seq) {
+        let is_forced = self.has_skipped();
+        self.states.entry(seq).and_modify(|it| it.is_forced = is_forced);
     }
 
     pub fn on_update(&mut self, update: &DerivedUpdate, seq: Seq) {
@@ -82,13 +89,18 @@ impl Told {
         self.states.values().any(|it| it.skips_triggers)
     }
 
-    /// Whether the value was stuck between commits of two kinds, or just after a deploy that added triggers.
+    /// Whether the value was stuck between commits of two kinds, or just after a deploy that added triggers. Or else
+    /// whether it was behind a forced stop.
     fn may_have_a_gap(&self, id: &DocId) -> bool {
+        if self.states.values().next_back().is_some_and(|last| last.is_forced) {
+            return true;
+        }
         let Some(stuck_at) = self.stuck.get(id).filter(|_| self.has_skipped()) else { return false };
         Vec::from_iter(&self.states).windows(3).any(|three| {
             let [(_, first), (_, second), (seq, third)] = three else { unreachable!() };
             let adds_triggers = second.triggers.iter().any(|it| !first.triggers.contains(it));
-            *seq > stuck_at && (second.skips_triggers != third.skips_triggers || adds_triggers)
+            *seq > stuck_at
+                && (second.skips_triggers != third.skips_triggers || adds_triggers || second.is_forced)
         })
     }
 

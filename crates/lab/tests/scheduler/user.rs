@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidewell_executor::Stats;
 use tidewell_model::backlog::Waits;
+use tidewell_model::bounds::{BoundsChange, Can};
 use tidewell_model::caller::FOREVER;
 use tidewell_model::event::{EventId, ListedFailure, Outcome};
 use tidewell_model::index::IndexSpec;
@@ -110,6 +111,14 @@ impl World {
 
     pub fn deploy(&mut self, program: &str, derived: Vec<(&str, Vec<Op>)>) {
         self.deploy_streams(program, &["run"], derived);
+    }
+
+    /// Lets it do all that the tests' programs do. `mark` makes its rights differ from others.
+    pub fn confine(&mut self, program: &str, mark: u64) -> u64 {
+        let rights = ["read", "read:@", "write", "send:sink/", "send:away/sink/", &format!("secret:s{mark}")];
+        let bounds = BoundsChange { can: Some(Some(Can::parse(&rights).unwrap())), ..Default::default() };
+        let (program, (code, config, accept_from, annotation)) = (name(program), Default::default());
+        self.request(SPACE, Request::Deploy { program, code, config, accept_from, annotation, bounds })
     }
 
     pub fn upgrade(&mut self, from: &Code, to: &Arc<Code>) {
@@ -297,11 +306,14 @@ impl World {
 
     pub fn fault(&mut self, prefix: &str, mode: LoadFault) {
         self.history.loads_may_fail |= mode == LoadFault::Fail;
-        self.history.has_long_outage |= matches!(mode, LoadFault::Flaky(12_000..));
+        if let LoadFault::Flaky(length) = mode {
+            self.history.note_outage(prefix, length);
+        }
         self.ask(SPACE, Request::InjectFault(InjectedFault::Load { prefix: prefix.into(), mode })).unwrap();
     }
 
     pub fn clear_faults(&mut self) {
+        self.history.end_outages();
         let id = self.call_id();
         self.deliver(CLIENT, STORE, Message::ClearFaults { id, hash: 0 });
     }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewell_executor::testing::ScriptedRunner;
+use tidewell_executor::testing::{ScriptedRunner, VISITS};
 use tidewell_executor::{Config, Executor, Stats};
 use tidewell_model::cluster::{MapChange, NodeInfo, Role};
 use tidewell_model::era::{Era, FORCED_LEAP};
@@ -100,6 +100,8 @@ pub struct World {
     pub most_written: usize,
     /// Likewise, the most rows that it has read.
     pub most_read: usize,
+    /// The most readers and rows of indexes that one step of an executor has visited for its changes.
+    pub most_visited: usize,
     pub generation: u64,
     term: u64,
     pub rollbacks: Vec<Name>,
@@ -154,6 +156,13 @@ fn courier(setup: &Setup) -> Courier {
     courier
 }
 
+fn metering<T>(most_visited: &mut usize, step: impl FnOnce() -> T) -> T {
+    VISITS.set(0);
+    let outcome = step();
+    *most_visited = VISITS.get().max(*most_visited);
+    outcome
+}
+
 fn shorten<T>(page: &mut Page<T>) {
     page.more |= page.items.len() > 1;
     page.items.truncate(1);
@@ -195,6 +204,7 @@ impl World {
             bad_block: None,
             most_written: 0,
             most_read: 0,
+            most_visited: 0,
             generation: route().generation,
             term: 1,
             rollbacks: Vec::new(),
@@ -301,6 +311,7 @@ impl World {
 
     pub fn step(&mut self) {
         self.now += 1;
+        self.history.now = self.now;
         self.deliver_due();
         let ticks = self.now.is_multiple_of(10);
         if ticks {
@@ -331,7 +342,8 @@ impl World {
                 node.executor
                     .on_errand(now, errand.run(&mut ScriptedRunner::new(1, self.library.script(true))));
             }
-            (0..self.setup.steps_per_ms).all(|_| node.executor.work(now));
+            (0..self.setup.steps_per_ms)
+                .all(|_| metering(&mut self.most_visited, || node.executor.work(now)));
             node.errands.append(&mut node.executor.take_errands());
             let (from, outgoing) = (node.id, node.executor.flush(now).collect::<Vec<_>>());
             outgoing.into_iter().for_each(|(to, message)| self.send(from, to, message, 0));
@@ -365,7 +377,9 @@ impl World {
                 let beat = Beat { boot: node.boot, busy_permille, queue_wait: 0, draining: node.draining };
                 self.send(to, STORE, Message::Beat(beat), 0);
             }
-            (Some(node), message) => node.executor.receive(clock(now), from, message),
+            (Some(node), message) => {
+                metering(&mut self.most_visited, || node.executor.receive(clock(now), from, message))
+            }
             (None, Message::Beat(beat)) => self.executors.on_beat(now, from, beat),
             (None, Message::Reply { id, result }) => self.courier.on_reply(now, id, result),
             (None, message) => {

@@ -304,6 +304,8 @@ impl Space {
     fn spread(&mut self, mut readers: VecDeque<(Reader, Status)>, cause: Cause) {
         let hops = Some(if let Cause::Run { hops } = cause { hops } else { Hops::NONE });
         while let Some((reader, status)) = readers.pop_front() {
+            #[cfg(feature = "testing")]
+            crate::testing::note_visit();
             match reader {
                 Reader::Node(ix) if self.graph.mark(&mut self.view, ix, status, hops) == Status::Clean => {
                     readers.extend(self.view.cache[ix].readers().map(|reader| (reader, Status::Suspect)));

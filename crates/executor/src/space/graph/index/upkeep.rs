@@ -109,6 +109,8 @@ impl Space {
     pub(super) fn note_for_index<'a>(&mut self, index: CellIx, ids: impl IntoIterator<Item = &'a DocId>) {
         let rows = Rows::of(&self.view.cache[index].id);
         for id in ids {
+            #[cfg(feature = "testing")]
+            crate::testing::note_visit();
             let node = self.view.node(index);
             node.backlog = (node.backlog + 1) % LAGGING_AT;
             let is_far_behind = self.graph.rows.todo_bytes >= TODO_BYTES;
