@@ -24,6 +24,27 @@ The test of an only store's loss of power fails if its recorder ignores the log'
 
 The test of starvation found [a new bug](bugs/a-long-handler-starved-in-its-own-space.md).
 
+## Sizes, steps, clients and the checker
+
+| Fault | Caught by |
+|---|---|
+| A reply weighs only its error's message | `--bulky`, seed 0 |
+| The executor ignores `TooLarge`, or `TooManyValues` | Ordinary seeds 0 and 39 |
+| Each document of a commit visits each reader | `no_step_visits_more_rows_…`: 2.4 million visits in place of 41,000 |
+| An upgrade counts its indexes for one program only | `no_order_of_deploys_upgrades_and_removals_…` |
+| Optimistic calls to different programs do not wait; a proxy's 404 is final; a refusal forgets an unanswered attempt | "commits follow the order of optimistic calls…" |
+| A watched query ends with `not_found` | "once mishaps end, every watch is current…" |
+| A failed run's reads are not checked | `WrongFailedRead`, seed 43 |
+| A server-sent update lacks a document | `WrongUpdate`, seed 0 |
+| `after` or `through` ignores its id | `WrongQueryAnswer`, seeds 9 and 36 |
+| A secret URL is not hidden in answers | The audit, seed 0 |
+| A value counts as stuck after 7 s of an outage | The scheduler's oracle |
+| Stopping a confined program leaves no gap | `stopping_a_confined_program_behind_an_import_…` |
+
+A failed run has no receipt, and so no known seq. Its error carries what the receipt would have, and the checker looks for a fitting state between two runs of its room.
+
+The rule on sizes found [a new bug](bugs/a-refused-wave-came-back-as-large.md).
+
 ## Wrong first tries
 
 - **Counting turns.** Short runs rightly get many turns for one slice of a long one. The test now demands an end within 4,500 steps, beside a backlog that outlasts them. That figure was fitted: the rota lets about 260 quick steps go before each slice.
@@ -35,4 +56,4 @@ The test of starvation found [a new bug](bugs/a-long-handler-starved-in-its-own-
 
 - Each new leader grants a full space its allowances anew, and `--full` accepts that. It has no HTTP requests or indexes.
 - The ordinary checker lets one wrong clock excuse a second. Two that are wrong at once still excuse whatever any clock showed, even among five stores.
-- Only direct tests cover the size of a retry, the rows that one step visits, and clients' order of calls.
+- A step's visits are counted only for changes of documents, and its bound of 80,000 noted rows was set after a first one of 40,000 had failed.

@@ -94,7 +94,7 @@ The seed also draws the cluster's limits and its shape, with nodes of one role o
 so that eviction, snapshots, paging and the release of leases happen within seconds.
 
 Threads, sockets, TLS, raft-engine and RocksDB are not simulated; `tidewell-lab chaos` covers them. The
-workload has no removal of programs or secrets, and no secret URLs.
+workload has no removal of programs or secrets.
 
 ## A fleet
 

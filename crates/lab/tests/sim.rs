@@ -32,13 +32,16 @@ fn run_all(seeds: impl Iterator<Item = u64>, run: fn(u64) -> anyhow::Result<Pass
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_most_rare_branches() {
     let summary = run_all(0..120, run_seed);
-    assert!(summary.unreached().count() < summary.marks.len() / 2, "{summary}");
+    assert!(summary.unreached().count() < summary.marks.len() * 3 / 10, "{summary}");
     for what in [
         "calls of queries",
         "updates of watched queries",
         "last states of watched queries",
         "queries that read their user",
         "queries that threw or rejected",
+        "queries of an index with several keys",
+        "runs that threw or rejected",
+        "secret URLs",
     ] {
         assert!(summary.counts[what] > 300, "{summary}");
     }
@@ -82,6 +85,16 @@ fn a_surge_under_faults_is_refused_in_part_and_each_repeated_post_counts_once() 
     let summary = run_all(0..4, tidewell_lab::sim::run_surge);
     assert!(summary.counts["refusals by a lane"] > 100, "{summary}");
     assert!(!summary.unreached().any(|mark| mark.contains("begins to refuse a surge")), "{summary}");
+}
+
+#[test]
+fn letters_replies_and_errors_of_any_size_weigh_what_they_take_and_arrive_once() {
+    run_all(0..12, tidewell_lab::sim::run_bulky);
+}
+
+#[test]
+fn a_trigger_that_mends_a_stale_total_gets_no_direct_write_refused() {
+    run_all(0..4, tidewell_lab::sim::run_mender);
 }
 
 #[test]

@@ -16,7 +16,9 @@ use super::users::Users;
 use crate::check::history::{
     Accepted, Commit, CommitAnswer, Entry, Failure, Gap, Micros, Outcome, SeenDoc, Selection,
 };
-use crate::check::script::{self, COMMIT_RECEIPTS, Following, SECRET, Script, Tag, Upgrade, secret_value};
+use crate::check::script::{
+    self, COMMIT_RECEIPTS, Following, Receipt, SECRET, Script, Tag, Upgrade, secret_value,
+};
 use crate::client::{Carrier, Client, Doc, Docs, EventState, Method, Request, Response, escape};
 
 /// Shorter than a pause, so that clients go on to other nodes while their first attempt still lives.
@@ -127,6 +129,18 @@ impl Clients {
         }
     }
 
+    /// A script that throws or rejects tells what it has read.
+    fn note_error(&self, space: &str, sent: Micros, error: &Value) {
+        let receipt = match error["code"].as_str() {
+            Some("handler_threw") => serde_json::from_str(error["message"].as_str().unwrap_or_default()),
+            Some("rejected") => Receipt::deserialize(&error["data"]),
+            _ => return,
+        };
+        let surprise =
+            |_| Entry::Surprise { request: "a run".into(), code: "".into(), answer: error.to_string() };
+        self.recorder.record(space, sent, receipt.map_or_else(surprise, Entry::FailedRun));
+    }
+
     pub async fn post(
         &self,
         space: &str,
@@ -141,6 +155,9 @@ impl Clients {
         let sent = self.recorder.begin(space, || entry(None));
         let response = self.exchange(&request, effort).await;
         self.note_refusal((space, sent), script.tag, effort, &response);
+        if let Some(Ok(reply)) = response.as_ref().map(Response::event) {
+            self.note_error(space, sent, &reply.error);
+        }
         let answer = self.understand((space, sent, &request), response, accepted);
         self.recorder.record(space, sent, entry(answer.clone()));
         answer
@@ -189,13 +206,14 @@ impl Clients {
     pub async fn deploy(&self, space: &str, program: &str) -> bool {
         let release = self.new_tag();
         let request = Request::in_space(Method::PUT, space, format_args!("programs/{program}"))
-            .json(&script::deployment(program, release, self.following));
+            .json(&script::deployment(space, program, release, self.following));
         let entry = |seq| Entry::Deploy { program: program.into(), release, seq };
         self.send_once(space, &request, seq_in, entry).await.is_some()
     }
 
     pub async fn upgrade(&self, space: &str, upgrade: Upgrade) {
-        let request = Request::in_space(Method::POST, space, "upgrade").json(&upgrade.body(self.following));
+        let request =
+            Request::in_space(Method::POST, space, "upgrade").json(&upgrade.body(space, self.following));
         let entry = |answer: Option<_>| Entry::Upgrade {
             upgrade: upgrade.clone(),
             answer: answer.unwrap_or(CommitAnswer::Unknown),
@@ -264,7 +282,9 @@ impl Clients {
         let (mut failures, mut after) = (Vec::new(), String::new());
         loop {
             let request = Request::in_space(Method::GET, space, format_args!("failures{after}"));
+            let sent = self.recorder.now();
             let page: Page = self.client.call(&request).await?;
+            page.failures.iter().for_each(|failure| self.note_error(space, sent, &failure["error"]));
             failures.extend(page.failures.iter().map(|failure| Failure {
                 id: text(&failure["id"]).into(),
                 tag: Tag::deserialize(&failure["payload"]["tag"]).ok(),

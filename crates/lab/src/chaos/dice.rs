@@ -147,7 +147,7 @@ impl<'a> Dice<'a> {
         let mishaps = if self.percent(30) { self.rng.random_range(1..=MOST_MISHAPS) } else { 0 };
         Call {
             tag: self.clients.new_tag(),
-            url,
+            url: self.percent(75).then_some(url),
             mishaps,
             wants_reply: self.percent(70),
             with_secret: self.percent(50),

@@ -1,10 +1,14 @@
 //! Whether each node's memory and log have levelled off.
 //!
 //! They have if the peak in the last third of the run is at most 5% or 4 MiB above the peak before it. Peaks are
-//! compared because logs are cut in steps, and because a restart empties the memory.
+//! compared because logs are cut in steps, and because a restart empties the memory. Caches and logs fill slowly, so
+//! growth is a fault only beyond the size that the manual allows.
 
 use std::collections::BTreeMap;
 use std::fmt;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
 
 use crate::check::history::{Entry, Record};
 
@@ -16,6 +20,9 @@ const MARGIN_MIB: u64 = 4;
 const LEAST_SAMPLES: u32 = 5;
 /// The state is meant to grow, since the clients delete no receipt.
 const BOUNDED: [&str; 2] = ["log", "memory"];
+const MOST_LOG_MIB: u64 = 768;
+/// On top of 1.5 times `--memory`.
+const OTHER_MEMORY_MIB: u64 = 600;
 
 /// By what was measured, and on which node.
 pub struct Growth<'a>(BTreeMap<(&'a str, &'a str), Series>);
@@ -44,17 +51,40 @@ impl<'a> Growth<'a> {
         }
         Self(all)
     }
+
+    /// For nodes with this `--memory`.
+    pub fn check(&self, memory: ByteSize) -> Result<()> {
+        let allowed = [MOST_LOG_MIB, (memory.as_u64() >> 20) * 3 / 2 + OTHER_MEMORY_MIB];
+        let allowed = BTreeMap::from_iter(BOUNDED.into_iter().zip(allowed));
+        for ((what, node), series) in &self.0 {
+            if let (Some((late, level)), Some(&allowed)) = (series.late_peak(), allowed.get(what)) {
+                ensure!(
+                    late <= level.max(allowed),
+                    "the {what} of {node} still grows at {late} MiB, over {allowed}"
+                );
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Series {
     fn judge(&self) -> String {
+        match self.late_peak() {
+            None => "too few samples to tell".into(),
+            Some((late, most)) if late <= most => "levelled off".into(),
+            Some((late, most)) => format!("STILL GROWING, {late} is over {most}"),
+        }
+    }
+
+    /// With the most that counts as level.
+    fn late_peak(&self) -> Option<(u64, u64)> {
         if self.samples.iter().any(|&samples| samples < LEAST_SAMPLES) {
-            return "too few samples to tell".into();
+            return None;
         }
         let (early, late) = self.peak_mib.split_at(LAST_THIRD);
         let [early, late] = [early, late].map(|peaks| peaks.iter().copied().fold(0, u64::max));
-        let most = early + (early * MARGIN_PERCENT / 100).max(MARGIN_MIB);
-        if late <= most { "levelled off".into() } else { format!("STILL GROWING, {late} is over {most}") }
+        Some((late, early + (early * MARGIN_PERCENT / 100).max(MARGIN_MIB)))
     }
 }
 
@@ -72,6 +102,10 @@ mod tests {
     use super::*;
 
     fn report(samples: u64, what: &str, mib_at: impl Fn(u64) -> u64) -> String {
+        Growth::in_history(&history(samples, what, mib_at)).to_string()
+    }
+
+    fn history(samples: u64, what: &str, mib_at: impl Fn(u64) -> u64) -> Vec<Record> {
         let sample = |at| {
             let bytes = BTreeMap::from([(what.to_owned(), mib_at(at) << 20)]);
             Record {
@@ -81,7 +115,17 @@ mod tests {
                 entry: Entry::Sample { node: "n".into(), bytes },
             }
         };
-        Growth::in_history(&Vec::from_iter((0..samples).map(sample))).to_string()
+        (0..samples).map(sample).collect()
+    }
+
+    #[test]
+    fn growth_beyond_the_allowed_size_fails_the_run() {
+        let passes = |what, mib_at: fn(u64) -> u64| {
+            Growth::in_history(&history(60, what, mib_at)).check(ByteSize::mib(256)).is_ok()
+        };
+        assert!(passes("memory", |at| 16 * at) && !passes("memory", |at| 17 * at));
+        assert!(passes("log", |at| 13 * at) && !passes("log", |at| 14 * at));
+        assert!(passes("state", |at| 100 * at));
     }
 
     #[test]

@@ -65,7 +65,9 @@ async fn serve(listener: Arc<TcpListener>, outside: Arc<Outside>) {
 async fn answer(outside: Arc<Outside>, request: Request<Incoming>) -> Result<Response<Full<Bytes>>> {
     let (head, body) = request.into_parts();
     let body = body.collect().await?.to_bytes();
-    let treatment = outside.treat(|name| head.headers.get(name)?.to_str().ok(), &body);
+    let header = |name: &str| head.headers.get(name)?.to_str().ok();
+    let url = format!("http://{}{}", header("host").unwrap_or_default(), head.uri);
+    let treatment = outside.treat(&url, header, &body);
     tokio::time::sleep(treatment.delay).await;
     Ok(Response::builder().status(treatment.status.context("it hangs up")?).body(treatment.body.into())?)
 }

@@ -21,6 +21,7 @@ mod rounds;
 mod run;
 mod trial;
 mod users;
+mod watch;
 mod watchers;
 mod whole;
 mod workload;

@@ -1,6 +1,6 @@
 //! The server that programs' HTTP requests go to. It records every attempt, is often slow, fails as many
 //! as a call asks it to, and gives each of the others an answer of its own, which repeats
-//! the secrets of all attempts at that call.
+//! the secrets of all attempts at that call, and its URL if that is one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -44,7 +44,7 @@ impl Outside {
         Self { clients, failed: Mutex::default(), secrets: Mutex::default() }
     }
 
-    pub fn treat<'a>(&self, header: impl Fn(&str) -> Option<&'a str>, body: &[u8]) -> Treatment {
+    pub fn treat<'a>(&self, url: &str, header: impl Fn(&str) -> Option<&'a str>, body: &[u8]) -> Treatment {
         let (key, secret) = (header("idempotency-key"), header(SECRET));
         let (recorder, number) = (&self.clients.recorder, self.clients.new_tag());
         let Some((key, call)) = key.zip(serde_json::from_slice::<CallBody>(body).ok()) else {
@@ -67,6 +67,7 @@ impl Outside {
             stamp: call.stamp,
             key: key.into(),
             secret: secret.map(Into::into),
+            path: url.rsplit('/').next().unwrap_or_default().into(),
             answer,
             is_refusal: status == Some(404),
         };
@@ -76,8 +77,9 @@ impl Outside {
             delay: Duration::from_millis(rng.random_range(1..=slowest)),
             status,
             body: format!(
-                "{number}{}",
-                secret.map(|secret| self.with_earlier_secrets(key, secret)).unwrap_or_default()
+                "{number}{}{}",
+                secret.map(|secret| self.with_earlier_secrets(key, secret)).unwrap_or_default(),
+                if url.ends_with('/') { "" } else { url },
             ),
         }
     }

@@ -5,8 +5,8 @@ use rand::seq::IndexedRandom;
 use tidewell_model::Text;
 
 use super::dice::Dice;
-use crate::check::query::{Ending, Entries, Probe, Question};
-use crate::check::script::{Range, Step, mix};
+use crate::check::query::{Ending, Entries, MARKS, Marks, Place, Probe, Question};
+use crate::check::script::{Range, Step, is_marked, mix};
 
 /// How many questions of a space are asked and watched again and again, so that a run or a result could be shared.
 pub const FAVOURITES: u32 = 2;
@@ -18,7 +18,7 @@ impl Dice<'_> {
 
     pub fn question(&mut self, space: &str, room: &str) -> Question {
         if self.percent(50) {
-            return self.new_question(room);
+            return self.new_question(space, room);
         }
         let number = self.rng.random_range(0..FAVOURITES);
         self.favourite(space, number)
@@ -29,13 +29,17 @@ impl Dice<'_> {
         let seed = space.bytes().map(|byte| Some(byte.into())).fold(number, mix);
         let mut dice = Dice::new(self.clients, seed.into(), 0);
         let room = dice.room();
-        Question { user: self.user(), ..dice.new_question(room) }
+        Question { user: self.user(), ..dice.new_question(space, room) }
     }
 
-    fn new_question(&mut self, room: &str) -> Question {
+    fn new_question(&mut self, space: &str, room: &str) -> Question {
         let mut probes = Vec::new();
         for _ in 0..self.rng.random_range(1..4) {
-            probes.push(self.probe(room));
+            probes.push(if is_marked(space, room) && self.percent(40) {
+                self.marks(room)
+            } else {
+                self.probe(room)
+            });
             if self.percent(40) {
                 probes.push(Probe::MaybeUser);
             }
@@ -45,6 +49,25 @@ impl Dice<'_> {
             }
         }
         Question { program: self.program(room), user: self.user(), probes }
+    }
+
+    fn marked_cell(&mut self, room: &str) -> Text {
+        format!("{}{}", Marks::prefix(room), self.rng.random_range(0..4)).into()
+    }
+
+    fn marks(&mut self, room: &str) -> Probe {
+        let [after, through] = [(); 2].map(|()| {
+            let id = self.percent(50).then(|| self.marked_cell(room));
+            self.percent(50).then(|| Place { mark: self.rng.random_range(0..MARKS), id })
+        });
+        let ids = self.percent(30).then(|| vec![self.marked_cell(room), self.cell(room)]);
+        Probe::Marks(Marks {
+            after,
+            through,
+            ids,
+            limit: self.rng.random_range(1..10),
+            reverse: self.percent(40),
+        })
     }
 
     fn probe(&mut self, room: &str) -> Probe {

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use clap::ValueEnum;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -47,7 +48,7 @@ pub struct Args {
     pub executors: Option<u16>,
     /// Each node's budget for caches and buffers. A small one keeps them full
     #[arg(long, value_name = "SIZE", default_value = "256MiB")]
-    pub memory: String,
+    pub memory: ByteSize,
     /// The `tidewell` binary [default: the one beside this program]
     #[arg(long)]
     pub binary: Option<PathBuf>,
@@ -87,15 +88,22 @@ async fn judge(args: &Args) -> Result<()> {
         }
         _ => run_locally(args, dir, recorder).await?,
     };
-    print!("{}", Growth::in_history(&history));
+    let growth = Growth::in_history(&history);
+    print!("{growth}");
     println!("{}", check(&history).into_result()?);
-    Ok(())
+    growth.check(args.memory)
 }
 
 async fn run_locally(args: &Args, dir: PathBuf, recorder: Recorder) -> Result<Vec<Record>> {
     let mut mock = Mock::bind().await?;
-    let flags = ["--allow-faults", "--memory", &args.memory, "--allow-host", &mock.address.to_string()]
-        .map(String::from);
+    let flags = [
+        "--allow-faults",
+        "--memory",
+        &args.memory.as_u64().to_string(),
+        "--allow-host",
+        &mock.address.to_string(),
+    ]
+    .map(String::from);
     let mut cluster = LocalCluster::start(local::Options {
         binary: args.binary.clone(),
         dir: Some(dir),

@@ -12,7 +12,6 @@ use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde_json::json;
 use tidewell_model::Text;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -21,8 +20,9 @@ use super::clients::{Clients, seen_doc};
 use super::dice::Dice;
 use super::query_watchers::{self, QueryWatcher};
 use super::until;
+use super::watch::Watch;
 use crate::check::history::{Entry, Micros, Watched};
-use crate::client::{Mirror, Socket};
+use crate::client::Mirror;
 
 const STAYERS_IN_A_SPACE: usize = 2;
 const VISITORS: usize = 2;
@@ -114,22 +114,18 @@ impl Watcher {
     /// Never ends.
     async fn stay(&self, rng: &mut ChaCha8Rng) {
         loop {
-            if let Ok(socket) = self.clients.client.connect(self.clients.client.next_node()).await {
-                // A broken connection is no fault of the watch.
-                let _ = self.follow(socket, rng).await;
-            }
+            // A broken connection is no fault of the watch.
+            let _ = self.follow(rng).await;
             sleep(BACKOFF).await;
         }
     }
 
-    async fn follow(&self, mut socket: Socket, rng: &mut ChaCha8Rng) -> Result<()> {
-        let (Watched { ids, prefixes }, began) = (&self.watched, self.clients.recorder.now());
-        socket
-            .send(json!({ "id": 1, "watch": { "space": self.space, "ids": ids, "prefixes": prefixes } }))
-            .await?;
+    async fn follow(&self, rng: &mut ChaCha8Rng) -> Result<()> {
+        let began = self.clients.recorder.now();
+        let mut watch = Watch::begin(&self.clients.client, &self.space, &self.watched, rng).await?;
         *self.mirror.lock() = Mirror::default();
         loop {
-            let message = socket.receive().await?;
+            let message = watch.next().await?;
             let error = message.body["error"].clone();
             if error["retryable"] == true {
                 return Ok(());

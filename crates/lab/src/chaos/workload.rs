@@ -18,7 +18,10 @@ use super::dice::{Dice, ROOMS};
 use super::until;
 use crate::check::history::{Commit, CommitAnswer, SeenDoc, Selection};
 use crate::check::query::Question;
-use crate::check::script::{COLD_CELLS, Cell, Following, PROGRAMS_PER_ROOM, cold_cell, program_name};
+use crate::check::script::{
+    COLD_CELLS, Cell, Following, PROGRAMS_PER_ROOM, SECRET_URL, cold_cell, program_name, secret_path,
+};
+use crate::client::{Method, Request};
 
 /// While the cluster is down, further requests are not made.
 const MAX_IN_FLIGHT: usize = 500;
@@ -53,6 +56,11 @@ async fn furnish(clients: &Clients, space: &str, seed: u64) -> Result<()> {
     let is_new = clients.client.read(space, &["a/count"]).await?.seq == 0;
     ensure!(is_new, "the space {space} is in use: give another seed");
     until("the secret to be set", async || Ok(clients.replace_secret(space).await)).await?;
+    if let Some(outside) = &clients.outside {
+        let request = Request::in_space(Method::PUT, space, format_args!("secrets/{SECRET_URL}"));
+        let url = format!("{outside}{}", secret_path(space));
+        clients.client.send_retrying(&request.json(&url.into())).await?.success()?;
+    }
     let mut dice = Dice::new(clients, seed, 0);
     for room in ROOMS {
         let cells = (0..COLD_CELLS).map(|number| (cold_cell(room, Some(number)), new_value(&mut dice)));

@@ -82,6 +82,8 @@ pub enum Entry {
     Refused(Tag),
     /// An attempt at a call has reached the outside server.
     Attempt(Attempt),
+    /// What the error of a run that threw or rejected says that it saw.
+    FailedRun(Receipt),
     /// An entry in the list of failures.
     Failure(Failure),
     /// An answer that none of the above can hold.
@@ -205,6 +207,8 @@ pub struct Attempt {
     pub stamp: u32,
     pub key: Text,
     pub secret: Option<Text>,
+    /// What its URL has after the server's address.
+    pub path: Text,
     /// The digest of its status and body, unless it was made to fail. No two answers are alike.
     pub answer: Option<u32>,
     /// Whether that answer is no success.

@@ -112,6 +112,17 @@ impl<'a> Index<'a> {
         self.runs.get(&tag).map_or(&[], Vec::as_slice)
     }
 
+    /// The runs in a space that threw or rejected, as far as a client or a program has heard.
+    pub fn failed_runs(&self, space: &str) -> Vec<&'a Receipt> {
+        let seen = self.spaces[space].iter().filter_map(|record| match &record.entry {
+            Entry::FailedRun(receipt) => Some(receipt),
+            _ => None,
+        });
+        let replies =
+            self.judged_plans().filter(|it| it.space == space).flat_map(|it| self.replies(it.script.tag));
+        seen.chain(replies.filter_map(|reply| reply.receipt.failed.as_deref())).collect()
+    }
+
     /// The committed runs that took a script's reply.
     pub fn replies(&self, tag: Tag) -> &[Run<'a>] {
         self.replies.get(&tag).map_or(&[], Vec::as_slice)

@@ -7,6 +7,7 @@
 pub mod clocks;
 mod effects;
 mod events;
+mod failed_runs;
 mod followed;
 pub mod history;
 mod index;

@@ -1,13 +1,23 @@
 // Runs the script in each event's payload, and leaves a receipt that says what the run saw.
 // script.rs has the shapes, and state.rs the same logic as a sequential model. query.rs has both for the query.
-import { type Change, type Context, type HandlerContext, program, type QueryContext } from "tidewell";
+import {
+  type Change,
+  type Context,
+  type EventError,
+  type HandlerContext,
+  program,
+  type QueryContext,
+} from "tidewell";
 
 const ROOM = "$ROOM";
 const EDITION = Number("$EDITION");
 const EDITIONS = 3;
 /** So that releases build an index and remove it. */
 const IS_INDEXED = EDITION === 1;
+/** The index of marks. From edition 1 to 2, room a keeps it, and room b changes its keys. */
+const MARKS_VERSION = "$MARKED".length > 0 && EDITION > 0 && (ROOM.startsWith("a") ? 1 : EDITION);
 const HOT = `${ROOM}/cell/hot/`;
+const MARKED = ROOM.startsWith("a") ? HOT : `${ROOM}/cell/cold/00`;
 const COLD_CELLS = 200;
 const ABSENT = 0xffffffff;
 
@@ -21,12 +31,20 @@ type Send = {
   wantsReply: boolean;
   script: Script;
 };
-type Call = { tag: number; url: string; mishaps: number; wantsReply: boolean; withSecret: boolean };
+type Call = { tag: number; url: string | null; mishaps: number; wantsReply: boolean; withSecret: boolean };
 type Read = { get: string } | { getMany: string[] } | { list: Range };
 type Step =
   Read | { set: string } | { delete: string } | { send: Send } | { cancel: string } | { request: Call };
 type Script = { tag: number; steps: Step[]; end: "return" | "reject" | "throwOnce"; stamp?: number };
 type Entries = { parity: number; startsWith?: string | null; limit?: number; reverse?: boolean };
+type Place = { mark: number; id: string | null };
+type Marks = {
+  after: Place | null;
+  through: Place | null;
+  ids: string[] | null;
+  limit: number;
+  reverse: boolean;
+};
 type Ending = "return" | "reject" | "throw";
 type Probe =
   | "chase"
@@ -34,6 +52,7 @@ type Probe =
   | "maybeUser"
   | { read: Read }
   | { entries: Entries }
+  | { marks: Marks }
   | { count: number }
   | { sum: number }
   | { maybeEnd: Ending };
@@ -60,7 +79,8 @@ function sign(
   cause: object,
   saw: Cell[] = [],
   number = nextNumber(ctx),
-): void {
+  failed?: unknown,
+): object {
   const { id, seq, attempt, acceptedAt, source } = ctx.event;
   const sender = source.kind === "effect" ? `${source.space}/${source.program}` : source.kind;
   const receipt = {
@@ -74,9 +94,11 @@ function sign(
     attempt,
     acceptedAt,
     sender,
+    failed,
   };
   ctx.set(`${ROOM}/count`, number);
   ctx.set(`receipt/run/${ROOM}/${number}/${name}`, receipt);
+  return receipt;
 }
 
 function send(
@@ -95,7 +117,7 @@ function send(
 function request(ctx: HandlerContext, call: Call, stamp: number): void {
   const { tag, url, mishaps, wantsReply, withSecret } = call;
   const body = { space: ctx.space, tag, stamp, mishaps };
-  ctx.request(url, {
+  ctx.request(url ?? ctx.secret("address"), {
     body,
     ...(withSecret && { headers: { password: ctx.secret("password") } }),
     ...(wantsReply && { replyTo: "_answer", context: tag }),
@@ -126,9 +148,9 @@ function run(ctx: HandlerContext, { tag, steps, end, stamp }: Script): number {
     else if ("send" in step) send(ctx, step.send, digest);
     else see(read(ctx, step));
   }
-  sign(ctx, String(tag), { script: { tag, stamp } }, saw, number);
-  if (end === "reject") ctx.reject("as_planned");
-  if (end === "throwOnce" && ctx.event.attempt === 1) throw new Error("as planned");
+  const receipt = sign(ctx, String(tag), { script: { tag, stamp } }, saw, number);
+  if (end === "reject") ctx.reject("as_planned", receipt);
+  if (end === "throwOnce" && ctx.event.attempt === 1) throw new Error(JSON.stringify(receipt));
   return digest;
 }
 
@@ -165,6 +187,19 @@ const count = (ctx: Context, parity: number): number =>
 const sum = (ctx: Context, parity: number): number =>
   IS_INDEXED ? ctx.index("hot").sum([parity]) : total(entries(ctx, { parity }));
 
+const marksOf = (cell: number): number[] =>
+  [0, 1, 2, 3].filter((mark) => (cell >>> (mark + Number(MARKS_VERSION))) % 2);
+
+function marks(ctx: Context, { after, through, ids, limit, reverse }: Marks): Cell {
+  if (!MARKS_VERSION) return null;
+  const [from, to] = [after, through].map((place) =>
+    place?.id ? { key: [place.mark], id: place.id } : place ? [place.mark] : undefined,
+  );
+  const index = ctx.index("marks");
+  const found = index.list<number>([], { after: from, through: to, ids: ids ?? undefined, limit, reverse });
+  return digestOf([...found.flatMap(({ key, value }) => [Number(key[0]), value]), index.count()]);
+}
+
 function probe(ctx: QueryContext, probes: Probe[]): Report {
   const report: Report = { release: release(ctx), saw: [], ending: "return" };
   const { saw } = report;
@@ -178,6 +213,7 @@ function probe(ctx: QueryContext, probes: Probe[]): Report {
       saw.push(report.user.charCodeAt(0));
     } else if ("read" in step) saw.push(read(ctx, step.read));
     else if ("entries" in step) saw.push(digestOf(values(entries(ctx, step.entries))));
+    else if ("marks" in step) saw.push(marks(ctx, step.marks));
     else if ("count" in step) saw.push(count(ctx, step.count));
     else if ("sum" in step) saw.push(sum(ctx, step.sum) >>> 0);
     else if (digest % 3 === 0) {
@@ -195,14 +231,16 @@ function signChange(ctx: HandlerContext, { id, before, after }: Change<number>):
 }
 
 export default program({
-  indexes: IS_INDEXED
-    ? { hot: { prefix: HOT, key: (cell, id) => [cell % 2, half(id)], sum: (cell) => cell } }
-    : {},
+  indexes: {
+    ...(IS_INDEXED && { hot: { prefix: HOT, key: (cell, id) => [cell % 2, half(id)], sum: (cell) => cell } }),
+    ...(MARKS_VERSION && { marks: { prefix: MARKED, keys: marksOf, version: MARKS_VERSION } }),
+  },
   on: {
     run,
     _run: run,
-    _reply(ctx, { context, result }: { context: number; result?: number }) {
-      sign(ctx, `reply-${context}`, { reply: { tag: context, result } });
+    _reply(ctx, { context, result, error }: { context: number; result?: number; error?: EventError }) {
+      const failed = error?.code === "handler_threw" ? JSON.parse(error.message) : error?.data;
+      sign(ctx, `reply-${context}`, { reply: { tag: context, result } }, [], undefined, failed);
     },
     _answer(ctx, { context, status, body }: { context: number; status?: number; body?: string }) {
       const result = status && mix(status, Number(body?.replaceAll("[secret]", "")));

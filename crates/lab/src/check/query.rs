@@ -3,11 +3,13 @@
 use serde::{Deserialize, Serialize};
 use tidewell_model::Text;
 
-use super::script::{Cell, Range, Step, cold_cell, mix, room_of};
+use super::script::{Cell, EDITIONS, Range, Step, cold_cell, mix, room_of};
 use super::state::State;
 
 /// The query's name.
 pub const QUERY: &str = "probe";
+/// How many keys a cell can have in the index of [`Marks`].
+pub const MARKS: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Question {
@@ -26,6 +28,7 @@ pub enum Probe {
     /// The cold cell that the digest points to.
     Chase,
     Entries(Entries),
+    Marks(Marks),
     /// Of the index's entries with this parity.
     Count(u32),
     Sum(u32),
@@ -46,6 +49,55 @@ pub struct Entries {
     pub starts_with: Option<Text>,
     pub limit: usize,
     pub reverse: bool,
+}
+
+/// A part of the index that lists a few cells under some of their bits, their marks. Which those are depends on the index's version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Marks {
+    pub after: Option<Place>,
+    pub through: Option<Place>,
+    pub ids: Option<Vec<Text>>,
+    pub limit: usize,
+    pub reverse: bool,
+}
+
+/// One entry, or all with that mark.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Place {
+    pub mark: u32,
+    pub id: Option<Text>,
+}
+
+impl Marks {
+    /// Where the version changes, the cells are seldom written, so that an outdated entry would last.
+    pub fn prefix(room: &str) -> String {
+        format!("{room}/cell/{}", if room == "a" { "hot/" } else { "cold/00" })
+    }
+
+    /// The digest of the entries' marks and values, and of the whole index's count.
+    fn answer(&self, state: &State, room: &str, edition: u32) -> Cell {
+        let version = Some(if room == "a" { edition.min(1) } else { edition }).filter(|&it| it > 0)?;
+        let cells = state.list(&Range::first(usize::MAX, Self::prefix(room)));
+        let pairs =
+            (0..MARKS).flat_map(|mark| cells.iter().filter_map(move |&id| Some((mark, id, state.get(id)?))));
+        let mut entries =
+            Vec::from_iter(pairs.filter(|(mark, _, value)| (value >> (mark + version)) % 2 == 1));
+        let count = entries.len() as u32;
+        if self.reverse {
+            entries.reverse();
+        }
+        entries.retain(|&(mark, id, _)| {
+            let is_past = |place: &Place| {
+                let order = (mark, id).cmp(&(place.mark, place.id.as_ref().unwrap_or(id)));
+                if self.reverse { order.is_lt() } else { order.is_gt() }
+            };
+            self.after.as_ref().is_none_or(is_past)
+                && !self.through.as_ref().is_some_and(is_past)
+                && self.ids.as_ref().is_none_or(|ids| ids.contains(id))
+        });
+        let seen = entries.into_iter().take(self.limit).flat_map(|(mark, _, value)| [mark, value]);
+        Some(seen.chain([count]).map(Some).fold(1, mix))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +135,7 @@ impl Question {
                     }
                     Some(values.into_iter().take(*limit).map(Some).fold(1, mix))
                 }
+                Probe::Marks(marks) => marks.answer(state, room, release % EDITIONS),
                 Probe::Count(parity) => Some(indexed(state, room, *parity, "").len() as u32),
                 Probe::Sum(parity) => {
                     Some(indexed(state, room, *parity, "").into_iter().fold(0, u32::wrapping_add))

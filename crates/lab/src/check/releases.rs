@@ -59,6 +59,13 @@ impl<'a> Releases<'a> {
         })
     }
 
+    /// At either of those seqs, or any between them.
+    pub fn allows_within(&self, program: &str, installed: u32, [from, to]: [Seq; 2]) -> bool {
+        let changes = self.0.get(program).into_iter().flat_map(|career| career.acknowledged.range(from..=to));
+        let last_seqs = changes.filter(|(seq, _)| **seq > from).map(|(seq, _)| seq - 1);
+        last_seqs.chain([to]).any(|seq| self.allows(program, installed, seq))
+    }
+
     /// An upgrade is taken if a program has the old code, and refused if none has.
     pub fn check_upgrade(&self, record: &Record, timeline: &Timeline, verdict: &mut Verdict) {
         let Entry::Upgrade { upgrade, answer } = &record.entry else { return };

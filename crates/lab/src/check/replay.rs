@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::{Seq, Text};
 
 use super::effects::Sends;
+use super::failed_runs::FailedRuns;
 use super::followed::Followed;
 use super::history::{Commit, CommitAnswer, Entry, Record, SeenDoc, Selection, Via, Watched};
 use super::index::{Index, Run};
-use super::query::{Ending, Question, Report};
+use super::query::{Ending, Probe, Question, Report};
 use super::releases::Releases;
 use super::requests::Made;
-use super::script::{Cause, Cell, Range, Script, Step, Tag, room_of, run_digest};
+use super::script::{Cause, Cell, EDITIONS, Range, Script, Step, Tag, room_of, run_digest};
 use super::state::State;
 use super::timeline::Timeline;
 use super::triggers::Triggers;
@@ -34,6 +35,7 @@ struct Replay<'a, 'b> {
     releases: Releases<'a>,
     triggers: Triggers,
     followed: Followed,
+    failed: FailedRuns<'a>,
     state: State,
     /// The seq being replayed.
     seq: Seq,
@@ -59,6 +61,7 @@ pub fn replay<'a>(index: &Index<'a>, space: &'a str, output: &mut Output<'a>, ve
     let mut replay = Replay {
         space,
         index,
+        failed: FailedRuns::new(index, space, verdict),
         verdict,
         releases: Releases::new(records, &timeline),
         triggers: Triggers::default(),
@@ -70,6 +73,8 @@ pub fn replay<'a>(index: &Index<'a>, space: &'a str, output: &mut Output<'a>, ve
         output,
     };
     actions.into_iter().for_each(|(seq, action)| replay.apply(seq, action));
+    replay.try_failed_runs(Seq::MAX);
+    replay.failed.finish(space, replay.verdict);
     records.iter().for_each(|record| replay.check_mismatch(record, &timeline));
     records.iter().for_each(|record| replay.releases.check_upgrade(record, &timeline, replay.verdict));
     replay.triggers.finish(space, &replay.state, replay.verdict);
@@ -137,7 +142,12 @@ impl<'a> Replay<'a, '_> {
         self.verdict.flag(violation, self.space, format_args!("at seq {}, {detail}", self.seq));
     }
 
+    fn try_failed_runs(&mut self, next: Seq) {
+        self.failed.try_on(&mut self.state, [self.seq, next], &self.handled, &self.releases);
+    }
+
     fn apply(&mut self, seq: Seq, action: Action<'a>) {
+        self.try_failed_runs(seq);
         if seq != self.seq {
             self.triggers.end_commit(&self.state);
             self.followed.end_commit(self.seq, &self.state);
@@ -304,6 +314,11 @@ impl<'a> Replay<'a, '_> {
             if *user != question.user {
                 return self.flag(Violation::OtherUsersAnswer, format_args!("{question:?} gave {report:?}"));
             }
+        }
+        if !report.release.is_multiple_of(EDITIONS)
+            && matches!(question.probes.first(), Some(Probe::Marks(_)))
+        {
+            self.verdict.count("queries of an index with several keys");
         }
         let expected = question.report_on(&self.state, report.release);
         if *report != expected {

@@ -6,7 +6,7 @@ use tidewell_model::Text;
 
 use super::history::{Attempt, Entry, Failure, Record};
 use super::index::{Index, Run};
-use super::script::{Call, Cause, Step, Tag, mix};
+use super::script::{Call, Cause, Step, Tag, mix, secret_path};
 use super::verdict::{Verdict, Violation};
 
 /// A request of a committed run.
@@ -130,7 +130,9 @@ fn check_secret(index: &Index, made: &Made, attempt: &Attempt, verdict: &mut Ver
         }
         None => !made.call.with_secret,
     };
-    if !is_right {
+    let secret_path = made.call.url.is_none().then(|| secret_path(made.by.space));
+    secret_path.iter().for_each(|_| verdict.count("secret URLs"));
+    if !is_right || attempt.path != secret_path.unwrap_or_default() {
         let detail = format_args!("{made:?} came as {attempt:?}, and the secrets were {secrets:?}");
         verdict.flag(Violation::WrongSecret, made.by.space, detail);
     }

@@ -73,6 +73,7 @@ fn unanswered(mut record: Record) -> Option<Record> {
         Entry::Failure(Failure { gap: Some(gap), .. }) => gap.is_in_doubt = true,
         // A watch that outlives a restore is judged by its last state, and its seqs may fall.
         Entry::Read { .. } | Entry::Update { .. } | Entry::Query { .. } => return None,
+        Entry::FailedRun(_) => return None,
         Entry::Surprise { request, .. } if request.starts_with("watch ") => return None,
         _ => {}
     }

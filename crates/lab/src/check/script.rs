@@ -20,6 +20,8 @@ pub const RUN_RECEIPTS: &str = "receipt/run/";
 pub const COMMIT_RECEIPTS: &str = "receipt/commit/";
 /// The name of each space's secret, and of the header that carries it.
 pub const SECRET: &str = "password";
+/// The name of the secret that holds the outside server's URL.
+pub const SECRET_URL: &str = "address";
 /// How the value of every secret begins.
 pub const SECRET_PREFIX: &str = "hush-hush-";
 
@@ -95,7 +97,8 @@ impl Send {
 #[serde(rename_all = "camelCase")]
 pub struct Call {
     pub tag: Tag,
-    pub url: Text,
+    /// Without one, it goes to the space's [`SECRET_URL`].
+    pub url: Option<Text>,
     /// How many attempts the server is to fail.
     pub mishaps: u32,
     pub wants_reply: bool,
@@ -122,7 +125,8 @@ pub enum End {
     ThrowOnce,
 }
 
-/// A document that a run writes about itself, so it exists only if the run committed.
+/// A document that a run writes about itself, so it exists only if the run committed. A run that throws or rejects
+/// has it in its error.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Receipt {
@@ -140,6 +144,8 @@ pub struct Receipt {
     pub accepted_at: UnixMs,
     /// `space/program` for an effect, otherwise the kind of the event's source.
     pub sender: Text,
+    /// That of the failed run whose error this one got as a reply.
+    pub failed: Option<Box<Receipt>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -175,6 +181,16 @@ pub fn secret_value(tag: Tag) -> Text {
     format!("{SECRET_PREFIX}{tag}.").into()
 }
 
+/// What follows the outside server's address in a space's [`SECRET_URL`].
+pub fn secret_path(space: &str) -> String {
+    format!("{SECRET_PREFIX}{space}")
+}
+
+/// Whether its programs' later editions have the index of marks. Every other space is at times without any index.
+pub fn is_marked(space: &str, room: &str) -> bool {
+    space.ends_with(['1', '3', '5', '7', '9']) && room != "c"
+}
+
 pub fn program_name(room: &str, index: usize) -> Text {
     format!("{room}.{index}").into()
 }
@@ -207,17 +223,18 @@ pub enum Following {
     Nothing,
 }
 
-fn source(room: &str, edition: u32, following: Following) -> String {
+fn source(space: &str, room: &str, edition: u32, following: Following) -> String {
     let is_kept =
         |line: &&str| following != Following::Nothing || !line.contains(r#"/followed": signChange"#);
     String::from_iter(include_str!("program.ts").split_inclusive('\n').filter(is_kept))
         .replace("$ROOM", room)
+        .replace("$MARKED", if is_marked(space, room) { "marked" } else { "" })
         .replace("$EDITION", &(edition % EDITIONS).to_string())
 }
 
 /// The body of the request that installs a release of a program.
-pub fn deployment(program: &str, release: u32, following: Following) -> Value {
-    json!({ "source": source(room_of(program), release, following), "config": { "release": release }, "acceptFrom": ["*"] })
+pub fn deployment(space: &str, program: &str, release: u32, following: Following) -> Value {
+    json!({ "source": source(space, room_of(program), release, following), "config": { "release": release }, "acceptFrom": ["*"] })
 }
 
 /// Moves those of a room's programs that have one edition to another.
@@ -229,9 +246,9 @@ pub struct Upgrade {
 }
 
 impl Upgrade {
-    pub fn body(&self, following: Following) -> Value {
-        let from = CodeHash::of(&source(&self.room, self.from, following));
-        json!({ "from": from.to_string(), "source": source(&self.room, self.to, following) })
+    pub fn body(&self, space: &str, following: Following) -> Value {
+        let from = CodeHash::of(&source(space, &self.room, self.from, following));
+        json!({ "from": from.to_string(), "source": source(space, &self.room, self.to, following) })
     }
 
     pub fn programs(&self) -> impl Iterator<Item = Text> {

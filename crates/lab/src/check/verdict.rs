@@ -15,6 +15,8 @@ pub enum Violation {
     PhantomRun,
     /// A run saw something other than the state that its commit follows.
     WrongRunRead,
+    /// A run threw or rejected on something other than a state in which it was its turn.
+    WrongFailedRead,
     /// A run used code or a config that was not installed when it committed.
     WrongRelease,
     /// An upgrade was taken or refused wrongly.

@@ -6,6 +6,7 @@
 
 mod api;
 mod cluster;
+mod events;
 mod homes;
 mod leaders;
 mod link;
@@ -27,6 +28,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 pub use api::{Doc, Docs, EventReply, EventState, SpaceStatus};
 pub use cluster::{ClusterView, NodeView};
+pub use events::Events;
 pub use homes::Homes;
 pub use hyper::Method;
 use leaders::{LEADER, Leaders};

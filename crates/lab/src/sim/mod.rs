@@ -6,6 +6,7 @@
 //! A `trial` starts each `machine` in a `world`, and plays `faults` on them. A `batch` runs many.
 
 mod batch;
+mod bulky;
 mod confined;
 mod crowded;
 mod faults;
@@ -16,6 +17,7 @@ mod hooks;
 mod last_word;
 mod lost_majority;
 mod machine;
+mod mender;
 mod missed_splits;
 mod ready;
 mod schedules;
@@ -42,6 +44,7 @@ use anyhow::{Context, Result, ensure};
 use tracing_subscriber::EnvFilter;
 
 pub use self::batch::Batch;
+pub use self::bulky::run_bulky;
 pub use self::confined::run_confined;
 pub use self::crowded::run_crowded;
 pub use self::faults::lost_source::run_lost_source;
@@ -55,6 +58,7 @@ pub use self::last_word::{
 pub use self::lost_majority::{
     run_copies_behind_the_map, run_lost_majority, run_lost_splits, run_newest_state_lost,
 };
+pub use self::mender::run_mender;
 pub use self::missed_splits::{run_return_after_missed_splits, run_return_of_a_named_store};
 pub use self::ready::run_readiness;
 pub use self::schedules::{WrongClocks, run_schedules, run_schedules_with};
@@ -133,6 +137,9 @@ pub struct Args {
     /// Checks only that the loss of a store stops nothing once all are ready
     #[arg(long, group = "scenario")]
     ready: bool,
+    /// Checks only that letters, replies and errors of any size arrive
+    #[arg(long, group = "scenario")]
+    bulky: bool,
     /// Starts no more seeds once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -182,6 +189,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         _ if args.schedules => run_schedules,
         _ if args.hooks => run_hooks,
         _ if args.twins => run_twins,
+        _ if args.bulky => run_bulky,
         _ if args.full => run_full_spaces,
         _ if args.timers => run_timers,
         _ if args.ready => run_readiness,

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use rand::Rng;
 use serde_json::{Value, json};
-use tidewell_model::{Millis, UnixMs};
+use tidewell_model::{Millis, Seq, UnixMs};
 use tokio::time::sleep;
 
 use super::faults::Injector;
@@ -24,7 +24,7 @@ use crate::client::{Client, Method, Request};
 const SOURCE: &str = "export default {
     schedule: { _tick: { cron: '* * * * * *' } },
     on: { _tick(ctx, { dueAt }) {
-        const run = [ctx.program, dueAt, Date.now()];
+        const run = [ctx.program, dueAt, Date.now(), ctx.event.seq];
         if (dueAt % 5000 === 0) throw new Error(JSON.stringify(run));
         ctx.set(`runs/${ctx.event.seq}`, run);
     } },
@@ -34,8 +34,10 @@ const PERIOD: Millis = 1_000;
 const SPACES: [&str; 4] = ["one", "two", "three", "four"];
 const PROGRAMS: [&str; 2] = ["steady", "resting"];
 
-/// Its program, its `dueAt`, and when it was accepted.
-type Run = (String, UnixMs, UnixMs);
+/// Its program, its `dueAt`, when it was accepted, and its seq.
+type Run = (String, UnixMs, UnixMs, Seq);
+/// A program, and the seq at which its schedule began anew.
+type Restart = (&'static str, Seq);
 
 /// In every third seed, clocks keep jumping.
 pub fn run_schedules(seed: u64) -> Result<Passed> {
@@ -47,7 +49,7 @@ pub enum WrongClocks {
     /// Which is within the promise.
     One,
     Any,
-    /// No cron is changed, and a resumed schedule may repeat a tick.
+    /// A tick may be repeated or lost across a resumption or a change of its cron. So half of the spaces keep their crons.
     AnyAndAllowedFor,
 }
 
@@ -76,13 +78,15 @@ pub fn run_schedules_with(seed: u64, clocks: WrongClocks) -> Result<Passed> {
 
         let mut injector = Injector::new(&world, machines);
         let faults = async { injector.play(world.knobs.length).await.map(|()| owner.is_over.set(true)) };
-        tokio::try_join!(faults, try_join_all(SPACES.map(|space| owner.meddle(space))))?;
+        let ((), restarts) = tokio::try_join!(faults, try_join_all(SPACES.map(|space| owner.meddle(space))))?;
         if !has_right_clocks {
             injector.outrun_wrong_clocks();
         }
         let (mut ticks, mut merged) = (0, 0);
-        for runs in try_join_all(SPACES.map(|space| owner.last_runs(space))).await? {
-            (ticks, merged) = (ticks + runs.len() as u64, merged + check(runs, demands_all)?);
+        let runs = try_join_all(SPACES.map(|space| owner.last_runs(space))).await?;
+        for (runs, restarts) in runs.into_iter().zip(restarts) {
+            let excuses = if demands_all { &[] } else { &restarts[..] };
+            (ticks, merged) = (ticks + runs.len() as u64, merged + check(runs, excuses)?);
         }
         let counts =
             [("ticks", ticks), ("ticks that stood for several", merged), ("deploys", owner.deploys.get())];
@@ -91,14 +95,16 @@ pub fn run_schedules_with(seed: u64, clocks: WrongClocks) -> Result<Passed> {
 }
 
 /// A tick stands for all that were due when it was accepted, and for no later one. Returns how many stood for several.
-fn check(mut runs: Vec<Run>, demands_all: bool) -> Result<u64> {
+fn check(mut runs: Vec<Run>, excuses: &[Restart]) -> Result<u64> {
     runs.sort();
     let mut merged = 0;
-    for [run @ (program, due, accepted), next] in runs.array_windows().filter(|[a, b]| a.0 == b.0) {
+    for [run @ (program, due, accepted, seq), next] in runs.array_windows().filter(|[a, b]| a.0 == b.0) {
         ensure!(due.is_multiple_of(PERIOD) && due <= accepted, "{run:?} was not due");
-        if program == "steady" || demands_all {
-            ensure!(next.1 > *due, "a tick ran twice: {run:?} and {next:?}");
+        let between = next.3.min(*seq)..next.3.max(*seq);
+        if excuses.iter().any(|(restarted, at)| restarted == program && between.contains(at)) {
+            continue;
         }
+        ensure!(next.1 > *due, "a tick ran twice: {run:?} and {next:?}");
         if program == "steady" {
             ensure!(next.1 <= accepted + PERIOD, "a tick was lost between {run:?} and {next:?}");
             merged += u64::from(next.1 > due + PERIOD);
@@ -123,22 +129,24 @@ impl Owner<'_> {
         self.client.call(&request.json(&body).key(key)).await
     }
 
-    async fn meddle(&self, space: &str) -> Result<()> {
-        let seconds = if self.demands_all { "0-59" } else { "*" };
+    async fn meddle(&self, space: &str) -> Result<Vec<Restart>> {
+        let (changes_cron, mut restarts) = (self.demands_all || SPACES[..2].contains(&space), Vec::new());
+        let seconds = if changes_cron { "0-59" } else { "*" };
         while !self.is_over.get() {
-            for (program, change) in [
-                ("steady", json!({ "source": format!("{SOURCE} // {}", self.deploys.get()) })),
-                ("resting", json!({ "paused": true })),
-                ("resting", json!({ "paused": false })),
-                ("steady", json!({ "source": SOURCE.replacen('*', seconds, 1) })),
-                ("steady", json!({ "code": "previous" })),
+            for (program, change, restarts_it) in [
+                ("steady", json!({ "source": format!("{SOURCE} // {}", self.deploys.get()) }), false),
+                ("resting", json!({ "paused": true }), false),
+                ("resting", json!({ "paused": false }), true),
+                ("steady", json!({ "source": SOURCE.replacen('*', seconds, 1) }), changes_cron),
+                ("steady", json!({ "code": "previous" }), changes_cron),
             ] {
-                self.deploy(space, program, change).await?;
+                let seq = self.deploy(space, program, change).await?["seq"].as_u64().context("no seq")?;
+                restarts.extend(restarts_it.then_some((program, seq)));
                 let pause = self.world.rng().random_range(0..700);
                 sleep(Duration::from_millis(pause)).await;
             }
         }
-        Ok(())
+        Ok(restarts)
     }
 
     async fn committed_runs(&self, space: &str) -> Result<Vec<Run>> {

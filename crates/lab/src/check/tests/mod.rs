@@ -62,6 +62,7 @@ fn attempt(tag: Tag, key: &str, answer: Option<u32>) -> Entry {
         stamp: run_digest(40, &[]),
         key: key.into(),
         secret: Some("second".into()),
+        path: "".into(),
         answer,
         is_refusal: false,
     })
@@ -120,7 +121,7 @@ impl Story {
         story.run("", "one", 13, 4, change.clone());
         story.run("trigger", "one", 15, 5, change).program = "a.1".into();
 
-        let call = Call { tag: 41, url: "".into(), mishaps: 1, wants_reply: true, with_secret: true };
+        let call = Call { tag: 41, url: Some("".into()), mishaps: 1, wants_reply: true, with_secret: true };
         story.add("", "one", post(script(40, vec![Step::Request(call)], End::Return), 17, Outcome::Pending));
         story.run("caller", "one", 17, 6, Cause::Script { tag: 40, stamp: None });
         story.add("", "one", attempt(41, "key", None));
@@ -153,6 +154,7 @@ impl Story {
             attempt: 1,
             accepted_at: 0,
             sender,
+            failed: None,
         };
         self.add(name, space, Entry::RunReceipt { committed: seq + 1, receipt });
         self.receipt(name)
@@ -200,6 +202,39 @@ fn finds(violation: Violation, breakage: impl FnOnce(&mut Story)) {
 #[test]
 fn a_sound_history_passes() {
     assert_eq!(Story::sound().violations(), []);
+}
+
+#[test]
+fn a_failed_run_must_have_read_a_state_in_which_it_was_its_turn() {
+    let violations = |change: fn(&mut Receipt)| {
+        let mut story = Story::sound();
+        let steps = [Step::Get(WATCHED.into()), Step::Delete(HOT.into()), Step::Get(HOT.into())];
+        let failed = Outcome::Failed { code: "handler_threw".into() };
+        story.set("thrower", post(script(30, steps.into(), End::ThrowOnce), 10, failed));
+        let (cause, saw) = (Cause::Script { tag: 30, stamp: None }, vec![None, None]);
+        let mut receipt = Receipt { cause, saw, number: 4, seq: 10, ..story.receipt("second run").clone() };
+        change(&mut receipt);
+        story.add("", "one", Entry::FailedRun(receipt));
+        story.violations()
+    };
+    assert_eq!([violations(|_| {}), violations(|run| run.saw[0] = Some(7))], [[], []]);
+    let breakages: [fn(&mut Receipt); 6] = [
+        |run| run.saw[0] = Some(8),
+        |run| run.saw[1] = Some(run_digest(10, &[Some(7)])),
+        |run| run.number = 3,
+        |run| (run.number, run.saw[0]) = (5, Some(7)),
+        |run| run.seq = 12,
+        |run| run.release += 1,
+    ];
+    assert_eq!(breakages.map(violations), [[Violation::WrongFailedRead]; 6]);
+}
+
+#[test]
+fn a_request_to_another_url_is_found() {
+    finds(Violation::WrongSecret, |story| {
+        let Entry::Attempt(attempt) = &mut story.record("attempt").entry else { unreachable!() };
+        attempt.path = secret_path("two").into();
+    });
 }
 
 #[test]
@@ -601,6 +636,7 @@ fn lost_phantom_and_wrongly_answered_requests_are_found() {
         story.set(
             "late attempt",
             Entry::Attempt(Attempt {
+                path: "".into(),
                 tag: 41,
                 stamp: 0,
                 key: "key".into(),
@@ -621,11 +657,19 @@ fn lost_phantom_and_wrongly_answered_requests_are_found() {
 #[test]
 fn a_refused_request_that_is_not_listed_or_wrongly_listed_is_found() {
     fn refuse(story: &mut Story) {
-        let call = Call { tag: 43, url: "".into(), mishaps: 0, wants_reply: false, with_secret: false };
+        let call = Call { tag: 43, url: Some("".into()), mishaps: 0, wants_reply: false, with_secret: false };
         story.add("", "one", post(script(42, vec![Step::Request(call)], End::Return), 21, Outcome::Pending));
         story.run("", "one", 21, 8, Cause::Script { tag: 42, stamp: None }).release = installation(1, 2);
         let (stamp, answer) = (run_digest(42, &[]), Some(super::script::mix(404, Some(9))));
-        let attempt = Attempt { tag: 43, stamp, key: "other".into(), secret: None, answer, is_refusal: true };
+        let attempt = Attempt {
+            tag: 43,
+            stamp,
+            key: "other".into(),
+            secret: None,
+            path: "".into(),
+            answer,
+            is_refusal: true,
+        };
         story.add("", "one", Entry::Attempt(attempt));
     }
     fn list(story: &mut Story) {

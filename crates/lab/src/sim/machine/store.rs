@@ -196,7 +196,7 @@ impl SimStore {
         let header =
             |wanted: &str| job.headers.iter().find(|(name, _)| name == wanted).map(|(_, value)| &*value.0);
         let outside = self.port.world.outside.get().expect("programs know of no other server");
-        let treatment = outside.treat(header, &job.body.unwrap_or_default());
+        let treatment = outside.treat(&job.url.0, header, &job.body.unwrap_or_default());
         let result = match treatment.status {
             Some(status) => {
                 HttpResult::Response { status, headers: Vec::new(), body: HttpBody::Text(treatment.body) }

@@ -18,6 +18,7 @@ use tidewell_model::{BootId, Epoch, Leadership, Message, Name, NodeId, Seq, Shar
 use tidewell_node::cores::delegation::Item;
 use tidewell_store::AgeClock;
 
+use super::sizes::{LastWaves, check_weight};
 use crate::check::script::SECRET_PREFIX;
 
 /// Where a space's work was last seen being done.
@@ -37,6 +38,7 @@ pub struct Audit {
     seqs: BTreeMap<(Name, Seq), FeedItem>,
     /// By epoch and number.
     waves: BTreeSet<(Name, Epoch, u64)>,
+    last_waves: LastWaves,
     /// By source, target and place.
     rows: BTreeMap<(Name, Name, RowPlace), OutboxRow>,
     /// The leadership that made each committed row, by source, target and number. One that is lost is numbered again.
@@ -80,6 +82,7 @@ impl Audit {
             }
             Message::Call { space, request: Request::Wave(wave), .. } => {
                 self.waves.insert((space.clone(), wave.epoch, wave.number));
+                self.last_waves.on_wave(space, wave);
             }
             _ => {}
         }
@@ -115,13 +118,17 @@ impl Audit {
         for item in &feed.items {
             let seq = match item {
                 FeedItem::Event(event) => event.seq,
-                FeedItem::Change(change) => change.seq,
+                FeedItem::Change(change) => {
+                    self.last_waves.on_change(space, feed.epoch, change.seq);
+                    change.seq
+                }
                 FeedItem::Wave(fate) => {
                     let wave = (space.clone(), feed.epoch, fate.number);
                     assert!(
                         self.waves.contains(&wave),
                         "a wave was judged that the holder never sent: {wave:?}"
                     );
+                    self.last_waves.on_fate(space, feed.epoch, fate);
                     fate.seq
                 }
             };
@@ -141,6 +148,7 @@ impl Audit {
 
     fn read_rows(&mut self, source: &Name, target: &Name, rows: &[OutboxRow]) {
         for row in rows {
+            check_weight(row);
             for RowPlace { number, leadership } in [row.follows(), row.place] {
                 let key = (source.clone(), target.clone(), number);
                 agree("an effect has left without its commit", &mut self.makers, key, &leadership);

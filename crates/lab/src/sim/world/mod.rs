@@ -6,6 +6,7 @@ pub mod fault_kinds;
 mod handshakes;
 pub mod hosts;
 pub mod knobs;
+mod sizes;
 pub mod stamps;
 pub mod trap;
 
