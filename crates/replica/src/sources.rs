@@ -64,7 +64,7 @@ struct Transfer {
     state: Option<Arc<State>>,
     wanted: Option<Pull>,
     asked_at: Millis,
-    /// The number of its last chunk among all that were sent.
+    /// The number of its last chunk among all that were sent. A new one starts behind them all.
     turn: u64,
 }
 
@@ -85,9 +85,13 @@ impl Sources {
         self.end_where(|it| (it.to.node, it.to.group) == (node, group) && it.to != to);
         match self.transfers.iter_mut().find(|transfer| transfer.to == to) {
             Some(known) => (known.wanted, known.asked_at) = (Some(pull), now),
-            None => {
-                self.transfers.push(Transfer { to, state: None, wanted: Some(pull), asked_at: now, turn: 0 })
-            }
+            None => self.transfers.push(Transfer {
+                to,
+                state: None,
+                wanted: Some(pull),
+                asked_at: now,
+                turn: self.chunks_sent,
+            }),
         }
     }
 
@@ -187,4 +191,20 @@ fn read_chunk(
     let mut chunk = Chunk { pull, next, record: record.clone(), rows: writer.finish(), checksum: 0 };
     chunk.checksum = chunk.right_checksum(group);
     Ok((chunk, bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_that_keeps_starting_over_passes_no_transfer_that_is_under_way() {
+        let pull =
+            |nonce| Pull { nonce, from: Cursor::default(), rehearsal: false, window: Default::default() };
+        let mut sources = Sources { budget_bytes: 1, ..Sources::default() };
+        sources.on_pull(NodeId(1), 1, pull(1), 0);
+        (sources.chunks_sent, sources.transfers[0].turn) = (1, 1);
+        sources.on_pull(NodeId(2), 2, pull(2), 0);
+        assert_eq!(sources.next_to_serve(), Some(0));
+    }
 }
