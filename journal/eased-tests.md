@@ -9,7 +9,9 @@ A model that had written none of that code put each original back, and ran it.
 |---|---|---|
 | 30,000 timers after an outage | Each of four rounds got 200 ms, not 100. | 100 again. It passes with no change to the pacing. |
 | A stint is followed by a rest | It went with the old pacing. Its successors check only the arithmetic, so none would miss the sleep. | Back, for compaction and for write-back. |
-| A slow disk is no overload, and chokes no overloaded lane | Removed, since admission no longer sees commit times. | Its model would indeed prove nothing. `node/tests/fused/slow_disk.rs` has a real lane, executor and log with syncs of 400 ms, and the old times and limits. It has a tenth of the rate and 200 spaces, not 9,000, to fit the tests' time. |
+| A slow disk is no overload, and chokes no overloaded lane | Removed, since admission no longer sees commit times. | Its model would indeed prove nothing. `node/tests/fused/slow_disk.rs` has a real lane, executor and log with syncs of 400 ms, and the old times, limits, rate and 9,000 spaces. |
+| A listing past a purge | The tests' bound on a shortcut was doubled. | The first bound again. A full shortcut is halved while that pays, where it used to lose its far end. |
+| A mending trigger under direct writes | It repeats writes that get 429, as a starved machine rightly gives. | The simulator runs the same writes, and allows no refusal. |
 | `bench --fault backlog` and `loops` | A 503 ended the run, so it was made to repeat. | Repeating is right, as any change of leader may give a 503. But repeats went unreported, and a 429 during one was swallowed. That now counts as refused, and repeats are a finding with a limit of 0. |
 
 ## Not met, and kept as known issues

@@ -39,15 +39,26 @@ fn deploy_of(sandbox: &Sandbox, source: &str) -> Request {
 
 /// Spaces of the first lane, each leased there, and with a document `cold` that its holder has never read.
 fn store_and_spaces<const N: usize>() -> (Store, [Name; N]) {
+    store_and_spaces_with(PENDING_BYTES)
+}
+
+fn store_and_spaces_with<const N: usize>(pending_bytes: usize) -> (Store, [Name; N]) {
     let sandbox = sandbox();
     let config = |lane: LaneId| tidewell_executor::Config::new(1, lane.index as u16);
-    let mut store = Store::with(PENDING_BYTES, |lane| Some(Executor::new(config(lane), sandbox.runner())));
+    let mut store = Store::with(pending_bytes, |lane| Some(Executor::new(config(lane), sandbox.runner())));
     let names = (0..).map(|number| Name::new(&format!("s{number}")).unwrap());
     let mut names = names.filter(|name| LaneId::of(name.space_hash(), LANES).index == 0);
     let (spaces, deploy) = ([(); N].map(|()| names.next().unwrap()), deploy_of(&sandbox, SOURCE));
-    for space in &spaces {
-        store.call(space, deploy.clone()).unwrap();
-        store.call(space, write_of("cold", Some(Json::of(&10)))).unwrap();
+    for request in [deploy, write_of("cold", Some(Json::of(&10)))] {
+        for part in spaces.chunks(1_000) {
+            let calls = (0..).zip(part).map(|(number, space)| {
+                let (id, space, request) =
+                    (CallId { boot: 1, lane: 0, number }, space.clone(), request.clone());
+                LaneInput::Message(GATEWAY, Message::Call { id, space, request, issued: None })
+            });
+            store.round(0, calls);
+            assert_eq!(store.run().iter().flatten().count(), part.len());
+        }
     }
     let (machine, (address, url)) = ("machine".into(), Default::default());
     let nodes = vec![NodeInfo { name: store_name(), role: Role::Both, machine, zone: None, address, url }];
@@ -55,9 +66,11 @@ fn store_and_spaces<const N: usize>() -> (Store, [Name; N]) {
         0,
         [LaneInput::Map(MapChange { nodes, routes: vec![route()], ..MapChange::default() }.into())],
     );
-    store.post_all(&spaces.each_ref().map(|space| (space, "warm", 0)));
-    store.answer_loads();
-    assert_eq!(store.run().len(), N);
+    for part in spaces.chunks(1_000) {
+        store.post_all(&Vec::from_iter(part.iter().map(|space| (space, "warm", 0))));
+        store.answer_loads();
+        assert_eq!(store.run().iter().filter(|it| matches!(it, Ok(Response::Event(_)))).count(), part.len());
+    }
     (store, spaces)
 }
 
