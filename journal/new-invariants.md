@@ -41,6 +41,8 @@ The test of starvation found [a new bug](bugs/a-long-handler-starved-in-its-own-
 | A value counts as stuck after 7 s of an outage | The scheduler's oracle |
 | Stopping a confined program leaves no gap | `stopping_a_confined_program_behind_an_import_…` |
 
+Seventy ordinary seeds missed two more: ignoring `TooMuchDerived`, and keeping an index whose `version` has changed. That index now covers cells that are seldom written, but the fault was not planted again.
+
 A failed run has no receipt, and so no known seq. Its error carries what the receipt would have, and the checker looks for a fitting state between two runs of its room.
 
 The rule on sizes found [a new bug](bugs/a-refused-wave-came-back-as-large.md).
