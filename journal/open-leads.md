@@ -4,7 +4,7 @@ Testers and developers left these, and none has been shown twice. [Others are se
 
 - The bodies of programs' HTTP requests are bounded only by the places for attempts.
 - A store that is still starved gets a shard back within 20 s, and sheds it again. One never shed, on a busy host.
-- Reviewers found these tests looser than before: the scheduler's oracle after a long outage, the readiness test's two looks, `bring_back_an_only_voter`'s advice, the fenced store that has lost its label, and the repeated set-up of `a_working_control_group_names_…`.
+- Reviewers found these tests looser than before: the readiness test's two looks, and `bring_back_an_only_voter`'s advice.
 - A repeat from Slack is known by its body. Whether that always stays the same cannot be tried without Slack.
 - A preempted watched query may keep its room for paused runs through its shard's outage.
 - `cluster resume` once had to be run twice, although it had succeeded.
