@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidewell_model::event::Event;
 use tidewell_model::outbox::Mark;
 use tidewell_model::trail::{self, Needed};
-use tidewell_model::{HashMap, Name, Seq, UnixMs};
+use tidewell_model::{HashMap, Millis, Name, Seq, UnixMs};
 
 use super::direct::changes::Changes;
 use super::direct::declarations::Declarations;
@@ -46,6 +46,8 @@ pub struct Cache {
     /// What confined programs have added since the last count, while the space may have had no room for it.
     pub(super) risked_bytes: u64,
     pub(super) vacated_at: Option<UnixMs>,
+    /// By the monotonic clock: since when its deletion could have ended.
+    pub(super) drained_at: Option<Millis>,
 }
 
 fn program_weight(row: &Installed) -> usize {

@@ -39,7 +39,10 @@ impl Edit<'_> {
     /// Notes the end of a deletion. False if that has to wait.
     pub(in crate::rules) fn vacate(&mut self) -> Result<bool> {
         let left = self.vacated_at()?.saturating_sub(self.setting.now.wall);
-        let must_wait = (1..=CLEAR_GAP + Doubt::TOLERANCE).contains(&left);
+        // The wall clock may stand still, as in users' tests.
+        let now = self.setting.now.mono;
+        let has_waited = now >= *self.cache.drained_at.get_or_insert(now) + CLEAR_GAP;
+        let must_wait = (1..=CLEAR_GAP + Doubt::TOLERANCE).contains(&left) && !has_waited;
         if !must_wait {
             self.set_vacated_at(self.setting.now.earliest());
         }
