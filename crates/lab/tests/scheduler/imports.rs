@@ -130,10 +130,10 @@ fn other_programs_go_on_beside_very_slow_loads_after_an_import_which_leaves_a_ga
         world.deploy_plain(&["other"]);
         world.settle();
         world.fault("far", LoadFault::Delay(delay));
+        world.history.note_outage("far", loads * delay);
         import(&mut world, "imported", 1).unwrap();
         let event = world.post("other", increment("unrelated"));
         world.run_for(11_000);
-        world.history.has_long_outage = true;
         moves.then(|| world.evict());
         world.run_for(14_000);
         assert!(world.is_done(&event), "{loads} {moves}");
