@@ -17,4 +17,4 @@ entries mention were made by models, and their testers and readers were models t
 | The cluster | [Transport](transport.md), [placement](placement.md), [failover](failover.md), [a repair under load](repair-under-load.md), [overload](overload.md), [fleet runs](fleet-runs.md), [admission](admission.md), [control plane](control-plane.md), [founding](founding.md), [fencing](fencing.md), [rolling upgrades](rolling-upgrades.md), [a silent leader](silent-leader.md), [1,000 machines](thousand-machines.md), [surges and timers](surges-and-timers.md), [a node's health](health.md), [warm moves](warm-moves.md), [relief](relief.md), [riding along](riding-along.md), [all of it, timed](trouble-together.md), [changing the secret](changing-the-secret.md), [containers](containers.md) |
 | Speed and size | [An event's budget](event-budget.md), [a message's cost](per-message-costs.md), [tail latency](tail-latency.md), [cold starts](cold-start.md), [an idle cluster](idle.md), [program shapes](program-shapes.md), [full size](full-size.md), [memory](memory.md), [build flags](build-flags.md), [even background work](even-background-work.md), [trails](trails.md), [a core for each lane](a-core-for-each-lane.md), [the roofline](event-roofline.md), [a large tenant](a-large-tenant.md), [a million spaces](a-million-spaces.md), [the service on separate machines](service-on-machines.md) |
 | Bugs | [One entry for each](bugs): who found it, its cause, its fix and its test |
-| Finding bugs | [Checker](checker.md), [the whole of 0.4.0](checking-the-whole.md), [simulator](simulator.md), [its rules](simulator-rules.md), [the output gate](checking-the-output-gate.md), [eased tests](eased-tests.md), [new invariants](new-invariants.md), [caveats](caveats.md), [open leads](open-leads.md) |
+| Finding bugs | [Checker](checker.md), [the whole of 0.4.0](checking-the-whole.md), [simulator](simulator.md), [its rules](simulator-rules.md), [the output gate](checking-the-output-gate.md), [eased tests](eased-tests.md), [new invariants](new-invariants.md), [caveats](caveats.md), [settled leads](settled-leads.md), [open leads](open-leads.md) |

@@ -1,6 +1,6 @@
 # A doubt gives events and new schedules a wrong time
 
-**Open.** Found by reading the manual against the guarantees. With one clock wrong and another machine down, a handler's `Date.now()` can be off, and a new schedule can tick for a time before its deploy.
+**[Fixed later](a-handler-committed-a-disputed-time.md),** which replaced the tests below. Found by reading the manual against the guarantees. With one clock wrong and another machine down, a handler's `Date.now()` can be off, and a new schedule can tick for a time before its deploy.
 
 **Cause.** Both go by the likeliest time. That is the one on which clocks last agreed, so it is right unless the leader has started, slept or drifted since.
 

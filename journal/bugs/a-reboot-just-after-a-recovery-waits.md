@@ -19,3 +19,5 @@
 The original has the same disk, marker and messages in both. If it serves, the second run has two histories, after [one old disk](one-old-disk-from-a-recovery-rolls-all-back.md). `status` advises `cluster resume`, which is the operator's word for the first run.
 
 **Tests.** `two_survivors_may_reboot_the_moment_that_their_recovery_has_ended`, `known_issue_a_lone_survivor_that_reboots_…`.
+
+**What the fix broke.** A tester of the fixes began to remove a dead store before the recovery. That removal then ended, and the command's wait failed with "has no node". A recovery now passes over removed names (`a_recovery_passes_over_a_removed_store_…`).

@@ -29,4 +29,4 @@ the shard's size free, and those disks had been nearly full, which may explain i
 
 **Cost.** In a full fleet a slow team keeps its shards, and relief does not isolate a hot space.
 
-**Tests.** `a_full_fleet_neither_copies_nor_splits_shards_to_relieve_its_slowest_team`, and `known_issue_a_slow_fleet_under_five_times_that_load_may_stay_short_of_copies` for the rest.
+**Tests.** `a_full_fleet_neither_copies_nor_splits_shards_to_relieve_its_slowest_team`, and `known_issue_a_slow_fleet_under_five_times_that_load_does_not_settle` for the rest.

@@ -77,7 +77,7 @@ impl Member {
     }
 
     pub(super) fn conclude_salvage(&mut self, now: Millis) {
-        let Some(salvage) = self.salvage.take_if(|salvage| salvage.is_over(now)) else { return };
+        let Some(mut salvage) = self.salvage.take_if(|salvage| salvage.is_over(now)) else { return };
         let map = &salvage.widest_map(&self.atlas);
         if let Err(error) = salvage.check_is_fresh(now).and_then(|()| salvage.check_names(map)) {
             return self.answer_all(&salvage, &Err(error));

@@ -159,7 +159,12 @@ impl Salvage {
         Ok(())
     }
 
-    pub fn check_names(&self, atlas: &Atlas) -> Result<(), ApiError> {
+    /// A recovery lets a lost store's removal end, so its repeat passes over that name.
+    pub fn check_names(&mut self, atlas: &Atlas) -> Result<(), ApiError> {
+        if self.remedy == Remedy::TakeOver {
+            self.named.retain(|name| !atlas.is_retired(NodeId::of(name)));
+            self.lost.retain(|&store| !atlas.is_retired(store));
+        }
         match self.named.iter().find(|name| atlas.node(NodeId::of(name)).is_none()) {
             Some(name) => Err(ApiError::new(ErrorCode::NotFound, format!("the cluster has no node {name}"))),
             None => Ok(()),
@@ -315,6 +320,18 @@ pub(crate) mod tests {
             seems_sound: true,
             boot: 1,
         }
+    }
+
+    #[test]
+    fn a_recovery_passes_over_a_removed_store_but_no_unknown_one() {
+        let mut atlas = crate::genesis::lay_out(&stores(), None);
+        atlas.insert(atlas.version() + 1, Entry::Retired(store("gone").id()));
+        let asking =
+            |other: &str| Salvage::new(0, 1, &[store("a").name, store(other).name], Remedy::TakeOver, true);
+        let mut salvage = asking("gone");
+        salvage.check_names(&atlas).unwrap();
+        assert_eq!(Vec::from_iter(salvage.lost), [store("a").id()]);
+        assert!(asking("typo").check_names(&atlas).is_err());
     }
 
     /// Three copies of a shard agree with the map, know no leader, and have heard of a generation that is
