@@ -15,7 +15,7 @@ It breaks the promise that other programs go on beside a slow load, and no direc
 
 A holder could instead take its feed one change at a time, and send a wave for each. But a wave's fate comes in that same feed, behind the later changes, and so does every load. So it could tell at most one more state, and none that needs a load. Old values in the change rows would mend the loads, but a space has one view, so all its programs would again wait for the slowest followed value.
 
-**Fix for clients' commits.** Related writes can be singled out after all. While all followed values are current, their stored inputs are exact, so the leader knows whether a commit bears on one. Only after such a commit are the inputs unknown. Further commits are then held, not refused, until a wave has stored the values, which on one lane takes no round trip. Handlers never wait. Once a commit has waited 500 ms, all go on, and none waits again until the values have been quick.
+**Fix for clients' commits.** Related writes can be singled out after all. While all followed values are current, their stored inputs are exact, so the leader knows whether a commit bears on one. Only after such a commit are the inputs unknown. Further commits are then held, not refused, until a wave has stored the values, which on one lane takes no round trip. Handlers never wait. Once a commit has waited 500 ms, all go on, and none waits again until the values have been quick. On real processes, 400 commits by 16 clients made 223 to 270 events before, and now make 400.
 
 **Cost.** Commits to a followed value's inputs go at one for each wave. With over 256 followed values, or some thousands of inputs, all commits do.
 

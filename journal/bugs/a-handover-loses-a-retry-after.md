@@ -12,4 +12,4 @@ Other checks saw hanging attempts repeated up to 350 ms before their timeouts. A
 
 **What is left.** A crash loses an answer that has not committed, and no successor can know that it came: it would have to wait an hour after each crash. An attempt that outlasts the 3 s, or 250 ms at a node that sheds shards because it lags, is repeated as if it had failed.
 
-**Test.** `a_leader_that_stops_during_an_attempt_records_its_retry_after`.
+**Tests.** `a_leader_that_stops_during_an_attempt_records_its_retry_after`, `known_issue_a_crash_during_an_attempt_…`.

@@ -10,4 +10,4 @@
 
 **What is left.** A query that is asked again because its holder fell silent [is not counted](a-query-was-counted-twice.md). Nor is a wave that commits while its leader crashes or is cut off before the holder hears of it.
 
-**Test.** `stops_lose_no_usage`.
+**Tests.** `stops_lose_no_usage`, `known_issue_a_wave_whose_fate_is_lost_…`.

@@ -95,6 +95,30 @@ fn a_stopping_node_sends_no_report_that_could_overtake_its_last() {
         world.run_for(10);
         world.nodes.iter_mut().for_each(|node| _ = node.executor.report_usage());
     }
+    assert_eq!(runs_counted(&mut world), 20);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a run is not counted")]
+fn known_issue_a_wave_whose_fate_is_lost_with_its_leader_is_not_counted() {
+    let mut world = World::default();
+    world.deploy_plain(&["p"]);
+    world.run("p", vec![]);
+    world.run_for(100);
+    let mut has_sent_it = false;
+    world.filter = Box::new(move |message| {
+        has_sent_it |= matches!(message, Message::Call { request: Request::Wave(_), .. });
+        let tells_fate =
+            matches!(message, Message::Feed(_) | Message::Call { request: Request::Load(_), .. });
+        (!(has_sent_it && tells_fate)).then_some(0)
+    });
+    world.run("p", vec![]);
+    world.change_leader();
+    world.filter = Box::new(|_| Some(0));
+    assert_eq!(runs_counted(&mut world), 2, "known issue: a run is not counted");
+}
+
+fn runs_counted(world: &mut World) -> u64 {
     world.run_for(15_000);
     let question = Question {
         hours: 0..u64::MAX,
@@ -107,7 +131,7 @@ fn a_stopping_node_sends_no_report_that_could_overtake_its_last() {
     let Ok(Response::Usage(page)) = world.ask(SPACE, Request::Usage(question.into())) else {
         panic!("no usage")
     };
-    assert_eq!(page.items[0].1.runs, 20);
+    page.items[0].1.runs
 }
 
 #[test]

@@ -620,6 +620,17 @@ fn a_request_from_a_doubt_is_given_up_an_hour_after_it() {
     assert!((60..70).contains(&last_attempt), "{last_attempt}");
 }
 
+/// The server has asked for any wait at all, but that answer is lost with its leader.
+#[test]
+#[should_panic(expected = "known issue: the request is repeated")]
+fn known_issue_a_crash_during_an_attempt_loses_its_retry_after() {
+    let world = &mut requesting(1);
+    assert_eq!(world.http.drain(..).count(), 1);
+    world.change_leader();
+    world.pass(1_000);
+    assert!(world.http.is_empty(), "known issue: the request is repeated");
+}
+
 #[test]
 fn a_new_leader_waits_before_it_repeats_an_attempt() {
     let world = &mut requesting(1);
