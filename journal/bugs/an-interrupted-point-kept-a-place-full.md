@@ -6,6 +6,8 @@
 
 **Fix.** After a point has failed, the command deletes such layers. Their writer may only be paused, and must not report a point whose files are gone. So the one leaves an empty note and then looks for a new point, and the other writes its point and then looks for a new note.
 
+**What the fix broke.** A tester of the fixes woke a stale command beside a healthy one. Its note ended the healthy one, and then it ended too. A command that has been overtaken now leaves no note, and one that finds a note only starts again from the last point.
+
 **Rejected.** Deleting files that have not changed for a while: no time is long enough for a pause.
 
 **Cost.** One more listing for each point. A paused command of 0.4.0 reads no notes, and notices only at its next check of the files.

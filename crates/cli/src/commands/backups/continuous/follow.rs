@@ -55,6 +55,10 @@ impl Settings {
 #[error("{0}")]
 struct Final(String);
 
+#[derive(Debug, thiserror::Error)]
+#[error("another `backup --follow` may have deleted this point's files")]
+struct Cleared;
+
 struct Follower<'a> {
     connection: &'a Connection,
     archive: Arc<Archive>,
@@ -101,6 +105,10 @@ pub fn follow(connection: &Connection, place: &str, settings: Settings) -> Resul
                 std::thread::sleep(settings.every.saturating_sub(began.elapsed()));
             }
             Err(error) if is_final(&error) => return Err(error),
+            Err(error) if error.is::<Cleared>() => {
+                eprintln!("The command goes on from the last point, since {error}");
+                follower = Follower::resume(connection, place, settings)?;
+            }
             Err(error) => {
                 let cause = output::one_line(&format!("{error:#}"));
                 if cause != std::mem::replace(&mut told, cause.clone()) {
@@ -311,13 +319,12 @@ impl<'a> Follower<'a> {
         let attempt = |follower: &Self| {
             let is_written = point.write(&follower.archive)?;
             let follows_on = follower.archive.has(&points::name_of(point.number - 1))?;
-            let is_stale = is_written
-                && (follower.notes.show_a_rival(&follower.archive)?
-                    || !follows_on && follower.has_rival(point)?);
-            anyhow::Ok((is_written, follows_on, is_stale))
+            let is_stale = is_written && !follows_on && follower.has_rival(point)?;
+            let is_cleared = is_written && follower.notes.show_a_rival(&follower.archive)?;
+            anyhow::Ok((is_written, follows_on, is_stale, is_cleared))
         };
         // A write that failed may have arrived, so no other point can be tried in its place.
-        let (is_written, follows_on, is_stale) = loop {
+        let (is_written, follows_on, is_stale, is_cleared) = loop {
             match attempt(self) {
                 Ok(found) => break found,
                 Err(error) => eprintln!("The command tries again: {error:#}"),
@@ -327,7 +334,7 @@ impl<'a> Follower<'a> {
             self.sweep_without_base(passed());
             std::thread::sleep(self.settings.every);
         };
-        if is_stale {
+        if is_stale || is_cleared {
             self.archive.delete(&points::name_of(point.number))?;
         }
         if is_stale || !is_written {
@@ -336,6 +343,7 @@ impl<'a> Follower<'a> {
                 self.archive.place()
             )));
         }
+        ensure!(!is_cleared, Cleared);
         if !follows_on {
             self.checks_at = Instant::now();
         }

@@ -40,13 +40,14 @@ impl Notes {
         let mut left = archive.folders(layers::FOLDER)?;
         left.retain(|name| layers::first_point_of(name) > Some(last) || merging == Some(name));
         left.retain(|name| own != Some(name) && !is_listed(name));
-        if left.is_empty() {
+        let is_overtaken = || anyhow::Ok(points::numbers(archive)?.last() > Some(&last));
+        if left.is_empty() || is_overtaken()? {
             return Ok(());
         }
         let note = format!("{FOLDER}/{:016x}", new_id());
         self.0.insert(note.clone());
         archive.touch(&note)?;
-        if points::numbers(archive)?.last() > Some(&last) {
+        if is_overtaken()? {
             return Ok(());
         }
         archive.delete_folders(layers::FOLDER, |name| left.contains(name))

@@ -174,7 +174,7 @@ fn an_interrupted_commands_layer_goes_unless_its_point_came_first_and_that_comma
             next.clear(archive, 0, None, Some(&own.name)).unwrap();
             let kept = archive.folders(layers::FOLDER).unwrap();
             assert_eq!([&own, &left].map(|it| kept.contains(&it.name)), [true, is_finished]);
-            assert_eq!([paused, next].map(|it| it.show_a_rival(archive).unwrap()), [true, false]);
+            assert_eq!([paused, next].map(|it| it.show_a_rival(archive).unwrap()), [!is_finished, false]);
         });
     }
 }
