@@ -90,30 +90,44 @@ fn a_recovering_copy_asks_once_for_an_entry_that_takes_seconds_to_send() {
 
 #[test]
 fn a_repair_beside_large_writes_that_outrun_its_link_ends_and_sends_each_entry_once() {
-    // A learner fetches the log behind its snapshot, and a voter is sent it.
-    repair_beside_large_writes(|config| config.flush_bytes = 6 << 20);
-    repair_beside_large_writes(|config| (config.flush_bytes, config.demote_ms) = (6 << 20, 1 << 20));
+    repair_beside_large_writes(1 << 20, 0, 400_000, |config| config.flush_bytes = 4 << 20);
 }
 
-fn repair_beside_large_writes(tune: fn(&mut tidewell_replica::Config)) {
+#[test]
+fn so_does_one_of_larger_rows_after_an_absence() {
+    // A learner fetches the log behind its snapshot, and a voter is sent it.
+    repair_beside_large_writes(1_500_000, 10_000, 600_000, |config| config.flush_bytes = 6 << 20);
+    repair_beside_large_writes(1_500_000, 10_000, 600_000, |config| {
+        (config.flush_bytes, config.demote_ms) = (6 << 20, 1 << 20)
+    });
+}
+
+fn repair_beside_large_writes(
+    row_bytes: usize,
+    absence: Millis,
+    within: Millis,
+    tune: fn(&mut tidewell_replica::Config),
+) {
     const ROWS: u8 = 30;
     let mut cluster = Cluster::new(1, 3, 1, tune);
-    let mut value = vec![0; 1_500_000];
+    let mut value = vec![0; row_bytes];
     rand::RngCore::fill_bytes(&mut cluster.rng, &mut value);
     for row in 0..ROWS {
         cluster.core(0).leader(1).unwrap().put(Table::Data, &[KEY, &[row]].concat(), &value);
         cluster.run(100);
     }
     cluster.run(400_000);
-    cluster.crash(2);
-    cluster.run(10_000);
+    if absence > 0 {
+        cluster.crash(2);
+        cluster.run(absence);
+    }
     cluster.restart_with(2, Disk::default());
     let mut links = Links { only_to: Some(2), ..Links::default() };
     let (mut sent, mut written, began) = (0, usize::from(ROWS), cluster.now);
     let mut written_at = began;
     let applied = |cluster: &Cluster, node| cluster.status(node, 1).map_or(0, |it| it.applied_index);
     while applied(&cluster, 2) + 1 < applied(&cluster, 0) {
-        assert!(cluster.now < began + 600_000, "the repair does not end");
+        assert!(cluster.now < began + within, "the repair does not end");
         if let Some(mut leader) = cluster.core(0).leader(1).filter(|it| !it.is_congested()) {
             leader.put(Table::Data, KEY, &value);
             (written, written_at) = (written + 1, cluster.now);
