@@ -19,7 +19,7 @@ For effects only the leader's copy is asked. A damaged leader hands over to any 
 
 **Left.**
 
-- Effects wait before `finalize`, and while their source is being deleted, since a lost farewell would let a send reach the next tenant.
+- [Events](an-event-that-was-set-aside-was-lost-under-the-old-release.md) and effects wait before `finalize`, and effects also while their source is being deleted, since a lost farewell would let a send reach the next tenant.
 - A space whose header cannot be decoded refuses every request with `load_failed`, and effects for it wait. The header has its tenant and its seq, and no other row has those. One that was made up could open the space to a former tenant's tokens, or give an id twice. `a_malformed_header_stops_only_its_space` shows that.
 
 **Tests.** `crates/lab/tests/scheduler/unreadable.rs`.

@@ -76,6 +76,7 @@ fn with_five_events() -> (World, Vec<EventId>, Vec<Bytes>) {
 fn unreadable_events_fail_alone_and_can_be_retried_once_the_disk_reads_them() {
     for changes_leader in [true, false] {
         let (mut world, events, keys) = with_five_events();
+        world.finalize();
         spoil(&mut world, Table::Queues, &keys[1..3]);
         if changes_leader {
             world.change_leader()
@@ -106,6 +107,7 @@ fn unreadable_events_fail_alone_and_can_be_retried_once_the_disk_reads_them() {
 #[test]
 fn an_event_that_becomes_unreadable_after_its_load_holds_nobody_up() {
     let (mut world, _, keys) = with_five_events();
+    world.finalize();
     hold_back(&mut world, |it| matches!(it, Request::Wave(_)));
     world.change_leader();
     world.run_for(500);
@@ -118,6 +120,7 @@ fn an_event_that_becomes_unreadable_after_its_load_holds_nobody_up() {
 #[test]
 fn a_readable_event_between_unreadable_ones_fails_too_and_none_is_lost() {
     let (mut world, _, keys) = with_five_events();
+    world.finalize();
     spoil(&mut world, Table::Queues, &[keys[1].clone(), keys[3].clone()]);
     world.change_leader();
     world.run_for(80_000);
@@ -126,6 +129,18 @@ fn a_readable_event_between_unreadable_ones_fails_too_and_none_is_lost() {
     listed(&mut world).iter().for_each(|id| _ = retry(&mut world, id).unwrap());
     assert_eq!(written(&world, SPACE), "01234");
     assert_is_idle(&mut world);
+}
+
+#[test]
+fn unreadable_events_wait_until_the_cluster_is_finalized() {
+    let (mut world, _, keys) = with_five_events();
+    spoil(&mut world, Table::Queues, &keys[1..3]);
+    world.change_leader();
+    world.run_for(80_000);
+    assert_eq!((written(&world, SPACE), listed(&mut world)), ("0".into(), vec![]));
+    world.finalize();
+    world.run_for(40_000);
+    assert_eq!((written(&world, SPACE), listed(&mut world).len()), ("034".into(), 2));
 }
 
 #[test]

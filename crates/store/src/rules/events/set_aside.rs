@@ -6,6 +6,7 @@
 use std::iter::once;
 
 use tidewell_model::event::{Event, EventId, Failure, Source};
+use tidewell_model::version::FIFTH;
 use tidewell_model::{EventError, EventErrorCode, Seq, mark};
 
 use super::queue::{is_for_a_row, stand_in};
@@ -79,6 +80,10 @@ impl Reader<'_> {
 impl Edit<'_> {
     /// Once they are the oldest. Readable events among them fail first, since the queue has one floor. True if any event has failed.
     pub fn set_unreadable_events_aside(&mut self) -> Result<bool> {
+        // A retry under release 0.4.0 would queue the stand-in, and lose the event.
+        if self.setting.version < FIFTH {
+            return Ok(false);
+        }
         let lost = self.stored.unreadable_seqs(&self.header)?;
         let (Some(&first), Some(&last)) = (lost.first(), lost.last()) else { return Ok(false) };
         let (mut oldest, mut readable) = (None, 0);
