@@ -161,13 +161,16 @@ fn events_and_lease_handover_go_on_while_the_control_group_is_down() {
         let down: Vec<_> =
             view.nodes.iter().filter(|it| it.control).take(2).map(|it| it.name.clone()).collect();
         let mut spaces = (0..).map(|number| format!("space-{number}"));
-        let space = loop {
+        let mut spared_space = async || loop {
             let space = spaces.next().unwrap();
             deploy_counter(&client, &space).await?;
             if !client.status(&space).await?.replicas.iter().any(|store| down.contains(store)) {
-                break space;
+                break anyhow::Ok(space);
             }
         };
+        // Joins need the control group. The executors' have ended once a store that stays has heard of them.
+        client.post_and_wait(&add_one(&spared_space().await?, "joined")).await?;
+        let space = spared_space().await?;
         down.iter().try_for_each(|store| cluster.kill(store))?;
         client.post_and_wait(&add_one(&space, "first")).await?;
         let before = client.status(&space).await?;
