@@ -40,4 +40,4 @@ Its logs are lost. The disk had 14 GB free, and a later fresh build took 12 GB b
 At load averages of 200 and more, `a_join_and_a_rolling_restart_…` and `a_cluster_grows_to_twelve_stores_…` failed in two runs of two. Six copies of the first on three cores failed at least four times,
 each after nodes had said that they lag: such a node declines shards for [a minute or more](health.md#the-rules-in-040), and the test waits until every node leads one. The second's cause was not seen.
 At a load average of 500, five more tests of whole clusters failed, and their output was lost when that run was stopped.
-No test's own limits were changed, nor was that rule. The runner's limit for the three simulated slow fleets rose from 20 to 50 minutes. Both have [since been traced](bugs/a-pause-between-moves-passed-for-their-end.md).
+No test's own limits were changed, nor was that rule. The runner's limit for the three simulated slow fleets rose from 20 to 50 minutes. The second [still fails now and then](bugs/a-pause-between-moves-passed-for-their-end.md).

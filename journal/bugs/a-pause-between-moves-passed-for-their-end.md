@@ -4,6 +4,6 @@
 
 **Cause.** The test judged the spread at the first moment with no move under way. The logs show moves up to that second. The planner holds a move back while its taker's machine is busier than the mean, and does not count it as under way. That this rule made the pause is inferred.
 
-**Fix.** The test demands the same spread within the same two minutes, together with a settled cluster. Counting such moves was not built: after a relief they are rightly held back for good, so the cluster would never settle.
+**Open.** Waiting for the spread passed every run, but a second reader found that looser, so it was undone. Counting such moves was not built: after a relief they are rightly held back for good, so the cluster would never settle.
 
 It and `a_join_and_a_rolling_restart_…` also failed while [slow nodes declined shards for a minute](healthy-nodes-kept-giving-their-shards-away.md). They and the two tests of a small disk no longer get more cores or a later turn.

@@ -82,12 +82,9 @@ fn a_cluster_grows_to_twelve_stores_and_shrinks_back_with_kills_during_splits_an
             let stores = cluster.names(Role::Store);
             kills += u32::from(kill_during_changes(cluster, client, &stores).await?);
         }
-        // Moves pause while their taker's machine is busier than the others, so a moment without any is not their end.
-        reach(client, "the cluster to settle with every store's share", |view| {
-            let is_spread = view.shards >= 24 && view.running(Role::Store).all(|store| store.shards >= 3);
-            is_spread && view.is_settled() && view.nodes.iter().all(|it| it.up)
-        })
-        .await?;
+        settle(client).await?;
+        let view = client.cluster().await?;
+        ensure!(view.shards >= 24 && view.running(Role::Store).all(|store| store.shards >= 3), "{view:?}");
 
         // The founders go too, and with them the control group's first members.
         let stores = cluster.names(Role::Store);

@@ -38,7 +38,11 @@ impl Salvage {
     /// One of two voters says only after some seconds that it waits for just the other.
     fn may_soon_resume(&self, atlas: &Atlas, silent: &BTreeSet<NodeId>) -> bool {
         let mut later = Self { lost: silent.clone(), ..self.clone() };
-        for copy in later.holdings.values_mut().flatten() {
+        let of_voters = later
+            .holdings
+            .iter_mut()
+            .flat_map(|(store, copies)| copies.iter_mut().filter(move |copy| copy.voters.contains(store)));
+        for copy in of_voters {
             if copy.voters.len() == 2 && !copy.is_recovering && copy.awaited.is_empty() {
                 copy.awaited.extend(copy.voters.iter().filter(|voter| silent.contains(voter)));
             }

@@ -32,6 +32,8 @@ const SOURCE: &str = "export default {
 };";
 const PERIOD: Millis = 1_000;
 const SPACES: [&str; 4] = ["one", "two", "three", "four"];
+/// Where those keep their crons, these change them.
+const MORE_SPACES: [&str; 2] = ["five", "six"];
 const PROGRAMS: [&str; 2] = ["steady", "resting"];
 
 /// Its program, its `dueAt`, when it was accepted, and its seq.
@@ -49,7 +51,7 @@ pub enum WrongClocks {
     /// Which is within the promise.
     One,
     Any,
-    /// A tick may be repeated or lost across a resumption or a change of its cron. So half of the spaces keep their crons.
+    /// A tick may be repeated or lost across a resumption or a change of its cron. So most spaces keep their crons.
     AnyAndAllowedFor,
 }
 
@@ -72,18 +74,21 @@ pub fn run_schedules_with(seed: u64, clocks: WrongClocks) -> Result<Passed> {
         let demands_all = has_right_clocks || clocks != WrongClocks::AnyAndAllowedFor;
         let owner = Owner { world: &world, client, deploys, is_over, demands_all };
         owner.client.found().await;
-        for (space, program) in SPACES.into_iter().flat_map(|space| PROGRAMS.map(|it| (space, it))) {
+        let spaces =
+            Vec::from_iter(SPACES.into_iter().chain(MORE_SPACES.into_iter().filter(|_| !demands_all)));
+        for (space, program) in spaces.iter().flat_map(|&space| PROGRAMS.map(|it| (space, it))) {
             owner.deploy(space, program, json!({ "source": SOURCE })).await?;
         }
 
         let mut injector = Injector::new(&world, machines);
         let faults = async { injector.play(world.knobs.length).await.map(|()| owner.is_over.set(true)) };
-        let ((), restarts) = tokio::try_join!(faults, try_join_all(SPACES.map(|space| owner.meddle(space))))?;
+        let ((), restarts) =
+            tokio::try_join!(faults, try_join_all(spaces.iter().map(|space| owner.meddle(space))))?;
         if !has_right_clocks {
             injector.outrun_wrong_clocks();
         }
         let (mut ticks, mut merged) = (0, 0);
-        let runs = try_join_all(SPACES.map(|space| owner.last_runs(space))).await?;
+        let runs = try_join_all(spaces.iter().map(|space| owner.last_runs(space))).await?;
         for (runs, restarts) in runs.into_iter().zip(restarts) {
             let excuses = if demands_all { &[] } else { &restarts[..] };
             (ticks, merged) = (ticks + runs.len() as u64, merged + check(runs, excuses)?);
@@ -130,7 +135,7 @@ impl Owner<'_> {
     }
 
     async fn meddle(&self, space: &str) -> Result<Vec<Restart>> {
-        let (changes_cron, mut restarts) = (self.demands_all || SPACES[..2].contains(&space), Vec::new());
+        let (changes_cron, mut restarts) = (self.demands_all || MORE_SPACES.contains(&space), Vec::new());
         let seconds = if changes_cron { "0-59" } else { "*" };
         while !self.is_over.get() {
             for (program, change, restarts_it) in [
