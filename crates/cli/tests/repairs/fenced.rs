@@ -159,6 +159,7 @@ async fn a_shard_loses_nothing_if_all_its_stores_are_salvaged_and_the_first_was_
     // Nobody has accepted a loss of these shards' writes.
     until("the shard to serve", async || Ok(client.get(&stranded, "note").await.is_ok())).await?;
     ensure!(client.get(&stranded, "note").await? == "last");
+    until("every shard to have a copy", async || Ok(recover(&client, &[]).await?.is_empty())).await?;
     cluster.check_health()
 }
 

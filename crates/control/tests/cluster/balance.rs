@@ -65,13 +65,11 @@ fn a_lost_member_is_repaired_onto_many_stores_and_its_team_forms_again_with_the_
     assert_eq!(peers(&cluster), 2.0);
 }
 
-/// A single loss can cost several times its copies, if it lets a new team form.
-#[test]
-fn losses_in_several_teams_copy_little_more_than_was_lost() {
-    let (mut added, mut lost) = (0, 0);
-    for first in 10..17 {
+/// The copies that were added and lost, for each of seven choices of four stores.
+fn copying_after_losses() -> impl Iterator<Item = (u64, u64)> {
+    (10..17).map(|first| {
         let mut cluster = grown_to(47);
-        cluster.copies_added = 0;
+        let (added, mut lost) = (cluster.copies_added, 0);
         for dead in (first..47).step_by(10).map(|number| store(number).id()) {
             lost +=
                 cluster.groups.values().filter(|group| group.route.replicas.contains(&dead)).count() as u64;
@@ -79,9 +77,19 @@ fn losses_in_several_teams_copy_little_more_than_was_lost() {
             cluster.settle();
         }
         assert_whole(&mut cluster);
-        added += cluster.copies_added;
-    }
+        (cluster.copies_added - added, lost)
+    })
+}
+
+#[test]
+fn losses_in_several_teams_copy_little_more_than_was_lost() {
+    let (added, lost) = copying_after_losses().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
     assert!(added <= lost * 3 / 2, "{added} for {lost}");
+}
+
+#[test]
+fn known_issue_a_loss_that_lets_a_new_team_form_copies_far_more_than_was_lost() {
+    assert!(copying_after_losses().any(|(added, lost)| added > lost * 3 / 2));
 }
 
 #[test]

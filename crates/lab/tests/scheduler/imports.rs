@@ -123,8 +123,14 @@ fn other_programs_go_on_through_a_long_outage_after_an_import_which_leaves_a_gap
 
 #[test]
 fn other_programs_go_on_beside_very_slow_loads_after_an_import_which_leaves_a_gap() {
-    for (loads, delay, moves) in [(1, 60_000, false), (1, 60_000, true), (3, 8_000, false), (3, 8_000, true)]
-    {
+    for (loads, delay, moves) in [
+        (1, 60_000, false),
+        (1, 60_000, true),
+        (3, 8_000, false),
+        (3, 8_000, true),
+        (60, 1_000, false),
+        (60, 1_000, true),
+    ] {
         let far = Vec::from_iter((0..loads).map(|n| get(&format!("far{n}/doc"))));
         let mut world = following(vec![Op::Add(1), get("imported"), Op::IfEven(far)]);
         world.deploy_plain(&["other"]);

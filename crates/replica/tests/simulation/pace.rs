@@ -111,6 +111,30 @@ fn writers_are_slowed_for_a_copy_that_could_never_catch_up_and_only_while_it_ask
     assert_eq!(taken_in(&mut cluster, 1_000), 100);
 }
 
+#[test]
+fn writers_stay_slowed_while_a_new_copy_takes_the_log_behind_its_snapshot() {
+    let mut cluster = Cluster::new(1, 4, 1, |config| {
+        tiny(config);
+        (config.chunk_bytes, config.snapshot_bytes_per_s, config.flush_bytes) = (40, 1_500, 100);
+    });
+    (0..10).for_each(|_| cluster.write_everywhere());
+    let leader = cluster.leader(1).unwrap();
+    cluster.nodes[3].least_disk_delay_ms = 500;
+    add_fourth_copy(&mut cluster, 0);
+    let mut seconds = Vec::new();
+    for _ in 0..120 {
+        let mut has_state = true;
+        let offer = |_: &i32| {
+            cluster.step();
+            has_state &= cluster.status(3, 1).is_some_and(|it| it.has_state);
+            cluster.begin(leader, 0, true)
+        };
+        seconds.push(((0..100).filter(offer).count(), has_state));
+    }
+    let is_slowed = |&(taken, has_state): &(usize, bool)| has_state && taken < 50;
+    assert!(seconds.windows(3).any(|it| it.iter().all(is_slowed)), "{seconds:?}");
+}
+
 /// A store that waited for its engine fell silent, and all its shards held elections.
 #[test]
 fn followers_whose_engines_are_full_apply_nothing_and_keep_their_leader() {
