@@ -375,9 +375,10 @@ fn timers_fire_and_can_be_cancelled_after_a_restart_while_most_machines_are_down
 #[test]
 fn a_seed_repeats_itself_message_for_message() {
     run_all(0..10, |seed| {
-        let passed = run_seed(seed)?;
-        anyhow::ensure!(run_seed(seed)? == passed, "the second run differs");
-        Ok(passed)
+        let (first, second) = (run_seed(seed)?, run_seed(seed)?);
+        let (was, is) = (first.apart_from(&second), second.apart_from(&first));
+        anyhow::ensure!(second == first, "the second run differs: {was:?} became {is:?}");
+        Ok(first)
     });
 }
 

@@ -29,7 +29,6 @@ mod versions;
 mod watches;
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use http_body_util::{Either, Full, StreamBody};
@@ -42,6 +41,7 @@ use tidewell_model::backup::PinnedRead;
 use tidewell_model::load::Page;
 use tidewell_model::seniority::Ticket;
 use tidewell_model::{ApiError, Json, Name, Now};
+use tokio::time::Instant;
 
 use crate::Gateway;
 use crate::auth::Claims;

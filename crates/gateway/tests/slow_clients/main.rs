@@ -40,6 +40,7 @@ type Listener = Box<dyn FnMut(Message) + Send>;
 struct Stalled {
     /// Until it is set, no call times out.
     clock_began: OnceLock<Instant>,
+    is_unwitnessed: Mutex<bool>,
     calls: Mutex<Vec<Name>>,
     on_message: Mutex<Option<Listener>>,
     compiles: Mutex<Vec<Box<dyn FnOnce() + Send>>>,
@@ -62,7 +63,8 @@ impl Backend for Stalled {
             let held = self.next_writer_awaits.lock().take();
             held.into_iter().flatten().for_each(drop);
         }
-        Now { mono: self.clock_began.get().map_or(0, |at| at.elapsed().as_millis() as u64), ..Now::default() }
+        let mono = self.clock_began.get().map_or(0, |at| at.elapsed().as_millis() as u64);
+        Now { mono, is_unwitnessed: *self.is_unwitnessed.lock(), ..Now::default() }
     }
 
     fn name_of(&self, _: NodeId) -> Option<Name> {
@@ -213,6 +215,14 @@ async fn no_answer_may_be_stored_by_a_browser() {
         rig.request(line, 0, "").await.read_to_string(&mut answer).await.unwrap();
         assert!(answer.contains("\r\ncache-control: no-store\r\n"), "{answer}");
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn the_wait_for_another_machines_time_goes_by_the_runtimes_clock() {
+    let (rig, start) = (Rig::new(), Instant::now());
+    *rig.node.is_unwitnessed.lock() = true;
+    let mut client = rig.open("GET /v1/spaces/s/docs/a HTTP/1.1\r\n\r\n").await;
+    assert_eq!((status(&mut client).await, start.elapsed().as_secs()), (401, 5));
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]

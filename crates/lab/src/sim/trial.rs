@@ -59,6 +59,13 @@ impl Passed {
             needed_more_time: false,
         }
     }
+
+    /// Leaves out the counts and marks that the two runs share.
+    pub fn apart_from(&self, other: &Self) -> Self {
+        let mut counts = self.counts.clone();
+        counts.retain(|what, count| other.counts.get(what) != Some(count));
+        Self { counts, marks: &self.marks - &other.marks, ..*self }
+    }
 }
 
 pub fn run_seed(seed: u64) -> Result<Passed> {
