@@ -9,3 +9,6 @@ Testers and developers left these, and none has been shown twice. [Others are se
 - A preempted watched query may keep its room for paused runs through its shard's outage.
 - `cluster resume` once had to be run twice, although it had succeeded.
 - With one clock three times as fast, two sends once came 1.1 s early. The tool that faked the clock may be to blame.
+- Once, `cluster recover` found nothing to do 13 s after two deaths during a move, and a reboot of all then waited for `cluster resume`.
+- Dismissing an unreadable event or effect may never answer its `replyTo`.
+- Retrying an unreadable event that has no row only lists it again. That was seen three times.
