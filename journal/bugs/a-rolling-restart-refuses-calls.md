@@ -12,7 +12,7 @@ The same simulated clients tried three other leads. The simulator charges for pa
 | Lead | Result |
 |---|---|
 | After one of six machines was lost, calls waited 7 s, and copies were missing minutes later. | No post failed, the longest took 1.1 s, and all copies were back after 19 s, under load. |
-| A saturated cluster may not recover. | Six slow machines did, but 10 s after their overload, posts still waited 25 s. |
-| A thousand machines never recovered from one. | Not run at that size. |
+| A saturated cluster may not recover. | Six slow machines serve every post 10 s after their overload. At first that took 37 s, since posts queued for the clients' own connections. |
+| A thousand machines never recovered from one. | Not run at that size. [Thirty did not either](a-crowded-controller-kept-a-fleet-moving.md). |
 
-**Tests.** `a_rolling_restart_of_a_fleet_with_room_…`, `a_half_full_lane_refuses_nothing_…`, `known_issue_a_rolling_restart_at_three_quarters_…`, `a_fleet_of_six_replaces_a_lost_machine_…`.
+**Tests.** `a_rolling_restart_of_a_fleet_with_room_…`, `a_half_full_lane_refuses_nothing_…`, `known_issue_a_rolling_restart_at_three_quarters_…`, `a_fleet_of_six_replaces_a_lost_machine_…`, `a_saturated_fleet_serves_again_…`.

@@ -187,6 +187,19 @@ fn a_fleet_of_six_replaces_a_lost_machine_under_load_and_comes_to_rest() {
 }
 
 #[test]
+fn a_saturated_fleet_serves_again_once_its_load_has_fallen() {
+    let (failed, longest_wait) =
+        served(6, 40, tidewell_lab::sim::Trouble::Overload(60, Duration::from_secs(10)));
+    assert!(failed == 0 && longest_wait < 3_000, "{failed}, {longest_wait} ms");
+}
+
+#[test]
+fn a_slow_fleet_of_thirty_stops_moving_shards_after_an_overload() {
+    let (failed, _) = served(30, 60, tidewell_lab::sim::Trouble::Overload(100, Duration::from_secs(60)));
+    assert_eq!(failed, 0);
+}
+
+#[test]
 #[should_panic(expected = "known issue: posts wait behind large answers")]
 fn known_issue_reads_of_30_mb_delay_other_spaces() {
     let (_, longest_wait) = served(3, 50, tidewell_lab::sim::Trouble::LargeReads);

@@ -110,6 +110,11 @@ impl Cpus {
         self.machine(node).is_some_and(|it| it.busy.min(self.busy(node, 0.0)) > self.level + MARGIN)
     }
 
+    /// Whether the node's machine is nearly full and much busier than the others, whatever is planned.
+    pub fn is_crowded(&self, node: NodeId) -> bool {
+        self.machine(node).is_some_and(|it| it.busy > FULL.max(self.level + MARGIN))
+    }
+
     pub fn is_full(&self) -> bool {
         self.level > FULL
     }

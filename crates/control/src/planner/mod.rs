@@ -74,6 +74,7 @@ pub(crate) struct Planner {
     waits_for_lost_until: Millis,
     /// How many groups had an order after the last round, or were waiting for their turn.
     changing: usize,
+    improved_at: Millis,
 }
 
 /// Copies on one machine count as one. They come about when a store starts with another's `--machine`.
@@ -91,6 +92,7 @@ impl Planner {
             outage_until: 0,
             waits_for_lost_until: 0,
             changing: 1,
+            improved_at: 0,
         }
     }
 
@@ -237,12 +239,17 @@ impl Planner {
             let reliefs = relief::relieve(free.collect(), &mut fleet, &mut teams, &self.policy);
             orders.extend(reliefs);
         }
+        // Each move is work for the controller. Many would keep its machine crowded, and the fleet from coming to rest.
+        let controller = self.groups.get(&CONTROL_GROUP).and_then(|it| it.report.route.leader);
+        let is_crowded = controller.is_some_and(|node| fleet.cpus.is_crowded(node));
         for subject in subjects.iter().filter(|_| !sits_out) {
             if orders.contains_key(&subject.id()) {
                 continue;
             }
+            let is_due = !is_crowded || now >= self.improved_at + 3 * self.policy.rest;
             match subject.improvement(&fleet, &teams, &self.policy) {
-                Some(order) if is_tally_whole && subject.may_start(now, &fleet) => {
+                Some(order) if is_tally_whole && is_due && subject.may_start(now, &fleet) => {
+                    self.improved_at = now;
                     subject.book(&mut fleet, &mut teams, &order);
                     orders.insert(subject.id(), order);
                 }

@@ -9,6 +9,7 @@ use futures_util::future::try_join_all;
 use futures_util::stream::unfold;
 use serde_json::json;
 use tidewell_model::Millis;
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::fleet::{Fleet, FleetShape};
@@ -17,7 +18,7 @@ use super::trial::{Passed, connect, run_alone};
 use super::world::World;
 use super::world::knobs::Knobs;
 use crate::chaos::until;
-use crate::client::{Client, EventState, Request};
+use crate::client::{Client, EventState, Limits, Request};
 
 const SPACES: u64 = 60;
 const CALM: Duration = Duration::from_secs(10);
@@ -29,8 +30,8 @@ const COUNTER: &str =
 pub enum Trouble {
     RollingRestart,
     LostMachine,
-    /// The clients post so many times as often, for a while. Only their later posts count.
-    Overload(u32),
+    /// The clients post so many times as often, for a while. Posts count only from this long after that.
+    Overload(u32, Duration),
     /// Another space has two reads of 30 MB under way, which is as many as a real link takes.
     LargeReads,
 }
@@ -40,7 +41,7 @@ pub fn run_served(seed: u64, machines: usize, rate: u32, trouble: Trouble) -> Re
     run_alone(async move {
         let world = World::new(seed, |rng| Knobs { stores_execute: true, ..Knobs::of_a_fleet(rng) });
         let (start_over, (separate, full_load, only_copies)) = Default::default();
-        let slowdown = if matches!(trouble, Trouble::Overload(_)) { 8 } else { 1 };
+        let slowdown = if matches!(trouble, Trouble::Overload(..)) { 8 } else { 1 };
         let shape = FleetShape { separate, start_over, slowdown, full_load, only_copies };
         let mut fleet = Fleet::new(world.clone(), machines, shape)?;
         fleet.start(0).await?;
@@ -96,17 +97,23 @@ impl Clients<'_> {
                 gap.map(|_| (number, number + 1))
             }
         });
-        numbers.for_each_concurrent(None, |number| self.post(number)).await;
+        // Posts that waited for a connection would keep an overload going.
+        let connections = Limits::default().connections_per_node;
+        let places = Vec::from_iter((0..self.client.node_count()).map(|_| Semaphore::new(connections)));
+        numbers.for_each_concurrent(None, |number| self.post(number, &places)).await;
     }
 
-    async fn post(&self, number: u64) {
+    async fn post(&self, number: u64, places: &[Semaphore]) {
         let event = Request::event(&format!("s{}", number % SPACES), "counter", "go");
         let (event, sent_at) = (event.key(number.to_string()).wait(PATIENCE), self.world.elapsed());
         let nodes = (0..self.client.node_count()).filter(|&node| Some(node) != self.avoided.get());
         let node = nodes.cycle().nth((number % 59) as usize).expect("a fleet has several");
-        let answer = timeout(PATIENCE, self.client.send(node, &event)).await;
+        let answer = match places[node].try_acquire() {
+            Ok(_place) => timeout(PATIENCE, self.client.send(node, &event)).await.ok(),
+            Err(_) => None,
+        };
         let is_done =
-            matches!(answer, Ok(Ok(it)) if it.event().is_ok_and(|it| it.status == EventState::Done));
+            matches!(answer, Some(Ok(it)) if it.event().is_ok_and(|it| it.status == EventState::Done));
         self.answers.borrow_mut().push(Answer { sent_at, took: self.world.elapsed() - sent_at, is_done });
     }
 
@@ -139,11 +146,11 @@ impl Clients<'_> {
                 fleet.hosts.remove(0)[0].kill().await;
                 fleet.settle("the loss of a machine", began).await?;
             }
-            Trouble::Overload(times) => {
+            Trouble::Overload(times, rest) => {
                 let usual = self.rate.replace(times * self.rate.get());
                 sleep(CALM).await;
                 self.rate.set(usual);
-                sleep(CALM).await;
+                sleep(rest).await;
                 anyhow::ensure!(self.answers.borrow().iter().any(|it| !it.is_done), "that was no overload");
                 return Ok(self.world.elapsed());
             }

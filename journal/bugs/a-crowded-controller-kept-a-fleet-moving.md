@@ -1,0 +1,12 @@
+# A crowded controller kept a fleet moving
+
+**Found by** the simulator, in a search for [clusters that do not recover](a-saturated-node-never-regained-its-links.md). Thirty slow machines that were 18% busy got a hundred times their load for 10 s. For the next 150 s they stayed 47 to 81% busy, moved hundreds of copies, and failed about a tenth of the posts.
+
+**Cause.** The controller's machine was saturated whenever shards moved, and the moves did not end. We infer that it heard late, and evened out counts that were out of date.
+
+**Fix.** While that machine is over 75% busy, and well above the mean, the planner starts only one improvement in 30 s. Repairs and relief go on as before.
+Starting none also cured three seeds, but could put off a split for good. With one in 5 s, from 83% on, the fleet had not formed after five minutes.
+
+**Cost.** Beside such a machine, shards split and spread to new stores more slowly. It was not run on real machines.
+
+**Test.** `a_slow_fleet_of_thirty_stops_moving_shards_after_an_overload`.
