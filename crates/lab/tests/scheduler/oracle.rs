@@ -35,6 +35,9 @@ pub struct History {
     pub loads_may_fail: bool,
     /// By the world's clock.
     pub now: Millis,
+    /// A test may keep followed values behind an import from then on. Writes wait only so long for any of their loads.
+    pub behind_since: Option<Millis>,
+    impatient_waves: BTreeSet<(Epoch, u64)>,
     outages: Vec<(Text, Range<Millis>)>,
     /// For each wave, the prefixes whose loads had long been failing when it first came.
     long_outages: BTreeMap<(Name, Epoch, u64), Vec<Text>>,
@@ -82,6 +85,9 @@ impl History {
                 let is_long =
                     |span: &Range<_>| (span.start + LONG_OUTAGE..span.end + LAST_WORD).contains(&self.now);
                 let long = self.outages.iter().filter(|(_, span)| is_long(span)).map(|it| it.0.clone());
+                if self.behind_since.is_some_and(|since| self.now >= since + LONG_OUTAGE) {
+                    self.impatient_waves.insert((wave.epoch, wave.number));
+                }
                 self.long_outages.entry(name).or_insert_with(|| long.collect());
             }
             Request::Commit(_)
@@ -325,7 +331,9 @@ impl Replay<'_> {
                     self.stored.insert(id, value);
                 }
                 DerivedUpdate::Stuck { id } => assert!(
-                    self.history.loads_may_fail || self.is_held_up(&id, wave),
+                    self.history.loads_may_fail
+                        || self.history.impatient_waves.contains(&(wave.epoch, wave.number))
+                        || self.is_held_up(&id, wave),
                     "{place}: {id} is stuck"
                 ),
                 DerivedUpdate::Remove { id } => drop(self.stored.remove(&id)),

@@ -426,6 +426,7 @@ fn stopping_a_confined_program_behind_an_import_leaves_gaps_and_tells_nothing_wr
             }
             world.run_for(dice.pick(&[5, 500]));
             world.fault(dice.pick(&["a/", "a/1", "b/", "@p1/"]), LoadFault::Flaky(11_000));
+            world.history.behind_since = Some(world.now);
             world.evict();
             world.commit_as(SPACE, dice.writes(), true);
             for step in 1..=4 {
