@@ -23,6 +23,8 @@ The right `before` is the value of the state between the import and the change. 
 
 The same goes for loads that are only slow. 12 s after such a commit, or after the space has opened without a write since, a followed value counts as stuck if it waits for loads and one has taken 500 ms. One that merely has much to read or compute is still waited for, so an ordinary large import leaves no gap. `other_programs_go_on_beside_very_slow_loads_…` shows it.
 
+At first the node's own standstill counted as a slow load. The simulator's seed 337 skipped ahead just after a space had opened, and got two needless gaps. Now the 12 s begin again if their timer is a second late. A standstill that ends sooner than that can still leave a gap. `a_standstill_after_an_import_is_not_taken_for_a_slow_load` shows it.
+
 **Cost.** Such a gap needs an operator, where the whole space used to wait for an exact answer.
 
 **Tests.** `other_programs_go_on_through_a_long_outage_after_an_import_which_leaves_a_gap`. `an_outage_after_an_import_does_not_change_what_a_trigger_is_told` has the four rows, and `random::triggers_hear_of_each_write_through_long_outages` runs under the strict checker.

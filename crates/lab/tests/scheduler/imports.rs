@@ -149,6 +149,22 @@ fn other_programs_go_on_beside_very_slow_loads_after_an_import_which_leaves_a_ga
     }
 }
 
+#[test]
+fn a_standstill_after_an_import_is_not_taken_for_a_slow_load() {
+    let far = Vec::from_iter((0..5).map(|n| get(&format!("far{n}/doc"))));
+    let mut world = following(vec![Op::Add(1), get("imported"), Op::IfEven(far)]);
+    world.deploy_plain(&["other"]);
+    world.settle();
+    world.fault("far", LoadFault::Delay(100));
+    import(&mut world, "imported", 1).unwrap();
+    world.post("other", increment("unrelated"));
+    world.run_for(50);
+    world.now += 13_500;
+    world.settle();
+    assert_eq!((world.failures().len(), world.value("@p/v"), world.value("unrelated")), (0, 2, 1));
+    world.finish();
+}
+
 /// Returns once the write is taken.
 pub fn write(world: &mut World, doc: &str, by_handler: bool) {
     if by_handler {

@@ -24,6 +24,8 @@ const FEW_TO_GUESS_FROM: usize = 4;
 /// A shorter load is not worth following through all who wait for its waiter, of whom there may be a long chain.
 const SLOW_LOAD: Millis = 10;
 const VERY_SLOW_LOAD: Millis = 500;
+/// A timer that is this late shows that the node itself has stood still, which makes any load seem slow.
+const STANDSTILL: Millis = 1_000;
 
 impl Scheduler {
     /// Changes whenever the job, or what it waits for, is woken.
@@ -216,6 +218,9 @@ impl Space {
 
     /// The same for those that wait for very slow loads, once writes have waited as long. One that only has much to do is waited for.
     pub(in crate::space) fn go_on_without_slow_values(&mut self, now: Millis) {
+        if self.graph.followers().patience_ends_at.is_some_and(|due| now >= due + STANDSTILL) {
+            return self.graph.begin_patience(now);
+        }
         let deriving = || self.scheduler.jobs.iter().filter(|(_, job)| matches!(job.task, Task::Derive(_)));
         let slow = deriving().filter(|(_, job)| {
             matches!(job.wait, Wait::Loads { .. })
