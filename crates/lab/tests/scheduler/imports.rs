@@ -130,6 +130,8 @@ fn other_programs_go_on_beside_very_slow_loads_after_an_import_which_leaves_a_ga
         (3, 8_000, true),
         (60, 1_000, false),
         (60, 1_000, true),
+        (60, 3_000, false),
+        (60, 3_000, true),
     ] {
         let far = Vec::from_iter((0..loads).map(|n| get(&format!("far{n}/doc"))));
         let mut world = following(vec![Op::Add(1), get("imported"), Op::IfEven(far)]);
@@ -144,7 +146,9 @@ fn other_programs_go_on_beside_very_slow_loads_after_an_import_which_leaves_a_ga
         world.run_for(14_000);
         assert!(world.is_done(&event), "{loads} {moves}");
         world.settle();
-        assert_eq!((world.failures().len(), world.value("@p/v")), (1, 2), "{loads} {moves}");
+        // The 60 documents take about ten delays, so with the shortest the value is in time.
+        let gaps = usize::from(delay > 1_000);
+        assert_eq!((world.failures().len(), world.value("@p/v")), (gaps, 2), "{loads} {delay} {moves}");
         world.finish();
     }
 }
