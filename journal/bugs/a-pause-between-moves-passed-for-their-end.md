@@ -6,4 +6,4 @@
 
 **Open.** Waiting for the spread passed every run, but a second reader found that looser, so it was undone. Counting such moves was not built: after a relief they are rightly held back for good, so the cluster would never settle.
 
-It and `a_join_and_a_rolling_restart_…` also failed while [slow nodes declined shards for a minute](healthy-nodes-kept-giving-their-shards-away.md). They and the two tests of a small disk no longer get more cores or a later turn.
+It and `a_join_and_a_rolling_restart_…` also failed while [slow nodes declined shards for a minute](healthy-nodes-kept-giving-their-shards-away.md). The latter and the two tests of a small disk no longer get more cores or a later turn. This one still does, which is no fix.
