@@ -228,6 +228,15 @@ fn commits_that_bear_on_no_followed_value_do_not_wait_for_the_holder() {
     world.finish();
 }
 
+#[test]
+fn a_commit_that_leaves_a_followed_value_current_holds_the_next_only_for_a_wave() {
+    let mut world = following(vec![Op::Many((0..6_000).map(|n| id(&format!("input/{n}"))).collect())]);
+    let calls = Vec::from_iter((0..20).map(|count| world.put("other", count)));
+    world.run_for(300);
+    assert!(calls.iter().all(|call| world.answers.get(call).is_some_and(Result::is_ok)));
+    world.finish();
+}
+
 fn two_commits_beside_a_slow_load() -> World {
     let mut world = following(vec![get("count"), Op::Follow("slow/")]);
     world.fault("slow/", LoadFault::Delay(2_000));
