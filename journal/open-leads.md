@@ -12,3 +12,4 @@ Testers and developers left these, and none has been shown twice. [Others are se
 - Once, `cluster recover` found nothing to do 13 s after two deaths during a move, and a reboot of all then waited for `cluster resume`.
 - Dismissing an unreadable event or effect may never answer its `replyTo`.
 - Retrying an unreadable event that has no row only lists it again. That was seen three times.
+- Above three quarters of a space's size, one confined value can make the owner's listing of all derived values answer 413.

@@ -29,4 +29,5 @@ A holder could instead take its feed one change at a time, and send a wave for e
 
 **Tests.** `a_trigger_on_a_derived_value_hears_of_each_of_many_quick_commits`, `a_trigger_hears_of_a_commit_to_what_the_last_one_has_made_an_input`, `commits_that_bear_on_no_followed_value_…`, `known_issue_a_trigger_on_a_slow_derived_value_passes_over_states`.
 
-**What the waiting broke.** A tester of the fixes found that a space with over 256 followed values, or one with 5,000 inputs, took 45 commits a second in place of 3,000. There every commit counts as an input, and one that left the values current was answered only after a linger of 20 ms. That linger is gone (`a_commit_that_leaves_a_followed_value_current_…`). Such a space still takes one commit for each wave.
+**What the waiting broke.** A tester of the fixes found that a space with over 256 followed values, or one with 5,000 inputs, took 45 commits a second in place of 3,000. There every commit counts as an input, and one that left the values current was answered only after a linger of 20 ms. Such a commit is now answered at once (`a_commit_that_leaves_a_followed_value_current_…`). Such a space still takes one commit for each wave: 1,562 a second in the tester's worst case. Dropping the linger for every change was tried first, and failed two tests of imports.
+Two more of that tester's finds are open. The wait is for confined followers too, since `followed_are_current` covers them. And a respite ends only with a later commit's wave, so it lasts through a quiet time.

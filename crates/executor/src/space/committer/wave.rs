@@ -92,7 +92,7 @@ impl Committer {
     /// Where triggers follow derived values, other writes may be waiting to hear that those are current.
     pub fn note_change(&mut self, change: &Change, has_followers: bool, now: Millis) {
         self.waves.change_bytes += change.size();
-        let linger = if has_followers { 0 } else { CHANGES_LINGER };
+        let linger = if has_followers { MARKS_LINGER } else { CHANGES_LINGER };
         self.send_no_later_than(if self.waves.change_bytes < CHANGES_BYTES { now + linger } else { now });
     }
 

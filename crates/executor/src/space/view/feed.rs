@@ -134,7 +134,17 @@ impl Space {
         self.view.lag.repair_at = self.is_behind().then_some(cx.now + GRACE);
     }
 
-    fn apply_change(&mut self, cx: &mut Context, mut change: Change) {
+    fn apply_change(&mut self, cx: &mut Context, change: Change) {
+        let is_paced =
+            change.programs.is_empty() && !change.skips_triggers && !self.graph.followers().is_empty();
+        self.take_in_change(cx, change);
+        // The store may hold the next commit back, and no new value will bring a wave about.
+        if is_paced && self.graph.followed_are_current(&self.view) {
+            self.committer.send_no_later_than(cx.now);
+        }
+    }
+
+    fn take_in_change(&mut self, cx: &mut Context, mut change: Change) {
         change.spread_manifest();
         let followed = self.newly_followed(&change.programs);
         let freed = self.newly_weighed(&change.programs);
