@@ -10,24 +10,13 @@ use crate::format::rows::Stamp;
 use crate::rules::Edit;
 
 impl Edit<'_> {
-    /// Without referees only two clocks have agreed with it.
+    /// Without referees only two clocks have agreed with it. If any clock has been seen to differ since, it may be as late as
+    /// the first check after it, or else as this edit.
     pub(super) fn stamp_of(&self, event: &Event) -> Stamp {
         let stamp =
             Stamp { at: event.accepted_at, doubt: event.doubt, moment: event.moment, is_suspect: false };
-        if self.had_referees(event) { self.inherited(stamp) } else { self.doubted_if_disputed(stamp) }
-    }
-
-    /// Referees may all have missed a suspend too, and a leader that is lost before its next comparison never learns of it.
-    pub(super) fn inherited(&self, stamp: Stamp) -> Stamp {
-        let is_unchecked =
-            stamp.moment.is_some() && stamp.age(self.setting.now).is_none() && !stamp.is_suspect;
-        if is_unchecked { self.doubted_if_disputed(stamp) } else { stamp }
-    }
-
-    /// If any clock has been seen to differ since, it may be as late as the first check after it, or else as this edit.
-    fn doubted_if_disputed(&self, stamp: Stamp) -> Stamp {
         let now = self.setting.now;
-        if now.unchecked_from.is_none() || now.disputed_at <= stamp.at {
+        if now.unchecked_from.is_none() || self.had_referees(event) || now.disputed_at <= stamp.at {
             return stamp;
         }
         let by_this_edit = now.latest().saturating_sub(stamp.age(now).unwrap_or(0));
