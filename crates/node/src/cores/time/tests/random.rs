@@ -1,5 +1,7 @@
 //! Random faults, under which most stores' clocks are right at all times.
 
+use std::ops::Range;
+
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tidewell_model::time::Origin;
 use tidewell_model::{Doubt, Millis, Proven};
@@ -12,6 +14,8 @@ const UNNOTICED_FOR: Millis = 9_000;
 /// A clock that has been set right may count as wrong for a round.
 const ROUND: Millis = 3_500;
 const ERRORS: [i64; 10] = [HOUR, HOUR, -HOUR, -HOUR, 25 * HOUR, 2_500, -2_500, 900, -900, 0];
+const FAULTS: Range<i32> = 0..16;
+const FAULTS_WITHOUT_CLOCKS: Range<i32> = 0..10;
 
 struct Run {
     seed: u64,
@@ -52,10 +56,10 @@ impl Run {
         }
     }
 
-    fn fault(&mut self) {
+    fn fault_among(&mut self, kinds: Range<i32>) {
         let size = self.fleet.machines.len();
         let [node, other] = [(); 2].map(|()| self.random.random_range(0..size));
-        match self.random.random_range(0..16) {
+        match self.random.random_range(kinds) {
             0 | 1 => self.fleet.kill(node..node + 1),
             2..=4 => self.fleet.start(node..node + 1),
             5 => {
@@ -139,10 +143,29 @@ fn no_timer_is_early_and_no_doubt_outlasts_the_faults() {
         }
         run.fleet.start(0..if seed % 2 == 0 { size } else { run.random.random_range(0..size) });
         for _ in 0..40 {
-            run.fault();
+            run.fault_among(FAULTS);
             let span = *[0, 250, 250, 1_000, 4_000, 12_000].choose(&mut run.random).unwrap();
             run.pass(span);
         }
         run.recover();
+    }
+}
+
+/// A dispute can leave cancels to an operator, so only clocks that differ may raise one.
+#[test]
+fn no_other_fault_looks_like_a_clock_that_differs() {
+    for seed in 0..300 {
+        let mut run = Run::new(seed);
+        let size = run.fleet.machines.len();
+        run.fleet.machines.iter_mut().for_each(|it| it.error = run.random.random_range(-200..=200));
+        run.fleet.start(0..run.random.random_range(0..=size));
+        for _ in 0..40 {
+            run.fault_among(FAULTS_WITHOUT_CLOCKS);
+            let span = *[0, 250, 250, 1_000, 4_000, 12_000].choose(&mut run.random).unwrap();
+            run.fleet.pass_checking(span, |fleet, node| {
+                let now = fleet.now(node).unwrap();
+                assert!(now.disputed_at == 0 && !now.doubt.is_disputed(), "seed {seed}, {node}: {now:?}");
+            });
+        }
     }
 }
