@@ -34,6 +34,8 @@ pub struct Now {
     pub is_unwitnessed: bool,
     /// How far most clocks have lately gone back. They may yet return.
     pub set_back: Millis,
+    /// How much earlier and how much later it may be, if most clocks are wrong.
+    pub rivals: (Millis, Millis),
 }
 
 impl Now {

@@ -120,10 +120,24 @@ fn a_time_that_may_be_right_is_not_refused_for_good() {
     world.now.doubt = Doubt { later: HOUR, ..Doubt::NONE };
     assert_eq!(code_of(world.call("a", signed(SECRET, "id", now + HOUR))), ErrorCode::Unavailable);
     assert_eq!(code_of(world.call("a", signed(SECRET, "id", now - HOUR))), ErrorCode::Unauthorized);
-    for unsure in [(Doubt { proven: tidewell_model::Proven::Neither, ..Doubt::NONE }, 0), (Doubt::NONE, now)]
-    {
-        (world.now.doubt, world.now.disputed_at) = unsure;
+    let unproven = Doubt { proven: tidewell_model::Proven::Neither, ..Doubt::NONE };
+    for unsure in [(unproven, (0, 0)), (Doubt::NONE, (HOUR, 0))] {
+        (world.now.doubt, world.now.rivals) = unsure;
         assert_eq!(code_of(world.call("a", signed(SECRET, "id", now - HOUR))), ErrorCode::Unavailable);
+    }
+}
+
+#[test]
+fn a_time_that_no_clock_supports_is_refused_although_one_has_differed() {
+    let world = &mut World::new(Mode::Warm);
+    install(world, "a");
+    world.jump(DAY);
+    let now = world.now.wall;
+    for rivals in [(0, 0), (40_000, 40_000)] {
+        (world.now.disputed_at, world.now.rivals) = (now, rivals);
+        for at in [now - 400_000, now + 400_000] {
+            assert_eq!(code_of(world.call("a", signed(SECRET, "id", at))), ErrorCode::Unauthorized);
+        }
     }
 }
 

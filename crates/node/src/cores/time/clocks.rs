@@ -33,6 +33,10 @@ impl Sightings {
         self.0.values().copied()
     }
 
+    pub fn clocks(&self) -> impl Iterator<Item = (&Text, Bounds)> {
+        self.0.iter().map(|(machine, it)| (machine, it.clock))
+    }
+
     pub fn retain(&mut self, keeps: impl Fn(&Sighting) -> bool) {
         self.0.retain(|_, sighting| keeps(sighting));
     }

@@ -15,6 +15,7 @@ use super::clocks::{Proof, Sightings};
 use super::holders::Holders;
 use super::neighbours::{Neighbours, SILENT_AFTER, Store};
 use super::note::Note;
+use super::rivals::Rivals;
 use super::verdict::{Reading, Verdict, agree};
 
 /// How often a driver calls [`Comparison::advance`].
@@ -46,6 +47,7 @@ pub struct Comparison {
     referees: Referees,
     holders: Holders,
     sightings: Sightings,
+    rivals: Rivals,
     /// No clock counts that may have been read before this.
     since: Millis,
     /// Until when more machines are waited for. `None` once that has passed.
@@ -71,6 +73,7 @@ impl Comparison {
             referees: Referees::default(),
             holders: Holders::default(),
             sightings: Sightings::default(),
+            rivals: Rivals::default(),
             since: mono,
             waits_until: Some(mono + SILENCE),
             asks_at: 0,
@@ -275,6 +278,7 @@ impl Comparison {
         self.sightings.retain(|it| now <= it.after + life);
         if self.other_machines > 0 {
             self.judge(reading);
+            self.note_rivals(reading);
             if !self.verdict.is_unanimous {
                 self.verdict.disputed_at = Some(now);
             }
@@ -345,6 +349,7 @@ impl Comparison {
             self.agreed = if bounds.is_tight() { Some(likeliest) } else { self.agreed };
             if bounds.is_tight() {
                 verdict.setback.on_known(likeliest, mono);
+                self.rivals.on_known(likeliest, mono);
             }
             self.proved_at = Some(mono);
             *verdict = Verdict { likeliest, bounds, proven: Proven::Both, passed: None, ..*verdict };
@@ -373,6 +378,13 @@ impl Comparison {
         }
         verdict.unchecked_from =
             (machines > MACHINES_THAT_A_COMMIT_COVERS).then(|| proof.map_or(0, |proof| proof.after));
+    }
+
+    fn note_rivals(&mut self, Reading { mono, own, .. }: Reading) {
+        for (machine, clock) in self.sightings.clocks().chain([(&self.me.machine, Bounds::at(own))]) {
+            self.rivals.on_sighting(machine, clock, &self.verdict, mono);
+        }
+        self.verdict.rivals = self.rivals.span(mono);
     }
 
     /// Silent machines that hold no copy have no say. If half of the rest were heard, one of those is right.

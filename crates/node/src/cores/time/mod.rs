@@ -13,6 +13,7 @@ mod holders;
 mod neighbours;
 mod note;
 mod pace;
+mod rivals;
 mod setback;
 #[cfg(test)]
 mod tests;

@@ -43,6 +43,8 @@ pub struct Verdict {
     /// When it is outdated, if nothing has replaced it.
     pub(super) lapses_at: Millis,
     pub(super) setback: Setback,
+    /// See [`Now::rivals`].
+    pub(super) rivals: Option<Bounds>,
 }
 
 impl Verdict {
@@ -61,6 +63,7 @@ impl Verdict {
             breaks: 0,
             lapses_at: 0,
             setback: Setback::default(),
+            rivals: None,
         }
     }
 
@@ -115,6 +118,9 @@ impl Reading {
             unchecked_from: verdict.unchecked_from.map(|from| from.saturating_sub(verdict.lag.ms)),
             disputed_at: disputed_at.map_or(0, |at| at.saturating_add_signed(bounds.latest)),
             is_unwitnessed: verdict.is_unwitnessed,
+            rivals: verdict
+                .rivals
+                .map_or((0, 0), |it| (excess(origin - it.earliest), excess(it.latest - origin))),
             set_back: verdict.setback.at(origin, mono),
             passed: verdict.passed.map_or(0, |passed| time(passed.min(bounds.earliest).min(origin))),
         }

@@ -44,9 +44,9 @@ fn check_time(signed_at: UnixMs, now: Now) -> Result<()> {
         return if may_be_stale { Err(Problem::time_in_doubt()) } else { Ok(()) };
     }
     // A sender takes a refusal as final, and the clock that is outvoted may be the right one.
-    let is_disputed = now.disputed_at.saturating_add(HOOK_TOLERANCE_MS) >= now.wall;
-    let nearest = signed_at.clamp(now.floor(), now.doubt.ceiling(now.wall));
-    if is_disputed || signed_at.abs_diff(nearest) <= HOOK_TOLERANCE_MS {
+    let earliest = now.floor().min(now.wall.saturating_sub(now.rivals.0));
+    let latest = now.doubt.ceiling(now.wall).max(now.wall.saturating_add(now.rivals.1));
+    if signed_at.abs_diff(signed_at.clamp(earliest, latest)) <= HOOK_TOLERANCE_MS {
         return Err(Problem::time_in_doubt());
     }
     let message = format!(

@@ -195,6 +195,41 @@ fn every_node_remembers_when_a_clock_last_differed() {
     assert!(ages(&fleet).iter().all(|age| (15_000..=20_000).contains(age)), "{:?}", ages(&fleet));
 }
 
+impl Fleet {
+    #[track_caller]
+    fn all_have_rivals_after(&mut self, span: u64, hours: [u64; 2]) {
+        self.pass(span);
+        for (earlier, later) in self.nows().map(|now| now.rivals) {
+            assert_eq!([earlier, later].map(|it| it.div_ceil(HOUR as u64)), hours);
+        }
+    }
+}
+
+#[test]
+fn a_clock_that_is_set_right_leaves_no_rival_time() {
+    for (size, dead, restarts) in [(3, 0, 0), (3, 0, 1), (3, 1, 0), (3, 1, 1), (12, 1, 0)] {
+        let mut fleet = Fleet::running(size, 1);
+        fleet.kill(1..1 + dead);
+        fleet.set_hours_ahead(0..1, -1);
+        fleet.start(0..restarts);
+        fleet.all_have_rivals_after(10_000, [1, 0]);
+        fleet.set_hours_ahead(0..1, 0);
+        fleet.all_have_rivals_after(5_000, [0, 0]);
+    }
+}
+
+#[test]
+fn the_time_of_a_silenced_clock_and_one_that_all_have_left_stay_rivals_for_five_minutes() {
+    for (wrong, dead, hours) in [(1, 1, [0, 1]), (3, 0, [1, 0])] {
+        let mut fleet = Fleet::running(3, 0);
+        fleet.set_hours_ahead(0..wrong, 1);
+        fleet.pass(5_000);
+        fleet.kill(0..dead);
+        fleet.all_have_rivals_after(290_000, hours);
+        fleet.all_have_rivals_after(20_000, [0, 0]);
+    }
+}
+
 /// Else a plain stall would leave cancels open.
 #[test]
 fn a_stall_contradicts_no_clock() {
