@@ -1,9 +1,14 @@
-# A move stays unfinished
+# A move stayed unfinished
 
-**Open. Found by** one of 2,000 new simulator seeds: `tidewell-lab sim --seed 160001192`, at 174e7848. Later changes lead that seed elsewhere.
+**Found by** one of 2,000 new simulator seeds: `tidewell-lab sim --seed 160001192`, at 174e7848. Later changes lead that seed elsewhere.
 
 **How it showed.** Two minutes after the last fault, a new store was still a caught-up learner of one shard, and so was not ready. The shard had three sound voters, and served.
 
-**Cause.** Not traced. No swap of voters was ever logged for that shard. While its move was under way, a lagging leader had handed it to the store that other shards were leaving. A leader cannot be swapped out, so the planner may be waiting for a handover that does not come.
+**Cause.** Its leader was on a store that was being removed, so it had to hand over before the swap. The foreman named one successor, always the same. That store was starved for good and had shed its shards,
+so the group refused to hand it one. The other voter was willing, and was never tried. The handovers before and after a move without swaps had the same mistake, also in 0.4.0.
 
-**Test.** None yet.
+**Fix.** A leader that is to leave names all copies that would do, and the group takes the least reluctant. That is a slow one if none is willing.
+
+**Cost.** A starved store may lead a shard again, if the third copy is slow too. A move still waits while both are stopping, stalled or take no writes.
+
+**Tests.** `a_store_is_removed_although_others_do_not_want_to_lead`, and `a_leader_that_is_to_leave_takes_a_slow_heir_…`.

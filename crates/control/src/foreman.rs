@@ -41,6 +41,8 @@ pub enum Step {
     },
     /// Once the transfer has begun, the message passes the order on to the next leader.
     Transfer(NodeId, Box<Message>),
+    /// Likewise for a leader that is to leave the group. Any of these will do, the earlier the better.
+    Resign(Vec<NodeId>, Box<Message>),
 }
 
 /// What roll calls and the operator's remedies ask of a store.
@@ -188,10 +190,8 @@ impl Foreman {
 
 fn next_step(order: &Order, state: &ShardReport, swaps: &Swaps) -> Option<Step> {
     let route = &state.route;
-    let transfer = |to: NodeId| {
-        let order = ToForeman::Order(route.shard, order.clone());
-        state.caught_up.contains(&to).then(|| Step::Transfer(to, Box::new(order.into())))
-    };
+    let passed_on = || Box::new(ToForeman::Order(route.shard, order.clone()).into());
+    let transfer = |to: NodeId| state.caught_up.contains(&to).then(|| Step::Transfer(to, passed_on()));
     match order {
         Order::Lead(leader) => transfer(*leader),
         // A split gives away the upper part, so the highest comes first.
@@ -203,13 +203,19 @@ fn next_step(order: &Order, state: &ShardReport, swaps: &Swaps) -> Option<Step> 
             let unwanted = || route.replicas.iter().copied().filter(|node| !members.contains(node));
             let has_spare = route.replicas.len() > members.len();
             let leader_leaves = unwanted().any(|node| route.leader == Some(node));
+            let resign = |among: &[NodeId]| {
+                let mut heirs = among.to_vec();
+                heirs.retain(|&node| state.caught_up.contains(&node) && Some(node) != route.leader);
+                heirs.sort_by_key(|node| (node != leader, !members.contains(node)));
+                (!heirs.is_empty()).then(|| Step::Resign(heirs, passed_on()))
+            };
             let swap = swaps.next(state, members, *leader);
             // With five members, the control group would give votes to all.
             let may_add = route.shard != CONTROL_GROUP || swap.is_none();
             if let Some(learner) = unwanted().find(|node| has_spare && state.learners.contains(node)) {
                 Some(Step::Remove(learner))
-            } else if let Some(to) = early_successor(state, members, *leader) {
-                transfer(to)
+            } else if resigns_early(state, members) {
+                resign(members)
             } else if let Some(&missing) =
                 members.iter().find(|node| may_add && !route.replicas.contains(node))
             {
@@ -219,14 +225,15 @@ fn next_step(order: &Order, state: &ShardReport, swaps: &Swaps) -> Option<Step> 
                 {
                     None
                 } else if route.leader == Some(old) {
-                    let others = state.caught_up.iter().copied().filter(|&node| node != old);
-                    transfer(others.max_by_key(|node| (node == leader, members.contains(node)))?)
+                    resign(&state.caught_up)
                 } else {
                     Some(Step::Swap { old, new })
                 }
             } else if !members.iter().all(|node| state.caught_up.contains(node)) {
                 None
-            } else if leader_leaves || !has_spare {
+            } else if leader_leaves {
+                resign(members)
+            } else if !has_spare {
                 transfer(*leader)
             } else {
                 unwanted().min_by_key(|node| state.caught_up.contains(node)).map(Step::Remove)
@@ -237,10 +244,8 @@ fn next_step(order: &Order, state: &ShardReport, swaps: &Swaps) -> Option<Step> 
 
 /// Without swaps, a shard that replaces one member has four voters until the old one has gone, and the loss of one zone can stop four.
 /// A handover takes seconds, so a leader that is the one to go hands over first.
-fn early_successor(state: &ShardReport, members: &[NodeId], wanted: NodeId) -> Option<NodeId> {
+fn resigns_early(state: &ShardReport, members: &[NodeId]) -> bool {
     let Route { shard, replicas, leader, .. } = &state.route;
     let is_whole = replicas.len() == members.len() && state.caught_up.len() == replicas.len();
-    let (staying, leaving): (Vec<NodeId>, Vec<NodeId>) = replicas.iter().partition(|it| members.contains(it));
-    let is_needed = *shard != CONTROL_GROUP && is_whole && leaving == leader.as_slice();
-    staying.into_iter().filter(|_| is_needed).max_by_key(|&node| node == wanted)
+    *shard != CONTROL_GROUP && is_whole && replicas.iter().filter(|it| !members.contains(it)).eq(leader)
 }

@@ -13,11 +13,57 @@ static ALLOCATOR: tidewell_node::Allocator = tidewell_node::Allocator;
 /// The ordinary seeds that are known to have failed. Any change to a core changes what a seed does, so each bug also has
 /// a test of its own, which `journal/simulator.md` names.
 const ONCE_FAILED: &[u64] = &[
-    76, 370, 560, 600, 719, 885, 1003, 1421, 1461, 1602, 1668, 1739, 1999, 2052, 1215, 1220, 1394, 2075,
-    2298, 2454, 102_678, 104_496, 105_212, 112_401, 113_775, 115_937, 117_504, 121_192, 123_824, 200_906,
-    1_077_427, 1_089_938, 204_834, 10_004_224, 10_086_810, 10_052_776, 10_092_444, 5_002_171, 5_004_144,
-    5_005_030, 20_032_185, 30_088_567, 30_057_466, 9_101_762, 42_000_332, 51_001_035, 63_003_239, 55_000_421,
-    55_016_642, 61_001_341,
+    76,
+    370,
+    560,
+    600,
+    719,
+    885,
+    1003,
+    1421,
+    1461,
+    1602,
+    1668,
+    1739,
+    1999,
+    2052,
+    1215,
+    1220,
+    1394,
+    2075,
+    2298,
+    2454,
+    102_678,
+    104_496,
+    105_212,
+    112_401,
+    113_775,
+    115_937,
+    117_504,
+    121_192,
+    123_824,
+    200_906,
+    1_077_427,
+    1_089_938,
+    204_834,
+    10_004_224,
+    10_086_810,
+    10_052_776,
+    10_092_444,
+    5_002_171,
+    5_004_144,
+    5_005_030,
+    20_032_185,
+    30_088_567,
+    30_057_466,
+    9_101_762,
+    42_000_332,
+    51_001_035,
+    63_003_239,
+    55_000_421,
+    55_016_642,
+    61_001_341,
+    160_001_192,
 ];
 const ONCE_FAILED_STRAINED: &[u64] = &[2, 22, 30, 31, 54, 69, 74, 79, 82, 113];
 
@@ -159,6 +205,11 @@ fn seeds_with_one_clock_that_keeps_jumping_keep_every_promise() {
 fn once_all_stores_are_ready_the_loss_of_any_one_stops_nothing() {
     let summary = run_all(0..16, run_readiness);
     assert!(summary.counts["writes beside a dead store"] > 1_000, "{summary}");
+}
+
+#[test]
+fn a_store_is_removed_although_others_do_not_want_to_lead() {
+    run_all(0..16, tidewell_lab::sim::run_removal_beside_starved_stores);
 }
 
 #[test]

@@ -283,8 +283,9 @@ impl Cluster {
         {
             return;
         }
-        route.generation += 1;
+        route.generation += u64::from(!matches!(step, Step::Resign(..)));
         match step {
+            Step::Resign(heirs, order) => self.take_step(leader, id, Step::Transfer(heirs[0], order)),
             Step::Swap { old, new } => {
                 assert!(old != leader && !learners.contains_key(&old));
                 route.replicas.retain(|&member| member != old);

@@ -214,15 +214,24 @@ impl Steering {
                 Step::Split { at, new_shard } => {
                     groups.split(group, at, new_shard).inspect(|()| self.splits.push((group, at)))
                 }
-                Step::Transfer(to, order) => groups.transfer(group, to).inspect(|()| {
-                    self.foreman.passed_on(group);
-                    self.outgoing.push((to, *order));
-                }),
+                Step::Transfer(to, order) => {
+                    groups.transfer(group, to).inspect(|()| self.pass_on(group, to, *order))
+                }
+                Step::Resign(heirs, order) => match groups.heir(group, &heirs) {
+                    None => Err(Refused::TooFewVoters),
+                    Some(to) if !succession.is_ready(now, group, to) => Err(Refused::Busy),
+                    Some(to) => groups.resign(group, to).inspect(|()| self.pass_on(group, to, *order)),
+                },
             };
             if let Err(refusal) = begun {
                 tracing::trace!(group, %refusal, "an order has to wait");
             }
         }
+    }
+
+    fn pass_on(&mut self, group: ShardId, to: NodeId, order: Message) {
+        self.foreman.passed_on(group);
+        self.outgoing.push((to, order));
     }
 
     fn tick_roll_call<E: Engine>(&mut self, groups: &mut Groups<E>, now: Millis) {

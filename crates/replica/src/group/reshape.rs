@@ -128,6 +128,27 @@ impl<T> Group<T> {
         if !self.successors(context, 0).any(|voter| voter == to) {
             return Err(Refused::TooFewVoters);
         }
+        self.begin_handover(context, to);
+        Ok(())
+    }
+
+    /// For a leader that is to leave: the first of the least reluctant. A node may stay slow for good, so that is no bar.
+    pub fn heir(&self, context: &Context<T>, among: &[NodeId], grace: Millis) -> Option<NodeId> {
+        let is_fit =
+            |&&node: &&NodeId| self.record.layout.is_voter(node) && self.is_sound(context, node, grace);
+        let fit = among.iter().filter(is_fit).filter_map(|&node| self.follower(node));
+        fit.filter(|it| it.reluctance <= Reluctance::Slow).min_by_key(|it| it.reluctance).map(|it| it.node)
+    }
+
+    /// A transfer to such an heir.
+    pub fn resign(&mut self, context: &mut Context<T>, to: NodeId) -> Result<(), Refused> {
+        self.check_ready()?;
+        self.heir(context, &[to], 0).ok_or(Refused::TooFewVoters)?;
+        self.begin_handover(context, to);
+        Ok(())
+    }
+
+    fn begin_handover(&mut self, context: &mut Context<T>, to: NodeId) {
         self.wake(context);
         self.propose_writes(context, true);
         self.stop_serving(context);
@@ -135,7 +156,6 @@ impl<T> Group<T> {
             leadership.handover = Some(Handover { to, until: None });
         }
         self.mark_dirty(context);
-        Ok(())
     }
 
     /// Transfers to any fit successor. Groups choose differently, so that the load spreads.

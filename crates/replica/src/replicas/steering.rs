@@ -195,6 +195,15 @@ impl<E: Engine, T> Replicas<E, T> {
         self.led(group).and_then(|(group, context)| group.transfer(context, to))
     }
 
+    /// Which of these is to lead a group that this node leaves: a slow one, if none is willing.
+    pub fn heir(&self, group: ShardId, among: &[NodeId]) -> Option<NodeId> {
+        self.groups.get(&group)?.heir(&self.context, among, self.context.config.election_ms)
+    }
+
+    pub fn resign(&mut self, group: ShardId, heir: NodeId) -> Result<(), Refused> {
+        self.led(group).and_then(|(group, context)| group.resign(context, heir))
+    }
+
     /// Gives the hashes from `at` up to a new group with the same members. Its id must be unused.
     pub fn split(&mut self, group: ShardId, at: SpaceHash, new_group: ShardId) -> Result<(), Refused> {
         self.led(group).and_then(|(group, context)| group.split(context, at, new_group))

@@ -248,6 +248,21 @@ fn with_lagging(nodes: &[usize]) -> Cluster {
 }
 
 #[test]
+fn a_leader_that_is_to_leave_takes_a_slow_heir_only_if_none_is_willing() {
+    let both = [1, 2].map(id);
+    assert_eq!(with_lagging(&[1]).core(0).heir(1, &both), Some(id(2)));
+    let mut cluster = with_lagging(&[1, 2]);
+    assert_eq!(cluster.core(0).heir(1, &both), Some(id(1)));
+    cluster.core(2).set_reluctance(Reluctance::Unable);
+    cluster.write_everywhere();
+    cluster.run(1_000);
+    assert!(cluster.core(0).resign(1, id(2)).is_err());
+    assert!(cluster.core(0).transfer(1, id(1)).is_err());
+    cluster.core(0).resign(1, id(1)).unwrap();
+    cluster.await_that("the heir to lead", |cluster| cluster.leader(1) == Some(1));
+}
+
+#[test]
 fn a_damaged_leader_is_replaced_although_both_followers_lag() {
     let mut cluster = with_lagging(&[1, 2]);
     cluster.nodes[0].disk.engine.fail_reads(Table::History, key(9, 1));

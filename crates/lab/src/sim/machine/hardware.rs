@@ -24,6 +24,8 @@ pub struct Conditions {
     pub must_be_emptied: bool,
     /// One lane stands still.
     pub thread_stalled: bool,
+    /// It gets too little CPU time.
+    pub is_starved: bool,
     pub clock_error_ms: i64,
     /// Time for which the machine was suspended, which its monotonic clock has not counted.
     pub slept: Millis,

@@ -72,7 +72,7 @@ impl Port {
     }
 
     fn is_weak(&self) -> bool {
-        self.world.knobs.has_weak_machines && self.boot.is_multiple_of(3)
+        self.conditions().is_starved || self.world.knobs.has_weak_machines && self.boot.is_multiple_of(3)
     }
 
     /// How long its threads say that their rounds take.
