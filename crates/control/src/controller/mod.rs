@@ -162,7 +162,13 @@ impl Controller {
             }
             ToController::Ask { number, question } => {
                 let answer = match question {
-                    Question::Status => Ok(Answer::Status(self.status(now))),
+                    Question::Status => {
+                        // What has been reported since the last round may call for a move.
+                        if self.planner.changing() == 0 {
+                            self.give_orders(now);
+                        }
+                        Ok(Answer::Status(self.status(now)))
+                    }
                     // The node that is asked sees to this itself.
                     Question::Found
                     | Question::Recover { .. }
@@ -210,14 +216,18 @@ impl Controller {
     pub fn plan(&mut self, now: Millis, txn: &mut dyn Txn) {
         self.plan_at = now + (self.roll.interval / 8).max(200);
         self.roll.interval = report_interval(self.atlas.node_count());
-        for (leader, group, order) in self.planner.plan(now, &self.atlas, &self.roll) {
-            self.post(self.roll.path_to(leader), ToForeman::Order(group, order));
-        }
+        self.give_orders(now);
         for (witness, node) in self.roll.assign_witnesses(now, &self.atlas) {
             self.post(self.roll.path_to(witness), ToMember::Check(node, self.roll.stamp(node)));
         }
         self.retire_drained(now, txn);
         self.note_absences(txn);
+    }
+
+    fn give_orders(&mut self, now: Millis) {
+        for (leader, group, order) in self.planner.plan(now, &self.atlas, &self.roll) {
+            self.post(self.roll.path_to(leader), ToForeman::Order(group, order));
+        }
     }
 
     /// The first report brings the id that was proposed at the founding. Without one, its boot id is random enough.

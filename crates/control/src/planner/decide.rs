@@ -145,6 +145,11 @@ impl<'a> Subject<'a> {
         leader.into_iter().filter(|_| self.id() != CONTROL_GROUP).for_each(|it| fleet.count_lead(it, sign));
     }
 
+    /// The members that the order takes away.
+    pub fn leavers(&self, order: &Order) -> Vec<NodeId> {
+        without(&self.route.replicas, self.after(Some(order)).0)
+    }
+
     /// Counts a new order in the fleet's tally.
     pub fn book(&self, fleet: &mut Fleet, teams: &mut Teams, order: &Order) {
         self.weigh(fleet, None, -1);
@@ -317,8 +322,9 @@ impl<'a> Subject<'a> {
 
     fn has_room_for(&self, fleet: &Fleet, order: &Order) -> bool {
         let newcomers = without(self.after(Some(order)).0, &self.route.replicas);
-        newcomers.into_iter().all(|node| self.fits_on(fleet, node, ROOM_FOR_A_MOVE))
-            && fleet.cpus.has_room_for(self.worst_taker(fleet, order))
+        newcomers.iter().all(|&node| self.fits_on(fleet, node, ROOM_FOR_A_MOVE))
+            && (fleet.cpus.has_room_for(self.worst_taker(fleet, order))
+                || fleet.filling.calls_for(fleet, &newcomers))
     }
 
     fn relieving_split(&self, fleet: &Fleet, policy: &Policy) -> Option<Order> {
@@ -365,7 +371,9 @@ impl<'a> Subject<'a> {
         let overloads = |team: &Team| {
             newcomers(team).iter().any(|&to| fleet.would_overload(weight, &without(old, team), to))
         };
-        match teams.lightest().filter(has_room).unwrap_or(home) {
+        let is_able =
+            |&team: &Team| self.placement(fleet, team.into()).is_none_or(|it| self.has_room_for(fleet, &it));
+        match teams.lightest().filter(has_room).filter(is_able).unwrap_or(home) {
             team if newcomers(&team).is_empty() => self.loan(fleet, teams),
             team => self.placement(fleet, team.into()).filter(|_| can_take(&team) && !overloads(&team)),
         }

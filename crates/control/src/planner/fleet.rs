@@ -6,6 +6,7 @@ use tidewell_model::{HashMap, Millis, NodeId, Text};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::cpus::Cpus;
+use super::filling::Filling;
 use crate::COPIES;
 use crate::atlas::Atlas;
 use crate::roll::Roll;
@@ -75,6 +76,7 @@ pub(super) struct Fleet {
     pub load: u64,
     pub turns_taken: u64,
     pub cpus: Cpus,
+    pub filling: Filling,
 }
 
 fn number<'a>(numbers: &mut HashMap<Option<&'a Text>, usize>, name: Option<&'a Text>) -> usize {

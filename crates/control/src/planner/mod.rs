@@ -7,6 +7,7 @@
 
 mod cpus;
 mod decide;
+mod filling;
 mod fleet;
 mod policy;
 mod relief;
@@ -19,6 +20,7 @@ use tidewell_model::{Millis, NodeId, ShardId, mark};
 
 use self::cpus::Cpus;
 use self::decide::Subject;
+use self::filling::Filling;
 use self::fleet::Fleet;
 pub use self::policy::Policy;
 use self::teams::{Census, Teams};
@@ -62,11 +64,20 @@ struct Group {
     inherited: (Vec<NodeId>, Millis),
 }
 
+impl Group {
+    /// Whether its leader is too new to tell which copies keep up.
+    fn is_unsure(&self) -> bool {
+        self.heard_at < self.inherited.1 + FIRST_BEATS
+            && self.report.caught_up.len() < self.report.route.replicas.len()
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Planner {
     policy: Policy,
     groups: BTreeMap<ShardId, Group>,
     cpus: Cpus,
+    filling: Filling,
     outage_since: Option<Millis>,
     /// One that comes back before this is the same outage, so stores that come and go cannot put off repairs for ever.
     outage_until: Millis,
@@ -88,6 +99,7 @@ impl Planner {
             policy,
             groups: BTreeMap::new(),
             cpus: Cpus::default(),
+            filling: Filling::default(),
             outage_since: None,
             outage_until: 0,
             waits_for_lost_until: 0,
@@ -158,9 +170,9 @@ impl Planner {
         let Some(group) = self.groups.get(&group).filter(|it| roll.is_recent(now, it.heard_at)) else {
             return 0;
         };
-        let (report, (inherited, since)) = (&group.report, &group.inherited);
-        let is_new = group.heard_at < since + FIRST_BEATS;
-        let was_sound = |node: &NodeId| is_new && inherited.contains(node) && !report.learners.contains(node);
+        let (report, (inherited, _)) = (&group.report, &group.inherited);
+        let was_sound =
+            |node: &NodeId| group.is_unsure() && inherited.contains(node) && !report.learners.contains(node);
         let is_sound = |node: &&NodeId| report.caught_up.contains(node) || was_sound(node);
         count_machines(
             atlas,
@@ -234,10 +246,13 @@ impl Planner {
         let is_tally_whole = roll.is_complete(now) && !waits_for_lost
             || atlas.routes().all(|it| self.groups.contains_key(&it.shard));
         if is_tally_whole && !sits_out {
+            self.filling.update(&fleet);
+            fleet.filling.clone_from(&self.filling);
             let free =
                 subjects.iter().filter(|it| !orders.contains_key(&it.id()) && it.may_start(now, &fleet));
             let reliefs = relief::relieve(free.collect(), &mut fleet, &mut teams, &self.policy);
             orders.extend(reliefs);
+            self.filling.clone_from(&fleet.filling);
         }
         // Each move is work for the controller. Many would keep its machine crowded, and the fleet from coming to rest.
         let controller = self.groups.get(&CONTROL_GROUP).and_then(|it| it.report.route.leader);
@@ -253,7 +268,7 @@ impl Planner {
                     subject.book(&mut fleet, &mut teams, &order);
                     orders.insert(subject.id(), order);
                 }
-                wish => waiting += usize::from(wish.is_some()),
+                wish => waiting += usize::from(wish.is_some() || self.groups[&subject.id()].is_unsure()),
             }
         }
         let orders = orders.into_iter().filter_map(|(id, order)| self.adopt(now, id, order)).collect();

@@ -38,6 +38,7 @@ pub(super) fn relieve(
             && let Some(order) = replace_straggler(subject, &stores, fleet, policy)
         {
             mark!("a copy leaves a saturated machine");
+            fleet.filling.relieved.extend(subject.leavers(&order));
             subject.book(fleet, teams, &order);
             orders.push((subject.id(), order));
         } else if let Some(leader) = subject.leader().filter(|&it| fleet.cpus.stands_out(it)) {
@@ -54,6 +55,7 @@ pub(super) fn relieve(
             && let Some((subject, order)) = choose(giver, &shards, takers, fleet, teams)
         {
             mark!("a busy machine is relieved");
+            fleet.filling.relieved.extend(subject.leavers(&order));
             subject.book(fleet, teams, &order);
             orders.push((subject.id(), order));
         }

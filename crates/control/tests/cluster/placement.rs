@@ -1,6 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::cluster::{Answer, CONTROL_GROUP, NodeInfo, Question};
+use tidewell_model::cluster::{Answer, CONTROL_GROUP, ClusterStatus, NodeInfo, Question};
 use tidewell_model::{ErrorCode, NodeId};
 
 use crate::model::{Cluster, Space, info};
@@ -53,6 +53,22 @@ fn a_store_that_wins_its_first_elections_a_moment_late_is_not_taken_for_idle() {
     cluster.still_campaigning.clear();
     cluster.settle();
     assert_eq!((cluster.transfers, leaders(&cluster)), (0, (2, 2)));
+}
+
+#[test]
+fn the_status_shows_no_rest_before_the_last_move() {
+    for stores in 4..=12 {
+        let mut cluster = grown_to(3);
+        fill(&mut cluster, 600, Space { load: 1, bytes: 0 });
+        cluster.run(50 * stores as u64);
+        (3..stores).for_each(|number| cluster.start(&store(number)));
+        let is_at_rest =
+            |it: ClusterStatus| it.nodes.len() == stores && it.under_replicated + it.changing == 0;
+        assert!((0..3_000).any(|_| is_at_rest(cluster.status())));
+        let moves = (cluster.copies_added, cluster.transfers);
+        cluster.settle();
+        assert_eq!((cluster.copies_added, cluster.transfers), moves, "{stores} stores");
+    }
 }
 
 #[test]

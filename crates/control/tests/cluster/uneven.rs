@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewell_model::NodeId;
 
 use crate::model::{Cluster, Space};
-use crate::placement::{assert_whole, fill, grown_to, store};
+use crate::placement::{assert_whole, copies, fill, grown_to, store};
 
 const SATURATED: u16 = 900;
 
@@ -147,6 +147,32 @@ fn a_full_fleet_neither_copies_nor_splits_shards_to_relieve_its_slowest_team() {
     let before = machines.changes();
     assert!(machines.run(60) > 0.0);
     assert_eq!(machines.changes()[1..], before[1..]);
+}
+
+#[test]
+fn new_stores_get_their_shares_although_all_machines_are_saturated_and_one_was_not() {
+    for stores in 4..=12 {
+        let mut cluster = grown_to(3);
+        fill(&mut cluster, 600, Space { load: 1, bytes: 0 });
+        cluster.busy.extend((1..stores).map(|number| (store(number).id(), 1_000)));
+        cluster.run(3_000);
+        cluster.busy.insert(store(0).id(), 1_000);
+        cluster.run(60_000);
+        (3..stores).for_each(|number| cluster.start(&store(number)));
+        cluster.settle();
+        let share = 3 * cluster.shards().count() / stores;
+        assert!(copies(&cluster).0 as usize + 1 >= share, "{stores} stores have {:?}", copies(&cluster));
+    }
+}
+
+#[test]
+fn a_new_store_that_is_too_slow_for_its_share_is_not_filled_again_and_again() {
+    let (mut machines, slow) = (twelve(), store(12));
+    machines.speeds.insert(slow.id(), 0.18);
+    machines.cluster.start(&slow);
+    machines.run(120);
+    let before = machines.changes();
+    assert_eq!((machines.run(120), machines.changes()), (0.0, before));
 }
 
 #[test]
