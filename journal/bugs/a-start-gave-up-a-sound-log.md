@@ -13,4 +13,6 @@
 Such a store now starts again and takes back single copies: those of groups in which it has not taken part since, and of which its state has no other record. It forgets nothing that way. Their rows come too, since all three stores of a shard may have been struck.
 That needs room for four times those rows. With less, only the log comes back, and the rows are fetched. The start waits while a voter is silent, because each copy then asks all its voters. If the store loses its next log as well, the first stays aside.
 
+**What is left.** Rows are taken only at the start that takes their log. If none of a shard's stores can read or hold them then, it waits for the operator: `known_issue_rows_stay_aside_…`.
+
 **Tests.** `a_log_that_reads_again_gives_back_…`, `a_log_stays_aside_once_…`, `a_log_that_a_start_could_not_read_comes_back_…`, `no_flipped_bit_makes_a_label_pass_…`, `a_lost_label_is_written_anew_…`.

@@ -12,6 +12,7 @@ A swap is never turned back: raft-rs would pass through the new members on the w
 
 **Cost.** Layouts have two more standings. A shard whose next leader replaces its present one is handed over twice.
 
-**What is left.** Moves before `finalize` are as they were. A control group that grows to five voters, or shrinks to three, still has four for a moment.
+**What is left.** Moves before `finalize` are as they were. A control group that grows to five voters, or shrinks to three, still has four for a moment: `known_issue_a_control_group_of_four_voters_…`.
+Adding or removing two in one joint step was weighed and not built. Three of those five need not be a quorum of the three, whereas repairs, `cluster resume` and `recover` all count on any majority being one.
 
 **Tests.** `any_zone_may_be_lost_at_any_moment_of_a_move`, `each_zone_keeps_one_vote_…`, `each_step_of_a_swap_overlaps_…`, and `storms_with_swaps_of_voters_lose_nothing`, which has old disks.

@@ -491,28 +491,35 @@ fn either_half_of_a_split_that_only_the_log_has_is_salvaged_whole_and_alone() {
     }
 }
 
+fn apply_the_log(path: &Path) {
+    let Disk { log, engine } = open(path).unwrap();
+    let mut core = Replicas::<_, ()>::open(Config::new(NodeId(1), 2, 2), log, engine, 0).unwrap();
+    (0..10).for_each(|_| drop(core.flush().unwrap()));
+    let (done, flushed) = std::sync::mpsc::channel();
+    core.engine_mut().flush(move |result| done.send(result).unwrap());
+    flushed.recv().unwrap().unwrap();
+}
+
+fn lose_the_log_and_fetch(path: &Path, fetched: &[u64]) -> Disk {
+    fs::write(path.join("DAMAGED"), "log: the disk cannot read it").unwrap();
+    let disk = Disk::open_or_reset(&lock(path), 64 << 20).unwrap();
+    for &group in fetched {
+        let writes =
+            vec![(group, LogWrite::State("vote".into())), (group, LogWrite::Append(vec![entry(500)]))];
+        disk.log.write(&[LogBatch { token: 1, writes }]).unwrap();
+    }
+    disk
+}
+
 #[test]
 fn a_log_that_reads_again_gives_back_the_copies_that_the_store_has_not_fetched() {
     let keys: [&[u8]; 2] = [&[0x11; 9], &[0xee; 9]];
     for fetched in [&[1][..], &[2], &[1, 2]] {
         let folder = folder_after_a_split(keys);
         let (path, aside) = (folder.path(), folder.path().join("corrupt-1"));
-        let Disk { log, engine } = open(path).unwrap();
-        let before = log.groups().unwrap();
-        let mut core = Replicas::<_, ()>::open(Config::new(NodeId(1), 2, 2), log, engine, 0).unwrap();
-        (0..10).for_each(|_| drop(core.flush().unwrap()));
-        let (done, flushed) = std::sync::mpsc::channel();
-        core.engine_mut().flush(move |result| done.send(result).unwrap());
-        flushed.recv().unwrap().unwrap();
-        drop(core);
-
-        fs::write(path.join("DAMAGED"), "log: the disk cannot read it").unwrap();
-        let disk = Disk::open_or_reset(&lock(path), 64 << 20).unwrap();
-        for &group in fetched {
-            let writes =
-                vec![(group, LogWrite::State("vote".into())), (group, LogWrite::Append(vec![entry(500)]))];
-            disk.log.write(&[LogBatch { token: 1, writes }]).unwrap();
-        }
+        let before = open(path).unwrap().log.groups().unwrap();
+        apply_the_log(path);
+        let disk = lose_the_log_and_fetch(path, fetched);
         let mut rechecker = Rechecker::of(&disk);
         assert_eq!((0..100).any(|_| rechecker.look(&[]).is_err()), fetched.len() == 1);
         drop((disk, rechecker));
@@ -529,6 +536,34 @@ fn a_log_that_reads_again_gives_back_the_copies_that_the_store_has_not_fetched()
             }
             assert!(!aside.join("UNREAD").exists());
         }
+    }
+}
+
+/// If that befalls all copies of a shard, none has rows for the others to fetch.
+#[test]
+fn known_issue_rows_stay_aside_if_they_read_again_later_than_their_log() {
+    let keys: [&[u8]; 2] = [&[0x11; 9], &[0xee; 9]];
+    for are_late in [false, true] {
+        let folder = folder_after_a_split(keys);
+        let (path, current) = (folder.path(), folder.path().join("corrupt-1/state/CURRENT"));
+        apply_the_log(path);
+        let disk = lose_the_log_and_fetch(path, &[1]);
+        let mut rechecker = Rechecker::of(&disk);
+        assert!((0..100).any(|_| rechecker.look(&[]).is_err()));
+        drop((disk, rechecker));
+        let sound = fs::read(&current).unwrap();
+        if are_late {
+            fs::write(&current, "garbled").unwrap();
+        }
+        drop(Disk::open_or_reset(&lock(path), 64 << 20).unwrap());
+        if are_late {
+            fs::write(&current, sound).unwrap();
+        }
+        let disk = Disk::open_or_reset(&lock(path), 64 << 20).unwrap();
+        let mut rechecker = Rechecker::of(&disk);
+        assert!((0..100).all(|_| rechecker.look(&[]).is_ok()));
+        assert!(disk.log.groups().unwrap().iter().any(|it| it.group == 2 && it.last_index.is_some()));
+        assert_eq!(disk.engine.get(Table::Data, keys[1]).unwrap().is_none(), are_late);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewell_model::cluster::{NodeInfo, Question};
+use tidewell_model::cluster::{CONTROL_GROUP, NodeInfo, Question};
 
 use crate::model::{Cluster, Space, info};
 use crate::placement::{assert_whole, fill};
@@ -71,4 +71,28 @@ fn a_zone_that_returns_busy_gets_its_copies_back() {
         assert!(is_spread(&cluster), "{stores} stores");
         assert_whole(&mut cluster);
     }
+}
+
+#[test]
+fn known_issue_a_control_group_of_four_voters_waits_for_the_zone_that_has_two() {
+    let mut cluster = Cluster::founded(&["0/0", "1/1", "2/2"]);
+    (3..21).for_each(|number| cluster.start(&store(number)));
+    cluster.settle();
+    let voters = |cluster: &Cluster| cluster.describe(&cluster.groups[&CONTROL_GROUP]).caught_up;
+    let five = voters(&cluster);
+    assert_eq!(five.len(), 5);
+    for leaving in (0..21).map(store).filter(|it| !five.contains(&it.id())).take(12) {
+        cluster.settle();
+        cluster.ask(Question::Retire(leaving.name)).unwrap();
+    }
+    while cluster.groups[&CONTROL_GROUP].route.replicas.len() == 5 {
+        cluster.run(50);
+        assert!(cluster.now < 900_000);
+    }
+    let (four, zones) = (voters(&cluster), [0, 1, 2].map(|zone| (zone..21).step_by(3).map(store)));
+    assert_eq!(four.len(), 4);
+    let mut zones = zones.into_iter().map(|zone| Vec::from_iter(zone.filter(|it| four.contains(&it.id()))));
+    zones.find(|zone| zone.len() == 2).unwrap().iter().for_each(|store| cluster.kill(store.id()));
+    cluster.run(60_000);
+    assert_eq!(cluster.controller(), None);
 }
