@@ -80,6 +80,13 @@ fn a_file_that_is_wrong_or_ambiguous_names_the_line_and_writes_nothing() {
         ("id\ta\n1\t\"\n2\tx\n3\t\"", "", "line 2: this may be a database's dump"),
         ("id\ta\n1\t\\N\n2\t\"Heroes\"", "", "line 3: this may be a database's dump"),
         ("id\ta\n1\tx\\ny\n2\t\\N", "", "line 2: this may be a database's dump"),
+        ("id\ta\n1\tx\n2\tx\\ny", "", "line 3: this may be a database's dump"),
+        ("id\ta\r1\tC:\\\\Users", "", "line 2: this may be a database's dump"),
+        ("id\ta\n1\t\"Heroes\"", "", "line 2: this may be a database's dump"),
+        ("id\ta\n1\t\\N\n2\tx\\by", "", "line 3: this may be a database's dump"),
+        ("id\ta\n1\tx\\\n2\ty", " --dialect dump", "line 2: a cell ends with a lone backslash"),
+        ("id\ta\n1\tC:\\Users", " --dialect dump", "line 2: \\U is no escape"),
+        ("id\ta\n\\N\tx", "", "line 2: the id is empty"),
         ("id,a,a\n1,2,3", "", "line 1: two columns"),
         ("id,a\n1,2", " --text b", "line 1: --text names"),
         ("id,a\r\n1,\"x\r\ny\"\r\n\r\n2", "", "line 5: the row has 1 cells"),
@@ -108,6 +115,25 @@ fn a_file_that_is_wrong_or_ambiguous_names_the_line_and_writes_nothing() {
         assert_contains(stderr(&shell.run(&format!("import file{options}"))), words);
     }
     assert_eq!(shell.prints("list"), "");
+}
+
+#[test]
+fn a_file_with_tabs_is_read_in_the_dialect_that_it_shows_or_is_given() {
+    let _keeps_the_cluster = Shell::new();
+    for (cells, options, expected) in [
+        ("\"Heroes\"\tx\\ny\\t\\\\n", "--dialect dump", r#""a":"\"Heroes\"","b":"x\ny\t\\n""#),
+        ("\"Heroes\"\tC:\\new", "--dialect csv", r#""a":"Heroes","b":"C:\\new""#),
+        ("\"\t\\N", "--dialect dump --text b", r#""a":"\"","b":null"#),
+        ("\\\\N\t", "--dialect dump", r#""a":"\\N","b":"""#),
+        ("x\t\\N", "--text b", r#""a":"x","b":null"#),
+        ("\"C:\\new, old\"\tC:\\Users\\", "", r#""a":"C:\\new, old","b":"C:\\Users\\""#),
+        ("\"5\"\" nail\"\t\"x, y\"", "", r#""a":"5\" nail","b":"x, y""#),
+        ("\"x\ny\"\tz", "", r#""a":"x\ny","b":"z""#),
+    ] {
+        let file = format!("id\ta\tb\n1\t{cells}");
+        assert_eq!(imported(&file, options), [format!(r#"1={{"id":1,{expected}}}"#)], "{file}");
+    }
+    assert_eq!(imported("\"id\"\t\"a\"\n1\t\"x\"", ""), [r#"1={"id":1,"a":"x"}"#]);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use tidewell_model::ids::excerpt;
 use tidewell_model::{DocId, HashMap, Json, limits};
 
 use super::cells::Decimal;
+use super::dumps::Dialect;
 use super::{json, table};
 
 #[derive(Debug)]
@@ -32,6 +33,9 @@ pub struct Shape {
     /// The decimal mark of a CSV file's numbers. Needed only if it is in doubt
     #[arg(long)]
     pub decimal: Option<Decimal>,
+    /// What quotes and backslashes mean in a file with tabs. Needed only if it is in doubt
+    #[arg(long)]
+    pub dialect: Option<Dialect>,
 }
 
 impl Shape {
@@ -67,8 +71,8 @@ pub fn parse(path: &Path, text: &str, shape: &Shape) -> Result<Vec<Record>> {
     };
     if is_json {
         ensure!(
-            shape.text.is_empty() && shape.decimal.is_none(),
-            "--text and --decimal are for CSV, and this is JSON"
+            shape.text.is_empty() && shape.decimal.is_none() && shape.dialect.is_none(),
+            "--text, --decimal and --dialect are for CSV, and this is JSON"
         );
         json::read(text, shape, &mut records)?;
     } else {

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use anyhow::{Result, anyhow};
 use csv_core::{ReadFieldResult, ReaderBuilder};
 
+use super::dumps::Dialect;
 use super::records::Lines;
 
 const STRAY_QUOTE: &str =
@@ -31,8 +32,9 @@ fn filled(cells: &[Cow<'_, str>]) -> usize {
 }
 
 /// Those that are not blank.
-pub(super) fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Result<Row<'_>>> {
-    let mut reader = ReaderBuilder::new().delimiter(delimiter).build();
+pub(super) fn rows(text: &str, delimiter: u8, dialect: Dialect) -> impl Iterator<Item = Result<Row<'_>>> {
+    let has_quotes = dialect == Dialect::Csv;
+    let mut reader = ReaderBuilder::new().delimiter(delimiter).quoting(has_quotes).build();
     // The system gives it memory only as far as it is written.
     let mut buffer = vec![0; text.len() + 1];
     let (mut lines, mut rest) = (Lines::of(text), text);
@@ -41,13 +43,13 @@ pub(super) fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Result<Row
         let (line, mut cells) = (lines.at(text.len() - rest.len()), Vec::new());
         loop {
             // As in `1, "Ann"`.
-            rest = Some(rest.trim_start_matches(' ')).filter(|it| it.starts_with('"')).unwrap_or(rest);
+            rest = Some(rest.trim_start_matches(' ')).filter(|it| has_quotes && it.starts_with('"')).unwrap_or(rest);
             let (mut result, read, length) = reader.read_field(rest.as_bytes(), &mut buffer);
             if result == ReadFieldResult::InputEmpty {
                 (result, ..) = reader.read_field(&[], &mut buffer[length..]);
             }
             let ReadFieldResult::Field { record_end } = result else { return None };
-            let Some(cell) = checked(&rest[..read], &buffer[..length]) else {
+            let Some(cell) = checked(&rest[..read], &buffer[..length], has_quotes) else {
                 return Some(Err(anyhow!("line {line}: {STRAY_QUOTE}")));
             };
             cells.push(cell);
@@ -61,8 +63,8 @@ pub(super) fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Result<Row
 }
 
 /// The library takes any quotes, so a stray one would swallow the rows after it unnoticed.
-fn checked<'a>(written: &'a str, cell: &[u8]) -> Option<Cow<'a, str>> {
-    if !written.starts_with('"') && written.as_bytes().starts_with(cell) {
+fn checked<'a>(written: &'a str, cell: &[u8], has_quotes: bool) -> Option<Cow<'a, str>> {
+    if !(has_quotes && written.starts_with('"')) && written.as_bytes().starts_with(cell) {
         return Some(written[..cell.len()].into());
     }
     let cell = str::from_utf8(cell).ok()?;

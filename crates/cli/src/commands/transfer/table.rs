@@ -8,6 +8,7 @@ use tidewell_model::ids::excerpt;
 use tidewell_model::{HashSet, Json};
 
 use super::cells::{Guess, Notation, Type};
+use super::dumps::Dialect;
 use super::records::{Records, Shape, listed};
 use super::rows::{Row, rows};
 
@@ -20,13 +21,14 @@ const SUMS: [&str; 5] = ["total", "totals", "grand total", "subtotal", "sum"];
 /// Reads the rows twice, since a column's type follows from all its cells.
 pub(super) fn read(text: &str, shape: &Shape, records: &mut Records<'_>) -> Result<()> {
     let (delimiter, header, id) = find_header(text, shape)?;
-    if delimiter == b'\t' {
-        super::dumps::check(text, &header)?;
-    }
+    let dialect = match shape.dialect {
+        None if delimiter == b'\t' => Dialect::of(text, &header)?,
+        given => given.unwrap_or(Dialect::Csv),
+    };
     let names = header.names();
     check_names(&names, shape).map_err(|cause| anyhow!("line {}: {cause}", header.line))?;
     let body =
-        || rows(text, delimiter).skip_while(|row| row.as_ref().is_ok_and(|row| row.line <= header.line));
+        || rows(text, delimiter, dialect).skip_while(|row| row.as_ref().is_ok_and(|row| row.line <= header.line));
 
     let (mut guesses, mut last) = (vec![Guess::default(); names.len()], None);
     for row in body() {
@@ -53,16 +55,21 @@ pub(super) fn read(text: &str, shape: &Shape, records: &mut Records<'_>) -> Resu
     let mut value = Vec::new();
     for row in body() {
         let Row { line, cells } = row?;
+        let at_line = |cause| anyhow!("line {line}: {cause}");
         value.clear();
         for (index, key, kind) in &columns {
             value.push(if value.is_empty() { b'{' } else { b',' });
             value.extend(key.as_bytes());
             value.push(b':');
             let cell = cells.get(*index).map_or("", |cell| cell);
-            kind.write(if is_padded { cell.trim() } else { cell }, &mut value);
+            match dialect.text(if is_padded { cell.trim() } else { cell }).map_err(at_line)? {
+                Some(text) => kind.write(&text, &mut value),
+                None => value.extend(b"null"),
+            }
         }
         value.push(b'}');
-        records.add(line, cells[id].trim(), &value).map_err(|cause| anyhow!("line {line}: {cause}"))?;
+        let id = dialect.text(cells[id].trim()).map_err(at_line)?.unwrap_or_default();
+        records.add(line, &id, &value).map_err(at_line)?;
     }
     Ok(())
 }
@@ -121,7 +128,7 @@ fn find_header<'a>(text: &'a str, shape: &Shape) -> Result<(u8, Row<'a>, usize)>
     // A numbered row is wider than a header that leaves the numbers without a name, and `ID` may be among its values.
     let is_numbered = |row: &Row<'_>| row.line > 1 && row.cells[0].parse::<u64>().is_ok();
     let start = |delimiter| {
-        rows(text, delimiter).take(ROWS_TO_THE_HEADER).map_while(Result::ok).filter(|row| !is_numbered(row))
+        rows(text, delimiter, Dialect::Csv).take(ROWS_TO_THE_HEADER).map_while(Result::ok).filter(|row| !is_numbered(row))
     };
     let candidates = |delimiter| {
         // Only narrower rows are passed over, so no record is.
@@ -140,7 +147,7 @@ fn find_header<'a>(text: &'a str, shape: &Shape) -> Result<(u8, Row<'a>, usize)>
                 None => anyhow!("it has no header that names the columns"),
             }
         })?;
-    let mut above = rows(text, delimiter).map_while(Result::ok).take_while(|row| row.line < header.line);
+    let mut above = rows(text, delimiter, Dialect::Csv).map_while(Result::ok).take_while(|row| row.line < header.line);
     if let Some(title) = above.find(|row| shape.find_id(&row.names()).is_some())
         && above.next().is_some()
     {
