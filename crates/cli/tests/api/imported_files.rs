@@ -190,10 +190,13 @@ fn stopped_import(shell: &Shell) -> String {
     let stopped = stderr(&shell.run(&format!("import a.csv --triggers run --token {token}")));
     assert_contains(&stopped, "after 2000 documents");
     shell.write("a.csv", numbered(0..4_001));
-    format!(
-        "import a.csv --resume {}",
-        stopped.split("`--resume ").nth(1).unwrap().split('`').next().unwrap()
-    )
+    advised(&stopped).remove(0)
+}
+
+/// The commands that an import's error offers.
+fn advised(error: &str) -> Vec<String> {
+    let options = error.split('`').filter(|it| it.starts_with("--resume "));
+    options.map(|it| format!("import a.csv {it}")).collect()
 }
 
 #[test]
@@ -231,13 +234,40 @@ fn an_import_is_not_resumed_past_records_that_it_has_not_written() {
 }
 
 #[test]
-fn known_issue_a_resumed_import_that_may_not_read_counts_documents_that_are_gone() {
-    let shell = Shell::new();
-    let resume = stopped_import(&shell);
-    shell.prints("delete u/5");
-    let token = shell.space.token(&["--space", &shell.space.name, "--user", "ann", "--can", "write:u/"]);
-    assert_contains(shell.prints(&format!("{resume} --triggers run --token {token}")), "Imported 4001");
-    assert_eq!(shell.prints("export").lines().count(), 4_000);
+fn a_resumed_import_notices_a_restore_and_writes_again_what_that_has_undone() {
+    for rights in ["--can write:u/", "--can write:u/ --can read"] {
+        let shell = Shell::alone();
+        let ids = numbered(0..2_000);
+        shell.write("old.csv", ids.replace('\n', ",old\n"));
+        shell.prints("import old.csv");
+        shell.prints("backup --to before");
+        let resume = stopped_import(&shell);
+        shell.prints(&format!("restore --space {} --from before", shell.space.name));
+        let options = format!("--space {} --user ann {rights}", shell.space.name);
+        let token = shell.space.token(&Vec::from_iter(options.split(' ')));
+        let stopped = stderr(&shell.run(&format!("{resume} --triggers run --token {token}")));
+        assert_contains(&stopped, "has been restored");
+        assert_eq!(shell.prints("export").lines().count(), 2_000);
+        shell.prints(&format!("{} --triggers run --token {token}", advised(&stopped)[0]));
+        let export = shell.prints("export");
+        assert!(export.lines().count() == 4_001 && !export.contains("old"));
+    }
+}
+
+#[test]
+fn a_resumed_import_goes_on_after_a_restore_that_has_undone_nothing() {
+    for is_edited in [false, true] {
+        let shell = Shell::alone();
+        let mut resume = stopped_import(&shell);
+        shell.prints("backup --to after");
+        shell.prints(&format!("restore --space {} --from after", shell.space.name));
+        if is_edited {
+            shell.prints("put u/5 7");
+            resume = advised(&stderr(&shell.run(&resume))).remove(1);
+        }
+        assert_contains(shell.prints(&resume), "Imported 4001");
+        assert_eq!(shell.space.doc("u/5") == 7, is_edited);
+    }
 }
 
 #[test]

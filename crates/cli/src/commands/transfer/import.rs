@@ -7,12 +7,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewell_model::{DocId, HashSet, Json};
+use tidewell_model::era::SEQ_LEAP;
+use tidewell_model::{DocId, HashSet, Json, Seq};
 use ureq::http::Method;
 
 use super::records::{self, Record, Shape};
 use super::resume::{Batch, Stop};
-use crate::client::{Client, Refusal, Reply, is_refusal};
+use crate::client::{Client, Key, Refusal, Reply, fresh_key, is_refusal};
 use crate::commands::connection::InSpace;
 use crate::commands::docs::{Doc, Page};
 use crate::{input, output};
@@ -21,6 +22,8 @@ use crate::{input, output};
 const BATCH_DOCS: usize = 2_000;
 /// With the JSON around them, under the 1 MiB that many proxies take.
 const BATCH_BYTES: usize = 1_000_000;
+/// A restore leaps from the backup's seq, which may lie well before the last that an import has seen.
+const LEAP: Seq = SEQ_LEAP / 2;
 
 #[derive(clap::Args)]
 #[command(after_help = "The whole file is checked before anything is written. \
@@ -84,6 +87,14 @@ impl Import {
         let is_over_a_limit = |error: &anyhow::Error| {
             error.downcast_ref().is_some_and(|it: &Refusal| it.code == "limit_exceeded" && !it.retryable)
         };
+        // Any restore makes the space's seq leap.
+        let mut known: Seq = 0;
+        if let Some(stop) = &self.resume {
+            known = self.commit(client, b"{}".into(), fresh_key()).context("give the same --resume again")?;
+            if known.abs_diff(stop.seq) >= LEAP {
+                self.check_not_undone(client, records, 0..stop.batch.records.start, left.front(), known)?;
+            }
+        }
         while let Some(batch) = left.pop_front() {
             let Range { start, end } = batch.records;
             let body = commit(&records[start..end], self.triggers.unwrap_or(Triggers::Run));
@@ -92,8 +103,16 @@ impl Import {
             let is_too_large = |error: &anyhow::Error| {
                 is_over_a_limit(error) || is_refusal(error, "forbidden") && bytes > client.largest_body()
             };
-            match client.call(&self.place.request(Method::POST, "commit").body(body).key(batch.key.clone())) {
-                Ok(_) => progress.set_position(end as u64),
+            match self.commit(client, body, batch.key.clone()) {
+                Ok(seq) => {
+                    if seq.abs_diff(known) >= LEAP {
+                        // A key outlasts a restore, and so its answer can be from before that.
+                        let earlier = if seq < known { start..end } else { 0..start };
+                        self.check_not_undone(client, records, earlier, left.front(), known.max(seq))?;
+                    }
+                    known = known.max(seq);
+                    progress.set_position(end as u64);
+                }
                 Err(error) if is_too_large(&error) && batch.records.len() > 1 => {
                     left.push_front(Batch::new(start.midpoint(end)..end, self.resume.as_ref()));
                     left.push_front(Batch::new(start..start.midpoint(end), self.resume.as_ref()));
@@ -105,7 +124,7 @@ impl Import {
                         "stopped at line {}, after {start} documents; to go on without writing any twice, \
                          run it again with `--resume {}`",
                         records[start].line,
-                        Stop::at(batch, &self.place.space, records)
+                        Stop::at(batch, &self.place.space, records, known)
                     )));
                 }
             }
@@ -113,7 +132,43 @@ impl Import {
         Ok(())
     }
 
-    /// A restore of the space may have undone what was sent before the stop.
+    fn commit(&self, client: &Client, body: Vec<u8>, key: Key) -> Result<Seq> {
+        #[derive(Deserialize)]
+        struct Committed {
+            seq: Seq,
+        }
+        let request = self.place.request(Method::POST, "commit").body(body).key(key);
+        Ok(client.call(&request)?.parse::<Committed>()?.seq)
+    }
+
+    /// A loss of all power makes a seq leap too, and undoes nothing. So only the user can tell a restore from later edits.
+    fn check_not_undone(
+        &self,
+        client: &Client,
+        records: &[Record],
+        earlier: Range<usize>,
+        next: Option<&Batch>,
+        seq: Seq,
+    ) -> Result<()> {
+        for stretch in stretches(&records[..earlier.end], earlier.start) {
+            let stored = self.stored(client, &Vec::from_iter(&records[stretch.clone()]));
+            let mut stored = stored.into_iter().flatten();
+            let is_doubtful = |at: &usize| !stored.next().is_some_and(|doc| holds(&doc, &records[*at]));
+            let Some(first) = stretch.clone().find(is_doubtful) else { continue };
+            let stop = |batch: Batch| Stop::at(batch, &self.place.space, records, seq);
+            let Record { line, id, .. } = &records[first];
+            bail!(
+                "the space has been restored, or its stores have recovered, since line {line} was imported, and \
+                 {id:?} now differs or cannot be read. To write the file again from that line, run it with \
+                 `--resume {}`. If nothing was undone, {}",
+                stop(Batch::new(first..stretch.end, None)),
+                next.map_or("all is imported".into(), |it| format!("go on with `--resume {}`", stop(it.clone())))
+            );
+        }
+        Ok(())
+    }
+
+    /// The space may have been deleted since the stop.
     fn check_still_there(&self, client: &Client, sent: &[Record]) -> Result<()> {
         let (mut gone, mut changed) = (0, 0);
         for stretch in stretches(sent, 0) {
@@ -123,7 +178,7 @@ impl Import {
                 changed += usize::from(doc.value.is_some() && !holds(doc, record));
             }
         }
-        let advice = "If a restore did that, run the import again without --resume";
+        let advice = "To write them again, run the import without --resume";
         if changed > 0 {
             eprintln!("{changed} documents from before the stop have been changed since. {advice}");
         }

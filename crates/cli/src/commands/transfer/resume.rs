@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use anyhow::{Result, bail};
+use tidewell_model::Seq;
 use uuid::Uuid;
 
 use super::records::Record;
@@ -36,11 +37,13 @@ pub(super) struct Stop {
     pub batch: Batch,
     /// Of the space's name and the records before that.
     digest: u64,
+    /// The last seq at which those records are known not to have been undone.
+    pub seq: Seq,
 }
 
 impl Stop {
-    pub fn at(batch: Batch, space: &str, records: &[Record]) -> Self {
-        Self { digest: digest(space, &records[..batch.records.start]), batch }
+    pub fn at(batch: Batch, space: &str, records: &[Record], seq: Seq) -> Self {
+        Self { digest: digest(space, &records[..batch.records.start]), batch, seq }
     }
 
     pub fn fits(&self, space: &str, records: &[Record]) -> bool {
@@ -61,8 +64,8 @@ fn digest(space: &str, records: &[Record]) -> u64 {
 
 impl Display for Stop {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { batch: Batch { records, key }, digest } = self;
-        write!(f, "{}:{}:{key}:{digest:x}", records.start, records.end)
+        let Self { batch: Batch { records, key }, digest, seq } = self;
+        write!(f, "{}:{}:{key}:{digest:x}:{seq}", records.start, records.end)
     }
 }
 
@@ -70,11 +73,11 @@ impl FromStr for Stop {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let [start, end, key, digest] = Vec::from_iter(text.split(':'))[..] else {
+        let [start, end, key, digest, seq] = Vec::from_iter(text.split(':'))[..] else {
             bail!("copy it from the error of the import that stopped")
         };
         let batch =
             Batch { records: start.parse()?..end.parse()?, key: key.parse::<Uuid>()?.to_string().into() };
-        Ok(Self { batch, digest: u64::from_str_radix(digest, 16)? })
+        Ok(Self { batch, digest: u64::from_str_radix(digest, 16)?, seq: seq.parse()? })
     }
 }
