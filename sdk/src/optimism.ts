@@ -13,7 +13,7 @@ import { finalRefusals } from "./refusal.js";
 import type { Optimistic } from "./remote.js";
 import { backoffMs, Stop, sleep } from "./timing.js";
 import type { Caller } from "./tokens.js";
-import type { Terms, Transport } from "./transport.js";
+import { barOf, type Terms, type Transport } from "./transport.js";
 import type { Watch } from "./watch.js";
 
 /** Watches wait to hear whether the event has committed, so the node is asked to say soon, also if it has not. */
@@ -224,7 +224,7 @@ export class Optimism {
   /** Uses its key up with an empty commit, so that it cannot run after a later call. */
   async #bar(open: Open, terms: Terms): Promise<void> {
     try {
-      await this.transport.request({ path: "commit", body: "{}", key: open.request.key }, terms);
+      await this.transport.request(barOf(open.request.key), terms);
     } catch (error) {
       if (!isRefusal(error)) throw error;
       open.isAccepted = error instanceof RequestError && error.code === "key_reused";

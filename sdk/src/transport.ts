@@ -5,7 +5,7 @@
 // refusal that was made without looking at the key is reported as an unknown outcome instead. That
 // also holds for this client's other calls under the same key.
 
-import { type Answer, hasExpiredOnTheWay, verdictOf } from "./answers.js";
+import { type Answer, hasExpiredOnTheWay, mayFindRoomLater, verdictOf } from "./answers.js";
 import { type Carrier, LONGEST_SHARED_BODY, type Request } from "./carrier.js";
 import type { Untyped } from "./context.js";
 import { RequestError, UnavailableError } from "./errors.js";
@@ -35,6 +35,8 @@ export interface WriteOptions extends CallOptions {
 
 export const keyOf = ({ key }: WriteOptions): Pick<Request, "onNewKey"> & { key: string } =>
   key === undefined || key === null ? { key: newKey(), onNewKey() {} } : { key };
+
+export const barOf = (key: string): Request => ({ path: "commit", body: "{}", key });
 
 /** What all requests of one call share. */
 export interface Terms {
@@ -159,6 +161,17 @@ export class Transport {
     else this.tenants.keep(space, 0);
   }
 
+  /** Tries to use the key up with an empty commit, so that no copy of its request can take effect any more. */
+  async #isTooLateToBar(key: string, trail: Trail, stop: Stop): Promise<boolean> {
+    try {
+      await this.#repeat(barOf(key), { ...trail }, stop);
+      trail.unanswered = false;
+      return false;
+    } catch (error) {
+      return error instanceof RequestError && error.code === "key_reused";
+    }
+  }
+
   async #repeat(request: Request, trail: Trail, stop: Stop): Promise<Untyped> {
     const { caller } = trail;
     const space = this.tenants.unknownFor(request);
@@ -210,7 +223,11 @@ export class Transport {
         this.#retries.onAnswer();
         return answer.body;
       }
-      if (answer && verdict === "refused") {
+      if (answer && request.key !== undefined && mayFindRoomLater(answer)) {
+        trail.failure = finalRefusal(answer);
+        // A key that the application knows must stay good for its repeat.
+        if (!request.onNewKey || !(await this.#isTooLateToBar(request.key, trail, stop))) throw trail.failure;
+      } else if (answer && verdict === "refused") {
         this.#retries.onAnswer();
         if (copies < 2 && !hasExpiredOnTheWay(answer, expiryOf(token), now() - startedAt))
           trail.unanswered = wasUnanswered;

@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { type AddressInfo, createServer, type Socket } from "node:net";
 import { join } from "node:path";
-import { after, test } from "node:test";
+import { after, type TestContext, test } from "node:test";
 import { Admin, signToken } from "tidewell/server";
 import { knownIssue } from "./known-issue.js";
 import { startNginx } from "./nginx.js";
@@ -75,20 +75,65 @@ test("the 401 of a copy that the client did not send leaves the outcome open", a
   await assert.rejects(client.put("a", 1), { name: "UnavailableError" });
 });
 
-knownIssue("known_issue_a_full_spaces_refusal_of_a_hidden_copy_looks_final", /took effect/, async () => {
-  const space = await cluster.space();
-  const error = { code: "limit_exceeded", message: "the space is full", retryable: true };
-  let sendLate = async (): Promise<unknown> => undefined;
-  const client = cluster.client(space, {
+/** A client of a full space, behind a proxy that holds a copy of its first write. That goes when there is room. */
+async function withHiddenCopy(t: TestContext, isCopyQuick = false) {
+  const small = await Cluster.start(1, 1, "--", "--space-size", "2MiB");
+  t.after(() => small.stop());
+  const owner = small.client("full");
+  const ids: string[] = [];
+  await eventually("a full space", async () => {
+    ids.push(`big/${ids.length}`);
+    await owner.put(`big/${ids.length - 1}`, "x".repeat(500_000)).catch(() => {});
+    return owner.put("probe", ids.length).then(() => false, (error) => error.status === 413);
+  });
+  let copy: (() => Promise<Response>) | undefined;
+  const sendCopy = async () => {
+    await owner.commit({ delete: ids });
+    await eventually("room", async () => (await copy?.())?.status !== 413);
+  };
+  const client = small.client("full", {
     async fetch(url, init) {
-      if (!`${url}`.endsWith("/commit")) return fetch(url, init);
-      sendLate = () => fetch(url, { ...init, signal: null });
-      return Response.json({ error }, { status: 413 });
+      const response = await fetch(url, init);
+      if (copy || !`${url}`.endsWith("/commit")) return response;
+      copy = () => fetch(url, { ...init, signal: null });
+      if (isCopyQuick) await sendCopy();
+      return response;
     },
   });
-  const { status } = await client.put("a", 1).catch((it) => it);
-  await sendLate();
-  assert.ok(status !== 413 || (await client.get("a")) === undefined, "a refused write took effect");
+  return { client, sendCopy };
+}
+
+test("a write that a full space has refused takes no effect through a hidden copy", async (t) => {
+  const { client, sendCopy } = await withHiddenCopy(t);
+  await assert.rejects(client.put("a", 1), { name: "RequestError", code: "limit_exceeded" });
+  await sendCopy();
+  assert.equal(await client.get("a"), undefined);
+});
+
+test("a write succeeds if its hidden copy has found room", async (t) => {
+  const { client } = await withHiddenCopy(t, true);
+  await client.put("a", 1);
+  assert.equal(await client.get("a"), 1);
+});
+
+test("a full space leaves the application's own key open", async (t) => {
+  const { client, sendCopy } = await withHiddenCopy(t);
+  await assert.rejects(client.put("a", 1, { key: "k" }), { name: "UnavailableError", key: "k", message: /full/ });
+  await sendCopy();
+  await client.put("a", 1, { key: "k" });
+});
+
+knownIssue("known_issue_a_deleted_spaces_refusal_of_a_hidden_copy_looks_final", /took effect/, async () => {
+  const admin = new Admin({ url: cluster.nodes.map((it) => it.url), token: cluster.token });
+  const space = await cluster.space();
+  const client = cluster.client(space, {
+    async fetch(url, init) {
+      if (`${url}`.endsWith("/commit") && (await fetch(url, init)).ok) await admin.deleteSpace(space);
+      return fetch(url, init);
+    },
+  });
+  const { name } = await client.put("a", 1).catch((it) => it);
+  assert.notEqual(name, "RequestError", "a refused write took effect");
 });
 
 for (const fate of ["closes", "ignores"]) {

@@ -207,11 +207,14 @@ async fn a_keyed_write_that_meets_a_bad_disk_is_left_open() {
 }
 
 #[tokio::test]
-async fn known_issue_a_refused_token_is_not_retryable_although_an_earlier_attempt_took_effect() {
+async fn a_refused_token_leaves_a_keyed_write_open() {
     let mut rig = Rig::new(false, [event(None)]).await;
     assert_has(&rig.exchange(POST, "Idempotency-Key: k\r\n").await, &["202 Accepted"]);
     rig.token = TokenKey::from_cluster_secret(b"a former secret").sign(&Claims::admin(1));
-    assert_has(&rig.exchange(POST, "Idempotency-Key: k\r\n").await, &["401", r#""retryable":false"#]);
+    for headers in ["Idempotency-Key: k\r\n", "Idempotency-Key: k\r\nTidewell-Upload: 0\r\n"] {
+        assert_has(&rig.exchange(POST, headers).await, &["401", r#""retryable":true"#]);
+    }
+    assert_has(&rig.exchange(POST, "").await, &["401", r#""retryable":false"#]);
 }
 
 #[tokio::test]

@@ -40,7 +40,8 @@ use serde_json::json;
 use tidewell_model::backup::PinnedRead;
 use tidewell_model::load::Page;
 use tidewell_model::seniority::Ticket;
-use tidewell_model::{ApiError, Json, Name, Now};
+use tidewell_model::version::FIFTH;
+use tidewell_model::{ApiError, ErrorCode, Json, Name, Now};
 use tokio::time::Instant;
 
 use crate::Gateway;
@@ -177,12 +178,26 @@ async fn respond_to_upload(
     upload: &HeaderValue,
     own_body: Incoming,
 ) -> Result<hyper::Response<Bytes>, ApiError> {
-    let claims = authenticate(gateway, head)?;
+    let claims = match authenticate(gateway, head) {
+        Err(error) if leaves_key_open(gateway, head, &error) => {
+            return Ok(open_error_reply(&error).map(Bytes::from));
+        }
+        claims => claims?,
+    };
     if !hyper::body::Body::is_end_stream(&own_body) {
         return Err(bad_request("a request with Tidewell-Upload has no body of its own"));
     }
     let body = uploads::take(gateway, &claims, upload).await?;
     Ok(respond(gateway, route, head, Source::Whole(body), |_| {}).await)
+}
+
+/// A token may have been good for an earlier attempt under the key. The npm package of 0.4.0 would repeat such a
+/// request until its time is up.
+fn leaves_key_open(gateway: &Gateway, head: &Head<'_>, error: &ApiError) -> bool {
+    error.code == ErrorCode::Unauthorized
+        && !head.method.is_safe()
+        && matches!(head.headers.key.get(), Ok(Some(_)))
+        && gateway.backend.version() >= FIFTH
 }
 
 fn authenticate(gateway: &Gateway, head: &Head<'_>) -> Result<Arc<Claims>, ApiError> {
@@ -280,7 +295,10 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         }
         Route::Hook(_) => Err(bad_request("a webhook is delivered over HTTP, and not on a WebSocket")),
         Route::Space(space, route) => {
-            let claims = admit()?;
+            let claims = match admit() {
+                Err(error) if leaves_key_open(gateway, head, &error) => return Ok(open_error_reply(&error)),
+                claims => claims?,
+            };
             let space = name(space)?;
             claims.require_space(&space)?;
             body.charge_to(claims.tenant());
