@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 use tidewell_model::limits;
 use tidewell_model::program::Code;
 
-pub use compile::{CompileError, STAMP as EDITION, for_bundler};
+pub use compile::{CompileError, STAMP as EDITION, for_bundler, with_dead_zones};
 pub use runner::{Paused, SandboxRunner};
 
 const _: () = assert!(abi::VALUE_NESTING == limits::VALUE_NESTING);

@@ -1,7 +1,7 @@
 // Runs esbuild for bundler.rs, since only its API takes a file's text from elsewhere than the disk.
 
 const { existsSync, readFileSync, realpathSync, statSync } = require("node:fs");
-const { createRequire, SourceMap } = require("node:module");
+const { createRequire } = require("node:module");
 const { resolve } = require("node:path");
 const querystring = require("node:querystring");
 
@@ -18,8 +18,8 @@ function load({ path, with: attributes }) {
   return { contents: Buffer.from(`"use sloppy";${text}`, "latin1"), loader: "default" };
 }
 
-// esbuild makes a `var` of each top-level `const`, `let` and `class`, which gives `undefined` if it is read too early.
-function withDeadZones(bundle, inputs) {
+function withSources(bundle) {
+  if (options.sourcesContent === false) return bundle;
   const mapStart = bundle.lastIndexOf(",") + 1;
   const map = JSON.parse(Buffer.from(bundle.slice(mapStart), "base64"));
   // esbuild never ends if it is to embed a file that stops within a character. A package may omit its sources.
@@ -27,20 +27,7 @@ function withDeadZones(bundle, inputs) {
     const path = querystring.unescape(url);
     return existsSync(path) && statSync(path).isFile() ? readFileSync(path, "utf8") : null;
   });
-  const origins = new SourceMap(map);
-  const linesOf = (text) => text.split(/(?<=[\n\u2028\u2029]|\r(?!\n))/);
-  const files = new Map(map.sources.map((name, at) => [name, linesOf(map.sourcesContent[at] ?? "")]));
-  const lines = linesOf(bundle.slice(0, mapStart)).map((line, at) => {
-    const origin = /^var ([[{]|\S+ = )/.test(line) && origins.findEntry(at, 0);
-    // A file with a map of its own may have been built with `var`.
-    if (origin.generatedLine !== at || !(querystring.unescape(origin.originalSource ?? "") in inputs)) return line;
-    const written = files.get(origin.originalSource)?.[origin.originalLine]?.slice(origin.originalColumn);
-    return /^(export\s+)?(default\s+)?(const(?!\s+enum\s)|let|(abstract\s+)?class)[\s[{]/.test(written)
-      ? line.replace("var", "let")
-      : line;
-  });
-  if (options.sourcesContent === false) delete map.sourcesContent;
-  return `${lines.join("")}${Buffer.from(JSON.stringify(map)).toString("base64")}\n`;
+  return `${bundle.slice(0, mapStart)}${Buffer.from(JSON.stringify(map)).toString("base64")}\n`;
 }
 
 createRequire(realpathSync(esbuild))("esbuild")
@@ -60,7 +47,7 @@ createRequire(realpathSync(esbuild))("esbuild")
     sourcesContent: false,
   })
   .then(
-    ({ outputFiles, metafile }) => console.log(JSON.stringify({ text: withDeadZones(outputFiles[0].text, metafile.inputs), inputs: metafile.inputs })),
+    ({ outputFiles, metafile }) => console.log(JSON.stringify({ text: withSources(outputFiles[0].text), inputs: metafile.inputs })),
     (error) => {
       // esbuild has printed its own.
       if (!error.errors) console.error(error.message);

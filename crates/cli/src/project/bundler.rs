@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -35,6 +36,13 @@ struct Changes<'a> {
     texts: BTreeMap<&'a Path, String>,
     /// These must not become strict by being put into a module.
     scripts: Vec<&'a str>,
+}
+
+impl Changes<'_> {
+    fn text(&self, path: &Path) -> Option<String> {
+        let on_disk = || Some(String::from_utf8_lossy(&std::fs::read(path).ok()?).into_owned());
+        self.texts.get(path).cloned().or_else(on_disk)
+    }
 }
 
 pub struct Bundler {
@@ -71,7 +79,8 @@ impl Bundler {
         self.bundle(&json!({}))
     }
 
-    /// The first run names the files. If some need changes, there is a second.
+    /// The first run names the files. If some need changes, there is a second. A third finds the declarations
+    /// in files that have maps of their own.
     fn bundle(&self, options: &Value) -> Result<String> {
         let mut changes = Changes::default();
         let bundle = self.run(options, &changes)?;
@@ -84,7 +93,22 @@ impl Bundler {
                 .map_err(|it| anyhow!("{}:{}:{}: {}", path.display(), it.line, it.column, it.message))?;
             changes.texts.extend(lowered.map(|text| (path, text)));
         }
-        Ok(if changes == Changes::default() { bundle.text } else { self.run(options, &changes)?.text })
+        let text = if changes == Changes::default() { bundle.text } else { self.run(options, &changes)?.text };
+
+        // The last such comment counts, and esbuild follows none of this scheme.
+        let modules = bundle.inputs.iter().filter(|(_, input)| input.format.as_deref() == Some("esm"));
+        let unmapped = Vec::from_iter(modules.map(|(name, _)| Path::new(name)).filter_map(|path| {
+            let text = changes.text(path).filter(|it| it.contains("sourceMappingURL="))?;
+            Some((path, text + "\n//# sourceMappingURL=none:none"))
+        }));
+        let has_maps = !unmapped.is_empty();
+        changes.texts.extend(unmapped);
+        let plain = if has_maps { &self.run(options, &changes)?.text } else { &text };
+        let read = |url: &str| {
+            let (name, _) = bundle.inputs.get_key_value(&*percent_decode_str(url).decode_utf8_lossy())?;
+            changes.text(Path::new(name))
+        };
+        tidewell_sandbox::with_dead_zones(&text, plain, &read).map_err(|it| anyhow!(it.message))
     }
 
     /// esbuild reads the files itself, and puts U+FFFD for bytes that are not UTF-8.

@@ -133,12 +133,44 @@ fn a_bundled_constant_that_is_read_too_early_throws() {
 }
 
 #[test]
-fn known_issue_a_constant_of_a_lazily_loaded_module_is_undefined_when_read_too_early() {
+fn dead_zones_are_as_in_node_however_a_module_is_loaded() {
     let shell = shell_with_esbuild();
-    shell.write("lazy.ts", "const read = () => typeof a; export const early = read(); const a = [];");
-    shell.write("p.ts", source("on: { go: async () => (await import('./lazy')).early }"));
-    shell.prints("deploy p.ts");
-    assert_eq!(shell.json("post p/go")["result"], "undefined");
+    shell.write(
+        "other.mjs",
+        "import fallback, * as all from './lazy.mjs'; import { a, bare } from './lazy.mjs';
+        const p = 'own'; export const more = [() => a, () => all['a' + ''], () => bare, () => fallback, () => p];",
+    );
+    let module = "\u{feff}import { more } from './other.mjs'; export const seen = ['é😀']; let first;\r
+        function look() {
+          const uses = [() => typeof a, () => ({ a }), () => bare, () => count++, () => ({ count } = { count: 7 }),
+            () => [count = 3] = [], () => p + q, () => rest, () => new D().n, () => call(), () => old, () => last,
+            () => first, ...more];
+          seen.push(uses.map((use) => { try { return JSON.stringify(use()) ?? 'none' } catch (it) { return it.name } }));
+        }
+        look(); export const a = [look()]; look();
+        try { count = 1 } catch (it) { seen.push(it.name) }
+        export let bare, count = 0; look();
+        const { p, q = (look(), p), ...rest } = { p: 1, r: 2 };
+        class D { n = 1; static { look() } } const call = function () { return typeof this }; var old = 1;
+        look(); export default 5; look(); let last; export { look };";
+    let own_map = "\n//# sourceMappingURL=lazy.map";
+    shell.write("lazy.map", r#"{"version":3,"sources":["gone.ts"],"names":[],"mappings":"AAAA"}"#);
+    shell.write("lazy.mjs", module);
+    let script = "import('./lazy.mjs').then((it) => console.log(JSON.stringify((it.look(), it.seen))))";
+    let node = Command::new("node").args(["--eval", script]).current_dir(&shell.folder).output();
+    let expected: Value = serde_json::from_str(&stdout(&node.unwrap())).unwrap();
+    for (import, load, end) in [
+        ("", "await import('./lazy.mjs')", ""),
+        ("", "require('./lazy.mjs')", own_map),
+        ("import * as eager from './lazy.mjs';", "eager", ""),
+        ("import * as eager from './lazy.mjs';", "eager", own_map),
+    ] {
+        shell.write("lazy.mjs", [module, end].concat());
+        let program = source(&format!("on: {{ async go() {{ const it = {load}; it.look(); return it.seen }} }}"));
+        shell.write("p.ts", [import, &program].concat());
+        shell.prints("deploy p.ts");
+        assert_eq!(shell.json("post p/go")["result"], expected, "{load}{end}");
+    }
 }
 
 #[test]

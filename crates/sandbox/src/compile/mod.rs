@@ -1,6 +1,7 @@
 //! From a user's source to `Code`.
 
 mod clock_reads;
+mod dead_zones;
 mod enums;
 mod hooks;
 mod language;
@@ -28,6 +29,7 @@ use tidewell_model::schedule::Schedule;
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{CodeHash, DocId, Json, Name, Text};
 
+pub use dead_zones::with_dead_zones;
 pub use parts::for_bundler;
 pub use renewal::{Renewals, STAMP};
 pub use worker::Workers;
