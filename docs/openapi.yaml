@@ -689,6 +689,7 @@ paths:
       summary: Many watches, of queries too, in one response; for clients that no WebSocket reaches
       parameters:
         - { name: once, in: query, description: End once each watch has had one message, schema: { type: boolean } }
+        - { name: wait, in: query, description: End once a watch's message has been the last for this many seconds, schema: { type: number } }
       requestBody:
         required: true
         content:
@@ -1081,7 +1082,7 @@ components:
 
   responses:
     Error:
-      description: An error. 429, 503, a full space's 413 and a keyed write's 500 are retryable, and leave open whether the request took effect
+      description: An error. 429, 503, a full space's 413 and a keyed write's 500, or its 401 for an invalid or expired token, are retryable, and leave open whether the request took effect
       content: { application/json: { schema: { type: object, required: [error], properties: { error: *cause } } } }
     Committed:
       description: The seq of the commit

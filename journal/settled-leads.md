@@ -106,12 +106,12 @@ Testers of 0.4.0 and of its fixes named these beside the bugs that they showed. 
 | `error.stack` lacks the message | No bug | No standard gives its form. The manual now says that it differs. | Run |
 | An empty array that cannot grow is not frozen | No bug | Its `length` is writable, so that is the standard's answer | Run |
 | A `BigInt` in a key breaks its index | No bug | It is no allowed part, and the error names it and its document | Run |
-| So does a number of 5,000 digits | [Open](bugs/a-number-with-thousands-of-digits-breaks-an-index.md) | `known_issue_a_number_with_thousands_…` | Run |
+| So does a number of 5,000 digits | [Fixed](bugs/a-number-with-thousands-of-digits-breaks-an-index.md) | `a_number_with_thousands_…` | Run |
 | **Clients** | | | |
 | One slow value holds up all polled watches | Fixed | "that are polled go on beside a derived value…" | Run |
 | A `reach` that is too high hides later ones | Fixed | `a_seq_that_is_too_high_…` | Run |
 | An upload's double keeps an expired token | Fixed | "the double of an upload on a dead connection…" | Run |
-| A hidden repeat's 413 looks final | [Open](bugs/a-hidden-repeat-was-refused.md) | `known_issue_a_full_spaces_refusal_of_a_hidden_copy_…` | Run |
+| A hidden repeat's 413 looks final | [Fixed](bugs/a-hidden-repeat-was-refused.md) | "a write that a full space has refused …" | Run |
 | The package follows `ALL_PROXY`; the command ends if no node listens | No bug | Both are in the manual | Read |
 | Gone rows return, and leaving ones lose their order | Fixed | "a row keeps its place when…" | Journal |
 | Other spans go by the wall clock | Fixed | "polls go on when the clock is set back" | Run |

@@ -4,10 +4,10 @@
 
 **Cause.** Such dumps quote nothing and escape with backslashes. Spreadsheets do the opposite, with the same delimiter.
 
-**Fix.** The import stops if the file has a cell `\N` and also quotes or escapes, or if quotes would join lines that are each a whole row.
+**What failed.** The first fix looked for signs of a dump, such as `\N`. One without them has the very bytes of a spreadsheet's file, and kept its escapes. A review found that, and that `\N` in a column of text was stored as a string.
 
-**Cost.** A real CSV file that looks so must be saved with commas.
+**Fix.** The import stops at any cell that the two dialects mean differently, unless the file proves that it is CSV: by a backslash that no dump writes, a quoted header, doubled quotes, or quotes that hold a row together. `--dialect` settles it, and a dump is then read as one.
 
-**Left.** A dump without those signs has the very bytes of a spreadsheet's file, and is read as one.
+**Cost.** One option. A spreadsheet's file with tabs needs it if its only quotes are like `"Smith, Ann"`. MySQL's escape of a real tab or line end is refused.
 
-**Test.** Three cases of `a_file_that_is_wrong_or_ambiguous_names_the_line_and_writes_nothing`.
+**Tests.** `a_file_with_tabs_is_read_in_the_dialect_…`, and ten cases of `a_file_that_is_wrong_or_ambiguous_names_the_line_and_writes_nothing`.

@@ -8,6 +8,6 @@
 
 **Cost.** One more connection meanwhile, and such a query is asked twice.
 
-**Left.** A buffered response does not show whom it waits for. There only watches without a state yet are set apart, since a sound one would look live while it stood still. One that becomes slow later still holds all up, and they say that they are not live.
+**A watch that turned slow later** still held all up, as a review found. A buffered response does not show whom it waits for, and a wrong guess would leave a sound watch standing. So after such a stall the client adds `wait=2` to its polls. The node then ends them without the slow ones, which go apart. A node of 0.4.0 refuses that, and the client connects again.
 
-**Test.** "watches that are polled go on beside a derived value that has to wait, …".
+**Test.** "watches that are polled go on beside a derived value that has to wait, …", and the two after it.

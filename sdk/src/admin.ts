@@ -12,7 +12,7 @@ import { defaults } from "./platform.js";
 import { Lookout } from "./silence.js";
 import { checkedTenant, statusOf, Tenants } from "./tenants.js";
 import { type Caller, Tokens } from "./tokens.js";
-import { type CallOptions, Transport, type WriteOptions } from "./transport.js";
+import { type CallOptions, keyOf, Transport, type WriteOptions } from "./transport.js";
 import type { UsageBy, UsageOptions } from "./usage.js";
 
 /** The figures may be seconds old. */
@@ -201,10 +201,7 @@ export class Admin {
   }
 
   #write(request: Request, options: TenantOptions): Promise<Untyped> {
-    return this.#request(
-      { ...request, key: options.key ?? v7(), tenant: checkedTenant(options.tenant) },
-      options,
-    );
+    return this.#request({ ...request, ...keyOf(options), tenant: checkedTenant(options.tenant) }, options);
   }
 
   async *#pages(path: string, field: string, query: Record<string, string>, options: CallOptions) {

@@ -224,7 +224,7 @@ export class Optimism {
   /** Uses its key up with an empty commit, so that it cannot run after a later call. */
   async #bar(open: Open, terms: Terms): Promise<void> {
     try {
-      await this.transport.request(barOf(open.request.key), terms);
+      await this.transport.request(barOf(open.request), terms);
     } catch (error) {
       if (!isRefusal(error)) throw error;
       open.isAccepted = error instanceof RequestError && error.code === "key_reused";

@@ -27,6 +27,7 @@ const GATHERED_MS = 3000;
 const FIRST_STATES_MS = 1000;
 /** A poll that brings nothing for this long is waiting for something to be computed. */
 const SLOW_MS = 3000;
+const CUT_AFTER_S = 2;
 /** The other polls would hide that its connection has died. */
 const LONGEST_APART_MS = 60_000;
 const MAY_NEED_COMPUTING = /"query":|"@/;
@@ -68,6 +69,8 @@ export class Streams implements Channel {
   #characters = 0;
   #isPolling = false;
   #isGathered = false;
+  /** The node is asked to end polls without the states that keep them waiting. */
+  #areCutShort = false;
   #stopTimer: (() => void) | undefined;
 
   constructor(
@@ -162,13 +165,20 @@ export class Streams implements Channel {
   #setSlowOnesApart(all: Entry[]): void {
     const owed = all.filter(({ seq, request, isSlow }) => seq === undefined && request && !isSlow);
     if (owed.length === 0 || now() < this.#movedAt + SLOW_MS) return;
-    // A gathered response does not show which it waits for, and a wrong guess must leave no state standing.
+    // A gathered response shows which it waits for only if it is cut short, and a wrong guess must leave no state standing.
     const isPlain = (it: Entry) => !this.#isGathered && it.request === this.#first && this.#characters > 0;
     const slow = owed.filter(
       (it) => MAY_NEED_COMPUTING.test(it.subject.fields) && (!it.hasHadState || isPlain(it)),
     );
     for (const entry of slow) entry.isSlow = true;
-    if (slow.length > 0) this.#restart();
+    const mustAsk =
+      this.#isGathered &&
+      !this.#areCutShort &&
+      owed.length > 1 &&
+      slow.length === 0 &&
+      owed.some((it) => MAY_NEED_COMPUTING.test(it.subject.fields));
+    this.#areCutShort ||= mustAsk;
+    if (slow.length > 0 || mustAsk) this.#restart();
   }
 
   /** Tabs that are not looked at leave the browser's connections to those that are. */
@@ -237,12 +247,16 @@ export class Streams implements Channel {
     });
     const headers = headersOf({ authorization: `Bearer ${this.token}` });
     const init = { method: "POST", headers, body, signal: aborter.signal };
-    const response = await send(`${this.url}/v1/watch${once ? "?once=true" : ""}`, init);
+    const isCutShort = this.#areCutShort && !this.#watches.get(part[0]?.[0] ?? 0)?.isSlow;
+    const query = once ? `?once=true${isCutShort ? `&wait=${CUT_AFTER_S}` : ""}` : "";
+    const response = await send(`${this.url}/v1/watch${query}`, init);
     if (!response.ok) {
       const text = await response.text();
       const isJson = response.headers.get("content-type")?.startsWith("application/json");
       request.throwIfStopped();
       const { status } = response;
+      if (status === 400 && isCutShort)
+        throw new TidewellError("unavailable", `${this.url} cuts no poll short`);
       if (status === 413 && part.length > 1) {
         this.#longestPart = body.length / 2;
         return this.#restart();
@@ -273,9 +287,12 @@ export class Streams implements Channel {
     request.throwIfStopped();
     acquit?.();
     const isOwed = (entry?: Entry) => entry?.request === request && !(once && entry.seq !== undefined);
-    if (part.some(([id]) => isOwed(this.#watches.get(id)))) {
+    const owed = part.flatMap(([id]) => this.#watches.get(id) ?? []).filter(isOwed);
+    if (owed.length === 0) return;
+    if (!isCutShort || owed.length === part.length)
       throw new TidewellError("unavailable", `${this.url} ended its response`);
-    }
+    for (const entry of owed) entry.isSlow = true;
+    this.#restart();
   }
 
   #take(request: Stop, message: Untyped, length: number): void {

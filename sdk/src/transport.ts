@@ -36,7 +36,11 @@ export interface WriteOptions extends CallOptions {
 export const keyOf = ({ key }: WriteOptions): Pick<Request, "onNewKey"> & { key: string } =>
   key === undefined || key === null ? { key: newKey(), onNewKey() {} } : { key };
 
-export const barOf = (key: string): Request => ({ path: "commit", body: "{}", key });
+/** The empty commit that uses a request's key up. */
+export function barOf({ path, key, tenant }: Request): Request {
+  const [space = ""] = /^\/v1\/spaces\/[^/]+\//.exec(path) ?? [];
+  return { path: `${space}commit`, body: "{}", key, tenant };
+}
 
 /** What all requests of one call share. */
 export interface Terms {
@@ -162,9 +166,9 @@ export class Transport {
   }
 
   /** Tries to use the key up with an empty commit, so that no copy of its request can take effect any more. */
-  async #isTooLateToBar(key: string, trail: Trail, stop: Stop): Promise<boolean> {
+  async #isTooLateToBar(request: Request, trail: Trail, stop: Stop): Promise<boolean> {
     try {
-      await this.#repeat(barOf(key), { ...trail }, stop);
+      await this.#repeat(barOf(request), { ...trail }, stop);
       trail.unanswered = false;
       return false;
     } catch (error) {
@@ -226,7 +230,7 @@ export class Transport {
       if (answer && request.key !== undefined && mayFindRoomLater(answer)) {
         trail.failure = finalRefusal(answer);
         // A key that the application knows must stay good for its repeat.
-        if (!request.onNewKey || !(await this.#isTooLateToBar(request.key, trail, stop))) throw trail.failure;
+        if (!request.onNewKey || !(await this.#isTooLateToBar(request, trail, stop))) throw trail.failure;
       } else if (answer && verdict === "refused") {
         this.#retries.onAnswer();
         if (copies < 2 && !hasExpiredOnTheWay(answer, expiryOf(token), now() - startedAt))

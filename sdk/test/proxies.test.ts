@@ -77,14 +77,17 @@ test("the 401 of a copy that the client did not send leaves the outcome open", a
 
 /** A client of a full space, behind a proxy that holds a copy of its first write. That goes when there is room. */
 async function withHiddenCopy(t: TestContext, isCopyQuick = false) {
-  const small = await Cluster.start(1, 1, "--", "--space-size", "2MiB");
+  const small = await Cluster.start(1, 1, "--space-size", "2MiB");
   t.after(() => small.stop());
   const owner = small.client("full");
   const ids: string[] = [];
   await eventually("a full space", async () => {
     ids.push(`big/${ids.length}`);
     await owner.put(`big/${ids.length - 1}`, "x".repeat(500_000)).catch(() => {});
-    return owner.put("probe", ids.length).then(() => false, (error) => error.status === 413);
+    return owner.put("probe", ids.length).then(
+      () => false,
+      (error) => error.status === 413,
+    );
   });
   let copy: (() => Promise<Response>) | undefined;
   const sendCopy = async () => {
@@ -100,12 +103,14 @@ async function withHiddenCopy(t: TestContext, isCopyQuick = false) {
       return response;
     },
   });
-  return { client, sendCopy };
+  return { client, sendCopy, admin: new Admin({ url: small.nodes.map((it) => it.url), token: small.token }) };
 }
 
 test("a write that a full space has refused takes no effect through a hidden copy", async (t) => {
-  const { client, sendCopy } = await withHiddenCopy(t);
+  const { client, sendCopy, admin } = await withHiddenCopy(t);
   await assert.rejects(client.put("a", 1), { name: "RequestError", code: "limit_exceeded" });
+  const deployed = admin.deploy("full", "p", { source: "export default {}" });
+  await assert.rejects(deployed, { name: "RequestError", code: "limit_exceeded" });
   await sendCopy();
   assert.equal(await client.get("a"), undefined);
 });
@@ -118,7 +123,11 @@ test("a write succeeds if its hidden copy has found room", async (t) => {
 
 test("a full space leaves the application's own key open", async (t) => {
   const { client, sendCopy } = await withHiddenCopy(t);
-  await assert.rejects(client.put("a", 1, { key: "k" }), { name: "UnavailableError", key: "k", message: /full/ });
+  await assert.rejects(client.put("a", 1, { key: "k" }), {
+    name: "UnavailableError",
+    key: "k",
+    message: /full/,
+  });
   await sendCopy();
   await client.put("a", 1, { key: "k" });
 });

@@ -18,6 +18,15 @@ async function open(t: TestContext, options: Partial<ClientOptions> = {}) {
   return client;
 }
 
+const fault = async (method: string, body?: object) => {
+  const init = {
+    method,
+    headers: { authorization: `Bearer ${cluster.token}` },
+    body: JSON.stringify(body),
+  };
+  for (const { url } of cluster.nodes) assert.ok((await fetch(`${url}/v1/faults`, init)).ok);
+};
+
 /** What a watch has been told. */
 function observer() {
   const seen = { value: undefined as unknown, isLive: false, told: [] as string[] };
@@ -80,14 +89,6 @@ test("a watched query waits for a new space's first program", async (t) => {
 
 test("watched queries outlast loads that fail", async (t) => {
   const { client, show, wereTold } = await watchedQueries(t);
-  const fault = async (method: string, body?: object) => {
-    const init = {
-      method,
-      headers: { authorization: `Bearer ${cluster.token}` },
-      body: JSON.stringify(body),
-    };
-    for (const { url } of cluster.nodes) assert.ok((await fetch(`${url}/v1/faults`, init)).ok);
-  };
   await fault("POST", { kind: "load", space: client.space, prefix: "items/", mode: "fail" });
   await fault("POST", { kind: "evict", space: client.space });
   await wereTold("load_failed");
@@ -143,6 +144,46 @@ describe("watches", { concurrency: true }, () => {
     await quick.shows(1);
     endWait();
     await slow.shows(1);
+  });
+
+  test("that are polled go on beside a derived value that turns slow after its first state", async (t) => {
+    let wait: Promise<void> | undefined;
+    const gathering: typeof fetch = async (url, init) => {
+      let body = init?.body;
+      if (wait && `${body}`.includes('"@p/slow"')) {
+        const isQuick = (wish: object) => !JSON.stringify(wish).includes("@p/slow");
+        if (`${url}`.includes("&wait=")) body = JSON.stringify(JSON.parse(`${body}`).filter(isQuick));
+        else await wait;
+      }
+      const response = await fetch(url, { ...init, body });
+      return new Response(await response.text(), response);
+    };
+    const client = await open(t, { WebSocket: FORBIDDEN, fetch: gathering });
+    const [quick, slow] = [observer(), observer()];
+    client.watch({ ids: ["n", "@p/slow"] }, (state) => slow.take(state.get("n") ?? 0), slow.options);
+    client.watch({ ids: ["n", "@p/quick"] }, (state) => quick.take(state.get("n") ?? 0), quick.options);
+    await Promise.all([quick.shows(0), slow.shows(0)]);
+    let endWait = () => {};
+    wait = new Promise<void>((resolve) => {
+      endWait = resolve;
+    });
+    for (const n of [1, 2]) await Promise.all([client.put("n", n), quick.shows(n)]);
+    wait = undefined;
+    endWait();
+    await slow.shows(2);
+  });
+
+  test("that keep a poll waiting are left out of one that may be cut short", async (t) => {
+    const { space } = (await watchedQueries(t)).client;
+    await fault("POST", { kind: "load", space, prefix: "items/", mode: "delay", ms: 60_000 });
+    await fault("POST", { kind: "evict", space });
+    const body = JSON.stringify([
+      { id: 1, watch: { space, program: "ranked", query: "rank", args: { id: "items/2" } } },
+      { id: 2, watch: { space: "sound", ids: ["n"] } },
+    ]);
+    const init = { method: "POST", headers: { authorization: `Bearer ${cluster.token}` }, body };
+    const text = await (await fetch(`${cluster.nodes[0]?.url}/v1/watch?once=true&wait=0.1`, init)).text();
+    assert.deepEqual(text.match(/(?<=^data: \{"id":)\d/gm), ["0", "2"], text);
   });
 
   for (const fate of ["closes at", "loses"]) {

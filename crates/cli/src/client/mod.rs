@@ -322,10 +322,11 @@ impl Client {
         }
         reply.is_from_node = reply.fits(request, header("content-type").unwrap_or_default());
         // Proxies send a request again unasked when a connection breaks, so this may be the refusal of a second copy.
-        reply.is_open = status == 401
-            && request.key.is_some()
-            && reply.text.contains("has expired")
-            && self.was_token_young(sent_at, reply.date);
+        reply.is_open = request.key.is_some()
+            && (reply.is_of_a_full_space()
+                || status == 401
+                    && reply.text.contains("has expired")
+                    && self.was_token_young(sent_at, reply.date));
         Ok(reply)
     }
 

@@ -75,6 +75,10 @@ impl Reply {
         self.date.filter(|_| self.status == 400 && !self.is_open && is_expired())
     }
 
+    pub(super) fn is_of_a_full_space(&self) -> bool {
+        self.status == 413 && self.parse::<Failure>().is_ok_and(|body| body.error.retryable)
+    }
+
     pub(super) fn is_too_large_for_a_proxy(&self) -> bool {
         self.status == 413 && !self.is_from_node
     }

@@ -93,7 +93,8 @@ impl Bundler {
                 .map_err(|it| anyhow!("{}:{}:{}: {}", path.display(), it.line, it.column, it.message))?;
             changes.texts.extend(lowered.map(|text| (path, text)));
         }
-        let text = if changes == Changes::default() { bundle.text } else { self.run(options, &changes)?.text };
+        let text =
+            if changes == Changes::default() { bundle.text } else { self.run(options, &changes)?.text };
 
         // The last such comment counts, and esbuild follows none of this scheme.
         let modules = bundle.inputs.iter().filter(|(_, input)| input.format.as_deref() == Some("esm"));

@@ -155,18 +155,20 @@ fn dead_zones_are_as_in_node_however_a_module_is_loaded() {
         look(); export default 5; look(); let last; export { look };";
     let own_map = "\n//# sourceMappingURL=lazy.map";
     shell.write("lazy.map", r#"{"version":3,"sources":["gone.ts"],"names":[],"mappings":"AAAA"}"#);
+    shell.write("empty.mjs", "");
     shell.write("lazy.mjs", module);
     let script = "import('./lazy.mjs').then((it) => console.log(JSON.stringify((it.look(), it.seen))))";
     let node = Command::new("node").args(["--eval", script]).current_dir(&shell.folder).output();
     let expected: Value = serde_json::from_str(&stdout(&node.unwrap())).unwrap();
     for (import, load, end) in [
         ("", "await import('./lazy.mjs')", ""),
-        ("", "require('./lazy.mjs')", own_map),
+        ("import './empty.mjs';", "require('./lazy.mjs')", own_map),
         ("import * as eager from './lazy.mjs';", "eager", ""),
         ("import * as eager from './lazy.mjs';", "eager", own_map),
     ] {
         shell.write("lazy.mjs", [module, end].concat());
-        let program = source(&format!("on: {{ async go() {{ const it = {load}; it.look(); return it.seen }} }}"));
+        let program =
+            source(&format!("on: {{ async go() {{ const it = {load}; it.look(); return it.seen }} }}"));
         shell.write("p.ts", [import, &program].concat());
         shell.prints("deploy p.ts");
         assert_eq!(shell.json("post p/go")["result"], expected, "{load}{end}");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde_json::json;
 use tidewell_lab::local::{LocalCluster, Options};
 
-use crate::support::{Space, assert_contains, eventually, options, source};
+use crate::support::{Space, assert_contains, eventually, options, source, stderr};
 
 fn small_space() -> Space {
     let cluster = LocalCluster::start(Options { stores: 1, ..options("--space-size 2MiB") });
@@ -90,6 +90,7 @@ fn a_confined_programs_runs_leave_room_for_everyone_else() {
     assert_owner_has_room(&space);
     let post = || space.send("POST programs/p/streams/note", 0);
     assert_eq!(post().is(413)["error"]["retryable"], true);
+    assert_contains(stderr(&space.command(&["post", "p/note"]).output().unwrap()), "add --key");
 
     space
         .send("POST commit", json!({ "delete": Vec::from_iter((0..50).map(|n| format!("own/{n}"))) }))

@@ -235,7 +235,7 @@ fn an_import_is_not_resumed_past_records_that_it_has_not_written() {
 
 #[test]
 fn a_resumed_import_notices_a_restore_and_writes_again_what_that_has_undone() {
-    for rights in ["--can write:u/", "--can write:u/ --can read"] {
+    for rights in ["--can write:u/", "--can write:u/,read"] {
         let shell = Shell::alone();
         let ids = numbered(0..2_000);
         shell.write("old.csv", ids.replace('\n', ",old\n"));

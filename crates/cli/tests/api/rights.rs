@@ -75,6 +75,17 @@ fn without_a_valid_token_only_health_is_served() {
 }
 
 #[test]
+fn known_issue_a_weaker_tokens_refusal_hides_an_attempt_that_took_effect() {
+    let space = Space::new();
+    let put_with = |right: &str| {
+        let token = space.token(&["--space", &space.name, "--user", "ada", "--can", right]);
+        space.with_token(&token).send_with("PUT docs/a", &[("idempotency-key", "k")], "1")
+    };
+    put_with("write").is(200);
+    put_with("read").fails(403, "forbidden");
+}
+
+#[test]
 fn a_token_stops_working_when_it_expires() {
     let space = Space::new();
     let admin = space.with_token(&space.token(&["--admin", "--expires", "1s"]));

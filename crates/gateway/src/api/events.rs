@@ -126,7 +126,7 @@ fn only_for(scope: &Scope<'_>) -> Option<Text> {
     (!scope.claims.has_any(Right::Operate)).then(|| scope.claims.user_name().clone())
 }
 
-fn parse_wait(wait: Option<Cow<'_, str>>) -> Result<Option<Duration>, ApiError> {
+pub fn parse_wait(wait: Option<Cow<'_, str>>) -> Result<Option<Duration>, ApiError> {
     match parse_param::<f64>("wait", wait, "a number of seconds")? {
         Some(seconds) if !(0.0..=MAX_WAIT_S).contains(&seconds) => {
             Err(bad_request(format!("`wait` must be from 0 to {MAX_WAIT_S} seconds")))

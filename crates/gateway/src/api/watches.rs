@@ -66,14 +66,15 @@ pub async fn serve_many(
     body: Incoming,
 ) -> Result<hyper::Response<Events>, ApiError> {
     let claims = super::authenticate(gateway, head)?;
-    let [once] = query_params(head.query, ["once"])?;
+    let [once, wait] = query_params(head.query, ["once", "wait"])?;
+    let wait = super::events::parse_wait(wait)?;
     let once = parse_param("once", once, "true or false")?.unwrap_or(false);
     let mut upload = Upload::new(
         gateway.memory.account(claims.space().map_or("/", |space| space)).of(claims.tenant()),
         Source::Arriving(body),
     );
     let watches = upload.read("the watches", MESSAGE_BYTES).await?;
-    one_way::events(gateway.clone(), claims.clone(), &watches, once).map(reply_with)
+    one_way::events(gateway.clone(), claims.clone(), &watches, once, wait).map(reply_with)
 }
 
 fn reply_with(events: impl Stream<Item = Bytes> + Send + 'static) -> hyper::Response<Events> {

@@ -5,12 +5,13 @@
 use std::future::{poll_fn, ready};
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use tidewell_model::ApiError;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::session::{MAX_WATCHES, Session};
 use super::wire::{self, Parsed, Wish};
@@ -24,11 +25,13 @@ const OWN_ID: u64 = 0;
 
 /// The text of server-sent events, each with one message as a WebSocket would carry it.
 /// With `once` each watch ends after its first message, so the response passes a proxy that gathers it.
+/// With `patience` it ends when a watch's message has been the last for that long.
 pub fn events(
     gateway: Arc<Gateway>,
     claims: Arc<Claims>,
     body: &[u8],
     once: bool,
+    patience: Option<Duration>,
 ) -> Result<impl Stream<Item = Bytes> + use<>, ApiError> {
     let watches = wire::parse_array(body, MAX_WATCHES)?;
     let mut ids = std::collections::BTreeSet::from([OWN_ID]);
@@ -39,7 +42,7 @@ pub fn events(
     }
     let (sender, mut messages) = mpsc::channel(1);
     let work = async move {
-        if let Err(error) = relay(&gateway, claims, watches, once, &sender).await {
+        if let Err(error) = relay(&gateway, claims, watches, once, patience, &sender).await {
             let _ = sender.send(wire::refusal(OWN_ID, &error)).await;
         }
     };
@@ -53,6 +56,7 @@ async fn relay(
     claims: Arc<Claims>,
     watches: Vec<Parsed>,
     once: bool,
+    patience: Option<Duration>,
     sender: &mpsc::Sender<Bytes>,
 ) -> Result<(), ApiError> {
     let mut session = Session::new(gateway);
@@ -62,14 +66,22 @@ async fn relay(
         session.on_message(watch)?;
         session.check_debts()?;
     }
+    // The first message is no watch's.
+    let (mut is_first, mut ends_at) = (true, None::<Instant>);
     while !session.is_idle()
         && let Ok(room) = sender.reserve().await
     {
         let wait = session.check_token()?.unwrap_or_default().min(HEARTBEAT);
         let next = poll_fn(|context| session.next_message(context).map_or(Poll::Pending, Poll::Ready));
-        let message = timeout(wait, next).await.unwrap_or(Bytes::from_static(b"{}"));
+        let message = timeout(ends_at.map_or(wait, |at| wait.min(at - Instant::now())), next).await.ok();
         session.check_token()?;
-        room.send(message);
+        if message.is_none() && ends_at.is_some_and(|at| at <= Instant::now()) {
+            break;
+        }
+        if message.is_some() && !std::mem::take(&mut is_first) {
+            ends_at = patience.map(|it| Instant::now() + it);
+        }
+        room.send(message.unwrap_or(Bytes::from_static(b"{}")));
     }
     Ok(())
 }

@@ -89,6 +89,11 @@ impl Era {
     }
 }
 
+/// Where a space goes on after `restore --space`. No seq is lost, but so each kind of restore shows in any commit's.
+pub fn after_a_restore(seq: Seq) -> Seq {
+    seq.saturating_add(SEQ_LEAP).min(LAST_LEAP).max(seq)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -35,14 +35,34 @@ impl Key {
         let parts: Vec<_> =
             parts.iter().map(|part| encode(part.get())).collect::<Option<_>>().ok_or_else(wrong)?;
         let (most, bytes) = (limits::KEY_PARTS, limits::INDEX_KEY_BYTES);
-        if parts.len() > most
-            || parts.iter().map(|part| bytes_of(part)).sum::<usize>() > bytes
-            || json.len() > 8 * bytes
-        {
-            return Err(format!("a key has at most {most} parts and {bytes} bytes"));
+        if parts.len() > most || parts.iter().map(|part| bytes_of(part)).sum::<usize>() > bytes {
+            return Err(too_large());
         }
         Ok(Self(parts))
     }
+}
+
+/// The most that is stored of a key's JSON. Only a number's digits can take one that fits beyond this.
+const KEY_JSON_BYTES: usize = 8 * limits::INDEX_KEY_BYTES;
+
+fn too_large() -> String {
+    format!("a key has at most {} parts and {} bytes", limits::KEY_PARTS, limits::INDEX_KEY_BYTES)
+}
+
+/// An entry whose overlong keys have their numbers in the shortest spelling, if it has such keys.
+fn respelt(entry: &Json) -> Option<Json> {
+    let items: Vec<&RawValue> = serde_json::from_slice(entry.as_bytes()).ok()?;
+    let is_long = |item: &RawValue| item.get().len() > KEY_JSON_BYTES;
+    let part = |part: &&RawValue| match part.get().parse::<f64>() {
+        Ok(number) => format!("{number:e}").replace("inf", "1e999"),
+        Err(_) => part.get().to_owned(),
+    };
+    let item = |item: &&RawValue| match serde_json::from_str::<Vec<&RawValue>>(item.get()) {
+        Ok(parts) if is_long(item) => format!("[{}]", Vec::from_iter(parts.iter().map(part)).join(",")),
+        _ => item.get().to_owned(),
+    };
+    let whole = || format!("[{}]", Vec::from_iter(items.iter().map(item)).join(","));
+    items.iter().any(|it| is_long(it)).then(|| Json::from_compact(whole()))
 }
 
 /// What the encodings of all strings that start so begin with.
@@ -82,8 +102,11 @@ pub enum IndexEntry {
 const UNESCAPED: (&[u8], &[u8]) = (br#"{"unescaped":"#, b"}");
 
 impl IndexEntry {
-    /// As it is stored. Up to version 4, U+0000 and U+0001 count twice towards a key's size.
-    pub fn stored(json: Json, version: Version) -> Json {
+    /// As it is stored. Up to version 4, U+0000 and U+0001 count twice towards a key's size, and numbers keep their digits.
+    pub fn stored(mut json: Json, version: Version) -> Json {
+        if version >= FIFTH && json.byte_len() > KEY_JSON_BYTES {
+            json = respelt(&json).unwrap_or(json);
+        }
         let bytes = json.as_bytes();
         if version >= FIFTH && bytes.starts_with(b"[") && bytes.contains(&b'\\') {
             Json::from_compact([UNESCAPED.0, bytes, UNESCAPED.1].concat())
@@ -105,6 +128,9 @@ impl IndexEntry {
                 .ok_or_else(|| format!("a sum's terms must be below {:e}", limits::INDEX_AMOUNT))?;
             let mut keys = BTreeMap::new();
             for key in items.iter().map(|key| key.get()) {
+                if key.len() > KEY_JSON_BYTES {
+                    return Err(parse_key(key.as_bytes()).err().unwrap_or_else(too_large));
+                }
                 keys.insert(parse_key(key.as_bytes())?, Json::from_compact(key.to_owned()));
                 if keys.len() > limits::INDEX_KEYS {
                     return Err(format!("a document has at most {} keys", limits::INDEX_KEYS));
@@ -170,10 +196,19 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a number counts with its digits")]
-    fn known_issue_a_number_with_thousands_of_digits_is_no_key() {
-        let key = format!("[1.{}]", "1".repeat(5_000));
-        Key::parse(key.as_bytes()).expect("known issue: a number counts with its digits");
+    fn a_number_with_thousands_of_digits_is_a_key_except_in_entries_of_version_4() {
+        let digits = "1".repeat(5_000);
+        let entry = |parts: &str, version| {
+            IndexEntry::parse(&IndexEntry::stored(
+                Json::from_compact(format!("[[1.50],[{parts}],2]")),
+                version,
+            ))
+        };
+        let long = format!(r#""inf",1.{digits},-{digits},null"#);
+        assert_eq!(entry(&long, FIFTH), entry(r#""inf",1.1111111111111112e0,-1e999,null"#, FIFTH));
+        let IndexEntry::Keyed { keys, .. } = entry(&long, FIFTH) else { panic!("it has failed") };
+        assert!(keys.contains_key(&Key::parse(format!("[{long}]").as_bytes()).unwrap()));
+        assert_eq!(entry(&long, 4), IndexEntry::Failed(too_large()));
     }
 
     #[test]

@@ -19,10 +19,11 @@ pub fn for_bundler(path: &Path, source: &str) -> Result<Option<String>, CompileE
     on_a_deep_stack(|| lowered(path, source))
 }
 
-pub fn on_a_deep_stack<T: Send>(work: impl FnOnce() -> Result<T, CompileError> + Send) -> Result<T, CompileError> {
+pub fn on_a_deep_stack<T: Send>(
+    work: impl FnOnce() -> Result<T, CompileError> + Send,
+) -> Result<T, CompileError> {
     thread::scope(|scope| {
-        let deep =
-            thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);
+        let deep = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);
         let result = deep.map_err(|cause| CompileError::new(cause.to_string()))?.join();
         result.map_err(|_| CompileError::new("the compiler cannot handle this source"))?
     })

@@ -22,11 +22,14 @@ impl Edit<'_> {
             mark!("a seq leaps into a new era");
             self.keep_first_tenant();
             self.header.cold.life.era = self.setting.era;
-            let from = self.header.seq;
-            self.header.seq = self.setting.era.leap(from, last, self.setting.leadership);
-            self.header.cold.life.leapt.rotate_right(1);
-            self.header.cold.life.leapt[0] = Some((from, self.header.seq));
+            self.leap_to(self.setting.era.leap(self.header.seq, last, self.setting.leadership));
         }
+    }
+
+    pub(super) fn leap_to(&mut self, seq: Seq) {
+        self.header.cold.life.leapt.rotate_right(1);
+        self.header.cold.life.leapt[0] = Some((self.header.seq, seq));
+        self.header.seq = seq;
     }
 
     /// Sends an inquiry to some of the targets beyond `after` that have no row coming, which would do as well. Gives

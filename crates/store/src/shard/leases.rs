@@ -168,6 +168,7 @@ impl Leases {
         let has_committed = handled > 0 || new_wave.is_some_and(|fate| fate.verdict == Verdict::Committed);
         // Neither a space's whole past, which a new leader sees as one step, nor a leap is load.
         let has_leapt = was_granted
+            || old.cold.life.leapt != new.cold.life.leapt
             || (old.cold.life.rollback, old.cold.life.era) != (new.cold.life.rollback, new.cold.life.era);
         watch.recent_seqs.add(if has_leapt { 0 } else { new.seq.saturating_sub(old.seq) }, now);
         watch.recent_events.add(handled * 1_000, now);

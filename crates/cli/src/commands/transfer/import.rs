@@ -162,7 +162,10 @@ impl Import {
                  {id:?} now differs or cannot be read. To write the file again from that line, run it with \
                  `--resume {}`. If nothing was undone, {}",
                 stop(Batch::new(first..stretch.end, None)),
-                next.map_or("all is imported".into(), |it| format!("go on with `--resume {}`", stop(it.clone())))
+                next.map_or("all is imported".into(), |it| format!(
+                    "go on with `--resume {}`",
+                    stop(it.clone())
+                ))
             );
         }
         Ok(())

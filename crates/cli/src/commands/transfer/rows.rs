@@ -43,7 +43,9 @@ pub(super) fn rows(text: &str, delimiter: u8, dialect: Dialect) -> impl Iterator
         let (line, mut cells) = (lines.at(text.len() - rest.len()), Vec::new());
         loop {
             // As in `1, "Ann"`.
-            rest = Some(rest.trim_start_matches(' ')).filter(|it| has_quotes && it.starts_with('"')).unwrap_or(rest);
+            rest = Some(rest.trim_start_matches(' '))
+                .filter(|it| has_quotes && it.starts_with('"'))
+                .unwrap_or(rest);
             let (mut result, read, length) = reader.read_field(rest.as_bytes(), &mut buffer);
             if result == ReadFieldResult::InputEmpty {
                 (result, ..) = reader.read_field(&[], &mut buffer[length..]);

@@ -27,8 +27,9 @@ pub(super) fn read(text: &str, shape: &Shape, records: &mut Records<'_>) -> Resu
     };
     let names = header.names();
     check_names(&names, shape).map_err(|cause| anyhow!("line {}: {cause}", header.line))?;
-    let body =
-        || rows(text, delimiter, dialect).skip_while(|row| row.as_ref().is_ok_and(|row| row.line <= header.line));
+    let body = || {
+        rows(text, delimiter, dialect).skip_while(|row| row.as_ref().is_ok_and(|row| row.line <= header.line))
+    };
 
     let (mut guesses, mut last) = (vec![Guess::default(); names.len()], None);
     for row in body() {
@@ -128,7 +129,10 @@ fn find_header<'a>(text: &'a str, shape: &Shape) -> Result<(u8, Row<'a>, usize)>
     // A numbered row is wider than a header that leaves the numbers without a name, and `ID` may be among its values.
     let is_numbered = |row: &Row<'_>| row.line > 1 && row.cells[0].parse::<u64>().is_ok();
     let start = |delimiter| {
-        rows(text, delimiter, Dialect::Csv).take(ROWS_TO_THE_HEADER).map_while(Result::ok).filter(|row| !is_numbered(row))
+        rows(text, delimiter, Dialect::Csv)
+            .take(ROWS_TO_THE_HEADER)
+            .map_while(Result::ok)
+            .filter(|row| !is_numbered(row))
     };
     let candidates = |delimiter| {
         // Only narrower rows are passed over, so no record is.
@@ -147,7 +151,8 @@ fn find_header<'a>(text: &'a str, shape: &Shape) -> Result<(u8, Row<'a>, usize)>
                 None => anyhow!("it has no header that names the columns"),
             }
         })?;
-    let mut above = rows(text, delimiter, Dialect::Csv).map_while(Result::ok).take_while(|row| row.line < header.line);
+    let mut above =
+        rows(text, delimiter, Dialect::Csv).map_while(Result::ok).take_while(|row| row.line < header.line);
     if let Some(title) = above.find(|row| shape.find_id(&row.names()).is_some())
         && above.next().is_some()
     {

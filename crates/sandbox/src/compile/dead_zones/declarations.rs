@@ -71,7 +71,7 @@ impl<'a> Declarations<'a> {
 /// The names that have a dead zone, and whether each is given a value.
 fn declared(statement: &Statement<'_>) -> Vec<(Span, bool)> {
     let declaration = match statement {
-        Statement::ExportNamedDeclaration(export) => export.declaration.as_ref(),
+        Statement::ExportDeclaration(export) => Some(&export.declaration),
         Statement::ExportDefaultDeclaration(export) => {
             let keywords = Span::new(export.span.start, export.declaration.span().start);
             return match &export.declaration {
@@ -88,7 +88,9 @@ fn declared(statement: &Statement<'_>) -> Vec<(Span, bool)> {
         Some(Declaration::VariableDeclaration(list)) if list.kind.is_lexical() => list
             .declarations
             .iter()
-            .flat_map(|it| it.id.get_binding_identifiers().into_iter().map(|name| (name.span, it.init.is_some())))
+            .flat_map(|it| {
+                it.id.get_binding_identifiers().into_iter().map(|name| (name.span, it.init.is_some()))
+            })
             .collect(),
         _ => Vec::new(),
     }

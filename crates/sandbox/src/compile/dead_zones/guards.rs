@@ -32,7 +32,8 @@ struct Use {
 
 impl<'a> Guards<'a> {
     pub fn new(code: &str, scoping: &'a Scoping, declarations: &'a Declarations<'a>) -> Self {
-        let unset = (0u32..).map(|n| format!("$unset{n}")).find(|it| !code.contains(it)).expect("a text is finite");
+        let unset =
+            (0u32..).map(|n| format!("$unset{n}")).find(|it| !code.contains(it)).expect("a text is finite");
         let (variables, uses, shorthand, decorators) = Default::default();
         Self { scoping, declarations, unset, variables, uses, shorthand, decorators }
     }
@@ -56,7 +57,8 @@ impl<'a> Guards<'a> {
         for &(variable, lexical, module) in &self.variables {
             let (name, uses) = (variable.name, &self.uses[&variable.symbol_id()]);
             let is_declaration = |it: &Use| {
-                it.is_write && self.declarations.origin(it.span.start).is_some_and(|it| lexical.name.contains(&it))
+                it.is_write
+                    && self.declarations.origin(it.span.start).is_some_and(|it| lexical.name.contains(&it))
             };
             let mut spans = module.statements.iter().map(GetSpan::span);
             let set_from: u32 = if lexical.has_value {
@@ -69,7 +71,8 @@ impl<'a> Guards<'a> {
                 statements.push((offset, format!("{name} = void 0; ")));
                 offset
             };
-            let is_safe = |it: &Use| is_declaration(it) || (set_from..module.span.end).contains(&it.span.start);
+            let is_safe =
+                |it: &Use| is_declaration(it) || (set_from..module.span.end).contains(&it.span.start);
             let check = format!("({name} === {unset} ? {unset}(\"{name}\") : ");
             checks.push((variable.span.end, format!(" = {unset}")));
             let mut is_written = false;
@@ -93,7 +96,8 @@ impl<'a> Guards<'a> {
         );
         statements.push((program.body[0].span().start, prelude));
         // A decorator may be any expression only within parentheses.
-        statements.extend(self.decorators.iter().flat_map(|it| [(it.start, "(".into()), (it.end, ")".into())]));
+        statements
+            .extend(self.decorators.iter().flat_map(|it| [(it.start, "(".into()), (it.end, ")".into())]));
         [statements, checks].concat()
     }
 }

@@ -39,11 +39,13 @@ pub fn with_dead_zones(bundle: &str, plain: &str, read: Reader<'_>) -> Result<St
         let (mut text, mut guards) = (code.to_owned(), Guards::new(code, &scoping, &declarations));
         for (at, statement) in program.body.iter().enumerate() {
             let Statement::VariableDeclaration(list) = statement else { continue };
-            let names = Vec::from_iter(list.declarations.iter().flat_map(|it| it.id.get_binding_identifiers()));
+            let names =
+                Vec::from_iter(list.declarations.iter().flat_map(|it| it.id.get_binding_identifiers()));
             let file_at = |offset: u32| declarations.origin(offset).map(|it| it.0);
-            let loader = program.body.get(at + 1).and_then(lazy_module).filter(|body| {
-                !list.has_init() && file_at(body.span.end - 1) == file_at(list.span.end - 1)
-            });
+            let loader =
+                program.body.get(at + 1).and_then(lazy_module).filter(|body| {
+                    !list.has_init() && file_at(body.span.end - 1) == file_at(list.span.end - 1)
+                });
             if let Some(body) = loader {
                 guards.add(&names, body);
             } else if list.kind == VariableDeclarationKind::Var
@@ -80,12 +82,18 @@ fn lazy_module<'a>(statement: &'a Statement<'a>) -> Option<&'a FunctionBody<'a>>
 }
 
 /// Each is at an offset, and has no line end. The result ends with the map, moved to fit.
-fn with_insertions(code: &str, places: &Places, map: &SourceMap<'_>, mut insertions: Vec<(u32, String)>) -> String {
+fn with_insertions(
+    code: &str,
+    places: &Places,
+    map: &SourceMap<'_>,
+    mut insertions: Vec<(u32, String)>,
+) -> String {
     insertions.sort_by_key(|it| it.0);
     let (mut text, mut copied) = (String::new(), 0);
     // How far the rest of a line has moved from each place on.
     let mut shifts: Vec<(Place, u32)> = Vec::new();
-    let shift_in = |line: u32, earlier: &[(Place, u32)]| earlier.last().filter(|it| it.0.0 == line).map_or(0, |it| it.1);
+    let shift_in =
+        |line: u32, earlier: &[(Place, u32)]| earlier.last().filter(|it| it.0.0 == line).map_or(0, |it| it.1);
     for (offset, addition) in insertions {
         text.extend([&code[copied..offset as usize], &addition]);
         copied = offset as usize;
@@ -97,7 +105,8 @@ fn with_insertions(code: &str, places: &Places, map: &SourceMap<'_>, mut inserti
         let column = column + shift_in(line, &shifts[..shifts.partition_point(|it| it.0 < (line, column))]);
         Token::new(line, column, it.get_src_line(), it.get_src_col(), it.get_source_id(), it.get_name_id())
     });
-    let (names, sources) = (map.get_names().map(Into::into).collect(), map.get_sources().map(Into::into).collect());
+    let (names, sources) =
+        (map.get_names().map(Into::into).collect(), map.get_sources().map(Into::into).collect());
     let contents = map.get_source_contents().map(|it| it.map(Into::into)).collect();
     let moved = SourceMap::new(None, names, None, sources, contents, tokens.collect(), None);
     format!("{text}{}//# sourceMappingURL={}\n", &code[copied..], moved.to_data_url())

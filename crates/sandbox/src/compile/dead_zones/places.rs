@@ -15,7 +15,8 @@ impl Places {
             let end = at + character.len_utf8();
             let ends_line = matches!(character, '\n' | '\u{2028}' | '\u{2029}')
                 || character == '\r' && !text[end..].starts_with('\n');
-            (line, column) = if ends_line { (line + 1, 0) } else { (line, column + character.len_utf16() as u32) };
+            (line, column) =
+                if ends_line { (line + 1, 0) } else { (line, column + character.len_utf16() as u32) };
             if ends_line || !character.is_ascii() {
                 marks.push((end as u32, (line, column)));
             }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::backup::{PutBack, Restoring, STILL_PENDING, SavedProgram, StoredRow};
 use tidewell_model::bounds::{BoundsChange, Deployer};
+use tidewell_model::era::after_a_restore;
 use tidewell_model::program::common_senders;
 use tidewell_model::request::{CodeRef, Commit};
 use tidewell_model::storage::Table;
@@ -61,6 +62,7 @@ impl Edit<'_> {
                     return Err(taken_over(edit.space()));
                 }
                 edit.header.cold.life.restoring = None;
+                edit.leap_to(after_a_restore(edit.header.seq));
                 edit.next_seq();
                 edit.forget_count()
             })?,
@@ -200,7 +202,7 @@ impl Edit<'_> {
     /// one that the backup knows as former, so the later of the two stays.
     fn go_on_from(&mut self, Header { hot, cold }: Header) {
         if hot.seq >= self.header.seq {
-            self.header.seq = self.leap_from(hot.seq);
+            self.leap_to(self.leap_from(hot.seq));
         }
         if let Some(saved) = cold.life.deletion {
             let own = self.header.cold.life.deletion.unwrap_or(Deletion { seq: self.header.seq, ..saved });
