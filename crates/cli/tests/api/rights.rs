@@ -67,7 +67,13 @@ fn without_a_valid_token_only_health_is_served() {
     for token in ["", "nonsense", &wrongly_signed, &format!("{admin_claims}.")] {
         let nobody = space.with_token(token);
         for line in REQUESTS.map(|(line, ..)| line).into_iter().chain(ADMIN_ONLY) {
-            nobody.send(line, "").fails(401, "unauthorized");
+            // Each has a key.
+            let leaves_key_open = !line.starts_with("GET") && !ADMIN_ONLY.contains(&line);
+            let error = &nobody.send(line, "").is(401)["error"];
+            assert!(
+                error["code"] == "unauthorized" && error["retryable"] == leaves_key_open,
+                "{line}: {error}"
+            );
         }
         nobody.get("/healthz").is(200);
         nobody.get("/readyz").is(200);
