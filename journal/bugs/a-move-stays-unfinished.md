@@ -1,6 +1,6 @@
 # A move stayed unfinished
 
-**Found by** one of 2,000 new simulator seeds: `tidewell-lab sim --seed 160001192`, at 174e7848. Later changes lead that seed elsewhere.
+**Found by** one of 2,000 new simulator seeds: `tidewell-lab sim --seed 160001192`, at 174e7848. Seeds 170006692 and 170012500 met it at 07727ad8. Later changes lead those seeds elsewhere.
 
 **How it showed.** Two minutes after the last fault, a new store was still a caught-up learner of one shard, and so was not ready. The shard had three sound voters, and served.
 
