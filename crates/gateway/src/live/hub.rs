@@ -58,7 +58,7 @@ pub struct Slot {
 }
 
 struct Space {
-    /// Those that have not ended.
+    /// Those that newcomers join, unless they have ended.
     topics: BTreeMap<TopicKey, TopicId>,
     by_target: TargetMap<BTreeSet<TopicId>>,
     /// The topics that wait for a settled push.
@@ -198,15 +198,22 @@ impl Hub {
         id
     }
 
-    /// Removes a topic that has no readers, and gives the targets that no other has.
-    pub fn remove_topic(&mut self, id: TopicId) -> Vec<Target> {
-        self.detach(id);
-        let Slot { errand, bytes, .. } = self.slots.remove(&id).expect("a topic is removed once");
+    /// Later watchers get a topic of their own.
+    pub fn close_to_newcomers(&mut self, id: TopicId) {
+        let errand = &self.slots[&id].errand;
         let space = self.spaces.get_mut(&errand.space).expect("a topic has its space");
         let key = (errand.named, errand.targets.clone());
         if space.topics.get(&key) == Some(&id) {
             space.topics.remove(&key);
         }
+    }
+
+    /// Removes a topic that has no readers, and gives the targets that no other has.
+    pub fn remove_topic(&mut self, id: TopicId) -> Vec<Target> {
+        self.detach(id);
+        self.close_to_newcomers(id);
+        let Slot { errand, bytes, .. } = self.slots.remove(&id).expect("a topic is removed once");
+        let space = self.spaces.get_mut(&errand.space).expect("a topic has its space");
         space.holding.remove(&id);
         space.bytes -= bytes;
         self.counts.bytes -= bytes;

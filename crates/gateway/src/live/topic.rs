@@ -157,6 +157,10 @@ impl Topic {
         self.readers.len()
     }
 
+    pub fn newest_reader(&self) -> Option<ReaderId> {
+        self.readers.keys().next_back().copied()
+    }
+
     pub fn has_ended(&self) -> bool {
         self.error.is_some() || self.readers.is_empty()
     }

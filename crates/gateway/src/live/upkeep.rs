@@ -103,6 +103,8 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
         };
         let limit = give_up_at.get_or_insert_with(|| Instant::now() + PATIENCE);
         let (need, terms) = wish(&gateway.watches.0.lock().slot(errand.id).topic, subscribes, most_topics);
+        let newest_reader = || gateway.watches.0.lock().slot(errand.id).topic.newest_reader();
+        let asked_for = newest_reader();
         // Boxed, so that a topic at rest stays small.
         let Some(Outcome { answer, seen }) =
             Box::pin(call_in_turn(gateway, &errand, need, terms, limit)).await
@@ -131,6 +133,11 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
             {
                 last_refusal = (error.code == ErrorCode::Overloaded).then(|| Box::new(error));
                 sleep(RETRY_PAUSE).await;
+            }
+            // The fault may have ended before the newest reader came. Further ones must not put the failure off.
+            Err(error) if error.code == ErrorCode::LoadFailed && newest_reader() > asked_for => {
+                gateway.watches.0.lock().close_to_newcomers(errand.id);
+                (give_up_at, last_refusal) = (None, Some(Box::new(error)));
             }
             Err(error) => end(gateway, &errand, error),
         }

@@ -336,3 +336,23 @@ async fn a_watched_query_subscribes_anew_after_a_lost_push_or_a_holders_silence(
         }
     }
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_watch_fails_only_by_a_read_that_began_after_it_and_newcomers_put_off_no_failure() {
+    for is_mended in [true, false] {
+        let mut reads = 0;
+        let rig = Rig::reading(move |_| {
+            reads += 1;
+            (SECOND, if is_mended && reads > 1 { Ok(json!("sound")) } else { Err(ErrorCode::LoadFailed) })
+        });
+        let mut clients = Vec::new();
+        for _ in 0..7 {
+            clients.push(rig.watching([json!({ "space": "s", "ids": ["a"] })]).await);
+            sleep(SECOND * 2 / 5).await;
+        }
+        let first = timeout(BRIEFLY, next_message(&mut clients[0])).await.unwrap();
+        for message in [first, next_message(&mut clients[1]).await] {
+            assert!(if is_mended { message["reset"] == true } else { message["status"] == 500 }, "{message}");
+        }
+    }
+}
