@@ -8,6 +8,6 @@
 
 **Cost.** A small row stays for each removed name, and for each target that its successor has asked. In such a space, a letter with `replyTo` and its reply each read a row or two more.
 
-**What stays.** Events that were queued before the removal, replies among them, go to whichever program has the name when their turn comes.
+**A second way in,** found by a tester of the core: a reply that was queued before the removal, or while the name was vacant, went to whichever program had the name at its turn. A hundred removals and deploys under traffic gave 24 such replies. From version 5, a deploy under a removed name waits until that name's queued events have failed, as it already did for derived values. The gateway repeats it meanwhile. The cost is that it gets 503 while the space has no executor. `a_successor_inherits_no_reply_that_was_queued_before_its_deploy` fails without this.
 
 **Test.** `a_reply_to_a_removed_program_does_not_reach_its_successor`.

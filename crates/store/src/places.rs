@@ -148,12 +148,23 @@ impl HttpSlots {
         if now > place.since + QUICK {
             self.quick_hosts.remove(&host);
         } else if matches!(result, HttpResult::Response { .. }) {
-            // Each that is still in use comes back with its next answer.
-            if self.quick_hosts.len() >= MOST_QUICK_HOSTS {
-                self.quick_hosts.clear();
-            }
-            self.quick_hosts.insert(host);
+            self.note_quick(host);
         }
+    }
+
+    /// For places that only some of the other's attempts take.
+    pub fn learn_from(&mut self, other: &Self, host: Host) {
+        if other.quick_hosts.contains(&host) {
+            self.note_quick(host);
+        }
+    }
+
+    fn note_quick(&mut self, host: Host) {
+        // Each that is still in use comes back with its next answer.
+        if self.quick_hosts.len() >= MOST_QUICK_HOSTS {
+            self.quick_hosts.clear();
+        }
+        self.quick_hosts.insert(host);
     }
 }
 

@@ -326,3 +326,39 @@ fn a_leader_that_stops_during_an_attempt_records_its_retry_after() {
     let wait = eventually("another attempt", || arrived.try_recv().ok()) - first;
     assert!(wait >= Duration::from_secs(10), "{wait:?}");
 }
+
+#[test]
+fn downloads_that_stall_hold_up_no_large_answer_of_a_host_whose_small_ones_were_quick() {
+    let listeners = [(); 100].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let stalling = Vec::from_iter(listeners.iter().map(|it| it.local_addr().unwrap().to_string()));
+    let Server { address: quick, .. } = &Server::answering(|requests| {
+        let is_large = requests.last().unwrap().contains("/large");
+        Some(response("200 OK", "x".repeat(if is_large { 100_000 } else { 1 })))
+    });
+    let flags = Vec::from_iter(stalling.iter().chain([quick]).map(|host| format!("--allow-host {host}")));
+    let cluster =
+        LocalCluster::start(tidewell_lab::local::Options { stores: 1, ..options(&flags.join(" ")) });
+    let space = Space::on(Arc::new(cluster.unwrap()), "a");
+    space.deploy(
+        "p",
+        "on: {
+           go(ctx, urls) {
+             for (const url of urls) ctx.request('http://' + url, { replyTo: '_got', timeoutMs: 600000 });
+             return ctx.get('largest') ?? 0;
+           },
+           _got(ctx, { body }) { ctx.set('largest', Math.max(ctx.get('largest') ?? 0, body.length)) },
+         }",
+    );
+    space.run("go", json!(stalling));
+    let _stalled = listeners.map(|listener| {
+        let (mut stream, _) = listener.accept().unwrap();
+        BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+        stream.write_all(&response("200 OK", "x".repeat(100_000))[..60_000]).unwrap();
+        stream
+    });
+    eventually("the large answer", || {
+        space.run("go", json!([quick]));
+        std::thread::sleep(Duration::from_secs(1));
+        (space.run("go", json!([format!("{quick}/large")])) == 100_000).then_some(())
+    });
+}

@@ -125,7 +125,7 @@ impl Program {
 
 /// Why a deploy has to wait for a moment. The gateway repeats it on this answer.
 pub const PREDECESSOR_LINGERS: &str =
-    "a removed program of that name has derived values that have yet to be deleted";
+    "a removed program of that name has left events or derived values that have yet to be cleared";
 
 /// The entries for those senders whom both lists of `acceptFrom` admit. It is `own` itself if `other` admits them all.
 pub fn common_senders(own: &[Text], other: &[Text]) -> Vec<Text> {

@@ -36,6 +36,7 @@ impl<S> News<S> {
             | Item::End(_)
             | Item::Survey(_)
             | Item::WindDown(_)
+            | Item::MoveIsDue(_)
             | Item::Split(..)
             | Item::Congested(..)
             | Item::NearlyFull(_)
@@ -53,6 +54,8 @@ pub enum Item {
     Survey(Session),
     /// The lane is to start no attempt at a request for a while, and to say when those under way have ended.
     WindDown(Session),
+    /// No lane is waited for any longer.
+    MoveIsDue(Session),
     /// What is usual for the spaces of a shard that may come here.
     Usual(Arc<[(Name, u32)]>),
     /// The session is about to end, and a new shard to begin at this hash.

@@ -31,7 +31,7 @@ use super::tick::Cadence;
 
 const READINGS_INTERVAL: Millis = 200;
 const REOPEN_AFTER: Millis = 3_000;
-/// A shard that has wound down, and is still here after this, makes requests again.
+/// A shard that is still here this long after its move was due makes requests again.
 const PAUSE_FOR_A_MOVE: Millis = 1_000;
 /// Of a shard that moves.
 const WARMED_SPACES: usize = 2_048;
@@ -169,6 +169,10 @@ impl<S: View> Leaders<S> {
                         self.reports.push(Report::WoundDown(session));
                     }
                 }
+                Item::MoveIsDue(session) => {
+                    let until = self.around.now.mono + PAUSE_FOR_A_MOVE;
+                    self.of(session).into_iter().for_each(|led| led.rules.pause_attempts_until(until));
+                }
                 Item::Usual(spaces) => {
                     for (space, usual) in spaces.iter().filter(|it| self.config.lane.has(it.0.space_hash())) {
                         self.around.admission.inherit(space, *usual);
@@ -205,7 +209,6 @@ impl<S: View> Leaders<S> {
         for led in self.led.values_mut().filter(|it| it.is_winding_down && !it.rules.has_attempts_under_way())
         {
             led.is_winding_down = false;
-            led.rules.pause_attempts_until(self.around.now.mono + PAUSE_FOR_A_MOVE);
             self.reports.push(Report::WoundDown(led.session));
         }
     }

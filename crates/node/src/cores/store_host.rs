@@ -395,6 +395,9 @@ impl<E: Engine> StoreHost<E> {
         for session in self.succession.wind_downs.drain(..) {
             tell_all(&mut self.news, || Item::WindDown(session));
         }
+        for session in self.succession.due_moves.drain(..) {
+            tell_all(&mut self.news, || Item::MoveIsDue(session));
+        }
         for spaces in self.succession.usual.drain(..) {
             tell_all(&mut self.news, || Item::Usual(spaces.clone()));
         }

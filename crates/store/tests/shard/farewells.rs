@@ -151,6 +151,26 @@ fn a_reply_to_a_removed_program_does_not_reach_its_successor() {
 }
 
 #[test]
+fn a_successor_inherits_no_reply_that_was_queued_before_its_deploy() {
+    for is_vacant in [false, true] {
+        with_two_spaces(|world| {
+            let remove = |world: &mut World| _ = world.ok("a", Request::RemoveProgram(name("p")));
+            world.emit("a", vec![send("b", Letter { reply_to: reply_to(), ..letter("p", "1") })]);
+            carry_all(world);
+            world.handle_next("b", Ok(json("0")), Vec::new());
+            is_vacant.then(|| remove(world));
+            carry_all(world);
+            (!is_vacant).then(|| remove(world));
+            let answer = world.call("a", deploy("p", code("plain", &[], &[])));
+            assert_eq!(code_of(answer), ErrorCode::Unavailable);
+            world.handle_next("a", Ok(json("0")), Vec::new());
+            install(world, "a");
+            assert!(world.pending("a").is_empty());
+        });
+    }
+}
+
+#[test]
 fn no_parcel_tells_of_a_tenant_before_version_5() {
     in_every_mode(|world| {
         world.install("b");

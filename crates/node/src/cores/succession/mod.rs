@@ -52,6 +52,7 @@ struct Led {
 struct WindingDown {
     lanes_to_hear: usize,
     ends_at: Millis,
+    is_move_due: bool,
 }
 
 impl Led {
@@ -90,6 +91,8 @@ pub(super) struct Succession {
     pub surveys: Vec<Session>,
     /// The lanes are to let the attempts of these end.
     pub wind_downs: Vec<Session>,
+    /// The lanes are to end those pauses soon, in case the moves fail.
+    pub due_moves: Vec<Session>,
     /// The lanes are to learn these rates.
     pub usual: Vec<Arc<[(Name, u32)]>>,
     pub outgoing: Vec<(NodeId, SuccessionMessage)>,
@@ -112,6 +115,7 @@ impl Succession {
             warming,
             surveys,
             wind_downs: Vec::new(),
+            due_moves: Vec::new(),
             usual: Vec::new(),
             outgoing,
         }
@@ -278,11 +282,21 @@ impl Succession {
             if led.moving.take_if(|it| has_lapsed || is_hopeless(it)).is_some() {
                 led.winding_down = None;
             }
+            let session = Session { group: shard, leadership: led.leadership };
             let is_near = |it: &Move| now >= it.ready_at || now + WINDING_DOWN >= it.deadline;
             if led.winding_down.is_none() && (is_ending || led.moving.as_ref().is_some_and(is_near)) {
-                led.winding_down =
-                    Some(WindingDown { lanes_to_hear: self.lanes, ends_at: now + WINDING_DOWN });
-                self.wind_downs.push(Session { group: shard, leadership: led.leadership });
+                led.winding_down = Some(WindingDown {
+                    lanes_to_hear: self.lanes,
+                    ends_at: now + WINDING_DOWN,
+                    is_move_due: false,
+                });
+                self.wind_downs.push(session);
+            }
+            if now >= led.moves_at()
+                && let Some(winding) = led.winding_down.as_mut().filter(|it| !it.is_move_due)
+            {
+                winding.is_move_due = true;
+                self.due_moves.push(session);
             }
         }
         let has_load = || self.led.keys().any(|&shard| self.load_of(shard) > 0);

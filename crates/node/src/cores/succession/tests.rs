@@ -180,3 +180,18 @@ fn nodes_that_stop_together_do_not_wait_for_each_other() {
     assert_eq!(trio.run(600), [2; 3]);
     assert!(trio.nodes[0].must_let_go(trio.now, &|_| vec![NodeId(1), NodeId(2)]));
 }
+
+#[test]
+fn an_idle_lanes_pause_ends_only_once_no_other_lane_is_waited_for() {
+    let (mut node, session) = (Succession::new(2), Session { group: 1, leadership: Leadership::draw(&[1]) });
+    node.on_begin(0, session);
+    assert!(!node.is_ready(0, 1, NodeId(1)));
+    (0..2).for_each(|_| node.on_working_sets(0, session, Vec::new()));
+    node.tick(0, &|_| vec![NodeId(1)]);
+    assert_eq!(node.wind_downs, [session]);
+    node.on_wound_down(0, session);
+    for now in (0..WINDING_DOWN + MOVE_LAPSES).step_by(STEP as usize) {
+        node.tick(now, &|_| vec![NodeId(1)]);
+        assert_eq!(node.due_moves.drain(..).count(), usize::from(now == WINDING_DOWN), "{now}");
+    }
+}

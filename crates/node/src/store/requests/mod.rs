@@ -136,7 +136,11 @@ impl Requester {
         let make_room = async {
             inflow.held_up().await;
             if place.is_none() {
-                let ask = || self.large_places.lock().ask(&ticket.space, ticket.host, self.now());
+                let ask = || {
+                    let mut large = self.large_places.lock();
+                    large.learn_from(&self.places.lock(), ticket.host);
+                    large.ask(&ticket.space, ticket.host, self.now())
+                };
                 *place = (&mut asked.get_or_insert_with(ask).1).await.ok();
             }
             inflow.lift_limit();

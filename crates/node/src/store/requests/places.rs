@@ -29,6 +29,10 @@ impl Places {
         }
     }
 
+    pub fn learn_from(&mut self, other: &Self, host: Host) {
+        self.slots.learn_from(&other.slots, host);
+    }
+
     /// With the number by which to [`Self::leave`].
     pub fn ask(&mut self, space: &Name, host: Host, now: Millis) -> (u64, Receiver<HttpSlot>) {
         let (sender, receiver) = channel();

@@ -95,6 +95,9 @@ impl Edit<'_> {
             );
             return Err(Problem::refused(ErrorCode::BadRequest, message));
         }
+        if kept.is_none() && code.is_some() {
+            self.check_nothing_is_inherited(&name)?;
+        }
         let mut marks =
             old.as_ref().filter(|_| annotation.is_none()).and_then(|old| Marks::parse(&old.annotation));
         let given = [config.is_some(), accept_from.is_some(), bounds.can.is_some(), bounds.cpu_ms.is_some()];

@@ -3,21 +3,33 @@
 //! A reply names only a program and the number of its letter. So a successor notes the number of its own first
 //! letter to each target. Programs whose names are new store nothing.
 
-use tidewell_model::{Name, Seq};
+use tidewell_model::program::PREDECESSOR_LINGERS;
+use tidewell_model::{ErrorCode, Name, Seq};
 
 use crate::format::rows::{FIRST_QUESTIONS, REMOVED};
-use crate::problem::{Result, absent_if_malformed};
+use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
 impl Edit<'_> {
-    /// The seq of its first deploy, if it has the name of a removed program.
-    fn successor_since(&mut self, program: &Name) -> Result<Option<Seq>> {
+    fn was_removed(&mut self, program: &Name) -> Result<bool> {
         if self.cache.has_removed_programs.is_none() {
             self.cache.has_removed_programs = Some(self.has_any(&REMOVED)?);
         }
-        if self.cache.has_removed_programs == Some(false)
-            || absent_if_malformed(self.get(&REMOVED, program))?.is_none()
-        {
+        Ok(self.cache.has_removed_programs == Some(true)
+            && absent_if_malformed(self.get(&REMOVED, program))?.is_some())
+    }
+
+    /// A queued event goes to whichever program has the name at its turn, so the name stays vacant until then.
+    pub(in crate::rules) fn check_nothing_is_inherited(&mut self, program: &Name) -> Result<()> {
+        if self.was_removed(program)? && self.may_have_events_for(program) {
+            return Err(Problem::refused(ErrorCode::Unavailable, PREDECESSOR_LINGERS));
+        }
+        Ok(())
+    }
+
+    /// The seq of its first deploy, if it has the name of a removed program.
+    fn successor_since(&mut self, program: &Name) -> Result<Option<Seq>> {
+        if !self.was_removed(program)? {
             return Ok(None);
         }
         Ok(absent_if_malformed(self.program(program))?.map(|row| row.since))

@@ -109,6 +109,14 @@ impl Edit<'_> {
         self.cache.tallies.events.take_if(|tally| pending == 0 || !events.iter().all(|it| tally.remove(it)));
     }
 
+    /// Also true until a backlog has been read.
+    pub(in crate::rules) fn may_have_events_for(&mut self, program: &Name) -> bool {
+        self.header.pending_events > 0 && {
+            let tally = self.event_tally();
+            !tally.unread.is_empty() || tally.lines.contains_key(program)
+        }
+    }
+
     fn start_tally(&mut self) {
         if self.cache.tallies.events.is_none() {
             let unread = self.header.first_event..self.before.seq + 1;
