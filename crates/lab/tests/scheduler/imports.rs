@@ -537,3 +537,46 @@ fn a_confined_program_can_be_removed_while_values_are_behind_an_import_which_lea
     world.settle();
     assert_eq!(world.failures().len(), 1);
 }
+
+/// `@customer/v` cannot take in an import for 11 s, which is too short for it to count as stuck.
+fn with_a_confined_value_behind_an_import() -> World {
+    let mut world = World::default();
+    world.deploy_following("p", &["@customer/"], Vec::new());
+    world.deploy("customer", vec![("v", vec![get("imported"), get("far")]), ("w", vec![Op::Add(1)])]);
+    world.confine("customer", 0);
+    world.settle();
+    world.fault("far", LoadFault::Flaky(11_000));
+    world.evict();
+    import(&mut world, "imported", 100).unwrap();
+    world
+}
+
+#[test]
+fn a_removal_that_joins_the_end_of_a_long_wait_leaves_gaps_and_tells_of_no_import() {
+    for by_handler in [false, true] {
+        let mut world = with_a_confined_value_behind_an_import();
+        let earlier = told(&world);
+        match by_handler {
+            true => _ = world.post("p", increment("other")),
+            false => _ = world.put("other", 1),
+        }
+        world.run_for(7_500);
+        world.ask(SPACE, Request::RemoveProgram(name("customer"))).unwrap();
+        world.settle();
+        assert_eq!(told(&world), earlier, "{by_handler}");
+        assert_eq!(listed(&mut world), [(Some(0), None), (Some(1), None)], "{by_handler}");
+        world.finish();
+    }
+}
+
+#[test]
+fn a_removal_that_is_the_first_to_wait_for_an_old_import_leaves_no_gap() {
+    let mut world = with_a_confined_value_behind_an_import();
+    let earlier = told(&world).len();
+    world.run_for(9_000);
+    world.ask(SPACE, Request::RemoveProgram(name("customer"))).unwrap();
+    world.settle();
+    assert_eq!(told(&world)[earlier..], [(Some(100), None), (Some(1), None)]);
+    assert_eq!(listed(&mut world), NOTHING);
+    world.finish();
+}

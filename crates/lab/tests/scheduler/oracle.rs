@@ -22,8 +22,8 @@ use crate::world::CLIENT;
 
 /// How long writes wait for a followed value whose loads fail.
 const LONG_OUTAGE: Millis = 12_000;
-/// How long the stop of a confined program waits for followed values, at least.
-const LONG_WAIT: Millis = 4_000;
+/// How long followed values must have been behind before the stop of a confined program goes on without them.
+const LONG_WAIT: Millis = 8_000;
 /// From the last failure of a load to the wave that tells of it.
 const LAST_WORD: Millis = 1_000;
 
@@ -41,7 +41,7 @@ pub struct History {
     outages: Vec<(Text, Range<Millis>)>,
     /// For each wave, the prefixes whose loads had long been failing when it first came.
     long_outages: BTreeMap<(Name, Epoch, u64), Vec<Text>>,
-    requests: BTreeMap<u64, (Name, Request, Millis)>,
+    requests: BTreeMap<u64, (Name, Request)>,
     reads: BTreeMap<u64, (Name, Selection, Seq)>,
     spaces: BTreeMap<Name, Log>,
 }
@@ -49,7 +49,8 @@ pub struct History {
 #[derive(Default)]
 struct Log {
     commits: BTreeMap<Seq, Request>,
-    long_awaited: BTreeSet<Seq>,
+    /// When each change by a client was made.
+    times: BTreeMap<Seq, Millis>,
     events: BTreeMap<Seq, Event>,
     /// The failures that a list has shown, of events that were never queued.
     gaps: BTreeMap<Seq, Change>,
@@ -96,7 +97,7 @@ impl History {
             | Request::DismissFailure(_)
             | Request::RemoveProgram(_) => {
                 self.spaces.entry(space.clone()).or_default();
-                self.requests.insert(id.number, (space.clone(), request.clone(), self.now));
+                self.requests.insert(id.number, (space.clone(), request.clone()));
             }
             Request::Read(selection) => self.note_read(id.number, space.clone(), selection.clone(), 0),
             _ => {}
@@ -110,12 +111,11 @@ impl History {
             }
             Message::Reply { id, result: Ok(response) } => match response {
                 Response::Committed(seq) | Response::Deployed { seq, .. } if to == CLIENT => {
-                    let (space, request, sent) = self.requests.remove(&id.number).unwrap();
-                    let has_waited = self.now - sent >= LONG_WAIT;
-                    let log = self.log(&space);
+                    let (space, request) = self.requests.remove(&id.number).unwrap();
+                    let (now, log) = (self.now, self.log(&space));
                     // A deploy that changes nothing has the seq of the last that did.
                     log.commits.entry(*seq).or_insert_with(|| {
-                        log.long_awaited.extend(has_waited.then_some(*seq));
+                        log.times.insert(*seq, now);
                         request
                     });
                 }
@@ -189,9 +189,19 @@ impl History {
 
     fn replay(&self, space: &Name, library: &Rc<Library>, sent: &mut Sent, seed: u64) -> State {
         let (log, state) = (&self.spaces[space], State::new(space, library));
-        let (stored, versions, last_change, last_handled, confined, told) = Default::default();
-        let mut replay =
-            Replay { history: self, log, state, stored, versions, last_change, last_handled, confined, told };
+        let (stored, versions, last_change, last_handled, confined, behind_since, told) = Default::default();
+        let mut replay = Replay {
+            history: self,
+            log,
+            state,
+            stored,
+            versions,
+            last_change,
+            last_handled,
+            confined,
+            behind_since,
+            told,
+        };
         replay.run(sent, seed);
         replay.told.check(self.changes(space), &format!("seed {seed}, {space}"));
         replay.state
@@ -238,6 +248,8 @@ struct Replay<'a> {
     last_change: Seq,
     last_handled: BTreeMap<Name, Seq>,
     confined: BTreeSet<Name>,
+    /// The time of the import or new code that no wave has brought the followed values up to.
+    behind_since: Option<Millis>,
     told: Told,
 }
 
@@ -263,13 +275,15 @@ impl Replay<'_> {
     fn apply_change(&mut self, change: &Request, seq: Seq) {
         self.last_change = seq;
         let skips_triggers = matches!(change, Request::Commit(commit) if commit.skips_triggers);
-        let mut stops_a_confined_one = false;
+        let (now, mut stops_a_confined_one) = (self.log.times[&seq], false);
         match change.clone() {
             Request::Commit(commit) => {
+                self.behind_since = skips_triggers.then_some(now).or(self.behind_since);
                 self.versions.extend(commit.writes.iter().map(|(id, _)| (id.clone(), seq)));
                 commit.writes.into_iter().for_each(|(id, value)| self.state.write(id, value));
             }
             Request::Deploy { program, code: Some(CodeRef::New(code)), config: Some(config), .. } => {
+                self.behind_since.get_or_insert(now);
                 self.state.install(program, Some((code, config)));
             }
             Request::Upgrade { from, to } => self.state.upgrade(from, &to),
@@ -283,7 +297,7 @@ impl Replay<'_> {
             other => unreachable!("no test sends {other:?}"),
         }
         self.told.on_commit(seq, &mut self.state, skips_triggers);
-        if stops_a_confined_one && self.log.long_awaited.contains(&seq) {
+        if stops_a_confined_one && self.behind_since.is_some_and(|since| now >= since + LONG_WAIT) {
             self.told.on_forced_stop(seq);
         }
     }
@@ -340,6 +354,7 @@ impl Replay<'_> {
                 DerivedUpdate::Set { .. } | DerivedUpdate::Mark { .. } | DerivedUpdate::Row { .. } => {}
             }
         }
+        self.behind_since.take_if(|_| wave.followed_are_current && wave.seen >= self.last_change);
         if wave.stale_count == 0 && wave.seen >= self.last_change && self.state.is_small() {
             assert_eq!(self.stored, self.state.all_derived(), "{place}: stored derived values");
         }

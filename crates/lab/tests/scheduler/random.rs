@@ -409,24 +409,8 @@ fn follow_and_harm(seed: u64, has_outages: bool) {
 
 #[test]
 fn stopping_a_confined_program_behind_an_import_leaves_gaps_and_tells_nothing_wrong() {
-    stop_confined_programs_behind_imports(seeds(0..60));
-}
-
-#[test]
-#[should_panic(expected = "is of writes with and without triggers")]
-fn known_issue_a_trigger_can_hear_of_an_import_if_a_confined_program_stops_behind_it() {
-    stop_confined_programs_behind_imports(478..479);
-}
-
-#[test]
-#[should_panic(expected = "was not told in its turn")]
-fn known_issue_a_trigger_can_miss_its_turn_if_a_confined_program_stops_behind_an_import() {
-    stop_confined_programs_behind_imports(167..168);
-}
-
-fn stop_confined_programs_behind_imports(seeds: Range<u64>) {
     let mut gaps = 0;
-    for seed in seeds {
+    for seed in seeds(0..60) {
         let mut dice = Dice { has_indexes: seed.is_multiple_of(3), has_triggers: true, ..Dice::new(seed) };
         let mut setup = dice.setup(seed);
         setup.executor.derived_bytes = dice.pick(&[100, 4 << 20]);
