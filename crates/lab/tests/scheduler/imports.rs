@@ -580,3 +580,21 @@ fn a_removal_that_is_the_first_to_wait_for_an_old_import_leaves_no_gap() {
     assert_eq!(listed(&mut world), NOTHING);
     world.finish();
 }
+
+#[test]
+fn a_run_that_writes_nothing_does_not_cut_the_wait_for_an_import_short() {
+    let mut world = with_a_confined_value_behind_an_import();
+    world.post("p", increment("other"));
+    world.run_for(100);
+    let calls = [world.put("written", 1), world.request(SPACE, Request::RemoveProgram(name("customer")))];
+    // Only a new holder runs anything after a refusal.
+    world.fault("other", LoadFault::Delay(2_000));
+    world.evict();
+    world.run("customer", Vec::new());
+    world.run_for(1_000);
+    world.clear_faults();
+    calls.into_iter().for_each(|call| _ = world.answer(call).unwrap());
+    world.settle();
+    assert_eq!(listed(&mut world), NOTHING);
+    world.finish();
+}

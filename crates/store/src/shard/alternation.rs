@@ -21,7 +21,7 @@ use crate::rules::{can_stop_a_program, values_are_behind};
 const PATIENCE: Millis = 8_000;
 /// How long a party's refusal bears on its next wait.
 const MEMORY: Millis = 60_000;
-/// How long handlers may go on with a backlog after their first commit.
+/// How long handlers may go on with a backlog after their first commit, once they may write.
 const HANDLERS_SHARE: Millis = 500;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -102,8 +102,9 @@ impl Alternation {
         let Some(handlers) = self.parties(space).find(|it| it.party == Party::Handlers) else { return };
         if header.pending_events == 0 || header.first_event > handlers.refused_at {
             self.leave(space, Party::Handlers, now);
-        } else if let Some(line) =
-            self.lines.get_mut(space).filter(|line| line.parties[0].party == Party::Handlers)
+        } else if !header.barrier().keeps_off(false)
+            && let Some(line) =
+                self.lines.get_mut(space).filter(|line| line.parties[0].party == Party::Handlers)
         {
             line.lapses_at = line.lapses_at.min(now + HANDLERS_SHARE);
         }

@@ -1,7 +1,7 @@
 //! A followed value is computed only for the newest state. So after a commit that bears on one, further commits wait
 //! until the holder has stored it, and its triggers hear of each. All wait, since the value may now read anything.
 //!
-//! Values that are too slow for that must not stop their space. Commits then go on, and share events, until the values are quick again.
+//! Values that are too slow for that must not stop their space. Commits then go on, and share events, until the values have caught up.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -16,59 +16,69 @@ use crate::problem::Result;
 
 /// The longest that a commit waits.
 const PATIENCE: Millis = 500;
-/// For how long none waits once the values have been slower than that.
-const SHORTEST_RESPITE: Millis = 4 * PATIENCE;
-const LONGEST_RESPITE: Millis = 600_000;
+/// For how long none waits after one has waited in vain, or after the values have been behind for as long.
+const RESPITE: Millis = 4 * PATIENCE;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Lag {
-    /// The change that the values have yet to take in, and when it was made.
+    /// The last commit that the values have yet to take in.
     seq: Seq,
-    since: Millis,
     /// When each of the held commits came.
     arrivals: VecDeque<Millis>,
+    /// One has waited in vain, or it began in a respite, and no wave has had the values current since.
+    is_overdue: bool,
 }
 
 impl Lag {
-    fn lapses_at(&self) -> Millis {
-        self.arrivals.front().unwrap_or(&self.since) + PATIENCE
+    fn lapses_at(&self) -> Option<Millis> {
+        self.arrivals.front().map(|first| first + PATIENCE)
     }
 }
 
 #[derive(Debug, Default)]
 pub struct Pacing {
     lags: BTreeMap<Name, Lag>,
-    /// When the values were last too slow.
+    /// When each ends.
     respites: BTreeMap<Name, Millis>,
-    /// When the first of the waves came that have left them behind, for any reason.
+    /// When the first of the waves came that have left the values behind, for any reason.
     behind_since: BTreeMap<Name, Millis>,
 }
 
 impl Pacing {
     pub fn deadline(&self, space: &Name) -> Option<Millis> {
-        self.lags.get(space).map(Lag::lapses_at)
+        self.lags.get(space)?.lapses_at()
     }
 
     /// One that skips triggers has a line of its own, and need only not overtake.
     pub fn holds_back(&self, space: &Name, write: &Request) -> bool {
         let (Request::Commit(commit), Some(lag)) = (write, self.lags.get(space)) else { return false };
-        !(self.respites.contains_key(space) || commit.skips_triggers && lag.arrivals.is_empty())
+        !(lag.is_overdue
+            || self.respites.contains_key(space)
+            || commit.skips_triggers && lag.arrivals.is_empty())
     }
 
     pub fn any_may_lapse(&self) -> bool {
-        !self.lags.is_empty()
+        !self.respites.is_empty() || self.lags.values().any(|lag| !lag.arrivals.is_empty())
     }
 }
 
 impl Shard {
-    /// After a commit that bears on followed values, unless it has left the space as it was at `before`.
-    pub(super) fn await_followed_values(&mut self, context: &mut Context<'_>, space: &Name, before: Seq) {
-        if let Ok(header) = self.header(context, space)
+    /// After a commit that fires triggers, unless it has left the space as it was at `before`. Whether it `bears` on
+    /// followed values is known only if they were current.
+    pub(super) fn await_followed_values(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        before: Seq,
+        bears: bool,
+    ) {
+        if (bears || self.pacing.lags.contains_key(space))
+            && let Ok(header) = self.header(context, space)
             && header.derived_change > before
             && header.lease.is_some()
         {
-            let lag = Lag { seq: header.derived_change, since: context.now.mono, arrivals: VecDeque::new() };
-            self.pacing.lags.entry(space.clone()).or_insert(lag);
+            let new = Lag { is_overdue: self.pacing.respites.contains_key(space), ..Lag::default() };
+            self.pacing.lags.entry(space.clone()).or_insert(new).seq = header.derived_change;
         }
     }
 
@@ -82,17 +92,21 @@ impl Shard {
 
     /// For one that has committed. Lets commits through, up to the next that bears on followed values.
     pub(super) fn keep_pace_with(&mut self, context: &mut Context<'_>, space: &Name, wave: &Wave) {
-        if wave.followed_are_current {
-            self.pacing.behind_since.remove(space);
-        } else {
-            self.pacing.behind_since.entry(space.clone()).or_insert(context.now.mono);
-        }
-        let has_caught_up = |lag: &Lag| wave.followed_are_current && wave.seen >= lag.seq;
-        if !self.pacing.lags.get(space).is_some_and(has_caught_up) || self.turns.is_taken(space) {
+        // The wave's own word is also for the values that only confined programs follow.
+        let are_current = wave.followed_are_current
+            || self.edit(context, space, |edit| edit.has_stale_followed_values()).is_ok_and(|has| !has);
+        let now = context.now.mono;
+        if !are_current {
+            self.pacing.behind_since.entry(space.clone()).or_insert(now);
             return;
         }
-        if self.pacing.respites.get(space).is_some_and(|at| context.now.mono >= at + SHORTEST_RESPITE) {
-            self.pacing.respites.remove(space);
+        if self.pacing.behind_since.remove(space).is_some_and(|since| now >= since + RESPITE) {
+            self.pacing.respites.insert(space.clone(), now + RESPITE);
+        }
+        let Some(lag) = self.pacing.lags.get_mut(space) else { return };
+        lag.is_overdue = false;
+        if wave.seen < lag.seq || self.turns.is_taken(space) && !lag.arrivals.is_empty() {
+            return;
         }
         let Some(Lag { mut arrivals, .. }) = self.pacing.lags.remove(space) else { return };
         self.let_each_through(context, |shard| {
@@ -103,25 +117,25 @@ impl Shard {
     }
 
     pub(super) fn stop_pacing(&mut self, context: &mut Context<'_>, space: &Name) {
-        let has_respite = self.pacing.respites.contains_key(space);
-        if self.pacing.lags.remove(space).is_some_and(|lag| has_respite || !lag.arrivals.is_empty()) {
-            self.pacing.respites.insert(space.clone(), context.now.mono);
-            let commits = self.barrier.take(Reason::Pacing, space, |_| true);
-            self.let_through(context, commits);
-        }
+        self.go_on_without_values(context, space);
+        self.pacing.lags.remove(space);
+        self.pacing.behind_since.remove(space);
     }
 
     pub(super) fn end_lapsed_pacing(&mut self, context: &mut Context<'_>) {
         let now = context.now.mono;
-        self.pacing.respites.retain(|_, at| now < *at + LONGEST_RESPITE);
-        let lapsed = self.pacing.lags.iter().filter(|(_, lag)| now >= lag.lapses_at());
+        self.pacing.respites.retain(|_, until| now < *until);
+        let lapsed = self.pacing.lags.iter().filter(|(_, lag)| lag.lapses_at().is_some_and(|at| now >= at));
         for space in Vec::from_iter(lapsed.map(|(space, _)| space.clone())) {
-            self.stop_pacing(context, &space);
+            self.pacing.respites.insert(space.clone(), now + RESPITE);
+            self.go_on_without_values(context, &space);
         }
-        let slow = self.pacing.behind_since.extract_if(.., |_, since| now >= *since + SHORTEST_RESPITE);
-        for (space, _) in Vec::from_iter(slow) {
-            self.pacing.respites.insert(space.clone(), now);
-            self.stop_pacing(context, &space);
-        }
+    }
+
+    fn go_on_without_values(&mut self, context: &mut Context<'_>, space: &Name) {
+        let Some(lag) = self.pacing.lags.get_mut(space) else { return };
+        (lag.is_overdue, lag.arrivals) = (true, VecDeque::new());
+        let commits = self.barrier.take(Reason::Pacing, space, |_| true);
+        self.let_through(context, commits);
     }
 }

@@ -132,6 +132,10 @@ impl Space {
     }
 
     pub(in crate::space) fn cut_wave(&mut self, cx: &mut Context) {
+        if self.graph.commits_await_only_a_wave(&self.view) {
+            self.graph.end_pacing();
+            self.committer.send_no_later_than(cx.now);
+        }
         if !self.must_send_wave(cx.now) {
             if self.graph.has_unsent() {
                 self.committer.send_no_later_than(cx.now + MARKS_LINGER);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::program::Program;
 use tidewell_model::triggers::Audience;
 use tidewell_model::wave::{IdRange, Write};
-use tidewell_model::{Millis, Name, Text};
+use tidewell_model::{DocId, Millis, Name, Text};
 
 use super::downstream;
 use crate::cache::span::Span;
@@ -21,6 +21,8 @@ pub struct Followers {
     prefixes: BTreeMap<Text, (usize, Audience)>,
     /// A value that writes have kept out of earlier waves is current, so handlers wait for the cut.
     pub has_a_value_to_catch: bool,
+    /// The store may hold clients' commits back until a wave has the values that pace them current.
+    pub are_awaited: bool,
     /// While the store may hold all writes for the followed values: when to go on without those whose loads are slow.
     pub patience_ends_at: Option<Millis>,
 }
@@ -54,6 +56,15 @@ impl Followers {
 
     pub fn follow(&self, id: &str) -> bool {
         self.matching(id).next().is_some()
+    }
+
+    /// Those that programs follow which are not confined.
+    fn pacing_prefixes(&self) -> impl Iterator<Item = &Text> {
+        self.prefixes.iter().filter(|(_, (_, free))| free.triggers > 0).map(|(prefix, _)| prefix)
+    }
+
+    pub fn may_hold_commits_for(&self, id: &DocId) -> bool {
+        self.are_awaited && !id.is_index() && self.audience(id).triggers > 0
     }
 }
 
@@ -99,6 +110,31 @@ impl Graph {
             let removed = self.removed.range::<str, _>(span.bounds()).filter_map(|id| view.cache.find(id));
             members.chain(removed).all(is_told)
         })
+    }
+
+    /// For a client's commit that fires triggers, before it marks anything.
+    pub fn begin_pacing(&mut self) {
+        let is_paced = self.followers.pacing_prefixes().next().is_some();
+        self.followers.are_awaited = is_paced;
+    }
+
+    pub fn end_pacing(&mut self) {
+        self.followers.are_awaited = false;
+    }
+
+    /// Whether commits may be held back for values that have all been computed.
+    pub fn commits_await_only_a_wave(&self, view: &SpaceView) -> bool {
+        let is_at_rest = |ix: &CellIx| {
+            view.cache[*ix].node.as_ref().is_none_or(|it| it.stuck || it.status == Status::Clean)
+        };
+        self.followers.are_awaited
+            && (self.dirty_count == 0
+                || self.followers.pacing_prefixes().all(|prefix| {
+                    let span = Span::of(&IdRange::under(prefix.clone()));
+                    self.members
+                        .range::<str, _>(span.bounds())
+                        .all(|(id, ix)| id.is_index() || is_at_rest(ix))
+                }))
     }
 
     /// The store may now hold writes until the followed values are current.

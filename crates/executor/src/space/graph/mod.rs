@@ -155,6 +155,13 @@ impl Graph {
         !(self.outdated.is_empty() && self.deferred.is_empty())
     }
 
+    /// Whether commits may be held back for the next of them.
+    pub fn next_outdated_is_awaited(&self, view: &mut SpaceView) -> bool {
+        self.outdated.front().is_some_and(|ix| {
+            view.cache.node(*ix).is_some() && self.followers.may_hold_commits_for(&view.cache[*ix].id)
+        })
+    }
+
     /// The next wave goes without them.
     pub fn defer_outdated(&mut self) {
         self.deferred.append(&mut self.outdated);
@@ -192,7 +199,10 @@ impl Graph {
         let node = view.node(ix);
         node.awaits_retry = false;
         if !std::mem::replace(&mut node.queued, true) {
-            self.outdated.push_back(ix);
+            match self.followers.may_hold_commits_for(&view.cache[ix].id) {
+                true => self.outdated.push_front(ix),
+                false => self.outdated.push_back(ix),
+            }
         }
     }
 

@@ -70,6 +70,8 @@ pub struct Pace {
     /// What this closing's runs have taken, apart from those of watched queries.
     spent: Duration,
     spent_on_reruns: Duration,
+    /// What had been spent at the last look for commits that wait.
+    spent_at_look: Duration,
     /// The present step is of one of those.
     is_rerunning: bool,
     /// It is of a long handler.
@@ -211,10 +213,17 @@ impl Space {
         let closing_for = self.update_phase(cx);
         self.put_favourite_first();
         if let Some(time) = closing_for {
-            if (time >= MAX_CLOSING || self.keeps_others_waiting(cx)) && !self.must_use_turn() {
+            if (time >= MAX_CLOSING || self.keeps_others_waiting(cx) || self.keeps_commits_waiting())
+                && !self.must_use_turn()
+            {
                 return self.end_closing(cx, engine);
             }
-            if self.scheduler.pace.spent < self.budget() / 2 && self.graph.may_derive_now(cx) {
+            if self.graph.next_outdated_is_awaited(&mut self.view)
+                && self.scheduler.next_read().is_none()
+                && self.graph.may_derive_now(cx)
+            {
+                self.derive_next(false);
+            } else if self.scheduler.pace.spent < self.budget() / 2 && self.graph.may_derive_now(cx) {
                 self.derive_ahead_of_readers(!was_closing);
             }
         }
@@ -332,6 +341,16 @@ impl Space {
                 .scheduler
                 .next_read()
                 .is_none_or(|id| Some(id) > self.scheduler.pace.closes_after || self.scheduler[id].slices > 0)
+    }
+
+    /// A look takes a step for each followed value, so there is only one for each budget.
+    fn keeps_commits_waiting(&mut self) -> bool {
+        let pace = &mut self.scheduler.pace;
+        if pace.spent < pace.spent_at_look + CLOSING_BUDGET {
+            return false;
+        }
+        pace.spent_at_look = pace.spent;
+        self.graph.commits_await_only_a_wave(&self.view)
     }
 
     /// A turn is for the work that lost to direct writes, and not for reads that have come since, scans or unwanted values.

@@ -135,11 +135,13 @@ impl Space {
     }
 
     fn apply_change(&mut self, cx: &mut Context, change: Change) {
-        let is_paced =
-            change.programs.is_empty() && !change.skips_triggers && !self.graph.followers().is_empty();
+        let is_paced = change.programs.is_empty() && !change.skips_triggers;
+        if is_paced {
+            self.graph.begin_pacing();
+        }
         self.take_in_change(cx, change);
-        // The store may hold the next commit back, and no new value will bring a wave about.
-        if is_paced && self.graph.followed_are_current(&self.view) {
+        // No new value will bring a wave about.
+        if is_paced && self.graph.commits_await_only_a_wave(&self.view) {
             self.committer.send_no_later_than(cx.now);
         }
     }

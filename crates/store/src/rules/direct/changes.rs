@@ -22,10 +22,10 @@ const ENTRY_WEIGHT: usize = 256;
 
 /// What a change touched, without its values.
 #[derive(Debug)]
-struct Touched {
+pub(super) struct Touched {
     seq: Seq,
-    docs: Vec<DocId>,
-    programs: Vec<Name>,
+    pub docs: Vec<DocId>,
+    pub programs: Vec<Name>,
     /// The row is malformed, so it may have touched anything.
     unknown: bool,
     skips_triggers: bool,
@@ -68,6 +68,11 @@ pub(in crate::rules) struct Changes {
 }
 
 impl Changes {
+    /// Those up to `seen` that fire triggers, oldest first.
+    pub(super) fn firing(&self, seen: Seq) -> impl Iterator<Item = &Touched> {
+        self.rows.iter().take_while(move |it| it.seq <= seen).filter(|it| !it.skips_triggers)
+    }
+
     fn push(&mut self, touched: Touched) {
         self.bytes += touched.bytes();
         self.rows.push_back(touched);
@@ -155,7 +160,7 @@ impl Edit<'_> {
         Ok(())
     }
 
-    fn changes(&mut self) -> Result<&mut Changes> {
+    pub(super) fn changes(&mut self) -> Result<&mut Changes> {
         if self.cache.changes.is_none() {
             let mut changes = Changes::default();
             self.stored.scan(&CHANGES, &Span::all().after(Some(&self.header.change_floor)), |key, row| {

@@ -4,8 +4,8 @@
 
 use std::collections::BTreeSet;
 
-use tidewell_model::wave::{IdRange, Input};
-use tidewell_model::{DocId, Json};
+use tidewell_model::wave::{ALL_STALE, DerivedUpdate, IdRange, Input};
+use tidewell_model::{DocId, Json, Name};
 
 use super::changes::holds_any;
 use crate::format::Span;
@@ -22,9 +22,51 @@ pub(in crate::rules) struct FollowedInputs {
     /// Documents, and the values on the way to them.
     ids: BTreeSet<DocId>,
     ranges: BTreeSet<IdRange>,
+    /// The values among them that are marked so.
+    stale: BTreeSet<DocId>,
     /// The search was given up.
     may_be_any: bool,
     pub bytes: usize,
+}
+
+impl FollowedInputs {
+    fn any() -> Self {
+        Self { may_be_any: true, ..Self::default() }
+    }
+
+    pub(super) fn include_any<'a>(&self, docs: impl Iterator<Item = &'a DocId>) -> bool {
+        let docs = BTreeSet::from_iter(docs.map(DocId::as_str));
+        self.may_be_any
+            || docs.iter().any(|id| self.ids.contains(*id))
+            || self.ranges.iter().any(|range| holds_any(range, &docs))
+    }
+
+    pub(super) fn may_include_values_of(&self, program: &Name) -> bool {
+        let prefix = format!("@{program}/");
+        let overlaps =
+            |other: &str| other.starts_with(&prefix) || !other.is_empty() && prefix.starts_with(other);
+        self.may_be_any
+            || self.ids.iter().any(|id| id.starts_with(&prefix))
+            || self.ranges.iter().any(|range| overlaps(&range.prefix))
+    }
+
+    /// What the values read besides, once these updates are stored.
+    pub(super) fn added_by(&self, updates: &[DerivedUpdate]) -> Self {
+        let nodes = updates.iter().filter_map(|update| match update {
+            DerivedUpdate::Set { id, node, .. } if self.ids.contains(id) => node.as_ref(),
+            _ => None,
+        });
+        let mut added = Self::default();
+        for input in nodes.flat_map(|node| &node.inputs) {
+            match input {
+                Input::Doc(id) if self.ids.contains(id) => {}
+                Input::Doc(id) if id.is_derived() => return Self::any(),
+                Input::Doc(id) => _ = added.ids.insert(id.clone()),
+                Input::Range(range) => _ = added.ranges.insert((**range).clone()),
+            }
+        }
+        added
+    }
 }
 
 impl Edit<'_> {
@@ -35,19 +77,38 @@ impl Edit<'_> {
         {
             return Ok(false);
         }
+        Ok(self.followed_inputs()?.include_any(writes.iter().map(|(id, _)| id)))
+    }
+
+    /// Whether the last wave may have left one behind.
+    pub fn has_stale_followed_values(&mut self) -> Result<bool> {
+        let count = self.header.stale_count;
+        if count == 0 {
+            return Ok(false);
+        }
+        let inputs = self.followed_inputs()?;
+        Ok(inputs.may_be_any || !if count == ALL_STALE { &inputs.ids } else { &inputs.stale }.is_empty())
+    }
+
+    /// As they were before this edit, which must not have changed the graph yet.
+    pub(super) fn followed_inputs(&mut self) -> Result<&FollowedInputs> {
         let inputs = match self.cache.followed_inputs.take() {
             Some(inputs) => inputs,
             None => self.find_followed_inputs()?,
         };
-        let FollowedInputs { ids, ranges, may_be_any, .. } = self.cache.followed_inputs.insert(inputs);
-        let written = BTreeSet::from_iter(writes.iter().map(|(id, _)| id.as_str()));
-        Ok(*may_be_any
-            || writes.iter().any(|(id, _)| ids.contains(id))
-            || ranges.iter().any(|range| holds_any(range, &written)))
+        Ok(self.cache.followed_inputs.insert(inputs))
     }
 
-    /// For a value whose inputs are stored anew.
-    pub(super) fn outdate_followed_inputs(&mut self, id: &DocId) -> Result<()> {
+    pub(super) fn note_stale_mark(&mut self, id: &DocId, stale: bool) {
+        match self.cache.followed_inputs.as_mut().filter(|inputs| inputs.ids.contains(id)) {
+            Some(inputs) if stale => _ = inputs.stale.insert(id.clone()),
+            Some(inputs) => _ = inputs.stale.remove(id),
+            None => {}
+        }
+    }
+
+    /// For a value that is removed, or whose inputs are stored anew.
+    pub(in crate::rules) fn outdate_followed_inputs(&mut self, id: &DocId) -> Result<()> {
         let is_known = self.cache.followed_inputs.as_ref().map(|it| it.may_be_any || it.ids.contains(id));
         if is_known == Some(true) || is_known.is_some() && self.is_followed(id)? {
             self.cache.followed_inputs = None;
@@ -56,12 +117,11 @@ impl Edit<'_> {
     }
 
     fn find_followed_inputs(&mut self) -> Result<FollowedInputs> {
-        let any = FollowedInputs { may_be_any: true, ..FollowedInputs::default() };
-        let (prefixes, mut values) = (self.freely_followed_prefixes(MOST_VALUES)?, Vec::new());
-        if prefixes.len() > MOST_VALUES {
-            return Ok(any);
+        let (triggers, mut values) = (self.free_followers(MOST_VALUES + 1)?, Vec::new());
+        if triggers.len() > MOST_VALUES {
+            return Ok(FollowedInputs::any());
         }
-        for prefix in prefixes {
+        for prefix in BTreeSet::from_iter(triggers.into_iter().map(|(prefix, _)| prefix)) {
             self.stored.scan(&GRAPH, &Span::under(&prefix), |key, _| {
                 let id = str::from_utf8(key).ok().and_then(|id| DocId::new(id).ok());
                 values.extend(id.filter(|id| !id.is_index()));
@@ -72,10 +132,12 @@ impl Edit<'_> {
             FollowedInputs { ids: values.iter().cloned().collect(), ..FollowedInputs::default() };
         for searched in 0.. {
             if values.len() > MOST_VALUES || inputs.bytes > MOST_BYTES {
-                return Ok(any);
+                return Ok(FollowedInputs::any());
             }
             let Some(id) = values.get(searched) else { break };
-            for input in absent_if_malformed(self.stored.get(&GRAPH, id))?.unwrap_or_default().node.inputs {
+            let node = absent_if_malformed(self.stored.get(&GRAPH, id))?.unwrap_or_default().node;
+            inputs.stale.extend(node.stale.then(|| id.clone()));
+            for input in node.inputs {
                 inputs.bytes += size_of::<IdRange>() + input.text_bytes();
                 match input {
                     Input::Doc(id) if inputs.ids.insert(id.clone()) && id.is_derived() => values.push(id),

@@ -46,6 +46,7 @@ impl Edit<'_> {
         };
         let stuck_at = old.stuck_at.or(stuck_at).filter(|_| stale);
         self.put(&GRAPH, id, &GraphRow { node: GraphNode { stale, ..old.node }, stuck_at });
+        self.note_stale_mark(id, stale);
         Ok(())
     }
 

@@ -17,6 +17,7 @@ mod gaps;
 mod guarded;
 mod inspection;
 mod notes;
+mod passed_states;
 mod previous;
 mod put_back;
 mod still_pending;

@@ -382,20 +382,20 @@ impl Edit<'_> {
         Ok(self.header.cold.setup.triggering_programs > 0 && !self.triggers()?.on_derived_values.is_empty())
     }
 
-    /// The prefixes of derived values that programs follow which are not confined, up to one more than `most`.
-    pub(super) fn freely_followed_prefixes(&mut self, most: usize) -> Result<Vec<Text>> {
-        let (mut prefixes, mut after) = (Vec::new(), Bound::Unbounded);
-        while prefixes.len() <= most
+    /// The first triggers on derived values of programs that are not confined.
+    pub(super) fn free_followers(&mut self, most: usize) -> Result<Vec<(Text, Name)>> {
+        let (mut free, mut after) = (Vec::new(), Bound::Unbounded);
+        while free.len() < most
             && self.follows_derived_values()?
             && let Some(trigger) =
                 self.triggers()?.on_derived_values.range((after, Bound::Unbounded)).next().cloned()
         {
-            if prefixes.last() != Some(&trigger.0) && !self.is_confined(&trigger.1)? {
-                prefixes.push(trigger.0.clone());
+            if !self.is_confined(&trigger.1)? {
+                free.push(trigger.clone());
             }
             after = Bound::Excluded(trigger);
         }
-        Ok(prefixes)
+        Ok(free)
     }
 
     fn triggers(&mut self) -> Result<&Triggers> {

@@ -105,6 +105,7 @@ impl Edit<'_> {
         let barrier = self.barrier_of(wave);
         let seq = self.record_fate(wave, Verdict::Committed);
         self.start_or_stop_notes(wave)?;
+        self.log_passed_states(wave)?;
         self.runs.effort = wave.effort;
         for write in &wave.writes {
             self.write_value(&write.id, write.value.clone().map(Ok), seq);
@@ -160,6 +161,7 @@ impl Edit<'_> {
             DerivedUpdate::Stuck { id } => self.put_mark(id, true, Some(seq)),
             DerivedUpdate::Remove { id } => {
                 self.delete(&GRAPH, id);
+                self.outdate_followed_inputs(id)?;
                 if !id.is_index() {
                     self.count_derived_error(id, false)?;
                     self.write_value(id, None, seq);

@@ -78,12 +78,13 @@ impl Shard {
             Request::Commit(commit) => {
                 self.turns.charge(call.space, &commit);
                 let (before, mut bears) = (self.header(call.context, call.space)?.seq, false);
+                let fires = !commit.skips_triggers;
                 let seq = self.write_under_key(call, |edit, claim| {
-                    bears = !commit.skips_triggers && edit.bears_on_followed_values(&commit.writes)?;
+                    bears = fires && edit.bears_on_followed_values(&commit.writes)?;
                     edit.commit(commit, claim)
                 })?;
-                if bears {
-                    self.await_followed_values(call.context, call.space, before);
+                if fires {
+                    self.await_followed_values(call.context, call.space, before, bears);
                 }
                 Ok(Some(Response::Committed(seq)))
             }

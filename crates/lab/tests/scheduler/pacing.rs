@@ -1,0 +1,205 @@
+//! When clients' commits wait for followed values, and who is told if they do not.
+
+use tidewell_model::request::{LoadFault, Request, Response};
+use tidewell_model::{Json, Millis};
+
+use crate::followers::{following, slow_down_waves, told};
+use crate::language::{Op, get, id, increment, name, set};
+use crate::user::SPACE;
+use crate::world::{Setup, World};
+
+/// Sends twenty commits at once, and requires an event of `@p/v` for each.
+#[track_caller]
+fn assert_each_commit_is_told(world: &mut World) {
+    let (counts, earlier) = (Vec::from_iter(1_001..=1_020), warned(world));
+    counts.iter().for_each(|count| _ = world.put("count", *count));
+    world.run_for(1_000);
+    let changes = world.history.changes(&name(SPACE)).into_iter().filter(|it| it.id.as_str() == "@p/v");
+    assert_eq!(Vec::from_iter(changes.filter_map(|it| it.after).filter(|it| *it > 1_000)), counts);
+    assert_eq!(warned(world), earlier);
+}
+
+fn beside_a_customers_values(count: usize, ops: Vec<Op>) -> World {
+    let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });
+    let names = Vec::from_iter((0..count).map(|n| format!("v{n}")));
+    let values = names.iter().map(|name| (name.as_str(), ops.clone()));
+    world.deploy_following("customer", &["@customer/"], values.collect());
+    world.confine("customer", 0);
+    world.settle();
+    world.deploy_following("p", &["@p/v"], vec![("v", vec![get("@p/inner")]), ("inner", vec![get("count")])]);
+    world.settle();
+    world
+}
+
+#[test]
+fn commits_do_not_wait_for_the_loads_of_a_value_that_only_a_confined_program_follows() {
+    let mut world = beside_a_customers_values(1, vec![get("count"), Op::Follow("slow/")]);
+    world.fault("slow/", LoadFault::Delay(10_000));
+    world.put("count", 1);
+    world.run_for(3_000);
+    assert_each_commit_is_told(&mut world);
+    world.finish();
+}
+
+#[test]
+fn commits_do_not_wait_for_costly_values_that_only_a_confined_program_follows() {
+    for count in [1, 10] {
+        let mut world = beside_a_customers_values(count, vec![get("theirs"), Op::Spin(400)]);
+        world.put("theirs", 1);
+        world.run_for(20);
+        assert_each_commit_is_told(&mut world);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_followed_value_goes_before_a_confined_programs_that_have_the_same_input() {
+    let mut world = beside_a_customers_values(10, vec![get("count"), Op::Spin(400)]);
+    assert_each_commit_is_told(&mut world);
+    world.finish();
+}
+
+#[test]
+fn commits_that_leave_a_followed_value_as_it_was_do_not_linger_beside_a_confined_programs() {
+    let mut world = beside_a_customers_values(1, vec![get("theirs"), Op::Follow("slow/")]);
+    world.fault("slow/", LoadFault::Delay(10_000));
+    world.put("theirs", 1);
+    for count in 0..30 {
+        world.commit(SPACE, vec![(id("count"), (count % 2 == 0).then(|| Json::of(&0)))]);
+    }
+    assert_each_commit_is_told(&mut world);
+    world.finish();
+}
+
+fn commit_and_wait(world: &mut World, count: u64) -> Millis {
+    let (sent, call) = (world.now, world.put("count", count));
+    world.answer(call).unwrap();
+    world.now - sent
+}
+
+#[test]
+fn each_commit_is_told_again_after_a_stall_and_a_quiet_time() {
+    for stall in [700, 3_000] {
+        let mut world = following(vec![get("count")]);
+        slow_down_waves(&mut world, stall);
+        (1..=3).for_each(|count| _ = commit_and_wait(&mut world, count));
+        slow_down_waves(&mut world, 0);
+        world.run_for(5_000);
+        assert_each_commit_is_told(&mut world);
+        world.finish();
+    }
+}
+
+#[test]
+fn each_commit_is_told_again_once_a_slow_value_is_removed() {
+    let mut world = following(vec![get("count")]);
+    world.deploy_following("slow", &["@slow/"], vec![("v", vec![get("count"), Op::Follow("slow/")])]);
+    world.settle();
+    world.fault("slow/", LoadFault::Delay(10_000));
+    (1..=3).for_each(|count| _ = commit_and_wait(&mut world, count));
+    world.run_for(3_000);
+    world.ask(SPACE, Request::RemoveProgram(name("slow"))).unwrap();
+    world.run_for(2_100);
+    assert_each_commit_is_told(&mut world);
+    world.finish();
+}
+
+#[test]
+fn a_late_commit_waits_for_the_rest_of_a_slow_value() {
+    let mut world = following(vec![get("count"), Op::Follow("slow/")]);
+    world.fault("slow/7", LoadFault::Delay(900));
+    world.put("count", 7);
+    world.run_for(700);
+    assert_each_commit_is_told(&mut world);
+    assert_eq!(world.history.changes(&name(SPACE))[0].after, Some(7));
+    world.finish();
+}
+
+#[test]
+fn only_one_commit_waits_for_a_value_that_stays_behind() {
+    let mut world = following(vec![get("slow"), get("count")]);
+    world.fault("slow", LoadFault::Delay(10_000));
+    world.evict();
+    let waits = (1..=80).filter(|count| {
+        world.run_for(100);
+        commit_and_wait(&mut world, *count) > 0
+    });
+    assert_eq!(waits.count(), 1);
+    world.finish();
+}
+
+/// The programs whose logs say that states may have been passed over, once for each line.
+fn warned(world: &mut World) -> Vec<String> {
+    let Ok(Response::Logs(page)) = world.ask(SPACE, Request::Logs { after: 0, limit: 1_000 }) else {
+        panic!("no logs")
+    };
+    let lines = page.items.into_iter().filter(|it| it.line.text.contains("passed over"));
+    lines.map(|it| it.program.to_string()).collect()
+}
+
+#[test]
+fn a_followers_log_tells_of_each_way_to_pass_over_a_state() {
+    let ways: [fn(&mut World); 5] = [
+        |world| {
+            world.fault("slow/", LoadFault::Delay(2_000));
+            world.put("count", 1);
+        },
+        |world| {
+            world.fault("slow/", LoadFault::Delay(100));
+            world.run("p", increment("count"));
+        },
+        |world| {
+            world.put("count", 1);
+            world.change_leader();
+        },
+        |world| world.deploy("q", vec![("v", vec![get("count"), Op::Add(5)])]),
+        |world| {
+            slow_down_waves(world, 700);
+            world.run("p", Vec::new());
+            world.post("p", Vec::new());
+            world.run_for(10);
+            world.put("count", 1);
+        },
+    ];
+    for (way, change) in ways.into_iter().enumerate() {
+        // A value that changes back has no event at all.
+        for last in [2, 0].into_iter().filter(|last| (way, *last) != (3, 0)) {
+            let mut world = following(vec![Op::Try(id("@q/v"))]);
+            world.deploy("q", vec![("v", vec![get("count"), Op::Follow("slow/")])]);
+            world.settle();
+            let earlier = told(&world).len();
+            assert!(warned(&mut world).is_empty());
+            change(&mut world);
+            commit_and_wait(&mut world, last);
+            world.settle();
+            assert!(told(&world).len() - earlier < 2, "{way} {last}");
+            assert_eq!(warned(&mut world), ["p"], "{way} {last}");
+            world.finish();
+        }
+    }
+}
+
+#[test]
+fn a_log_tells_of_a_run_that_shares_a_wave_with_a_commit_only_if_it_writes_an_input() {
+    for (doc, lines) in [("other", 0), ("which", 1), ("options/1", 1)] {
+        let mut world = following(vec![get("which"), Op::Follow("options/")]);
+        world.run("p", vec![get("options/1")]);
+        world.put("which", 1);
+        world.run("p", vec![Op::Add(2), set(doc)]);
+        world.settle();
+        assert_eq!(warned(&mut world).len(), lines, "{doc}");
+        world.finish();
+    }
+}
+
+#[test]
+fn a_log_tells_once_a_minute_that_states_are_passed_over() {
+    let mut world = following(vec![get("count")]);
+    slow_down_waves(&mut world, 700);
+    for count in 1..=900 {
+        world.put("count", count);
+        world.run_for(100);
+    }
+    assert_eq!(warned(&mut world), ["p", "p"]);
+    world.finish();
+}
