@@ -23,11 +23,14 @@ A holder could instead take its feed one change at a time, and send a wave for e
 
 **Why some must stay.** Let a value take 2 s to compute, and its input be written each second. To tell each state, either the writes slow down to the value's pace, or the states that wait grow without end. The first lets any program, a customer's too, stop its space's writers and writing handlers, against "other programs go on". The second fills the space, which stops them too. Handlers' runs already share commits, for documents as well.
 
-**Why it is not reported.** A value that changes and changes back has no event that could say so, and a state that was never computed may not have differed. A failure or log line for each such chance would come with every wave of a busy space.
+**How it is reported.** A value that changes and changes back has no event that could say so, and a state that was never computed may not have differed. A gap would also withhold the last change until a retry. So the followers' logs get a warning, at most once a minute from each leader. The store works it out for each wave from the stored marks, inputs and change rows, so it holds across leaders and for handlers' writes and deploys. It errs towards warning. Confined followers get none. `a_trigger_hears_of_each_state_unless_its_log_says_otherwise` holds it against a replay of every state.
 
 **What holds.** Each change that is told is between two committed states, none is told twice, the last is always told, and steady writes cannot keep the trigger from running.
 
 **Tests.** `a_trigger_on_a_derived_value_hears_of_each_of_many_quick_commits`, `a_trigger_hears_of_a_commit_to_what_the_last_one_has_made_an_input`, `commits_that_bear_on_no_followed_value_…`, `known_issue_a_trigger_on_a_slow_derived_value_passes_over_states`.
 
 **What the waiting broke.** A tester of the fixes found that a space with over 256 followed values, or one with 5,000 inputs, took 45 commits a second in place of 3,000. There every commit counts as an input, and one that left the values current was answered only after a linger of 20 ms. Such a commit is now answered at once (`a_commit_that_leaves_a_followed_value_current_…`). Such a space still takes one commit for each wave: 1,562 a second in the tester's worst case. Dropping the linger for every change was tried first, and failed two tests of imports.
-Two more of that tester's finds are open. The wait is for confined followers too, since `followed_are_current` covers them. And a respite ends only with a later commit's wave, so it lasts through a quiet time.
+
+That tester also found that a confined program's slow value held up the owner's commits, since a wave's `followed_are_current` covers all followers. The store now goes by the stale marks of the values that unconfined programs follow, as long as those are at most 256. Any costly value did the same, since a wave waited up to 250 ms for all values. The holder now computes the awaited ones first, and gives the rest 6 ms.
+
+And one wait in vain ended the waiting for ten minutes, unless a later commit's wave came first, so the first burst after a stall lost its states. It now ends at most 2 s after the values have caught up. To forget a slow value as soon as it had caught up was tried, and held a steady writer for 500 ms each time. **Cost:** a slow value can hold one commit of each burst for 500 ms. The tests are in `scheduler/pacing.rs`.

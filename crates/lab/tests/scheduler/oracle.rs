@@ -184,10 +184,15 @@ impl History {
 
     /// The state after all commits so far.
     pub fn state(&self, space: &Name, library: &Rc<Library>, seed: u64) -> State {
-        self.replay(space, library, &mut Sent::new(), seed)
+        self.replay(space, library, &mut Sent::new(), seed).state
     }
 
-    fn replay(&self, space: &Name, library: &Rc<Library>, sent: &mut Sent, seed: u64) -> State {
+    /// How often a commit has changed a derived value.
+    pub fn steps(&self, space: &Name, library: &Rc<Library>, seed: u64) -> usize {
+        self.replay(space, library, &mut Sent::new(), seed).told.steps()
+    }
+
+    fn replay(&self, space: &Name, library: &Rc<Library>, sent: &mut Sent, seed: u64) -> Replay<'_> {
         let (log, state) = (&self.spaces[space], State::new(space, library));
         let (stored, versions, last_change, last_handled, confined, behind_since, told) = Default::default();
         let mut replay = Replay {
@@ -204,7 +209,7 @@ impl History {
         };
         replay.run(sent, seed);
         replay.told.check(self.changes(space), &format!("seed {seed}, {space}"));
-        replay.state
+        replay
     }
 
     pub fn check(&self, library: &Rc<Library>, seed: u64) {

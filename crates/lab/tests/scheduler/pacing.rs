@@ -129,7 +129,7 @@ fn only_one_commit_waits_for_a_value_that_stays_behind() {
 }
 
 /// The programs whose logs say that states may have been passed over, once for each line.
-fn warned(world: &mut World) -> Vec<String> {
+pub fn warned(world: &mut World) -> Vec<String> {
     let Ok(Response::Logs(page)) = world.ask(SPACE, Request::Logs { after: 0, limit: 1_000 }) else {
         panic!("no logs")
     };

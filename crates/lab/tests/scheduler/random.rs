@@ -16,6 +16,7 @@ use tidewell_model::{DocId, Json};
 
 use crate::followers::{listed, told};
 use crate::language::{HAS_WORDS, Op, id, name};
+use crate::pacing::warned;
 use crate::reference::cycle;
 use crate::user::SPACE;
 use crate::watchers::Watchers;
@@ -405,6 +406,56 @@ fn follow_and_harm(seed: u64, has_outages: bool) {
         world.run_for(dice.below(pause + 1));
     }
     world.finish();
+}
+
+#[test]
+fn a_trigger_hears_of_each_state_unless_its_log_says_otherwise() {
+    let (mut whole, mut partial) = (0, 0);
+    for seed in seeds(0..100) {
+        let mut dice = Dice { has_indexes: seed.is_multiple_of(3), ..Dice::new(seed) };
+        let mut setup = Setup { seed, max_delay: dice.pick(&[1, 3]), ..Setup::default() };
+        setup.executor.derived_bytes = dice.pick(&[100, 4 << 20]);
+        let mut world = World::new(setup);
+        world.deploy_plain(&["sink", "away:sink"]);
+        world.deploy_following("ear", &["@"], Vec::new());
+        PROGRAMS.iter().for_each(|program| dice.deploy(&mut world, program));
+        let count = |world: &mut World| {
+            world.clear_faults();
+            world.run_until("no executor is paused", |world| {
+                world.nodes.iter().all(|it| it.paused_until <= world.now)
+            });
+            world.run_for(600);
+            world.settle();
+            (world.history.steps(&name(SPACE), &world.library, seed) - told(world).len(), warned(world).len())
+        };
+        for round in 0..12 {
+            // A new leader has logged nothing in the last minute.
+            world.change_leader();
+            let (before, has_only_commits) = (count(&mut world), dice.below(3) == 0);
+            for _ in 0..dice.pick(&[2, 2, 3, 5]) {
+                if has_only_commits {
+                    let call = world.commit(SPACE, dice.writes());
+                    world.answer(call).unwrap();
+                } else {
+                    dice.act(&mut world);
+                    if dice.below(4) == 0 {
+                        dice.harm(&mut world);
+                    }
+                }
+                world.run_for(dice.pick(&[0, 0, 2, 10, 40]));
+            }
+            let after = count(&mut world);
+            assert!(
+                after == before || !has_only_commits,
+                "seed {seed}: commits did not wait in round {round}"
+            );
+            assert!(after.0 == before.0 || after.1 > before.1, "seed {seed}: no word of round {round}");
+            (whole, partial) =
+                (whole + usize::from(after == before), partial + usize::from(after.0 > before.0));
+        }
+        world.finish();
+    }
+    assert!(whole > 0 && partial > 0);
 }
 
 #[test]

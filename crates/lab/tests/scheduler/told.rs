@@ -85,6 +85,16 @@ impl Told {
         }
     }
 
+    /// How often a commit has changed a value.
+    pub fn steps(&self) -> usize {
+        let states = self.states.values().filter_map(|it| it.values.as_ref());
+        let steps = states.clone().zip(states.skip(1)).flat_map(|(old, new)| {
+            let ids = BTreeSet::from_iter(old.keys().chain(new.keys()));
+            ids.into_iter().filter(|id| shown(old.get(*id)) != shown(new.get(*id)))
+        });
+        steps.count()
+    }
+
     fn has_skipped(&self) -> bool {
         self.states.values().any(|it| it.skips_triggers)
     }

@@ -25,7 +25,7 @@ struct Lag {
     seq: Seq,
     /// When each of the held commits came.
     arrivals: VecDeque<Millis>,
-    /// One has waited in vain, or it began in a respite, and no wave has had the values current since.
+    /// No wave has had the values current since a respite, so they may be as slow as before.
     is_overdue: bool,
 }
 
@@ -104,7 +104,7 @@ impl Shard {
             self.pacing.respites.insert(space.clone(), now + RESPITE);
         }
         let Some(lag) = self.pacing.lags.get_mut(space) else { return };
-        lag.is_overdue = false;
+        lag.is_overdue = self.pacing.respites.contains_key(space);
         if wave.seen < lag.seq || self.turns.is_taken(space) && !lag.arrivals.is_empty() {
             return;
         }
