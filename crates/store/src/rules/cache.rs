@@ -40,8 +40,6 @@ pub struct Cache {
     pub(super) changes: Option<Changes>,
     pub(super) triggers: Option<Triggers>,
     pub(super) followed_inputs: Option<FollowedInputs>,
-    /// By the monotonic clock.
-    pub(super) logs_passed_states_from: Millis,
     pub(super) declarations: Option<Declarations>,
     pub(super) periods: CachedPeriods,
     pub(super) size: Option<Size>,

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 
-use tidewell_model::Millis;
 use tidewell_model::event::{LogLevel, LogLine};
 use tidewell_model::wave::Wave;
 
@@ -12,8 +11,7 @@ use super::followed_inputs::FollowedInputs;
 use crate::problem::Result;
 use crate::rules::Edit;
 
-/// These keep the lines from pushing others out of the log.
-const QUIET_FOR: Millis = 60_000;
+/// More lines would push others out of the log.
 const MOST_TRIGGERS: usize = 32;
 
 const WARNING: &str = "onChange may have passed over states of a derived value in this space, because another commit came \
@@ -25,26 +23,21 @@ fn bears_on(inputs: &FollowedInputs, change: &Touched) -> bool {
 }
 
 impl Edit<'_> {
-    /// Comes before the wave changes the graph.
-    pub(in crate::rules) fn log_passed_states(&mut self, wave: &Wave) -> Result<()> {
-        let now = self.setting.now.mono;
-        // A row that cannot be read must not fail a wave that can do without it.
-        if now < self.cache.logs_passed_states_from || !self.may_pass_over_a_state(wave).unwrap_or(false) {
-            return Ok(());
-        }
-        self.cache.logs_passed_states_from = now + QUIET_FOR;
+    pub fn log_passed_states(&mut self) -> Result<()> {
         let line = [LogLine { level: LogLevel::Warn, text: WARNING.into() }];
         let triggers = self.free_followers(MOST_TRIGGERS)?.into_iter();
         let programs = BTreeMap::from_iter(triggers.map(|(prefix, program)| (program, prefix)));
         programs.iter().try_for_each(|(program, prefix)| self.log(program, prefix, &line))
     }
 
-    /// Whether the wave takes in a commit that may change followed values, after another that may have.
-    fn may_pass_over_a_state(&mut self, wave: &Wave) -> Result<bool> {
+    /// Whether the wave takes in a commit that may change followed values, after another that may have. It comes before the wave.
+    /// The last one may have said that they `were_current`, which the marks cannot always show.
+    pub fn may_pass_over_a_state(&mut self, wave: &Wave, were_current: bool) -> Result<bool> {
         if self.header.derived_values_are_current() || !self.follows_derived_values()? {
             return Ok(false);
         }
-        let (were_behind, has_writes) = (self.has_stale_followed_values()?, !wave.writes.is_empty());
+        let (were_behind, has_writes) =
+            (!were_current && self.has_stale_followed_values()?, !wave.writes.is_empty());
         let count = self.changes()?.firing(wave.seen).count();
         if usize::from(were_behind) + count + usize::from(has_writes) < 2 {
             return Ok(false);

@@ -105,7 +105,6 @@ impl Edit<'_> {
         let barrier = self.barrier_of(wave);
         let seq = self.record_fate(wave, Verdict::Committed);
         self.start_or_stop_notes(wave)?;
-        self.log_passed_states(wave)?;
         self.runs.effort = wave.effort;
         for write in &wave.writes {
             self.write_value(&write.id, write.value.clone().map(Ok), seq);
