@@ -193,6 +193,28 @@ fn a_log_tells_of_a_run_that_shares_a_wave_with_a_commit_only_if_it_writes_an_in
 }
 
 #[test]
+fn a_log_tells_of_a_commit_to_what_a_stuck_or_new_value_turns_out_to_read() {
+    let reads = || vec![get("which"), Op::Follow("broken/"), Op::Follow("options/")];
+    for is_new in [false, true] {
+        let mut world = World::default();
+        world.deploy_following("p", &["@q/"], Vec::new());
+        world.settle();
+        world.deploy("q", vec![("v", reads())]);
+        if !is_new {
+            world.settle();
+            world.fault("broken/1", LoadFault::Fail);
+            world.put("which", 1);
+            world.run_for(100);
+        }
+        assert!(warned(&mut world).is_empty());
+        world.put(if is_new { "options/0" } else { "options/1" }, 10);
+        world.run_for(100);
+        assert_eq!(warned(&mut world), ["p"], "{is_new}");
+        world.finish();
+    }
+}
+
+#[test]
 fn a_log_tells_once_a_minute_that_states_are_passed_over() {
     let mut world = following(vec![get("count")]);
     slow_down_waves(&mut world, 700);

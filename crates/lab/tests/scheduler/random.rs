@@ -428,6 +428,7 @@ fn a_trigger_hears_of_each_state_unless_its_log_says_otherwise() {
             world.settle();
             (world.history.steps(&name(SPACE), &world.library, seed) - told(world).len(), warned(world).len())
         };
+        world.settle();
         for round in 0..12 {
             // A new leader has logged nothing in the last minute.
             world.change_leader();

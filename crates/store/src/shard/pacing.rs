@@ -81,12 +81,10 @@ impl Pacing {
         self.lags.get(space)?.lapses_at()
     }
 
-    /// One that skips triggers has a line of its own, and need only not overtake.
+    /// None overtakes. Otherwise one that skips triggers has a line of its own.
     pub fn holds_back(&self, space: &Name, write: &Request) -> bool {
         let (Request::Commit(commit), Some(lag)) = (write, self.lags.get(space)) else { return false };
-        !(lag.is_overdue
-            || self.respites.contains_key(space)
-            || commit.skips_triggers && lag.arrivals.is_empty())
+        !lag.arrivals.is_empty() || !(lag.is_overdue || commit.skips_triggers)
     }
 
     pub fn any_may_lapse(&self) -> bool {

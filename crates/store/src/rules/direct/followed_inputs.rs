@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use tidewell_model::wave::{ALL_STALE, DerivedUpdate, IdRange, Input};
-use tidewell_model::{DocId, Json, Name};
+use tidewell_model::{DocId, Json, Name, Seq, Text};
 
 use super::changes::holds_any;
 use crate::format::Span;
@@ -19,6 +19,8 @@ const MOST_BYTES: usize = 256 << 10;
 
 #[derive(Debug, Default)]
 pub(in crate::rules) struct FollowedInputs {
+    /// Those that are followed.
+    prefixes: BTreeSet<Text>,
     /// Documents, and the values on the way to them.
     ids: BTreeSet<DocId>,
     ranges: BTreeSet<IdRange>,
@@ -46,14 +48,38 @@ impl FollowedInputs {
         let overlaps =
             |other: &str| other.starts_with(&prefix) || !other.is_empty() && prefix.starts_with(other);
         self.may_be_any
+            || self.prefixes.iter().any(|followed| overlaps(followed))
             || self.ids.iter().any(|id| id.starts_with(&prefix))
             || self.ranges.iter().any(|range| overlaps(&range.prefix))
+    }
+
+    /// Also for one that is not stored yet.
+    fn include_value(&self, id: &DocId) -> bool {
+        self.ids.contains(id) || !id.is_index() && self.prefixes.iter().any(|it| id.starts_with(it.as_str()))
+    }
+
+    pub(super) fn keep_marks_after(&self, updates: &[DerivedUpdate]) -> bool {
+        let mut lifted = 0;
+        for update in updates {
+            let stale = match update {
+                DerivedUpdate::Set { node: Some(node), .. } => node.stale,
+                DerivedUpdate::Mark { stale, .. } => *stale,
+                DerivedUpdate::Stuck { .. } => true,
+                DerivedUpdate::Remove { .. } => false,
+                DerivedUpdate::Set { .. } | DerivedUpdate::Row { .. } => continue,
+            };
+            if stale && self.include_value(update.id()) {
+                return true;
+            }
+            lifted += usize::from(self.stale.contains(update.id()));
+        }
+        lifted < self.stale.len()
     }
 
     /// What the values read besides, once these updates are stored.
     pub(super) fn added_by(&self, updates: &[DerivedUpdate]) -> Self {
         let nodes = updates.iter().filter_map(|update| match update {
-            DerivedUpdate::Set { id, node, .. } if self.ids.contains(id) => node.as_ref(),
+            DerivedUpdate::Set { id, node, .. } if self.include_value(id) => node.as_ref(),
             _ => None,
         });
         let mut added = Self::default();
@@ -87,7 +113,16 @@ impl Edit<'_> {
             return Ok(false);
         }
         let inputs = self.followed_inputs()?;
-        Ok(inputs.may_be_any || !if count == ALL_STALE { &inputs.ids } else { &inputs.stale }.is_empty())
+        Ok(inputs.may_be_any || !inputs.stale.is_empty() || count == ALL_STALE && !inputs.prefixes.is_empty())
+    }
+
+    pub(super) fn may_have_stuck_followed_values(&mut self) -> Result<bool> {
+        for id in self.followed_inputs()?.stale.clone() {
+            if self.was_stuck_before(&id, Seq::MAX)? {
+                return Ok(true);
+            }
+        }
+        Ok(self.followed_inputs()?.may_be_any)
     }
 
     /// As they were before this edit, which must not have changed the graph yet.
@@ -121,15 +156,16 @@ impl Edit<'_> {
         if triggers.len() > MOST_VALUES {
             return Ok(FollowedInputs::any());
         }
-        for prefix in BTreeSet::from_iter(triggers.into_iter().map(|(prefix, _)| prefix)) {
-            self.stored.scan(&GRAPH, &Span::under(&prefix), |key, _| {
+        let prefixes = BTreeSet::from_iter(triggers.into_iter().map(|(prefix, _)| prefix));
+        for prefix in &prefixes {
+            self.stored.scan(&GRAPH, &Span::under(prefix), |key, _| {
                 let id = str::from_utf8(key).ok().and_then(|id| DocId::new(id).ok());
                 values.extend(id.filter(|id| !id.is_index()));
                 Ok(values.len() <= MOST_VALUES)
             })?;
         }
         let mut inputs =
-            FollowedInputs { ids: values.iter().cloned().collect(), ..FollowedInputs::default() };
+            FollowedInputs { prefixes, ids: values.iter().cloned().collect(), ..FollowedInputs::default() };
         for searched in 0.. {
             if values.len() > MOST_VALUES || inputs.bytes > MOST_BYTES {
                 return Ok(FollowedInputs::any());

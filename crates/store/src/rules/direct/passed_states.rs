@@ -36,8 +36,10 @@ impl Edit<'_> {
         if self.header.derived_values_are_current() || !self.follows_derived_values()? {
             return Ok(false);
         }
-        let (were_behind, has_writes) =
-            (!were_current && self.has_stale_followed_values()?, !wave.writes.is_empty());
+        // A wave's word that they are current leaves out those that are stuck.
+        let were_behind =
+            self.has_stale_followed_values()? && (!were_current || self.may_have_stuck_followed_values()?);
+        let has_writes = !wave.writes.is_empty();
         let count = self.changes()?.firing(wave.seen).count();
         if usize::from(were_behind) + count + usize::from(has_writes) < 2 {
             return Ok(false);
@@ -50,7 +52,7 @@ impl Edit<'_> {
         if !were_behind && !later.any(|change| bears_on(known, change)) {
             return Ok(false);
         }
-        if !wave.followed_are_current {
+        if !wave.followed_are_current || known.keep_marks_after(&wave.derived) {
             // They may turn out to read anything.
             return Ok(has_writes || later.next().is_some());
         }
