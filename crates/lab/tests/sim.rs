@@ -427,6 +427,11 @@ fn clocks_that_missed_a_suspend_fire_no_timer_early_and_misjudge_no_cancel() {
     run_all(0..72, tidewell_lab::sim::run_missed_suspend);
 }
 
+#[test]
+fn a_late_cancel_does_not_count_although_all_its_clocks_missed_a_suspend_and_its_leader_is_lost() {
+    run_all(0..24, tidewell_lab::sim::run_suspend_that_all_copies_missed);
+}
+
 /// Each of these seeds has a late cancel and a crash. Relayed readings take seconds, which a needless election would cut short.
 #[test]
 fn no_cancel_is_left_to_an_operator_among_14_machines() {

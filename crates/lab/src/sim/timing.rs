@@ -74,6 +74,37 @@ async fn rang(client: &Client) -> Result<Vec<String>> {
     Ok(client.list(SPACE, "rang/").await?.iter().map(|doc| doc.id["rang/".len()..].to_owned()).collect())
 }
 
+/// The clocks of the first few miss it. All are left paused.
+async fn suspend(machines: &[Machine], wrong: usize) {
+    machines.iter().for_each(|machine| machine.hardware.set_paused(true));
+    sleep(Duration::from_millis(SUSPEND)).await;
+    machines.iter().for_each(|machine| machine.conditions().slept += SUSPEND);
+    machines[..wrong].iter().for_each(|machine| machine.conditions().clock_error_ms = -(SUSPEND as i64));
+}
+
+/// A space's copies miss a suspend and wake first, so no right clock checks a late cancel. Their leader is lost before the
+/// other machines wake, and in every other seed stays away.
+pub fn run_suspend_that_all_copies_missed(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let (world, mut machines, client) = found(seed, [7, 9, 14][seed as usize % 3], 0).await?;
+        post(&client, "arm", json!(["old", SUSPEND / 2, "old"])).await?;
+        sleep(Duration::from_secs(8)).await;
+        suspend(&machines, 3).await;
+        machines[..3].iter().for_each(|machine| machine.hardware.set_paused(false));
+        post(&client, "cancel", json!("old")).await?;
+        machines[0].end_process().await;
+        if seed.is_multiple_of(2) {
+            machines[0].start();
+        }
+        machines[3..].iter().for_each(|machine| machine.hardware.set_paused(false));
+        sleep(Duration::from_secs(30)).await;
+        let client = connect(&machines[1..])?;
+        let (fired, failures) = (rang(&client).await?, client.failures(SPACE).await?);
+        ensure!(fired.len() + failures.len() == 1, "{fired:?} have fired, and {failures:?} failed");
+        Ok(Passed::of(&world, BTreeMap::new()))
+    })
+}
+
 /// All machines are suspended, and the clocks of the leader and of as many copies as may be wrong miss it. The leader gets
 /// a post as it wakes, and in every other seed crashes a moment later.
 pub fn run_missed_suspend(seed: u64) -> Result<Passed> {
@@ -89,10 +120,7 @@ pub fn run_missed_suspend(seed: u64) -> Result<Passed> {
         if lacks_third {
             machines[2].cut_power().await;
         }
-        machines.iter().for_each(|machine| machine.hardware.set_paused(true));
-        sleep(Duration::from_millis(SUSPEND)).await;
-        machines.iter().for_each(|machine| machine.conditions().slept += SUSPEND);
-        machines[..wrong].iter().for_each(|machine| machine.conditions().clock_error_ms = -(SUSPEND as i64));
+        suspend(&machines, wrong).await;
         machines.iter().for_each(|machine| machine.hardware.set_paused(false));
 
         let stays_in_doubt = lacks_third && stores == 2 * wrong + 1;

@@ -30,6 +30,8 @@ pub struct Now {
     pub passed: UnixMs,
     /// When this node last saw a clock jump, or differ from its own. 0 if it never has.
     pub disputed_at: UnixMs,
+    /// Since then this node has found two machines' clocks to have fallen behind. 0 if it never has.
+    pub fell_behind_at: UnixMs,
     /// The cluster may have other machines, but this process has not heard any of their clocks.
     pub is_unwitnessed: bool,
     /// How far most clocks have lately gone back. They may yet return.

@@ -372,29 +372,46 @@ fn a_lost_leaders_clock_proves_a_cancel_without_referees_late_but_not_in_time() 
 }
 
 /// The leader and its referees may all have missed a suspend of an hour.
-fn lose_a_cancels_leader_before_its_comparison(world: &mut World, has_a_clock_differed: bool) {
+fn lose_a_cancels_leader_before_its_comparison(world: &mut World, have_two_fallen_behind: bool) {
     world.install("a");
     world.emit("a", vec![send_later("1", HOUR / 2, Some("k"))]);
     compare(world, 0);
     world.emit("a", vec![cancel()]);
     restart(world);
-    world.now.disputed_at = if has_a_clock_differed { world.now.wall + HOUR } else { 0 };
+    world.now.disputed_at = world.now.wall + HOUR;
+    world.now.fell_behind_at = if have_two_fallen_behind { world.now.wall + HOUR } else { 0 };
     compare(world, HOUR);
     compare(world, 0);
 }
 
 #[test]
-fn known_issue_a_cancel_that_referees_agreed_with_counts_although_a_clock_has_differed_since() {
+fn a_cancel_that_referees_agreed_with_is_not_guessed_if_its_leader_dies_and_two_clocks_fall_behind() {
     in_every_mode(|world| {
         lose_a_cancels_leader_before_its_comparison(world, true);
-        assert!(['t', 'o'].iter().all(|&tag| world.keys(Table::Queues, "a", tag).is_empty()));
-        assert_eq!(world.failures("a"), []);
+        retry_the_undecided_send(world);
+    });
+}
+
+#[test]
+fn nor_is_one_whose_timer_was_set_so() {
+    in_every_mode(|world| {
+        world.install("a");
+        world.emit("a", vec![send_later("0", HOUR, Some("k")), cancel()]);
+        compare(world, 0);
+        world.emit("a", vec![send_later("1", HOUR / 2, Some("k"))]);
+        restart(world);
+        world.now.fell_behind_at = world.now.wall + HOUR;
+        compare(world, HOUR);
+        compare(world, 0);
+        world.emit("a", vec![cancel()]);
+        compare(world, 0);
+        retry_the_undecided_send(world);
     });
 }
 
 /// A limit of the fault model: it could also be a missed suspend, after which all those clocks were set right unseen.
 #[test]
-fn a_cancel_that_referees_agreed_with_counts_after_an_outage_in_which_no_clock_has_differed() {
+fn a_cancel_that_referees_agreed_with_counts_after_an_outage_in_which_one_clock_has_differed() {
     in_every_mode(|world| {
         lose_a_cancels_leader_before_its_comparison(world, false);
         assert!(['t', 'o'].iter().all(|&tag| world.keys(Table::Queues, "a", tag).is_empty()));

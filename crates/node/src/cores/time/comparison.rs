@@ -16,6 +16,7 @@ use super::holders::Holders;
 use super::neighbours::{Neighbours, SILENT_AFTER, Store};
 use super::note::Note;
 use super::rivals::Rivals;
+use super::stragglers::Stragglers;
 use super::verdict::{Reading, Verdict, agree};
 
 /// How often a driver calls [`Comparison::advance`].
@@ -48,6 +49,7 @@ pub struct Comparison {
     holders: Holders,
     sightings: Sightings,
     rivals: Rivals,
+    stragglers: Stragglers,
     /// No clock counts that may have been read before this.
     since: Millis,
     /// Until when more machines are waited for. `None` once that has passed.
@@ -74,6 +76,7 @@ impl Comparison {
             holders: Holders::default(),
             sightings: Sightings::default(),
             rivals: Rivals::default(),
+            stragglers: Stragglers::default(),
             since: mono,
             waits_until: Some(mono + SILENCE),
             asks_at: 0,
@@ -278,7 +281,7 @@ impl Comparison {
         self.sightings.retain(|it| now <= it.after + life);
         if self.other_machines > 0 {
             self.judge(reading);
-            self.note_rivals(reading);
+            self.note_outvoted_clocks(reading);
             if !self.verdict.is_unanimous {
                 self.verdict.disputed_at = Some(now);
             }
@@ -380,10 +383,15 @@ impl Comparison {
             (machines > MACHINES_THAT_A_COMMIT_COVERS).then(|| proof.map_or(0, |proof| proof.after));
     }
 
-    fn note_rivals(&mut self, Reading { mono, own, .. }: Reading) {
+    fn note_outvoted_clocks(&mut self, Reading { mono, own, .. }: Reading) {
         for (machine, clock) in self.sightings.clocks().chain([(&self.me.machine, Bounds::at(own))]) {
             self.rivals.on_sighting(machine, clock, &self.verdict, mono);
+            let has_a_say = *machine != self.me.machine || !self.local_stores.is_empty();
+            if has_a_say && self.verdict.is_sure() {
+                self.stragglers.on_sighting(machine, clock, self.verdict.bounds.earliest, mono);
+            }
         }
+        self.verdict.fell_behind_at = self.stragglers.two_since;
         self.verdict.rivals = self.rivals.span(mono);
     }
 

@@ -15,6 +15,7 @@ mod note;
 mod pace;
 mod rivals;
 mod setback;
+mod stragglers;
 #[cfg(test)]
 mod tests;
 mod verdict;

@@ -1,7 +1,7 @@
 //! From what a machine's clocks show to the time that its node goes by.
 
 use tidewell_model::time::{Bounds, Moment, Origin};
-use tidewell_model::{Doubt, Millis, Now, Proven};
+use tidewell_model::{Doubt, Millis, Now, Proven, UnixMs};
 use tidewell_replica::Clocks;
 
 use super::pace::Lag;
@@ -35,6 +35,8 @@ pub struct Verdict {
     pub(super) passed: Option<Origin>,
     /// See [`Now::disputed_at`].
     pub(super) disputed_at: Option<Millis>,
+    /// See [`Now::fell_behind_at`].
+    pub(super) fell_behind_at: UnixMs,
     /// See [`Now::is_unwitnessed`].
     pub(super) is_unwitnessed: bool,
     pub(super) lag: Lag,
@@ -58,6 +60,7 @@ impl Verdict {
             unchecked_from: Some(0),
             passed: None,
             disputed_at: None,
+            fell_behind_at: 0,
             is_unwitnessed: true,
             lag: Lag::default(),
             breaks: 0,
@@ -117,6 +120,7 @@ impl Reading {
             lag: mono - ms,
             unchecked_from: verdict.unchecked_from.map(|from| from.saturating_sub(verdict.lag.ms)),
             disputed_at: disputed_at.map_or(0, |at| at.saturating_add_signed(bounds.latest)),
+            fell_behind_at: verdict.fell_behind_at,
             is_unwitnessed: verdict.is_unwitnessed,
             rivals: verdict
                 .rivals

@@ -65,7 +65,7 @@ impl Edit<'_> {
         self.delete(&TIMER_KEYS, &name);
         self.call_referees_for(cause);
         let at_its_date = Deadline { event: 0, start: Stamp::exactly(timer_key.0), delay: 0, cancel: None };
-        let deadline = deadline.unwrap_or(at_its_date);
+        let deadline = deadline.map_or(at_its_date, |it| self.reviewed(it));
         let timeliness = deadline.judge(cancel, self.setting.now);
         if deadline.event == cause.seq || cancel.precedes_all_dates() || timeliness == Timeliness::InTime {
             return self.delete_timer(timer_key);
@@ -87,6 +87,10 @@ impl Edit<'_> {
         Ok(())
     }
 
+    pub(super) fn reviewed(&self, deadline @ Deadline { start, cancel, .. }: Deadline) -> Deadline {
+        Deadline { start: self.inherited(start), cancel: cancel.map(|it| self.inherited(it)), ..deadline }
+    }
+
     /// Its new number puts it among the timers that no clock has yet been read after.
     pub(super) fn set_aside(&mut self, timer: &Timer, deadline: Deadline) {
         mark!("a cancel waits for the time to be known");
@@ -103,6 +107,7 @@ impl Edit<'_> {
     pub(super) fn settle_cancel(&mut self, timer: Timer, deadline: Option<Deadline>) -> Result<()> {
         let now = self.setting.now;
         self.count_deleted_timer();
+        let deadline = deadline.map(|it| self.reviewed(it));
         match deadline.and_then(|it| Some(it.judge(it.cancel?.no_later_than(now.latest(), now), now))) {
             Some(Timeliness::InTime) => {}
             Some(Timeliness::Late) => self.fire_timer(timer, deadline)?,

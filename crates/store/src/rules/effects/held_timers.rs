@@ -85,6 +85,7 @@ impl Edit<'_> {
             self.put(&TIMERS, &timer_key, &timer);
             if let Some((name, deadline)) = name {
                 let deadline = deadline
+                    .map(|it| self.reviewed(it))
                     .map(|it| Deadline { start: it.start.settled(date.saturating_sub(it.delay), now), ..it });
                 self.put(&TIMER_KEYS, &name, &NamedTimer { timer_key, deadline });
             }

@@ -10,13 +10,28 @@ use crate::format::rows::Stamp;
 use crate::rules::Edit;
 
 impl Edit<'_> {
-    /// Without referees only two clocks have agreed with it. If any clock has been seen to differ since, it may be as late as
-    /// the first check after it, or else as this edit.
+    /// Without referees only two clocks have agreed with it.
     pub(super) fn stamp_of(&self, event: &Event) -> Stamp {
         let stamp =
             Stamp { at: event.accepted_at, doubt: event.doubt, moment: event.moment, is_suspect: false };
+        if self.had_referees(event) {
+            self.inherited(stamp)
+        } else {
+            self.doubted_if_before(stamp, self.setting.now.disputed_at)
+        }
+    }
+
+    /// Referees may all have missed a suspend too, and a leader that is lost before its next comparison never learns of it.
+    pub(super) fn inherited(&self, stamp: Stamp) -> Stamp {
+        let is_unchecked =
+            stamp.moment.is_some() && stamp.age(self.setting.now).is_none() && !stamp.is_suspect;
+        if is_unchecked { self.doubted_if_before(stamp, self.setting.now.fell_behind_at) } else { stamp }
+    }
+
+    /// If it is older than a sign of wrong clocks, it may be as late as the first check after it, or else as this edit.
+    fn doubted_if_before(&self, stamp: Stamp, sign_at: UnixMs) -> Stamp {
         let now = self.setting.now;
-        if now.unchecked_from.is_none() || self.had_referees(event) || now.disputed_at <= stamp.at {
+        if now.unchecked_from.is_none() || sign_at <= stamp.at {
             return stamp;
         }
         let by_this_edit = now.latest().saturating_sub(stamp.age(now).unwrap_or(0));

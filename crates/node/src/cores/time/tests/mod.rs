@@ -230,6 +230,17 @@ fn the_time_of_a_silenced_clock_and_one_that_all_have_left_stay_rivals_for_five_
     }
 }
 
+#[test]
+fn two_clocks_that_stay_behind_have_fallen_only_once() {
+    for size in [5, 14] {
+        let mut fleet = Fleet::running(size, 0);
+        fleet.suspend(HOUR, &[0, 1]);
+        let soon = fleet.time..fleet.time + 10_000;
+        fleet.pass(60_000);
+        assert!(fleet.nows().all(|now| soon.contains(&now.fell_behind_at)));
+    }
+}
+
 /// Else a plain stall would leave cancels open.
 #[test]
 fn a_stall_contradicts_no_clock() {
