@@ -9,6 +9,7 @@ use tidewell_model::{Doubt, ErrorCode, EventErrorCode};
 use crate::backups::put_back;
 use crate::keys::delete;
 use crate::shorthand::*;
+use crate::timers::HOUR;
 use crate::world::*;
 
 /// It names no sender, so that only what has arrived tells of one.
@@ -210,6 +211,38 @@ fn a_strangers_first_sends_that_are_held_up_for_a_whole_deletion_bounce() {
         world.now.wall -= Doubt::TOLERANCE;
         delete_alone(world);
         assert_only_later_sends_arrive(world, 2);
+    });
+}
+
+#[test]
+fn so_do_those_whose_target_is_deleted_while_a_clock_disputes_the_time() {
+    for (behind, earlier, later) in [(0, HOUR, 0), (HOUR, 0, HOUR)] {
+        with_two_spaces(|world| {
+            world.now.wall += HOUR;
+            world.emit("a", vec![send("b", letter("p", "1"))]);
+            (world.now.wall, world.now.doubt) =
+                (world.now.wall - behind, Doubt { earlier, later, ..Doubt::NONE });
+            (0..50).for_each(|_| _ = (world.pass(100), delete(world, "b", "key")));
+            (world.now.wall, world.now.doubt) = (world.now.wall + behind, Doubt::NONE);
+            delete_alone(world);
+            assert_only_later_sends_arrive(world, 1);
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: it reaches the next tenant")]
+fn known_issue_a_first_send_from_a_dispute_reaches_the_next_tenant() {
+    with_two_spaces(|world| {
+        world.now.doubt = Doubt { later: HOUR, ..Doubt::NONE };
+        world.emit("a", vec![send("b", letter("p", "1"))]);
+        world.now.doubt = Doubt::NONE;
+        delete_alone(world);
+        install(world, "b");
+        world.change_leader();
+        world.pass(30_000);
+        carry_all(world);
+        assert_eq!(world.pending("b"), [], "known issue: it reaches the next tenant");
     });
 }
 

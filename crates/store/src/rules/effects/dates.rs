@@ -33,26 +33,33 @@ impl Edit<'_> {
 
     /// Makes the deletion last until all that was sent before it is clearly older than its end.
     pub(in crate::rules) fn outlast_strangers_letters(&mut self) {
-        self.set_vacated_at(self.setting.now.wall + CLEAR_GAP);
+        self.set_vacated_at(self.setting.now.latest() + CLEAR_GAP);
     }
 
     /// Notes the end of a deletion. False if that has to wait.
     pub(in crate::rules) fn vacate(&mut self) -> Result<bool> {
-        let left = self.vacated_at()?.saturating_sub(self.setting.now.wall);
+        let now = self.setting.now;
+        if self.was_vacated_by_a_fast_clock()? {
+            self.outlast_strangers_letters();
+            self.cache.drained_at = None;
+        }
         // The wall clock may stand still, as in users' tests.
-        let now = self.setting.now.mono;
-        let has_waited = now >= *self.cache.drained_at.get_or_insert(now) + CLEAR_GAP;
-        let must_wait = (1..=CLEAR_GAP + Doubt::TOLERANCE).contains(&left) && !has_waited;
+        let longest_wait = CLEAR_GAP + (now.latest() - now.earliest());
+        let has_waited = now.mono >= *self.cache.drained_at.get_or_insert(now.mono) + longest_wait;
+        let must_wait = now.earliest() < self.vacated_at()? && !has_waited;
         if !must_wait {
-            self.set_vacated_at(self.setting.now.earliest());
+            self.set_vacated_at(now.earliest());
         }
         Ok(!must_wait)
     }
 
+    fn was_vacated_by_a_fast_clock(&mut self) -> Result<bool> {
+        Ok(self.vacated_at()? > self.setting.now.latest() + CLEAR_GAP + Doubt::TOLERANCE)
+    }
+
     pub(super) fn predates_tenant(&mut self, date: UnixMs) -> Result<bool> {
-        let now = self.setting.now;
         // The clocks were ahead then, so all that is sent now would look older.
-        if self.vacated_at()? > now.latest() + CLEAR_GAP + Doubt::TOLERANCE {
+        if self.was_vacated_by_a_fast_clock()? {
             self.set_vacated_at(0);
         }
         Ok(date.saturating_add(Doubt::TOLERANCE) <= self.vacated_at()?)
