@@ -6,7 +6,7 @@ use std::cell::{Cell, RefCell};
 #[doc(hidden)]
 pub use linkme;
 
-use crate::{Name, Seq, UnixMs};
+use crate::{Name, Now, Seq};
 
 /// Notes that a rare branch was taken. The text says what has happened.
 #[macro_export]
@@ -24,7 +24,7 @@ macro_rules! mark {
 pub static ALL: [Mark];
 
 /// Is told of each seq that a space gives out, and of what time its store takes it to be.
-type Witness = fn(&Name, Seq, UnixMs);
+type Witness = fn(&Name, Seq, &Now);
 
 thread_local! {
     static WITNESS: Cell<Option<Witness>> = const { Cell::new(None) };
@@ -62,8 +62,8 @@ pub fn witness_seqs(witness: Witness) {
 }
 
 #[inline]
-pub fn show_seq(space: &Name, seq: Seq, time: UnixMs) {
-    WITNESS.get().into_iter().for_each(|witness| witness(space, seq, time));
+pub fn show_seq(space: &Name, seq: Seq, now: &Now) {
+    WITNESS.get().into_iter().for_each(|witness| witness(space, seq, now));
 }
 
 #[cfg(test)]

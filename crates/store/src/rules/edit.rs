@@ -241,7 +241,7 @@ impl<'a> Edit<'a> {
     pub(super) fn next_seq(&mut self) -> Seq {
         self.enter_era();
         self.header.seq += 1;
-        tidewell_model::mark::show_seq(self.space(), self.header.seq, self.setting.now.wall);
+        tidewell_model::mark::show_seq(self.space(), self.header.seq, &self.setting.now);
         self.header.seq
     }
 

@@ -15,9 +15,12 @@ thread_local! {
 
 /// Those of this thread since the last call. Nothing is kept before the first.
 pub fn take() -> Vec<Entry> {
-    mark::witness_seqs(|space, seq, shown| {
-        let stamp = Stamp { shown, truly: EPOCH_MS + elapsed() };
-        STAMPS.with_borrow_mut(|all| all.push(Entry::Stamp { space: space.as_str().into(), seq, stamp }));
+    mark::witness_seqs(|space, seq, now| {
+        // An executor that has missed the dispute gives a handler the latest time.
+        for shown in now.doubt.is_disputed().then(|| now.latest()).into_iter().chain([now.wall]) {
+            let stamp = Stamp { shown, truly: EPOCH_MS + elapsed() };
+            STAMPS.with_borrow_mut(|all| all.push(Entry::Stamp { space: space.as_str().into(), seq, stamp }));
+        }
     });
     STAMPS.take()
 }
