@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tidewell_model::cluster::{Floor, MapChange, NodeInfo, Sighting, TimeAnswer, TimeMessage};
 use tidewell_model::time::{Bounds, Moment, Origin};
-use tidewell_model::{Millis, NodeId, Proven};
+use tidewell_model::{Doubt, Millis, NodeId, Proven};
 use tidewell_replica::Referees;
 
 use super::clocks::{Proof, Sightings};
@@ -285,11 +285,17 @@ impl Comparison {
             if !self.verdict.is_unanimous {
                 self.verdict.disputed_at = Some(now);
             }
-            if now >= self.asks_at {
+            if now >= self.asks_at || self.may_be_running_ahead() && now >= self.asked_at + TICK {
                 self.ask(Moment { line: reading.line, ms: now });
             }
         }
         std::mem::take(&mut self.outgoing)
+    }
+
+    /// Its clock still counts as right, but leaves little slack for what a fast pace gains between two questions.
+    fn may_be_running_ahead(&self) -> bool {
+        let lead = Millis::try_from(self.verdict.own - self.verdict.bounds.latest).unwrap_or(0);
+        self.verdict.is_sure() && (Doubt::SLACK / 2..=Doubt::TOLERANCE).contains(&lead)
     }
 
     fn life_of_sightings(&self) -> Millis {

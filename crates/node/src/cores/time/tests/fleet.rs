@@ -12,7 +12,7 @@ use tidewell_model::{Doubt, Millis, Name, NodeId, Now, Proven};
 use crate::cores::time::{Comparison, Note, Reading, TICK};
 
 pub const HOUR: i64 = 3_600_000;
-const STEP: Millis = 50;
+pub const STEP: Millis = 50;
 
 #[derive(Default)]
 pub struct Machine {
@@ -24,6 +24,8 @@ pub struct Machine {
     note: Option<Note>,
     /// How far its wall clock is ahead.
     pub error: i64,
+    /// What both of its clocks gain in each step.
+    pub gain: Millis,
     /// How long a message to it takes.
     pub delay: Millis,
     /// Its process stands still until then, and its clocks run.
@@ -213,8 +215,10 @@ impl Fleet {
             self.time += STEP;
             self.machines.iter_mut().for_each(|machine| machine.mono += STEP);
             self.machines.iter_mut().flat_map(|machine| &mut machine.uptime).for_each(|it| *it += STEP);
+            (0..ids.len()).for_each(|node| self.run_fast(node, self.machines[node].gain));
             let is_awake = Vec::from_iter(self.machines.iter().map(|it| it.paused_until <= self.time));
-            let ticks = |&node: &usize| is_awake[node] && self.machines[node].mono.is_multiple_of(TICK);
+            let is_due = |it: &Machine| it.mono % TICK < STEP + it.gain;
+            let ticks = |&node: &usize| is_awake[node] && is_due(&self.machines[node]);
             let mut queue = VecDeque::from_iter((0..ids.len()).filter(ticks).map(|node| (node, None)));
             let arrived = self.in_flight.extract_if(.., |&mut (at, to, _)| at <= self.time && is_awake[to]);
             queue.extend(arrived.map(|(_, node, mail)| (node, Some(mail))));

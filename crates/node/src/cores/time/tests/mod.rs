@@ -6,7 +6,7 @@ use std::ops::Range;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidewell_model::{Doubt, Proven};
 
-use self::fleet::{Fleet, HOUR};
+use self::fleet::{Fleet, HOUR, STEP};
 use super::{Reading, Verdict};
 
 const RIGHT: [i64; 2] = [0, 0];
@@ -697,5 +697,18 @@ fn in_a_doubt_a_clock_that_runs_fast_shortens_no_delay() {
             let before = std::mem::replace(&mut counted, fleet.now(0).unwrap().moment.since(start).unwrap());
             assert!(before <= counted && counted.abs_diff(fleet.time - began) <= Doubt::SLACK, "{counted}");
         }
+    }
+}
+
+#[test]
+fn a_machine_that_starts_to_run_three_times_as_fast_fires_no_timer_over_a_second_early() {
+    for phase in (0..1_000).step_by(STEP as usize) {
+        let mut fleet = Fleet::running(3, 0);
+        fleet.pass(phase);
+        fleet.machines[0].gain = 2 * STEP;
+        fleet.pass_checking(10_000, |fleet, node| {
+            let early = fleet.now(node).unwrap().floor().saturating_sub(fleet.time);
+            assert!(early <= Doubt::TOLERANCE, "{phase}: {early}");
+        });
     }
 }
