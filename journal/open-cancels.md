@@ -42,9 +42,10 @@ Only half of all clocks, read for each event, would rule that out, and then no p
 |---|---|
 | It may be as late as the next leader's first comparison | Built and run. It closes the gap among five machines or more. But 19 of 120 ordinary seeds failed, and all ten that were looked at had left cancels to an operator, up to 16 in a run. Plain crashes would pay each time for a fault that takes five wrong clocks. |
 | Its entry waits for half of all clocks | Above ten machines their readings are relayed, so the whole shard's commits would take seconds. Polling them [failed](bugs/a-missed-suspend-is-believed-for-a-moment.md). |
-| The first, but only if the next leader has seen a clock differ or jump since | Built, and undone. In `a_cluster_grows_to_twelve_stores_…`, plain kills under right clocks then left two cancels to an operator. By reading, a verdict that is not unanimous counts as a dispute. A sign that only differing clocks give is untried. |
+| The first, but only if the next leader has seen a clock differ or jump since | Built, and undone. In `a_cluster_grows_to_twelve_stores_…`, plain kills under right clocks then left two cancels to an operator. One wrong clock or a noticed suspend would have done so too. |
+| **The first, but only if it has seen two machines' clocks fall behind since** | [Built](bugs/a-lost-leader-hid-a-missed-suspend.md). |
 
-The tests are `known_issue_a_cancel_that_referees_agreed_with_…` and `a_cancel_that_referees_agreed_with_counts_after_…`.
+The tests are `a_cancel_that_referees_agreed_with_is_not_guessed_…` and `a_cancel_that_referees_agreed_with_counts_after_…`.
 
 ## Why referees stay
 

@@ -8,7 +8,6 @@ Testers and developers left these, and none has been shown twice. [Others are se
 - A repeat from Slack is known by its body. Whether that always stays the same cannot be tried without Slack.
 - A preempted watched query may keep its room for paused runs through its shard's outage.
 - `cluster resume` once had to be run twice, although it had succeeded. In 100 simulated losses of power during moves, one run was always enough.
-- With one clock three times as fast, two sends once came 1.1 s early. The tool that faked the clock may be to blame.
 - Once, `cluster recover` found nothing to do 13 s after two deaths during a move, and a reboot of all then waited for `cluster resume`. None of 100 simulated runs did that.
   One needed a second `recover`, as the manual allows: a takeover applied a split that only its log had, and the new half had the lost members.
 - Dismissing an unreadable event or effect may never answer its `replyTo`.

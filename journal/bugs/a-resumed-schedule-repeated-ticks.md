@@ -12,6 +12,6 @@ Two twins were found by reading. The space remembers only its last tick, which a
 
 **Cost.** After clocks that were far ahead, a schedule must be removed and added again to follow the new time.
 
-**What is left.** A schedule that is armed while most clocks are ahead skips the ticks until then. Nothing tells that from the right time: `known_issue_a_schedule_that_is_resumed_while_…`.
+**What is left.** A schedule that is armed while most clocks are ahead skips the ticks until then. [Nothing tells that](../what-clocks-cannot-tell.md) from the right time: `known_issue_a_schedule_that_is_resumed_while_…`.
 
 **Tests.** `a_schedule_that_is_resumed_after_the_clocks_went_back_repeats_no_tick`, `nor_does_one_that_is_changed_then_…`.
