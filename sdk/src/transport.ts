@@ -11,6 +11,7 @@ import type { Untyped } from "./context.js";
 import { RequestError, UnavailableError } from "./errors.js";
 import type { Nodes } from "./nodes.js";
 import { hasFewConnections, newKey } from "./platform.js";
+import { Reads } from "./reads.js";
 import { Rebuffs } from "./rebuffs.js";
 import { Recent } from "./recent.js";
 import { finalRefusals, refusal } from "./refusal.js";
@@ -63,6 +64,7 @@ const MOST_UNDER_WAY = 100_000;
 const MOST_OPEN_KEYS = 100_000;
 
 export class Transport {
+  readonly #reads = new Reads();
   readonly #retries = new RetryBudget();
   /** The keys of calls that ended with their outcome unknown to the application, even if they were never sent. */
   readonly #openKeys = new Recent<Trail>(MOST_OPEN_KEYS);
@@ -106,7 +108,14 @@ export class Transport {
         const message = `this client has ${MOST_UNDER_WAY} requests under way; await some before making more`;
         throw refusal(429, { code: "overloaded", message });
       }
-      const body = await within(deadline - now(), outer, (stop) => this.#repeat(request, trail, stop));
+      const isRead = request.key === undefined && request.waitMs === undefined;
+      // That settles for whom it is made.
+      if (isRead && this.#reads.areFull) caller.token().catch(() => caller.fix());
+      const body = await within(deadline - now(), outer, (stop) =>
+        isRead
+          ? this.#reads.inTurn(stop, () => this.#repeat(request, trail, stop))
+          : this.#repeat(request, trail, stop),
+      );
       trail.unanswered = isUnheard;
       return body;
     } catch (error) {

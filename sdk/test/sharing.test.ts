@@ -189,3 +189,22 @@ test("a write that throws a plain abort is never sent, whenever the abort comes"
   assert.equal(mayHaveRun, 0);
   assert.equal(await sample.call("add", { by: 1 }), 1);
 });
+
+test("many reads take turns, and those that hang hold up no others for long", async () => {
+  const hanging: (() => void)[] = [];
+  const { client } = await open({
+    url: cluster.nodes[0]?.url,
+    async fetch(url, init) {
+      if (`${url}${init?.body}`.includes("hangs"))
+        await new Promise<void>((resolve) => hanging.push(resolve));
+      return fetch(url, init);
+    },
+  });
+  await client.put("a", 1);
+  const [many, last] = [times(300, () => client.get("hangs")), client.get("a")];
+  await new Promise(setImmediate);
+  assert.equal(hanging.length, 256);
+  assert.equal(await last, 1);
+  const release = setInterval(() => hanging.pop()?.());
+  await many.finally(() => clearInterval(release));
+});
