@@ -35,7 +35,7 @@ pub use admission::{Admission, Arrival};
 pub use context::{Action, Config, Context, Layers, Output};
 pub use courier::Courier;
 pub use executors::Executors;
-pub use format::contents::{Contents, Kind, holds_plain_secret};
+pub use format::contents::{Contents, Kind, holds_plain_secret, is_log_line};
 pub use format::replay::{header_in_parts, tables_listed_by, whole_header};
 pub use format::space_of_header_key;
 pub use http::{Host, HttpBody, HttpJob, HttpResult, HttpTicket};

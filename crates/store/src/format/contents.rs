@@ -10,7 +10,8 @@ use tidewell_model::{ApiError, DocId, HashMap, Json, Name, Seq, SpaceHash, Tenan
 
 use super::rows::{
     Again, CARRIED, CODE, DEFERRED_CHANGES, DELETION_KEYS, DOCS, DUE_TIMERS, EARLY_TOKENS, EVENTS, FAILURES,
-    FailureRow, HOOK_KEYS, Installed, OUTBOX, PROGRAMS, REQUESTS, SECRETS, StoredSecret, TIMERS, UPGRADES,
+    FailureRow, HOOK_KEYS, Installed, LOGS, OUTBOX, PROGRAMS, REQUESTS, SECRETS, StoredSecret, TIMERS,
+    UPGRADES,
 };
 use super::{Family, Header, Row, decode, name_in};
 use crate::problem::{Problem, Result};
@@ -51,11 +52,20 @@ pub fn secrets_in(row: &StoredRow) -> Result<Vec<StoredSecret>> {
     Ok(carried.into_iter().chain(read(&SECRETS, row)?.map(|(_, secret)| secret)).collect())
 }
 
+fn within_space(key: &[u8]) -> Option<&[u8]> {
+    key.get(size_of::<SpaceHash>()..)?.splitn(2, |&byte| byte == 0).nth(1)
+}
+
+/// By its whole key.
+pub fn is_log_line(table: Table, key: &[u8]) -> bool {
+    within_space(key).is_some_and(|key| LOGS.own_key(table, key).is_some())
+}
+
 /// Whether a row, under its whole key, is one of format 1 with the value of a secret.
 pub fn holds_plain_secret(table: Table, key: &[u8], value: &[u8]) -> bool {
-    let own = key.get(size_of::<SpaceHash>()..).and_then(|named| named.splitn(2, |&byte| byte == 0).nth(1));
     value.first() == Some(&1)
-        && own.is_some_and(|key| SECRETS.own_key(table, key).or(CARRIED.own_key(table, key)).is_some())
+        && within_space(key)
+            .is_some_and(|key| SECRETS.own_key(table, key).or(CARRIED.own_key(table, key)).is_some())
 }
 
 /// One space in a backup.

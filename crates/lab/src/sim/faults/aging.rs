@@ -7,6 +7,7 @@ use bytes::Bytes;
 use rand::Rng;
 use tidewell_model::Millis;
 use tidewell_model::storage::Table;
+use tidewell_store::is_log_line;
 
 use super::Injector;
 use crate::chaos::until;
@@ -36,7 +37,9 @@ impl Injector {
     }
 
     fn rows_that_expire(&self) -> BTreeSet<(Table, Bytes)> {
-        let expires = |row: &&(Table, Bytes)| matches!(row.0, Table::History | Table::Period(_));
+        let expires = |row: &&(Table, Bytes)| {
+            matches!(row.0, Table::History | Table::Period(_)) && !is_log_line(row.0, &row.1)
+        };
         let stores = self.copies();
         stores.iter().flat_map(|store| store.rows.tables().0.keys().filter(expires)).cloned().collect()
     }
