@@ -15,6 +15,6 @@
 
 **A twin,** found by a tester of tenants: the log lines that confined programs push aside were not counted, and a space of 16 MiB kept 762 MiB. They now count, and a line that has no room to push another aside is left out (`the_lines_that_confined_programs_push_aside_…`).
 
-**What stays.** Each write of another's that fires a confined program is kept, as an event or a failure, until that has run or is dismissed. To bound that, the store would have to refuse the write or lose the event. `known_issue_the_failures_of_a_confined_trigger_…` shows it.
+What others' writes and sends bring it [has a bound of its own](a-confined-programs-failures-filled-its-space.md).
 
 **Tests.** `a_confined_programs_runs_leave_room_for_everyone_else` and the two after it, in `cli/tests/api/full_space.rs`.

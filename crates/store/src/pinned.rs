@@ -51,4 +51,6 @@ enum Kind {
     KeptSeed(rows::KeptSeed),
     Vacated(rows::Vacated),
     Overdrawn(rows::Overdrawn),
+    Burden(rows::Burden),
+    CutOff(rows::CutOff),
 }

@@ -125,3 +125,26 @@ fn a_confined_programs_derived_value_goes_on_once_the_owner_has_made_room() {
     space.delete("docs/a").is(200);
     eventually("the value", || (space.get("docs/@p/v").status == 200).then_some(()));
 }
+
+#[test]
+fn a_confined_trigger_that_keeps_failing_is_cut_off_and_its_owner_writes_on() {
+    let space = small_space();
+    deploy_confined(
+        &space,
+        "onChange: { doc(ctx, { after }) { if (after !== 0) throw new Error('no'); ctx.set('own/seen', 1) } }",
+    );
+    let mut lengths = 100_000..;
+    eventually("its failure", || {
+        space.send("PUT docs/doc", json!("x".repeat(lengths.next()?))).is(200);
+        space.get("failures?after=8").is(200).to_string().contains("has missed events").then_some(())
+    });
+    assert_owner_has_room(&space);
+
+    eventually("a run", || {
+        for failure in space.get("failures").is(200)["failures"].as_array()? {
+            space.delete(&format!("failures/{}", failure["id"].as_str()?)).is(200);
+        }
+        [1, 0].into_iter().for_each(|value| _ = space.put("doc", value));
+        (space.get("docs/own/seen").status == 200).then_some(())
+    });
+}

@@ -1,6 +1,6 @@
 //! Every family of rows, and the row types that the model does not already define.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -89,6 +89,9 @@ pub const EARLY_TOKENS: Family<u64, Seq> = Family::new(Data, b'e', "record of a 
 pub const SIZE: Family<(), Size> = Family::new(Data, b'z', "size of a space");
 /// Only a full space needs it. From version 5.
 pub const OVERDRAWN: Family<(), Overdrawn> = Family::new(Data, b'O', "allowance of a full space");
+/// Only a space that is over its limit has these two. From version 5.
+pub const BURDEN: Family<(), Burden> = Family::new(Data, b'V', "size of confined programs' events");
+pub const CUT_OFF: Family<(), CutOff> = Family::new(Data, b'C', "list of programs that are cut off");
 pub const FAULTS: Family<(), Vec<Fault>> = Family::new(Data, b'x', "list of injected faults");
 
 pub const EVENTS: Family<Seq, Event> = Family::new(Queues, b'e', "event");
@@ -120,6 +123,8 @@ pub const KEYS: Aging<[u8; 16], KeyUse> = Aging::new(0, b'k', "idempotency key")
 /// All that a deletion leaves of those.
 pub const FORMER_KEYS: Aging<[u8; 16], ()> = Aging::new(0, b'f', "idempotency key");
 pub const OUTCOMES: Aging<super::ShortId, Conclusion> = Aging::new(1, b'o', "outcome");
+/// By confined program: the size of its large ones since the space may have passed their share. From version 5.
+pub const OUTCOME_BYTES: Aging<Name, u64> = Aging::new(1, b'b', "size of a program's outcomes");
 /// Those of formats 2 and 3, which are read where they lie.
 pub const OLD_OUTCOMES: Aging<EventId, Conclusion> = Aging::new(1, b'r', "outcome");
 
@@ -307,6 +312,33 @@ pub struct Overdrawn {
 }
 
 impl super::Row for Overdrawn {}
+
+/// The part of a space's last count that its confined programs' events take.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Burden {
+    /// Failed and pending ones, and large outcomes.
+    pub events: u64,
+    pub deferred: u64,
+}
+
+impl super::Row for Burden {}
+
+impl Burden {
+    pub fn bytes(self) -> u64 {
+        self.events + self.deferred
+    }
+}
+
+/// The confined programs that are told of no changes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CutOff {
+    pub are_all: bool,
+    pub programs: BTreeSet<Name>,
+    /// The numbers of the failures that tell of what they have missed, and the seqs after which that began.
+    pub failures: BTreeMap<Name, (u64, Seq)>,
+}
+
+impl super::Row for CutOff {}
 
 /// A space's keys and rows, in bytes: what its last count found, and what it has written since.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use tidewell_model::backup::{PutBack, RestoreStep};
 use tidewell_model::bounds::{BoundsChange, Can};
-use tidewell_model::event::{LogLevel, LogLine};
+use tidewell_model::event::{Event, Failure, LogLevel, LogLine};
 use tidewell_model::outbox::Letter;
 use tidewell_model::request::{Commit, Refusal, Request, Response};
 use tidewell_model::storage::Table;
@@ -253,12 +253,16 @@ fn an_index_of_a_full_space_may_always_lower_its_totals() {
 fn with_confined_triggers() -> World {
     let mut world = limited(Mode::Warm);
     world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
-    let mut deploy = deploy("q", code("following", &[], &["d", "do", "doc"]));
+    confine(&mut world, "q", &["d", "do", "doc"]);
+    world
+}
+
+fn confine(world: &mut World, program: &str, prefixes: &[&str]) {
+    let mut deploy = deploy(program, code(&format!("following {prefixes:?}"), &[], prefixes));
     if let Request::Deploy { bounds, .. } = &mut deploy {
         bounds.can = Some(Some(Can::parse(&["read"]).unwrap()));
     }
     world.ok("a", deploy);
-    world
 }
 
 #[test]
@@ -275,14 +279,142 @@ fn confined_triggers_make_no_copies_in_the_last_eighth_of_a_space() {
     assert_eq!(world.pending("a").len(), 3);
 }
 
+fn stored_bytes(world: &World) -> usize {
+    // A holder would consume these.
+    let changes = world.keys(Table::Queues, "a", 'c');
+    let rows = world.disk.tables.0.iter().filter(|(key, _)| !changes.contains(key));
+    rows.map(|((_, key), row)| key.len() + row.len()).sum()
+}
+
+/// Only the events of `q` fail. Returns the others.
+fn run_all(world: &mut World) -> Vec<Event> {
+    let mut others = Vec::new();
+    while let Some(event) = world.pending("a").first() {
+        match event.program.as_str() {
+            "q" => _ = world.handle_next("a", failed(EventErrorCode::HandlerThrew), vec![]),
+            _ => others.push(world.handle_next("a", Ok(json("1")), vec![])),
+        }
+    }
+    others
+}
+
+fn cut_offs(world: &mut World) -> Vec<Failure> {
+    let all = crate::expect!(Response::Failures, world.ok("a", Request::Failures { after: 0, limit: 1_000 }));
+    all.items
+        .into_iter()
+        .map(|it| it.failure)
+        .filter(|it| it.error.code == EventErrorCode::LimitExceeded)
+        .collect()
+}
+
 #[test]
-#[should_panic(expected = "known issue: its failures fill the space")]
-fn known_issue_the_failures_of_a_confined_trigger_fill_its_space() {
+fn the_failures_and_deferred_events_of_a_confined_trigger_stop_no_writer() {
+    for prefixes in [&["doc"][..], &["d", "do", "doc"]] {
+        let world = &mut with_confined_triggers();
+        confine(world, "q", prefixes);
+        for round in 0..100 {
+            assert!(takes_a_write(world, "doc", LIMIT / 20 + round), "{round}");
+            run_all(world);
+            assert!(cut_offs(world).is_empty() || stored_bytes(world) > LIMIT);
+            if round % 7 == 0 {
+                world.change_leader();
+            }
+        }
+        assert!(stored_bytes(world) < LIMIT * 3 / 2);
+        let [cut_off] = &cut_offs(world)[..] else { panic!("not listed once") };
+        assert_eq!(cut_off.program, name("q"));
+        assert_eq!(
+            code_of(world.call("a", Request::RetryFailure(cut_off.id.clone()))),
+            ErrorCode::BadRequest
+        );
+        world.ok("a", Request::DismissFailure(cut_off.id.clone()));
+        assert!(takes_a_write(world, "doc", 1) && cut_offs(world).len() == 1);
+
+        let taken =
+            (0..30).take_while(|number| takes_a_write(world, &format!("own/{number}"), LIMIT / 10)).count();
+        assert!((9..=12).contains(&taken), "{taken}");
+        (0..taken).for_each(|number| {
+            _ = world.ok("a", Request::Commit(commit(&[(&format!("own/{number}"), None)])))
+        });
+        for _ in 0..10 {
+            world.failures("a").into_iter().for_each(|it| _ = world.ok("a", Request::DismissFailure(it.id)));
+            world.pass(3_000);
+            run_all(world);
+        }
+        assert!(takes_a_write(world, "doc", 2));
+        assert_eq!((world.pending("a").len(), world.failures("a")), (prefixes.len(), vec![]));
+    }
+}
+
+#[test]
+fn a_program_that_is_cut_off_bounces_other_spaces_sends_and_stops_no_other_program() {
     let world = &mut with_confined_triggers();
-    for round in 0..30 {
-        assert!(takes_a_write(world, "doc", LIMIT / 20 + round), "known issue: its failures fill the space");
-        while !world.pending("a").is_empty() {
+    confine(world, "q", &["doc"]);
+    confine(world, "innocent", &["other"]);
+    for round in 0..20 {
+        assert!(takes_a_write(world, "doc", LIMIT / 20 + round) && takes_a_write(world, "other", round));
+        assert_eq!(run_all(world).len(), 1);
+    }
+    let last = world.put("a", "doc", "1");
+    assert!(cut_offs(world)[0].payload.to_string().ends_with(&format!(r#""through":{last}}}"#)));
+    world.emit("a", vec![send("a", letter("q", "1"))]);
+    world.drain("a", "a");
+    assert_eq!(world.handle_next("a", Ok(json("1")), vec![]).program, name("q"));
+
+    world.emit("b", vec![send("a", letter("q", "1")), send("a", letter("p", "1"))]);
+    world.drain("b", "a");
+    world.drain("a", "b");
+    assert_eq!(
+        (world.pending("a").len(), world.failures("b")[0].error.code),
+        (1, EventErrorCode::Undeliverable)
+    );
+    world.ok("a", Request::RemoveProgram(name("q")));
+    world.pass(3_000);
+    assert!(takes_a_write(world, "own", LIMIT / 2));
+}
+
+#[test]
+fn confined_programs_that_fail_one_after_another_stop_no_writer() {
+    let world = &mut with_confined_triggers();
+    let programs = Vec::from_iter((10..50).map(|number| format!("c{number}")));
+    programs.iter().for_each(|program| confine(world, program, &[program]));
+    for (program, round) in programs.iter().flat_map(|program| (0..4).map(move |round| (program, round))) {
+        assert!(takes_a_write(world, program, if round % 2 == 0 { LIMIT / 40 } else { 1 }), "{program}");
+        if !world.pending("a").is_empty() {
             world.handle_next("a", failed(EventErrorCode::HandlerThrew), vec![]);
         }
+    }
+    assert!(stored_bytes(world) < LIMIT * 2);
+}
+
+#[test]
+fn the_outcomes_of_a_confined_trigger_stop_no_writer() {
+    let world = &mut with_confined_triggers();
+    confine(world, "q", &["doc"]);
+    for round in 0..600 {
+        assert!(takes_a_write(world, "doc", round % 2), "{round}");
+        if !world.pending("a").is_empty() {
+            world.handle_next("a", Ok(json(&text(4_000))), vec![]);
+        }
+    }
+    assert!(stored_bytes(world) < LIMIT * 3 / 2 && cut_offs(world).len() == 1);
+    world.pass(2 * RETENTION);
+    assert!(takes_a_write(world, "doc", 2) && world.pending("a").len() == 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: its failed sends fill the space")]
+fn known_issue_a_spaces_own_sends_to_a_failing_confined_program_fill_it_in_the_end() {
+    let world = &mut with_confined_triggers();
+    for _ in 0..100 {
+        let is_early = stored_bytes(world) < 3 * LIMIT;
+        match takes_a_write(world, "own", 1) {
+            false if is_early => panic!("the owner is refused too soon"),
+            has_room => assert!(has_room, "known issue: its failed sends fill the space"),
+        }
+        world.emit("a", vec![send("a", letter("q", &text(LIMIT / 20)))]);
+        world.drain("a", "a");
+        run_all(world);
+        world.pass(1_500);
     }
 }

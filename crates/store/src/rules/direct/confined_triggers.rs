@@ -59,6 +59,8 @@ impl Edit<'_> {
         if !self.is_short_of_room()? && !self.is_over_ceiling()? {
             return Ok(false);
         }
+        let cut_off = self.cut_off_among(firings.programs())?;
+        firings.pass_over(cut_off);
         for program in firings.sharing_a_change() {
             if self.is_confined(&program)? {
                 firings.left_out.entry(program).or_default();

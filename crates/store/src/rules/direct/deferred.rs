@@ -19,7 +19,7 @@ use crate::rules::{Edit, Growth};
 /// What one commit owes to one program.
 #[derive(Default)]
 pub(super) struct Debt {
-    prefixes: BTreeSet<Text>,
+    pub prefixes: BTreeSet<Text>,
     pub events: u64,
 }
 

@@ -118,6 +118,8 @@ pub(in crate::rules) struct Firings {
     pub(super) left_out: BTreeMap<Name, Debt>,
     /// What is not yet in their debts.
     followers: Followers,
+    /// The programs that are cut off, and would have been told.
+    missed: BTreeSet<Name>,
 }
 
 impl Firings {
@@ -140,6 +142,31 @@ impl Firings {
     pub(super) fn sharing_a_change(&self) -> BTreeSet<Name> {
         let shared = self.fired.iter().filter(|firing| firing.triggers.len() > 1);
         shared.flat_map(|firing| &firing.triggers).map(|(_, program)| program.clone()).collect()
+    }
+
+    /// Each that is to be told, now or later, at least once.
+    pub(super) fn programs(&mut self) -> impl Iterator<Item = &Name> {
+        self.followers.settle(&mut self.left_out);
+        let later = self.left_out.iter().filter(|(_, debt)| debt.events > 0).map(|(program, _)| program);
+        self.fired.iter().flat_map(|firing| &firing.triggers).map(|(_, program)| program).chain(later)
+    }
+
+    /// For some of [`Self::programs`].
+    pub(super) fn pass_over(&mut self, mut programs: BTreeSet<Name>) {
+        if programs.is_empty() {
+            return;
+        }
+        self.left_out.retain(|program, _| !programs.contains(program));
+        let mut later = Triggers::default();
+        self.left_out
+            .iter()
+            .for_each(|(program, debt)| later.add(program, &Vec::from_iter(debt.prefixes.clone())));
+        for firing in &mut self.fired {
+            firing.triggers.retain(|(_, program)| !programs.contains(program));
+            firing.is_deferred &=
+                later.matching(&firing.change.id).any(|(_, program)| !firing.change.spares(program));
+        }
+        self.missed.append(&mut programs);
     }
 
     pub(super) fn drop_left_out(&mut self) {
@@ -332,6 +359,7 @@ impl Edit<'_> {
                 .try_for_each(|(prefix, program)| self.tell(&change, prefix, program, None))?;
             deferred.extend(is_deferred.then_some(change));
         }
+        self.note_misses(firings.missed)?;
         self.defer(&deferred, firings.left_out)
     }
 

@@ -201,6 +201,10 @@ impl Edit<'_> {
             Some(_) if date.map_or(Ok(false), |date| self.predates_tenant(date))? => Some(format!(
                 "the space {space:?} has been deleted or given up since this was sent, and a retry would go to its next tenant"
             )),
+            // Within the space, a bounce would take as much room as the event.
+            Some(_) if source != space && !self.cut_off_among([program])?.is_empty() => Some(format!(
+                "the confined program \"{space}/{program}\" takes no sends, since its events fill its space"
+            )),
             Some(row) if row.program.manifest.streams.contains(stream) => None,
             Some(_) => Some(format!("the program \"{space}/{program}\" has no stream {stream:?}")),
         })

@@ -116,16 +116,55 @@ impl Edit<'_> {
         let message = format!(
             "the space {target:?} was rolled back, and has lost the effects number {first} to {last} from this one"
         );
+        let error = EventError::new(EventErrorCode::Undeliverable, message);
+        self.list_loss(
+            target,
+            Name::new(LOST).expect("a valid name"),
+            Json::of(&Shown { first, last }),
+            error,
+        );
+    }
+
+    /// Extends the failure with this number and start through the present edit. If that is gone, it lists another.
+    pub(in crate::rules) fn list_missed_changes(
+        &mut self,
+        program: &Name,
+        listed: Option<(u64, Seq)>,
+    ) -> (u64, Seq) {
+        #[derive(Serialize)]
+        struct Shown {
+            after: Seq,
+            through: Seq,
+        }
+        let through = self.header.seq;
+        if let Some((number, after)) = listed
+            && let Ok(Some(mut row)) = self.get(&FAILURES, &number)
+        {
+            row.failure.payload = Json::of(&Shown { after, through });
+            self.put(&FAILURES, &number, &row);
+            return (number, after);
+        }
+        let after = self.before.seq;
+        let message = format!(
+            "the confined program {program:?} has missed changes after seq {after}, since its events fill the space: \
+             it is told of new ones again once there is room"
+        );
+        let error = EventError::new(EventErrorCode::LimitExceeded, message);
+        self.list_loss(self.space(), program.clone(), Json::of(&Shown { after, through }), error);
+        (self.header.cold.trouble.last_failure, after)
+    }
+
+    fn list_loss(&mut self, target: &Name, program: Name, payload: Json, error: EventError) {
         let (seq, leadership) = (self.next_seq(), self.setting.leadership);
         let failure = Failure {
             id: EventId::Local { space: self.space().clone(), seq, leadership },
             target: Some(target.clone()),
-            program: Name::new(LOST).expect("a valid name"),
+            program,
             stream: Text::default(),
-            payload: Json::of(&Shown { first, last }),
+            payload,
             attempt: 1,
             failed_at: self.setting.now.wall,
-            error: EventError::new(EventErrorCode::Undeliverable, message),
+            error,
         };
         self.list_effect(failure, Again::Never, Cause::NONE);
     }
@@ -264,8 +303,9 @@ impl Edit<'_> {
             again => again,
         };
         let seq = match again {
-            Again::Never if program.as_str() == LOST && failure.target.is_some() => {
-                let message = format!("nothing is left of the effects that \"{id}\" tells of: dismiss it");
+            Again::Never if stream.is_empty() && failure.target.is_some() => {
+                let message =
+                    format!("nothing is left of the events or effects that \"{id}\" tells of: dismiss it");
                 return Err(Problem::refused(ErrorCode::BadRequest, message));
             }
             Again::Never if failure.error.code == EventErrorCode::Forbidden && failure.target.is_some() => {

@@ -3,6 +3,7 @@
 //! A rule says what kind of [`Growth`] it brings. One that says nothing is judged by what it wrote, so none can forget to ask.
 //! `waves` finds the kinds that a wave has.
 
+mod burden;
 mod share;
 mod size;
 mod waves;
@@ -74,7 +75,7 @@ impl Edit<'_> {
             (false, true) => (Lack::Size, (limit / 8).max(LEAST_ALLOWANCE)),
             (false, false) => return Ok(None),
         };
-        let size = self.size()?;
+        let size = self.owners_size()?;
         let is_far_over = size.counted / 2 > limit;
         let allowance = if is_far_over { LEAST_ALLOWANCE } else { allowance };
         let is_kept = is_full
@@ -137,7 +138,7 @@ impl Edit<'_> {
     }
 
     pub fn is_short_of_room(&mut self) -> Result<bool> {
-        Ok(self.setting.lacks_disk || self.size()?.counted > self.setting.space_bytes)
+        Ok(self.setting.lacks_disk || self.owners_size()?.counted > self.setting.space_bytes)
     }
 
     /// Comes after every rule.

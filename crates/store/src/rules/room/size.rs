@@ -7,6 +7,7 @@
 use tidewell_model::mark;
 use tidewell_model::storage::{Scan, Table};
 
+use super::burden::Burdens;
 use crate::format::rows::{
     CHANGES, DEFERRED_CHANGES, DEFERRED_TRIGGERS, DEFERRED_TURNS, LOGS, OUTBOX, OVERDRAWN, REQUESTS, SIZE,
     Size,
@@ -23,6 +24,9 @@ const COST_OF_A_ROW: usize = 1_000;
 
 /// A space may write at least this beyond its limit before it has to wait for a count.
 const LEAST_LEAD: u64 = 4 << 20;
+
+/// Confined programs are cut off well before this, but still get replies and their own space's sends.
+const MOST_LIMITS_EXCUSED: u64 = 2;
 
 /// Why a space is to be counted, the least urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +49,7 @@ pub struct Count {
     bytes: u64,
     /// See [`Size::outbox`].
     waiting: u64,
+    burdens: Burdens,
     /// What had been written before the count began.
     written: Option<u64>,
 }
@@ -55,6 +60,14 @@ impl Edit<'_> {
             self.cache.size = Some(absent_if_malformed(self.stored.get(&SIZE, &()))?.unwrap_or_default());
         }
         Ok(self.cache.size.unwrap_or_default())
+    }
+
+    /// Without the confined programs' [burden](super::burden).
+    pub(super) fn owners_size(&mut self) -> Result<Size> {
+        let (size, burden) = (self.size()?, self.burden()?);
+        let excused = burden.bytes().min(self.setting.space_bytes.saturating_mul(MOST_LIMITS_EXCUSED));
+        let counted = size.counted.saturating_sub(excused);
+        Ok(Size { counted, outbox: size.outbox.saturating_sub(burden.deferred).min(counted), ..size })
     }
 
     fn set_size(&mut self, size: Size) {
@@ -69,14 +82,14 @@ impl Edit<'_> {
     }
 
     pub(in crate::rules) fn is_full(&mut self) -> Result<bool> {
-        let is_full = self.size()?.counted > self.setting.space_bytes && !self.header.is_being_deleted();
-        self.ask_for_count(CountFor::Room, is_full);
-        Ok(is_full)
+        let is_over = self.size()?.counted > self.setting.space_bytes && !self.header.is_being_deleted();
+        self.ask_for_count(CountFor::Room, is_over);
+        Ok(is_over && self.owners_size()?.counted > self.setting.space_bytes)
     }
 
     /// Whether the space may be far over its limit, and the count that will tell has yet to end.
     pub(super) fn outruns_its_count(&mut self) -> Result<bool> {
-        let (Size { counted, written, .. }, limit) = (self.size()?, self.setting.space_bytes);
+        let (Size { counted, written, .. }, limit) = (self.owners_size()?, self.setting.space_bytes);
         let may_be_far_over = counted + written > limit.saturating_add(LEAST_LEAD.max(limit / 2));
         Ok(self.setting.is_being_counted && counted <= limit && may_be_far_over)
     }
@@ -84,6 +97,7 @@ impl Edit<'_> {
     /// After a restore, the last count says nothing. Events that waited must not fail by it.
     pub(in crate::rules) fn forget_count(&mut self) -> Result<()> {
         let Size { counted, written, .. } = self.size()?;
+        self.end_burden()?;
         self.set_size(Size { written: counted + written, ..Size::default() });
         self.ask_for_count(CountFor::Limit, true);
         Ok(())
@@ -115,7 +129,7 @@ impl Edit<'_> {
         let written = written + std::mem::take(&mut self.header.unsaved_growth);
         self.set_size(Size { written, ..size });
         // A space that stays just under the limit is not counted all the time.
-        let purpose = if counted > limit { CountFor::Room } else { CountFor::Limit };
+        let purpose = if self.owners_size()?.counted > limit { CountFor::Room } else { CountFor::Limit };
         self.ask_for_count(purpose, counted + written > limit && written > limit / 8);
         Ok(())
     }
@@ -127,12 +141,11 @@ impl Edit<'_> {
         }
         let size = self.size()?;
         let written = size.written + self.header.unsaved_growth;
+        let had_room = self.owners_size()?.counted <= self.setting.space_bytes;
         let written_before = *count.written.get_or_insert(written);
         if count.tables.is_empty() {
             // Only a count can make it full again.
-            if size.counted <= self.setting.space_bytes
-                && !matches!(self.stored.get(&OVERDRAWN, &()), Ok(None))
-            {
+            if had_room && !matches!(self.stored.get(&OVERDRAWN, &()), Ok(None)) {
                 self.delete(&OVERDRAWN, &());
             }
             count.tables = TABLES
@@ -151,23 +164,29 @@ impl Edit<'_> {
                     // No user can delete these, and each kind has a bound of its own.
                     let is_free = CHANGES.own_key(table, own_key).or(LOGS.own_key(table, own_key)).is_some()
                         || is_usage(table, own_key);
-                    let waits = (OUTBOX.own_key(table, own_key))
-                        .or(REQUESTS.own_key(table, own_key))
-                        .or(DEFERRED_CHANGES.own_key(table, own_key))
+                    let deferred = (DEFERRED_CHANGES.own_key(table, own_key))
                         .or(DEFERRED_TURNS.own_key(table, own_key))
                         .or(DEFERRED_TRIGGERS.own_key(table, own_key));
+                    let waits =
+                        OUTBOX.own_key(table, own_key).or(REQUESTS.own_key(table, own_key)).or(deferred);
                     let bytes = if is_free { 0 } else { (key.len() + row.len()) as u64 };
                     count.bytes += bytes;
                     count.waiting += waits.map_or(0, |_| bytes);
+                    count.burdens.deferred += deferred.map_or(0, |_| bytes);
+                    count.burdens.add(self.stored.space, table, own_key, row, bytes);
                     budget = budget.saturating_sub(row.len().max(COST_OF_A_ROW));
                     count.cursor = (budget == 0).then(|| key.to_vec());
                     budget > 0
                 },
             )?;
             if count.cursor.is_some() {
-                if count.bytes > limit && size.counted <= limit {
+                if had_room
+                    && count.bytes > limit
+                    && count.bytes - limit > self.weigh(&count.burdens)?.0.bytes()
+                {
                     // It is full, whatever the rest holds.
                     self.set_size(Size { counted: count.bytes, outbox: count.waiting, ..size });
+                    self.set_burden(&count.burdens)?;
                 }
                 return Ok(Some(count));
             }
@@ -175,11 +194,14 @@ impl Edit<'_> {
         }
         mark!("a space's size has been counted");
         (self.header.unsaved_growth, self.cache.risked_bytes) = (0, 0);
+        if count.bytes <= limit {
+            self.end_burden()?;
+        }
         self.set_size(Size {
             counted: count.bytes,
             outbox: count.waiting,
             written: written.saturating_sub(written_before),
         });
-        Ok(None)
+        self.set_burden(&count.burdens).map(|()| None)
     }
 }

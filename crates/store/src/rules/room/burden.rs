@@ -1,0 +1,154 @@
+//! What others' writes and sends make a space store for confined programs: their failures, their pending and deferred
+//! events, and their large outcomes. That *burden* takes none of the owner's room.
+//!
+//! To bound it, a program is *cut off* once the space is over its limit, and the program's own burden is large. It then
+//! is told of no changes, which one failure says, and other spaces' sends bounce. Each count decides anew.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewell_model::event::Event;
+use tidewell_model::storage::Table;
+use tidewell_model::version::FIFTH;
+use tidewell_model::{Name, mark};
+
+use crate::format::rows::{BURDEN, Burden, CUT_OFF, EVENTS, FAILURES, FailureRow, OUTCOME_BYTES};
+use crate::format::{decode, name_in};
+use crate::problem::{Result, absent_if_malformed};
+use crate::rules::Edit;
+
+/// Each program may have this part of the limit, until all together have one and a half limits.
+const KEPT_ONE_IN: u64 = 8;
+/// A smaller one takes about as much as the key of the write that has brought it.
+const LARGE_OUTCOME_BYTES: usize = 256;
+
+/// What a count has found so far, of any program.
+#[derive(Debug, Default)]
+pub(super) struct Burdens {
+    by_program: BTreeMap<Name, u64>,
+    pub deferred: u64,
+}
+
+impl Burdens {
+    pub fn add(&mut self, space: &Name, table: Table, key: &[u8], row: &[u8], bytes: u64) {
+        if let Some(program) =
+            table.period().and_then(|it| OUTCOME_BYTES.of(it).own_key(table, key)).and_then(name_in)
+        {
+            *self.by_program.entry(program).or_default() += decode(row).unwrap_or(0);
+        }
+        let program = if EVENTS.own_key(table, key).is_some() {
+            decode::<Event>(row).map(|event| event.program)
+        } else if FAILURES.own_key(table, key).is_some() {
+            let failure = decode::<FailureRow>(row).map(|row| row.failure);
+            failure.filter(|it| it.target.as_ref().is_none_or(|target| target == space)).map(|it| it.program)
+        } else {
+            None
+        };
+        program.into_iter().for_each(|program| *self.by_program.entry(program).or_default() += bytes);
+    }
+}
+
+impl Edit<'_> {
+    /// By the last count. It is none in a space that is within its limit.
+    pub(super) fn burden(&mut self) -> Result<Burden> {
+        if !self.is_over_with_burden()? {
+            return Ok(Burden::default());
+        }
+        Ok(absent_if_malformed(self.get(&BURDEN, &()))?.unwrap_or_default())
+    }
+
+    fn is_over_with_burden(&mut self) -> Result<bool> {
+        Ok(self.setting.version >= FIFTH && self.size()?.counted > self.setting.space_bytes)
+    }
+
+    /// No outcome's row names its program.
+    pub(in crate::rules) fn note_outcome(&mut self, program: &Name, bytes: usize) -> Result<()> {
+        if bytes >= LARGE_OUTCOME_BYTES && self.may_be_over_share()? && self.is_confined(program)? {
+            let family = OUTCOME_BYTES.of(self.enter_period(0));
+            let before = absent_if_malformed(self.get(&family, program))?.unwrap_or(0);
+            self.put(&family, program, &(before + bytes as u64));
+        }
+        Ok(())
+    }
+
+    /// Removing a program must not make its space full.
+    fn is_or_was_confined(&mut self, program: &Name) -> Result<bool> {
+        match absent_if_malformed(self.program(program))? {
+            Some(row) => Ok(row.program.bounds.can.is_some()),
+            None => self.was_removed_confined(program),
+        }
+    }
+
+    /// The burden, and each confined program's part. A deferred change is in the part of all that are owed events.
+    pub(super) fn weigh(&mut self, found: &Burdens) -> Result<(Burden, BTreeMap<Name, u64>)> {
+        let (owed, mut parts) = (self.owed_events()?, BTreeMap::new());
+        let mut burden = Burden { events: 0, deferred: found.deferred };
+        for program in BTreeSet::from_iter(found.by_program.keys().chain(owed.keys())) {
+            let (own, is_owed) = (*found.by_program.get(program).unwrap_or(&0), owed.contains_key(program));
+            if self.is_or_was_confined(program)? {
+                burden.events += own;
+                parts.insert(program.clone(), own + if is_owed { found.deferred } else { 0 });
+            } else if is_owed {
+                // It has been set free, so only the limit bounds what it is owed.
+                burden.deferred = 0;
+            }
+        }
+        Ok((burden, parts))
+    }
+
+    /// Comes with each new count.
+    pub(super) fn set_burden(&mut self, found: &Burdens) -> Result<()> {
+        if !self.is_over_with_burden()? {
+            return Ok(());
+        }
+        let (burden, mut parts) = self.weigh(found)?;
+        parts.retain(|_, bytes| *bytes > self.setting.space_bytes / KEPT_ONE_IN);
+        let mut cut_off = absent_if_malformed(self.get(&CUT_OFF, &()))?.unwrap_or_default();
+        cut_off.programs = parts.into_keys().collect();
+        cut_off.are_all = burden.bytes() / 3 > self.setting.space_bytes / 2;
+        cut_off.failures.retain(|program, _| cut_off.are_all || cut_off.programs.contains(program));
+        self.write(&BURDEN, &(), (burden.bytes() > 0).then_some(&burden));
+        self.write(&CUT_OFF, &(), (cut_off.are_all || !cut_off.programs.is_empty()).then_some(&cut_off));
+        Ok(())
+    }
+
+    /// Before a count that finds the space within its limit.
+    pub(super) fn end_burden(&mut self) -> Result<()> {
+        if self.is_over_with_burden()? {
+            self.delete(&BURDEN, &());
+            self.delete(&CUT_OFF, &());
+        }
+        Ok(())
+    }
+
+    pub(in crate::rules) fn cut_off_among<'p>(
+        &mut self,
+        programs: impl IntoIterator<Item = &'p Name>,
+    ) -> Result<BTreeSet<Name>> {
+        let mut found = BTreeSet::new();
+        if self.is_over_with_burden()?
+            && let Some(cut_off) = absent_if_malformed(self.get(&CUT_OFF, &()))?
+        {
+            for program in programs {
+                if (cut_off.are_all || cut_off.programs.contains(program)) && self.is_confined(program)? {
+                    found.insert(program.clone());
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// These programs are not told of this edit's changes. Each has one failure for all that it misses.
+    pub(in crate::rules) fn note_misses(&mut self, programs: BTreeSet<Name>) -> Result<()> {
+        if programs.is_empty() {
+            return Ok(());
+        }
+        mark!("a confined program that is cut off misses a change");
+        let mut cut_off = absent_if_malformed(self.get(&CUT_OFF, &()))?.unwrap_or_default();
+        for program in programs {
+            let listed = self.list_missed_changes(&program, cut_off.failures.get(&program).copied());
+            cut_off.failures.insert(program, listed);
+        }
+        self.put(&CUT_OFF, &(), &cut_off);
+        Ok(())
+    }
+}
