@@ -89,7 +89,7 @@ pub const EARLY_TOKENS: Family<u64, Seq> = Family::new(Data, b'e', "record of a 
 pub const SIZE: Family<(), Size> = Family::new(Data, b'z', "size of a space");
 /// Only a full space needs it. From version 5.
 pub const OVERDRAWN: Family<(), Overdrawn> = Family::new(Data, b'O', "allowance of a full space");
-/// Only a space that is over its limit has these two. From version 5.
+/// Only a space that is nearly full has these two. From version 5.
 pub const BURDEN: Family<(), Burden> = Family::new(Data, b'V', "size of confined programs' events");
 pub const CUT_OFF: Family<(), CutOff> = Family::new(Data, b'C', "list of programs that are cut off");
 pub const FAULTS: Family<(), Vec<Fault>> = Family::new(Data, b'x', "list of injected faults");

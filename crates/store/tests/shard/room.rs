@@ -6,7 +6,7 @@ use tidewell_model::event::{Event, Failure, LogLevel, LogLine};
 use tidewell_model::outbox::Letter;
 use tidewell_model::request::{Commit, Refusal, Request, Response};
 use tidewell_model::storage::Table;
-use tidewell_model::wave::{DerivedUpdate, Handled};
+use tidewell_model::wave::{DerivedUpdate, Handled, Verdict};
 use tidewell_model::{DocId, ErrorCode, EventErrorCode};
 
 use crate::shorthand::*;
@@ -416,5 +416,25 @@ fn known_issue_a_spaces_own_sends_to_a_failing_confined_program_fill_it_in_the_e
         world.drain("a", "a");
         run_all(world);
         world.pass(1_500);
+    }
+}
+
+#[test]
+fn a_confined_program_works_its_backlog_off_but_cannot_turn_it_into_documents() {
+    for (kept, commits) in [(10, 10..=10), (LIMIT / 14, 1..=3)] {
+        let world = &mut with_confined_triggers();
+        confine(world, "q", &["doc"]);
+        assert!(takes_a_write(world, "own", LIMIT * 6 / 10));
+        (0..10).for_each(|round| _ = world.put("a", "doc", &text(LIMIT / 25 + round)));
+        world.pass(3_000);
+        let events = world.pending("a");
+        let commits_its_run = |event: &Event| {
+            let mut wave = world.wave("a");
+            wave.writes.push(write(&event.seq.to_string(), &text(kept.min(event.payload.byte_len() - 500))));
+            wave.handled.push(handled(event.seq, vec![]));
+            world.judge("a", wave) == Verdict::Committed
+        };
+        let committed = events.into_iter().take_while(commits_its_run).count();
+        assert!(commits.contains(&committed), "{committed}");
     }
 }

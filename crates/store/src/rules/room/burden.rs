@@ -48,16 +48,16 @@ impl Burdens {
 }
 
 impl Edit<'_> {
-    /// By the last count. It is none in a space that is within its limit.
+    /// By the last count. It is none in a space that is within confined programs' share.
     pub(super) fn burden(&mut self) -> Result<Burden> {
-        if !self.is_over_with_burden()? {
+        if !self.keeps_burden()? {
             return Ok(Burden::default());
         }
         Ok(absent_if_malformed(self.get(&BURDEN, &()))?.unwrap_or_default())
     }
 
-    fn is_over_with_burden(&mut self) -> Result<bool> {
-        Ok(self.setting.version >= FIFTH && self.size()?.counted > self.setting.space_bytes)
+    fn keeps_burden(&mut self) -> Result<bool> {
+        Ok(self.setting.version >= FIFTH && self.size()?.counted > self.share())
     }
 
     /// No outcome's row names its program.
@@ -97,23 +97,24 @@ impl Edit<'_> {
 
     /// Comes with each new count.
     pub(super) fn set_burden(&mut self, found: &Burdens) -> Result<()> {
-        if !self.is_over_with_burden()? {
+        if !self.keeps_burden()? {
             return Ok(());
         }
         let (burden, mut parts) = self.weigh(found)?;
-        parts.retain(|_, bytes| *bytes > self.setting.space_bytes / KEPT_ONE_IN);
+        let is_over = self.size()?.counted > self.setting.space_bytes;
+        parts.retain(|_, bytes| is_over && *bytes > self.setting.space_bytes / KEPT_ONE_IN);
         let mut cut_off = absent_if_malformed(self.get(&CUT_OFF, &()))?.unwrap_or_default();
         cut_off.programs = parts.into_keys().collect();
-        cut_off.are_all = burden.bytes() / 3 > self.setting.space_bytes / 2;
+        cut_off.are_all = is_over && burden.bytes() / 3 > self.setting.space_bytes / 2;
         cut_off.failures.retain(|program, _| cut_off.are_all || cut_off.programs.contains(program));
         self.write(&BURDEN, &(), (burden.bytes() > 0).then_some(&burden));
         self.write(&CUT_OFF, &(), (cut_off.are_all || !cut_off.programs.is_empty()).then_some(&cut_off));
         Ok(())
     }
 
-    /// Before a count that finds the space within its limit.
+    /// Before a count that finds the space within that share.
     pub(super) fn end_burden(&mut self) -> Result<()> {
-        if self.is_over_with_burden()? {
+        if self.keeps_burden()? {
             self.delete(&BURDEN, &());
             self.delete(&CUT_OFF, &());
         }
@@ -125,7 +126,7 @@ impl Edit<'_> {
         programs: impl IntoIterator<Item = &'p Name>,
     ) -> Result<BTreeSet<Name>> {
         let mut found = BTreeSet::new();
-        if self.is_over_with_burden()?
+        if self.keeps_burden()?
             && let Some(cut_off) = absent_if_malformed(self.get(&CUT_OFF, &()))?
         {
             for program in programs {

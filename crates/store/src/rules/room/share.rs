@@ -18,7 +18,7 @@ const COUNTED_ONE_IN: u64 = 16;
 const RISKED_ONE_IN: u64 = 32;
 
 impl Edit<'_> {
-    fn share(&self) -> u64 {
+    pub(super) fn share(&self) -> u64 {
         self.setting.space_bytes / 4 * 3
     }
 
@@ -103,6 +103,14 @@ impl Edit<'_> {
         Ok(fits)
     }
 
+    /// For runs that free room. What they leave takes the owner's, which their events did not.
+    fn fits_in_place_of_events(&mut self, bytes: u64) -> Result<bool> {
+        let lasting = self.owners_size()?.counted + self.cache.risked_bytes;
+        let fits = bytes == 0 || lasting <= self.share() && lasting + bytes <= self.ceiling();
+        self.cache.risked_bytes += if fits { bytes } else { 0 };
+        Ok(fits)
+    }
+
     /// See [`Self::room_for_wave`].
     pub(super) fn share_for_wave(&mut self, wave: &Wave, fired: usize) -> Result<Option<Verdict>> {
         let Size { counted, written, .. } = self.size()?;
@@ -112,9 +120,10 @@ impl Edit<'_> {
         let runs = self.confined_runs_that_add(wave)?;
         let mut bytes = 0;
         if runs.contains(&true) {
-            bytes =
-                (self.growth_of_runs(wave, |run| runs.get(run) == Some(&true))? + fired as i64).max(0) as u64;
-            if !self.fits_share(bytes)? {
+            let (added, events) = self.growth_of_runs(wave, |run| runs.get(run) == Some(&true))?;
+            bytes = (added - events + fired as i64).max(0) as u64;
+            if !(self.fits_share(bytes)? || bytes == 0 && self.fits_in_place_of_events(added.max(0) as u64)?)
+            {
                 mark!("a confined program's run finds no room");
                 return Ok(Some(Verdict::OverShare { for_derived: false }));
             }

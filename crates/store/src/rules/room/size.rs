@@ -194,7 +194,7 @@ impl Edit<'_> {
         }
         mark!("a space's size has been counted");
         (self.header.unsaved_growth, self.cache.risked_bytes) = (0, 0);
-        if count.bytes <= limit {
+        if count.bytes <= self.share() {
             self.end_burden()?;
         }
         self.set_size(Size {

@@ -34,7 +34,8 @@ impl Edit<'_> {
         // An executor of version 4 fails only runs that succeed.
         let can_fail = self.setting.version >= FIFTH || wave.handled.iter().any(|run| run.outcome.is_ok());
         if wave.has_runs_that_add() && can_fail {
-            by_runs = self.growth_of_runs(wave, |_| true)? + fired as i64;
+            let (added, events) = self.growth_of_runs(wave, |_| true)?;
+            by_runs = added - events + fired as i64;
             match self.lack(Growth::Runs(by_runs))? {
                 Some(Lack::Size | Lack::Share) => return Ok(Some(Verdict::Full)),
                 Some(Lack::Disk) => return self.make_runs_wait(),
@@ -83,9 +84,9 @@ impl Edit<'_> {
         found.map_or(Some(tidewell_model::limits::DOC_BYTES), |row| row.map(|row| value_bytes(&row.value)))
     }
 
-    /// Of those whose place in the wave `counts`.
-    pub(super) fn growth_of_runs(&self, wave: &Wave, counts: impl Fn(usize) -> bool) -> Result<i64> {
-        let mut bytes = 0;
+    /// Of those whose place in the wave `counts`: what they add, and the size of the events that go.
+    pub(super) fn growth_of_runs(&self, wave: &Wave, counts: impl Fn(usize) -> bool) -> Result<(i64, i64)> {
+        let (mut bytes, mut events) = (0, 0);
         for write in wave.writes.iter().filter(|write| counts(write.run as usize)) {
             let row = |value: Option<usize>| value.map_or(0, |value| (write.id.len() + value) as i64);
             bytes += row(write.value.as_ref().map(Json::byte_len)) - row(self.stored_bytes(&write.id));
@@ -93,10 +94,10 @@ impl Edit<'_> {
         for (_, run) in wave.handled.iter().enumerate().filter(|(at, _)| counts(*at)) {
             bytes += (encoded_size(&run.effects) + value_bytes(&run.outcome)) as i64;
             if run.outcome.is_ok() {
-                bytes -= self.stored_event(run.seq)?.map_or(0, |event| encoded_size(&event)) as i64;
+                events += self.stored_event(run.seq)?.map_or(0, |event| encoded_size(&event)) as i64;
             }
         }
-        Ok(bytes)
+        Ok((bytes, events))
     }
 
     /// Nothing that a holder still sends once it has been stopped may count: see its `no_room`.
