@@ -136,7 +136,9 @@ fn a_confined_trigger_that_keeps_failing_is_cut_off_and_its_owner_writes_on() {
     let mut lengths = 100_000..;
     eventually("its failure", || {
         space.send("PUT docs/doc", json!("x".repeat(lengths.next()?))).is(200);
-        space.get("failures?after=8").is(200).to_string().contains("has missed events").then_some(())
+        let page = |after: u64| space.get(&format!("failures?after={after}")).is(200).clone();
+        let mut pages = std::iter::successors(Some(page(0)), |last| last["next"].as_u64().map(page));
+        pages.find(|page| page.to_string().contains("has missed changes"))
     });
     assert_owner_has_room(&space);
 
