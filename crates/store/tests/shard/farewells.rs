@@ -280,6 +280,20 @@ fn so_do_the_sends_that_outlast_the_giving_up_of_their_targets_shard() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: it has bounced")]
+fn known_issue_a_timer_whose_event_waited_through_its_targets_deletion_bounces() {
+    with_two_spaces(|world| {
+        world.post("a");
+        delete_alone(world);
+        install(world, "b");
+        crate::timers::run_next(world, vec![send_later("1", 100, None)]);
+        world.pass(1_000);
+        carry_all(world);
+        assert_eq!(world.failures("a"), [], "known issue: it has bounced");
+    });
+}
+
+#[test]
 fn a_deletion_under_clocks_that_were_ahead_bounces_no_later_send() {
     with_two_spaces(|world| {
         world.now.wall += 3_600_000;

@@ -371,6 +371,42 @@ fn a_lost_leaders_clock_proves_a_cancel_without_referees_late_but_not_in_time() 
     }
 }
 
+#[test]
+fn a_suspend_during_a_dispute_makes_no_timely_cancel_late_and_no_late_one_timely() {
+    for is_timely in [true, false] {
+        in_every_mode(|world| {
+            let dispute = Doubt { later: HOUR, ..Doubt::NONE };
+            world.install("a");
+            world.now.doubt = if is_timely { Doubt::NONE } else { dispute };
+            world.emit("a", vec![send_later("1", 5_000, Some("k"))]);
+            world.now.doubt = dispute;
+            world.now.wall += if is_timely { 0 } else { 60_000 };
+            world.emit("a", vec![cancel()]);
+            world.now.wall += if is_timely { 60_000 } else { 0 };
+            world.now.doubt = Doubt::NONE;
+            world.pass(100);
+            retry_the_undecided_send(world);
+        });
+    }
+}
+
+#[test]
+fn a_late_cancel_does_not_count_because_a_lost_leaders_moments_stood_still() {
+    in_every_mode(|world| {
+        world.install("a");
+        world.now.doubt = Doubt { earlier: 5_000, ..Doubt::NONE };
+        world.post("a");
+        world.now.wall += 500;
+        world.post("a");
+        world.now.doubt = Doubt::NONE;
+        restart(world);
+        run_next(world, vec![send_later("1", 100, Some("k"))]);
+        run_next(world, vec![cancel()]);
+        world.pass(1_000);
+        assert_eq!(sent(world), ["1"]);
+    });
+}
+
 /// The leader and its referees may all have missed a suspend of an hour.
 fn lose_a_cancels_leader_before_its_comparison(world: &mut World, have_two_fallen_behind: bool) {
     world.install("a");

@@ -43,8 +43,11 @@ impl Stamp {
         if least == most && fits(0, most) {
             (least, most)
         } else if !self.is_suspect && self.reread(now).is_none() && fits(from.0, to.0) && fits(from.1, to.1) {
-            // Whichever end of the doubt is right, it has moved by as much.
-            (counted, counted)
+            // Whichever end of the doubt is right, it has moved by as much. Moments may have stood still for a slower clock.
+            let shown =
+                [(from.0, to.0), (self.at, end.at), (from.1, to.1)].map(|(from, to)| to.saturating_sub(from));
+            let passed = counted.max(shown.into_iter().fold(Millis::MAX, Millis::min));
+            (passed, passed)
         } else {
             (if self.awaits_check(now) { counted } else { least.max(counted) }, most.max(counted))
         }
