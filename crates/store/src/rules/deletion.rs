@@ -9,7 +9,7 @@ use tidewell_model::event::{Event, EventId};
 use tidewell_model::message::Issued;
 use tidewell_model::outbox::{Letter, Parcel};
 use tidewell_model::storage::{Scan, Table};
-use tidewell_model::{ErrorCode, Name, Seq, Tenant, Text, mark};
+use tidewell_model::{ErrorCode, HashSet, Name, Seq, Tenant, Text, mark};
 
 use super::events::idempotency::Claim;
 use super::{Cache, Edit, check_tenant};
@@ -25,10 +25,18 @@ use crate::problem::{Problem, Result, absent_if_malformed};
 
 const ROWS_PER_STEP: usize = 2_000;
 const BYTES_PER_STEP: usize = 2 << 20;
+/// Each wakes another space, and one row may call for thousands.
+const FAREWELLS_PER_STEP: usize = 128;
+/// Beyond so many partners it forgets whom it has told. A second farewell only costs work.
+const MOST_TOLD: usize = 1 << 15;
 
-/// The table that is being erased, and the last key visited in it.
+/// How far this leader has got.
 #[derive(Debug, Default)]
-pub struct Erasure(Option<(Table, Vec<u8>)>);
+pub struct Erasure {
+    /// The table that is being erased, and the key to go on from.
+    at: Option<(Table, Vec<u8>)>,
+    told: HashSet<Name>,
+}
 
 pub fn being_deleted(space: &Name) -> Problem {
     Problem::not_found(format!("the space {space:?} is being deleted"))
@@ -90,7 +98,7 @@ impl Edit<'_> {
     }
 
     /// Erases some rows of one table. After the last it lets the outbox drain.
-    pub fn erase(&mut self, Erasure(at): Erasure) -> Result<Erasure> {
+    pub fn erase(&mut self, Erasure { at, mut told }: Erasure) -> Result<Erasure> {
         // Queues come first, since their events add to the outbox. Periods come last and in order, as some may expire.
         let mut tables = vec![Table::Queues, Table::Data, Table::History];
         tables.extend(self.periods()?.into_iter().rev().flat_map(tables_of).map(Table::Period));
@@ -105,11 +113,26 @@ impl Edit<'_> {
             is_cut = rows.len() >= ROWS_PER_STEP || bytes >= BYTES_PER_STEP;
             !is_cut
         })?;
+        let mut farewells = 0;
         for (key, row) in &rows {
+            for partner in self.partners_in(table, key, row) {
+                if told.contains(&partner) {
+                    continue;
+                }
+                if farewells == FAREWELLS_PER_STEP {
+                    return Ok(Erasure { at: Some((table, key.clone())), told });
+                }
+                self.bid_farewell(&partner)?;
+                told.insert(partner);
+                farewells += 1;
+            }
             self.erase_row(table, key, row)?;
+            if told.len() > MOST_TOLD {
+                told.clear();
+            }
         }
         if let Some((last, _)) = rows.last().filter(|_| is_cut) {
-            return Ok(Erasure(Some((table, [&last[..], &[0]].concat()))));
+            return Ok(Erasure { at: Some((table, [&last[..], &[0]].concat())), told });
         }
         let next = match table {
             Table::Period(_) => tables.iter().find(|&&other| other > table),
@@ -119,7 +142,27 @@ impl Edit<'_> {
             self.enter_stage(Stage::Draining);
             *self.cache = Cache::default();
         }
-        Ok(Erasure(next.map(|&next| (next, prefix.to_vec()))))
+        Ok(Erasure { at: next.map(|&next| (next, prefix.to_vec())), told })
+    }
+
+    /// Those that are owed a farewell for the sake of this row.
+    fn partners_in(&self, table: Table, key: &[u8], row: &[u8]) -> Vec<Name> {
+        let mut partners = Vec::new();
+        let Some((&tag, own_key)) = key[self.stored.prefix.bytes().len()..].split_first() else {
+            return partners;
+        };
+        if (table, tag) == (MARKS.table, MARKS.tag) {
+            partners.extend(name_in(own_key));
+        }
+        // Their first letter may be on its way.
+        if (table, tag) == (PROGRAMS.table, PROGRAMS.tag)
+            && let Some(Installed { program, .. }) = decode(row)
+        {
+            let senders = program.accept_from.iter().filter_map(|entry| entry.split(['@', '/']).next());
+            partners.extend(senders.flat_map(Name::new));
+        }
+        partners.retain(|partner| self.tells_tenants_to(partner));
+        partners
     }
 
     fn erase_row(&mut self, table: Table, key: &[u8], row: &[u8]) -> Result<()> {
@@ -132,18 +175,11 @@ impl Edit<'_> {
             }
             return Ok(());
         }
-        if let Some(source) = own_key.filter(|_| is(MARKS.table, MARKS.tag)).and_then(name_in) {
-            self.bid_farewell(&source)?;
-        }
-        // Their first letter may be on its way.
         if is(PROGRAMS.table, PROGRAMS.tag)
             && let Some(Installed { program, .. }) = decode(row)
+            && program.accept_from.iter().any(|entry| entry == "*")
         {
-            let senders = program.accept_from.iter().filter_map(|entry| entry.split(['@', '/']).next());
-            senders.flat_map(Name::new).try_for_each(|sender| self.bid_farewell(&sender))?;
-            if program.accept_from.iter().any(|entry| entry == "*") {
-                self.outlast_strangers_letters();
-            }
+            self.outlast_strangers_letters();
         }
         let is_mark = is(MARKS.table, MARKS.tag) || is(OLD_MARKS.table, OLD_MARKS.tag);
         let effect = own_key.filter(|_| is(OUTBOX.table, OUTBOX.tag));

@@ -185,7 +185,9 @@ impl<'a> Edit<'a> {
         self.enter_leadership()?;
         let value = rule(self)?;
         self.flush_outbox()?;
-        self.check_size(limits::EDIT_BYTES)?;
+        // Nobody else hears of a chore's refusal.
+        self.check_size(limits::EDIT_BYTES)
+            .inspect_err(|_| tracing::warn!(space = %self.space(), "an edit is too large, and is refused"))?;
         self.check_unasked_growth()?;
         self.note_growth().map(|()| value)
     }

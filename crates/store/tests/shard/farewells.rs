@@ -3,6 +3,7 @@
 use tidewell_model::backup::PutBack;
 use tidewell_model::outbox::{Effect, Letter, Parcel};
 use tidewell_model::request::Request;
+use tidewell_model::storage::Table;
 use tidewell_model::version::FIFTH;
 use tidewell_model::{Doubt, ErrorCode, EventErrorCode};
 
@@ -98,6 +99,32 @@ fn so_does_one_from_before_version_5() {
     }
     carry_all(world);
     assert_fails_for_good(world);
+}
+
+#[test]
+fn long_lists_of_senders_are_told_a_few_at_a_time_and_none_is_left_out() {
+    for changes_leader in [false, true] {
+        let world = &mut World::new(Mode::Warm);
+        world.drive(|shard, context| shard.raise_version(context, FIFTH));
+        for (program, senders) in [("p", 0..10_000), ("q", 9_000..12_000)] {
+            let mut request = deploy(program, code("plain", &[], &[]));
+            if let Request::Deploy { accept_from, .. } = &mut request {
+                *accept_from = Some(senders.map(|number| format!("s{number}").into()).collect());
+            }
+            world.ok("b", request);
+        }
+        delete(world, "b", "key");
+        let mut farewells = 0;
+        for tick in 0..200 {
+            world.pass(10);
+            let before = std::mem::replace(&mut farewells, world.keys(Table::Queues, "b", 'o').len());
+            assert!(farewells - before <= 1_000, "one step wrote {} farewells", farewells - before);
+            (changes_leader && tick == 10).then(|| world.change_leader());
+        }
+        assert_eq!(world.keys(Table::Data, "b", 'p'), []);
+        assert_eq!(world.keys(Table::Data, "b", 's').len(), 12_000, "each sender has an outbox counter");
+        assert!(changes_leader || farewells == 12_000, "one leader wrote {farewells} farewells");
+    }
 }
 
 #[test]

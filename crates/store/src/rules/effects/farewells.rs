@@ -17,7 +17,7 @@ use crate::rules::Edit;
 const TIMERS_PER_STEP: usize = 64;
 
 impl Edit<'_> {
-    pub(super) fn tells_tenants_to(&self, partner: &Name) -> bool {
+    pub(in crate::rules) fn tells_tenants_to(&self, partner: &Name) -> bool {
         self.setting.version >= FIFTH && partner != self.space()
     }
 
