@@ -539,6 +539,42 @@ fn a_log_that_reads_again_gives_back_the_copies_that_the_store_has_not_fetched()
     }
 }
 
+#[test]
+fn a_store_that_has_become_an_only_copy_as_its_old_log_read_again_starts_and_takes_that_back_later() {
+    let keys: [&[u8]; 2] = [&[0x11; 9], &[0xee; 9]];
+    let folder = folder_after_a_split(keys);
+    let path = folder.path();
+    apply_the_log(path);
+    let disk = lose_the_log_and_fetch(path, &[]);
+    assert!(Rechecker::of(&disk).look(&[]).is_err());
+    drop(disk);
+    let disk = Disk::open_only_copy(&lock(path), 64 << 20, &Default::default()).unwrap();
+    assert_eq!(disk.engine.get(Table::Data, keys[1]), Ok(None));
+    let mut rechecker = Rechecker::of(&disk);
+    assert!(rechecker.look(&[]).is_ok(), "it would restart again and again");
+    assert!((0..100).any(|_| rechecker.look(&[]).is_err()));
+    drop((disk, rechecker));
+    let disk = Disk::open_or_reset(&lock(path), 64 << 20).unwrap();
+    assert_eq!(disk.engine.get(Table::Data, keys[1]), Ok(Some("value".into())));
+}
+
+#[test]
+fn so_does_one_that_wanted_its_old_state_back() {
+    let keys: [&[u8]; 2] = [&[0x11; 9], &[0xee; 9]];
+    let folder = folder_after_a_split(keys);
+    let path = folder.path();
+    apply_the_log(path);
+    fs::write(path.join("DAMAGED"), "state: a block is bad").unwrap();
+    let stop_for_the_rows = |disk: Disk| {
+        let mut rechecker = Rechecker::of(&disk);
+        assert!((0..100).any(|_| rechecker.look(&[]).is_err()));
+    };
+    stop_for_the_rows(Disk::open_or_reset(&lock(path), 64 << 20).unwrap());
+    stop_for_the_rows(Disk::open_only_copy(&lock(path), 64 << 20, &Default::default()).unwrap());
+    let disk = Disk::open_or_reset(&lock(path), 64 << 20).unwrap();
+    assert_eq!(disk.engine.get(Table::Data, keys[1]), Ok(Some("value".into())));
+}
+
 /// If that befalls all copies of a shard, none has rows for the others to fetch.
 #[test]
 fn known_issue_rows_stay_aside_if_they_read_again_later_than_their_log() {

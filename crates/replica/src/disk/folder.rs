@@ -24,7 +24,7 @@ const LABEL: &str = "LABEL";
 /// A second label, which tells whose folder it is when the first cannot.
 const OWNER: &str = "OWNER";
 /// Left by a node that met damage which opening the folder would not find again.
-pub(super) const DAMAGE_NOTE: &str = "DAMAGED";
+const DAMAGE_NOTE: &str = "DAMAGED";
 /// There from the raising of the format until the files have been [wiped](super::Wiper).
 const UNWIPED: &str = "UNWIPED";
 pub(super) const LOG: &str = "log";
@@ -33,6 +33,7 @@ pub(super) const STATE: &str = "state";
 const REFETCHING: &str = "REFETCHING";
 /// Beside such a state, once it has turned out to be sound and needed. The next start moves it back.
 const NEEDED: &str = "NEEDED";
+const LACKS_ROWS: &str = "it lacks rows that an earlier one has";
 const LINKS_PREFIX: &str = "scrub-links-";
 const ASIDE_PREFIX: &str = "corrupt-";
 const ASIDE_KEPT: usize = 3;
@@ -169,7 +170,19 @@ impl DataFolder {
     /// Has the next start move back one of those states. The store must stop.
     pub(super) fn want_back(&self, state: &Path) -> io::Result<()> {
         File::create(state.with_file_name(NEEDED))?;
-        self.note_damage(Damage::InRows, "it lacks rows that an earlier one has");
+        self.note_damage(Damage::InRows, LACKS_ROWS);
+        Ok(())
+    }
+
+    /// For a start that moves nothing. The present state is sound, so the store runs on it, and looks again.
+    pub(super) fn put_off_moving_back(&self) -> Result<(), OpenError> {
+        if self.has_note(LACKS_ROWS) {
+            self.raise_format()?;
+            self.asides_with(NEEDED)?.iter().try_for_each(|aside| {
+                fs::remove_file(aside.join(NEEDED)).and_then(|()| File::open(aside)?.sync_all())
+            })?;
+            self.remove_note()?;
+        }
         Ok(())
     }
 
@@ -318,6 +331,15 @@ impl DataFolder {
         if let Err(error) = self.write_durably(DAMAGE_NOTE, &[place.prefix(), damage].concat()) {
             tracing::error!(%error, damage, "cannot note that the data folder is corrupt");
         }
+    }
+
+    pub(super) fn has_note(&self, damage: &str) -> bool {
+        self.read(DAMAGE_NOTE).is_ok_and(|note| note.is_some_and(|it| it.ends_with(damage)))
+    }
+
+    pub(super) fn remove_note(&self) -> io::Result<()> {
+        fs::remove_file(self.path.join(DAMAGE_NOTE))?;
+        self.handle.sync_all()
     }
 
     /// What [`DataFolder::set_allegiance`] last wrote. It is lost only together with the data.

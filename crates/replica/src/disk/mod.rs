@@ -66,8 +66,15 @@ pub struct Disk {
 impl Disk {
     /// Opens what the folder holds, or starts it empty. Caches and write buffers keep to about `memory_bytes`.
     pub fn open(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<Disk, OpenError> {
+        Disk::put_off_moving_back(folder)?;
         let disk = Disk::open_untidied(folder, memory_bytes, |_| Ok(()))?;
         disk.log.tidy().map(|()| disk)
+    }
+
+    /// A store that has stopped only to take something back is not corrupt.
+    fn put_off_moving_back(folder: &DataFolder) -> Result<(), OpenError> {
+        unread_log::put_off_moving_back(folder)?;
+        folder.put_off_moving_back()
     }
 
     /// `check` sees the log before the state is opened, which deletes the files that it does not know.

@@ -28,6 +28,7 @@ impl Disk {
         memory_bytes: usize,
         marker: &Marker,
     ) -> Result<Disk, OpenError> {
+        Disk::put_off_moving_back(folder)?;
         match fs::remove_file(folder.path().join(CONSENT)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             removed => {

@@ -9,7 +9,7 @@ use std::{fs, io};
 
 use tidewell_model::ShardId;
 
-use super::folder::{DAMAGE_NOTE, Damage, LOG, STATE};
+use super::folder::{Damage, LOG, STATE};
 use super::log::FAILED_READ;
 use super::{DataFolder, DiskLog, OpenError, page_cache, unread_copies};
 use crate::group_log::LogState;
@@ -19,7 +19,7 @@ use crate::{Log, StoredGroup, WriteError};
 
 /// Beside such a log, for as long as it may come back.
 const UNREAD: &str = "UNREAD";
-/// Beside it too, once the store has fetched something.
+/// Beside it too, once the store has fetched something, or is about to begin a shard again.
 const OVERTAKEN: &str = "OVERTAKEN";
 const READS_AGAIN: &str = "the one that was set aside can be read again";
 
@@ -54,6 +54,10 @@ pub(super) fn look(
     if is_overtaken(oldest) && !may_take_copies() || reads_whole(oldest, pace).is_err() {
         return Ok(());
     }
+    // The read may have taken long. The next look goes by what the store has fetched meanwhile.
+    if !is_overtaken(oldest) && !is_blank(log) {
+        return Ok(());
+    }
     if is_overtaken(oldest) {
         let old = folder.lock_aside(oldest).and_then(|aside| DiskLog::open(&Arc::new(aside)));
         let Ok(lacking) = old.and_then(|old| unread_copies::lacking(log, &old)) else { return Ok(()) };
@@ -68,7 +72,7 @@ pub(super) fn look(
 
 /// For a start. The note goes last, so a start after a crash goes on with the move.
 pub(super) fn move_back_if_wanted(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<(), OpenError> {
-    if !folder.read(DAMAGE_NOTE).is_ok_and(|note| note.is_some_and(|it| it.ends_with(READS_AGAIN))) {
+    if !folder.has_note(READS_AGAIN) {
         return Ok(());
     }
     // It fails for another node's folder.
@@ -81,7 +85,7 @@ pub(super) fn move_back_if_wanted(folder: &Arc<DataFolder>, memory_bytes: usize)
         for part in [STATE, LOG].into_iter().filter(|part| aside.join(part).exists()) {
             let here = folder.path().join(part);
             if here.exists() {
-                fs::rename(&here, aside.join(format!("{part}-unused")))?;
+                fs::rename(&here, unused(aside, part))?;
             }
             fs::rename(aside.join(part), here)?;
             fs::File::open(folder.path())?.sync_all()?;
@@ -98,8 +102,27 @@ pub(super) fn move_back_if_wanted(folder: &Arc<DataFolder>, memory_bytes: usize)
             Err(error) => return Err(error),
         }
     }
-    fs::remove_file(folder.path().join(DAMAGE_NOTE))?;
-    Ok(fs::File::open(folder.path())?.sync_all()?)
+    Ok(folder.remove_note()?)
+}
+
+/// For a start that moves nothing. The present log is sound, so the store runs on it, and looks again after a while.
+pub(super) fn put_off_moving_back(folder: &DataFolder) -> Result<(), OpenError> {
+    if !folder.has_note(READS_AGAIN) {
+        return Ok(());
+    }
+    folder.raise_format()?;
+    if let Some(aside) = folder.asides_with(UNREAD)?.first() {
+        let has_begun = [STATE, LOG].into_iter().any(|part| unused(aside, part).exists());
+        if has_begun {
+            return Ok(());
+        }
+        mark(aside, OVERTAKEN)?;
+    }
+    Ok(folder.remove_note()?)
+}
+
+fn unused(aside: &Path, part: &str) -> PathBuf {
+    aside.join(format!("{part}-unused"))
 }
 
 fn mark(aside: &Path, name: &str) -> io::Result<()> {
