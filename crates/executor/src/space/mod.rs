@@ -246,7 +246,14 @@ impl Space {
     fn release_if_idle(&mut self, cx: &mut Context) {
         let no_work = self.scheduler.is_idle() && self.committer.is_idle();
         let no_calls = self.view.loader().is_empty() && !self.releasing;
-        if no_work && no_calls && !self.queries.has_subscriptions() && !self.has_wave_work(cx) {
+        // The next holder would have to find that out again, and turn the same readers away.
+        let knows_of_a_lack = self.graph.lack(cx.now).is_some();
+        if no_work
+            && no_calls
+            && !knows_of_a_lack
+            && !self.queries.has_subscriptions()
+            && !self.has_wave_work(cx)
+        {
             self.releasing = true;
             self.call(cx, Request::Release { epoch: self.epoch, seen: self.view.seq() }, Purpose::Release);
         }

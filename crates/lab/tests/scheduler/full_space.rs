@@ -158,3 +158,26 @@ fn deleting_documents_frees_their_rows_in_an_index_that_has_filled_the_space() {
     assert_eq!(world.value("@p/all"), 1_200 * 101);
     world.run("p", increment("n"));
 }
+
+/// The holder that learns of the lack opens the space afresh, and turns its readers away.
+#[test]
+fn a_reader_that_comes_back_late_still_hears_that_its_value_has_no_room() {
+    let executor = tidewell_executor::Config { idle_after: 1_000, ..tidewell_executor::Config::new(0, 0) };
+    let mut world = World::new(Setup { executor, space_bytes: 1 << 20, ..Setup::default() });
+    let names = ["a", "b", "c", "d"];
+    world.put("gate", 1);
+    world.deploy("p", names.map(|name| (name, vec![get("gate"), Op::IfEven(vec![Op::Pad(600_000)])])).into());
+    world.put_all((0..4).map(|n| (format!("big/{n}"), Json::of(&"x".repeat(400_000)))));
+    world.run_for(1_000);
+    world.commit(SPACE, vec![(id("gate"), None)]);
+    let code = (0..5).find_map(|_| {
+        world.run_for(3_000);
+        let call = world.start_read(SPACE, Selection::Ids(names.map(|it| id(&format!("@p/{it}"))).into()));
+        match world.answer(call) {
+            Err(Refusal::Error(error)) => Some(error.code),
+            Err(_) => None,
+            Ok(_) => panic!("the values have found room"),
+        }
+    });
+    assert_eq!(code, Some(ErrorCode::LimitExceeded));
+}
