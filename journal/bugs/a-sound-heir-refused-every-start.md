@@ -9,3 +9,5 @@
 **Cost.** In that race, the store's other copies come back some looks later.
 
 **Tests.** `a_store_that_has_become_an_only_copy_as_its_old_log_read_again_starts_and_takes_that_back_later`, `so_does_one_that_wanted_its_old_state_back`.
+
+**An open lead.** If old copies come back while `give-up` runs, it stops with an error, and says to run `recover`. In one of four such runs a space then had its old tenant and data, which that error allows. By reading, `recover` would also take an old copy if the heir had begun again and was then lost, since a survey counts copies of any generation. No run showed that after `give-up` had succeeded. Passing over such copies is not enough: an heir that has one never begins again, so the shard would have no remedy.
