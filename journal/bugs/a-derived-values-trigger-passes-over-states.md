@@ -34,3 +34,5 @@ A holder could instead take its feed one change at a time, and send a wave for e
 That tester also found that a confined program's slow value held up the owner's commits, since a wave's `followed_are_current` covers all followers. The store now goes by the stale marks of the values that unconfined programs follow, as long as those are at most 256. Any costly value did the same, since a wave waited up to 250 ms for all values. The holder now computes the awaited ones first, and gives the rest 6 ms.
 
 And one wait in vain ended the waiting for ten minutes, unless a later commit's wave came first, so the first burst after a stall lost its states. It now ends at most 2 s after the values have caught up. To forget a slow value as soon as it had caught up was tried, and held a steady writer for 500 ms each time. **Cost:** a slow value can hold one commit of each burst for 500 ms. The tests are in `scheduler/pacing.rs`.
+
+On real processes beside a confined program's costly value, 100 commits made 62 events before, and 100 and 94 in two runs since. The second was slow, probably since that value got turns, which hold up the writers of what it reads.

@@ -225,3 +225,14 @@ fn a_log_tells_once_a_minute_that_states_are_passed_over() {
     assert_eq!(warned(&mut world), ["p", "p"]);
     world.finish();
 }
+
+#[test]
+fn a_confined_programs_slow_value_brings_others_no_warning() {
+    let mut world = beside_a_customers_values(1, vec![get("count"), Op::Follow("slow/")]);
+    world.fault("slow/", LoadFault::Delay(10_000));
+    world.put("count", 1);
+    world.run("p", vec![Op::Add(2), set("other")]);
+    world.settle();
+    assert!(warned(&mut world).is_empty());
+    world.finish();
+}

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use tidewell_model::event::{LogLevel, LogLine};
-use tidewell_model::wave::Wave;
+use tidewell_model::wave::{ALL_STALE, Wave};
 
 use super::changes::Touched;
 use super::followed_inputs::FollowedInputs;
@@ -52,7 +52,8 @@ impl Edit<'_> {
         if !were_behind && !later.any(|change| bears_on(known, change)) {
             return Ok(false);
         }
-        if !wave.followed_are_current || known.keep_marks_after(&wave.derived) {
+        let lacks_marks = wave.stale_count == ALL_STALE && !wave.followed_are_current;
+        if lacks_marks || known.keep_marks_after(&wave.derived) {
             // They may turn out to read anything.
             return Ok(has_writes || later.next().is_some());
         }
