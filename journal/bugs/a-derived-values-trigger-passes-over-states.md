@@ -36,3 +36,5 @@ That tester also found that a confined program's slow value held up the owner's 
 And one wait in vain ended the waiting for ten minutes, unless a later commit's wave came first, so the first burst after a stall lost its states. It now ends at most 2 s after the values have caught up. To forget a slow value as soon as it had caught up was tried, and held a steady writer for 500 ms each time. **Cost:** a slow value can hold one commit of each burst for 500 ms. The tests are in `scheduler/pacing.rs`.
 
 On real processes beside a confined program's costly value, 100 commits made 62 events before, and 100 and 94 in two runs since. The second was slow, probably since that value got turns, which hold up the writers of what it reads.
+
+A tester of the fixes found that the minute between warnings goes by the space's name, so a follower or tenant that is new within it gets none. That is open.
