@@ -236,3 +236,16 @@ fn a_confined_programs_slow_value_brings_others_no_warning() {
     assert!(warned(&mut world).is_empty());
     world.finish();
 }
+
+#[test]
+#[should_panic(expected = "known issue: a commit waits for a confined program")]
+fn known_issue_a_confined_programs_long_runs_hold_up_the_owners_commits() {
+    let mut world = beside_a_customers_values(40, vec![get("count"), Op::Spin(50)]);
+    for count in 1..=100 {
+        assert!(
+            commit_and_wait(&mut world, count) < 500,
+            "known issue: a commit waits for a confined program"
+        );
+        world.run_for(20);
+    }
+}
