@@ -6,8 +6,10 @@
 
 **Cause.** Large answers have places of their own, with a reserve for quick hosts. Those places learnt which hosts are quick only from earlier large answers.
 
-**Fix.** They also learn it from the places for all attempts.
+**Fix.** A host whose small answers were quick gets its one trial place even beyond its space's share, and so can show that its large ones are too.
 
-**Cost.** A host that was quick with small answers, and stalls in a large one, now takes of that reserve too. Enough of those still use it up.
+**What failed.** At first such a host counted as quick at once. A tester showed that one which then stalled in 16 answers took the whole reserve.
 
-**Test.** `downloads_that_stall_hold_up_no_large_answer_of_a_host_whose_small_ones_were_quick`, which fails without the fix.
+**Cost.** A space can hold up to 64 more large answers. That many hosts which were quick and then stall still use the trial places up.
+
+**Test.** `downloads_that_stall_hold_up_no_large_answer_of_a_host_whose_small_ones_were_quick`, which fails without the fix, and `a_host_on_trial_gets_one_place_…`.

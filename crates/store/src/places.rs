@@ -127,6 +127,18 @@ impl HttpSlots {
     /// `now` is by a monotonic clock.
     pub fn take(&mut self, space: &Name, host: Host, now: Millis) -> Option<HttpSlot> {
         let (kind, _) = self.rooms(Some(space), host, now).into_iter().find(|&(_, room)| room > 0)?;
+        Some(self.occupy(kind, space, host, now))
+    }
+
+    /// A host that is quick among the `other` places gets its single one here, even beyond its space's share.
+    pub fn take_on_trial(&mut self, other: &Self, space: &Name, host: Host, now: Millis) -> Option<HttpSlot> {
+        let single = &self.pools[Kind::Single as usize];
+        let is_free = single.by_host.of(&host) == 0 && single.count < single.size;
+        (is_free && other.is_quick(host, now) && self.room(space, host, now) == 0)
+            .then(|| self.occupy(Kind::Single, space, host, now))
+    }
+
+    fn occupy(&mut self, kind: Kind, space: &Name, host: Host, now: Millis) -> HttpSlot {
         let pool = &mut self.pools[kind as usize];
         pool.count += 1;
         pool.by_space.add(space);
@@ -134,7 +146,7 @@ impl HttpSlots {
         if let Kind::Quick = kind {
             self.quick_starts.add(&(host, now));
         }
-        Some(HttpSlot { kind, since: now })
+        HttpSlot { kind, since: now }
     }
 
     pub fn give_back(&mut self, space: &Name, host: Host, place: HttpSlot, result: &HttpResult, now: Millis) {
@@ -148,23 +160,12 @@ impl HttpSlots {
         if now > place.since + QUICK {
             self.quick_hosts.remove(&host);
         } else if matches!(result, HttpResult::Response { .. }) {
-            self.note_quick(host);
+            // Each that is still in use comes back with its next answer.
+            if self.quick_hosts.len() >= MOST_QUICK_HOSTS {
+                self.quick_hosts.clear();
+            }
+            self.quick_hosts.insert(host);
         }
-    }
-
-    /// For places that only some of the other's attempts take.
-    pub fn learn_from(&mut self, other: &Self, host: Host) {
-        if other.quick_hosts.contains(&host) {
-            self.note_quick(host);
-        }
-    }
-
-    fn note_quick(&mut self, host: Host) {
-        // Each that is still in use comes back with its next answer.
-        if self.quick_hosts.len() >= MOST_QUICK_HOSTS {
-            self.quick_hosts.clear();
-        }
-        self.quick_hosts.insert(host);
     }
 }
 

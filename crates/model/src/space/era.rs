@@ -21,6 +21,8 @@ const LOST_TERMS: u64 = 1 << 10;
 
 /// Nobody need have seen the last of the lost seqs, so they go on far beyond.
 pub const SEQ_LEAP: Seq = 1 << 32;
+/// Far less, since a whole restore must pass all of these that its backup lacks.
+pub const SPACE_LEAP: Seq = 1 << 26;
 /// Enough for a space that makes 100,000 commits a second for five years.
 const SEQS_PER_TAKEOVER: Seq = 1 << 44;
 /// Seqs have to stay exact in JavaScript.
@@ -91,12 +93,17 @@ impl Era {
 
 /// Where a space goes on after `restore --space`. No seq is lost, but so each kind of restore shows in any commit's.
 pub fn after_a_restore(seq: Seq) -> Seq {
-    seq.saturating_add(SEQ_LEAP).min(LAST_LEAP).max(seq)
+    seq.saturating_add(SPACE_LEAP).min(LAST_LEAP).max(seq)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_whole_restore_passes_sixty_restores_of_a_space_that_its_backup_lacks() {
+        assert!((0..60).fold(1, |seq, _| after_a_restore(seq)) < SEQ_LEAP);
+    }
 
     #[test]
     fn each_giving_up_brings_a_tenant_beyond_all_seqs_which_later_eras_keep() {

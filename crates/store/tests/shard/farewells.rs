@@ -1,6 +1,6 @@
 //! What was sent to one tenant never reaches the next.
 
-use tidewell_model::backup::PutBack;
+use tidewell_model::backup::{PutBack, SavedProgram};
 use tidewell_model::outbox::{Effect, Letter, Parcel};
 use tidewell_model::request::Request;
 use tidewell_model::storage::Table;
@@ -196,6 +196,21 @@ fn a_successor_inherits_no_reply_that_was_queued_before_its_deploy() {
             assert!(world.pending("a").is_empty());
         });
     }
+}
+
+#[test]
+fn a_restore_waits_for_no_event_of_a_removed_program() {
+    with_two_spaces(|world| {
+        world.post("a");
+        world.ok("a", Request::RemoveProgram(name("p")));
+        let (accept_from, bounds, annotation) = Default::default();
+        let (name, code, config) = (name("p"), code("plain", &[], &[]), json("null"));
+        let saved = SavedProgram { name, code, config, accept_from, bounds, annotation };
+        for step in [PutBack::Close, PutBack::Program(saved), PutBack::Open] {
+            world.ok("a", put_back(1, step));
+        }
+        assert!(!world.status("a").is_being_restored);
+    });
 }
 
 #[test]

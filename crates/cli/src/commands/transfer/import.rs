@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewell_model::era::SEQ_LEAP;
+use tidewell_model::era::SPACE_LEAP;
 use tidewell_model::{DocId, HashSet, Json, Seq};
 use ureq::http::Method;
 
@@ -22,8 +22,6 @@ use crate::{input, output};
 const BATCH_DOCS: usize = 2_000;
 /// With the JSON around them, under the 1 MiB that many proxies take.
 const BATCH_BYTES: usize = 1_000_000;
-/// A restore leaps from the backup's seq, which may lie well before the last that an import has seen.
-const LEAP: Seq = SEQ_LEAP / 2;
 
 #[derive(clap::Args)]
 #[command(after_help = "The whole file is checked before anything is written. \
@@ -91,7 +89,7 @@ impl Import {
         let mut known: Seq = 0;
         if let Some(stop) = &self.resume {
             known = self.commit(client, b"{}".into(), fresh_key()).context("give the same --resume again")?;
-            if known.abs_diff(stop.seq) >= LEAP {
+            if known.abs_diff(stop.seq) >= SPACE_LEAP {
                 self.check_not_undone(client, records, 0..stop.batch.records.start, left.front(), known)?;
             }
         }
@@ -105,7 +103,7 @@ impl Import {
             };
             match self.commit(client, body, batch.key.clone()) {
                 Ok(seq) => {
-                    if seq.abs_diff(known) >= LEAP {
+                    if seq.abs_diff(known) >= SPACE_LEAP {
                         // A key outlasts a restore, and so its answer can be from before that.
                         let earlier = if seq < known { start..end } else { 0..start };
                         self.check_not_undone(client, records, earlier, left.front(), known.max(seq))?;

@@ -137,9 +137,12 @@ impl Requester {
             inflow.held_up().await;
             if place.is_none() {
                 let ask = || {
-                    let mut large = self.large_places.lock();
-                    large.learn_from(&self.places.lock(), ticket.host);
-                    large.ask(&ticket.space, ticket.host, self.now())
+                    self.large_places.lock().ask_beside(
+                        &self.places.lock(),
+                        &ticket.space,
+                        ticket.host,
+                        self.now(),
+                    )
                 };
                 *place = (&mut asked.get_or_insert_with(ask).1).await.ok();
             }

@@ -29,10 +29,6 @@ impl Places {
         }
     }
 
-    pub fn learn_from(&mut self, other: &Self, host: Host) {
-        self.slots.learn_from(&other.slots, host);
-    }
-
     /// With the number by which to [`Self::leave`].
     pub fn ask(&mut self, space: &Name, host: Host, now: Millis) -> (u64, Receiver<HttpSlot>) {
         let (sender, receiver) = channel();
@@ -44,6 +40,22 @@ impl Places {
             }
         }
         (self.last_number, receiver)
+    }
+
+    /// For places that only some of the `other`'s attempts take.
+    pub fn ask_beside(
+        &mut self,
+        other: &Self,
+        space: &Name,
+        host: Host,
+        now: Millis,
+    ) -> (u64, Receiver<HttpSlot>) {
+        let trial = self.slots.take_on_trial(&other.slots, space, host, now);
+        let (number, receiver) = self.ask(space, host, now);
+        if let Some(place) = trial {
+            _ = self.leave(host, number).expect("it had no room").send(place);
+        }
+        (number, receiver)
     }
 
     /// After this the waiter is handed no place.
@@ -88,6 +100,8 @@ impl Places {
 
 #[cfg(test)]
 mod tests {
+    use tidewell_store::HttpBody;
+
     use super::*;
 
     #[test]
@@ -105,5 +119,20 @@ mod tests {
         places.give_back(&busy, shared, held.remove(0), &HttpResult::Unsent, 0);
         assert!(places.ask(&busy, shared, 0).1.try_recv().is_err());
         assert!(waiter.try_recv().is_ok());
+    }
+
+    #[test]
+    fn a_host_on_trial_gets_one_place_and_leaves_the_next_its_own() {
+        let space = Name::new("feeds").unwrap();
+        let (mut all, mut large) = (Places::new(2_048), Places::new(64));
+        (0..100).for_each(|number| _ = large.ask(&space, Host::of(&format!("http://h{number}.test")), 0));
+        let answer =
+            HttpResult::Response { status: 200, headers: vec![], body: HttpBody::Text(String::new()) };
+        for host in ["http://stalls.test", "http://sound.test"].map(Host::of) {
+            let place = all.ask(&space, host, 0).1.try_recv().unwrap();
+            all.give_back(&space, host, place, &answer, 0);
+            let served = (0..16).filter(|_| large.ask_beside(&all, &space, host, 0).1.try_recv().is_ok());
+            assert_eq!(served.count(), 1);
+        }
     }
 }

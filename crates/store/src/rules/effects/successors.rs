@@ -20,8 +20,9 @@ impl Edit<'_> {
     }
 
     /// A queued event goes to whichever program has the name at its turn, so the name stays vacant until then.
+    /// A restore cannot wait for that, since its space runs nothing.
     pub(in crate::rules) fn check_nothing_is_inherited(&mut self, program: &Name) -> Result<()> {
-        if self.was_removed(program)? && self.may_have_events_for(program) {
+        if !self.header.is_off_limits() && self.was_removed(program)? && self.may_have_events_for(program) {
             return Err(Problem::refused(ErrorCode::Unavailable, PREDECESSOR_LINGERS));
         }
         Ok(())
