@@ -38,3 +38,5 @@ And one wait in vain ended the waiting for ten minutes, unless a later commit's 
 On real processes beside a confined program's costly value, 100 commits made 62 events before, and 100 and 94 in two runs since. The second was slow, probably since that value got turns, which hold up the writers of what it reads.
 
 A tester of the fixes found that the minute between warnings goes by the space's name, so a follower or tenant that is new within it gets none. That is open.
+
+**Who is not warned.** A tester found that the minute between warnings goes by the space's name, so a follower or tenant that is new within it gets none. Confined followers get none either. `known_issue_a_confined_or_new_follower_is_not_warned_…` shows both.

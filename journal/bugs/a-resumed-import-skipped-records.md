@@ -10,6 +10,8 @@
 
 **A second round.** A restore that only brought back older values got a remark and no failure, and a token without `read` noticed nothing. Now `restore --space` makes the seq leap, as other restores did, and `--resume` carries a seq. At a leap, also within one run, the import reads its documents back, and stops unless all hold. Its error has a `--resume` that writes them again under new keys.
 
+The leap was 2^32 at first. A tester then saw seqs go back after a whole restore, which leaps no further for sure. It is now 2^26, so sixty are safe, and an import that is resumed 67 million commits later takes that for a restore. Under a token without `read`, a plain deletion of its documents stays unnoticed, like any later write.
+
 It does not do so unasked, since a loss of all power leaps too, and later edits would then be overwritten. A restore after the last batch is not noticed, like any later write.
 
 **Tests.** `a_resumed_import_notices_a_restore_…`, `a_resumed_import_goes_on_after_a_restore_…`, `an_import_is_not_resumed_past_records_that_it_has_not_written`, `a_resumed_import_does_not_count_documents_that_are_gone`, and `a_resumed_import_writes_nothing_twice`, which now stops a real import.

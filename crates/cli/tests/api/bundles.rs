@@ -144,7 +144,7 @@ fn dead_zones_are_as_in_node_however_a_module_is_loaded() {
         function look() {
           const uses = [() => typeof a, () => ({ a }), () => bare, () => count++, () => ({ count } = { count: 7 }),
             () => [count = 3] = [], () => p + q, () => rest, () => new D().n, () => call(), () => old, () => last,
-            () => first, ...more];
+            () => first, () => Object.keys({ __proto__ }), ...more];
           seen.push(uses.map((use) => { try { return JSON.stringify(use()) ?? 'none' } catch (it) { return it.name } }));
         }
         look(); export const a = [look()]; look();
@@ -152,6 +152,7 @@ fn dead_zones_are_as_in_node_however_a_module_is_loaded() {
         export let bare, count = 0; look();
         const { p, q = (look(), p), ...rest } = { p: 1, r: 2 };
         class D { n = 1; static { look() } } const call = function () { return typeof this }; var old = 1;
+        const __proto__ = {};
         look(); export default 5; look(); let last; export { look };";
     let own_map = "\n//# sourceMappingURL=lazy.map";
     shell.write("lazy.map", r#"{"version":3,"sources":["gone.ts"],"names":[],"mappings":"AAAA"}"#);

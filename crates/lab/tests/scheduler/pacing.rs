@@ -249,3 +249,27 @@ fn known_issue_a_confined_programs_long_runs_hold_up_the_owners_commits() {
         world.run_for(20);
     }
 }
+
+#[test]
+fn known_issue_a_confined_or_new_follower_is_not_warned_of_passed_states() {
+    for is_confined in [false, true] {
+        let mut world = following(vec![get("count")]);
+        let burst = |world: &mut World, first| {
+            slow_down_waves(world, 700);
+            for count in first..first + 20 {
+                world.put("count", count);
+                world.run_for(100);
+            }
+            world.run_for(10_000);
+        };
+        (!is_confined).then(|| burst(&mut world, 1));
+        world.deploy_following("late", &["@late/v"], vec![("v", vec![get("count")])]);
+        is_confined.then(|| world.confine("late", 0));
+        world.run_for(5_000);
+        burst(&mut world, 101);
+        let changes =
+            world.history.changes(&name(SPACE)).into_iter().filter(|it| it.id.as_str() == "@late/v");
+        assert!((1..20).contains(&changes.filter_map(|it| it.after).filter(|it| *it > 100).count()));
+        assert_eq!(warned(&mut world), ["p"]);
+    }
+}

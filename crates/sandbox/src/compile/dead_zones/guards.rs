@@ -77,7 +77,7 @@ impl<'a> Guards<'a> {
             checks.push((variable.span.end, format!(" = {unset}")));
             let mut is_written = false;
             for Use { span, is_write, is_shorthand } in uses.iter().filter(|it| !is_safe(it)) {
-                checks.extend(is_shorthand.then(|| (span.start, format!("{name}: "))));
+                checks.extend(is_shorthand.then(|| (span.start, format!("[\"{name}\"]: "))));
                 is_written |= is_write;
                 match is_write {
                     true => checks.push((span.start, format!("{unset}_."))),
