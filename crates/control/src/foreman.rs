@@ -221,8 +221,8 @@ fn next_step(order: &Order, state: &ShardReport, swaps: &Swaps) -> Option<Step> 
             {
                 Some(Step::Add(missing))
             } else if let Some((old, new)) = swap {
-                if !members.iter().all(|node| state.caught_up.contains(node) || state.learners.contains(node))
-                {
+                let mut added = members.iter().filter(|node| route.replicas.contains(node));
+                if !added.all(|node| state.caught_up.contains(node) || state.learners.contains(node)) {
                     None
                 } else if route.leader == Some(old) {
                     resign(&state.caught_up)

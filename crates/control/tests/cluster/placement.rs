@@ -56,6 +56,19 @@ fn a_store_that_wins_its_first_elections_a_moment_late_is_not_taken_for_idle() {
 }
 
 #[test]
+fn two_members_of_the_control_group_are_removed_at_once() {
+    let mut cluster = grown_to(5);
+    let controller = cluster.controller().unwrap();
+    for (number, leaving) in (0..).zip((0..3).map(store).filter(|it| it.id() != controller)) {
+        let member = cluster.members.get_mut(&leaving.id()).unwrap();
+        member.ask(cluster.now, number, Question::Retire(leaving.name));
+    }
+    cluster.settle();
+    assert_eq!(cluster.members.len(), 3);
+    assert_whole(&mut cluster);
+}
+
+#[test]
 fn the_status_shows_no_rest_before_the_last_move() {
     for stores in 4..=12 {
         let mut cluster = grown_to(3);
