@@ -9,7 +9,7 @@ Starting none also cured three seeds, but could put off a split for good. With o
 
 **Cost.** Beside such a machine, shards split and spread to new stores more slowly. It was not run on real machines.
 
-**What is left.** In two of four seeds, 3 and 6 of about 600 posts still failed a minute after the overload. Most came through a few nodes that could not reach most copies. So any change can make the test's one seed fail.
+**What is left.** In two of four seeds, 3 and 6 of about 600 posts still failed a minute after the overload. Most came through a few nodes that could not reach most copies. The test below had passed by its seed's luck. It now demands only that the fleet settles after its load, and `known_issue_a_slow_fleet_of_thirty_…` expects failed posts in one of eight seeds.
 Once the controller has room, up to 36 handovers begin at once. Spacing those by 1 or 2 s cured neither seed. Suspending relief was not tried.
 
 **Test.** `a_slow_fleet_of_thirty_stops_moving_shards_after_an_overload`.
