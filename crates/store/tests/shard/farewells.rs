@@ -198,8 +198,7 @@ fn a_successor_inherits_no_reply_that_was_queued_before_its_deploy() {
     }
 }
 
-#[test]
-fn a_restore_waits_for_no_event_of_a_removed_program() {
+fn after_restoring_a_removed_program_with_an_event(check: fn(&mut World)) {
     with_two_spaces(|world| {
         world.post("a");
         world.ok("a", Request::RemoveProgram(name("p")));
@@ -209,8 +208,18 @@ fn a_restore_waits_for_no_event_of_a_removed_program() {
         for step in [PutBack::Close, PutBack::Program(saved), PutBack::Open] {
             world.ok("a", put_back(1, step));
         }
-        assert!(!world.status("a").is_being_restored);
+        check(world);
     });
+}
+
+#[test]
+fn a_restore_waits_for_no_event_of_a_removed_program() {
+    after_restoring_a_removed_program_with_an_event(|world| assert!(!world.status("a").is_being_restored));
+}
+
+#[test]
+fn known_issue_a_restored_program_inherits_a_removed_ones_events() {
+    after_restoring_a_removed_program_with_an_event(|world| assert_eq!(world.pending("a").len(), 1));
 }
 
 #[test]
