@@ -121,18 +121,29 @@ mod tests {
         assert!(waiter.try_recv().is_ok());
     }
 
-    #[test]
-    fn a_host_on_trial_gets_one_place_and_leaves_the_next_its_own() {
+    /// How many places each gets beside a hundred stalled downloads.
+    fn served_on_trial(hosts: usize) -> Vec<usize> {
         let space = Name::new("feeds").unwrap();
         let (mut all, mut large) = (Places::new(2_048), Places::new(64));
         (0..100).for_each(|number| _ = large.ask(&space, Host::of(&format!("http://h{number}.test")), 0));
         let answer =
             HttpResult::Response { status: 200, headers: vec![], body: HttpBody::Text(String::new()) };
-        for host in ["http://stalls.test", "http://sound.test"].map(Host::of) {
+        Vec::from_iter((0..hosts).map(|number| {
+            let host = Host::of(&format!("http://quick{number}.test"));
             let place = all.ask(&space, host, 0).1.try_recv().unwrap();
             all.give_back(&space, host, place, &answer, 0);
             let served = (0..16).filter(|_| large.ask_beside(&all, &space, host, 0).1.try_recv().is_ok());
-            assert_eq!(served.count(), 1);
-        }
+            served.count()
+        }))
+    }
+
+    #[test]
+    fn a_host_on_trial_gets_one_place_and_leaves_the_next_its_own() {
+        assert_eq!(served_on_trial(2), [1, 1]);
+    }
+
+    #[test]
+    fn known_issue_many_hosts_that_were_quick_and_stall_hold_up_a_large_answer() {
+        assert_eq!(served_on_trial(100).last(), Some(&0));
     }
 }
