@@ -21,7 +21,8 @@ pub struct Failures {
     /// Failures' ids, as listed
     #[arg(value_parser = plain_id)]
     ids: Vec<String>,
-    /// Retry an effect or a request that failed under 0.1.0, if you know that it had no `replyTo`
+    /// Retry an effect or a request that failed under 0.1.0, if you know that it had no `replyTo`. Dismiss one that
+    /// cannot be read, although its `replyTo` then gets no reply
     #[arg(long, requires = "action")]
     force: bool,
     #[command(flatten)]
@@ -74,6 +75,7 @@ impl Failures {
         let (method, ending, done) = match action {
             Action::Retry if self.force => (Method::POST, "/retry?force=true", "Queued again:"),
             Action::Retry => (Method::POST, "/retry", "Queued again:"),
+            Action::Dismiss if self.force => (Method::DELETE, "?force=true", "Dismissed"),
             Action::Dismiss => (Method::DELETE, "", "Dismissed"),
         };
         let request = self.place.request(method, format!("failures/{id}{ending}")).key(fresh_key());

@@ -35,14 +35,17 @@ enum Action {
         /// Confirm that all its documents, programs and secrets are to go
         #[arg(long, required = true)]
         yes: bool,
+        /// For a space whose header is malformed, so that its tenant cannot be checked
+        #[arg(long)]
+        force: bool,
     },
 }
 
 impl Spaces {
     pub fn run(self) -> Result<()> {
         let client = self.connection.open()?;
-        if let Some(Action::Delete { name, .. }) = &self.action {
-            return self.delete(&client, name);
+        if let Some(Action::Delete { name, force, .. }) = &self.action {
+            return self.delete(client, name, *force);
         }
         let path = format!("/v1/spaces?prefix={}&failing={}&limit=1000&", encode(&self.prefix), self.failing);
         let headings = ["SPACE", "SIZE", "EVENTS/S", "PENDING", "FAILURES", "FAILED QUERIES"];
@@ -58,11 +61,18 @@ impl Spaces {
         })
     }
 
-    fn delete(&self, client: &Client, name: &Name) -> Result<()> {
-        // If the name is empty now, `seen` spares a tenant that moves in before a late attempt arrives.
-        let status: Value = client.call(&Request::new(Method::GET, format!("/v1/spaces/{name}")))?.parse()?;
-        let seen = status["seq"].as_u64().filter(|_| status["deleting"] != true).unwrap_or(0);
-        let request = Request::new(Method::DELETE, format!("/v1/spaces/{name}?seen={seen}")).key(fresh_key());
+    fn delete(&self, mut client: Client, name: &Name, is_forced: bool) -> Result<()> {
+        let query = if is_forced {
+            client.tenants.given.get_or_insert(0);
+            "force=true".to_owned()
+        } else {
+            // If the name is empty now, `seen` spares a tenant that moves in before a late attempt arrives.
+            let status: Value =
+                client.call(&Request::new(Method::GET, format!("/v1/spaces/{name}")))?.parse()?;
+            let seen = status["seq"].as_u64().filter(|_| status["deleting"] != true).unwrap_or(0);
+            format!("seen={seen}")
+        };
+        let request = Request::new(Method::DELETE, format!("/v1/spaces/{name}?{query}")).key(fresh_key());
         let mut has_told = false;
         loop {
             let reply = client.call(&request)?;

@@ -4,6 +4,7 @@ use hyper::StatusCode;
 use serde::Serialize;
 use tidewell_model::event::{ListedFailure, LogLevel};
 use tidewell_model::request::{LogEntry, Request, Response};
+use tidewell_model::version::FIFTH;
 use tidewell_model::{ApiError, Json, Name, ShownCause, Text, UnixMs};
 
 use super::events::{event_status, status_reply};
@@ -83,7 +84,12 @@ pub async fn retry(scope: &Scope<'_>, id: &str) -> Answer {
 pub async fn dismiss(scope: &Scope<'_>, id: &str) -> Answer {
     scope.claims.require_any(Right::Operate)?;
     let id = decode(id)?;
-    scope.change(Request::DismissFailure(id.parse()?), None).await
+    let [force] = query_params(scope.query, ["force"])?;
+    // No earlier version sets rows aside.
+    let is_forced = parse_param("force", force, "true or false")? == Some(true)
+        && scope.gateway.backend.version() >= FIFTH;
+    let dismiss = if is_forced { Request::ForceDismissal } else { Request::DismissFailure };
+    scope.change(dismiss(id.parse()?), None).await
 }
 
 pub async fn logs(scope: &Scope<'_>) -> Answer {

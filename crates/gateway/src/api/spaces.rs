@@ -9,6 +9,7 @@ use serde_json::json;
 use tidewell_model::caller::Call;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::roster::{Figures, Filter, Listed, Surveyed};
+use tidewell_model::version::FIFTH;
 use tidewell_model::wire::LaneId;
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, SpaceHash};
 
@@ -116,7 +117,7 @@ async fn measure(calls: &Calls, space: Listed) -> Result<(Listed, Figures), ApiE
 pub async fn delete(scope: &Scope<'_>) -> Answer {
     scope.claims.require_admin()?;
     let key = scope.idempotency_key()?;
-    let [seen] = query_params(scope.query, ["seen"])?;
+    let [seen, force] = query_params(scope.query, ["seen", "force"])?;
     let seen_by_client = parse_param("seen", seen, "a seq")?;
     // `seen` names a tenant too: the one that the space had then.
     let tenant = scope.headers.tenant()?.or(seen_by_client.is_none().then_some(0));
@@ -124,6 +125,10 @@ pub async fn delete(scope: &Scope<'_>) -> Answer {
     let ask = |request| scope.gateway.calls.ask(&scope.space, request);
     let now = || scope.gateway.backend.now().mono;
     let until = now() + DELETION_WAIT;
+    if parse_param("force", force, "true or false")? == Some(true) && scope.gateway.backend.version() >= FIFTH
+    {
+        ask(Request::DeleteIfMalformed).await?;
+    }
     let Response::Status(status) = ask(Request::Status).await? else { return Err(wrong_response()) };
     // The seq that the request names is before any deletion that it joins or begins, so asking again begins no other.
     let seen = if status.is_being_deleted { 0 } else { status.seq.min(seen_by_client.unwrap_or(u64::MAX)) };

@@ -135,6 +135,11 @@ pub enum Request {
 
     /// `AskExecutor`, for a subscription to queries.
     FindHolder,
+
+    /// `Committed`. A dismissal, also of a row that cannot be read. From version 5.
+    ForceDismissal(EventId),
+    /// `Done`. Begins to delete the space, whoever its tenant is, if its header cannot be decoded. From version 5.
+    DeleteIfMalformed,
 }
 
 impl Request {
@@ -152,6 +157,7 @@ impl Request {
             | Self::CancelRequest(_)
             | Self::RetryFailure(_)
             | Self::ForceRetry(_)
+            | Self::ForceDismissal(_)
             | Self::DismissFailure(_) => false,
             _ => true,
         }

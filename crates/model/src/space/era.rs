@@ -79,6 +79,13 @@ impl Era {
         if number < LEAST_FIRST_TENANT { 0 } else { number - number % SEQS_PER_TAKEOVER }
     }
 
+    /// Where a space goes on whose seq is lost, and was at least `known`. Giving up its shard still passes that.
+    pub fn beyond_lost_seq(self, known: Seq, leadership: Leadership) -> Seq {
+        let takeovers = self.takeovers().max(known / SEQS_PER_TAKEOVER) + TAKEOVERS_IN_GIVING_UP / 2;
+        let seq = takeovers.saturating_mul(SEQS_PER_TAKEOVER).saturating_add(leadership.bits());
+        seq.min(LAST_LEAP).max(known.saturating_add(1))
+    }
+
     /// Where a space goes on in this era that had reached `seq` in `last`. The leap has a random part, or two
     /// restores of one snapshot would make the same.
     pub fn leap(self, seq: Seq, last: Era, leadership: Leadership) -> Seq {

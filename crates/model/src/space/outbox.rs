@@ -117,6 +117,11 @@ impl Mark {
         self.head().number == 0 && self.head().leadership != Leadership::NONE
     }
 
+    /// It has taken only fillers since it was lost.
+    pub fn was_lost(&self) -> bool {
+        self.0.iter().find(|place| !place.is_filler()).is_some_and(|place| place.number == 0)
+    }
+
     /// The last row that was taken.
     pub fn head(&self) -> RowPlace {
         self.0.first().copied().unwrap_or_default()
@@ -190,7 +195,7 @@ impl OutboxRow {
             Parcel::Reply { reply_to, outcome, .. } => {
                 context(reply_to) + outcome.as_ref().map_or_else(|error| error.byte_len(), Json::byte_len)
             }
-            Parcel::Missed { .. } | Parcel::Inquiry | Parcel::Farewell(_) => 0,
+            Parcel::Missed { .. } | Parcel::GivenUp { .. } | Parcel::Inquiry | Parcel::Farewell(_) => 0,
         };
         Self::LEAST_WEIGHT + content
     }
@@ -244,6 +249,11 @@ pub enum Parcel {
         sender: Name,
         attempt: u32,
         letter: Letter,
+    },
+    /// On a filler: its source is being deleted, and cannot send the rows with these numbers. From version 5.
+    GivenUp {
+        first: u64,
+        last: u64,
     },
 }
 

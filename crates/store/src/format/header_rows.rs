@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::header::{ExpiryPart, Header, HotPart, HttpPart, LifePart, SchedulePart, SetupPart, TroublePart};
 use super::usage::UsagePart;
 use super::{Row, VERSION, check_format, encode, try_decode};
-use crate::problem::{Problem, Result};
+use crate::problem::{Problem, Result, absent_if_malformed};
 
 pub const MALFORMED_HEADER: Problem = Problem::Malformed("header of a space");
 
@@ -30,6 +30,10 @@ pub(super) fn decode_part<T: Row>(row: &[u8]) -> Result<T> {
     try_decode(row).ok_or(MALFORMED_HEADER)
 }
 
+pub fn salvage_part<T: Row + Default>(row: Option<Bytes>) -> Result<T> {
+    Ok(absent_if_malformed(row.map(|row| decode_part(&row)).transpose())?.unwrap_or_default())
+}
+
 macro_rules! cold_parts {
     ($($tag:literal $part:ident: $type:ty),*) => {
         #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +49,11 @@ macro_rules! cold_parts {
                     true => decode_part(&get($tag)?.ok_or(MALFORMED_HEADER)?)?,
                     false => Default::default(),
                 }),*})
+            }
+
+            /// Takes a default for each part that is absent or malformed.
+            pub fn salvage(mut get: impl FnMut(u8) -> Result<Option<Bytes>>) -> Result<Self> {
+                Ok(Self {$($part: salvage_part(get($tag)?)?),*})
             }
 
             fn store(&self, old: &Header, mut write: impl FnMut(u8, Option<Bytes>)) -> StoredParts {

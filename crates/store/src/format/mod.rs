@@ -31,7 +31,7 @@ pub use header::{
     Barrier, Batch, Deferral, Deletion, ExpiryPart, Header, HotPart, LifePart, Notes, Secrets, Side, Stage,
     Stopwatch, TimeCheck,
 };
-pub use header_rows::{ColdParts, MALFORMED_HEADER};
+pub use header_rows::{ColdParts, MALFORMED_HEADER, salvage_part};
 pub use keys::{
     Family, KeyPart, ShortId, SpacePrefix, name_in, number_in, pair_in, space_of_header_key, successor,
 };

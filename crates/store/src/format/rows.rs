@@ -63,6 +63,8 @@ pub const OLD_MARKS: Family<(Name, u64), u64> = Family::new(Data, b'l', "deliver
 pub const OUTBOX_ENDS: Family<Name, OutboxEnds> = Family::new(Data, b's', "outbox counter");
 /// By target: its outbox rows up to this number are set aside. From version 5.
 pub const OUTBOX_FLOORS: Family<Name, u64> = Family::new(Data, b'W', "floor of an outbox");
+/// The outbox rows that are set aside, and may have arrived. From version 5.
+pub const IN_DOUBT: Family<(Name, u64), ()> = Family::new(Data, b'G', "note of an effect in doubt");
 /// By the name of the space that was deleted. From version 5.
 pub const FAREWELLS: Family<Name, Farewell> = Family::new(Data, b'F', "note of a target's deletion");
 /// From version 5.

@@ -9,13 +9,17 @@ use tidewell_model::event::{Event, EventId};
 use tidewell_model::message::Issued;
 use tidewell_model::outbox::{Letter, Parcel};
 use tidewell_model::storage::{Scan, Table};
+use tidewell_model::version::FIFTH;
 use tidewell_model::{ErrorCode, HashSet, Name, Seq, Tenant, Text, mark};
 
+use super::effects::outbox::target_and_number;
 use super::events::idempotency::Claim;
+use super::events::queue::is_for_a_row;
 use super::{Cache, Edit, check_tenant};
 use crate::format::rows::{
-    DELETION_KEYS, EARLY_TOKENS, EVENTS, FINGERPRINT_KEYS, FORMER_KEYS, Installed, KEYS, MARKS, NextTenant,
-    OLD_MARKS, OUTBOX, OUTBOX_ENDS, OutboxEnds, PERIODS, PROGRAMS, VACATED,
+    DELETION_KEYS, EARLY_TOKENS, EVENTS, FAILURES, FINGERPRINT_KEYS, FORMER_KEYS, FailureRow, Installed,
+    KEYS, MARKS, NextTenant, OLD_MARKS, OUTBOX, OUTBOX_ENDS, OUTBOX_FLOORS, OutboxEnds, PERIODS, PROGRAMS,
+    VACATED,
 };
 use crate::format::usage::{UsagePart, is_usage};
 use crate::format::{
@@ -104,15 +108,22 @@ impl Edit<'_> {
         tables.extend(self.periods()?.into_iter().rev().flat_map(tables_of).map(Table::Period));
         let prefix = self.stored.prefix.bytes();
         let (table, start) = at.unwrap_or((Table::Queues, prefix.to_vec()));
-        let (mut rows, mut bytes, end) = (Vec::new(), 0, successor(prefix.to_vec()));
-        let mut is_cut = false;
+        // The outbox has steps of its own, since its rows can be named, and so deleted, unread.
+        let outbox = self.stored.prefix.key(OUTBOX.tag, &());
+        let outbox = outbox.clone()..successor(outbox);
+        let stop = [&outbox.start, &outbox.end].into_iter().find(|it| table == OUTBOX.table && start < **it);
+        let end = stop.cloned().unwrap_or_else(|| successor(prefix.to_vec()));
+        let (mut rows, mut bytes, mut is_cut) = (Vec::new(), 0, false);
         let scan = Scan { table, start: &start, end: Some(&end), reverse: false };
-        self.stored.view.scan(scan, &mut |key, row| {
+        let scanned = self.stored.view.scan(scan, &mut |key, row| {
             rows.push((key.to_vec(), row.to_vec()));
             bytes += row.len();
             is_cut = rows.len() >= ROWS_PER_STEP || bytes >= BYTES_PER_STEP;
             !is_cut
-        })?;
+        });
+        if stop != Some(&outbox.end) || self.setting.version < FIFTH {
+            scanned?;
+        }
         let mut farewells = 0;
         for (key, row) in &rows {
             for partner in self.partners_in(table, key, row) {
@@ -133,6 +144,10 @@ impl Edit<'_> {
         }
         if let Some((last, _)) = rows.last().filter(|_| is_cut) {
             return Ok(Erasure { at: Some((table, [&last[..], &[0]].concat())), told });
+        }
+        if stop.is_some() {
+            let rest = Erasure(Some((table, end)));
+            return if rows.is_empty() { self.erase(rest) } else { Ok(rest) };
         }
         let next = match table {
             Table::Period(_) => tables.iter().find(|&&other| other > table),
@@ -183,10 +198,21 @@ impl Edit<'_> {
         }
         let is_mark = is(MARKS.table, MARKS.tag) || is(OLD_MARKS.table, OLD_MARKS.tag);
         let effect = own_key.filter(|_| is(OUTBOX.table, OUTBOX.tag));
-        if is_mark
-            || effect.map(|key| self.stored.is_set_aside(key)).transpose()? == Some(false)
-            || is(PERIODS.table, PERIODS.tag)
+        if let Some(key) = effect {
+            if self.stored.is_set_aside(key)? {
+                let (target, number) = target_and_number(key)?;
+                self.give_up_effect(&target, number, true)?;
+            }
+            return Ok(());
+        }
+        // Its row may have been behind a bad block.
+        if is(FAILURES.table, FAILURES.tag)
+            && let Some(FailureRow { failure, .. }) = decode(row)
+            && let (EventId::Effect { target, place, .. }, true) = (&failure.id, is_for_a_row(&failure))
         {
+            self.give_up_effect(target, place.number, true)?;
+        }
+        if is_mark || is(OUTBOX_FLOORS.table, OUTBOX_FLOORS.tag) || is(PERIODS.table, PERIODS.tag) {
             return Ok(());
         }
         if is_usage(table, &key[self.stored.prefix.bytes().len()..]) {
@@ -272,7 +298,10 @@ impl Edit<'_> {
             Parcel::Reply { answers, .. } => *answers,
             Parcel::Bounce { place, .. } => place.number,
             Parcel::Missed { last, .. } => *last,
-            Parcel::Inquiry | Parcel::Farewell(_) | Parcel::LetterOfTenant { .. } => return Ok(false),
+            Parcel::Inquiry
+            | Parcel::Farewell(_)
+            | Parcel::GivenUp { .. }
+            | Parcel::LetterOfTenant { .. } => return Ok(false),
         };
         let disowned = self.outbox_ends(source)?.unwrap_or(self.first_outbox_ends()).disowned;
         Ok(self.header.is_being_deleted() || (disowned > 0 && number <= disowned))

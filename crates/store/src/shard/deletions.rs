@@ -54,6 +54,7 @@ fn goes_on_during_a_deletion(request: &Request) -> bool {
             Deliver(_)
                 | OutboxWaits
                 | Delete { .. }
+                | DeleteIfMalformed
                 // A repeat of the step that brought the deletion from a backup.
                 | Restore(_, RestoreStep::Check(_) | RestoreStep::Probe | RestoreStep::Seal | RestoreStep::Open(_))
                 | Status

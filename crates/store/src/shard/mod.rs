@@ -22,6 +22,7 @@ mod held_timers;
 mod inquiries;
 mod intake;
 mod leases;
+mod lost_header;
 mod meter;
 mod open_edits;
 mod outbound;

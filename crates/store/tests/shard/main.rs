@@ -44,4 +44,5 @@ mod usage;
 mod versions;
 mod watches;
 mod waves;
+mod ways_out;
 mod world;

@@ -438,3 +438,18 @@ fn a_confined_program_works_its_backlog_off_but_cannot_turn_it_into_documents() 
         assert!(commits.contains(&committed), "{committed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: it grants a new allowance")]
+fn known_issue_a_new_leader_lets_a_space_grow_on_a_nearly_full_disk() {
+    let world = &mut with_confined_triggers();
+    let mut keys = 0..;
+    let mut answers_kept = |world: &mut World| {
+        world.shard.on_nearly_full_disk(world.now.mono);
+        let keyed = |key: usize| Request::Commit(Commit { key: Some(key.to_string().into()), ..commit(&[]) });
+        keys.by_ref().take(5_000).take_while(|&key| world.call("a", keyed(key)).is_ok()).count()
+    };
+    assert!((500..2_500).contains(&answers_kept(world)));
+    world.change_leader();
+    assert_eq!(answers_kept(world), 0, "known issue: it grants a new allowance");
+}

@@ -36,7 +36,9 @@ fn as_given(write: &Request, expect: Option<Expect>) -> Json {
         Request::RemoveProgram(name) => text(("remove", name), expect),
         Request::SetSecret { name, value } => text(("secret", name, value), expect),
         Request::RetryFailure(id) | Request::ForceRetry(id) => text(("retry", id.to_string()), expect),
-        Request::DismissFailure(id) => text(("dismiss", id.to_string()), expect),
+        Request::DismissFailure(id) | Request::ForceDismissal(id) => {
+            text(("dismiss", id.to_string()), expect)
+        }
         Request::CancelTimer(due, number) => text(("cancel timer", due, number), expect),
         Request::CancelRequest(id) => text(("cancel request", id.to_string()), expect),
         // It takes no guard, and is refused.

@@ -69,7 +69,8 @@ impl Edit<'_> {
             }
             Request::CancelTimer(due, number) => FirstAnswer::Seq(self.cancel_timer_at((due, number))?),
             Request::CancelRequest(id) => FirstAnswer::Seq(self.cancel_request(&id)?),
-            Request::DismissFailure(id) => FirstAnswer::Seq(self.dismiss_failure(&id)?),
+            Request::DismissFailure(id) => FirstAnswer::Seq(self.dismiss_failure(&id, false)?),
+            Request::ForceDismissal(id) => FirstAnswer::Seq(self.dismiss_failure(&id, true)?),
             _ => return Err(Problem::refused(ErrorCode::BadRequest, "this request takes no guard")),
         })
     }

@@ -158,6 +158,12 @@ impl Edit<'_> {
                 self.accept_reply_from(source, place.number, Event { id, ..reply })
             }
             Parcel::Inquiry | Parcel::Farewell(_) => Ok(()),
+            Parcel::GivenUp { first, last } => {
+                if self.header.cold.life.is_in_use {
+                    self.list_given_up(source, first, last);
+                }
+                Ok(())
+            }
             Parcel::Missed { first, last } => {
                 self.list_missed(source, first, last);
                 Ok(())
@@ -221,6 +227,19 @@ impl Edit<'_> {
         }
         let message = format!("the program {:?} was removed before its send was answered", reply.program);
         self.fail_unqueued(reply, EventError::new(EventErrorCode::Undeliverable, message))
+    }
+
+    /// For the letter with this number, which will never reach `target`.
+    pub(super) fn reply_in_place_of(
+        &mut self,
+        (target, number): (&Name, u64),
+        (hops, cause): (Hops, Cause),
+        sender: Name,
+        reply_to: ReplyTo,
+        error: EventError,
+    ) -> Result<()> {
+        let reply = self.reply(hops, cause, sender, reply_to, &Err(Box::new(error)));
+        self.accept_reply_from(target, number, reply)
     }
 
     /// For one that did not come through an outbox.

@@ -26,7 +26,7 @@ pub(in crate::rules) const MOST_UNREADABLE: usize = 4_096;
 /// The numbers of rows that a target has taken, all of which are still in the outbox.
 pub type Trim = (Name, Range<u64>);
 
-fn target_and_number(key: &[u8]) -> Result<(Name, u64)> {
+pub(in crate::rules) fn target_and_number(key: &[u8]) -> Result<(Name, u64)> {
     let parts = key.split_last_chunk();
     let parts = parts.and_then(|(target, &number)| Some((name_in(target)?, u64::from_be_bytes(number))));
     parts.ok_or_else(|| OUTBOX.malformed())
@@ -269,7 +269,11 @@ impl Edit<'_> {
             }
         }
         Ok(!head.is_filler()
-            || self.needing_no_room().set_effects_aside(target, first..head.number.min(last.number) + 1))
+            || self.needing_no_room().set_effects_aside(
+                target,
+                first..head.number.min(last.number) + 1,
+                mark,
+            )?)
     }
 
     /// Whether the outbox has this very row, and not only one of its number. A malformed one is believed.

@@ -13,13 +13,13 @@ use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Json, Millis,
 use super::outcomes::is_foreign;
 use super::queue::{STAND_IN, is_for_a_row};
 use crate::format::rows::{
-    Again, EVENTS, FAILURE_NUMBERS, FAILURES, FailureRow, KeptSeed, OUTBOX, OUTBOX_ENDS, PendingRequest,
-    RECEIPTS, Receipt, SEEDS, Timer,
+    Again, FAILURE_NUMBERS, FAILURES, FailureRow, KeptSeed, OUTBOX_ENDS, PendingRequest, RECEIPTS, Receipt,
+    SEEDS, Timer,
 };
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
-/// Stands for the program of effects that a rollback has lost.
+/// Stands for the program of effects that are lost.
 const LOST: &str = "_lost";
 
 fn refuse_if(outlived: Option<EventError>) -> Result<()> {
@@ -108,14 +108,26 @@ impl Edit<'_> {
 
     /// Lists the effects that `target` has lost. Only their numbers are left, so they cannot be retried.
     pub(in crate::rules) fn list_missed(&mut self, target: &Name, first: u64, last: u64) {
+        let message = format!(
+            "the space {target:?} was rolled back, and has lost the effects number {first} to {last} from this one"
+        );
+        self.list_lost_effects(target, first, last, message);
+    }
+
+    pub(in crate::rules) fn list_given_up(&mut self, source: &Name, first: u64, last: u64) {
+        let message = format!(
+            "the space {source:?} was deleted while its effects number {first} to {last} for this one, or the record \
+             of their arrival, could not be read"
+        );
+        self.list_lost_effects(source, first, last, message);
+    }
+
+    fn list_lost_effects(&mut self, target: &Name, first: u64, last: u64, message: String) {
         #[derive(Serialize)]
         struct Shown {
             first: u64,
             last: u64,
         }
-        let message = format!(
-            "the space {target:?} was rolled back, and has lost the effects number {first} to {last} from this one"
-        );
         let error = EventError::new(EventErrorCode::Undeliverable, message);
         self.list_loss(
             target,
@@ -257,15 +269,15 @@ impl Edit<'_> {
         }
     }
 
-    pub fn dismiss_failure(&mut self, id: &EventId) -> Result<Seq> {
+    pub fn dismiss_failure(&mut self, id: &EventId, is_forced: bool) -> Result<Seq> {
         let number = self.unlist(id)?;
         self.forget_seed(id);
         // One that cannot be read can still be dismissed.
         if let Ok(Some(FailureRow { failure, again, .. })) = self.stored.get(&FAILURES, &number) {
             match (id, is_for_a_row(&failure), again) {
-                (EventId::Local { seq, .. }, true, _) => self.delete(&EVENTS, seq),
+                (EventId::Local { seq, .. }, true, _) => self.give_up_event(*seq, is_forced)?,
                 (EventId::Effect { target, place, .. }, true, _) => {
-                    self.delete(&OUTBOX, &(target.clone(), place.number))
+                    self.give_up_effect(target, place.number, is_forced)?
                 }
                 (_, _, Again::Event { source: Source::Gap(value), .. }) => {
                     self.end_gap(&failure.program, &failure.stream, &value, id)?

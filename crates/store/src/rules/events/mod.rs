@@ -13,7 +13,7 @@ pub mod post;
 pub mod queue;
 pub(super) mod refusals;
 mod senders;
-mod set_aside;
+pub(super) mod set_aside;
 pub mod sweep;
 pub(super) mod ticks;
 mod unrunnable;

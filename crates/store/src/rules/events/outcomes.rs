@@ -75,14 +75,19 @@ impl Edit<'_> {
         find_in(self.stored, self.before, &periods, id, only_for)
     }
 
-    /// Gives an event that is not, or no longer, on the queue its outcome.
-    pub(super) fn conclude(&mut self, event: Event, outcome: Outcome, commit_seq: Seq) -> Result<()> {
+    pub(super) fn answer_sender(&mut self, event: &Event, outcome: &Outcome) -> Result<()> {
         if let (Some(reply_to), Some((space, _, program))) = (event.reply_to.clone(), event.source.sender()) {
             let answers = if let EventId::Effect { place, .. } = &event.id { place.number } else { 0 };
             let reply =
                 Parcel::Reply { answers, program: program.clone(), reply_to, outcome: outcome.clone() };
             self.send(space, event.hops.through_send(), event.as_cause(), reply)?;
         }
+        Ok(())
+    }
+
+    /// Gives an event that is not, or no longer, on the queue its outcome.
+    pub(super) fn conclude(&mut self, event: Event, outcome: Outcome, commit_seq: Seq) -> Result<()> {
+        self.answer_sender(&event, &outcome)?;
         match &outcome {
             Err(error) if event.is_failed_by(error) => self.list_failed_event(&event, error),
             _ => {

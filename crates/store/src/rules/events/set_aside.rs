@@ -7,18 +7,35 @@ use std::iter::once;
 
 use tidewell_model::event::{Event, EventId, Failure, Source};
 use tidewell_model::version::FIFTH;
-use tidewell_model::{EventError, EventErrorCode, Seq, mark};
+use tidewell_model::{ErrorCode, EventError, EventErrorCode, Seq, mark};
 
 use super::queue::{is_for_a_row, stand_in};
 use crate::format::rows::EVENTS;
 use crate::format::{Header, Reader, Span, check_format, number_in};
-use crate::problem::{Problem, Result};
+use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 use crate::rules::effects::outbox::MOST_UNREADABLE;
 
 /// So many seqs are looked up one by one before a scan is tried again.
 const SEQS_PER_SCAN: usize = 4_096;
 const MOST_FRUITLESS_SCANS: usize = 64;
+
+/// A row that is about to be dismissed. Only it can tell who awaits a reply, and the disk may yet read it.
+pub(in crate::rules) fn read_for_dismissal<T>(row: Result<Option<T>>, is_forced: bool) -> Result<Option<T>> {
+    match row {
+        Err(Problem::Disk(_)) if is_forced => Ok(None),
+        Err(Problem::Disk(_)) => {
+            let message = "this failure's row still cannot be read, so a sender with `replyTo` would never get its \
+                           reply: wait until it can, or dismiss it with `force`";
+            Err(Problem::refused(ErrorCode::BadRequest, message))
+        }
+        row => absent_if_malformed(row),
+    }
+}
+
+pub(in crate::rules) fn dismissed_unread() -> EventError {
+    EventError::new(EventErrorCode::LoadFailed, "the send could not be read for a while, and was dismissed")
+}
 
 impl Reader<'_> {
     /// Visits the pending events from a seq on, with `None` for a row that cannot be read. No scan gets through the keys
@@ -118,8 +135,18 @@ impl Edit<'_> {
         let (EventId::Local { seq, .. }, true) = (&failure.id, is_for_a_row(failure)) else {
             return Ok(None);
         };
-        let event = self.stored.get(&EVENTS, seq)?;
+        let event = self.stored.get(&EVENTS, seq)?.filter(|event| event.source != Source::Timers);
         self.delete(&EVENTS, seq);
-        Ok(event.filter(|event| event.source != Source::Timers))
+        event
+            .map(Some)
+            .ok_or_else(|| Problem::refused(ErrorCode::BadRequest, "nothing is left to retry: dismiss it"))
+    }
+
+    /// Deletes an event that was set aside, and answers its sender.
+    pub(super) fn give_up_event(&mut self, seq: Seq, is_forced: bool) -> Result<()> {
+        let event =
+            read_for_dismissal(self.stored.get(&EVENTS, &seq), is_forced || self.setting.version < FIFTH)?;
+        self.delete(&EVENTS, &seq);
+        event.map_or(Ok(()), |event| self.answer_sender(&event, &Err(Box::new(dismissed_unread()))))
     }
 }

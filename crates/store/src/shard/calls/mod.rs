@@ -98,6 +98,7 @@ impl Shard {
             | Request::CancelRequest(_)
             | Request::RetryFailure(_)
             | Request::ForceRetry(_)
+            | Request::ForceDismissal(_)
             | Request::DismissFailure(_) => self.write_guarded(call, request, Guard::default()),
 
             Request::Post { program, stream, payload, user, key, wait, cause } => {
@@ -131,6 +132,9 @@ impl Shard {
             }
             Request::Delete { tenant, seen, key } => {
                 self.delete(call.context, call.space, tenant, seen, key).map(Some)
+            }
+            Request::DeleteIfMalformed => {
+                self.delete_if_malformed(call.context, call.space).map(|()| Some(Response::Done))
             }
             Request::CheckIssued => {
                 let header = self.header(call.context, call.space)?;
