@@ -61,6 +61,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/tenant"
         - { name: seen, in: query, description: A deletion since this seq counts as the one that is asked for, schema: *count }
+        - { name: force, in: query, description: "If the space's header is malformed, erase it whoever its tenant is", schema: { type: boolean, default: false } }
       responses:
         "200":
           description: The deletion has completed. `tenant` is the name's next
@@ -374,7 +375,14 @@ paths:
 
   /v1/spaces/{space}/failures/{id}:
     parameters: *eventPath
-    delete: { operationId: dismissFailure, summary: Dismiss a failure, parameters: *keyed, responses: *committed }
+    delete:
+      operationId: dismissFailure
+      summary: Dismiss a failure
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/tenant"
+        - { name: force, in: query, description: "Also if its row cannot be read, so that its sender gets no reply", schema: { type: boolean, default: false } }
+      responses: *committed
 
   /v1/spaces/{space}/failures/{id}/retry:
     parameters: *eventPath

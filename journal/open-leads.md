@@ -10,8 +10,6 @@ Testers and developers left these, and none has been shown twice. [Others are se
 - `cluster resume` once had to be run twice, although it had succeeded. In 100 simulated losses of power during moves, one run was always enough.
 - Once, `cluster recover` found nothing to do 13 s after two deaths during a move, and a reboot of all then waited for `cluster resume`. None of 100 simulated runs did that.
   One needed a second `recover`, as the manual allows: a takeover applied a split that only its log had, and the new half had the lost members.
-- Dismissing an unreadable event or effect may never answer its `replyTo`.
-- Retrying an unreadable event that has no row only lists it again. That was seen three times.
 - Above three quarters of a space's size, one confined value can make the owner's listing of all derived values answer 413.
 - `import --dialect dump` reads the octal `\012` as NUL and "12", and leaves a header's escapes. Without `\N`, one unknown escape makes a tab file CSV.
 - In a bundle, `typeof N` before `namespace N` throws, as it does unbundled. Node.js gives "undefined".

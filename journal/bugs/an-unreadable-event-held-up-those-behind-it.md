@@ -17,9 +17,6 @@ No scan passes a bad block's span, even to later rows in other files. There the 
 **Cost.** Later work overtakes what has failed, as after any failure. A sender with `replyTo` hears nothing until the retry. A bad block's filter passes about one absent key in a hundred, which can list a failure that stands for nothing.
 For effects only the leader's copy is asked. A damaged leader hands over to any sound copy that runs, and one that returns later can serve the retry.
 
-**Left.**
-
-- [Events](an-event-that-was-set-aside-was-lost-under-the-old-release.md) and effects wait before `finalize`, and effects also while their source is being deleted, since a lost farewell would let a send reach the next tenant.
-- A space whose header cannot be decoded refuses every request with `load_failed`, and effects for it wait. The header has its tenant and its seq, and no other row has those. One that was made up could open the space to a former tenant's tokens, or give an id twice. `a_malformed_header_stops_only_its_space` shows that.
+**Left.** [Events](an-event-that-was-set-aside-was-lost-under-the-old-release.md) and effects wait before `finalize`. [Dismissals](a-dismissal-left-a-sender-without-its-reply.md) and [deletions](a-damaged-space-could-not-be-deleted.md) were mended later.
 
 **Tests.** `crates/lab/tests/scheduler/unreadable.rs`.

@@ -245,3 +245,12 @@ fn a_deleted_space_gives_its_disk_back() {
     eventually("the disk to be freed", || sizes().all(|bytes| bytes < 10 * MIB).then_some(()));
     assert_eq!(neighbour.get("docs/doc").text, noise(44));
 }
+
+#[test]
+fn force_changes_nothing_for_a_sound_space() {
+    let space = Space::alone();
+    space.put("doc", 1);
+    space.delete("failures/alone~1?force=true").is(404);
+    space.delete("/v1/spaces/alone?force=true&seen=0").is(412);
+    space.get("docs/doc").is(200);
+}
