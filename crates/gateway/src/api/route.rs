@@ -215,6 +215,7 @@ impl<'a> Route<'a> {
                     _,
                     Post { .. }
                         | DeleteSpace
+                        | DismissFailure(_)
                         | Timers
                         | Schedules
                         | Requests
