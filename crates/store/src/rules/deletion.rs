@@ -146,7 +146,7 @@ impl Edit<'_> {
             return Ok(Erasure { at: Some((table, [&last[..], &[0]].concat())), told });
         }
         if stop.is_some() {
-            let rest = Erasure(Some((table, end)));
+            let rest = Erasure { at: Some((table, end)), told };
             return if rows.is_empty() { self.erase(rest) } else { Ok(rest) };
         }
         let next = match table {
