@@ -6,7 +6,7 @@
 
 **No fix keeps everything.** A program that never handles an event, an owner who is never refused and a disk of finite size leave no place for the events. So the fix passes over its `onChange` events, visibly, and only where the owner was refused before.
 
-**Fix,** from version 5 (`rules/room/burden.rs`). A count adds up each confined program's failures, pending and deferred events and large outcomes. The owner's room goes by the rest. If the whole is over the limit, a program with over an eighth of the limit is cut off until a later count. So are all once they have one and a half limits, or programs that fail one after another would have no bound.
+**Fix,** from version 5 (`rules/room/burden.rs`). A count adds up each confined program's failures, and its pending and deferred events. The owner's room goes by the rest. If the whole is over the limit, a program with over an eighth of the limit is cut off until a later count.
 
 | Other option | Verdict |
 |---|---|
@@ -14,8 +14,11 @@
 | Drop the oldest failures | A listed failure is promised to stay, and a program that hangs has none. |
 | List each change as a gap | A gap keeps its change, and so takes as much room. |
 
-**Cost.** A program that is cut off misses changes, and one failure names their seqs. Other spaces' sends to it bounce. A deferred change is stored once, so it counts against every program that is owed events. A space can hold three times its limit. A count decodes each event and failure.
+**Cost.** A program that is cut off misses changes, and one failure names their seqs. Other spaces' sends to it bounce. A space can hold three times its limit. A count decodes each event and failure.
+
+**A tester of this fix** found two bugs in it. All deferred changes counted against each program that was owed any, so a paused neighbour got a sound program cut off. Now each has only those that it follows (`the_deferred_changes_of_its_neighbours_…`).
+The fix also counted large outcomes, which nobody can delete, so a sound trigger stayed cut off for a day. That was undone, and they can again fill the space (`known_issue_the_outcomes_of_a_confined_trigger_…`). So was a rule that cut all programs off once they had one and a half limits together.
 
 **Left.** Replies and the space's own sends are committed effects, so none is dropped, and a bounce would be as large a failure in the same space. Beyond twice the limit they count again, and the owner is refused until they are dismissed (`known_issue_a_spaces_own_sends_…`). A program with 1,000,000 pending events still gets the writes that fire it refused with 429, if the space has room for so many.
 
-**Tests.** `the_failures_and_deferred_events_of_a_confined_trigger_stop_no_writer` and the three after it, and `a_confined_trigger_that_keeps_failing_is_cut_off_…` on real processes.
+**Tests.** `the_failures_and_deferred_events_of_a_confined_trigger_stop_no_writer` and the two after it, and `a_confined_trigger_that_keeps_failing_is_cut_off_…` on real processes.

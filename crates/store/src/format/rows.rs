@@ -125,8 +125,6 @@ pub const KEYS: Aging<[u8; 16], KeyUse> = Aging::new(0, b'k', "idempotency key")
 /// All that a deletion leaves of those.
 pub const FORMER_KEYS: Aging<[u8; 16], ()> = Aging::new(0, b'f', "idempotency key");
 pub const OUTCOMES: Aging<super::ShortId, Conclusion> = Aging::new(1, b'o', "outcome");
-/// By confined program: the size of its large ones since the space may have passed their share. From version 5.
-pub const OUTCOME_BYTES: Aging<Name, u64> = Aging::new(1, b'b', "size of a program's outcomes");
 /// Those of formats 2 and 3, which are read where they lie.
 pub const OLD_OUTCOMES: Aging<EventId, Conclusion> = Aging::new(1, b'r', "outcome");
 
@@ -334,7 +332,6 @@ impl Burden {
 /// The confined programs that are told of no changes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CutOff {
-    pub are_all: bool,
     pub programs: BTreeSet<Name>,
     /// The numbers of the failures that tell of what they have missed, and the seqs after which that began.
     pub failures: BTreeMap<Name, (u64, Seq)>,

@@ -397,6 +397,26 @@ impl Edit<'_> {
         Ok(ids)
     }
 
+    /// For each trigger that follows any of these changes: its program, and their size.
+    pub(in crate::rules) fn bytes_by_trigger(
+        &mut self,
+        changes: &[(DocId, u64)],
+    ) -> Result<Vec<(Name, u64)>> {
+        if changes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (triggers, mut by_prefix) = (self.triggers()?, BTreeMap::new());
+        for (id, bytes) in changes {
+            for all in triggers.programs.selecting(id) {
+                by_prefix.entry(all.first()).or_insert((all, 0)).1 += bytes;
+            }
+        }
+        Ok(by_prefix
+            .into_values()
+            .flat_map(|(all, bytes)| all.iter().map(move |it| (it.1.clone(), bytes)))
+            .collect())
+    }
+
     pub(super) fn is_followed(&mut self, id: &str) -> Result<bool> {
         Ok(self.follows_derived_values()? && self.triggers()?.matching(id).next().is_some())
     }

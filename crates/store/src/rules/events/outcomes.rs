@@ -3,7 +3,6 @@
 use tidewell_model::event::{Event, EventId, EventStatus, Outcome, Source};
 use tidewell_model::outbox::Parcel;
 use tidewell_model::storage::Period;
-use tidewell_model::wave::value_bytes;
 use tidewell_model::{Cause, EventError, Name, Seq, Text};
 
 use super::queue::{malformed_row_error, stand_in};
@@ -103,7 +102,6 @@ impl Edit<'_> {
         if event.attempt > 1 {
             self.delete(&RECEIPTS, &event.id);
         }
-        self.note_outcome(&event.program, value_bytes(&outcome))?;
         let poster = event.poster();
         self.write_receipt(event.id, event.seq, poster, event.cause, (outcome, commit_seq));
         Ok(())

@@ -1,5 +1,5 @@
-//! What others' writes and sends make a space store for confined programs: their failures, their pending and deferred
-//! events, and their large outcomes. That *burden* takes none of the owner's room.
+//! What others' writes and sends make a space store for confined programs: their failures, and their pending and
+//! deferred events. That *burden* takes none of the owner's room.
 //!
 //! To bound it, a program is *cut off* once the space is over its limit, and the program's own burden is large. It then
 //! is told of no changes, which one failure says, and other spaces' sends bounce. Each count decides anew.
@@ -9,31 +9,32 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::event::Event;
 use tidewell_model::storage::Table;
 use tidewell_model::version::FIFTH;
-use tidewell_model::{Name, mark};
+use tidewell_model::{DocId, Name, mark};
 
-use crate::format::rows::{BURDEN, Burden, CUT_OFF, EVENTS, FAILURES, FailureRow, OUTCOME_BYTES};
-use crate::format::{decode, name_in};
+use crate::format::decode;
+use crate::format::rows::{
+    BURDEN, Burden, CUT_OFF, DEFERRED_CHANGES, EVENTS, FAILURES, FailureRow, ValueChange,
+};
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
 
-/// Each program may have this part of the limit, until all together have one and a half limits.
+/// Each program may have this part of the limit.
 const KEPT_ONE_IN: u64 = 8;
-/// A smaller one takes about as much as the key of the write that has brought it.
-const LARGE_OUTCOME_BYTES: usize = 256;
 
 /// What a count has found so far, of any program.
 #[derive(Debug, Default)]
 pub(super) struct Burdens {
     by_program: BTreeMap<Name, u64>,
     pub deferred: u64,
+    /// The deferred changes that are not yet in `followed`.
+    changes: Vec<(DocId, u64)>,
+    followed: BTreeMap<Name, u64>,
 }
 
 impl Burdens {
     pub fn add(&mut self, space: &Name, table: Table, key: &[u8], row: &[u8], bytes: u64) {
-        if let Some(program) =
-            table.period().and_then(|it| OUTCOME_BYTES.of(it).own_key(table, key)).and_then(name_in)
-        {
-            *self.by_program.entry(program).or_default() += decode(row).unwrap_or(0);
+        if DEFERRED_CHANGES.own_key(table, key).is_some() {
+            self.changes.extend(decode::<ValueChange>(row).map(|change| (change.id, bytes)));
         }
         let program = if EVENTS.own_key(table, key).is_some() {
             decode::<Event>(row).map(|event| event.program)
@@ -60,16 +61,6 @@ impl Edit<'_> {
         Ok(self.setting.version >= FIFTH && self.size()?.counted > self.share())
     }
 
-    /// No outcome's row names its program.
-    pub(in crate::rules) fn note_outcome(&mut self, program: &Name, bytes: usize) -> Result<()> {
-        if bytes >= LARGE_OUTCOME_BYTES && self.may_be_over_share()? && self.is_confined(program)? {
-            let family = OUTCOME_BYTES.of(self.enter_period(0));
-            let before = absent_if_malformed(self.get(&family, program))?.unwrap_or(0);
-            self.put(&family, program, &(before + bytes as u64));
-        }
-        Ok(())
-    }
-
     /// Removing a program must not make its space full.
     fn is_or_was_confined(&mut self, program: &Name) -> Result<bool> {
         match absent_if_malformed(self.program(program))? {
@@ -78,7 +69,15 @@ impl Edit<'_> {
         }
     }
 
-    /// The burden, and each confined program's part. A deferred change is in the part of all that are owed events.
+    /// Comes after each scan of a count.
+    pub(super) fn attribute_changes(&mut self, found: &mut Burdens) -> Result<()> {
+        for (program, bytes) in self.bytes_by_trigger(&std::mem::take(&mut found.changes))? {
+            *found.followed.entry(program).or_default() += bytes;
+        }
+        Ok(())
+    }
+
+    /// The burden, and each confined program's part. One that is owed events has the deferred changes that it follows.
     pub(super) fn weigh(&mut self, found: &Burdens) -> Result<(Burden, BTreeMap<Name, u64>)> {
         let (owed, mut parts) = (self.owed_events()?, BTreeMap::new());
         let mut burden = Burden { events: 0, deferred: found.deferred };
@@ -86,7 +85,8 @@ impl Edit<'_> {
             let (own, is_owed) = (*found.by_program.get(program).unwrap_or(&0), owed.contains_key(program));
             if self.is_or_was_confined(program)? {
                 burden.events += own;
-                parts.insert(program.clone(), own + if is_owed { found.deferred } else { 0 });
+                let followed = found.followed.get(program).filter(|_| is_owed);
+                parts.insert(program.clone(), own + followed.map_or(0, |bytes| found.deferred.min(*bytes)));
             } else if is_owed {
                 // It has been set free, so only the limit bounds what it is owed.
                 burden.deferred = 0;
@@ -105,10 +105,9 @@ impl Edit<'_> {
         parts.retain(|_, bytes| is_over && *bytes > self.setting.space_bytes / KEPT_ONE_IN);
         let mut cut_off = absent_if_malformed(self.get(&CUT_OFF, &()))?.unwrap_or_default();
         cut_off.programs = parts.into_keys().collect();
-        cut_off.are_all = is_over && burden.bytes() / 3 > self.setting.space_bytes / 2;
-        cut_off.failures.retain(|program, _| cut_off.are_all || cut_off.programs.contains(program));
+        cut_off.failures.retain(|program, _| cut_off.programs.contains(program));
         self.write(&BURDEN, &(), (burden.bytes() > 0).then_some(&burden));
-        self.write(&CUT_OFF, &(), (cut_off.are_all || !cut_off.programs.is_empty()).then_some(&cut_off));
+        self.write(&CUT_OFF, &(), (!cut_off.programs.is_empty()).then_some(&cut_off));
         Ok(())
     }
 
@@ -130,7 +129,7 @@ impl Edit<'_> {
             && let Some(cut_off) = absent_if_malformed(self.get(&CUT_OFF, &()))?
         {
             for program in programs {
-                if (cut_off.are_all || cut_off.programs.contains(program)) && self.is_confined(program)? {
+                if cut_off.programs.contains(program) && self.is_confined(program)? {
                     found.insert(program.clone());
                 }
             }

@@ -36,11 +36,6 @@ impl Edit<'_> {
         Ok(is_over)
     }
 
-    pub(super) fn may_be_over_share(&mut self) -> Result<bool> {
-        let Size { counted, written, .. } = self.size()?;
-        Ok(self.setting.version >= FIFTH && counted + written > self.share())
-    }
-
     /// Comes before an event that a client brings.
     pub(in crate::rules) fn check_room_for_event(&mut self, program: &Name) -> Result<()> {
         self.check_room()?;

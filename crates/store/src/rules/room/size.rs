@@ -179,6 +179,7 @@ impl Edit<'_> {
                     budget > 0
                 },
             )?;
+            self.attribute_changes(&mut count.burdens)?;
             if count.cursor.is_some() {
                 if had_room
                     && count.bytes > limit
