@@ -60,7 +60,10 @@ impl Restores {
             }
             (None, _)
             | (_, Restore(..) | Unwatch { .. } | RenewChannel | Deliver(_) | ReportUsage(_))
-            | (Some(Restoring::PutBack(_)), Delete { .. } | Status | Figures | Usage(_)) => Ok(()),
+            | (
+                Some(Restoring::PutBack(_)),
+                Delete { .. } | DeleteIfMalformed | Status | Figures | Usage(_),
+            ) => Ok(()),
             _ if request.lease().is_some() => Ok(()),
             _ => Err(Problem::Refused(being_restored(space))),
         }
