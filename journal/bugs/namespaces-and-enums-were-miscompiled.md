@@ -8,4 +8,6 @@
 
 Five rare forms are refused with their line; [the manual](../../docs/programs.md) lists them. The new test found one of them: the transformer garbles half a surrogate pair in an enum.
 
+A tester of the bundler later found that `typeof N` before `namespace N` threw. `tsc` declares a file's own namespaces with `var`, and the transformer with `let`. The first pass now changes that word, and the random programs ask for each name's type too early.
+
 **Tests.** `random_namespaces_and_enums_give_what_tsc_gives` and `a_bad_source_is_refused_with_its_place`.

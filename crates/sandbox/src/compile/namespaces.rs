@@ -10,10 +10,12 @@ use oxc::ast::AstKind;
 use oxc::ast::ast::{
     Declaration, Expression, Function, IdentifierName, IdentifierReference, MemberExpression, Program,
     SimpleAssignmentTarget, Statement, TSNamespaceDeclaration, TSNamespaceDeclarationBody,
+    VariableDeclarationKind,
 };
 use oxc::ast::builder::AstBuilder;
 use oxc::ast_visit::{Visit, VisitMut, walk_mut};
 use oxc::semantic::{ReferenceId, ScopeFlags, ScopeId, Scoping, SymbolId};
+use oxc::span::Span;
 
 use super::strip::Fault;
 
@@ -39,6 +41,38 @@ impl MemberUses {
         if !self.0.is_empty() {
             Qualifier { ast: AstBuilder::new(arena), uses: self, objects: HashMap::new() }
                 .visit_program(program);
+        }
+    }
+}
+
+/// The places of a program's own namespaces. `tsc` declares each with `var`, and the transformer with a `let` there.
+pub struct Outermost(HashSet<Span>);
+
+impl Outermost {
+    /// Of a program that has yet to be transformed.
+    pub fn find(program: &Program<'_>) -> Self {
+        let places = program.body.iter().filter_map(|statement| {
+            let declaration = match statement {
+                Statement::ExportDeclaration(it) => &it.declaration,
+                other => other.as_declaration()?,
+            };
+            if let Declaration::TSNamespaceDeclaration(it) = declaration { Some(it.span) } else { None }
+        });
+        Self(places.collect())
+    }
+
+    /// In the same program, once it has been transformed.
+    pub fn hoist(self, program: &mut Program<'_>) {
+        for statement in &mut program.body {
+            let declaration = match statement {
+                Statement::ExportDeclaration(it) => Some(&mut it.declaration),
+                other => other.as_declaration_mut(),
+            };
+            if let Some(Declaration::VariableDeclaration(it)) = declaration
+                && self.0.contains(&it.span)
+            {
+                it.kind = VariableDeclarationKind::Var;
+            }
         }
     }
 }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_model::ids::excerpt;
 use tidewell_model::limits::SOURCE_NESTING;
 
-use super::namespaces::MemberUses;
+use super::namespaces::{MemberUses, Outermost};
 use super::origin::Origin;
 use super::print::print;
 use super::{CompileError, clock_reads, enums, language, nameless, parameter_properties, renewal};
@@ -82,6 +82,7 @@ pub fn lower<'a>(
     });
     first_error(source, &analysis.diagnostics)?;
     let members = MemberUses::find(program, &scoping).map_err(refuse)?;
+    let outermost = Outermost::find(program);
     let unknowns = enums::Unknowns::find(program).map_err(refuse)?;
     let mut options = TransformOptions { jsx: JsxOptions::disable(), ..TransformOptions::default() };
     // Only the bundler knows which import its JSX needs.
@@ -89,6 +90,7 @@ pub fn lower<'a>(
     let transformer = Transformer::new(arena, Path::new(SOURCE_NAME), &options);
     first_error(source, &transformer.build_with_scoping(scoping, program).diagnostics)?;
     members.qualify(arena, program);
+    outermost.hoist(program);
     unknowns.guard(arena, program);
     parameter_properties::move_behind_super(program);
     print(arena, program)

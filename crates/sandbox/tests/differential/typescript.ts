@@ -107,7 +107,9 @@ class Writer {
 export function typescriptProgram(count: number, random: Random): string {
   const cases = Array.from({ length: count }, (_, at) => {
     const text = new Writer(random).case(`Case${at}`);
-    return `${text}\nall.push([${JSON.stringify(text)}, outcome(Case${at})]);`;
+    // `tsc` refuses a use of an enum before its declaration.
+    const before = text.startsWith("enum") ? "" : `all.push(["too early", typeof Case${at}]);`;
+    return `${before}\n${text}\nall.push([${JSON.stringify(text)}, outcome(Case${at})]);`;
   });
   return `${SETTING} const all: unknown[] = [];\n${cases.join("\n")}\nexport default { on: { go: () => all } };`;
 }
