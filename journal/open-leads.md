@@ -11,8 +11,6 @@ Testers and developers left these, and none has been shown twice. [Others are se
 - Once, `cluster recover` found nothing to do 13 s after two deaths during a move, and a reboot of all then waited for `cluster resume`. None of 100 simulated runs did that.
   One needed a second `recover`, as the manual allows: a takeover applied a split that only its log had, and the new half had the lost members.
 - Above three quarters of a space's size, one confined value can make the owner's listing of all derived values answer 413.
-- `import --dialect dump` reads the octal `\012` as NUL and "12", and leaves a header's escapes. Without `\N`, one unknown escape makes a tab file CSV.
-- In a bundle, `typeof N` before `namespace N` throws, as it does unbundled. Node.js gives "undefined".
 - With a clock corrected from an hour behind to 3 s behind, stale webhooks still got 503. With two clocks wrong and the right machine dead, honest ones got 401 after a restart.
 - Overlapping prefixes of a watch may be counted twice, and so get a needless 429.
 - Webhooks for an unavailable space may fill the room that all webhooks share.

@@ -86,6 +86,8 @@ fn a_file_that_is_wrong_or_ambiguous_names_the_line_and_writes_nothing() {
         ("id\ta\n1\t\\N\n2\tx\\by", "", "line 3: this may be a database's dump"),
         ("id\ta\n1\tx\\\n2\ty", " --dialect dump", "line 2: a cell ends with a lone backslash"),
         ("id\ta\n1\tC:\\Users", " --dialect dump", "line 2: \\U is no escape"),
+        ("id\ta\n1\tx\\012y", " --dialect dump", "line 2: \\012 is one character to PostgreSQL"),
+        ("id\ta\n1\tx\\012y", "", "line 2: this may be a database's dump"),
         ("id\ta\n\\N\tx", "", "line 2: the id is empty"),
         ("id,a,a\n1,2,3", "", "line 1: two columns"),
         ("id,a\n1,2", " --text b", "line 1: --text names"),
@@ -133,6 +135,7 @@ fn a_file_with_tabs_is_read_in_the_dialect_that_it_shows_or_is_given() {
         let file = format!("id\ta\tb\n1\t{cells}");
         assert_eq!(imported(&file, options), [format!(r#"1={{"id":1,{expected}}}"#)], "{file}");
     }
+    assert_eq!(imported("id\ta\\\\b\n1\tx", "--dialect dump"), [r#"1={"id":1,"a\\b":"x"}"#]);
     assert_eq!(imported("\"id\"\t\"a\"\n1\t\"x\"", ""), [r#"1={"id":1,"a":"x"}"#]);
 }
 

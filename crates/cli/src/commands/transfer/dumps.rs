@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 
 use super::rows::Row;
 
@@ -29,8 +29,7 @@ impl Dialect {
         let mut escape = find(|cell| cell != NULL && cell.contains('\\'));
         let has_null = find(|cell| cell == NULL).is_some();
         if !has_null {
-            // MySQL ends a line or a cell with a backslash to go on with it.
-            let is_no_dump = find(|cell| unescaped(cell.trim_end_matches('\\')).is_err()).is_some();
+            let is_no_dump = find(|cell| matches!(unescaped(cell), Err(BadEscape::Unknown(_)))).is_some();
             let quotes_enclose = match find(|it| it.starts_with('"') && it.matches('"').count() % 2 == 1) {
                 // Unless they would join lines that are each a whole row.
                 Some(_) => lines().any(|(_, line)| line.split('\t').count() != header.cells.len()),
@@ -61,12 +60,26 @@ fn has_doubled_quotes(cell: &str) -> bool {
     cell.strip_prefix('"').and_then(|it| it.strip_suffix('"')).is_some_and(|it| it.contains("\"\""))
 }
 
-fn unescaped(mut cell: &str) -> Result<String> {
+#[derive(Debug, thiserror::Error)]
+enum BadEscape {
+    /// MySQL ends a line or a cell so, to go on with it.
+    #[error("a cell ends with a lone backslash; export the table as CSV")]
+    Lone,
+    #[error("\\{0} is one character to PostgreSQL, and several to MySQL; export the table as CSV")]
+    Octal(String),
+    #[error("\\{0} is no escape of a dump")]
+    Unknown(char),
+}
+
+fn unescaped(mut cell: &str) -> Result<String, BadEscape> {
     let mut text = String::new();
     while let Some((before, after)) = cell.split_once('\\') {
         let mut rest = after.chars();
-        let letter = rest.next().context("a cell ends with a lone backslash; export the table as CSV")?;
+        let letter = rest.next().ok_or(BadEscape::Lone)?;
         cell = rest.as_str();
+        if letter == '0' && cell.starts_with(|next: char| next.is_digit(8)) {
+            return Err(BadEscape::Octal(after.chars().take_while(|it| it.is_digit(8)).take(3).collect()));
+        }
         text.push_str(before);
         text.push(match letter {
             '0' => '\0',
@@ -77,7 +90,7 @@ fn unescaped(mut cell: &str) -> Result<String> {
             'f' => '\x0c',
             'r' => '\r',
             '\\' | '\'' | '"' => letter,
-            _ => bail!("\\{letter} is no escape of a dump"),
+            _ => return Err(BadEscape::Unknown(letter)),
         });
     }
     Ok(text + cell)

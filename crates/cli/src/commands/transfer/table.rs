@@ -25,8 +25,12 @@ pub(super) fn read(text: &str, shape: &Shape, records: &mut Records<'_>) -> Resu
         None if delimiter == b'\t' => Dialect::of(text, &header)?,
         given => given.unwrap_or(Dialect::Csv),
     };
-    let names = header.names();
-    check_names(&names, shape).map_err(|cause| anyhow!("line {}: {cause}", header.line))?;
+    let in_header = |cause| anyhow!("line {}: {cause}", header.line);
+    let written = header.names();
+    let names = written.iter().map(|&name| Ok(dialect.text(name)?.unwrap_or(name.into())));
+    let names = names.collect::<Result<Vec<_>>>().map_err(in_header)?;
+    let names = Vec::from_iter(names.iter().map(|name| &**name));
+    check_names(&names, shape).map_err(in_header)?;
     let body = || {
         rows(text, delimiter, dialect).skip_while(|row| row.as_ref().is_ok_and(|row| row.line <= header.line))
     };
@@ -35,7 +39,7 @@ pub(super) fn read(text: &str, shape: &Shape, records: &mut Records<'_>) -> Resu
     for row in body() {
         let Row { line, cells } = row?;
         // As after `cat a.csv b.csv`. It would become a document, and make text of every column.
-        let is_header = cells.iter().map(|cell| cell.trim()).eq(names.iter().copied());
+        let is_header = cells.iter().map(|cell| cell.trim()).eq(written.iter().copied());
         ensure!(!is_header, "line {line}: the header comes again; remove it");
         check_width(&cells, &names).map_err(|cause| anyhow!("line {line}: {cause}"))?;
         guesses.iter_mut().zip(&cells).for_each(|(guess, cell)| guess.see(cell, line));
