@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidewell_model::event::{EventId, Source};
 use tidewell_model::outbox::Letter;
-use tidewell_model::request::{HeldUp, Request};
+use tidewell_model::request::{HeldUp, Request, Response};
 use tidewell_model::storage::Table;
 use tidewell_model::{ErrorCode, EventErrorCode};
 
@@ -46,8 +46,12 @@ fn set_effect_aside(world: &mut World, space: &str, rows: &'static str) -> Event
 
 fn set_event_aside(world: &mut World) -> EventId {
     world.drain("a", "b");
+    set_row_aside(world, "b\0e\0\0\0\0\0\0\0\x02")
+}
+
+fn set_row_aside(world: &mut World, row: &'static str) -> EventId {
     world.change_leader();
-    world.disk.unreadable = Some("b\0e\0\0\0\0\0\0\0\x02");
+    world.disk.unreadable = Some(row);
     for _ in 0..35 {
         let epoch = world.feeds.iter().rfind(|it| it.1.space == name("b")).unwrap().1.epoch;
         world.ok("b", Request::Unreadable { epoch, records: "events".into(), held_up: HeldUp::After(0) });
@@ -75,6 +79,58 @@ fn a_dismissal_answers_the_sender_and_needs_force_while_it_cannot() {
         }
         assert_eq!(world.failures(space), []);
     }
+}
+
+/// What the user is told of an event in `b`: `None` while it is pending.
+fn told(
+    world: &mut World,
+    id: &EventId,
+    user: &str,
+) -> Result<Option<Result<(), EventErrorCode>>, ErrorCode> {
+    match world.call("b", Request::Event { id: id.clone(), only_for: Some(user.into()), wait: 0 }) {
+        Ok(Response::Event(status)) => {
+            Ok(status.finished.map(|it| it.0.map(drop).map_err(|error| error.code)))
+        }
+        refusal => Err(code_of(refusal)),
+    }
+}
+
+#[test]
+fn the_poster_of_an_event_that_is_set_aside_is_told_that_it_has_failed() {
+    for (is_a_retry, is_dismissed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let world = &mut with_a_question();
+        let id = world.post("b").id;
+        if is_a_retry {
+            world.handle_next("b", failed(EventErrorCode::HandlerThrew), vec![]);
+            world.ok("b", Request::RetryFailure(id.clone()));
+        }
+        let row = [&b"b\0e"[..], &world.pending("b")[0].seq.to_be_bytes()].concat();
+        let listed = set_row_aside(world, String::from_utf8(row).unwrap().leak());
+        let has_failed = Ok(Some(Err(EventErrorCode::LoadFailed)));
+        assert_eq!(told(world, &id, "ann"), has_failed);
+
+        world.disk.unreadable = None;
+        if is_dismissed {
+            world.ok("b", Request::DismissFailure(listed));
+            assert_eq!(told(world, &id, "ann"), has_failed);
+            assert_eq!(world.keys(Table::History, "b", 'r'), [], "it would count as pending for good");
+        } else {
+            world.ok("b", Request::RetryFailure(listed));
+            assert_eq!(told(world, &id, "ann"), Ok(None));
+            world.handle_next("b", Ok(json("1")), vec![]);
+            assert_eq!(told(world, &id, "ann"), Ok(Some(Ok(()))));
+        }
+        assert_eq!(told(world, &id, "bob"), Err(ErrorCode::NotFound));
+    }
+}
+
+#[test]
+fn the_poster_of_a_malformed_event_is_told_that_it_has_failed() {
+    let world = &mut with_a_question();
+    let id = world.post("b").id;
+    crate::damage::spoil(world, Table::Queues, "b", 'e');
+    world.handle_next("b", failed(EventErrorCode::NoHandler), vec![]);
+    assert_eq!(told(world, &id, "ann"), Ok(Some(Err(EventErrorCode::LoadFailed))));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use tidewell_model::storage::Period;
 use tidewell_model::{Cause, EventError, Name, Seq, Text};
 
 use super::queue::{malformed_row_error, stand_in};
+use super::set_aside::unreadable_event_error;
 use crate::format::rows::{Conclusion, EVENTS, OLD_OUTCOMES, OUTCOMES, RECEIPTS, Receipt};
 use crate::format::{Header, Reader, ShortId};
 use crate::problem::{Problem, Result};
@@ -29,6 +30,11 @@ pub fn find_event(
     find_in(stored, header, &stored.periods()?, id, only_for)
 }
 
+fn is_a_stand_ins(receipt: &Receipt) -> bool {
+    let errors = || [malformed_row_error(EVENTS.kind), unreadable_event_error()];
+    matches!(&receipt.finished, Some((Err(error), _)) if receipt.user.is_none() && errors().contains(error))
+}
+
 fn find_in(
     stored: Reader<'_>,
     header: &Header,
@@ -47,13 +53,20 @@ fn find_in(
         }
     };
     let queued = |seq: &Seq| if header.may_be_queued(*seq) { stored.get(&EVENTS, seq) } else { Ok(None) };
+    // A row that cannot be read has lost its id, and fails under its seq alone.
+    let of_row = |seq: Seq| receipt_of(&stand_in(stored.space, seq).id);
     let found = match (receipt_of(id)?, id) {
+        (Some(Receipt { seq, user, finished: None, cause, .. }), _) => {
+            Some((seq, user, of_row(seq)?.filter(is_a_stand_ins).and_then(|it| it.finished), cause))
+        }
         (Some(receipt), _) => Some((receipt.seq, receipt.user, receipt.finished, receipt.cause)),
         (None, EventId::Local { seq, .. }) => match queued(seq)?.filter(|event| event.id == *id) {
             Some(event) => Some((event.seq, event.poster(), None, event.cause)),
-            // A malformed event has lost the leadership in its id.
-            None => receipt_of(&stand_in(stored.space, *seq).id)?
-                .map(|it| (it.seq, it.user, it.finished, it.cause)),
+            None => of_row(*seq)?.map(|it| {
+                // Anyone may have posted it, and its error tells nothing of that.
+                let user = if is_a_stand_ins(&it) { only_for.cloned() } else { it.user };
+                (it.seq, user, it.finished, it.cause)
+            }),
         },
         (None, EventId::Effect { .. }) => None,
     };
@@ -99,12 +112,16 @@ impl Edit<'_> {
                 }
             }
         }
+        self.keep_outcome(event, outcome, commit_seq);
+        Ok(())
+    }
+
+    pub(super) fn keep_outcome(&mut self, event: Event, outcome: Outcome, commit_seq: Seq) {
         if event.attempt > 1 {
             self.delete(&RECEIPTS, &event.id);
         }
         let poster = event.poster();
         self.write_receipt(event.id, event.seq, poster, event.cause, (outcome, commit_seq));
-        Ok(())
     }
 
     /// Fails a new event in place of queueing it.

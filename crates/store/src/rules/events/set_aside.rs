@@ -37,6 +37,13 @@ pub(in crate::rules) fn dismissed_unread() -> EventError {
     EventError::new(EventErrorCode::LoadFailed, "the send could not be read for a while, and was dismissed")
 }
 
+pub(super) fn unreadable_event_error() -> Box<EventError> {
+    Box::new(EventError::new(
+        EventErrorCode::LoadFailed,
+        "no copy can read this event: retry it once one can",
+    ))
+}
+
 impl Reader<'_> {
     /// Visits the pending events from a seq on, with `None` for a row that cannot be read. No scan gets through the keys
     /// of a bad block, even to rows that lie in other files, so there it looks up each seq.
@@ -118,14 +125,12 @@ impl Edit<'_> {
         (self.header.pending_events, self.header.first_event) = (readable, oldest.unwrap_or(0));
         *self.cache = Default::default();
         let commit_seq = self.next_seq();
-        let error =
-            EventError::new(EventErrorCode::LoadFailed, "no copy can read this event: retry it once one can");
         for seq in lost {
             // It may have been a marker.
             if self.header.cold.schedule.timers > 0 {
                 self.fire_due_timers(seq)?;
             }
-            self.conclude(stand_in(self.space(), seq), Err(Box::new(error.clone())), commit_seq)?;
+            self.conclude(stand_in(self.space(), seq), Err(unreadable_event_error()), commit_seq)?;
         }
         self.revoke().map(|()| true)
     }
@@ -142,11 +147,15 @@ impl Edit<'_> {
             .ok_or_else(|| Problem::refused(ErrorCode::BadRequest, "nothing is left to retry: dismiss it"))
     }
 
-    /// Deletes an event that was set aside, and answers its sender.
+    /// Deletes an event that was set aside, and tells its sender and whoever asks after its own id.
     pub(super) fn give_up_event(&mut self, seq: Seq, is_forced: bool) -> Result<()> {
         let event =
             read_for_dismissal(self.stored.get(&EVENTS, &seq), is_forced || self.setting.version < FIFTH)?;
         self.delete(&EVENTS, &seq);
-        event.map_or(Ok(()), |event| self.answer_sender(&event, &Err(Box::new(dismissed_unread()))))
+        let Some(event) = event else { return Ok(()) };
+        let (outcome, commit_seq) = (Err(Box::new(dismissed_unread())), self.next_seq());
+        self.answer_sender(&event, &outcome)?;
+        self.keep_outcome(event, outcome, commit_seq);
+        Ok(())
     }
 }
