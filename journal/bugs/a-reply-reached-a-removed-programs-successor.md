@@ -10,6 +10,6 @@
 
 **A second way in,** found by a tester of the core: a reply that was queued before the removal, or while the name was vacant, went to whichever program had the name at its turn. A hundred removals and deploys under traffic gave 24 such replies. From version 5, a deploy under a removed name waits until that name's queued events have failed, as it already did for derived values. The gateway repeats it meanwhile. The cost is that it gets 503 while the space has no executor. `a_successor_inherits_no_reply_that_was_queued_before_its_deploy` fails without this.
 
-A tester found that this wait left `restore --space` closed for good, since a closed space runs no events. A restore now does not wait, so a program that it brings back takes what is queued under its name (`a_restore_waits_for_no_event_of_a_removed_program`). The next tester showed that on real processes, with two customers. It is open (`known_issue_a_restored_program_inherits_…`). Untried: fail those events in steps, as part of the restore.
+A tester found that this wait left `restore --space` closed for good, since a closed space runs no events. So a restore does not wait, and [fails those events itself](a-restored-program-inherited-a-removed-ones-events.md).
 
 **Test.** `a_reply_to_a_removed_program_does_not_reach_its_successor`.

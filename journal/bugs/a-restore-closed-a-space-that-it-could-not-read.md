@@ -4,9 +4,9 @@
 
 **Cause.** Documents are replaced by a scan of those that are there, which came only after the space was closed.
 
-**Fix.** A new step, `Inspect`, reads the space's rows first: also its schedules, queues and webhooks' keys, but not its indexes or the keys and outcomes that expire. It goes in bounded steps, whose place travels as a document's id, so the message is the same. If one cannot be read, nothing is restored and the space stays open.
+**Fix.** A new step, `Inspect`, reads the space's rows first: also its schedules, queues and webhooks' keys, but not its indexes or the keys and outcomes that expire. It goes in bounded steps, whose place travels as a document's id, so the message is the same. If one cannot be read, nothing is restored and the space stays open. Of those keys a restore needs only its own three, so `Close` looks up all of them (`a_restore_whose_own_keys_…`).
 
-**Left.** A block of an only copy that goes bad during the restore still leaves the space closed, and the backup then goes into a new cluster. So can one among the keys that expire, if the restore's own key falls into it. `known_issue_a_bad_block_in_an_only_copy_leaves_a_restored_space_closed` shows the first.
+**Left.** A block of an only copy that goes bad during the restore still leaves the space closed, and the backup then goes into a new cluster. `known_issue_a_bad_block_in_an_only_copy_leaves_a_restored_space_closed` shows that.
 
 **Why it stays closed.** Take two spaces that differ only in a document which the backup lacks, and whose row is in the bad block. Every read gives the same in both, so a restore cannot name that document, nor delete it.
 If the space opened and the disk read again, it would have a document from after its backup. Nor can it go back, since earlier steps have overwritten rows.

@@ -204,8 +204,8 @@ impl super::Row for ValueChange {}
 /// What has one number in the line of deferred events.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DeferredTurn {
-    /// A commit's changes, whose events count as accepted at its time.
-    Changes(Stamp),
+    /// A commit's changes, whose events count as accepted at its time, and are for the programs that there were at its seq.
+    Changes(Stamp, Seq),
     /// The marker of a program's timers that fell due while it was owed events, with the seq that they wait under.
     Marker(Name, Seq),
 }

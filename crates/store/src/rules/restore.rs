@@ -26,8 +26,8 @@ pub(super) fn claim_of(run: u64, step: &str) -> Claim {
 }
 
 impl Edit<'_> {
-    /// See [`Self::put_back`] for the answer.
-    pub fn restore(&mut self, backup: u64, step: RestoreStep) -> Result<Option<Text>> {
+    /// See [`Self::put_back`] for the answer, and for `searched`.
+    pub fn restore(&mut self, backup: u64, step: RestoreStep, searched: &mut Seq) -> Result<Option<Text>> {
         let is_sealed = self.header.cold.life.restoring == Some(Restoring::Sealed(backup));
         let is_begun = is_sealed || self.header.cold.life.restoring == Some(Restoring::Begun(backup));
         // A name that has only keys looks blank even once it is open.
@@ -40,7 +40,7 @@ impl Edit<'_> {
             rows.iter().try_for_each(|row| self.check_version(&row.value))?;
         }
         match step {
-            RestoreStep::PutBack(step) => return self.put_back(backup, step),
+            RestoreStep::PutBack(step) => return self.put_back(backup, step, searched),
             RestoreStep::Probe if is_begun => {
                 let is_written = self.has_any(&DOCS)? || self.has_any(&PROGRAMS)?;
                 return Ok(Some(if is_written { found::WRITTEN } else { found::BEGUN }.into()));

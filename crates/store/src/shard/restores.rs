@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewell_model::backup::{PutBack, RestoreStep, Restoring, being_restored};
 use tidewell_model::request::Request;
-use tidewell_model::{ErrorCode, Millis, Name, Text};
+use tidewell_model::{ErrorCode, Millis, Name, Seq, Text};
 
 use super::{Shard, report};
 use crate::Context;
@@ -18,10 +18,13 @@ pub struct Restores {
     closed: BTreeMap<Name, Restoring>,
     /// Those that could not be closed yet, until when their writers are kept off, and for which restore.
     closing: BTreeMap<Name, (Millis, u64)>,
+    /// How far the present restore of each has searched its queue.
+    searched: BTreeMap<Name, Seq>,
 }
 
 impl Restores {
     pub fn track(&mut self, space: &Name, restoring: Option<Restoring>) {
+        self.searched.remove(space);
         match restoring {
             Some(restoring) => self.closed.insert(space.clone(), restoring),
             None => self.closed.remove(space),
@@ -90,13 +93,18 @@ impl Shard {
     ) -> Result<Option<Text>> {
         let was_closed = self.restores.has_closed(space);
         let (closes, now) = (step == RestoreStep::PutBack(PutBack::Close), context.now.mono);
-        let result = self.edit_in_any_state(context, space, |edit| edit.restore(id, step));
+        let before = self.restores.searched.get(space).copied().unwrap_or(0);
+        let mut searched = before;
+        let result = self.edit_in_any_state(context, space, |edit| edit.restore(id, step, &mut searched));
         self.restores.closing.retain(|other, (until, _)| other != space && now < *until);
         // It waits for derived values, which steady writers could keep behind for ever.
         if closes && matches!(&result, Err(Problem::Refused(error)) if error.code == ErrorCode::Unavailable) {
             self.restores.closing.insert(space.clone(), (now + CLOSING, id));
         }
         let stopped_at = result?;
+        if searched != before {
+            self.restores.searched.insert(space.clone(), searched);
+        }
         if !was_closed && self.restores.has_closed(space) {
             self.channels.close_those_watching(space);
             self.end_turn(context, space);

@@ -510,6 +510,27 @@ fn a_restore_that_has_waited_for_a_former_tenant_leaves_the_next_alone() {
 }
 
 #[test]
+fn a_restore_whose_own_keys_fall_into_a_bad_block_leaves_the_space_open() {
+    let steps = [
+        PutBack::Close,
+        PutBack::KeepOnly { programs: [name("p")].into(), secrets: Default::default() },
+        PutBack::Open,
+    ];
+    let refused = (1..100).filter(|&run| {
+        let world = &mut World::new(Mode::Reopened);
+        world.install("a");
+        world.ok("a", post("1", Some("key"), 0));
+        // About one digest in sixteen has that byte.
+        world.disk.unreadable = Some("~");
+        let is_refused = steps.iter().any(|step| world.call("a", put_back(run, step.clone())).is_err());
+        world.disk.unreadable = None;
+        assert!(!world.status("a").is_being_restored, "run {run}");
+        is_refused
+    });
+    assert!((1..50).contains(&refused.count()));
+}
+
+#[test]
 #[should_panic(expected = "known issue: the readable documents stay closed too")]
 fn known_issue_a_bad_block_in_an_only_copy_leaves_a_restored_space_closed() {
     let stays_closed = [None, Some("fragile-doc"), Some("fragile-program")].map(|unreadable| {

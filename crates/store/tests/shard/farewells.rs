@@ -1,8 +1,11 @@
 //! What was sent to one tenant never reaches the next.
 
+use std::collections::BTreeSet;
+
 use tidewell_model::backup::{PutBack, SavedProgram};
+use tidewell_model::event::Event;
 use tidewell_model::outbox::{Effect, Letter, Parcel};
-use tidewell_model::request::Request;
+use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
 use tidewell_model::version::FIFTH;
 use tidewell_model::{Doubt, ErrorCode, EventErrorCode};
@@ -198,28 +201,68 @@ fn a_successor_inherits_no_reply_that_was_queued_before_its_deploy() {
     }
 }
 
-fn after_restoring_a_removed_program_with_an_event(check: fn(&mut World)) {
-    with_two_spaces(|world| {
-        world.post("a");
-        world.ok("a", Request::RemoveProgram(name("p")));
+/// Takes the command's steps for a backup that has the programs `p` and `q`. Returns how many `KeepOnly` needed.
+fn restore_programs(world: &mut World) -> usize {
+    let programs = BTreeSet::from(["p", "q"].map(name));
+    world.ok("a", put_back(1, PutBack::Close));
+    let removal = put_back(1, PutBack::KeepOnly { programs: programs.clone(), secrets: Default::default() });
+    let steps = (1..20).find(|_| world.ok("a", removal.clone()) == Response::Restored(None)).unwrap();
+    for name in programs {
         let (accept_from, bounds, annotation) = Default::default();
-        let (name, code, config) = (name("p"), code("plain", &[], &[]), json("null"));
+        let (code, config) = (code("plain", &[], &[]), json("null"));
         let saved = SavedProgram { name, code, config, accept_from, bounds, annotation };
-        for step in [PutBack::Close, PutBack::Program(saved), PutBack::Open] {
-            world.ok("a", put_back(1, step));
-        }
-        check(world);
+        world.ok("a", put_back(1, PutBack::Program(saved)));
+    }
+    world.ok("a", put_back(1, PutBack::Open));
+    assert!(!world.status("a").is_being_restored);
+    steps
+}
+
+#[test]
+fn a_restored_program_inherits_no_event_of_a_removed_one() {
+    with_two_spaces(|world| {
+        world.ok("a", deploy("q", code("plain", &[], &[])));
+        let question = |payload| Letter { reply_to: reply_to(), ..letter("p", payload) };
+        world.emit("a", vec![send("b", question("1"))]);
+        world.emit("b", vec![send("a", question("2"))]);
+        world.drain("a", "b");
+        world.handle_next("b", Ok(json("0")), Vec::new());
+        world.drain("b", "a");
+        let posted = world.post("a").id;
+        assert_eq!(world.pending("a").len(), 3);
+        world.ok("a", post_to("q"));
+        world.ok("a", Request::RemoveProgram(name("p")));
+        restore_programs(world);
+        assert_eq!(Vec::from_iter(world.pending("a").into_iter().map(|it| it.program)), [name("q")]);
+        let codes = Vec::from_iter(world.failures("a").into_iter().map(|it| it.error.code));
+        assert_eq!(codes, [EventErrorCode::NoHandler; 3]);
+        assert!(world.outcome("a", &posted).is_some_and(|it| it.is_err()));
+        carry_all(world);
+        let is_its_reply = |event: &Event| event.payload.to_string().contains("was removed");
+        assert_eq!(world.pending("b").into_iter().filter(is_its_reply).count(), 1);
     });
 }
 
-#[test]
-fn a_restore_waits_for_no_event_of_a_removed_program() {
-    after_restoring_a_removed_program_with_an_event(|world| assert!(!world.status("a").is_being_restored));
+fn post_to(target: &str) -> Request {
+    let mut request = post("1", None, 0);
+    let Request::Post { program, .. } = &mut request else { panic!() };
+    *program = name(target);
+    request
 }
 
 #[test]
-fn known_issue_a_restored_program_inherits_a_removed_ones_events() {
-    after_restoring_a_removed_program_with_an_event(|world| assert_eq!(world.pending("a").len(), 1));
+fn a_restore_searches_a_long_queue_for_a_removed_programs_events_in_steps() {
+    let world = &mut World::new(Mode::Uncached);
+    install(world, "a");
+    world.ok("a", deploy("q", code("plain", &[], &[])));
+    for program in ["p", "q", "p"] {
+        (0..2_500).for_each(|_| _ = world.ok("a", post_to(program)));
+    }
+    world.ok("a", Request::RemoveProgram(name("p")));
+    assert!(restore_programs(world) >= 4);
+    let failures = world.keys(Table::Data, "a", 'f').len();
+    assert_eq!((world.status("a").pending_events, failures), (2_500, 5_000));
+    assert!(world.pending("a").iter().all(|event| event.program == name("q")));
 }
 
 #[test]

@@ -186,6 +186,21 @@ fn a_deferred_change_goes_to_the_triggers_of_its_commit_and_to_no_later_one() {
 }
 
 #[test]
+fn a_deferred_change_for_a_removed_program_does_not_reach_its_successor() {
+    in_every_mode(|world| {
+        world.drive(|shard, context| shard.raise_version(context, FIFTH));
+        defer_a_change(world, "a");
+        world.ok("a", Request::RemoveProgram(name("heavy")));
+        confine(world, "a", "heavy", &[], &["a"]);
+        world.put("a", "a2", "2");
+        world.pass(100);
+        let heavy = Vec::from_iter(fired(world).into_iter().filter(|it| it.starts_with("heavy")));
+        assert_eq!(heavy, [r#"heavy a {"id":"a2","after":2}"#]);
+        assert_eq!((world.failures("a").len(), deferred_rows(world)), (40, 0));
+    });
+}
+
+#[test]
 fn a_deletion_leaves_no_deferred_change_for_the_next_tenant() {
     let world = &mut World::new(Mode::Warm);
     defer_a_change(world, "a");

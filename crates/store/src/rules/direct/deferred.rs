@@ -58,7 +58,8 @@ impl Edit<'_> {
         }
         self.check_events_can_be_timed()?;
         self.call_referees();
-        let commit = self.join_deferred(&DeferredTurn::Changes(Stamp::at(self.setting.now)), &owed);
+        let turn = DeferredTurn::Changes(Stamp::at(self.setting.now), self.header.seq);
+        let commit = self.join_deferred(&turn, &owed);
         self.put(&DEFERRED_TRIGGERS, &commit, &triggers);
         (0..).zip(changes).for_each(|(at, change)| self.put(&DEFERRED_CHANGES, &(commit, at), change));
         Ok(())
@@ -117,8 +118,8 @@ impl Edit<'_> {
         owed: &mut BTreeMap<Name, u64>,
         limit: usize,
     ) -> Result<bool> {
-        let stamp = match self.stored.get(&DEFERRED_TURNS, &at.commit) {
-            Ok(Some(DeferredTurn::Changes(stamp))) => Some(stamp),
+        let commit = match self.stored.get(&DEFERRED_TURNS, &at.commit) {
+            Ok(Some(DeferredTurn::Changes(stamp, seq))) => Some((stamp, seq)),
             Ok(Some(DeferredTurn::Marker(..))) if self.has_spent(limit) => return Ok(false),
             Ok(Some(DeferredTurn::Marker(program, seq))) => {
                 pay(owed, &program);
@@ -144,7 +145,7 @@ impl Edit<'_> {
                             mark!("a deferred change's events are made in several steps");
                             return Ok(false);
                         }
-                        self.tell(&change, prefix.clone(), program.clone(), stamp)?;
+                        self.tell(&change, prefix.clone(), program.clone(), commit)?;
                         at.trigger += 1;
                         pay(owed, program);
                     }

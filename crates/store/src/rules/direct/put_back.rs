@@ -9,20 +9,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::backup::{PutBack, Restoring, STILL_PENDING, SavedProgram, StoredRow};
 use tidewell_model::bounds::{BoundsChange, Deployer};
 use tidewell_model::era::after_a_restore;
+use tidewell_model::event::Source;
 use tidewell_model::program::common_senders;
 use tidewell_model::request::{CodeRef, Commit};
 use tidewell_model::storage::Table;
-use tidewell_model::{DocId, Json, Name, Text};
+use tidewell_model::{DocId, EventError, EventErrorCode, Json, Name, Seq, Text};
 
 use super::still_pending::PendingWork;
-use crate::format::rows::{DELETION_KEYS, DOCS, EARLY_TOKENS, HOOK_KEYS, PROGRAMS, REMOVED, SECRETS};
-use crate::format::{Deletion, Family, Header, Span, name_in};
+use crate::format::rows::{DELETION_KEYS, DOCS, EARLY_TOKENS, EVENTS, HOOK_KEYS, PROGRAMS, REMOVED, SECRETS};
+use crate::format::{Deletion, Family, Header, Span, name_in, number_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::rules::events::queue::{decode_event, is_stand_in};
 use crate::rules::restore::{claim_of, refusal};
 use crate::rules::{Cache, Edit, being_deleted};
 
 const ROWS_PER_STEP: usize = 2_000;
 const BYTES_PER_STEP: usize = 2 << 20;
+/// The steps after `Close` that are remembered.
+const KEEP_ONLY: &str = "keep only";
+const OPEN: &str = "open";
 
 /// What a step has read.
 #[derive(Default)]
@@ -44,7 +49,13 @@ pub(super) fn document_id(key: &[u8]) -> Result<DocId> {
 
 impl Edit<'_> {
     /// Returns the last document or name that it has dealt with, if the step has more, or what [`PutBack`] says.
-    pub(in crate::rules) fn put_back(&mut self, run: u64, step: PutBack) -> Result<Option<Text>> {
+    /// `searched` is how far the run has got in the queue. It may be forgotten between any two steps.
+    pub(in crate::rules) fn put_back(
+        &mut self,
+        run: u64,
+        step: PutBack,
+        searched: &mut Seq,
+    ) -> Result<Option<Text>> {
         let is_ours = self.header.cold.life.restoring == Some(Restoring::PutBack(run));
         let taken_over = |space: &Name| {
             Problem::not_found(format!(
@@ -57,7 +68,7 @@ impl Edit<'_> {
         match step {
             PutBack::Inspect { after } => return self.inspect(after),
             PutBack::Close => self.once(run, "close", |edit| edit.close(run))?,
-            PutBack::Open => self.once(run, "open", |edit| {
+            PutBack::Open => self.once(run, OPEN, |edit| {
                 if !is_ours {
                     return Err(taken_over(edit.space()));
                 }
@@ -69,9 +80,12 @@ impl Edit<'_> {
             _ if !is_ours => return Err(taken_over(self.space())),
             PutBack::KeepOnly { programs, secrets } => {
                 // A late copy must not forget the keys that have been put back since.
-                let claim = claim_of(run, "keep only");
+                let claim = claim_of(run, KEEP_ONLY);
                 if self.earlier_answer(Some(&claim))?.is_some() {
                     return Ok(None);
+                }
+                if !self.fail_events_of_predecessors(&programs, searched)? {
+                    return Ok(Some(Text::default()));
                 }
                 let mut stopped_at = self.remove_all_but(&PROGRAMS, &programs, Self::remove_program)?;
                 if stopped_at.is_none() {
@@ -100,6 +114,42 @@ impl Edit<'_> {
             PutBack::Program(saved) => return Ok(self.put_program_back(saved)?.map(Text::from)),
         }
         Ok(None)
+    }
+
+    /// A queued event goes to whichever program has the name at its turn. So those of the `returning` names that are
+    /// vacant fail now, as they would have before a deploy. True if none was left.
+    fn fail_events_of_predecessors(
+        &mut self,
+        returning: &BTreeSet<Name>,
+        searched: &mut Seq,
+    ) -> Result<bool> {
+        if self.header.pending_events == 0 || *searched == Seq::MAX {
+            return Ok(true);
+        }
+        let mut vacant = returning.clone();
+        self.stored.scan(&PROGRAMS, &Span::all(), |key, _| {
+            name_in(key).inspect(|name| _ = vacant.remove(name));
+            Ok(!vacant.is_empty())
+        })?;
+        let (mut effort, mut seqs) = (Effort::default(), Vec::new());
+        let first = std::mem::replace(searched, Seq::MAX).max(self.header.first_event);
+        if !vacant.is_empty() {
+            self.stored.scan(&EVENTS, &Span::all().from(&first), |key, row| {
+                let Some(seq) = number_in(key) else { return Ok(true) };
+                let event = decode_event(self.stored.space, seq, row);
+                // A marker runs no handler, and fires no timer of a removed program.
+                if vacant.contains(&event.program) && event.source != Source::Timers && !is_stand_in(&event) {
+                    seqs.push(seq);
+                }
+                if effort.is_spent_by(row) {
+                    *searched = seq + 1;
+                }
+                Ok(*searched == Seq::MAX)
+            })?;
+        }
+        let message = "its program was removed, and a restore has since brought back one of that name";
+        let have_failed = self.fail_queued(&seqs, &EventError::new(EventErrorCode::NoHandler, message))?;
+        Ok(!have_failed && *searched == Seq::MAX)
     }
 
     /// Its bounds and senders never widen, or a program that was stopped would act as soon as the space opens.
@@ -149,6 +199,10 @@ impl Edit<'_> {
         // Each would wait for the other.
         if self.header.is_being_deleted() {
             return Err(being_deleted(self.space()));
+        }
+        // No inspection reads the keys, and these may fall into a bad block.
+        for step in [KEEP_ONLY, OPEN] {
+            self.earlier_answer(Some(&claim_of(run, step)))?;
         }
         if self.header.cold.life.restoring.is_none() {
             // The triggers that earlier writes still owe must not be skipped with the restore's.

@@ -12,7 +12,7 @@ use tidewell_model::hops::Hops;
 use tidewell_model::triggers::Audience;
 use tidewell_model::watch::{Target, TargetMap};
 use tidewell_model::wave::{ReadSet, Verdict, Wave};
-use tidewell_model::{Cause, DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text};
+use tidewell_model::{Cause, DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Seq, Text};
 
 use super::barrier::Telling;
 use super::deferred::Debt;
@@ -363,15 +363,17 @@ impl Edit<'_> {
         self.defer(&deferred, firings.left_out)
     }
 
-    /// A deferred change comes with the time of its commit.
+    /// A deferred change comes with the time and seq of its commit.
     pub(super) fn tell(
         &mut self,
         change: &ValueChange,
         prefix: Text,
         program: Name,
-        stamp: Option<Stamp>,
+        commit: Option<(Stamp, Seq)>,
     ) -> Result<()> {
-        if !change.is_gap {
+        let (stamp, seq) = commit.unzip();
+        let is_for_predecessor = seq.is_some() && self.successor_since(&program)? > seq;
+        if !change.is_gap && !is_for_predecessor {
             self.outdate_gaps(&program, &prefix, &change.id)?;
         }
         let Stamp { at: accepted_at, doubt, moment, .. } = stamp.unwrap_or(Stamp::at(self.setting.now));
@@ -384,6 +386,11 @@ impl Edit<'_> {
             ..self.new_event(program, prefix, change.payload.clone(), Source::Change)
         };
         match &change.failure {
+            _ if is_for_predecessor => {
+                let message =
+                    format!("the program {:?} was removed before it was told of this", event.program);
+                self.fail_unqueued(event, EventError::new(EventErrorCode::NoHandler, message))
+            }
             Some(error) if change.is_gap => self.list_gap(event, &change.id, error.clone()),
             Some(error) => self.fail_unqueued(event, error.clone()),
             None => self.accept(event),

@@ -20,7 +20,7 @@ impl Edit<'_> {
     }
 
     /// A queued event goes to whichever program has the name at its turn, so the name stays vacant until then.
-    /// A restore cannot wait for that, since its space runs nothing.
+    /// A restore cannot wait for that, since its space runs nothing. It has failed them itself.
     pub(in crate::rules) fn check_nothing_is_inherited(&mut self, program: &Name) -> Result<()> {
         if !self.header.is_off_limits() && self.was_removed(program)? && self.may_have_events_for(program) {
             return Err(Problem::refused(ErrorCode::Unavailable, PREDECESSOR_LINGERS));
@@ -29,7 +29,7 @@ impl Edit<'_> {
     }
 
     /// The seq of its first deploy, if it has the name of a removed program.
-    fn successor_since(&mut self, program: &Name) -> Result<Option<Seq>> {
+    pub(in crate::rules) fn successor_since(&mut self, program: &Name) -> Result<Option<Seq>> {
         if !self.was_removed(program)? {
             return Ok(None);
         }

@@ -60,7 +60,7 @@ fn is_a_clients(event: &Event) -> bool {
     event.hops.sends == 0 && !event.hops.is_far() && event.source != Source::Timers
 }
 
-pub(super) fn is_stand_in(event: &Event) -> bool {
+pub(in crate::rules) fn is_stand_in(event: &Event) -> bool {
     event.attempt == 0
 }
 

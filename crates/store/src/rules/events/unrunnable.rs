@@ -35,9 +35,17 @@ impl Edit<'_> {
                 if event.source == Source::Timers || is_stand_in(&event) { BYTES_AT_ONCE } else { row.len() };
             seqs.len() < EVENTS_AT_ONCE && bytes < BYTES_AT_ONCE
         })?;
-        let Some(events) = self.take_events(&seqs)?.filter(|all| !all.is_empty()) else { return Ok(false) };
-        mark!("events fail, as their space cannot be opened");
-        let (commit_seq, error) = (self.next_seq(), EventError::new(EventErrorCode::LoadFailed, cause));
+        let have_failed = self.fail_queued(&seqs, &EventError::new(EventErrorCode::LoadFailed, cause))?;
+        if have_failed {
+            mark!("events fail, as their space cannot be opened");
+        }
+        Ok(have_failed)
+    }
+
+    /// As if each had run and thrown. True if there were any.
+    pub(in crate::rules) fn fail_queued(&mut self, seqs: &[Seq], error: &EventError) -> Result<bool> {
+        let Some(events) = self.take_events(seqs)?.filter(|all| !all.is_empty()) else { return Ok(false) };
+        let commit_seq = self.next_seq();
         for event in events {
             if event.attempt == 1 && event.source != Source::Timers {
                 self.give_seed(&event.id);
