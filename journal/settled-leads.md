@@ -108,6 +108,8 @@ Testers of 0.4.0 and of its fixes named these beside the bugs that they showed. 
 | A `BigInt` in a key breaks its index | No bug | It is no allowed part, and the error names it and its document | Run |
 | So does a number of 5,000 digits | [Fixed](bugs/a-number-with-thousands-of-digits-breaks-an-index.md) | `a_number_with_thousands_…` | Run |
 | **Clients** | | | |
+| Overlapping prefixes of a watch are counted twice | No bug | They are merged first. An id under a prefix counts twice in a push's estimate, but so does any change that a watch then holds: `targets_that_overlap_…` | Run |
+| A plain read fails for a load that began before a fault was cleared | No bug | A run that is younger than a failed load tries for itself: `no_kind_of_read_fails_…` | Run |
 | One slow value holds up all polled watches | Fixed | "that are polled go on beside a derived value…" | Run |
 | A `reach` that is too high hides later ones | Fixed | `a_seq_that_is_too_high_…` | Run |
 | An upload's double keeps an expired token | Fixed | "the double of an upload on a dead connection…" | Run |

@@ -364,6 +364,32 @@ mod tests {
 
     use super::*;
 
+    /// How many of twenty watches with these targets outlast a commit of 6 MB.
+    fn outlasting(ids: &[String], prefixes: &[&str]) -> usize {
+        let (mut hub, space) = (Hub::default(), Name::new("s").unwrap());
+        let topics = Vec::from_iter((0..20).map(|own| {
+            let ids = ids.iter().cloned().chain([format!("u/{own}")]).map(Into::into).collect();
+            let targets = crate::live::targets::targets(ids, prefixes.iter().map(|&it| it.into()).collect());
+            let (id, reader) = hub.join(&space, (None, targets.unwrap())).unwrap();
+            hub.attach(id, &Position { channel: 0, pushed: 0, stale: Vec::new() });
+            hub.slot(id).topic.on_read(1, BTreeMap::new(), reader);
+            id
+        }));
+        let doc = Versioned { version: 2, value: Ok(Json::of(&"x".repeat(1_000_000))) };
+        let ids = (0..6).map(|number| DocId::new(&format!("d/a/{number}")).unwrap());
+        let docs = ids.map(|id| (id.clone(), Entry::new(&id, Some(&doc)))).collect();
+        let push = Push { channel: 0, number: 1, space, seq: 2, docs: Vec::new(), settled: true };
+        hub.on_push(NodeId(1), &push, docs);
+        topics.iter().filter(|id| !hub.slots[id].topic.has_ended()).count()
+    }
+
+    #[test]
+    fn targets_that_overlap_end_no_more_watches_than_one_that_covers_them() {
+        let (plain, ids) = (outlasting(&[], &["d/"]), Vec::from_iter((0..6).map(|it| format!("d/a/{it}"))));
+        assert!((1..20).contains(&plain), "{plain}");
+        assert_eq!([&[][..], &ids].map(|ids| outlasting(ids, &["d", "d/", "d/a/"])), [plain; 2]);
+    }
+
     #[test]
     fn a_commit_is_not_copied_to_watches_that_have_no_room_for_it() {
         let (mut hub, space) = (Hub::default(), Name::new("s").unwrap());

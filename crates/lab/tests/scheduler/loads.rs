@@ -2,10 +2,12 @@
 
 use tidewell_executor::Config;
 use tidewell_model::load::Loaded;
-use tidewell_model::request::{LoadFault, Refusal, Response, Selection};
+use tidewell_model::request::{Docs, LoadFault, Refusal, Response, Selection};
+use tidewell_model::wave::IdRange;
 use tidewell_model::{ErrorCode, EventErrorCode, Message};
 
 use crate::language::{Op, get, id, increment, list, set};
+use crate::queries::query;
 use crate::user::SPACE;
 use crate::world::{Setup, World, loads_in};
 
@@ -150,6 +152,36 @@ fn a_load_that_failed_before_an_event_or_read_was_made_does_not_fail_it() {
     assert_eq!(world.value("@d/value"), 11);
     assert_eq!(late.map(|event| world.result(&event)), [10, 11]);
     world.finish();
+}
+
+#[test]
+fn no_kind_of_read_fails_by_a_load_that_an_equal_one_began_before_the_fault_ended() {
+    let kinds: [fn(&World) -> Selection; 4] = [
+        |_| Selection::Ids(vec![id("@p/value")]),
+        |_| Selection::List { range: IdRange::under("@p/"), limit: 10 },
+        |world| query(world, vec![get("bad/1")]),
+        |world| query(world, vec![get("@p/value")]),
+    ];
+    for kind in kinds {
+        let mut world = World::default();
+        world.deploy("p", vec![("value", vec![get("switch"), Op::Follow("bad/")])]);
+        world.put("bad/1", 10);
+        world.settle();
+        world.fault("bad/", LoadFault::Fail);
+        let is_failure = |message: &Message| matches!(message, Message::Reply { result: Ok(Response::Loaded(reply)), .. } if reply.loaded.contains(&Loaded::Unreadable));
+        world.filter = Box::new(move |message| Some(if is_failure(message) { 300 } else { 0 }));
+        let failures = world.record(is_failure);
+        world.put("switch", 1);
+        let selection = kind(&world);
+        world.start_read(SPACE, selection.clone());
+        world.run_until("the load has failed", |_| !failures.borrow().is_empty());
+
+        world.clear_faults();
+        let late = world.start_read(SPACE, selection);
+        let answer = world.answer(late);
+        let is_sound = |docs: &Docs| matches!(&docs.docs[..], [(_, Some(found))] if found.value.is_ok());
+        assert!(matches!(&answer, Ok(Response::Docs(docs)) if is_sound(docs)), "{answer:?}");
+    }
 }
 
 /// By then the name may have another tenant.
