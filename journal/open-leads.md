@@ -12,7 +12,4 @@ Testers and developers left these, and none has been shown twice. [Others are se
   One needed a second `recover`, as the manual allows: a takeover applied a split that only its log had, and the new half had the lost members.
 - Above three quarters of a space's size, one confined value can make the owner's listing of all derived values answer 413.
 - With a clock corrected from an hour behind to 3 s behind, stale webhooks still got 503. With two clocks wrong and the right machine dead, honest ones got 401 after a restart.
-- Overlapping prefixes of a watch may be counted twice, and so get a needless 429.
 - Webhooks for an unavailable space may fill the room that all webhooks share.
-- A plain read may fail for a load that began just before a fault was cleared.
-- If the heir of `cluster give-up` is lost, `cluster recover` may bring the old tenant's copy back.

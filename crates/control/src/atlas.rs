@@ -9,7 +9,7 @@ use tidewell_model::era::Era;
 use tidewell_model::routing::Route;
 use tidewell_model::version::{FIRST, Version};
 use tidewell_model::wire::whole;
-use tidewell_model::{NodeId, ShardId};
+use tidewell_model::{NodeId, ShardId, Tenant};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::fence::{Fence, Packed, whole_store};
@@ -153,6 +153,10 @@ pub struct Atlas {
     pub(crate) is_newcomer: bool,
 }
 
+pub(crate) fn first_tenant(route: &Route) -> Tenant {
+    Era::of(route.generation).first_tenant()
+}
+
 impl Atlas {
     /// With a checksum: a wrong version or generation would outrank every true one, and spread to other nodes.
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -266,6 +270,17 @@ impl Atlas {
 
     pub fn routes(&self) -> impl Iterator<Item = &Route> {
         self.entries.range(Key::Shard(0)..).filter_map(|(_, (_, entry))| entry.as_route())
+    }
+
+    /// Tells whether a copy is from before its shard was given up. Its rows are then of former tenants.
+    pub(crate) fn forsakes(&self) -> impl Fn(&Route) -> bool {
+        let given_up = Vec::from_iter(self.routes().filter(|route| first_tenant(route) > 0));
+        // The map may never have heard of a split, and so lack the copy's id.
+        move |copy| {
+            let replaces =
+                |it: &&Route| it.range.contains(copy.range.first) && first_tenant(it) > first_tenant(copy);
+            copy.shard != CONTROL_GROUP && given_up.iter().any(replaces)
+        }
     }
 
     /// The control group's members.

@@ -53,7 +53,8 @@ impl Copies {
     /// there is no copy gets one without a leader.
     pub fn news_for(&self, map: &Atlas) -> Vec<Route> {
         let mut known = BTreeMap::from_iter(map.routes().map(|route| (route.range.first, route.clone())));
-        for copy in self.0.values().filter(|copy| copy.shard != CONTROL_GROUP) {
+        let is_forsaken = map.forsakes();
+        for copy in self.0.values().filter(|copy| copy.shard != CONTROL_GROUP && !is_forsaken(copy)) {
             if map.route(copy.shard).is_none_or(|mapped| mapped.generation < copy.generation) {
                 known.insert(copy.range.first, copy.clone());
             }

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tidewell_lab::chaos::until;
 use tidewell_lab::client::{Client, Method, Request};
@@ -22,7 +22,8 @@ fn command(cluster: &LocalCluster, line: &str) -> Result<String> {
 
 async fn status_for_user(cluster: &LocalCluster, space: &str, tenant: &Value) -> Result<u16> {
     let token = command(cluster, &format!("token --space {space} --user ada --can read --tenant {tenant}"))?;
-    let client = client_of(cluster, "node-1")?.with_token(&token)?;
+    let running = cluster.nodes.iter().find(|it| cluster.is_running(&it.name)).context("no node runs")?;
+    let client = client_of(cluster, &running.name)?.with_token(&token)?;
     Ok(client.send_retrying(&Request::get(format!("/v1/spaces/{space}/docs"))).await?.status)
 }
 
@@ -125,6 +126,65 @@ async fn copies_that_are_salvaged_after_their_shard_was_given_up_never_serve() -
     until("three copies of everything", async || Ok(client.cluster().await?.is_settled())).await?;
     cluster.kill("node-1")?;
     ensure!(client_of(&cluster, LOST[0])?.get(&stranded, "note").await? == 2);
+    Ok(())
+}
+
+/// Repeats `cluster recover` until only groups without a copy are left, and returns those as `--shards` takes them.
+async fn recover_without_control(client: &Client, lost: &[String]) -> Result<Vec<String>> {
+    let request = Request::new(Method::POST, "/v1/cluster/recover")
+        .json(&json!({ "lost": lost, "acceptDataLoss": true }));
+    let mut groups = Vec::<Value>::new();
+    until("the survivors to take over", async || {
+        groups = serde_json::from_value(client.call::<Value>(&request).await?["groups"].take())?;
+        Ok(groups.iter().all(|group| group["survivors"] == json!([])))
+    })
+    .await?;
+    let id = |it: &Value| it["group"].as_str().and_then(|it| it.strip_prefix("shard ")).map(String::from);
+    Ok(groups.iter().map(|it| id(it).unwrap_or("control".into())).collect())
+}
+
+#[tokio::test]
+async fn a_former_tenants_copy_does_not_come_back_when_the_next_ones_are_lost() -> Result<()> {
+    let mut cluster = start(7, &[]).await?;
+    let mut client = client_of(&cluster, "node-1")?;
+    until("the shards to spread", async || Ok(client.cluster().await?.is_settled())).await?;
+    let give_up = |cluster: &LocalCluster, lost: &[String], shards: &[String]| {
+        let (lost, shards) = (lost.join(","), shards.join(","));
+        command(cluster, &format!("cluster give-up --lost {lost} --shards {shards} --accept-data-loss"))
+    };
+    let (mut lost, mut shards) = (Vec::new(), Vec::new());
+    for is_first in [true, false] {
+        until("three copies", async || Ok(client.status("shop").await?.replicas.len() == 3)).await?;
+        let holders = client.status("shop").await?.replicas;
+        holders.iter().try_for_each(|store| cluster.kill(store))?;
+        lost.extend(holders);
+        let survivor = cluster.nodes.iter().find(|it| !lost.contains(&it.name)).context("none is left")?;
+        client = client_of(&cluster, &survivor.name)?;
+        let mut gone = recover_without_control(&client, &lost).await?;
+        if is_first {
+            shards.clone_from(&gone);
+            shards.retain(|it| it != "control");
+        } else {
+            gone.retain(|it| it == "control");
+        }
+        if !gone.is_empty() {
+            give_up(&cluster, &lost, &gone)?;
+        }
+    }
+    let old = lost.remove(0);
+    cluster.restart(&old)?;
+    await_exit(&mut cluster, &old).await?;
+    let complaint = salvage(&cluster, &old, &shards.join(","))?;
+    ensure!(complaint.is_empty(), "{complaint}");
+    cluster.restart(&old)?;
+
+    let gone = recover_without_control(&client, &lost).await?;
+    if !gone.is_empty() {
+        give_up(&cluster, &lost, &gone)?;
+    }
+    ensure!(client.get("shop", "note").await?.is_null(), "the former tenant's document is back");
+    ensure!(status_for_user(&cluster, "shop", &json!(0)).await? == 401);
+    ensure!(status_for_user(&cluster, "shop", &tenant_of(&client, "shop").await?).await? == 200);
     Ok(())
 }
 

@@ -82,25 +82,31 @@ impl Salvage {
                 "the control group has no leader: if that lasts, run `tidewell cluster recover`".into(),
             );
         };
-        for route in stranded.iter().filter(|_| self.acts).filter_map(|it| atlas.route(it.group)) {
+        let mut planned = Vec::new();
+        for route in stranded.iter().filter_map(|it| atlas.route(it.group)) {
             // A store that an earlier command has named may have begun since it answered.
             let rank = |&store: &NodeId| {
                 let lot = xxh3_64_with_seed(&store.0.to_le_bytes(), route.shard);
                 (named_heir(route) != Some(store), atlas.is_draining(store), lot)
             };
-            let heir = self
-                .holdings
-                .keys()
-                .copied()
-                .filter(|&store| atlas.node(store).is_some())
-                .min_by_key(rank)
-                .unwrap_or(controller);
+            // No order drops a whole copy, not even one from before the shard was last given up.
+            let is_in_the_way =
+                |copy: &Holding| copy.route.shard != CONTROL_GROUP && copy.route.range.overlaps(route.range);
+            let free = self.holdings.iter().filter(|(_, all)| !all.iter().any(is_in_the_way));
+            let free = free.map(|(&store, _)| store).filter(|&store| atlas.node(store).is_some());
+            let Some(heir) = free.min_by_key(rank) else {
+                return refuse(format!(
+                    "every running store has a copy of {} from before it was given up: add a store",
+                    label(route.shard)
+                ));
+            };
             let (&Route { shard, range, .. }, lost) = (route, self.lost.iter().copied().collect());
-            orders.push((
+            planned.push((
                 controller,
                 ToController::GiveUp { shard, range, surveyed_at: self.first_version, heir, lost }.into(),
             ));
         }
+        orders.extend(planned.into_iter().filter(|_| self.acts));
         Ok(stranded)
     }
 
@@ -133,4 +139,88 @@ impl Salvage {
 /// Beyond a takeover of which no map has heard.
 fn generation_of_a_new_control_group(atlas: &Atlas) -> u64 {
     (atlas.control_generation() / FORCED_LEAP + 2) * FORCED_LEAP
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::atlas::Entry;
+    use crate::census::Copies;
+    use crate::salvage::Remedy;
+    use crate::salvage::tests::{copy_of, store};
+
+    /// A map in which the second shard was given up and left to `c`, and the first two shards as they were.
+    fn map() -> (Atlas, Route, Route) {
+        let mut atlas = crate::genesis::lay_out(&["a", "b", "c"].map(store), None);
+        let mut routes = Vec::from_iter(atlas.routes().cloned());
+        routes.sort_by_key(|it| it.range.first);
+        let generation = Era::default().after_giving_up().unwrap().start();
+        let begun = Route { generation, replicas: vec![store("c").id()], ..routes[1].clone() };
+        atlas.insert(atlas.version() + 1, Entry::Shard(begun));
+        (atlas, routes[0].clone(), routes[1].clone())
+    }
+
+    /// `c` is lost, `a` leads the control group, and the `holders` have this copy.
+    fn survey(atlas: &Atlas, copy: &Route, holders: &[&str]) -> Salvage {
+        let mut salvage = Salvage::new(0, 1, &[store("c").name], Remedy::TakeOver, true);
+        let control = Holding { leads: true, ..copy_of(&Route { shard: CONTROL_GROUP, ..copy.clone() }) };
+        for name in ["a", "b"] {
+            let held =
+                [(name == "a").then(|| control.clone()), holders.contains(&name).then(|| copy_of(copy))];
+            salvage.hear(store(name).id(), held.into_iter().flatten().collect());
+        }
+        salvage.shown.extend(atlas.stores());
+        salvage
+    }
+
+    fn upper_half(whole: &Route) -> Route {
+        let range = HashRange { first: whole.range.first.midpoint(whole.range.last), ..whole.range };
+        Route { shard: range.first, range, ..whole.clone() }
+    }
+
+    #[test]
+    fn no_copy_from_before_a_shard_was_given_up_is_taken_over_for_it() {
+        let (atlas, lower, old) = map();
+        let going_on = |copy: &Route| {
+            let mut heirs = Vec::new();
+            let stranded = survey(&atlas, copy, &["b"]).plan_take_over(&atlas, &mut heirs).unwrap();
+            let with_copies = stranded.iter().filter(|it| !it.survivors.is_empty()).map(|it| it.group);
+            let parts = heirs.iter().map(|(_, it)| it.parts.iter().map(|part| part.0).collect::<Vec<_>>());
+            (Vec::from_iter(with_copies), Vec::from_iter(parts))
+        };
+        assert_eq!(going_on(&old), (vec![], vec![]));
+        assert_eq!(going_on(&upper_half(&old)), (vec![], vec![]));
+        let unsplit = Route { range: HashRange { last: old.range.last, ..lower.range }, ..lower.clone() };
+        assert_eq!(going_on(&unsplit), (vec![lower.shard], vec![vec![lower.shard]]));
+        let later = Route { generation: atlas.generation(old.shard), ..old.clone() };
+        assert_eq!(going_on(&later), (vec![old.shard], vec![vec![]]));
+    }
+
+    #[test]
+    fn a_roll_call_takes_in_no_split_from_before_a_shard_was_given_up() {
+        let ((atlas, _, old), mut copies) = (map(), Copies::default());
+        copies.hear(store("b").id(), &[copy_of(&upper_half(&old))]);
+        assert!(
+            copies
+                .news_for(&atlas)
+                .iter()
+                .all(|route| route.range == atlas.route(route.shard).unwrap().range)
+        );
+    }
+
+    #[test]
+    fn a_shard_is_given_up_again_on_a_store_without_an_old_copy() {
+        let (atlas, _, old) = map();
+        let heir = |holders: &[&str]| {
+            let mut orders = Vec::new();
+            survey(&atlas, &old, holders).plan_giving_up(&atlas, &[old.shard].into(), &mut orders).ok()?;
+            ["a", "b"].into_iter().find(|name| {
+                let (Route { shard, range, .. }, heir) = (old.clone(), store(name).id());
+                let order =
+                    ToController::GiveUp { shard, range, surveyed_at: 0, heir, lost: vec![store("c").id()] };
+                orders == [(store("a").id(), order.into())]
+            })
+        };
+        assert_eq!([heir(&["a"]), heir(&["b"]), heir(&["a", "b"])], [Some("b"), Some("a"), None]);
+    }
 }

@@ -277,8 +277,11 @@ impl Salvage {
     fn copies_by_group(&self, atlas: &Atlas) -> BTreeMap<ShardId, Vec<(NodeId, &Holding)>> {
         let mapped = atlas.routes().map(|route| route.shard).chain([CONTROL_GROUP]);
         let mut groups: BTreeMap<_, _> = mapped.map(|group| (group, Vec::new())).collect();
+        let is_forsaken = atlas.forsakes();
         for (&store, holdings) in &self.holdings {
-            holdings.iter().for_each(|copy| groups.entry(copy.route.shard).or_default().push((store, copy)));
+            for copy in holdings.iter().filter(|copy| !is_forsaken(&copy.route)) {
+                groups.entry(copy.route.shard).or_default().push((store, copy));
+            }
         }
         groups
     }

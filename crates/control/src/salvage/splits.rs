@@ -10,16 +10,18 @@ use tidewell_model::routing::Route;
 use tidewell_model::{NodeId, ShardId};
 
 use super::{Remedy, Salvage};
+use crate::atlas::first_tenant;
 use crate::protocol::{Bequest, Holding};
 
 impl Salvage {
-    /// The copies of the narrowest range that contains the shard's, the newest first.
+    /// The copies of the narrowest range that contains the shard's, the newest first. None is from before it was given up.
     pub(super) fn ancestors(&self, shard: &Route) -> Vec<(NodeId, &Holding)> {
         let all = self.holdings.iter().flat_map(|(&store, all)| all.iter().map(move |copy| (store, copy)));
         let mut copies = Vec::from_iter(all.filter(|(_, Holding { route, .. })| {
             route.shard != CONTROL_GROUP
                 && route.range.contains(shard.range.first)
                 && route.range.contains(shard.range.last)
+                && first_tenant(route) >= first_tenant(shard)
         }));
         copies.sort_by_key(|(store, copy)| (Reverse(copy.route.generation), *store));
         let range = copies.first().map(|(_, copy)| copy.route.range);
