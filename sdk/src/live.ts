@@ -270,6 +270,7 @@ export class Live {
     if (status === 503 && now() > (link.progressedAt ?? -Infinity) + NODE_PATIENCE_MS) {
       this.#drop(link, error);
     } else if (status === 429 || status === 503 || mayPass(watch, error)) {
+      this.#rebuffs?.allowRenewal();
       const again = () => link === this.#link && link.token && this.#subscribe(link, watch);
       this.#watches.set(watch, { stopWaiting: after(OVERLOAD_PAUSE_MS * (1 + Math.random()), again) });
       if (mayPass(watch, error)) watch.lack(error);

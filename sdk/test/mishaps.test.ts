@@ -135,6 +135,26 @@ test("a token that is well signed, but is refused for each watch, ends them", as
   await eventually("the error", () => errors[0] === "AuthError");
 });
 
+test("a watch that waits for its first state outlasts any number of tokens", async (t) => {
+  const failed = { error: { code: "load_failed", message: "it cannot be read", retryable: false } };
+  const [expiry, failure] = [
+    { status: 401, body: EXPIRED },
+    { status: 500, body: failed },
+  ];
+  const answers = [expiry, failure, expiry, failure, expiry];
+  let [tokens, watches, hasEnded] = [0, 0, false];
+  const url = await pretendNode(t, ({ id, watch }, socket) => {
+    const answer = watch ? answers[watches++] : { status: 200 };
+    if (answer) socket.send(JSON.stringify({ id, ...answer }));
+  });
+  const token = () => `e30.e30.${tokens++}`;
+  const client = new Client({ url, space: "s", token, WebSocket });
+  t.after(() => client.close());
+  client.watch({ ids: ["a"] }, () => {}, { onError: () => {}, onEnd: () => (hasEnded = true) });
+  await eventually("the last try", () => hasEnded || watches > answers.length);
+  assert.deepEqual([hasEnded, tokens], [false, 4]);
+});
+
 test("a token function that goes on failing ends the watches, but not while no node can be reached", async (t) => {
   const [failure, errors] = [new Error("signed out"), [] as Error[]];
   let attempts = 0;
