@@ -9,6 +9,8 @@ Only esbuild's API takes such stand-ins, so a short script drives it. A page's s
 
 **What failed.** A second tester found that the compiler dropped the import of a JSX factory, and that a `const enum` was no longer inlined across a cycle. Such imports now stay, and enums of literals are left to esbuild. A `const enum` that names other values still fails its deploy if a cycle reads it early.
 
+A tester of the clients then found that such a file lost its `tsconfig.json` after all. The compiler dropped `import { type T }` with that module's top level, and set parameter properties after the fields whatever `useDefineForClassFields` said. Both committed wrong values. The JSX case had been the same mistake, so its special rule went: `compile/settings.rs` hides all imports and parameter properties from the transformer, and esbuild decides (`a_namespace_does_not_change_what_tsconfig_decides`).
+
 **Cost.** Each bundle's hash changes once. Making a named function in a bundle takes one more call.
 
 **A twin.** esbuild turns a top-level `const`, `let` or `class` into `var`, so reading it too early gave `undefined` and no error. It has no option for that. The driver now makes a `let` of each one that the source map leads back to such a declaration (`a_bundled_constant_that_is_read_too_early_throws`). A module that is loaded by `require` or `import()` keeps `var`. So does a built file with a map of its own: a tester showed that following that map broke packages.

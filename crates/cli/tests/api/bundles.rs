@@ -81,6 +81,38 @@ fn a_bundle_keeps_names_and_enums_and_the_lines_of_their_files() {
 }
 
 #[test]
+fn a_namespace_does_not_change_what_tsconfig_decides() {
+    let shell = shell_with_esbuild();
+    shell.write("ran.ts", "export const ran = [];");
+    for name in ["a", "b", "c"] {
+        let text = format!("import {{ ran }} from './ran'; export type T = 1; ran.push('{name}');");
+        shell.write(&format!("{name}.ts"), text);
+    }
+    let start = "import { type T } from './a'; export { type T as U } from './b'; import type { T as V } from './c';
+        import { ran } from './ran';
+        class Base { kept = 1 }
+        class Tax extends Base { kept; early = this.given ?? 0; constructor(private readonly given?: number) { super() } }";
+    let program =
+        source("on: { go: () => [ran, new Tax(20).early, new Tax(20).given, new Tax().kept ?? 0] }");
+    for (options, expected) in [
+        (json!({ "verbatimModuleSyntax": true }), json!([["a", "b"], 0, 20, 0])),
+        (json!({ "useDefineForClassFields": false }), json!([[], 20, 20, 1])),
+    ] {
+        shell.write("tsconfig.json", json!({ "compilerOptions": options }).to_string());
+        for more in [
+            "",
+            "namespace N { export let x = 1 }",
+            "declare global { interface I {} }",
+            "enum E { A = 1, B = A }",
+        ] {
+            shell.write("p.ts", format!("{start}\n{more}\n{program}"));
+            shell.prints("deploy p.ts");
+            assert_eq!(shell.json("post p/go")["result"], expected, "{options} {more}");
+        }
+    }
+}
+
+#[test]
 fn generated_programs_give_the_same_in_a_bundle_as_under_tsc_and_node() {
     let shell = shell_with_esbuild();
     shell.write("p.ts", "export { default } from './generated';");

@@ -12,6 +12,7 @@ mod parameter_properties;
 mod parts;
 mod print;
 mod renewal;
+mod settings;
 mod strip;
 mod worker;
 

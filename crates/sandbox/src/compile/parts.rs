@@ -10,7 +10,7 @@ use oxc::parser::Parser;
 use oxc::span::SourceType;
 
 use super::CompileError;
-use super::strip::{first_error, lower};
+use super::strip::{Reader, first_error, lower};
 use super::worker::STACK_BYTES;
 
 /// What to bundle in place of a TypeScript file, if it has a namespace or a computed enum. For the user's own machine, since
@@ -39,7 +39,7 @@ fn lowered(path: &Path, source: &str) -> Result<Option<String>, CompileError> {
         return Ok(None);
     }
     first_error(source, &parsed.diagnostics)?;
-    let output = lower(&arena, &mut parsed.program, source)?;
+    let output = lower(&arena, &mut parsed.program, source, Reader::Bundler)?;
     let mut map = output.map.expect("a source map was asked for");
     map.set_sources([path.file_name().unwrap_or_default().to_string_lossy()]);
     Ok(Some(format!("{}//# sourceMappingURL={}\n", output.code, map.to_data_url())))

@@ -20,6 +20,7 @@ use tidewell_model::limits::SOURCE_NESTING;
 use super::namespaces::{MemberUses, Outermost};
 use super::origin::Origin;
 use super::print::print;
+use super::settings::Hidden;
 use super::{CompileError, clock_reads, enums, language, nameless, parameter_properties, renewal};
 use crate::stack::SOURCE_NAME;
 
@@ -57,9 +58,16 @@ fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError
         return Err(error_at(source, span.start as usize, message));
     }
 
-    let output = lower(&arena, &mut program, source)?;
+    let output = lower(&arena, &mut program, source, Reader::Engine)?;
     let map = origin.extend(output.map.expect("a source map was asked for"));
     Ok(Stripped { source_map: map.to_json_string(), javascript: output.code + renewal::STAMP })
+}
+
+/// Who reads the lowered code.
+#[derive(PartialEq)]
+pub enum Reader {
+    Engine,
+    Bundler,
 }
 
 /// Prints it without types, and with plain code for its enums and namespaces.
@@ -67,6 +75,7 @@ pub fn lower<'a>(
     arena: &'a Allocator,
     program: &mut Program<'a>,
     source: &str,
+    reader: Reader,
 ) -> Result<CodegenReturn<'a>, CompileError> {
     let refuse = |fault| refusal(source, fault);
     nameless::keep(arena, program);
@@ -84,15 +93,17 @@ pub fn lower<'a>(
     let members = MemberUses::find(program, &scoping).map_err(refuse)?;
     let outermost = Outermost::find(program);
     let unknowns = enums::Unknowns::find(program).map_err(refuse)?;
-    let mut options = TransformOptions { jsx: JsxOptions::disable(), ..TransformOptions::default() };
-    // Only the bundler knows which import its JSX needs.
-    options.typescript.only_remove_type_imports = program.source_type.is_jsx();
+    let options = TransformOptions { jsx: JsxOptions::disable(), ..TransformOptions::default() };
+    let hidden = (reader == Reader::Bundler).then(|| Hidden::take(arena, program));
     let transformer = Transformer::new(arena, Path::new(SOURCE_NAME), &options);
     first_error(source, &transformer.build_with_scoping(scoping, program).diagnostics)?;
     members.qualify(arena, program);
     outermost.hoist(program);
     unknowns.guard(arena, program);
     parameter_properties::move_behind_super(program);
+    if let Some(hidden) = hidden {
+        hidden.put_back(program);
+    }
     print(arena, program)
 }
 
