@@ -11,6 +11,8 @@
 | Give every name that the backup lacks a new tenant, as `give-up` does | Tokens and writes name tenant 0 by default. An app that never deletes could begin no new space after a restore. |
 | Refuse a restore under the old secret | A recovery would wait until every server has a new signing key. And the secret may have changed after the backup. |
 
+**A gap,** found by a tester of the operator's tools: a name that had only bounced a send has a seq, but no tombstone and no tenant yet, and so got no such time. Now every restored name that is not in use does.
+
 **Cost.** Tokens for such spaces need `iat`, which the npm package and the command give. A restore waits while the time is in doubt. If all clocks are ahead at the restore, new spaces refuse tokens until that time has come, or until they are deleted once.
 
 **What stays.** A signer whose clock was so far ahead that its token is dated after the restore. That token has the bytes of a newcomer's, and only a new secret voids it.

@@ -277,6 +277,11 @@ pub struct Deletion {
     pub tokens_from: UnixMs,
 }
 
+impl Deletion {
+    /// Stands for those that were lost with a shard or cluster.
+    pub const UNKNOWN: Self = Self { stage: Stage::Complete, seq: 0, key: None, tenant: 0, tokens_from: 0 };
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
     /// Its rows are being deleted, and no executor may see them.

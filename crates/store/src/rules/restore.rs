@@ -13,7 +13,7 @@ use crate::format::contents::secrets_in;
 use crate::format::rows::{
     DOCS, FAULTS, HOOK_KEY_AGES, HOOK_KEYS, PERIODS, PROGRAMS, RECEIPTS, SIZE, STAMPED_KEYS,
 };
-use crate::format::{ColdParts, ExpiryPart, Family, Header, Span, decode, decode_start, tables_of};
+use crate::format::{ColdParts, Deletion, ExpiryPart, Family, Header, Span, decode, decode_start, tables_of};
 use crate::problem::{Problem, Result};
 
 pub(super) fn refusal(space: &Name, reason: &str) -> Problem {
@@ -168,6 +168,9 @@ impl Edit<'_> {
         let ColdParts { life, expiry, setup, .. } = &mut *saved.cold;
         (life.era, life.inquired) = (era, life.inquired.map(|_| self.setting.era));
         // Its next tenant may have come and gone since the backup.
+        if !life.is_in_use && seq > 0 && self.setting.restored_at > 0 {
+            life.deletion.get_or_insert(Deletion::UNKNOWN);
+        }
         if let Some(last) = life.deletion.as_mut().filter(|_| !life.is_in_use) {
             last.tokens_from = last.tokens_from.max(self.setting.restored_at);
         }

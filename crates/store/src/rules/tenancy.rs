@@ -7,7 +7,7 @@ use tidewell_model::{ErrorCode, Millis, Now, Tenant, UnixMs};
 
 use super::Edit;
 use crate::format::rows::EARLY_TOKENS;
-use crate::format::{Deletion, Header, Reader, Stage};
+use crate::format::{Deletion, Header, Reader};
 use crate::problem::{Problem, Result};
 
 /// A signer may be this far ahead just after a deletion...
@@ -80,8 +80,7 @@ impl Edit<'_> {
         let (tenant, tokens_from) = (self.tenant(), self.setting.restored_at);
         if self.header.seq == 0 && (tenant > 0 || tokens_from > 0) && self.header.cold.life.deletion.is_none()
         {
-            self.header.cold.life.deletion =
-                Some(Deletion { stage: Stage::Complete, seq: 0, key: None, tenant, tokens_from });
+            self.header.cold.life.deletion = Some(Deletion { tenant, tokens_from, ..Deletion::UNKNOWN });
             if self.setting.given_up_at > 0 {
                 self.set_vacated_at(self.setting.given_up_at);
             }

@@ -565,9 +565,20 @@ fn a_name_that_was_vacant_in_the_backup_takes_no_token_from_before_the_restore()
     crate::keys::delete(old, "a", "key");
     old.pass(500);
     let (deleted, next) = (steps_for(rows_of(old)), old.status("a").tenant);
-    for (steps, tenant, is_vacant) in
-        [(Vec::new(), 0, true), (deleted.into(), next, true), (in_use.into(), 0, false)]
-    {
+    *old = World::new(Mode::Warm);
+    old.install("b");
+    old.emit("b", vec![send("a", letter("p", "1"))]);
+    let letters = old.outbox("b", "a");
+    *old = World::new(Mode::Warm);
+    old.deliver("b", "a", &letters);
+    assert!(old.status("a").seq > 0, "the bounce has left nothing");
+    let bounced = steps_for(rows_of(old));
+    for (steps, tenant, is_vacant) in [
+        (Vec::new(), 0, true),
+        (deleted.into(), next, true),
+        (bounced.into(), 0, true),
+        (in_use.into(), 0, false),
+    ] {
         *new = World::new(Mode::Warm);
         new.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
         let (begin, at) = (CutStep::ReachEra(tidewell_model::era::Era::SECOND), new.now.wall);
@@ -583,8 +594,11 @@ fn a_name_that_was_vacant_in_the_backup_takes_no_token_from_before_the_restore()
             new.change_leader();
             new.put("a", "doc", "2");
         }
-        let unheard_of = crate::tokens::pass_name_on(new);
-        assert!(crate::tokens::admits(new, unheard_of, 0));
+        // A deletion would wait for the bounce's target, which this world lacks.
+        if new.status("a").pending_effects == 0 {
+            let unheard_of = crate::tokens::pass_name_on(new);
+            assert!(crate::tokens::admits(new, unheard_of, 0));
+        }
     }
 }
 
