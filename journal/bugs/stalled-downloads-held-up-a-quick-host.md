@@ -10,6 +10,6 @@
 
 **What failed.** At first such a host counted as quick at once. A tester showed that one which then stalled in 16 answers took the whole reserve.
 
-**Cost.** A space can hold up to 64 more large answers. That many hosts which were quick and then stall still use the trial places up, as the next tester showed with 170 (`known_issue_many_hosts_that_were_quick_…`).
+**Cost.** A space can hold up to 64 more large answers. That many hosts which were quick and then stall still used the trial places up, which has [a fix of its own](stalled-downloads-kept-their-places.md).
 
 **Test.** `downloads_that_stall_hold_up_no_large_answer_of_a_host_whose_small_ones_were_quick`, which fails without the fix, and `a_host_on_trial_gets_one_place_…`.

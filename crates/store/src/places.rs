@@ -41,6 +41,12 @@ pub struct HttpSlot {
     since: Millis,
 }
 
+impl HttpSlot {
+    pub fn is_single(&self) -> bool {
+        matches!(self.kind, Kind::Single)
+    }
+}
+
 #[derive(Debug, Default)]
 struct Pool {
     size: usize,
@@ -136,6 +142,18 @@ impl HttpSlots {
         let is_free = single.by_host.of(&host) == 0 && single.count < single.size;
         (is_free && other.is_quick(host, now) && self.room(space, host, now) == 0)
             .then(|| self.occupy(Kind::Single, space, host, now))
+    }
+
+    /// Whether a host would get its single place if the `holder` gave up one. No space takes from one that holds fewer.
+    pub fn may_succeed(&self, holder: &Name, space: &Name, host: Host) -> bool {
+        let single = &self.pools[Kind::Single as usize];
+        single.by_host.of(&host) == 0
+            && (space == holder || single.by_space.of(space) < single.by_space.of(holder))
+    }
+
+    /// For one that [may succeed](Self::may_succeed) an attempt, which has just given its single place back.
+    pub fn take_over(&mut self, space: &Name, host: Host, now: Millis) -> HttpSlot {
+        self.occupy(Kind::Single, space, host, now)
     }
 
     fn occupy(&mut self, kind: Kind, space: &Name, host: Host, now: Millis) -> HttpSlot {

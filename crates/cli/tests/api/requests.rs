@@ -362,3 +362,44 @@ fn downloads_that_stall_hold_up_no_large_answer_of_a_host_whose_small_ones_were_
         (space.run("go", json!([format!("{quick}/large")])) == 100_000).then_some(())
     });
 }
+
+#[test]
+fn hosts_that_were_quick_and_then_stall_or_trickle_hold_up_no_large_answer_for_good() {
+    let listeners = [(); 200].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let stalling = Vec::from_iter(listeners.iter().map(|it| it.local_addr().unwrap().to_string()));
+    let Server { address: sound, .. } = &Server::answering(|_| Some(response("200 OK", "x".repeat(100_000))));
+    let flags = Vec::from_iter(stalling.iter().chain([sound]).map(|host| format!("--allow-host {host}")));
+    let cluster =
+        LocalCluster::start(tidewell_lab::local::Options { stores: 1, ..options(&flags.join(" ")) });
+    let space = Space::on(Arc::new(cluster.unwrap()), "a");
+    space.deploy(
+        "p",
+        "on: {
+           go(ctx, urls) {
+             for (const url of urls) ctx.request('http://' + url, { replyTo: '_got', timeoutMs: 600000 });
+           },
+           _got(ctx, { body }) { ctx.set('got', [...(ctx.get('got') ?? []), body.length]) },
+         }",
+    );
+    let answer_all = |answer: &[u8]| {
+        space.run("go", json!(stalling));
+        listeners.each_ref().map(|listener| {
+            let (mut stream, _) = listener.accept().unwrap();
+            BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+            stream.write_all(answer).unwrap();
+            stream
+        })
+    };
+    answer_all(&response("200 OK\r\nconnection: close", "x"));
+    space.wait_for_items("got", stalling.len());
+    let stalled = answer_all(&response("200 OK", "x".repeat(200_000))[..60_000]);
+    space.run("go", json!([sound, sound, sound]));
+    let (_running, stop) = mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        while stop.recv_timeout(Duration::from_millis(500)) == Err(mpsc::RecvTimeoutError::Timeout) {
+            stalled.iter().step_by(2).for_each(|mut stream| _ = stream.write_all(b"x"));
+        }
+    });
+    let got = space.wait_for_items("got", stalling.len() + 3);
+    assert_eq!(got.as_array().unwrap()[stalling.len()..], [100_000; 3]);
+}

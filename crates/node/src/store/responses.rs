@@ -5,7 +5,8 @@ use std::io;
 use data_url::mime::Mime;
 use encoding_rs::{Encoding, UTF_8};
 use http::header::{
-    CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, HeaderMap, HeaderValue, TRANSFER_ENCODING,
+    CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, DATE, HeaderMap, HeaderValue, RETRY_AFTER,
+    TRANSFER_ENCODING,
 };
 use http::{Response, StatusCode};
 use http_body_util::BodyExt;
@@ -48,8 +49,8 @@ pub(super) struct Received {
 }
 
 impl Received {
-    pub async fn read(mut response: Response<Incoming>, patience: &Patience, ticket: &HttpTicket) -> Self {
-        let (status, headers) = (response.status().as_u16(), std::mem::take(response.headers_mut()));
+    pub async fn read(response: &mut Response<Incoming>, patience: &Patience, ticket: &HttpTicket) -> Self {
+        let (status, headers) = (response.status().as_u16(), response.headers());
         let named = [CONTENT_ENCODING, TRANSFER_ENCODING].into_iter().flat_map(|name| headers.get_all(name));
         let named = named.map(text_of).collect::<Vec<_>>().join(",").to_ascii_lowercase();
         let mut codings: Vec<_> =
@@ -61,7 +62,7 @@ impl Received {
             || response.body().size_hint().exact().is_some();
         let bytes = patience.wait_for(bytes(response.body_mut(), is_framed)).await;
         let bytes = bytes.unwrap_or_else(|cause| Err(HttpBody::CutOff(cause)));
-        let has_secrets = ticket.has_secrets();
+        let (headers, has_secrets) = (std::mem::take(response.headers_mut()), ticket.has_secrets());
         if !ticket.shows(status) {
             return Self {
                 status,
@@ -77,6 +78,21 @@ impl Received {
             codings.clear();
         }
         Self { status, headers, codings, bytes, has_secrets }
+    }
+
+    /// For one that has lost its place. It keeps only what says when to try again, as copies, which hold no buffer.
+    pub fn given_up(response: &Response<Incoming>, cause: String) -> Self {
+        let headers = [RETRY_AFTER, DATE].into_iter().filter_map(|name| {
+            let value = response.headers().get(&name).filter(|it| it.len() <= SMALL_BYTES)?;
+            Some((name, HeaderValue::from_bytes(value.as_bytes()).ok()?))
+        });
+        Self {
+            status: response.status().as_u16(),
+            headers: headers.collect(),
+            codings: Vec::new(),
+            bytes: Err(HttpBody::CutOff(cause)),
+            has_secrets: false,
+        }
     }
 
     pub fn is_whole(&self) -> bool {

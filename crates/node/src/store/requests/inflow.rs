@@ -2,12 +2,17 @@
 
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
 
 /// With its head.
 const SMALL_ANSWER_BYTES: usize = 32 << 10;
+/// An answer has stalled while so many bytes take longer than this.
+const HEADWAY: (usize, Duration) = (16 << 10, Duration::from_secs(5));
+const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct State {
@@ -46,6 +51,21 @@ impl Inflow {
     pub async fn held_up(&self) {
         while !self.is_held_up() {
             self.hold_ups.notified().await;
+        }
+    }
+
+    /// Ends once the answer has stalled, and `must_end` agrees.
+    pub async fn stalled(&self, mut must_end: impl FnMut() -> bool) {
+        let look = || (self.state.lock().bytes, Instant::now());
+        let mut last = look();
+        loop {
+            sleep(BETWEEN_LOOKS).await;
+            let (bytes, now) = look();
+            if bytes >= last.0 + HEADWAY.0 {
+                last = (bytes, now);
+            } else if now >= last.1 + HEADWAY.1 && must_end() {
+                return;
+            }
         }
     }
 

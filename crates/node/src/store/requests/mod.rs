@@ -126,16 +126,16 @@ impl Requester {
         answer
     }
 
-    /// Waits for a part of an answer, and meanwhile for a place if that proves large.
+    /// Waits for a part of an answer, and meanwhile for a place if that proves large. Fails if it stalls and so loses that.
     async fn with_room<T>(
         &self,
         (ticket, inflow): (&HttpTicket, &Inflow),
         LargeClaim { asked, place }: &mut LargeClaim,
         part: impl Future<Output = T>,
-    ) -> T {
-        let make_room = async {
-            inflow.held_up().await;
+    ) -> Result<T, String> {
+        let keep_room = async {
             if place.is_none() {
+                inflow.held_up().await;
                 let ask = || {
                     self.large_places.lock().ask_beside(
                         &self.places.lock(),
@@ -147,11 +147,15 @@ impl Requester {
                 *place = (&mut asked.get_or_insert_with(ask).1).await.ok();
             }
             inflow.lift_limit();
-            std::future::pending().await
+            let has_passed_on = || {
+                self.large_places.lock().pass_on(&ticket.space, ticket.host, place, self.now());
+                place.is_none()
+            };
+            inflow.stalled(has_passed_on).await
         };
         tokio::select! {
-            outcome = part => outcome,
-            never = make_room => never,
+            outcome = part => Ok(outcome),
+            () = keep_room => Err("the server stalled in a large answer, while others waited for its place".into()),
         }
     }
 
@@ -183,17 +187,25 @@ impl Requester {
             let from = (&job.ticket, &connection.inflow);
             connection.inflow.begin_answer();
             let head = patience.wait_for(connection.sender.try_send_request(request));
-            let head = self.with_room(from, large, head).await;
+            let head = self.with_room(from, large, head).await.flatten();
             match head.map_err(HttpResult::Failed)? {
-                Ok(response) => {
-                    let is_success = response.status().is_success();
-                    let received =
-                        self.with_room(from, large, Received::read(response, &patience, &job.ticket)).await;
-                    connection.inflow.lift_limit();
-                    // A server may accept a request before it has read the body.
-                    if is_success {
-                        _ = patience.wait_for(connection.upload.ended()).await;
-                    }
+                Ok(mut response) => {
+                    let rest = async {
+                        let received = Received::read(&mut response, &patience, &job.ticket).await;
+                        connection.inflow.lift_limit();
+                        // A server may accept a request before it has read the body.
+                        if response.status().is_success() {
+                            _ = patience.wait_for(connection.upload.ended()).await;
+                        }
+                        received
+                    };
+                    let received = match self.with_room(from, large, rest).await {
+                        Ok(received) => received,
+                        Err(cause) if response.status().is_success() && connection.upload.is_held_up() => {
+                            return Err(HttpResult::Failed(cause));
+                        }
+                        Err(cause) => return Ok(Received::given_up(&response, cause)),
+                    };
                     let is_bloated = connection.inflow.is_large() && connection.for_buffer.is_none();
                     if is_bloated {
                         connection.for_buffer = self.large_buffers.clone().try_acquire_owned().ok();

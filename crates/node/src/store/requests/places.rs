@@ -11,12 +11,16 @@ use tokio::sync::oneshot::{Receiver, Sender, channel};
 
 /// How many hosts are looked at for each place. The next look goes on where that one ended.
 const HOSTS_AT_ONCE: usize = 256;
+/// For so long a host that has lost its place takes no other's, or slow hosts would keep ending each other's attempts.
+const DISGRACE: Millis = 60_000;
 
 pub struct Places {
     slots: HttpSlots,
     waiters: BTreeMap<Host, BTreeMap<u64, (Name, Sender<HttpSlot>)>>,
     last_number: u64,
     last_host: Host,
+    /// Until when each space's host is in [`DISGRACE`].
+    ousted: BTreeMap<(Host, Name), Millis>,
 }
 
 impl Places {
@@ -26,6 +30,7 @@ impl Places {
             waiters: BTreeMap::new(),
             last_number: 0,
             last_host: Host::default(),
+            ousted: BTreeMap::new(),
         }
     }
 
@@ -79,6 +84,29 @@ impl Places {
             hosts.iter().fold(None, |last, host| self.serve(*host, now).then_some(host).or(last));
         self.last_host = *last_served.or(hosts.last()).unwrap_or(&host);
         self.serve(host, now);
+    }
+
+    /// For an attempt that has stalled. If it has its host's single place, that goes to the first waiter whose host has none.
+    pub fn pass_on(&mut self, space: &Name, host: Host, place: &mut Option<HttpSlot>, now: Millis) {
+        if !place.as_ref().is_some_and(HttpSlot::is_single) {
+            return;
+        }
+        self.ousted.retain(|_, until| now < *until);
+        let heirs = self.waiters.iter().filter_map(|(&host, line)| {
+            let is_heir = |waiter: &Name| {
+                self.slots.may_succeed(space, waiter, host)
+                    && !self.ousted.contains_key(&(host, waiter.clone()))
+            };
+            line.iter()
+                .find(|(_, (waiter, _))| is_heir(waiter))
+                .map(|(number, (heir, _))| (*number, host, heir))
+        });
+        let Some((number, heirs_host, heir)) = heirs.min() else { return };
+        let place = place.take().expect("it has been looked at");
+        self.slots.give_back(space, host, place, &HttpResult::Unsent, now);
+        let place = self.slots.take_over(heir, heirs_host, now);
+        _ = self.leave(heirs_host, number).expect("it has been waiting").send(place);
+        self.ousted.insert((host, space.clone()), now + DISGRACE);
     }
 
     /// True if any of the host's waiters has got a place.
@@ -143,7 +171,45 @@ mod tests {
     }
 
     #[test]
-    fn known_issue_many_hosts_that_were_quick_and_stall_hold_up_a_large_answer() {
-        assert_eq!(served_on_trial(100).last(), Some(&0));
+    fn a_stalled_single_place_goes_to_the_first_host_that_has_none_and_has_not_just_lost_one() {
+        let (space, mut places) = (Name::new("feeds").unwrap(), Places::new(2));
+        let host = |number| Host::of(&format!("http://h{number}.test"));
+        let ask = |places: &mut Places, number| places.ask(&space, host(number), 0).1;
+        let [mut common, mut first, mut second] = [0, 1, 2].map(|it| ask(&mut places, it).try_recv().ok());
+        let mut waiters = [2, 9, 8].map(|it| ask(&mut places, it));
+        places.pass_on(&space, host(0), &mut common, 5_000);
+        places.pass_on(&space, host(1), &mut first, 5_000);
+        assert!(common.is_some() && first.is_none());
+        let [None, mut heirs @ Some(_), None] = waiters.each_mut().map(|it| it.try_recv().ok()) else {
+            panic!("another has the place")
+        };
+
+        let mut again = ask(&mut places, 1);
+        places.pass_on(&space, host(9), &mut heirs, 10_000);
+        assert!(waiters[2].try_recv().is_ok());
+        places.pass_on(&space, host(2), &mut second, 10_000);
+        assert!(second.is_some());
+        places.pass_on(&space, host(2), &mut second, 5_000 + DISGRACE);
+        assert!(second.is_none() && again.try_recv().is_ok());
+    }
+
+    #[test]
+    fn spaces_whose_hosts_stall_pass_places_on_until_another_has_as_many() {
+        let mut places = Places::new(4);
+        let lane = |space, host| {
+            (Name::new(&format!("s{space}")).unwrap(), Host::of(&format!("http://h{space}-{host}.test")))
+        };
+        let mut held = Vec::new();
+        for (space, host) in (0..6).flat_map(|space| (0..9).map(move |host| lane(space, host))) {
+            let (number, mut place) = places.ask(&space, host, 0);
+            places.leave(host, number);
+            held.push((space, host, place.try_recv().ok()));
+        }
+        let mut waiters =
+            Vec::from_iter((0..9).map(|host| lane(9, host)).map(|(it, host)| places.ask(&it, host, 0).1));
+        let mut served = || waiters.iter_mut().filter_map(|it| it.try_recv().ok()).count();
+        assert_eq!(served(), 0);
+        held.iter_mut().for_each(|(space, host, place)| places.pass_on(space, *host, place, 5_000));
+        assert_eq!(served(), 2);
     }
 }
