@@ -33,17 +33,18 @@ async fn deliver(
     gateway: &Gateway,
     address: [&str; 3],
     headers: &HeaderMap,
-    body: &mut Upload<'_>,
+    upload: &mut Upload<'_>,
 ) -> Answer {
     let [space, program, stream] = address.map(name);
     let (space, program, stream, headers) = (space?, program?, stream?, texts(headers)?);
     // A refusal that left the body unread would cost the connection.
-    let body = tokio::time::timeout(BODY_TIMEOUT, body.read_bytes("the body", limits::PAYLOAD_BYTES))
+    let body = tokio::time::timeout(BODY_TIMEOUT, upload.read_bytes("the body", limits::PAYLOAD_BYTES))
         .await
         .map_err(|_| bad_request(format!("the body did not arrive within {} s", BODY_TIMEOUT.as_secs())))??;
     if !Scheme::ALL.iter().any(|scheme| scheme.is_claimed_by(&headers)) {
         return Err(unverified());
     }
+    upload.wait_for(&space)?;
     let request = Request::Hook(Box::new(Delivery { program, stream, headers, body }));
     let (scheme, status) = match gateway.calls.ask(&space, request).await.map_err(for_anyone)? {
         Response::Challenge(challenge) => return Ok(ok(&json!({ "challenge": challenge }))),

@@ -12,14 +12,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
-use tidewell_model::{ApiError, ErrorCode, Tenant};
+use tidewell_model::{ApiError, ErrorCode, Name, Tenant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::bad_request;
 use super::strangers::{Place, Strangers, displaced};
 
 const MEMORY_BYTES: usize = 128 << 20;
-const SHARE_BYTES: usize = 32 << 20;
+pub(super) const SHARE_BYTES: usize = 32 << 20;
 const SMALL_MEMORY_BYTES: usize = 512 << 20;
 const SMALL_SHARE_BYTES: usize = 128 << 20;
 const SHARES: usize = 1024;
@@ -216,6 +216,12 @@ impl<'a> Upload<'a> {
     pub fn without_token(memory: &'a BodyMemory, body: Incoming) -> Self {
         let among_strangers = Some(memory.strangers.place());
         Self { among_strangers, ..Self::new(memory.account("/strangers"), Source::Arriving(body)) }
+    }
+
+    /// For one without a token, once it has been read.
+    pub fn wait_for(&mut self, space: &Name) -> Result<(), ApiError> {
+        let place = self.among_strangers.as_mut().filter(|_| !self.tab.is_free());
+        place.map_or(Ok(()), |place| place.wait_for(space, self.tab.bytes))
     }
 
     /// Once the token is known, and before the body is read.

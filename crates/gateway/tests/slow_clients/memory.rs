@@ -179,6 +179,33 @@ async fn unfinished_webhooks_give_way_to_one_that_arrives() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn webhooks_that_wait_for_silent_spaces_leave_room_for_another_spaces() {
+    let rig = Rig::new();
+    let deliver = async |space: &str| {
+        let head = "HTTP/1.1\r\nX-Hub-Signature-256: sha256=00\r\nContent-Length: 262144\r\n\r\n";
+        let (mut client, server) = duplex(1 << 20);
+        tokio::task::spawn_local(rig.gateway.clone().serve_streams(stream::iter([server])));
+        let delivery = format!("POST /v1/spaces/{space}/hooks/p/_s {head}{}", " ".repeat(262_144));
+        client.write_all(delivery.as_bytes()).await.unwrap();
+        sleep(SECOND / 1_000).await;
+        client
+    };
+    for _ in 0..2 {
+        let mut waiting = Vec::new();
+        for space in [["silent"; 130], ["mute"; 130], ["real"; 130]].concat() {
+            waiting.push(deliver(space).await);
+        }
+        let calls = std::mem::take(&mut *rig.node.calls.lock());
+        let passed =
+            ["silent", "mute", "real"].map(|space| calls.iter().filter(|it| it.as_str() == space).count());
+        assert_eq!(passed, [96, 24, 6]);
+        assert_eq!(status(&mut waiting[129]).await, 429);
+        drop(waiting);
+        sleep(5 * SECOND).await;
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn a_cancelled_read_keeps_its_turn_until_the_store_has_answered() {
     let rig = Rig::reading(|_| (4 * SECOND, Ok(1.into())));
     for reads in [60, 64, 64, 124] {
