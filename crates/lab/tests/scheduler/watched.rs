@@ -1,10 +1,10 @@
 //! How often watched queries run, and who waits for them. `random` checks what they answer.
 
 use tidewell_executor::{Config, WatchRoom};
-use tidewell_model::Json;
 use tidewell_model::index::{Ask, Key, Page};
-use tidewell_model::request::{LoadFault, QueryCall, Selection};
+use tidewell_model::request::{LoadFault, QueryCall, Request, Selection};
 use tidewell_model::subscription::WINDOW_BYTES;
+use tidewell_model::{Json, Message};
 
 use crate::language::{Op, get, increment, name, set};
 use crate::user::SPACE;
@@ -323,5 +323,34 @@ fn a_gateway_that_acknowledges_nothing_gets_one_window_and_later_the_last_result
     assert!((WINDOW_BYTES..WINDOW_BYTES + (2 << 20)).contains(&pushed), "{pushed}");
     watchers.run_for(&mut world, 4_000);
     assert!(watchers.are_current(&mut world) && watchers.updates().all(|updates| updates <= 3));
+    world.finish();
+}
+
+#[test]
+fn long_watched_queries_keep_no_room_for_paused_runs_while_their_spaces_waves_get_no_answer() {
+    let mut world = World::new(Setup { room: 2, steps_per_ms: 1, ..Setup::default() });
+    world.deploy("p", vec![("v", vec![get("n")])]);
+    let holder = world.holder();
+    let neighbour = (0..20).map(|n| format!("other{n}:p")).find(|program| {
+        world.deploy_plain(&[program]);
+        world.run(program, Vec::new());
+        world.status(&program[..program.len() - 2]).executor == world.status(SPACE).executor
+    });
+    let long = (0..4).map(|n| vec![get("doc"), Op::Spin(300), Op::Add(n)]);
+    let mut watchers = watch(&mut world, long.collect());
+    world.put("doc", 1);
+    watchers.run_for(&mut world, 50);
+    world.filter = Box::new(|message| {
+        let is_lost = matches!(message, Message::Call { space, request: Request::Wave(_), .. } if space.as_str() == SPACE);
+        (!is_lost).then_some(0)
+    });
+    for _ in 0..2 {
+        world.post("p", increment("n"));
+        watchers.run_for(&mut world, 50);
+    }
+    let event = world.post(&neighbour.unwrap(), vec![Op::Spin(10)]);
+    watchers.run_for(&mut world, 8_000);
+    assert!(world.is_done(&event) && world.holder() == holder);
+    world.filter = Box::new(|_| Some(0));
     world.finish();
 }

@@ -84,11 +84,24 @@ impl Space {
     pub(super) fn may_rerun(&self, now: Millis, ends_closing: bool) -> bool {
         let has_writers = self.scheduler.queue.busy > 0 || !self.committer.journal().is_empty();
         let advance = if ends_closing { 2 * ADVANCE } else { ADVANCE };
-        // They would only wait for the indexes and values that these runs have put out of date.
-        let awaits_closing = !self.committer.journal().open.is_empty() && self.graph.has_outdated();
         !self.scheduler.reruns.line.is_empty()
-            && (ends_closing || !awaits_closing)
+            && (ends_closing || !self.reruns_await_closing() || self.rerun_that_must_go_on().is_some())
             && (!has_writers || self.scheduler.reruns.used_until < Duration::from_millis(now) + advance)
+    }
+
+    /// They would only wait for the indexes and values that the open wave's runs have put out of date.
+    fn reruns_await_closing(&self) -> bool {
+        !self.committer.journal().open.is_empty() && self.graph.has_outdated()
+    }
+
+    fn preempted_rerun(&self) -> Option<JobId> {
+        self.scheduler.preempted.iter().copied().find(|id| self.scheduler[*id].rerun_due().is_some())
+    }
+
+    /// An outage can put the closing off for long, while other spaces need the memory of its run.
+    fn rerun_that_must_go_on(&self) -> Option<JobId> {
+        let is_put_off = self.committer.waves().in_flight() || !self.turn_allows_wave(true);
+        (is_put_off && self.reruns_await_closing()).then(|| self.preempted_rerun()).flatten()
     }
 
     /// Long runs must keep neither short ones waiting, nor one another, whose memory they may need.
@@ -96,9 +109,7 @@ impl Space {
         let (_, oldest) = *self.scheduler.reruns.line.first()?;
         self.scheduler.reruns.picks += 1;
         let other = match self.scheduler.reruns.picks % 4 {
-            0 => {
-                self.scheduler.preempted.iter().copied().find(|id| self.scheduler[*id].rerun_due().is_some())
-            }
+            0 => self.preempted_rerun(),
             2 => self
                 .scheduler
                 .reruns
@@ -108,7 +119,7 @@ impl Space {
                 .find(|id| self.scheduler[*id].slices == 0),
             _ => None,
         };
-        let id = other.unwrap_or(oldest);
+        let id = self.rerun_that_must_go_on().or(other).unwrap_or(oldest);
         self.scheduler.leave_reruns(id);
         self.favour_if_overdue(id, now);
         Some(id)
