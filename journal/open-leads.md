@@ -6,10 +6,7 @@ Testers and developers left these, and none has been shown twice. [Others are se
 - A store that is still starved gets a shard back within 20 s, and sheds it again. One never shed, on a busy host.
 - Reviewers found these tests looser than before: the readiness test's two looks, and `bring_back_an_only_voter`'s advice.
 - A repeat from Slack is known by its body. Whether that always stays the same cannot be tried without Slack.
-- A preempted watched query may keep its room for paused runs through its shard's outage.
 - `cluster resume` once had to be run twice, although it had succeeded. In 100 simulated losses of power during moves, one run was always enough.
 - Once, `cluster recover` found nothing to do 13 s after two deaths during a move, and a reboot of all then waited for `cluster resume`. None of 100 simulated runs did that.
   One needed a second `recover`, as the manual allows: a takeover applied a split that only its log had, and the new half had the lost members.
-- Above three quarters of a space's size, one confined value can make the owner's listing of all derived values answer 413.
 - With a clock corrected from an hour behind to 3 s behind, stale webhooks still got 503. With two clocks wrong and the right machine dead, honest ones got 401 after a restart.
-- Webhooks for an unavailable space may fill the room that all webhooks share.

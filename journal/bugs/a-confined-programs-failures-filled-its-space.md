@@ -17,7 +17,7 @@
 **Cost.** A program that is cut off misses changes, and one failure names their seqs. Other spaces' sends to it bounce. A space can hold three times its limit. A count decodes each event and failure.
 
 **A tester of this fix** found two bugs in it. All deferred changes counted against each program that was owed any, so a paused neighbour got a sound program cut off. Now each has only those that it follows (`the_deferred_changes_of_its_neighbours_…`).
-The fix also counted large outcomes, which nobody can delete, so a sound trigger stayed cut off for a day. That was undone, and they can again fill the space (`known_issue_the_outcomes_of_a_confined_trigger_…`). So was a rule that cut all programs off once they had one and a half limits together.
+The fix also counted large outcomes, which nobody can delete, so a sound trigger stayed cut off for a day. That was undone, and they now [have a rule of their own](a-confined-programs-results-filled-its-space.md). Undone too was a rule that cut all programs off once they had one and a half limits together.
 
 **Left.** Replies and the space's own sends are committed effects, so none is dropped, and a bounce would be as large a failure in the same space. Beyond twice the limit they count again, and the owner is refused until they are dismissed (`known_issue_a_spaces_own_sends_…`). A program with 1,000,000 pending events still gets the writes that fire it refused with 429, if the space has room for so many.
 

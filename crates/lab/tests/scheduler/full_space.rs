@@ -5,7 +5,7 @@ use tidewell_model::index::{Ask, Key};
 use tidewell_model::request::{LoadFault, Refusal, Request, Selection};
 use tidewell_model::{ErrorCode, EventErrorCode, Json, Message};
 
-use crate::language::{Op, get, id, increment, name, set};
+use crate::language::{Op, get, id, increment, name, number, set};
 use crate::user::SPACE;
 use crate::world::{Setup, World};
 
@@ -180,4 +180,56 @@ fn a_reader_that_comes_back_late_still_hears_that_its_value_has_no_room() {
         }
     });
     assert_eq!(code, Some(ErrorCode::LimitExceeded));
+}
+
+fn before_the_confined_share() -> World {
+    let mut world = World::new(Setup { space_bytes: 1 << 20, ..Setup::default() });
+    world.finalize();
+    world.put("gate", 1);
+    world.deploy("customer", vec![("v", vec![get("gate"), Op::IfEven(vec![Op::Pad(5_000)])])]);
+    world.confine("customer", 0);
+    world.deploy("p", vec![("v", vec![get("gate"), get("n")])]);
+    world.settle();
+    world
+}
+
+fn fill_the_confined_share(world: &mut World) {
+    world.put_all((0..3).map(|n| (format!("big/{n}"), Json::of(&"x".repeat(300_000)))));
+    world.run_for(3_000);
+}
+
+#[test]
+fn a_listing_shows_the_refusal_of_a_confined_value_that_has_no_room_among_the_other_values() {
+    let mut world = before_the_confined_share();
+    fill_the_confined_share(&mut world);
+    world.put("gate", 2);
+    world.run_for(5_000);
+    let all = || Selection::List { range: tidewell_model::wave::IdRange::under("@"), limit: 10 };
+    let values = |world: &mut World| {
+        let docs = world.try_read(SPACE, all()).unwrap().docs.into_iter();
+        Vec::from_iter(docs.map(|(_, it)| it.unwrap().value.map(|it| number(&it)).map_err(|it| it.code)))
+    };
+    for n in 0..5 {
+        assert_eq!(values(&mut world), [Err(EventErrorCode::LimitExceeded), Ok(2 + n)]);
+        world.run("p", increment("n"));
+    }
+    assert!(world.try_read(SPACE, Selection::Ids(vec![id("@customer/v")])).is_err());
+
+    world.commit(SPACE, (0..3).map(|n| (id(&format!("big/{n}")), None)).collect());
+    world.run_for(70_000);
+    assert_eq!(values(&mut world), [Ok(2), Ok(7)]);
+}
+
+#[test]
+fn beyond_its_share_a_confined_run_fails_for_its_result_unless_that_is_very_small() {
+    let mut world = before_the_confined_share();
+    fill_the_confined_share(&mut world);
+    for pad in [1_000, 100] {
+        let event = world.post("p", vec![world.send_op("customer", vec![Op::Pad(pad)])]);
+        world.result(&event);
+        world.run_for(3_000);
+        assert_eq!(world.failures().len(), 1, "{pad}");
+    }
+    assert_eq!(world.status(SPACE).pending_events, 0);
+    world.run("p", vec![Op::Pad(1_000)]);
 }

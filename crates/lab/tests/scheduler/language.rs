@@ -160,6 +160,8 @@ pub struct Library {
     pub on_change: RefCell<BTreeMap<Text, Rc<Vec<Op>>>>,
     /// The programs of the handlers, and the ids of the derived values, that executors have started.
     pub started: RefCell<Vec<String>>,
+    /// What an index's functions take for each document.
+    pub slices_per_key: std::cell::Cell<usize>,
 }
 
 impl Library {
@@ -198,6 +200,7 @@ impl Library {
                 library.started.borrow_mut().push(label);
             }
             if let Entrance::Index(_, ids) = &spec.entry {
+                (0..ids.len() * library.slices_per_key.get()).try_for_each(|_| run.spin())?;
                 return entries(&spec.code, run.get_many(ids)?);
             }
             let mut machine = Machine { spec, number: 0, pad: 0 };

@@ -1,10 +1,11 @@
 //! When clients' commits wait for followed values, and who is told if they do not.
 
+use tidewell_model::index::{Ask, Key};
 use tidewell_model::request::{LoadFault, Request, Response};
 use tidewell_model::{Json, Millis};
 
 use crate::followers::{following, slow_down_waves, told};
-use crate::language::{Op, get, id, increment, name, set};
+use crate::language::{Op, get, id, increment, list, name, set};
 use crate::user::SPACE;
 use crate::world::{Setup, World};
 
@@ -237,17 +238,90 @@ fn a_confined_programs_slow_value_brings_others_no_warning() {
     world.finish();
 }
 
+/// Commits to `count` every 20 ms, whatever the answers, and requires an event of `@p/v` for each.
+#[track_caller]
+fn assert_steady_commits_are_told(world: &mut World, mut beside: impl FnMut(&mut World, u64)) {
+    let (counts, mut calls) = (Vec::from_iter(1_001..=1_400), Vec::new());
+    for count in &counts {
+        calls.push(world.put("count", *count));
+        beside(world, *count);
+        world.run_for(20);
+        let is_answered = |call| world.answers.contains_key(call);
+        assert!(calls.iter().rev().skip(25).all(is_answered), "a commit waits for a confined program");
+    }
+    world.settle();
+    let changes = world.history.changes(&name(SPACE)).into_iter().filter(|it| it.id.as_str() == "@p/v");
+    assert_eq!(
+        Vec::from_iter(changes.filter_map(|it| it.after).filter(|it| *it > 1_000)).len(),
+        counts.len()
+    );
+}
+
 #[test]
-#[should_panic(expected = "known issue: a commit waits for a confined program")]
-fn known_issue_a_confined_programs_long_runs_hold_up_the_owners_commits() {
+fn a_confined_programs_long_runs_do_not_hold_up_the_owners_commits() {
     let mut world = beside_a_customers_values(40, vec![get("count"), Op::Spin(50)]);
     for count in 1..=100 {
-        assert!(
-            commit_and_wait(&mut world, count) < 500,
-            "known issue: a commit waits for a confined program"
-        );
+        assert!(commit_and_wait(&mut world, count) < 500, "a commit waits for a confined program");
         world.run_for(20);
     }
+    assert_steady_commits_are_told(&mut world, |_, _| ());
+    world.finish();
+}
+
+#[test]
+fn nor_do_they_if_its_handler_waits_for_them() {
+    let mut world = beside_a_customers_values(40, vec![get("count"), Op::Spin(50)]);
+    assert_steady_commits_are_told(&mut world, |world, count| {
+        (count % 100 == 1).then(|| world.post("customer", vec![list("@customer/"), set("sum")]));
+    });
+    world.finish();
+}
+
+#[test]
+fn a_confined_programs_slow_index_does_not_hold_up_the_owners_commits() {
+    for is_read in [false, true] {
+        let mut world = beside_a_customers_values(0, Vec::new());
+        world.deploy_indexed("customer", &[("by=2", "docs/")], Vec::new());
+        world.settle();
+        world.library.slices_per_key.set(60);
+        let totals = Op::Index(name("by"), Key::default(), Ask::Totals);
+        assert_steady_commits_are_told(&mut world, |world, count| {
+            world.put(&format!("docs/{count}"), 100);
+            (is_read && count % 100 == 1).then(|| world.post("customer", vec![totals.clone(), set("sum")]));
+        });
+        assert_eq!(world.run("customer", vec![totals]), 400 * 101);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_confined_programs_index_that_is_far_behind_slows_no_writes() {
+    for is_confined in [false, true] {
+        let mut world = World::default();
+        world.deploy_indexed("customer", &[("by=2", "docs/")], Vec::new());
+        is_confined.then(|| world.confine("customer", 0));
+        world.run_for(500);
+        world.library.slices_per_key.set(1);
+        world.put_all((0..24_000).map(|n| (format!("docs/{n}"), Json::of(&100))));
+        assert_eq!(
+            world.run("customer", vec![Op::Index(name("by"), Key::default(), Ask::Totals)]),
+            24_000 * 101
+        );
+        assert_eq!(world.history.waves.values().any(|wave| wave.index_lag.is_some()), !is_confined);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_confined_programs_value_of_modest_cost_is_told_while_commits_keep_spoiling_it() {
+    let mut world = beside_a_customers_values(1, vec![get("theirs"), Op::Spin(50)]);
+    for count in 1..=500 {
+        world.put("theirs", count);
+        world.run_for(10);
+    }
+    let changes = world.history.changes(&name(SPACE));
+    assert!(changes.iter().filter(|it| it.id.as_str() == "@customer/v0").count() >= 4);
+    world.finish();
 }
 
 #[test]

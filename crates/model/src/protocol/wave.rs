@@ -120,6 +120,8 @@ pub type DerivedValue = Result<Json, Box<EventError>>;
 const SMALL_VALUE_BYTES: usize = 256;
 /// A run's result or error of up to this size is kept even in a full space.
 const SMALL_OUTCOME_BYTES: usize = 4 << 10;
+/// About what the error takes that would stand in its place.
+const SMALL_CONFINED_RESULT_BYTES: usize = 128;
 
 /// The size of a derived value, or of an event's outcome.
 pub fn value_bytes(value: &DerivedValue) -> usize {
@@ -217,6 +219,12 @@ pub struct Handled {
 pub fn needs_room(outcome: &Outcome, effects: &[Effect]) -> bool {
     value_bytes(outcome) > SMALL_OUTCOME_BYTES
         || effects.iter().any(|it| !matches!(it, Effect::Cancel { .. } | Effect::KeepSeed(_)))
+}
+
+/// The same for a confined program's share. Nobody can delete a result, while listed failures get their program cut off.
+pub fn needs_share(outcome: &Outcome, effects: &[Effect]) -> bool {
+    let is_listed = outcome.as_ref().is_err_and(|error| error.code != crate::EventErrorCode::Rejected);
+    needs_room(outcome, effects) || !is_listed && value_bytes(outcome) > SMALL_CONFINED_RESULT_BYTES
 }
 
 /// In place of a count of stale marks: they did not all fit the wave, so any derived value or index may be stale.

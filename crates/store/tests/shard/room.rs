@@ -386,14 +386,20 @@ fn the_deferred_changes_of_its_neighbours_cut_no_program_off() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: its outcomes fill the space")]
-fn known_issue_the_outcomes_of_a_confined_trigger_fill_its_space_until_they_expire() {
+fn the_results_of_a_confined_trigger_leave_the_owner_its_room() {
     let world = &mut with_confined_triggers();
     confine(world, "q", &["doc"]);
     for round in 0..400 {
-        assert!(takes_a_write(world, "doc", round % 2), "known issue: its outcomes fill the space");
-        world.handle_next("a", Ok(json(&text(4_000))), vec![]);
+        assert!(takes_a_write(world, "doc", round % 2), "{round}");
+        let (seq, mut wave) = (world.pending("a")[0].seq, world.wave("a"));
+        wave.handled.push(Handled { outcome: Ok(json(&text(4_000))), ..handled(seq, vec![]) });
+        if world.judge("a", wave) != Verdict::Committed {
+            assert!(stored_bytes(world) > LIMIT * 3 / 4);
+            world.handle_next("a", failed(EventErrorCode::LimitExceeded), vec![]);
+        }
     }
+    assert!(stored_bytes(world) < LIMIT && takes_a_write(world, "doc", 2));
+    world.handle_next("a", Ok(json(&text(100))), vec![]);
 }
 
 #[test]

@@ -5,7 +5,9 @@
 //! one that did not fit, `causes` counts a run's hops, `quota` fails a run that the space has no room for,
 //! and `gate` keeps in what has yet to commit.
 
+mod allowance;
 mod causes;
+mod confined;
 pub mod footprint;
 pub mod gate;
 pub mod journal;

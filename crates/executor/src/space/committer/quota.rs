@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::outbox::Effect;
 use tidewell_model::run::RunOutput;
 use tidewell_model::version::FIFTH;
-use tidewell_model::wave::{Wave, needs_room};
+use tidewell_model::wave::{Wave, needs_room, needs_share};
 use tidewell_model::{EventError, EventErrorCode, Millis, Name, Seq, limits, mark};
 
 use crate::cache::JobId;
@@ -132,7 +132,7 @@ impl Space {
             && (event.seq <= *seq && now < *until || refused.contains(&event.seq))
             && self.view.is_confined(&event.program)
             && (output.outcome.is_ok() && job.attempt.writes.values().any(Option::is_some)
-                || needs_room(&output.outcome, &output.effects))
+                || needs_share(&output.outcome, &output.effects))
         {
             fail(output, format!("the run would take the space past the limit {}", limits::CONFINED_SHARE));
         }

@@ -5,6 +5,7 @@
 
 use tidewell_model::{Millis, mark};
 
+use super::allowance::LOOKED_AT;
 use crate::cache::JobId;
 use crate::space::Space;
 use crate::space::scheduler::job::{Task, Wait};
@@ -12,38 +13,14 @@ use crate::space::scheduler::job::{Task, Wait};
 /// Enough for a call that fails and for its repeat.
 const ALLOWANCE: Millis = 8_000;
 const PERIOD: Millis = 40_000;
-/// Of a crowd of shielded jobs, a step looks at so many.
-const LOOKED_AT: usize = 16;
-
-#[derive(Default)]
-pub struct SlowReads {
-    /// While one is shielded, when that was last counted.
-    counted_at: Option<Millis>,
-    left: Millis,
-    renewed_at: Millis,
-}
-
-impl SlowReads {
-    pub fn spent_at(&self) -> Option<Millis> {
-        self.counted_at.map(|at| at + self.left)
-    }
-}
 
 impl Space {
     pub(super) fn limit_slow_reads(&mut self, now: Millis) {
         let shielded = self.committer.contention.shielded().take(LOOKED_AT);
         let slow = Vec::from_iter(shielded.filter(|id| self.is_slow_read(*id)));
         let reads = &mut self.committer.contention.slow_reads;
-        reads.left = reads.left.saturating_sub(reads.counted_at.take().map_or(0, |at| now - at));
-        if slow.is_empty() {
-            return;
-        }
-        if now >= reads.renewed_at {
-            (reads.left, reads.renewed_at) = (ALLOWANCE, now + PERIOD);
-        }
-        if reads.left > 0 {
-            reads.counted_at = Some(now);
-        } else {
+        reads.settle(now);
+        if !slow.is_empty() && !reads.draw(now, ALLOWANCE, PERIOD) {
             mark!("reads have held writers up for long enough");
             slow.into_iter().for_each(|id| self.lift_shield(id));
         }

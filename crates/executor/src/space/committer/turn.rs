@@ -23,13 +23,13 @@ use std::collections::BTreeSet;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::{Millis, Seq, backoff, mark};
 
-use super::slow_reads::SlowReads;
+use super::allowance::Allowance;
 use super::slow_values::SlowValues;
 use crate::cache::JobId;
 use crate::context::{Context, Purpose};
 use crate::space::graph::{Cause, downstream};
 use crate::space::scheduler::LONG_RUN_SLICES;
-use crate::space::scheduler::job::{Losses, Task, Wait};
+use crate::space::scheduler::job::{Losses, Task, Wait, WantedBy};
 use crate::space::{Committer, Space};
 
 pub const LOSSES_ALLOWED: u32 = 3;
@@ -82,8 +82,9 @@ pub struct Contention {
     pub round_trip: Millis,
     shields: BTreeSet<(Millis, JobId)>,
     /// The job that only reads for which the turn waits.
-    favourite: Option<JobId>,
-    pub(super) slow_reads: SlowReads,
+    pub(super) favourite: Option<JobId>,
+    pub(super) slow_reads: Allowance,
+    pub(super) confined: Allowance,
     pub(super) slow_values: SlowValues,
 }
 
@@ -92,12 +93,22 @@ impl Contention {
         self.turn != TurnState::Unwanted
     }
 
+    pub(super) fn awaits_turn(&self) -> bool {
+        matches!(self.turn, TurnState::Wanted | TurnState::Asked)
+    }
+
     pub fn next_timer(&self) -> Option<Millis> {
         let shield = self.shields.first().map(|(at, _)| *at);
-        [shield, self.awaits_loads_until, self.prolong_at, self.slow_reads.spent_at()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            shield,
+            self.awaits_loads_until,
+            self.prolong_at,
+            self.slow_reads.spent_at(),
+            self.confined.spent_at(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Those whose shields last longest come first.
@@ -217,7 +228,11 @@ impl Space {
     pub(in crate::space) fn shield_if_starved(&mut self, id: JobId, now: Millis) {
         let job = &self.scheduler[id];
         let losses = job.losses;
-        if !losses.are_too_many() || !job.is_wanted || job.rerun_due().is_some() || self.owes_writers(id, now)
+        if !losses.are_too_many()
+            || job.wanted_by == WantedBy::Nobody
+            || job.rerun_due().is_some()
+            || self.owes_writers(id, now)
+            || self.confined_work_must_yield(id, now)
         {
             return;
         }
@@ -365,6 +380,7 @@ impl Space {
     /// Not while a wave is in flight, which might end the turn as it begins.
     pub(in crate::space) fn ask_for_turn_if_wanted(&mut self, cx: &mut Context) {
         self.limit_slow_reads(cx.now);
+        self.limit_confined_work(cx.now);
         if self.committer.contention.turn == TurnState::Wanted && !self.committer.waves.in_flight() {
             mark!("a turn is asked for");
             self.committer.contention.note_asked(cx);

@@ -171,6 +171,7 @@ impl Space {
         self.committer.waves.change_bytes = 0;
         self.committer.waves.last_number += 1;
         let takes_turn = !keeps_turn && self.wave_takes_turn(cx);
+        self.forget_confined_lags();
         let index_lag = self.graph.index_lag(&self.view.cache, cx.now);
         let (runs, writes) = (&self.committer.journal.sent, self.committer.last_writes(&self.view));
         // Values that follow from the writes would be of no state at all, if a change of their inputs came first.

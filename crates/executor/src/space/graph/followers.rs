@@ -10,6 +10,7 @@ use tidewell_model::{DocId, Millis, Name, Text};
 use super::downstream;
 use crate::cache::span::Span;
 use crate::cache::{CellIx, Status, StoredNode};
+use crate::space::scheduler::job::WantedBy;
 use crate::space::{Graph, Space, SpaceView};
 
 /// As long as an outage is waited for.
@@ -56,6 +57,11 @@ impl Followers {
 
     pub fn follow(&self, id: &str) -> bool {
         self.matching(id).next().is_some()
+    }
+
+    pub fn who_wants(&self, id: &str) -> WantedBy {
+        let by = |free: Audience| if free.triggers > 0 { WantedBy::Anybody } else { WantedBy::ConfinedOnly };
+        self.matching(id).map(by).max().unwrap_or(WantedBy::Nobody)
     }
 
     /// Those that programs follow which are not confined.

@@ -348,8 +348,7 @@ impl Space {
         let job = self.scheduler.spawn(Task::Derive(ix), Losses { count, to_clients: count > 0 }, true);
         self.view.node(ix).job = Some(job);
         self.scheduler[job].party = Party::of_node(&self.view.cache[ix].id);
-        self.scheduler[job].is_wanted =
-            self.view.cache[ix].is_index() || self.graph.is_followed(&self.view, ix);
+        self.scheduler[job].wanted_by = self.who_wants(ix);
         if self.view.cache[ix].is_index() {
             let runs = self.committer.journal().open.len().min(MOST_BATCH.into()) as u16;
             self.scheduler[job].quick_loads += QUICK_LOADS_PER_RUN * runs;

@@ -37,8 +37,17 @@ impl Graph {
 
     /// What the whole space lacks, if a reader has this error from a value that could not grow.
     pub fn lack_behind(&self, error: &EventError) -> Option<Lack> {
+        self.cause_of(error).filter(|lack| *lack != Lack::Share)
+    }
+
+    /// Whether it is from a confined program's value that could not grow, while others can.
+    pub fn is_for_lack_of_share(&self, error: &EventError) -> bool {
+        self.cause_of(error) == Some(Lack::Share)
+    }
+
+    fn cause_of(&self, error: &EventError) -> Option<Lack> {
         let is_ours = error.code == EventErrorCode::LimitExceeded && error.message.ends_with(NO_ROOM_TO_GROW);
-        self.stop.as_ref().filter(|_| is_ours).map(|stop| stop.lack).filter(|lack| *lack != Lack::Share)
+        self.stop.as_ref().filter(|_| is_ours).map(|stop| stop.lack)
     }
 }
 

@@ -229,8 +229,17 @@ impl Space {
         Some(Docs { seq: self.view.seq(), docs: docs.collect(), more })
     }
 
+    /// For one that is in an answer. Only a listing has any that is not current, with an error that no wave stores.
+    fn is_refused_value(&self, ix: CellIx) -> bool {
+        self.view.status_of(ix) != crate::cache::Status::Clean
+    }
+
     fn version_of(&self, id: &DocId) -> Seq {
-        let cell = self.view.cache.find(id).map(|ix| &self.view.cache[ix]);
+        let ix = self.view.cache.find(id);
+        if ix.is_some_and(|ix| self.is_refused_value(ix)) {
+            return self.view.seq();
+        }
+        let cell = ix.map(|ix| &self.view.cache[ix]);
         cell.filter(|cell| cell.pending().is_none()).map_or(UNCOMMITTED, |cell| cell.version())
     }
 
@@ -272,7 +281,10 @@ impl Space {
             }
             let Some(docs) = self.evaluate_query(cx, id) else { continue };
             let is_postponed = |id: &DocId| {
-                self.view.cache.find(id).is_some_and(|ix| self.view.cache[ix].ledger.value_changed)
+                self.view
+                    .cache
+                    .find(id)
+                    .is_some_and(|ix| self.view.cache[ix].ledger.value_changed && !self.is_refused_value(ix))
             };
             if docs.docs.iter().map(|(id, _)| id).chain(self.removals_seen(id)).any(is_postponed) {
                 mark!("a read waits for a value that did not fit in the wave");

@@ -145,6 +145,15 @@ impl HeldSpans {
     }
 }
 
+/// Says for how long writers give way to a job that keeps losing: see `resting` and `committer/confined`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WantedBy {
+    Nobody,
+    /// Only a derived value or an index is so.
+    ConfinedOnly,
+    Anybody,
+}
+
 pub struct Job {
     pub task: Task,
     pub seeding: Option<tidewell_model::run::Seeding>,
@@ -157,8 +166,7 @@ pub struct Job {
     pub demanded: bool,
     /// The first of those, or else itself.
     pub patron: Patron,
-    /// Writers give way to it if it keeps losing: see `resting`.
-    pub is_wanted: bool,
+    pub wanted_by: WantedBy,
     pub attempt: Attempt,
     /// The attempt has been thrown away. The job starts again when its wait ends, not before, so a
     /// busy document costs a parked job one rerun for each load and not one for each write.
@@ -250,7 +258,7 @@ impl Scheduler {
         let job = Job {
             party,
             demanded: !matches!(task, Task::Derive(_)),
-            is_wanted: !matches!(task, Task::Derive(_)),
+            wanted_by: if matches!(task, Task::Derive(_)) { WantedBy::Nobody } else { WantedBy::Anybody },
             patron: Patron::of(&task, id),
             task,
             seeding: None,

@@ -9,9 +9,10 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use tidewell_model::{Millis, mark};
+use tidewell_model::request::Selection;
+use tidewell_model::{Millis, Name, mark};
 
-use super::job::{Job, Task, Wait};
+use super::job::{Job, Task, Wait, WantedBy};
 use super::schedule::{LONG_RUN_SLICES, SLICE};
 use crate::cache::{CellIx, JobId};
 use crate::space::{Scheduler, Space, SpaceView};
@@ -43,7 +44,7 @@ impl Scheduler {
         let Task::Derive(cell) = job.task else { return false };
         let until = if job.demanded {
             0
-        } else if !job.is_wanted
+        } else if job.wanted_by == WantedBy::Nobody
             && job.losses.are_too_many()
             && let Some(since) = job.trying_since.take()
         {
@@ -74,11 +75,38 @@ impl Space {
         self.view.node(cell).rests_until = now + RESTS_PER_RUN * slices * SLICE.as_millis() as Millis;
     }
 
-    /// Makes a job wanted, with all that it waits for.
-    pub(super) fn want(&mut self, id: JobId) {
+    fn wanted_as(&self, program: &Name) -> WantedBy {
+        if self.view.is_confined(program) { WantedBy::ConfinedOnly } else { WantedBy::Anybody }
+    }
+
+    /// Apart from those who wait for it.
+    pub(in crate::space) fn who_wants(&self, node: CellIx) -> WantedBy {
+        match self.view.cache[node].is_index() {
+            true => self.wanted_as(&self.view.names_of(node).0),
+            false => self.graph.followers().who_wants(&self.view.cache[node].id),
+        }
+    }
+
+    /// For a job that has begun to wait for the `other`.
+    pub(super) fn want_for(&mut self, id: JobId, other: JobId) {
+        let job = &self.scheduler[self.scheduler[id].owner(id)];
+        let by = match &job.task {
+            Task::Handle(event) => self.wanted_as(&event.program),
+            Task::Answer(query) if let Selection::Query(call) = &query.selection => {
+                self.wanted_as(&call.program)
+            }
+            _ => job.wanted_by,
+        };
+        self.want(other, by);
+    }
+
+    /// Makes a job wanted, with all that it waits for. An index may be any way behind, so its readers have no say.
+    fn want(&mut self, id: JobId, by: WantedBy) {
         let mut next = Some(id);
-        while let Some(id) = next.filter(|id| self.scheduler.get(*id).is_some_and(|job| !job.is_wanted)) {
-            self.scheduler[id].is_wanted = true;
+        while let Some(id) = next.filter(|id| self.scheduler.get(*id).is_some_and(|job| job.wanted_by < by))
+            && self.index_of(id).is_none()
+        {
+            self.scheduler[id].wanted_by = by;
             next = self.scheduler.awaited_by(id);
             if matches!(self.scheduler[id].wait, Wait::Rest(_)) {
                 self.wake(id, false);
@@ -86,12 +114,15 @@ impl Space {
         }
     }
 
-    /// For a deploy that has added triggers.
-    pub(in crate::space) fn want_followed_values(&mut self) {
-        let is_followed = |job: &Job| {
-            !job.is_wanted && matches!(job.task, Task::Derive(ix) if self.graph.is_followed(&self.view, ix))
-        };
-        self.scheduler.jobs_where(is_followed).into_iter().for_each(|id| self.want(id));
+    /// For a deploy, which may have added triggers, or begun or ended a confinement.
+    pub(in crate::space) fn want_anew(&mut self) {
+        for id in self.scheduler.jobs_where(|job| matches!(job.task, Task::Derive(_))) {
+            let Task::Derive(node) = self.scheduler[id].task else { continue };
+            match self.view.cache[node].is_index() {
+                true => self.scheduler[id].wanted_by = self.who_wants(node),
+                false => self.want(id, self.who_wants(node)),
+            }
+        }
     }
 
     pub(in crate::space) fn end_rests(&mut self, now: Millis) {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use tidewell_model::run::Runner;
 use tidewell_model::{Millis, Name, mark};
 
-use super::job::{Losses, Task};
+use super::job::{Losses, Task, WantedBy};
 use super::queue::Next;
 use super::reruns::OTHERS_PER_RERUN;
 use crate::cache::JobId;
@@ -128,12 +128,12 @@ impl Scheduler {
         self.preempted.iter().chain(self.ready_readers.front()).chain(self.ready_writers.front()).any(is_long)
     }
 
-    fn has_only_background_work(&self) -> bool {
+    /// That is all whose `wanted_by` is at `most` this.
+    fn has_only_background_work(&self, most: WantedBy) -> bool {
         !self.ready_readers.is_empty()
-            && self
-                .ready_readers
-                .iter()
-                .all(|id| self.is_unshielded_scan(*id) || self.get(*id).is_some_and(|job| !job.is_wanted))
+            && self.ready_readers.iter().all(|id| {
+                self.is_unshielded_scan(*id) || self.get(*id).is_some_and(|job| job.wanted_by <= most)
+            })
     }
 
     /// The first of the ready readers, if it is a client's.
@@ -330,7 +330,9 @@ impl Space {
 
     /// A read that is ready for the wave is not left behind.
     fn keeps_others_waiting(&self, cx: &Context) -> bool {
-        let is_awaited = !self.committer.journal().open.is_empty() || self.queries.has_parked();
+        let is_awaited = !self.committer.journal().open.is_empty()
+            || self.queries.has_parked()
+            || self.holds_writers_for_confined_work();
         let is_over = if is_awaited {
             self.scheduler.pace.spent >= self.budget()
         } else {
@@ -341,6 +343,12 @@ impl Space {
                 .scheduler
                 .next_read()
                 .is_none_or(|id| Some(id) > self.scheduler.pace.closes_after || self.scheduler[id].slices > 0)
+    }
+
+    fn holds_writers_for_confined_work(&self) -> bool {
+        let next = self.scheduler.ready_readers.front().and_then(|id| self.scheduler.get(*id));
+        (self.committer.holds_turn() || self.graph.followers().has_a_value_to_catch)
+            && next.is_some_and(|job| job.wanted_by == WantedBy::ConfinedOnly)
     }
 
     /// A look takes a step for each followed value, so there is only one for each budget.
@@ -360,7 +368,7 @@ impl Space {
             && !self.turn_awaits_long_run()
             && !has_served
             && self.scheduler.next_read() <= self.scheduler.pace.closes_after
-            && !self.scheduler.has_only_background_work()
+            && !self.scheduler.has_only_background_work(self.wanted_without_a_claim())
     }
 
     /// How long the space has been closing, if it is.

@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use tidewell_model::request::Selection;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, EventError, EventErrorCode, HashSet, Millis, Name, mark};
 
@@ -269,6 +270,14 @@ impl Space {
                     mark!("a derived value is stuck on a failed load");
                     self.mark_stuck(cell, cx.now);
                 }
+                Task::Answer(ref query)
+                    if matches!(query.selection, Selection::List { .. })
+                        && self.graph.is_for_lack_of_share(error)
+                        && let Some(&Edge::Cell(cell)) = job.needs.front() =>
+                {
+                    job.attempt.remember(cell, Err(Box::new(error.clone())));
+                    self.wake(id, false);
+                }
                 _ if waits_for_stale && matches!(job.wait, Wait::Job(_)) => {
                     self.scheduler[owner].on_stale = OnStale::EvaluateForGood;
                     self.wake(id, false);
@@ -318,9 +327,7 @@ impl Space {
         if demanded {
             self.demand(other, patron);
         }
-        if self.scheduler[id].is_wanted {
-            self.want(other);
-        }
+        self.want_for(id, other);
         if self.scheduler.closes_a_ring(id, other) {
             self.break_ring(cx, id);
         }

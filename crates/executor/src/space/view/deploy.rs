@@ -32,6 +32,7 @@ impl Space {
                 self.renew_indexes(&name, &lasting);
             }
         }
+        self.want_anew();
     }
 
     /// Takes the programs of a space that is opening, whose graph may predate them.

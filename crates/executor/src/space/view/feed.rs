@@ -188,9 +188,6 @@ impl Space {
         }
         self.note_deploys(&change.programs, change.seq);
         self.deploy(change.programs);
-        if !followed.is_empty() {
-            self.want_followed_values();
-        }
         match change.skips_triggers || !followed.is_empty() {
             true => self.graph.begin_patience(cx.now),
             false if has_docs => self.graph.set_patience(None),

@@ -4,7 +4,7 @@
 
 use tidewell_model::limits::{CONFINED_SHARE, SPACE_IS_FULL};
 use tidewell_model::version::FIFTH;
-use tidewell_model::wave::{DerivedUpdate, Verdict, Wave, needs_room};
+use tidewell_model::wave::{DerivedUpdate, Verdict, Wave, needs_share};
 use tidewell_model::{ErrorCode, Name, limits, mark};
 
 use super::CountFor;
@@ -155,7 +155,7 @@ impl Edit<'_> {
 
     /// By their places in the wave.
     fn confined_runs_that_add(&mut self, wave: &Wave) -> Result<Vec<bool>> {
-        let mut runs = Vec::from_iter(wave.handled.iter().map(|run| needs_room(&run.outcome, &run.effects)));
+        let mut runs = Vec::from_iter(wave.handled.iter().map(|run| needs_share(&run.outcome, &run.effects)));
         for write in wave.writes.iter().filter(|write| write.value.is_some()) {
             runs.get_mut(write.run as usize).into_iter().for_each(|adds| *adds = true);
         }

@@ -1,5 +1,5 @@
 //! The indexes that are more than a wave behind. Until they have caught up, each wave tells the store how many documents
-//! clients may write under them.
+//! clients may write under them. No write waits for a confined program's.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +7,7 @@ use tidewell_model::Millis;
 use tidewell_model::wave::IndexLag;
 
 use crate::cache::{Cache, CellIx};
-use crate::space::Graph;
+use crate::space::{Graph, Space};
 
 /// Clients may write one document for each so many that an index has taken in.
 const INDEXED_PER_WRITE: usize = 2;
@@ -27,6 +27,13 @@ pub struct Lagging {
     pub(super) has_restarted_scans: bool,
     restarts: u32,
     moved_at: Option<Millis>,
+}
+
+impl Space {
+    /// Comes before [`Graph::index_lag`].
+    pub(in crate::space) fn forget_confined_lags(&mut self) {
+        self.graph.lagging.indexes.retain(|ix| !self.view.is_confined(&self.view.names_of(*ix).0));
+    }
 }
 
 impl Graph {
