@@ -374,6 +374,31 @@ fn a_program_that_is_cut_off_bounces_other_spaces_sends_and_stops_no_other_progr
 }
 
 #[test]
+fn a_dismissal_takes_away_no_missed_changes_that_its_failure_did_not_show() {
+    let world = &mut with_confined_triggers();
+    confine(world, "q", &["doc"]);
+    for round in 0..20 {
+        assert!(takes_a_write(world, "doc", LIMIT / 20 + round));
+        run_all(world);
+    }
+    let range = |failure: &Failure| {
+        let text = failure.payload.to_string();
+        let seqs = text.split([':', ',', '}']).filter_map(|it| it.parse::<u64>().ok());
+        <[_; 2]>::try_from(Vec::from_iter(seqs)).unwrap()
+    };
+    let (shown, bytes) = (cut_offs(world).remove(0), stored_bytes(world));
+    let last = (0..200).map(|round| world.put("a", "doc", &round.to_string())).last().unwrap();
+    assert!(stored_bytes(world) < bytes - LIMIT / 20 + 1_000);
+    assert_eq!(code_of(world.call("a", Request::DismissFailure(shown.id.clone()))), ErrorCode::NotFound);
+    let [longer] = &cut_offs(world)[..] else { panic!("not listed once") };
+    assert_eq!(range(longer)[0], range(&shown)[0]);
+    assert_eq!(range(longer)[1], last);
+    world.ok("a", Request::DismissFailure(longer.id.clone()));
+    let next = world.put("a", "doc", "1");
+    assert!(matches!(range(&cut_offs(world)[0]), [after, through] if after >= last && through == next));
+}
+
+#[test]
 fn the_deferred_changes_of_its_neighbours_cut_no_program_off() {
     let world = &mut with_confined_triggers();
     confine(world, "bystander", &["small", "smal"]);

@@ -137,33 +137,34 @@ impl Edit<'_> {
         );
     }
 
-    /// Extends the failure with this number and start through the present edit. If that is gone, it lists another.
+    /// Lists a failure that reaches through the present edit, in place of the one with this number and start, if that is left.
+    /// It has a new id, so that no dismissal takes away more than was shown.
     pub(in crate::rules) fn list_missed_changes(
         &mut self,
         program: &Name,
         listed: Option<(u64, Seq)>,
-    ) -> (u64, Seq) {
+    ) -> Result<(u64, Seq)> {
         #[derive(Serialize)]
         struct Shown {
             after: Seq,
             through: Seq,
         }
-        let through = self.header.seq;
-        if let Some((number, after)) = listed
-            && let Ok(Some(mut row)) = self.get(&FAILURES, &number)
-        {
-            row.failure.payload = Json::of(&Shown { after, through });
-            self.put(&FAILURES, &number, &row);
-            return (number, after);
+        let (mut after, through, counted) = (self.before.seq, self.header.seq, self.counters.events_failed);
+        let earlier =
+            listed.and_then(|(number, start)| Some((number, start, self.get(&FAILURES, &number).ok()??)));
+        if let Some((number, start, row)) = &earlier {
+            self.unlist_number(&row.failure.id, *number);
+            self.forget_outcome(&row.failure.id)?;
+            after = *start;
         }
-        let after = self.before.seq;
         let message = format!(
             "the confined program {program:?} has missed changes after seq {after}, since its events fill the space: \
              it is told of new ones again once there is room"
         );
         let error = EventError::new(EventErrorCode::LimitExceeded, message);
         self.list_loss(self.space(), program.clone(), Json::of(&Shown { after, through }), error);
-        (self.header.cold.trouble.last_failure, after)
+        self.counters.events_failed = counted + u64::from(earlier.is_none());
+        Ok((self.header.cold.trouble.last_failure, after))
     }
 
     fn list_loss(&mut self, target: &Name, program: Name, payload: Json, error: EventError) {
@@ -250,10 +251,14 @@ impl Edit<'_> {
         let number = self.stored.get(&FAILURE_NUMBERS, id)?.filter(|_| !is_foreign(id, self.space()));
         let number =
             number.ok_or_else(|| Problem::not_found(format!("the space has no failure \"{id}\"")))?;
+        self.unlist_number(id, number);
+        Ok(number)
+    }
+
+    fn unlist_number(&mut self, id: &EventId, number: u64) {
         self.delete(&FAILURE_NUMBERS, id);
         self.delete(&FAILURES, &number);
         self.header.cold.trouble.listed_failures = self.header.cold.trouble.listed_failures.saturating_sub(1);
-        Ok(number)
     }
 
     /// For an event whose first run will be a retry.

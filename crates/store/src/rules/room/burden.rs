@@ -145,7 +145,7 @@ impl Edit<'_> {
         mark!("a confined program that is cut off misses a change");
         let mut cut_off = absent_if_malformed(self.get(&CUT_OFF, &()))?.unwrap_or_default();
         for program in programs {
-            let listed = self.list_missed_changes(&program, cut_off.failures.get(&program).copied());
+            let listed = self.list_missed_changes(&program, cut_off.failures.get(&program).copied())?;
             cut_off.failures.insert(program, listed);
         }
         self.put(&CUT_OFF, &(), &cut_off);
