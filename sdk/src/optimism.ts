@@ -121,10 +121,13 @@ export class Optimism {
     try {
       return await this.#settle(open, { ...terms, caller: open.caller });
     } catch (error) {
-      open.isLeft ||= error instanceof UnavailableError || error instanceof PendingError;
+      const saysOpen = error instanceof UnavailableError || error instanceof PendingError;
+      open.isLeft ||= saysOpen;
       // Another call under its key may yet succeed.
       if (open.waiters === 1) this.#judge(open, error, terms.signal?.aborted || !open.isLeft);
-      throw error;
+      // Though nothing may have been sent yet, the client can still send it.
+      const goesOn = open.isLeft && !open.isWithdrawn && this.#isOpen(open);
+      throw goesOn && !saysOpen ? new UnavailableError(open.request.key, error) : error;
     } finally {
       if (--open.waiters === 0 && this.#isOpen(open)) this.#left.add(open);
       this.#tend();

@@ -106,6 +106,20 @@ test("a pursued call outlasts a failure of the token function", async (t) => {
   assert.deepEqual(await eventually("the call", notes), ["a"]);
 });
 
+test("a repeat that gets no token does not call an open call unsent", async (t) => {
+  const { client, link, note, notes } = await open(t);
+  const failure = new TypeError("fetch failed");
+  link.sign = () => sleep(300).then(() => Promise.reject(failure));
+  client.watch({ ids: ["last"] }, () => {});
+  const first = await note("a", { timeoutMs: 100 }).catch((error) => error);
+  assert.ok(first instanceof UnavailableError);
+  const repeat = await note("a", { key: first.key }).catch((error) => error);
+  link.sign = (sign) => sign();
+  assert.deepEqual(await eventually("the call", notes), ["a"]);
+  assert.ok(repeat instanceof UnavailableError);
+  assert.deepEqual([repeat.key, repeat.cause], [first.key, failure]);
+});
+
 test("a call is not repeated for the user of a renewed token", async (t) => {
   const { holder, link, note, notes } = await open(t, 4);
   link.post = async (send) => {
