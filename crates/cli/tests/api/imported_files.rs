@@ -221,6 +221,19 @@ fn a_resumed_import_writes_nothing_twice() {
 }
 
 #[test]
+fn an_import_whose_key_has_expired_offers_to_go_on_from_its_place() {
+    let shell = Shell::new();
+    let resume = stopped_import(&shell);
+    let key = resume.split(':').nth(2).unwrap();
+    shell.prints("put u/0 7");
+    let refused = stderr(&shell.run(&resume.replace(key, &format!("01800000{}", &key[8..]))));
+    assert_contains(&refused, "too late to tell");
+    assert_contains(shell.prints(&advised(&refused)[0]), "Imported 4001");
+    assert_eq!(shell.prints("export").lines().count(), 4_001);
+    assert_eq!(shell.space.doc("u/0"), 7);
+}
+
+#[test]
 fn an_import_is_not_resumed_past_records_that_it_has_not_written() {
     let (shell, other) = (Shell::new(), Shell::new());
     let resume = stopped_import(&shell);

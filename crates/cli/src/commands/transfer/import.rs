@@ -116,11 +116,16 @@ impl Import {
                     left.push_front(Batch::new(start..start.midpoint(end), self.resume.as_ref()));
                 }
                 Err(error) => {
+                    let is_too_old = is_refusal(&error, "key_expired");
                     // Its key would get that refusal again.
-                    let batch = if is_over_a_limit(&error) { Batch::new(start..end, None) } else { batch };
+                    let is_final = is_too_old || is_over_a_limit(&error);
+                    let batch = if is_final { Batch::new(start..end, None) } else { batch };
+                    let aim = match is_too_old {
+                        true => "it is too late to tell if more were written; to write all from that line",
+                        false => "to go on without writing any twice",
+                    };
                     return Err(error.context(format!(
-                        "stopped at line {}, after {start} documents; to go on without writing any twice, \
-                         run it again with `--resume {}`",
+                        "stopped at line {}, after {start} documents; {aim}, run it again with `--resume {}`",
                         records[start].line,
                         Stop::at(batch, &self.place.space, records, known)
                     )));
