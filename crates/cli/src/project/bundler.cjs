@@ -15,7 +15,16 @@ function load({ path, with: attributes }) {
   if (!scripts.has(path) || !/\.c?js$/.test(path)) return;
   // Latin-1 keeps every byte. The sandbox's engine knows this directive, and others pass over it.
   const text = readFileSync(path, "latin1").replace(/^#!/, "//");
-  return { contents: Buffer.from(`"use sloppy";${text}`, "latin1"), loader: "default" };
+  // Only a file that names `module` gets a function of its own.
+  return { contents: Buffer.from(`"use sloppy";${text}\n;module;`, "latin1"), loader: "default" };
+}
+
+function setup(build) {
+  build.onLoad({ filter: /./, namespace: "file" }, load);
+  // lodash/fp asks for this copy, in which the compiler would not know lodash's read of the clock.
+  build.onResolve({ filter: /^\.\/lodash\.min$/ }, ({ importer, kind, resolveDir }) =>
+    importer.endsWith("/lodash/fp.js") ? build.resolve("./lodash", { kind, resolveDir }) : undefined,
+  );
 }
 
 function withSources(bundle) {
@@ -42,7 +51,7 @@ createRequire(realpathSync(esbuild))("esbuild")
     color: false,
     metafile: true,
     write: false,
-    plugins: [{ name: "tidewell", setup: (build) => build.onLoad({ filter: /./, namespace: "file" }, load) }],
+    plugins: [{ name: "tidewell", setup }],
     ...options,
     sourcesContent: false,
   })

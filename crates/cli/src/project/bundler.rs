@@ -84,8 +84,8 @@ impl Bundler {
     fn bundle(&self, options: &Value) -> Result<String> {
         let mut changes = Changes::default();
         let bundle = self.run(options, &changes)?;
-        let scripts = bundle.inputs.iter().filter(|(_, input)| input.format.as_deref() == Some("cjs"));
-        changes.scripts.extend(scripts.map(|(name, _)| name.as_str()));
+        let scripts = bundle.inputs.iter().filter(|(_, input)| input.format.as_deref() != Some("esm"));
+        changes.scripts.extend(scripts.map(|(name, _)| name.as_str()).filter(|it| it.ends_with("js")));
         let is_typescript =
             |path: &&Path| path.extension().is_some_and(|it| TYPESCRIPT.iter().any(|ts| it == *ts));
         for path in bundle.inputs.keys().map(Path::new).filter(is_typescript).filter(|path| path.is_file()) {

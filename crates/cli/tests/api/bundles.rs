@@ -145,6 +145,34 @@ fn a_commonjs_file_is_strict_only_if_it_says_so() {
 }
 
 #[test]
+fn a_script_that_exports_nothing_is_not_strict_either() {
+    let shell = shell_with_esbuild();
+    shell.write("plugin.js", "(function () { this.added = 1 })(); leaked = 2; // The end.");
+    shell.write("p.ts", format!("import './plugin.js';\n{}", source("on: { go: () => [added, leaked] }")));
+    shell.prints("deploy p.ts");
+    assert_eq!(shell.json("post p/go")["result"], json!([1, 2]));
+}
+
+#[test]
+fn packages_harmless_reads_of_the_clock_fail_no_query_however_they_are_loaded() {
+    let shell = shell_with_esbuild();
+    for (package, answer, expected) in [
+        ("yjs", "typeof it.Doc", "function"),
+        ("lodash/fp", "String(it.default.sum([1, 2]))", "3"),
+        ("luxon", "it.DateTime.fromISO('2020-01-02', { zone: 'Europe/Berlin' }).toISODate()", "2020-01-02"),
+        ("luxon", "it.DateTime.local(2020, 1, 2, { zone: 'Europe/Berlin' }).toISODate()", "2020-01-02"),
+        ("luxon", "String(it.DateTime.fromISO('x').isValid)", "false"),
+    ] {
+        shell.write("rare.ts", format!("export * as it from '{package}';"));
+        let program =
+            source(&format!("on: {{ go: () => import('./rare') }}, query: {{ q: () => {answer} }}"));
+        shell.write("p.ts", format!("import * as it from '{package}';\n{program}"));
+        shell.prints("deploy p.ts");
+        assert_eq!(shell.space.send("POST programs/p/queries/q", "null").is(200)["result"], expected);
+    }
+}
+
+#[test]
 fn a_bundled_constant_that_is_read_too_early_throws() {
     let shell = shell_with_esbuild();
     shell.write(

@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
+use super::dead_zones::guarded_read;
 use super::origin::Origin;
 
 struct Site {
@@ -111,27 +112,45 @@ pub fn remove<'a>(source: &'a str, origin: &Origin<'_>) -> Cow<'a, str> {
 impl Site {
     /// Each place of the read in `source`, in order, and what to put there.
     fn edits(&self, source: &str) -> Vec<(Range<usize>, String)> {
-        let is_code = |piece: &&str| !piece.trim().is_empty();
         let mut expected = Vec::from_iter(pieces(self.code).filter(is_code));
         let [first, end] = ["«", "»"].map(|mark| {
             let at = expected.iter().position(|&it| it == mark).expect("a site marks its read");
             expected.remove(at);
             at
         });
-        let offset = |piece: &str| piece.as_ptr().addr() - source.as_ptr().addr();
         // A bundler adds a number to a name that another file has too.
-        let is_same = |(found, name): (&&str, &&str)| {
+        let is_same = |((found, _), name): (&Placed<'_>, &&str)| {
             found.strip_prefix(name).is_some_and(|rest| rest.bytes().all(|it| it.is_ascii_digit()))
         };
-        let found = Vec::from_iter(pieces(source).filter(is_code));
+        let found = unguarded(source);
         let matches = found.windows(expected.len()).filter(|found| found.iter().zip(&expected).all(is_same));
         let edits = matches.map(|found| {
-            let renamed = |name| expected.iter().position(|&it| it == name).map_or(name, |at| found[at]);
-            let read = offset(found[first])..offset(found[end - 1]) + found[end - 1].len();
+            let renamed = |name| expected.iter().position(|&it| it == name).map_or(name, |at| found[at].0);
+            let read = found[first].1.start..found[end - 1].1.end;
             (read, String::from_iter(pieces(self.replacement).map(renamed)))
         });
         edits.filter(|(read, _)| !source[read.clone()].contains('\n')).collect()
     }
+}
+
+type Placed<'a> = (&'a str, Range<usize>);
+
+/// The pieces of a bundle's code. A name stands for the guard of its dead zone too.
+fn unguarded(source: &str) -> Vec<Placed<'_>> {
+    let offset = |piece: &str| piece.as_ptr().addr() - source.as_ptr().addr();
+    let all = Vec::from_iter(pieces(source).filter(is_code));
+    let (mut placed, mut rest) = (Vec::new(), &all[..]);
+    while let Some(&first) = rest.first() {
+        let (piece, count) = guarded_read(rest).unwrap_or((first, 1));
+        let last = rest[count - 1];
+        placed.push((piece, offset(first)..offset(last) + last.len()));
+        rest = &rest[count..];
+    }
+    placed
+}
+
+fn is_code(piece: &&str) -> bool {
+    !piece.trim().is_empty()
 }
 
 /// Splits code into words and single other characters.

@@ -12,6 +12,8 @@ use tidewell_model::HashMap;
 
 use super::declarations::{Declarations, Lexical};
 
+const UNSET: &str = "$unset";
+
 pub struct Guards<'a> {
     scoping: &'a Scoping,
     declarations: &'a Declarations<'a>,
@@ -33,7 +35,7 @@ struct Use {
 impl<'a> Guards<'a> {
     pub fn new(code: &str, scoping: &'a Scoping, declarations: &'a Declarations<'a>) -> Self {
         let unset =
-            (0u32..).map(|n| format!("$unset{n}")).find(|it| !code.contains(it)).expect("a text is finite");
+            (0u32..).map(|n| format!("{UNSET}{n}")).find(|it| !code.contains(it)).expect("a text is finite");
         let (variables, uses, shorthand, decorators) = Default::default();
         Self { scoping, declarations, unset, variables, uses, shorthand, decorators }
     }
@@ -99,6 +101,16 @@ impl<'a> Guards<'a> {
         statements
             .extend(self.decorators.iter().flat_map(|it| [(it.start, "(".into()), (it.end, ")".into())]));
         [statements, checks].concat()
+    }
+}
+
+/// If code starts with a guarded read, its name and how many pieces it has. A piece is a word or another character.
+pub fn guarded_read<'a>(pieces: &[&'a str]) -> Option<(&'a str, usize)> {
+    match *pieces.first_chunk()? {
+        read @ ["(", name, "=", "=", "=", unset, "?", _, "(", "\"", _, "\"", ")", ":", _, ")"] => {
+            unset.starts_with(UNSET).then_some((name, read.len()))
+        }
+        _ => None,
     }
 }
 

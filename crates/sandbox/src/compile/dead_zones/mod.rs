@@ -17,6 +17,7 @@ use oxc_sourcemap::{SourceMap, Token};
 
 use self::declarations::Declarations;
 use self::guards::Guards;
+pub(super) use self::guards::guarded_read;
 use self::places::{Place, Places};
 use super::CompileError;
 use super::origin::Origin;
