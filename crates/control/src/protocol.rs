@@ -290,7 +290,7 @@ pub struct Activity {
     pub stopping: bool,
     /// The thousandths of the last second in which its cores were busy, whoever used them.
     pub busy: u16,
-    /// How many shards a store is willing to lead, if it lags or has lately done so.
+    /// How many shards a store is willing to lead, if it lags or has lately done so. 0 while it is too slow to be handed any.
     pub most_leads: Option<u64>,
     /// The ids of the cluster's secrets that open it, its own first.
     pub secrets: Vec<Text>,

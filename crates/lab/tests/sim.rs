@@ -216,6 +216,11 @@ fn a_store_is_removed_although_others_do_not_want_to_lead() {
 }
 
 #[test]
+fn a_cluster_comes_to_rest_although_a_starved_store_leads_less_than_it_had_kept() {
+    run_all(0..8, tidewell_lab::sim::run_pause_of_a_starved_store);
+}
+
+#[test]
 fn seeds_with_imports_keep_every_promise() {
     let seeds = (120..).filter(|seed| seed % 12 == 1 && seed % 11 != 0);
     assert!(run_all(seeds.take(20), run_seed).counts.contains_key("commits that skipped triggers"));

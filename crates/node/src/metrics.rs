@@ -84,7 +84,7 @@ fn store(out: &mut DescriptorEncoder, readings: &StoreReadings) -> fmt::Result {
         (
             "wary",
             "1 while it limits the shards that it leads, because it lags or has lagged",
-            readings.activity.most_leads.is_some().into(),
+            readings.is_wary.into(),
         ),
         ("spaces", "Spaces in the led shards", sum(|shard| shard.spaces)),
         ("leases", "Spaces in the led shards that have an executor", sum(|shard| shard.leases)),

@@ -64,7 +64,7 @@ pub use self::missed_splits::{run_return_after_missed_splits, run_return_of_a_na
 pub use self::ready::run_readiness;
 pub use self::schedules::{WrongClocks, run_schedules, run_schedules_with};
 pub use self::served::{Trouble, run_served};
-pub use self::starved::run_removal_beside_starved_stores;
+pub use self::starved::{run_pause_of_a_starved_store, run_removal_beside_starved_stores};
 pub use self::stays_away::{run_missed_roll_call, run_store_stays_away};
 pub use self::straddled::{run_restore_of_strangers, run_restore_without_a_roll_call, run_straddled_restore};
 pub use self::summary::Summary;

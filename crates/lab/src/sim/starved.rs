@@ -1,4 +1,4 @@
-//! A store is removed while others are starved of CPU time for good, and so do not want to lead.
+//! Some stores are starved of CPU time for good, and so do not want to lead. All moves must end all the same.
 
 use std::collections::BTreeMap;
 
@@ -28,6 +28,27 @@ pub fn run_removal_beside_starved_stores(seed: u64) -> Result<Passed> {
         retire(&client, removed).await?;
         await_three_copies(&client).await?;
         write_everywhere(&client, "after").await?;
+        Ok(Passed::of(&world, BTreeMap::new()))
+    })
+}
+
+/// Two starved stores keep the shards that they share, for want of quick copies. One then loses its own in a pause.
+pub fn run_pause_of_a_starved_store(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let world = World::new(seed, |rng| Knobs { stores: 4, ..Knobs::of_a_fleet(rng) });
+        let (mut machines, _) = found_with_data(&world).await?;
+        let stores = &mut machines[..world.knobs.stores];
+        stores.shuffle(&mut *world.rng());
+        let client = connect(&stores[2..])?;
+        stores[..2].iter().for_each(|store| store.conditions().is_starved = true);
+        for (is_paused, span) in [(false, 8_000), (true, 4_000), (false, 15_000)] {
+            stores[0].hardware.set_paused(is_paused);
+            let end = world.elapsed() + span;
+            while world.elapsed() < end {
+                write_everywhere(&client, "starved").await?;
+            }
+        }
+        await_three_copies(&client).await?;
         Ok(Passed::of(&world, BTreeMap::new()))
     })
 }

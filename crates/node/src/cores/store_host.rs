@@ -292,6 +292,9 @@ impl<E: Engine> StoreHost<E> {
             let is_open = self.readings.iter().all(|lane| lane.shards.iter().any(|part| part.0 == group));
             is_open.then_some((group, stats.spaces_to_reencrypt))
         };
+        let most_leads = self.succession.health.most_leads();
+        // No leader carries out an order to hand a slow store a shard, and it may stay slow for good.
+        let is_slow = self.replicas.reluctance() == Reluctance::Slow;
         let own = Counters { rollbacks_noticed: self.rollbacks_noticed, ..Counters::default() };
         StoreReadings {
             activity: Activity {
@@ -300,7 +303,7 @@ impl<E: Engine> StoreHost<E> {
                 led: groups.iter().filter(|group| group.role == Role::Leader).filter_map(report).collect(),
                 awaited: groups.iter().flat_map(|group| group.awaited.iter().copied()).collect(),
                 stopping: self.succession.is_stopping(),
-                most_leads: self.succession.health.most_leads(),
+                most_leads: if is_slow { Some(0) } else { most_leads },
                 room: self.room,
                 spaces_to_reencrypt: stats.iter().filter_map(to_reencrypt).collect(),
                 start_number: self.replicas.start_number(),
@@ -309,6 +312,7 @@ impl<E: Engine> StoreHost<E> {
             counters: self.readings.iter().fold(own, |sum, lane| sum + lane.counters),
             shards,
             delay: self.succession.health.delay(),
+            is_wary: most_leads.is_some(),
             is_disk_stuck: self.replicas.is_disk_stuck(),
             sync_wait: self.replicas.sync_wait(),
             copy_lags: self.replicas.copy_lags(),

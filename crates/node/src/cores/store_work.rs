@@ -68,6 +68,8 @@ pub struct StoreReadings {
     pub arriving_leaderless: u64,
     /// How long work waits in its queues.
     pub delay: Millis,
+    /// It lags, or has lately done so.
+    pub is_wary: bool,
     pub is_disk_stuck: bool,
     pub sync_wait: Millis,
     pub copy_lags: BTreeMap<NodeId, Millis>,

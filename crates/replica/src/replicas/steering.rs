@@ -191,6 +191,11 @@ impl<E: Engine, T> Replicas<E, T> {
         self.context.host_reluctance = reluctance;
     }
 
+    /// As other leaders hear it.
+    pub fn reluctance(&self) -> Reluctance {
+        self.context.reluctance()
+    }
+
     pub fn transfer(&mut self, group: ShardId, to: NodeId) -> Result<(), Refused> {
         self.led(group).and_then(|(group, context)| group.transfer(context, to))
     }
