@@ -268,3 +268,18 @@ fn a_log_of_large_batches_shrinks_to_its_limit_and_opens_again() {
     drop(log);
     assert!(open(folder.path()).entries(3, 20, 22, usize::MAX).unwrap() == entries(20..22, 1, 50 << 20));
 }
+
+/// Ten groups keep 320 MiB for a copy that lags, while another's entries are cut at once.
+#[test]
+#[should_panic(expected = "known issue: the log takes")]
+fn known_issue_large_entries_that_a_purge_copies_take_the_log_past_its_limit() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = open(folder.path());
+    let append = |index| LogWrite::Append(entries(index..index + 1, 1, 1 << 20));
+    (1..=32).for_each(|index| write(&log, (1..=10).map(|group| (group, append(index))).collect()));
+    for index in 1..=1_000 {
+        write(&log, vec![(11, append(index)), (11, LogWrite::CutBefore(index))]);
+        let mib = file_sizes(folder.path()).iter().sum::<u64>() >> 20;
+        assert!(mib <= 768 + 32, "known issue: the log takes {mib} MiB");
+    }
+}

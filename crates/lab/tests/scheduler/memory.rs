@@ -4,8 +4,12 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
 use tidewell_executor::Config;
+use tidewell_model::cluster::MapChange;
+use tidewell_model::request::{CodeRef, Request};
+use tidewell_model::version::FIFTH;
 
-use crate::language::{Op, get, id, increment, list};
+use crate::language::{Op, get, id, increment, list, name, number, padded};
+use crate::user::{SPACE, code};
 use crate::world::{Setup, World};
 
 const BUDGET: usize = 1 << 20;
@@ -103,4 +107,63 @@ fn eviction_does_not_copy_all_that_a_run_has_listed_after_each_of_its_slices() {
     let freed = BYTES_FREED.get() - before;
     assert!(freed < 80 << 20, "{freed} bytes came and went");
     world.finish();
+}
+
+/// What the holder has in memory when one of 64 programs has run, each with a config of that size.
+fn held_for_programs(config_bytes: usize) -> usize {
+    let executor = Config { memory_budget: BUDGET, ..Config::new(0, 0) };
+    let mut world = World::new(Setup { executor, ..Setup::default() });
+    for program in 0..64 {
+        let request = Request::Deploy {
+            program: name(&format!("p{program}")),
+            code: Some(CodeRef::New(code(&["run"], &[], &[], &[]))),
+            config: Some(padded(number(&world.library.config(Vec::new())), config_bytes)),
+            accept_from: None,
+            annotation: None,
+            bounds: Default::default(),
+        };
+        world.ask(SPACE, request).unwrap();
+    }
+    world.evict();
+    world.run("p0", Vec::new());
+    world.run_for(1_000);
+    let held = world.holder_stats().cache_bytes as usize;
+    world.finish();
+    held
+}
+
+#[test]
+#[should_panic(expected = "known issue: programs take")]
+fn known_issue_an_open_space_keeps_all_its_programs_beyond_the_budget() {
+    assert!(held_for_programs(100) < BUDGET);
+    let held = held_for_programs(250 << 10);
+    assert!(held < 2 * BUDGET, "known issue: programs take {held} bytes");
+}
+
+/// The most that executors hold while they build 64 indexes over four documents of that size.
+fn peak_of_builds(doc_bytes: usize) -> usize {
+    let executor = Config { memory_budget: BUDGET, ..Config::new(0, 0) };
+    let mut world = World::new(Setup { executor, ..Setup::default() });
+    world.finalize();
+    let map = MapChange { cluster_version: Some(FIFTH), ..MapChange::default() };
+    world.nodes.iter_mut().for_each(|node| node.executor.on_map(&map));
+    world.put_all((0..4).map(|doc| (format!("docs/{doc}"), padded(2, doc_bytes))));
+    let indexes = Vec::from_iter((0..64).map(|index| format!("i{index}")));
+    world.deploy_indexed("p", &Vec::from_iter(indexes.iter().map(|it| (it.as_str(), "docs/"))), Vec::new());
+    let mut peak = 0;
+    for _ in 0..5_000 {
+        world.step();
+        peak = peak.max(world.total(|stats| stats.cache_bytes) as usize);
+    }
+    world.finish();
+    peak
+}
+
+#[test]
+#[should_panic(expected = "known issue: builds take")]
+fn known_issue_builds_of_indexes_load_large_documents_beyond_the_budget() {
+    assert!(peak_of_builds(100) < 2 * BUDGET);
+    // One document may always come on top, and a build reckons with three times its size.
+    let peak = peak_of_builds(1_000_000);
+    assert!(peak < 16 * BUDGET, "known issue: builds take {peak} bytes");
 }

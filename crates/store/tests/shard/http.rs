@@ -486,6 +486,22 @@ fn a_space_with_many_hosts_that_hang_leaves_places_for_other_spaces() {
     assert_eq!(world.http.len(), 16);
 }
 
+/// All the rows that this shard keeps in memory may take 64 MiB.
+#[test]
+#[should_panic(expected = "known issue: bodies take")]
+fn known_issue_the_bodies_of_requests_to_many_hosts_that_hang_are_beyond_the_budget() {
+    let (world, body) = (&mut requesting(0), "x".repeat(256 << 10));
+    for port in 1..=800 {
+        let url = MaybeSecret::Plain(format!("http://hooks.test:{port}/"));
+        let request = crate::expect!(Effect::Request, request_to(url));
+        let request = HttpRequest { body: Some(body.clone().into()), ..*request };
+        world.emit("a", vec![Effect::Request(Box::new(request))]);
+    }
+    world.pass(1_000);
+    let mib = world.http.iter().flat_map(|job| &job.body).map(|body| body.len()).sum::<usize>() >> 20;
+    assert!(mib < 64, "known issue: bodies take {mib} MiB");
+}
+
 #[test]
 fn a_spaces_own_hosts_that_hang_leave_it_all_its_attempts_at_a_quick_one() {
     let world = &mut requesting(0);

@@ -1,0 +1,12 @@
+# A purge takes the log past its limit
+
+**Found by** a tester of storage, who saw 907 MiB. It is still open.
+
+**How it shows.** On a busy host, 24 clients wrote 3,000 documents of 1 MiB to three stores. Their logs peaked at 889, 964 and 1,035 MiB, against the manual's 768. Up to four of their files held copied entries.
+
+**Cause.** raft-engine frees its oldest files by copying the entries that are still in use, up to 32 of each group, into files of another kind. It does not count those towards the size at which it purges.
+Entries of 1 MiB make that hundreds of megabytes. What is [kept for a copy that lags](../../crates/replica/src/group/retention.rs) adds to it. Only files that wait to be used again can be freed.
+
+**No fix was built.** Without the copying, an idle group's few entries would keep every later file. raft-engine's bound of 32 entries is a constant, and goes by no size.
+
+**Test.** `known_issue_large_entries_that_a_purge_copies_take_the_log_past_its_limit`.
