@@ -48,3 +48,14 @@ A planted fault, an edit dropped once its call is answered, fails it over a WebS
 ## Copying after losses
 
 Swapping voters by joint consensus made `losses_in_several_teams_…` copy 54 for 26 lost, against its bound of three halves. Without swaps, 5 of 14 choices of stores had passed that bound, and with them 4. The test now sums seven choices, and the bound for each single one is a known issue.
+
+## Judges that were looser than the manual
+
+| Judge | What it excused | Now | The planted fault |
+|---|---|---|---|
+| The scheduler's oracle | Gaps from a confined program's stop, 8 s after the import | A write must also have waited for those 8 s, or have kept its place through two refusals. 2,000 seeds pass. | A stop counts its wait from the import. Seed 15 fails, and the former oracle passed all 60. |
+| `sim --schedules`, where most clocks may be wrong | A tick that was doubled or lost across a resumption or a change of its cron | No doubled tick is excused, and a lost one only across a change of its cron. 300 seeds pass. | A resumed schedule forgets how far it had got. Seed 0 fails, with a tick that the former rule excused. |
+| `sim --ready` | It looked twice. | It looks once. | A copy goes by its own log. The three tests in `replica/tests/simulation/readiness.rs` fail, but the 16 seeds of `--ready` and the test on real processes do not. |
+| `bring_back_an_only_voter` | Any advice | The one right command, whose plan must let the shards go on | Each advice names the other command. Both cases fail. |
+
+The simulator still plays the operator after a restore, in three cases for which [the manual](../docs/snapshots.md) has a step. A large backlog still gets [five minutes](simulator-rules.md#backlogs), at a fitted pace: the manual promises no pace.

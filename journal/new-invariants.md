@@ -20,7 +20,14 @@ One build had all these faults, each behind a variable of the environment. Each 
 | A node goes by its own clock | `--timers`, seed 0 |
 | Each lane gets its own age clock | The audit, in seed 2 of `--twins` |
 
-The test of an only store's loss of power fails if its recorder ignores the log's syncs. `--ready` fails without any such fault, in [2 seeds of 150](bugs/a-ready-cluster-stopped-at-one-loss.md).
+Five of those were planted again on the code of 0.5.0, and were caught again: both of `renew_indexes`, room for any arrival and for any derived value, and `follow_up`. So were two more:
+
+| Fault | Caught by |
+|---|---|
+| `check_tenant` admits every tenant | `no_write_or_token_of_one_tenant_…`, seed 0 |
+| The scrub skips the log's files | `the_scrub_finds_and_mends_what_would_fail_a_start` |
+
+The test of an only store's loss of power fails if its recorder ignores the log's syncs. `--ready` failed without any such fault, in [2 seeds of 150](bugs/a-ready-cluster-stopped-at-one-loss.md).
 
 The test of starvation found [a new bug](bugs/a-long-handler-starved-in-its-own-space.md).
 
@@ -41,7 +48,8 @@ The test of starvation found [a new bug](bugs/a-long-handler-starved-in-its-own-
 | A value counts as stuck after 7 s of an outage | The scheduler's oracle |
 | Stopping a confined program leaves no gap | `stopping_a_confined_program_behind_an_import_…` |
 
-Seventy ordinary seeds missed two more: ignoring `TooMuchDerived`, and keeping an index whose `version` has changed. That index now covers cells that are seldom written, but the fault was not planted again.
+Seventy ordinary seeds missed two more: ignoring `TooMuchDerived`, and keeping an index whose `version` has changed. So do the first 120 for the former, which takes a wave of 40 MiB. `a_wave_with_more_derived_values_…` catches it.
+The latter was not planted again on its own.
 
 A failed run has no receipt, and so no known seq. Its error carries what the receipt would have, and the checker looks for a fitting state between two runs of its room.
 

@@ -2,9 +2,7 @@
 
 Testers and developers left these, and none has been shown twice. [Others are settled](settled-leads.md).
 
-- The bodies of programs' HTTP requests are bounded only by the places for attempts.
 - A store that is still starved gets a shard back within 20 s, and sheds it again. One never shed, on a busy host.
-- Reviewers found these tests looser than before: the readiness test's two looks, and `bring_back_an_only_voter`'s advice.
 - A repeat from Slack is known by its body. Whether that always stays the same cannot be tried without Slack.
 - `cluster resume` once had to be run twice, although it had succeeded. In 100 simulated losses of power during moves, one run was always enough.
 - Once, `cluster recover` found nothing to do 13 s after two deaths during a move, and a reboot of all then waited for `cluster resume`. None of 100 simulated runs did that.

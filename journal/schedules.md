@@ -33,7 +33,7 @@ Seed 0 of `sim --schedules` lost five ticks. By its rows, the space's latest tic
 above the wall clock and a rewritten row, were wrong. Now a deploy does not touch an unchanged schedule, and the latest tick counts only if it is within the clocks' tolerance.
 
 The simulator makes most clocks wrong at once, which is beyond [the promise](../docs/time.md). In such seeds it still demands that a schedule which is redeployed neither doubles nor
-loses a tick. It changes no cron there, and of a resumed schedule demands only that it goes on. [Two further tests](eased-tests.md) make no such allowance.
+loses a tick. No schedule may double a tick there, and only a change of its cron may lose some. [With one wrong clock](eased-tests.md) it makes no such allowance.
 
 300 seeds pass, with 76,000 ticks and 82,000 deploys. Two faults were planted. Finding the next tick from 2 ms too early failed 16 of 16 seeds, and a changed cron that forgot
 a tick which was due failed 3 of 16.

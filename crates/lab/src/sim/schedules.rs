@@ -38,8 +38,6 @@ const PROGRAMS: [&str; 2] = ["steady", "resting"];
 
 /// Its program, its `dueAt`, when it was accepted, and its seq.
 type Run = (String, UnixMs, UnixMs, Seq);
-/// A program, and the seq at which its schedule began anew.
-type Restart = (&'static str, Seq);
 
 /// In every third seed, clocks keep jumping.
 pub fn run_schedules(seed: u64) -> Result<Passed> {
@@ -51,7 +49,7 @@ pub enum WrongClocks {
     /// Which is within the promise.
     One,
     Any,
-    /// A tick may be repeated or lost across a resumption or a change of its cron. So most spaces keep their crons.
+    /// Ticks may be lost across a change of their cron. So most spaces keep their crons.
     AnyAndAllowedFor,
 }
 
@@ -82,15 +80,15 @@ pub fn run_schedules_with(seed: u64, clocks: WrongClocks) -> Result<Passed> {
 
         let mut injector = Injector::new(&world, machines);
         let faults = async { injector.play(world.knobs.length).await.map(|()| owner.is_over.set(true)) };
-        let ((), restarts) =
+        let ((), changes) =
             tokio::try_join!(faults, try_join_all(spaces.iter().map(|space| owner.meddle(space))))?;
         if !has_right_clocks {
             injector.outrun_wrong_clocks();
         }
         let (mut ticks, mut merged) = (0, 0);
         let runs = try_join_all(spaces.iter().map(|space| owner.last_runs(space))).await?;
-        for (runs, restarts) in runs.into_iter().zip(restarts) {
-            let excuses = if demands_all { &[] } else { &restarts[..] };
+        for (runs, changes) in runs.into_iter().zip(changes) {
+            let excuses = if demands_all { &[] } else { &changes[..] };
             (ticks, merged) = (ticks + runs.len() as u64, merged + check(runs, excuses)?);
         }
         let counts =
@@ -100,17 +98,14 @@ pub fn run_schedules_with(seed: u64, clocks: WrongClocks) -> Result<Passed> {
 }
 
 /// A tick stands for all that were due when it was accepted, and for no later one. Returns how many stood for several.
-fn check(mut runs: Vec<Run>, excuses: &[Restart]) -> Result<u64> {
+fn check(mut runs: Vec<Run>, excuses: &[Seq]) -> Result<u64> {
     runs.sort();
     let mut merged = 0;
     for [run @ (program, due, accepted, seq), next] in runs.array_windows().filter(|[a, b]| a.0 == b.0) {
         ensure!(due.is_multiple_of(PERIOD) && due <= accepted, "{run:?} was not due");
-        let between = next.3.min(*seq)..next.3.max(*seq);
-        if excuses.iter().any(|(restarted, at)| restarted == program && between.contains(at)) {
-            continue;
-        }
         ensure!(next.1 > *due, "a tick ran twice: {run:?} and {next:?}");
-        if program == "steady" {
+        let between = next.3.min(*seq)..next.3.max(*seq);
+        if program == "steady" && !excuses.iter().any(|at| between.contains(at)) {
             ensure!(next.1 <= accepted + PERIOD, "a tick was lost between {run:?} and {next:?}");
             merged += u64::from(next.1 > due + PERIOD);
         }
@@ -123,7 +118,7 @@ struct Owner<'a> {
     client: Client,
     deploys: Cell<u64>,
     is_over: Cell<bool>,
-    /// Where most clocks may be wrong at once, a schedule that is changed or resumed starts from whatever they show.
+    /// Where most clocks may be wrong at once, a schedule that is changed can skip the ticks until the time that they show.
     demands_all: bool,
 }
 
@@ -134,24 +129,25 @@ impl Owner<'_> {
         self.client.call(&request.json(&body).key(key)).await
     }
 
-    async fn meddle(&self, space: &str) -> Result<Vec<Restart>> {
-        let (changes_cron, mut restarts) = (self.demands_all || MORE_SPACES.contains(&space), Vec::new());
+    /// Returns the seqs at which it has changed the cron.
+    async fn meddle(&self, space: &str) -> Result<Vec<Seq>> {
+        let (changes_cron, mut changes) = (self.demands_all || MORE_SPACES.contains(&space), Vec::new());
         let seconds = if changes_cron { "0-59" } else { "*" };
         while !self.is_over.get() {
-            for (program, change, restarts_it) in [
+            for (program, change, is_new_cron) in [
                 ("steady", json!({ "source": format!("{SOURCE} // {}", self.deploys.get()) }), false),
                 ("resting", json!({ "paused": true }), false),
-                ("resting", json!({ "paused": false }), true),
+                ("resting", json!({ "paused": false }), false),
                 ("steady", json!({ "source": SOURCE.replacen('*', seconds, 1) }), changes_cron),
                 ("steady", json!({ "code": "previous" }), changes_cron),
             ] {
                 let seq = self.deploy(space, program, change).await?["seq"].as_u64().context("no seq")?;
-                restarts.extend(restarts_it.then_some((program, seq)));
+                changes.extend(is_new_cron.then_some(seq));
                 let pause = self.world.rng().random_range(0..700);
                 sleep(Duration::from_millis(pause)).await;
             }
         }
-        Ok(restarts)
+        Ok(changes)
     }
 
     async fn committed_runs(&self, space: &str) -> Result<Vec<Run>> {

@@ -9,11 +9,13 @@ use tidewell_model::event::{Event, EventId, Failure, Outcome, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Loaded;
 use tidewell_model::outbox::Effect;
-use tidewell_model::request::{CodeRef, Docs, Request, Response, Selection};
+use tidewell_model::request::{CodeRef, Docs, Refusal, Request, Response, Selection};
 use tidewell_model::run::{Entry, Host};
 use tidewell_model::watch::Target;
 use tidewell_model::wave::{DerivedUpdate, DerivedValue, Verdict, Wave, is_under};
-use tidewell_model::{DocId, Epoch, EventErrorCode, Json, Message, Millis, Name, NodeId, Seq, Text};
+use tidewell_model::{
+    DocId, Epoch, ErrorCode, EventErrorCode, Json, Message, Millis, Name, NodeId, Seq, Text,
+};
 
 use crate::language::Library;
 use crate::reference::State;
@@ -22,7 +24,7 @@ use crate::world::CLIENT;
 
 /// How long writes wait for a followed value whose loads fail.
 const LONG_OUTAGE: Millis = 12_000;
-/// How long followed values must have been behind before the stop of a confined program goes on without them.
+/// How long writes must have waited for followed values before the stop of a confined program goes on without them.
 const LONG_WAIT: Millis = 8_000;
 /// From the last failure of a load to the wave that tells of it.
 const LAST_WORD: Millis = 1_000;
@@ -51,10 +53,35 @@ struct Log {
     commits: BTreeMap<Seq, Request>,
     /// When each change by a client was made.
     times: BTreeMap<Seq, Millis>,
+    line: Line,
     events: BTreeMap<Seq, Event>,
     /// The failures that a list has shown, of events that were never queued.
     gaps: BTreeMap<Seq, Change>,
     answers: BTreeMap<Seq, Vec<(Selection, Docs)>>,
+}
+
+/// The writes that a store has kept waiting.
+#[derive(Default)]
+struct Line {
+    /// By the number of the call: from its arrival to its answer.
+    calls: BTreeMap<u64, Range<Millis>>,
+    /// From the refusal of handlers' writes to their next commit.
+    handlers: Vec<Range<Millis>>,
+    /// When calls were refused as unavailable.
+    refusals: BTreeSet<Millis>,
+}
+
+impl Line {
+    fn waiting_handlers(&mut self) -> Option<&mut Range<Millis>> {
+        self.handlers.last_mut().filter(|wait| wait.end == Millis::MAX)
+    }
+
+    /// Whether a write has waited that long. One that has been refused twice keeps its place, and its wait begins anew.
+    fn has_lapsed(&self, now: Millis) -> bool {
+        let Some(since) = now.checked_sub(LONG_WAIT) else { return false };
+        self.calls.values().chain(&self.handlers).any(|wait| wait.start <= since && wait.end >= now)
+            || self.refusals.iter().skip(1).any(|&at| at == since)
+    }
 }
 
 impl History {
@@ -96,7 +123,8 @@ impl History {
             | Request::Upgrade { .. }
             | Request::DismissFailure(_)
             | Request::RemoveProgram(_) => {
-                self.spaces.entry(space.clone()).or_default();
+                let wait = self.now..Millis::MAX;
+                self.log(space).line.calls.entry(id.number).or_insert(wait);
                 self.requests.insert(id.number, (space.clone(), request.clone()));
             }
             Request::Read(selection) => self.note_read(id.number, space.clone(), selection.clone(), 0),
@@ -105,6 +133,15 @@ impl History {
     }
 
     pub fn note_answer(&mut self, to: NodeId, message: &Message) {
+        if let (CLIENT, Message::Reply { id, result }) = (to, message)
+            && let Some((space, _)) = self.requests.get(&id.number)
+        {
+            let line = &mut self.spaces.get_mut(space).unwrap().line;
+            line.calls.entry(id.number).and_modify(|wait| wait.end = self.now);
+            if matches!(result, Err(Refusal::Error(error)) if error.code == ErrorCode::Unavailable) {
+                line.refusals.insert(self.now);
+            }
+        }
         match message {
             Message::Feed(feed) => {
                 feed.items.iter().for_each(|item| self.note_item(&feed.space, feed.epoch, item))
@@ -166,7 +203,17 @@ impl History {
                     let event = self.log(space).events[&handled.seq].id.clone();
                     assert!(self.outcomes.insert(event, handled.outcome.clone()).is_none(), "handled twice");
                 }
-                self.log(space).commits.insert(fate.seq, Request::Wave(wave));
+                let (now, log) = (self.now, self.log(space));
+                if let Some(wait) = log.line.waiting_handlers().filter(|_| !wave.writes.is_empty()) {
+                    wait.end = now;
+                }
+                log.commits.insert(fate.seq, Request::Wave(wave));
+            }
+            FeedItem::Wave(fate) if fate.verdict == Verdict::FollowedFirst => {
+                let (now, line) = (self.now, &mut self.log(space).line);
+                if line.waiting_handlers().is_none() {
+                    line.handlers.push(now..Millis::MAX);
+                }
             }
             _ => {}
         }
@@ -302,7 +349,8 @@ impl Replay<'_> {
             other => unreachable!("no test sends {other:?}"),
         }
         self.told.on_commit(seq, &mut self.state, skips_triggers);
-        if stops_a_confined_one && self.behind_since.is_some_and(|since| now >= since + LONG_WAIT) {
+        let is_long_behind = self.behind_since.is_some_and(|since| now >= since + LONG_WAIT);
+        if stops_a_confined_one && is_long_behind && self.log.line.has_lapsed(now) {
             self.told.on_forced_stop(seq);
         }
     }

@@ -1,8 +1,10 @@
 //! No wave outgrows a message or a log entry, however many derived values it concerns.
 
 use tidewell_executor::Config;
+use tidewell_model::Message;
+use tidewell_model::feed::FeedItem;
 use tidewell_model::request::{LoadFault, Request, Selection};
-use tidewell_model::wave::ALL_STALE;
+use tidewell_model::wave::{ALL_STALE, Verdict};
 
 use crate::language::{Op, get, id, increment, name};
 use crate::user::SPACE;
@@ -26,6 +28,27 @@ fn new_values_and_removals_come_a_part_at_a_time() {
     world.settle();
     let most = world.history.waves.values().map(|wave| wave.derived.len()).max();
     assert!(most < Some(400), "{most:?}");
+    world.finish();
+}
+
+#[test]
+fn a_wave_with_more_derived_values_than_a_log_entry_takes_comes_again_with_fewer() {
+    let mut world = with_room_for(100 << 20);
+    let names = Vec::from_iter((0..48).map(|n| format!("v{n}")));
+    let ops = vec![get("n"), Op::IfEven(vec![Op::Pad(1_000_000)])];
+    world.put("n", 1);
+    deploy_many(&mut world, names.len(), &ops);
+    world.settle();
+    let refusals = world.record(|message| {
+        let is_refusal =
+            |item: &_| matches!(item, FeedItem::Wave(it) if it.verdict == Verdict::TooMuchDerived);
+        matches!(message, Message::Feed(feed) if feed.items.iter().any(is_refusal))
+    });
+    let reads = names.iter().map(|name| get(&format!("@p/{name}")));
+    let event = world.post("p", increment("n").into_iter().chain(reads).collect());
+    world.run_until("the run is committed", |world| world.is_done(&event) || refusals.borrow().len() > 3);
+    assert_eq!(refusals.borrow().len(), 1);
+    assert_eq!(world.result(&event), 2 + 2 * 48);
     world.finish();
 }
 
