@@ -38,6 +38,11 @@ impl<E, T> Leader<'_, E, T> {
         self.leadership.holds.push(item);
     }
 
+    /// Whether any item that was held has yet to come back.
+    pub fn is_holding(&self) -> bool {
+        self.leadership.holds.len() > 0
+    }
+
     /// Says what the rows that are written through this handle assume about the time.
     pub fn assume(&mut self, claim: Claim) {
         self.leadership.assume(claim);

@@ -32,7 +32,7 @@ struct Machine {
     work: f64,
     /// Its work once all plans are done.
     planned: f64,
-    /// Since this planner began, or the machine came back.
+    /// Since this planner began, the machine came back, or the fleet was last full.
     measured_for: Millis,
 }
 
@@ -71,7 +71,8 @@ impl Cpus {
         groups.for_each(|(route, load)| self.add((&route.replicas, route.leader), load as f64));
         for (machine, earlier) in self.machines.iter_mut().zip(earlier) {
             machine.work = std::mem::take(&mut machine.planned);
-            machine.measured_for = earlier.map_or(0, |it| it.measured_for + now - last.read_at);
+            machine.measured_for =
+                earlier.filter(|_| !last.is_full()).map_or(0, |it| it.measured_for + now - last.read_at);
             let Machine { busy, work, .. } = earlier.copied().unwrap_or(*machine);
             machine.busy = smoothed(busy, machine.busy, now - last.read_at, SMOOTHING);
             machine.work = smoothed(work, machine.work, now - last.read_at, SMOOTHING);
@@ -108,11 +109,6 @@ impl Cpus {
     /// Whether the node's machine is much busier than the others, and would stay so.
     pub fn stands_out(&self, node: NodeId) -> bool {
         self.machine(node).is_some_and(|it| it.busy.min(self.busy(node, 0.0)) > self.level + MARGIN)
-    }
-
-    /// Whether the node's machine is nearly full and much busier than the others, whatever is planned.
-    pub fn is_crowded(&self, node: NodeId) -> bool {
-        self.machine(node).is_some_and(|it| it.busy > FULL.max(self.level + MARGIN))
     }
 
     pub fn is_full(&self) -> bool {

@@ -20,9 +20,11 @@ const IDLE_WEIGHT: u64 = 100;
 /// store lags and hands shards over by itself.
 const LEAST_LOAD: u64 = 300;
 const BYTES_PER_WEIGHT: u64 = 1 << 20;
-/// Below these a group is light: it moves all its copies at once, and many at a time.
+/// Below these a group is light: it moves all its copies at once, and several move at a time.
 const LIGHT_BYTES: u64 = 8 << 20;
 const LIGHT_LOAD: u64 = 50;
+/// A store sends or takes eight light copies at a time. Even an empty one adds a peer, with its heartbeats, for all members.
+const LIGHT_COST: u64 = 4;
 /// A store sends or takes two heavy groups at a time.
 const HEAVY_COST: u64 = 16;
 /// A new copy needs this many times its size on the disk, since compaction writes it again.
@@ -103,7 +105,7 @@ impl<'a> Subject<'a> {
     }
 
     fn cost(&self) -> u64 {
-        if self.is_light() { 1 } else { HEAVY_COST }
+        if self.is_light() { LIGHT_COST } else { HEAVY_COST }
     }
 
     /// Adds the group to the fleet's tally, as it will be once its plan is done.

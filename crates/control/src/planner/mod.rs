@@ -65,6 +65,20 @@ struct Group {
 }
 
 impl Group {
+    fn new(now: Millis, report: ShardReport, [load, recent_load]: [f64; 2]) -> Self {
+        Self {
+            report,
+            heard_at: now,
+            load,
+            recent_load,
+            warms_until: 0,
+            short_for: 0,
+            plan: None,
+            rests_until: 0,
+            inherited: (Vec::new(), now),
+        }
+    }
+
     /// Whether its leader is too new to tell which copies keep up.
     fn is_unsure(&self) -> bool {
         self.heard_at < self.inherited.1 + FIRST_BEATS
@@ -85,7 +99,6 @@ pub(crate) struct Planner {
     waits_for_lost_until: Millis,
     /// How many groups had an order after the last round, or were waiting for their turn.
     changing: usize,
-    improved_at: Millis,
 }
 
 /// Copies on one machine count as one. They come about when a store starts with another's `--machine`.
@@ -104,7 +117,6 @@ impl Planner {
             outage_until: 0,
             waits_for_lost_until: 0,
             changing: 1,
-            improved_at: 0,
         }
     }
 
@@ -117,22 +129,8 @@ impl Planner {
             let first = |it: &&Group| it.report.route.range.first;
             let sibling = sibling.filter(|it| first(it) < report.route.range.first).max_by_key(first);
             let loads = sibling.map_or([0.0; 2], |it| [it.load, it.recent_load]);
-            let [load, recent_load] = loads.map(|load| load.max(report.load as f64));
-            let inherited = (Vec::new(), now);
-            self.groups.insert(
-                id,
-                Group {
-                    report,
-                    heard_at: now,
-                    load,
-                    recent_load,
-                    warms_until: 0,
-                    short_for: 0,
-                    plan: None,
-                    rests_until: 0,
-                    inherited,
-                },
-            );
+            let loads = loads.map(|load| load.max(report.load as f64));
+            self.groups.insert(id, Group::new(now, report, loads));
             return true;
         };
         let (old, new) = (&group.report.route, &report.route);
@@ -242,7 +240,7 @@ impl Planner {
                 orders.insert(subject.id(), order);
             }
         }
-        // A store whose groups have not reported yet looks idle. After an outage they must first elect leaders.
+        // A store whose groups have not reported yet seems to have no load. After an outage they must first elect leaders.
         let is_tally_whole = roll.is_complete(now) && !waits_for_lost
             || atlas.routes().all(|it| self.groups.contains_key(&it.shard));
         if is_tally_whole && !sits_out {
@@ -254,17 +252,12 @@ impl Planner {
             orders.extend(reliefs);
             self.filling.clone_from(&fleet.filling);
         }
-        // Each move is work for the controller. Many would keep its machine crowded, and the fleet from coming to rest.
-        let controller = self.groups.get(&CONTROL_GROUP).and_then(|it| it.report.route.leader);
-        let is_crowded = controller.is_some_and(|node| fleet.cpus.is_crowded(node));
         for subject in subjects.iter().filter(|_| !sits_out) {
             if orders.contains_key(&subject.id()) {
                 continue;
             }
-            let is_due = !is_crowded || now >= self.improved_at + 3 * self.policy.rest;
             match subject.improvement(&fleet, &teams, &self.policy) {
-                Some(order) if is_tally_whole && is_due && subject.may_start(now, &fleet) => {
-                    self.improved_at = now;
+                Some(order) if is_tally_whole && subject.may_start(now, &fleet) => {
                     subject.book(&mut fleet, &mut teams, &order);
                     orders.insert(subject.id(), order);
                 }
@@ -337,6 +330,11 @@ fn tally<'a>(
         if group.plan.is_none() && roll.is_recent(now, group.heard_at) {
             free.push(subject);
         }
+    }
+    // A store whose groups have no leader, or one that is not heard, must not look empty.
+    for route in atlas.routes().filter(|it| !groups.contains_key(&it.shard)) {
+        let group = Group::new(now, ShardReport::new(route.clone()), [0.0; 2]);
+        Subject::new(&group, 0, fleet).weigh_in(fleet, &mut census, None);
     }
     // Quiet shards are the cheapest to move.
     free.sort_by_key(Subject::load);

@@ -20,8 +20,8 @@ const TAKERS_TRIED: usize = 16;
 const LEAST_TO_MOVE: f64 = 0.03;
 /// Shards never merge, so one is split only from this share on.
 const LEAST_TO_SPLIT: f64 = 0.15;
-/// Nor on a machine's first readings. They follow a start, a stop or a failure, so it is busy opening spaces.
-const MEASURED_BEFORE_A_SPLIT: Millis = 10_000;
+/// Only leaders change on a machine's first readings. They follow a start, a failure or an overload, so it is busy catching up.
+const MEASURED_BEFORE_A_MOVE: Millis = 10_000;
 
 /// `subjects` are the shards that may start a move.
 pub(super) fn relieve(
@@ -92,10 +92,10 @@ fn choose<'a>(
         large.find_map(|&it| Some((it, it.split_by_load(fleet)?)))
     };
     let handover = best(&|it| it.handovers(fleet).collect());
-    if fleet.cpus.is_full() {
+    if fleet.cpus.is_full() || fleet.cpus.measured_for(giver) < MEASURED_BEFORE_A_MOVE {
         return handover;
     }
     handover
         .or_else(|| best(&|it| takers.iter().filter_map(|&to| it.move_to(fleet, teams, to)).collect()))
-        .or_else(|| split().filter(|_| fleet.cpus.measured_for(giver) >= MEASURED_BEFORE_A_SPLIT))
+        .or_else(split)
 }

@@ -351,6 +351,24 @@ fn stores_that_are_back_from_an_outage_are_not_taken_for_idle_by_a_controller_th
 }
 
 #[test]
+fn stores_whose_shards_have_no_leader_are_not_taken_for_empty_by_a_new_controller() {
+    let mut cluster = grown_to(12);
+    let control = cluster.groups[&CONTROL_GROUP].route.replicas.clone();
+    let mut teams = cluster.shards().map(|it| it.replicas.clone());
+    let team = teams.find(|it| !it.iter().any(|node| control.contains(node))).unwrap();
+    drop(teams);
+    let (added, controller) = (cluster.copies_added, cluster.controller().unwrap());
+    cluster.still_campaigning.extend(team);
+    cluster.kill(controller);
+    cluster.run(1_000);
+    cluster.start(&cluster.infos[&controller].clone());
+    cluster.run(20_000);
+    cluster.still_campaigning.clear();
+    cluster.settle();
+    assert_eq!(cluster.copies_added, added);
+}
+
+#[test]
 fn a_dead_store_is_replaced_although_others_keep_coming_and_going() {
     let mut cluster = grown_to(12);
     let absent = stores_that_no_quorum_needs(&cluster);

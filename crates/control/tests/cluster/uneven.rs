@@ -150,6 +150,20 @@ fn a_full_fleet_neither_copies_nor_splits_shards_to_relieve_its_slowest_team() {
 }
 
 #[test]
+fn a_team_that_is_the_last_to_recover_from_an_overload_keeps_its_shards() {
+    let mut machines = Machines { capacity: 100.0, ..twelve() };
+    machines.run(20);
+    let cluster = &mut machines.cluster;
+    let before = cluster.copies_added;
+    let team = cluster.shards().next().unwrap().replicas.clone();
+    cluster.busy.iter_mut().for_each(|(node, busy)| *busy = if team.contains(node) { 1_000 } else { 200 });
+    cluster.run(8_000);
+    assert_eq!(cluster.copies_added, before);
+    cluster.run(20_000);
+    assert!(cluster.copies_added > before, "unless that lasts");
+}
+
+#[test]
 fn new_stores_get_their_shares_although_all_machines_are_saturated_and_one_was_not() {
     for stores in 4..=12 {
         let mut cluster = grown_to(3);

@@ -36,7 +36,8 @@ pub enum Trouble {
     LargeReads,
 }
 
-/// Counts the `posts`, those that `failed`, and their `longest wait`. `rate` is for each second.
+/// Counts the `posts`, those that `failed`, and their `longest wait`, and whether the fleet had `settled under load`
+/// by their end. `rate` is for each second.
 pub fn run_served(seed: u64, machines: usize, rate: u32, trouble: Trouble) -> Result<Passed> {
     run_alone(async move {
         let world = World::new(seed, |rng| Knobs { stores_execute: true, ..Knobs::of_a_fleet(rng) });
@@ -54,10 +55,11 @@ pub fn run_served(seed: u64, machines: usize, rate: u32, trouble: Trouble) -> Re
             sleep(CALM).await;
             let counts_from = clients.suffer(trouble, &mut fleet).await;
             sleep(CALM).await;
+            let view = timeout(PATIENCE, clients.client.cluster()).await;
             clients.rate.set(0);
-            counts_from
+            anyhow::Ok((counts_from?, matches!(view, Ok(Ok(view)) if view.is_settled())))
         };
-        let counts_from = tokio::join!(operator, clients.keep_posting()).0?;
+        let (counts_from, is_settled) = tokio::join!(operator, clients.keep_posting()).0?;
         fleet.settle("the end of the load", world.elapsed()).await?;
         let answers =
             Vec::from_iter(clients.answers.take().into_iter().filter(|it| it.sent_at >= counts_from));
@@ -65,6 +67,7 @@ pub fn run_served(seed: u64, machines: usize, rate: u32, trouble: Trouble) -> Re
             ("posts", answers.len() as u64),
             ("failed", answers.iter().filter(|it| !it.is_done).count() as u64),
             ("longest wait", answers.iter().map(|it| it.took).max().unwrap_or(0)),
+            ("settled under load", is_settled.into()),
         ];
         Ok(Passed::of(&world, counts.map(|(what, count)| (what.to_owned(), count)).into()))
     })

@@ -294,10 +294,12 @@ impl Steering {
             },
         };
         work(controller, &mut leader);
-        controller
-            .take_outgoing(now)
-            .into_iter()
-            .for_each(|(to, message)| leader.hold(Action::Send(to, message).into()));
+        // Each batch costs a round of heartbeats. With one under way at a time, a late controller begins fewer.
+        if !leader.is_holding() {
+            for (to, message) in controller.take_outgoing(now) {
+                leader.hold(Action::Send(to, message).into());
+            }
+        }
         true
     }
 }
