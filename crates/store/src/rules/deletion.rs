@@ -64,10 +64,10 @@ impl Edit<'_> {
                 _ => self.check_is_young(claim)?,
             }
         }
-        let LifePart { is_in_use, vacant_until, deletion, .. } = self.header.cold.life;
+        let LifePart { is_in_use, vacant_until, deletion, restoring, .. } = self.header.cold.life;
         let (seq, present) = (self.header.seq, self.tenant());
         // Whoever names a former tenant may just have left the number out, and must not hear that data is gone which is not.
-        let is_done = !is_in_use && named.is_some_and(|named| named < present);
+        let is_done = !is_in_use && restoring.is_none() && named.is_some_and(|named| named < present);
         if !is_done && deletion.is_none_or(|last| last.seq <= seen && last.stage == Stage::Complete) {
             check_tenant(Issued::For(named.unwrap_or(present)), present)?;
             // An empty name already has the number of its next tenant, so that cannot tell these apart.

@@ -510,6 +510,25 @@ fn a_restore_that_has_waited_for_a_former_tenant_leaves_the_next_alone() {
 }
 
 #[test]
+fn a_deletion_for_a_former_tenant_is_not_called_done_while_a_restore_has_closed_the_name() {
+    let world = &mut World::new(Mode::Warm);
+    let delete = |world: &mut World, tenant| {
+        let seen = world.status("a").seq;
+        let request = Request::Delete { tenant: Some(tenant), seen, key: None };
+        world.call("a", request.clone())?;
+        world.pass(2_000);
+        world.call("a", request)
+    };
+    world.put("a", "doc", "1");
+    let Ok(Response::Deleted { next, is_complete: true }) = delete(world, 0) else { panic!() };
+    world.ok("a", put_back(1, PutBack::Close));
+    assert!(world.status("a").is_being_restored);
+    assert_eq!(code_of(delete(world, 0)), ErrorCode::WrongTenant);
+    assert!(matches!(delete(world, next), Ok(Response::Deleted { is_complete: true, .. })));
+    assert!(!world.status("a").is_being_restored);
+}
+
+#[test]
 fn a_restore_whose_own_keys_fall_into_a_bad_block_leaves_the_space_open() {
     let steps = [
         PutBack::Close,
