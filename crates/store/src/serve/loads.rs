@@ -162,8 +162,9 @@ impl Snapshot<'_> {
     fn events_beside_damage(&self, after: Seq, limit: u32) -> Result<Option<Page<Event>>> {
         let (mut page, mut bytes, mut are_all_readable) = (empty()?, 0, None);
         self.rows.walk_queue(self.header, after.saturating_add(1), |seq, row| {
-            let check =
-                || self.is_last_copy && self.rows.unreadable_seqs(self.header).is_ok_and(|it| it.is_empty());
+            let check = || {
+                self.is_last_copy && self.rows.survey_queue(self.header).is_ok_and(|it| it.lost.is_empty())
+            };
             page.more = self.is_full(&page, bytes, limit)
                 || row.is_none() && !*are_all_readable.get_or_insert_with(check);
             if let Some(row) = row.filter(|_| !page.more) {

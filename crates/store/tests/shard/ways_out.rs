@@ -125,6 +125,26 @@ fn the_poster_of_an_event_that_is_set_aside_is_told_that_it_has_failed() {
 }
 
 #[test]
+fn an_event_that_becomes_unreadable_while_another_is_set_aside_is_not_lost() {
+    for scans in 1..12 {
+        let world = &mut with_a_question();
+        assert_eq!([(); 3].map(|()| world.post("b").seq), [2, 3, 4]);
+        world.change_leader();
+        world.disk.unreadable = Some("b\0e\0\0\0\0\0\0\0\x02");
+        world.disk.unreadable_later = Some((scans, "b\0e\0\0\0\0\0\0\0\x03"));
+        for _ in 0..35 {
+            world.pass(1_000);
+            let epoch = world.feeds.iter().rfind(|it| it.1.space == name("b")).unwrap().1.epoch;
+            world.disk.scans.set(0);
+            world.ok("b", Request::Unreadable { epoch, records: "events".into(), held_up: HeldUp::After(0) });
+        }
+        (world.disk.unreadable, world.disk.unreadable_later) = (None, None);
+        let waiting = world.status("b").pending_events as usize;
+        assert_eq!(world.failures("b").len() + waiting, 3, "from scan {scans} on");
+    }
+}
+
+#[test]
 fn the_poster_of_a_malformed_event_is_told_that_it_has_failed() {
     let world = &mut with_a_question();
     let id = world.post("b").id;

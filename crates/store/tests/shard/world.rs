@@ -30,6 +30,8 @@ pub struct Disk {
     pub cuts: Option<Vec<MemoryTables>>,
     pub tables: MemoryTables,
     pub unreadable: Option<&'static str>,
+    /// More such keys, once `scans` has reached the number.
+    pub unreadable_later: Option<(usize, &'static str)>,
     pub reads: Cell<usize>,
     pub scans: Cell<usize>,
     pub writes: usize,
@@ -41,7 +43,8 @@ pub fn holds(key: &[u8], part: &[u8]) -> bool {
 
 impl Disk {
     fn check(&self, key: &[u8]) -> Result<(), ReadError> {
-        let is_bad = self.unreadable.is_some_and(|part| holds(key, part.as_bytes()));
+        let later = self.unreadable_later.filter(|it| self.scans.get() >= it.0).map(|it| it.1);
+        let is_bad = self.unreadable.into_iter().chain(later).any(|part| holds(key, part.as_bytes()));
         if is_bad { Err(ReadError("bad block".into())) } else { Ok(()) }
     }
 }

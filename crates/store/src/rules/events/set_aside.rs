@@ -3,8 +3,6 @@
 //! Each is listed as a failure. Its row stays where it is, below the header's `first_event`, since the disk may read
 //! again. A retry then queues the event itself.
 
-use std::iter::once;
-
 use tidewell_model::event::{Event, EventId, Failure, Source};
 use tidewell_model::version::FIFTH;
 use tidewell_model::{ErrorCode, EventError, EventErrorCode, Seq, mark};
@@ -88,17 +86,31 @@ impl Reader<'_> {
         }
     }
 
+    pub fn survey_queue(&self, header: &Header) -> Result<Survey> {
+        let mut found = Survey::default();
+        self.walk_queue(header, 0, |seq, row| {
+            match row {
+                Some(_) => (found.oldest, found.readable) = (found.oldest.or(Some(seq)), found.readable + 1),
+                None => found.lost.push(seq),
+            }
+            found.readable < header.pending_events
+        })?;
+        if found.readable >= header.pending_events {
+            found.lost.clear();
+        }
+        Ok(found)
+    }
+}
+
+/// What one walk has found in a queue. The next may find otherwise.
+#[derive(Default)]
+pub struct Survey {
     /// The seqs that may be those of pending events, and cannot be read. A bad block also fails a few look-ups of seqs
     /// that have no row, which only the count of the other events can rule out.
-    pub fn unreadable_seqs(&self, header: &Header) -> Result<Vec<Seq>> {
-        let (mut readable, mut others) = (0, Vec::new());
-        self.walk_queue(header, 0, |seq, row| {
-            readable += u64::from(row.is_some());
-            others.extend(once(seq).filter(|_| row.is_none()));
-            readable < header.pending_events
-        })?;
-        Ok(if readable < header.pending_events { others } else { Vec::new() })
-    }
+    pub lost: Vec<Seq>,
+    readable: u64,
+    /// Of the readable ones.
+    oldest: Option<Seq>,
 }
 
 impl Edit<'_> {
@@ -108,13 +120,8 @@ impl Edit<'_> {
         if self.setting.version < FIFTH {
             return Ok(false);
         }
-        let lost = self.stored.unreadable_seqs(&self.header)?;
+        let Survey { lost, readable, oldest } = self.stored.survey_queue(&self.header)?;
         let (Some(&first), Some(&last)) = (lost.first(), lost.last()) else { return Ok(false) };
-        let (mut oldest, mut readable) = (None, 0);
-        self.stored.walk_queue(&self.header, 0, |seq, row| {
-            (oldest, readable) = (oldest.or(row.map(|_| seq)), readable + u64::from(row.is_some()));
-            true
-        })?;
         match oldest {
             Some(seq) if seq < first => return Ok(false),
             Some(seq) if seq < last => {
