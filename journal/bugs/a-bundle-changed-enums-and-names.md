@@ -9,7 +9,12 @@ Only esbuild's API takes such stand-ins, so a short script drives it. A page's s
 
 **What failed.** A second tester found that the compiler dropped the import of a JSX factory, and that a `const enum` was no longer inlined across a cycle. Such imports now stay, and enums of literals are left to esbuild. A `const enum` that names other values still fails its deploy if a cycle reads it early.
 
-A tester of the clients then found that such a file lost its `tsconfig.json` after all. The compiler dropped `import { type T }` with that module's top level, and set parameter properties after the fields whatever `useDefineForClassFields` said. Both committed wrong values. The JSX case had been the same mistake, so its special rule went: `compile/settings.rs` hides all imports and parameter properties from the transformer, and esbuild decides (`a_namespace_does_not_change_what_tsconfig_decides`).
+A tester of the clients then found that such a file lost its `tsconfig.json` after all. The compiler dropped `import { type T }` with that module's top level, and set parameter properties after the fields whatever `useDefineForClassFields` said. Both committed wrong values. Hiding those two from the transformer was not enough. The next tester found seven more: decorators on `declare` fields vanished, so that a validator passed bad data, and so did `@jsx` and `@__PURE__` comments, a JSX factory's alias and needed parentheses.
+
+**The second fix** changes the mechanism. Only a top-level statement with a namespace of values or a computed enum is printed anew, and spliced into the file's own text. `declare` blocks and namespaces of types change nothing. Within such a statement, parameter properties are still left to esbuild, and a decorated `declare` field is refused.
+Tests: `a_namespace_does_not_change_what_tsconfig_decides` and `the_rest_of_a_file_with_a_namespace_stays_as_it_is_written`.
+
+**Still open,** within such a statement only. The printer drops the brackets of `[(a < b), (c > (d ?? e))]`, and esbuild, which must read the file as TypeScript, sees a call (`known_issue_two_comparisons_…`). `@__PURE__` is lost, and `<C />` does not find a `C` that another block exports. All three were right in 0.4.0, and were seen to fail with an error. A type that is imported under a namespace's name fails the deploy.
 
 **Cost.** Each bundle's hash changes once. Making a named function in a bundle takes one more call.
 

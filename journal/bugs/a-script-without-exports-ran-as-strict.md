@@ -6,6 +6,8 @@
 
 **Fix.** Every script that is not a module is marked, and made to name `module`, so that it gets a function of its own.
 
+**What failed.** Marking empty files too made `export *` of one keep all of a package's modules, as a tester of the fix found. Only those of which the bundle has something are marked (`an_empty_script_keeps_no_unused_module_in_a_bundle`). Under `strict` in `tsconfig.json`, esbuild still makes the project's own scripts strict.
+
 **Cost.** None.
 
 **Test.** `a_script_that_exports_nothing_is_not_strict_either`.

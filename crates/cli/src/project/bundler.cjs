@@ -56,7 +56,10 @@ createRequire(realpathSync(esbuild))("esbuild")
     sourcesContent: false,
   })
   .then(
-    ({ outputFiles, metafile }) => console.log(JSON.stringify({ text: withSources(outputFiles[0].text), inputs: metafile.inputs })),
+    ({ outputFiles, metafile: { inputs, outputs } }) => {
+      const kept = Object.entries(Object.values(outputs)[0].inputs).filter(([, it]) => it.bytesInOutput > 0);
+      console.log(JSON.stringify({ text: withSources(outputFiles[0].text), inputs, kept: kept.map(([name]) => name) }));
+    },
     (error) => {
       // esbuild has printed its own.
       if (!error.errors) console.error(error.message);

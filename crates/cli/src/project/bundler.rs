@@ -20,6 +20,8 @@ const TYPESCRIPT: [&str; 4] = ["ts", "tsx", "mts", "cts"];
 struct Bundle {
     text: String,
     inputs: BTreeMap<String, Input>,
+    /// Those of which the text has something.
+    kept: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -84,8 +86,9 @@ impl Bundler {
     fn bundle(&self, options: &Value) -> Result<String> {
         let mut changes = Changes::default();
         let bundle = self.run(options, &changes)?;
-        let scripts = bundle.inputs.iter().filter(|(_, input)| input.format.as_deref() != Some("esm"));
-        changes.scripts.extend(scripts.map(|(name, _)| name.as_str()).filter(|it| it.ends_with("js")));
+        let is_script =
+            |name: &&str| name.ends_with("js") && bundle.inputs[*name].format.as_deref() != Some("esm");
+        changes.scripts.extend(bundle.kept.iter().map(String::as_str).filter(is_script));
         let is_typescript =
             |path: &&Path| path.extension().is_some_and(|it| TYPESCRIPT.iter().any(|ts| it == *ts));
         for path in bundle.inputs.keys().map(Path::new).filter(is_typescript).filter(|path| path.is_file()) {

@@ -113,6 +113,67 @@ fn a_namespace_does_not_change_what_tsconfig_decides() {
 }
 
 #[test]
+fn the_rest_of_a_file_with_a_namespace_stays_as_it_is_written() {
+    let shell = shell_with_esbuild();
+    shell.write(
+        "tsconfig.json",
+        r#"{ "compilerOptions": { "experimentalDecorators": true, "jsx": "react" } }"#,
+    );
+    let class = "class Order { @note declare email: string }";
+    let text = format!(
+        "/** @jsx tag */ import {{ Html }} from './html'; import tag = Html.tag
+        namespace Shop {{ export let open = 1 }} const noted = [], note = (_, key) => {{ noted.push(key) }}
+        namespace Shop {{ open++ }}
+        {class}
+        const unused = /* @__PURE__ */ (() => Date.now())(), early = Size.Large; const enum Size {{ Large = 9 }}
+        const check = (n, min, max) => [(n < min), (n > (max ?? 100))];
+        export const run = () => [noted, <b />, check(500, 1), early, Shop.open];"
+    );
+    shell.write("m.tsx", text);
+    shell.write("html.ts", "export namespace Html { export const tag = (name) => name }");
+    shell.write("p.ts", format!("import {{ run }} from './m';\n{}", source("query: { q: run }")));
+    shell.prints("deploy p.ts");
+    let answer = shell.space.send("POST programs/p/queries/q", "null").is(200);
+    assert_eq!(answer["result"], json!([["email"], "b", [false, true], 9, 2]));
+
+    shell.write("m.tsx", format!("namespace Shop {{ {class} }} export const run = () => 1;"));
+    assert_contains(stderr(&shell.run("deploy p.ts")), "m.tsx:1:32: a `declare` or `abstract` field cannot");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the comparisons became a call")]
+fn known_issue_two_comparisons_in_a_bundled_namespace_can_become_a_call() {
+    let shell = shell_with_esbuild();
+    shell.write(
+        "m.ts",
+        "export namespace N { export const check = (n, min, max) => [(n < min), (n > (max ?? 100))] }",
+    );
+    shell.write(
+        "p.ts",
+        format!("import {{ N }} from './m';\n{}", source("on: { go: () => N.check(500, 1) }")),
+    );
+    shell.prints("deploy p.ts");
+    let said = shell.run("post p/go");
+    assert!(
+        !String::from_utf8_lossy(&said.stderr).contains("not a function"),
+        "known issue: the comparisons became a call"
+    );
+}
+
+#[test]
+fn an_empty_script_keeps_no_unused_module_in_a_bundle() {
+    let shell = shell_with_esbuild();
+    shell.write("package.json", r#"{ "sideEffects": false }"#);
+    shell.write("all.js", "export * from './types.js'; export * from './one.js'; export * from './id.js';");
+    shell.write("types.js", "/** @typedef {string} Id */");
+    shell.write("one.js", "export const one = () => 1;");
+    shell.write("id.js", "const start = Date.now(); export const id = () => start;");
+    shell.write("p.ts", format!("import {{ one }} from './all.js';\n{}", source("query: { q: one }")));
+    shell.prints("deploy p.ts");
+    assert_eq!(shell.space.send("POST programs/p/queries/q", "null").is(200)["result"], 1);
+}
+
+#[test]
 fn generated_programs_give_the_same_in_a_bundle_as_under_tsc_and_node() {
     let shell = shell_with_esbuild();
     shell.write("p.ts", "export { default } from './generated';");

@@ -10,9 +10,11 @@ mod namespaces;
 mod origin;
 mod parameter_properties;
 mod parts;
+mod places;
 mod print;
 mod renewal;
-mod settings;
+mod selection;
+mod spliced;
 mod strip;
 mod worker;
 

@@ -17,6 +17,7 @@ use oxc::ast_visit::{Visit, VisitMut, walk_mut};
 use oxc::semantic::{ReferenceId, ScopeFlags, ScopeId, Scoping, SymbolId};
 use oxc::span::Span;
 
+use super::selection::declaration;
 use super::strip::Fault;
 
 /// The uses of names that stand for a member, each with the block whose namespace has that member.
@@ -51,12 +52,9 @@ pub struct Outermost(HashSet<Span>);
 impl Outermost {
     /// Of a program that has yet to be transformed.
     pub fn find(program: &Program<'_>) -> Self {
-        let places = program.body.iter().filter_map(|statement| {
-            let declaration = match statement {
-                Statement::ExportDeclaration(it) => &it.declaration,
-                other => other.as_declaration()?,
-            };
-            if let Declaration::TSNamespaceDeclaration(it) = declaration { Some(it.span) } else { None }
+        let places = program.body.iter().filter_map(|statement| match declaration(statement)? {
+            Declaration::TSNamespaceDeclaration(it) => Some(it.span),
+            _ => None,
         });
         Self(places.collect())
     }

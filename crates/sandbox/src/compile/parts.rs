@@ -1,16 +1,24 @@
 //! Prepares a file for the bundler, whose own enums and namespaces differ from those of `tsc`.
+//!
+//! Only their statements change. The rest stays as it is written, since only the bundler reads `tsconfig.json`.
 
+use std::collections::HashMap;
+use std::mem::take;
 use std::path::Path;
 use std::thread;
 
-use oxc::allocator::Allocator;
-use oxc::ast::AstKind;
-use oxc::ast_visit::Visit;
+use oxc::allocator::{Allocator, TakeIn};
+use oxc::ast::ast::{FormalParameter, Statement, TSAccessibility};
+use oxc::ast::builder::AstBuilder;
+use oxc::ast_visit::{VisitMut, walk_mut};
 use oxc::parser::Parser;
-use oxc::span::SourceType;
+use oxc::span::{GetSpan, SPAN, SourceType, Span};
 
 use super::CompileError;
-use super::strip::{Reader, first_error, lower};
+use super::print::print;
+use super::selection::select;
+use super::spliced::Spliced;
+use super::strip::{first_error, lower, refusal};
 use super::worker::STACK_BYTES;
 
 /// What to bundle in place of a TypeScript file, if it has a namespace or a computed enum. For the user's own machine, since
@@ -31,39 +39,55 @@ pub fn on_a_deep_stack<T: Send>(
 
 fn lowered(path: &Path, source: &str) -> Result<Option<String>, CompileError> {
     let arena = Allocator::default();
-    let mut parsed =
-        Parser::new(&arena, source, SourceType::from_path(path).unwrap_or(SourceType::ts())).parse();
-    let mut search = Search::default();
-    search.visit_program(&parsed.program);
-    if !search.has_found {
+    let parsed = Parser::new(&arena, source, SourceType::from_path(path).unwrap_or(SourceType::ts())).parse();
+    let (mut program, ast) = (parsed.program, &AstBuilder::new(&arena));
+    let chosen = select(&program).map_err(|fault| refusal(source, fault))?;
+    if chosen.is_empty() {
         return Ok(None);
     }
     first_error(source, &parsed.diagnostics)?;
-    let output = lower(&arena, &mut parsed.program, source, Reader::Bundler)?;
-    let mut map = output.map.expect("a source map was asked for");
-    map.set_sources([path.file_name().unwrap_or_default().to_string_lossy()]);
-    Ok(Some(format!("{}//# sourceMappingURL={}\n", output.code, map.to_data_url())))
-}
-
-#[derive(Default)]
-struct Search {
-    has_found: bool,
-    /// How many enums are around the present node.
-    depth: usize,
-}
-
-impl<'a> Visit<'a> for Search {
-    fn enter_node(&mut self, node: AstKind<'a>) {
-        match node {
-            AstKind::TSEnumDeclaration(_) => self.depth += 1,
-            // The bundler gets enums of literals right, and inlines them as `tsc` does a `const enum`.
-            AstKind::IdentifierReference(_) => self.has_found |= self.depth > 0,
-            AstKind::TSModuleBlock(_) => self.has_found = true,
-            _ => {}
+    let mut modifiers = Modifiers::default();
+    // A `debugger` ends what becomes of each statement. The file's own are not chosen.
+    lower(&arena, &mut program, source, |program| {
+        for statement in program.body.take_in(ast).into_iter().filter(|it| chosen.contains(&it.span())) {
+            program.body.extend([statement, Statement::new_debugger_statement(SPAN, ast)]);
         }
-    }
+        modifiers.visit_program(program);
+    })?;
+    modifiers.visit_program(&mut program);
 
-    fn leave_node(&mut self, node: AstKind<'a>) {
-        self.depth -= usize::from(matches!(node, AstKind::TSEnumDeclaration(_)));
+    program.directives.clear();
+    program.hashbang = None;
+    let mut statements = program.body.take_in(ast).into_iter();
+    let (mut spliced, mut copied) = (Spliced::new(source), 0);
+    for place in chosen {
+        spliced.copy(copied..place.start);
+        program.body.clear();
+        program
+            .body
+            .extend(statements.by_ref().take_while(|it| !matches!(it, Statement::DebuggerStatement(_))));
+        spliced.add(print(&arena, &mut program)?);
+        copied = place.end;
+    }
+    spliced.copy(copied..source.len() as u32);
+    Ok(Some(spliced.finish(&path.file_name().unwrap_or_default().to_string_lossy())))
+}
+
+/// When parameter properties are set depends on `tsconfig.json`. One visit takes their modifiers off, so that the
+/// transformer leaves them to the bundler, and the next puts them back.
+#[derive(Default)]
+struct Modifiers(HashMap<Span, (Option<TSAccessibility>, bool, bool)>);
+
+impl<'a> VisitMut<'a> for Modifiers {
+    fn visit_formal_parameter(&mut self, it: &mut FormalParameter<'a>) {
+        if it.has_modifier() {
+            self.0.insert(
+                it.span,
+                (take(&mut it.accessibility), take(&mut it.readonly), take(&mut it.r#override)),
+            );
+        } else if let Some(modifiers) = self.0.remove(&it.span) {
+            (it.accessibility, it.readonly, it.r#override) = modifiers;
+        }
+        walk_mut::walk_formal_parameter(self, it);
     }
 }

@@ -8,7 +8,6 @@ use oxc::allocator::Allocator;
 use oxc::ast::AstKind;
 use oxc::ast::ast::{Argument, ImportOrExportKind, Program, StringLiteral};
 use oxc::ast_visit::{Visit, walk};
-use oxc::codegen::CodegenReturn;
 use oxc::diagnostics::Diagnostics;
 use oxc::semantic::SemanticBuilder;
 use oxc::span::{GetSpan, Span};
@@ -20,7 +19,6 @@ use tidewell_model::limits::SOURCE_NESTING;
 use super::namespaces::{MemberUses, Outermost};
 use super::origin::Origin;
 use super::print::print;
-use super::settings::Hidden;
 use super::{CompileError, clock_reads, enums, language, nameless, parameter_properties, renewal};
 use crate::stack::SOURCE_NAME;
 
@@ -58,25 +56,19 @@ fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError
         return Err(error_at(source, span.start as usize, message));
     }
 
-    let output = lower(&arena, &mut program, source, Reader::Engine)?;
+    lower(&arena, &mut program, source, |_| {})?;
+    let output = print(&arena, &mut program)?;
     let map = origin.extend(output.map.expect("a source map was asked for"));
     Ok(Stripped { source_map: map.to_json_string(), javascript: output.code + renewal::STAMP })
 }
 
-/// Who reads the lowered code.
-#[derive(PartialEq)]
-pub enum Reader {
-    Engine,
-    Bundler,
-}
-
-/// Prints it without types, and with plain code for its enums and namespaces.
+/// Removes its types, and makes plain code of its enums and namespaces. `prepare` may change it once it is analysed.
 pub fn lower<'a>(
     arena: &'a Allocator,
     program: &mut Program<'a>,
     source: &str,
-    reader: Reader,
-) -> Result<CodegenReturn<'a>, CompileError> {
+    prepare: impl FnOnce(&mut Program<'a>),
+) -> Result<(), CompileError> {
     let refuse = |fault| refusal(source, fault);
     nameless::keep(arena, program);
 
@@ -94,20 +86,17 @@ pub fn lower<'a>(
     let outermost = Outermost::find(program);
     let unknowns = enums::Unknowns::find(program).map_err(refuse)?;
     let options = TransformOptions { jsx: JsxOptions::disable(), ..TransformOptions::default() };
-    let hidden = (reader == Reader::Bundler).then(|| Hidden::take(arena, program));
+    prepare(program);
     let transformer = Transformer::new(arena, Path::new(SOURCE_NAME), &options);
     first_error(source, &transformer.build_with_scoping(scoping, program).diagnostics)?;
     members.qualify(arena, program);
     outermost.hoist(program);
     unknowns.guard(arena, program);
     parameter_properties::move_behind_super(program);
-    if let Some(hidden) = hidden {
-        hidden.put_back(program);
-    }
-    print(arena, program)
+    Ok(())
 }
 
-fn refusal(source: &str, (span, message): Fault) -> CompileError {
+pub fn refusal(source: &str, (span, message): Fault) -> CompileError {
     error_at(source, span.start as usize, message.into())
 }
 

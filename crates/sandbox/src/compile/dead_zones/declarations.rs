@@ -9,7 +9,7 @@ use oxc::span::{GetSpan, SourceType, Span};
 use oxc_sourcemap::SourceMap;
 
 use super::Reader;
-use super::places::{Place, Places};
+use crate::compile::places::{Place, Places};
 
 /// A file's number in the map, and a place in it.
 pub type Origin = (u32, Place);

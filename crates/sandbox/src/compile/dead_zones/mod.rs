@@ -4,7 +4,6 @@
 
 mod declarations;
 mod guards;
-mod places;
 
 use oxc::allocator::Allocator;
 use oxc::ast::ast::{
@@ -18,10 +17,10 @@ use oxc_sourcemap::{SourceMap, Token};
 use self::declarations::Declarations;
 use self::guards::Guards;
 pub(super) use self::guards::guarded_read;
-use self::places::{Place, Places};
 use super::CompileError;
 use super::origin::Origin;
 use super::parts::on_a_deep_stack;
+use super::places::{Place, Places};
 
 /// Gives the text that the bundler had for a source of its map.
 type Reader<'a> = &'a (dyn Fn(&str) -> Option<String> + Sync);
