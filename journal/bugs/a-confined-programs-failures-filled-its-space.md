@@ -6,7 +6,7 @@
 
 **No fix keeps everything.** A program that never handles an event, an owner who is never refused and a disk of finite size leave no place for the events. So the fix passes over its `onChange` events, visibly, and only where the owner was refused before.
 
-**Fix,** from version 5 (`rules/room/burden.rs`). A count adds up each confined program's failures, and its pending and deferred events. The owner's room goes by the rest. If the whole is over the limit, a program with over an eighth of the limit is cut off until a later count.
+**Fix,** from version 5 (`rules/room/burden.rs`). A count adds up each confined program's failures, and its pending and deferred events. The owner's room goes by the rest. If the whole is over the limit, a program with over an eighth of the limit [that will not go by itself](an-outage-cut-sound-programs-off.md) is cut off until a later count.
 
 | Other option | Verdict |
 |---|---|

@@ -1,8 +1,9 @@
 //! What others' writes and sends make a space store for confined programs: their failures, and their pending and
 //! deferred events. That *burden* takes none of the owner's room.
 //!
-//! To bound it, a program is *cut off* once the space is over its limit, and the program's own burden is large. It then
-//! is told of no changes, which one failure says, and other spaces' sends bounce. Each count decides anew.
+//! To bound it, a program is *cut off* once the space is over its limit, and much of that is the program's and will not go by itself.
+//! It then is told of no changes, which one failure says, and other spaces' sends bounce. Each count decides anew.
+//! Events that only wait to run cut nobody off, since an outage brings those too. In the end they get writers refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,7 +25,8 @@ const KEPT_ONE_IN: u64 = 8;
 /// What a count has found so far, of any program.
 #[derive(Debug, Default)]
 pub(super) struct Burdens {
-    by_program: BTreeMap<Name, u64>,
+    failed: BTreeMap<Name, u64>,
+    pending: BTreeMap<Name, u64>,
     pub deferred: u64,
     /// The deferred changes that are not yet in `followed`.
     changes: Vec<(DocId, u64)>,
@@ -36,15 +38,16 @@ impl Burdens {
         if DEFERRED_CHANGES.own_key(table, key).is_some() {
             self.changes.extend(decode::<ValueChange>(row).map(|change| (change.id, bytes)));
         }
-        let program = if EVENTS.own_key(table, key).is_some() {
-            decode::<Event>(row).map(|event| event.program)
+        let (program, sums) = if EVENTS.own_key(table, key).is_some() {
+            (decode::<Event>(row).map(|event| event.program), &mut self.pending)
         } else if FAILURES.own_key(table, key).is_some() {
             let failure = decode::<FailureRow>(row).map(|row| row.failure);
-            failure.filter(|it| it.target.as_ref().is_none_or(|target| target == space)).map(|it| it.program)
+            let own = failure.filter(|it| it.target.as_ref().is_none_or(|target| target == space));
+            (own.map(|it| it.program), &mut self.failed)
         } else {
-            None
+            return;
         };
-        program.into_iter().for_each(|program| *self.by_program.entry(program).or_default() += bytes);
+        program.into_iter().for_each(|program| *sums.entry(program).or_default() += bytes);
     }
 }
 
@@ -77,16 +80,23 @@ impl Edit<'_> {
         Ok(())
     }
 
-    /// The burden, and each confined program's part. One that is owed events has the deferred changes that it follows.
+    /// The burden, and each confined program's lasting part: its failures, and the deferred changes that it is owed, if
+    /// those would wait even once all pending events had run.
     pub(super) fn weigh(&mut self, found: &Burdens) -> Result<(Burden, BTreeMap<Name, u64>)> {
         let (owed, mut parts) = (self.owed_events()?, BTreeMap::new());
         let mut burden = Burden { events: 0, deferred: found.deferred };
-        for program in BTreeSet::from_iter(found.by_program.keys().chain(owed.keys())) {
-            let (own, is_owed) = (*found.by_program.get(program).unwrap_or(&0), owed.contains_key(program));
+        let size = self.size()?;
+        let are_stuck =
+            size.counted - size.outbox > self.ceiling().saturating_add(found.pending.values().sum());
+        for program in BTreeSet::from_iter(found.failed.keys().chain(found.pending.keys()).chain(owed.keys()))
+        {
+            let [failed, pending] = [&found.failed, &found.pending].map(|it| *it.get(program).unwrap_or(&0));
+            let is_owed = owed.contains_key(program);
             if self.is_or_was_confined(program)? {
-                burden.events += own;
-                let followed = found.followed.get(program).filter(|_| is_owed);
-                parts.insert(program.clone(), own + followed.map_or(0, |bytes| found.deferred.min(*bytes)));
+                burden.events += failed + pending;
+                let followed = found.followed.get(program).filter(|_| is_owed && are_stuck);
+                parts
+                    .insert(program.clone(), failed + followed.map_or(0, |bytes| found.deferred.min(*bytes)));
             } else if is_owed {
                 // It has been set free, so only the limit bounds what it is owed.
                 burden.deferred = 0;

@@ -23,7 +23,7 @@ impl Edit<'_> {
     }
 
     /// What begins within the share may take the space to this.
-    fn ceiling(&self) -> u64 {
+    pub(super) fn ceiling(&self) -> u64 {
         self.setting.space_bytes / 8 * 7
     }
 

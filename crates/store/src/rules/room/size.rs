@@ -25,7 +25,7 @@ const COST_OF_A_ROW: usize = 1_000;
 /// A space may write at least this beyond its limit before it has to wait for a count.
 const LEAST_LEAD: u64 = 4 << 20;
 
-/// Confined programs are cut off well before this, but still get replies and their own space's sends.
+/// Failing programs are cut off well before this, but still get replies and their own space's sends.
 const MOST_LIMITS_EXCUSED: u64 = 2;
 
 /// Why a space is to be counted, the least urgent first.
@@ -67,7 +67,9 @@ impl Edit<'_> {
         let (size, burden) = (self.size()?, self.burden()?);
         let excused = burden.bytes().min(self.setting.space_bytes.saturating_mul(MOST_LIMITS_EXCUSED));
         let counted = size.counted.saturating_sub(excused);
-        Ok(Size { counted, outbox: size.outbox.saturating_sub(burden.deferred).min(counted), ..size })
+        // Deferred changes beyond the excuse must not wait for themselves.
+        let outbox = size.outbox.saturating_sub(excused.saturating_sub(burden.events)).min(counted);
+        Ok(Size { counted, outbox, ..size })
     }
 
     fn set_size(&mut self, size: Size) {
