@@ -15,4 +15,6 @@ Listings of the files showed that compaction. The levels are inferred from it, a
 - That a crowded machine caused it. Eighty runs side by side passed, as did 36 in memory. Moving the test to a quieter moment did not help.
 - That the new file sank too deep. Shielding every oversized file made 12 of 24 runs fail.
 
-**Still untraced:** once, on a very crowded machine and before the fix, both tests found no room for 30 s, with 21 and 22 MB written.
+**No room for 30 s.** That was the tests' limit, and one met it in 2 of 41 runs at load averages near 200, with 36 MB written. Both had met it once before the fix, with 21 and 22 MB.
+In a run beside a hundred busy loops, the wait passed 77 s. All that time a compaction waited for a core or the disk, with 2% of a core or less, while the files changed and the claim fell. Its thread gives way by design, so the limit was one of speed.
+A wait now fails once the files have stood still for 30 s, or have changed 1,500 times, which is as often as the former 30 s looked. So a stall and endless compactions still fail.

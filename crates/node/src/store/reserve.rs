@@ -130,6 +130,8 @@ mod tests {
 
     const DISK_BYTES: u64 = 50_000_000;
     const ROW_BYTES: usize = 100_000;
+    /// In one wait for room: as many as 30 s have looks at the files.
+    const MOST_CHANGES: u32 = 1_500;
 
     /// A real engine, on a small disk that holds nothing else.
     struct Store(DiskEngine, Reserve, tempfile::TempDir);
@@ -191,12 +193,18 @@ mod tests {
             std::iter::from_fn(|| goes_on().then(|| Store::used(&folder))).max().unwrap()
         });
         'filling: for taken in (0..DISK_BYTES).step_by(ROW_BYTES) {
-            let deadline = Instant::now() + Duration::from_secs(30);
+            let (mut last_change, mut changes) = ((0, Instant::now()), 0);
             while room(&mut store) == 0 {
                 if taken >= DISK_BYTES * 3 / 4 {
                     break 'filling;
                 }
-                assert!(Instant::now() < deadline, "{taken} taken, {} claimed", store.0.room_to_compact());
+                // Compactions give way to all other threads, so on a crowded machine they take any time.
+                let used = Store::used(store.2.path());
+                if used != last_change.0 {
+                    (last_change, changes) = ((used, Instant::now()), changes + 1);
+                }
+                let goes_on = last_change.1.elapsed() < Duration::from_secs(30) && changes < MOST_CHANGES;
+                assert!(goes_on, "{taken} taken, {used} used, {} claimed", store.0.room_to_compact());
                 store.flush();
                 std::thread::sleep(Duration::from_millis(20));
             }
