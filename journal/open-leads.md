@@ -14,3 +14,4 @@ Testers and developers left these, and none has been shown twice. [Others are se
 - On a host with six runnable threads for each core, writes once stopped for 18 s after a store was killed.
 - After `cluster give-up` with three of seven stores lost, a group stayed short of a copy for the two minutes that were watched. That may be the usual five minutes' wait.
 - `restore --space` prints a deferred change's whole payload in its "Not run" line, over 1 MB in one run.
+- Beside about twenty busy loops on each core, `a_join_and_a_rolling_restart_…` failed in two runs of two: a restarted node was not ready for two minutes, while leaders changed and copies kept moving.
