@@ -54,6 +54,10 @@ impl Shard {
             return Err(Problem::time_in_doubt());
         }
         self.beginnings.restored_at = context.now.wall;
+        // A backup does not say when, so any of its sends may be for a tenant that was lost.
+        if Era::of(context.route.generation).first_tenant() > 0 {
+            self.beginnings.given_up_at = context.now.earliest();
+        }
         self.save_all_beginnings(context);
         Ok(())
     }

@@ -13,7 +13,7 @@ use crate::shorthand::*;
 use crate::world::*;
 use crate::{carrying, expect, http, keys, pins, tokens};
 
-fn take(world: &mut World, step: CutStep) -> Answer {
+pub fn take(world: &mut World, step: CutStep) -> Answer {
     let id = world.call_id();
     world.drive(|shard, context| shard.handle(context, CLIENT, Message::Cut { id, hash: 0, step }));
     world.replies[&id.number].clone()

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewell_model::backup::{PutBack, SavedProgram};
+use tidewell_model::backup::{CutStep, PutBack, SavedProgram};
 use tidewell_model::event::Event;
 use tidewell_model::outbox::{Effect, Letter, Parcel};
 use tidewell_model::request::{Request, Response};
@@ -370,6 +370,24 @@ fn so_do_the_sends_that_outlast_the_giving_up_of_their_targets_shard() {
         world.change_leader();
         // The third tells of the row that the lost shard had taken.
         assert_only_later_sends_arrive(world, 3);
+    });
+}
+
+#[test]
+fn so_do_those_for_a_shard_that_was_given_up_before_its_cluster_was_restored() {
+    with_two_spaces(|world| {
+        world.emit("a", vec![send("b", letter("p", "1"))]);
+        // The backup has only the sender.
+        let (sender, rows) = (name("a").space_hash().to_be_bytes(), std::mem::take(&mut world.disk.tables.0));
+        world.change_leader();
+        world.drive(|shard, context| shard.raise_version(context, FIFTH));
+        world.pass(tidewell_store::CLEAR_GAP);
+        let era = tidewell_model::era::Era::default().after_giving_up().unwrap();
+        world.route.generation = era.start();
+        crate::backups::take(world, CutStep::ReachEra(era)).unwrap();
+        world.disk.tables.0.extend(rows.into_iter().filter(|((_, key), _)| key.starts_with(&sender)));
+        world.change_leader();
+        assert_only_later_sends_arrive(world, 1);
     });
 }
 
