@@ -36,8 +36,8 @@ pub struct Stamp {
 #[derive(Debug, Default)]
 pub struct Clocks<'a> {
     walls: Vec<WallClock>,
-    /// A seq that was lost with its leader is given out again, so it may have several.
-    stamps: BTreeMap<(&'a str, Seq), Vec<Stamp>>,
+    /// A seq that was lost with its leader is given out again, so it may have several. True if it was disputed.
+    stamps: BTreeMap<(&'a str, Seq), Vec<(Stamp, bool)>>,
 }
 
 impl<'a> Clocks<'a> {
@@ -45,24 +45,44 @@ impl<'a> Clocks<'a> {
         self.walls.push(clock);
     }
 
-    pub fn add_stamp(&mut self, space: &'a str, seq: Seq, stamp: Stamp) {
-        self.stamps.entry((space, seq)).or_default().push(stamp);
+    pub fn add_stamp(&mut self, space: &'a str, seq: Seq, stamp: Stamp, is_disputed: bool) {
+        self.stamps.entry((space, seq)).or_default().push((stamp, is_disputed));
     }
 
+    /// The store's stamp of the event whose handler was shown that time. Only a disputed one is corrected for it.
+    fn original(&self, space: &'a str, seq: Seq, shown: UnixMs) -> Option<(Stamp, bool)> {
+        let all = self.stamps.get(&(space, seq))?.iter().rev().copied();
+        all.min_by_key(|(it, is_disputed)| (it.shown != shown, !is_disputed, it.truly.abs_diff(shown)))
+    }
+
+    /// For the event whose handler was shown that time.
     pub fn stamp(&self, space: &'a str, seq: Seq, shown: UnixMs) -> Stamp {
-        let known = self.stamps.get(&(space, seq)).and_then(|all| all.iter().rfind(|it| it.shown == shown));
-        known.copied().unwrap_or(Stamp { shown, truly: shown })
+        Stamp { shown, truly: self.original(space, seq, shown).map_or(shown, |(it, _)| it.truly) }
+    }
+
+    /// Whether a handler that had run by then may be shown that time for its event. `None` if no true time is known.
+    pub fn may_show(&self, space: &'a str, seq: Seq, shown: UnixMs, ran_by: UnixMs) -> Option<bool> {
+        let (stamp @ Stamp { truly, .. }, is_disputed) = self.original(space, seq, shown)?;
+        // A node that has missed the dispute may take any time up to the run: a known issue.
+        let latest = if is_disputed { ran_by.max(truly) } else { truly };
+        let leeway = if self.were_all_right(latest) { 0 } else { EARLY_MS };
+        let is_true = truly <= shown + leeway && shown <= latest + leeway;
+        Some((is_disputed || shown == stamp.shown) && (is_true || self.were_two_wrong(truly, latest)))
+    }
+
+    fn were_all_right(&self, until: UnixMs) -> bool {
+        self.walls.iter().all(|it| it.error_ms == 0 || it.from > until)
     }
 
     /// When that seq was last given out.
     pub fn true_time_of(&self, space: &'a str, seq: Seq) -> Option<UnixMs> {
-        Some(self.stamps.get(&(space, seq))?.last()?.truly)
+        Some(self.stamps.get(&(space, seq))?.last()?.0.truly)
     }
 
     /// When that space's store last took it to be that time.
     pub fn true_time_by(&self, space: &'a str, shown: UnixMs) -> UnixMs {
         let mut all = self.stamps.range((space, 0)..=(space, Seq::MAX)).flat_map(|(_, stamps)| stamps);
-        all.rfind(|it| it.shown == shown).map_or(shown, |it| it.truly)
+        all.rfind(|(it, _)| it.shown == shown).map_or(shown, |(it, _)| it.truly)
     }
 
     /// Whether two stores' clocks were wrong at once, or remembered so, at some time between those true ones.
@@ -77,6 +97,12 @@ impl<'a> Clocks<'a> {
     /// Whether over a second of `delay` was left, which one wrong clock does not excuse.
     pub fn is_far_from_over(&self, delay: Millis, first: Stamp, second: Stamp) -> bool {
         second.truly + EARLY_MS < first.truly + delay && !self.were_two_wrong(first.truly, second.truly)
+    }
+
+    /// Whether `delay` had been over for more than a second, which one wrong clock does not excuse either.
+    pub fn is_long_over(&self, delay: Millis, first: Stamp, second: Stamp, judged_at: UnixMs) -> bool {
+        first.truly + delay + EARLY_MS < second.truly
+            && !self.were_two_wrong(first.truly, judged_at.max(second.truly))
     }
 
     /// Whether `delay` has passed between the two, in truth or by a clock that counts.

@@ -45,6 +45,19 @@ impl Sent<'_> {
         self.cancelled_late_by.is_some_and(|run| acceptance(run, clocks).truly <= self.truly_due(clocks))
     }
 
+    /// Whatever times the two handlers were shown.
+    fn is_cancelled_far_too_late(&self, clocks: &Clocks) -> bool {
+        self.cancelled_by.is_some_and(|run| {
+            let ran_at = clocks.true_time_of(run.space, run.committed).unwrap_or(0);
+            clocks.is_long_over(
+                self.send.delay_ms,
+                acceptance(self.by, clocks),
+                acceptance(run, clocks),
+                ran_at,
+            )
+        })
+    }
+
     /// Whether clocks disagreed before the listing, by enough to leave its cancellation open.
     fn may_be_undecided(&self, listed_at: UnixMs, clocks: &Clocks) -> bool {
         let doubt = clocks.doubt_between(acceptance(self.by, clocks).truly, listed_at);
@@ -118,6 +131,13 @@ pub fn check(index: &Index, Sends { all: sent, .. }: &Sends, failures: &Failures
                         format_args!("{sent:?} is undecided"),
                     );
                 }
+            }
+            Some(sent) if !has_left && sent.is_cancelled_far_too_late(&index.clocks) => {
+                verdict.flag(
+                    Violation::EffectLost,
+                    sent.by.space,
+                    format_args!("{sent:?} was cancelled too late"),
+                );
             }
             Some(sent) if sent.cancelled_by.is_some() && !has_left => verdict.count("cancelled effects"),
             Some(sent) if !has_left && sent.only_seems_cancelled_late(&index.clocks) => {

@@ -114,6 +114,9 @@ pub enum Entry {
         space: Text,
         seq: Seq,
         stamp: Stamp,
+        /// Its store had heard a clock that contradicted it.
+        #[serde(default)]
+        is_disputed: bool,
     },
     /// Any fault, for people to read.
     Fault(String),

@@ -21,6 +21,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod times;
 mod triggers;
 mod verdict;
 
@@ -65,6 +66,7 @@ pub fn check(history: &[Record]) -> Verdict {
     let mut output = replay::Output::default();
     index.spaces.keys().for_each(|space| replay::replay(&index, space, &mut output, &mut verdict));
     effects::check(&index, &output.sent, &failures, &mut verdict);
+    times::check(history, &index, &mut verdict);
     requests::check(history, &index, &output.made, &mut verdict);
     verdict
 }

@@ -1,8 +1,8 @@
 //! Timers of many seconds and their cancels, under faults and one wrong clock. Only the true time judges them.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -30,14 +30,17 @@ const SOURCE: &str = "export default { on: {
 const SPACES: [&str; 4] = ["one", "two", "three", "four"];
 const CALLERS: usize = 40;
 
-/// With the true times between which its events were accepted.
+/// An event's seq, and the true times between which it was accepted.
+#[derive(Debug)]
+struct Post(Seq, RangeInclusive<Millis>);
+
 #[derive(Debug)]
 struct Timer {
     space: &'static str,
     key: String,
     delay: Millis,
-    set: Range<Millis>,
-    cancel: Range<Millis>,
+    set: Post,
+    cancel: Post,
 }
 
 pub fn run_timers(seed: u64) -> Result<Passed> {
@@ -79,7 +82,8 @@ async fn set_and_cancel(
         let post = async |stream: &str| {
             let event = Request::event(space, "p", stream).json(&json!({ "key": key, "delayMs": delay }));
             let sent = world.elapsed();
-            client.post(&event.key(format!("{stream} {key}"))).await.map(|_| sent..world.elapsed())
+            let reply = client.post(&event.key(format!("{stream} {key}"))).await;
+            reply.map(|it| Post(it.seq, sent..=world.elapsed()))
         };
         let set = post("set").await?;
         let pause = world.rng().random_range(0..delay + 4_000);
@@ -91,37 +95,44 @@ async fn set_and_cancel(
 }
 
 async fn check(client: &Client, timers: impl Iterator<Item = Timer>) -> Result<BTreeMap<String, u64>> {
-    // A seq that was lost with its leader is given out again, and the last time counts.
-    let times = BTreeMap::from_iter(stamps::take().into_iter().filter_map(|entry| match entry {
-        Entry::Stamp { space, seq, stamp } => Some(((space, seq), stamp.truly - EPOCH_MS)),
-        _ => None,
-    }));
-    let (mut counts, mut missing) = (BTreeMap::new(), Vec::new());
-    for timer in timers {
-        let time_of = |seq| times.get(&(timer.space.into(), seq)).copied().context("a seq has no time");
-        let (due, cancelled) = (timer.set.start + timer.delay, timer.cancel.end);
-        let rings: Option<Vec<Seq>> = serde_json::from_value(client.get(timer.space, &timer.key).await?)?;
-        if let Some(rings) = &rings {
-            ensure!(rings.len() == 1, "{timer:?} rang at the seqs {rings:?}");
-            let rang = time_of(rings[0])?;
-            ensure!(due <= rang + EARLY_MS, "{timer:?} rang {} ms early", due - rang);
-            ensure!(
-                due <= cancelled + EARLY_MS,
-                "{timer:?} rang, though cancelled {} ms before",
-                due - cancelled
-            );
-        } else if timer.cancel.start > timer.set.end + timer.delay + EARLY_MS {
-            missing.push(timer);
+    // A seq that was lost with its leader is given out again, so it may have several.
+    let mut times: BTreeMap<_, Vec<Millis>> = BTreeMap::new();
+    for entry in stamps::take() {
+        if let Entry::Stamp { space, seq, stamp, .. } = entry {
+            times.entry((space, seq)).or_default().push(stamp.truly - EPOCH_MS);
         }
-        *counts
-            .entry(if rings.is_some() { "timers that rang" } else { "timers cancelled" }.into())
-            .or_default() += 1;
     }
+    let (mut counts, mut listed) = (BTreeMap::new(), BTreeSet::new());
     for space in SPACES {
-        let missing = Vec::from_iter(missing.iter().filter(|timer| timer.space == space));
-        let listed = client.failures(space).await?;
-        ensure!(listed.iter().all(|it| it["error"]["code"] == "undeliverable"), "{space} has {listed:?}");
-        ensure!(missing.len() <= listed.len(), "late cancels have counted: {missing:?}");
+        for failure in client.failures(space).await? {
+            ensure!(failure["error"]["code"] == "undeliverable", "{space} has {failure}");
+            listed.insert(failure["payload"].as_str().context("a failure has no key")?.to_owned());
+        }
+    }
+    for timer in timers {
+        let span_of = |Post(seq, span): &Post| {
+            let all = times.get(&(timer.space.into(), *seq)).into_iter().flatten().copied();
+            let within = all.filter(|time| span.contains(time));
+            within.clone().min().zip(within.max()).context("a seq has no time")
+        };
+        let (set, cancel) = (span_of(&timer.set)?, span_of(&timer.cancel)?);
+        let (due, is_listed) = (set.0 + timer.delay, listed.contains(&timer.key));
+        let rings: Option<Vec<Seq>> = serde_json::from_value(client.get(timer.space, &timer.key).await?)?;
+        let fate = if let Some(rings) = &rings {
+            ensure!(rings.len() == 1 && !is_listed, "{timer:?} rang at the seqs {rings:?}, or is listed too");
+            let (_, rang) = span_of(&Post(rings[0], 0..=Millis::MAX))?;
+            let (early, ahead) = (due.saturating_sub(rang), due.saturating_sub(cancel.1));
+            ensure!(early <= EARLY_MS, "{timer:?} rang {early} ms early");
+            ensure!(ahead <= EARLY_MS, "{timer:?} rang, though cancelled {ahead} ms before");
+            "timers that rang"
+        } else if is_listed {
+            "timers left to an operator"
+        } else {
+            let late = cancel.0.saturating_sub(set.1 + timer.delay);
+            ensure!(late <= EARLY_MS, "{timer:?} was cancelled {late} ms late");
+            "timers cancelled"
+        };
+        *counts.entry(fate.into()).or_default() += 1;
     }
     Ok(counts)
 }

@@ -373,7 +373,7 @@ fn a_cancellation_that_seems_late_may_count_only_if_it_was_truly_in_time() {
         story.receipt("second run").accepted_at = 2_900;
         for (seq, shown, truly) in [(4, 0, set_at), (8, 2_900, cancelled_at)] {
             let stamp = super::clocks::Stamp { shown, truly };
-            story.add("stamp", "", Entry::Stamp { space: "one".into(), seq, stamp });
+            story.add("stamp", "", Entry::Stamp { space: "one".into(), seq, stamp, is_disputed: false });
         }
         story.add(
             "clock",
@@ -392,6 +392,66 @@ fn a_cancellation_that_seems_late_may_count_only_if_it_was_truly_in_time() {
     assert!(!is_flagged(&cancel, 0, 900) && !is_flagged(&cancel, 2_000, 2_900));
     assert!(is_flagged(&cancel, 0, 901) && is_flagged(&cancel, 1_999, 2_900));
     assert!(is_flagged(&cancel, 0, 2_900) && is_flagged(&[], 0, 900));
+}
+
+impl Story {
+    /// The second run's event came at `truly`, and its store took it to be `stamped`. So many stores' clocks were wrong.
+    fn time_second_run(&mut self, (truly, stamped): (u64, u64), is_disputed: bool, wrong: usize) {
+        let committed = self.0.iter().find_map(|(name, record)| match record.entry {
+            Entry::RunReceipt { committed, .. } if *name == "second run" => Some(committed),
+            _ => None,
+        });
+        for (seq, shown, truly) in [(4, 0, 0), (8, stamped, truly), (committed.unwrap(), 8_000, 8_000)] {
+            let stamp = super::clocks::Stamp { shown, truly };
+            self.add("stamp", "", Entry::Stamp { space: "one".into(), seq, stamp, is_disputed });
+        }
+        for store in (0..wrong).map(Some) {
+            let clock = super::clocks::WallClock { store, error_ms: -2_000, from: 0, until: 9_000 };
+            self.add("clock", "", Entry::WallClock(clock));
+        }
+    }
+}
+
+#[test]
+fn a_handler_must_be_shown_the_true_time_of_its_event_to_a_second_unless_two_clocks_were_wrong() {
+    let is_flagged = |stamped, shown, is_disputed, wrong| {
+        let mut story = Story::sound();
+        story.receipt("second run").accepted_at = shown;
+        story.time_second_run((3_000, stamped), is_disputed, wrong);
+        story.violations().contains(&Violation::WrongTime)
+    };
+    for (shown, wrong, is_wrong) in [
+        (3_000, 0, false),
+        (3_001, 0, true),
+        (2_000, 1, false),
+        (1_999, 1, true),
+        (4_001, 1, true),
+        (1, 2, false),
+    ] {
+        assert_eq!(is_flagged(shown, shown, false, wrong), is_wrong, "{shown}");
+    }
+    assert!(is_flagged(1_000, 3_000, false, 2), "only a disputed stamp is corrected");
+    let corrected = [1_000, 3_000, 8_000, 9_001].map(|shown| is_flagged(1_000, shown, true, 1));
+    assert_eq!(corrected, [true, false, false, true]);
+}
+
+/// The send is from 0 and due at 900.
+#[test]
+fn a_cancellation_that_seems_in_time_must_not_count_if_it_was_truly_over_a_second_late() {
+    let is_flagged = |truly, stamped, wrong| {
+        let mut story = Story::sound();
+        let cancellation = script(20, vec![Step::Cancel("k".into())], End::Return);
+        story.set("second post", post(cancellation, 8, Outcome::Pending));
+        story.receipt("second run").accepted_at = 100;
+        story.time_second_run((truly, stamped), true, wrong);
+        story.remove("delayed effect");
+        story.violations().contains(&Violation::EffectLost)
+    };
+    for stamped in [100, 5_000] {
+        let flagged =
+            [(1_900, 1), (1_901, 1), (1_901, 2)].map(|(truly, wrong)| is_flagged(truly, stamped, wrong));
+        assert_eq!(flagged, [false, true, false]);
+    }
 }
 
 /// The send is from 0 and due at 900.

@@ -16,11 +16,10 @@ thread_local! {
 /// Those of this thread since the last call. Nothing is kept before the first.
 pub fn take() -> Vec<Entry> {
     mark::witness_seqs(|space, seq, now| {
-        // An executor that has missed the dispute gives a handler the latest time.
-        for shown in now.doubt.is_disputed().then(|| now.latest()).into_iter().chain([now.wall]) {
-            let stamp = Stamp { shown, truly: EPOCH_MS + elapsed() };
-            STAMPS.with_borrow_mut(|all| all.push(Entry::Stamp { space: space.as_str().into(), seq, stamp }));
-        }
+        let stamp = Stamp { shown: now.wall, truly: EPOCH_MS + elapsed() };
+        let entry =
+            Entry::Stamp { space: space.as_str().into(), seq, stamp, is_disputed: now.doubt.is_disputed() };
+        STAMPS.with_borrow_mut(|all| all.push(entry));
     });
     STAMPS.take()
 }
