@@ -443,6 +443,11 @@ fn a_late_cancel_does_not_count_although_all_its_clocks_missed_a_suspend_and_its
     run_all(0..24, tidewell_lab::sim::run_suspend_that_all_copies_missed);
 }
 
+#[test]
+fn a_late_cancel_does_not_count_because_a_clock_that_is_ahead_missed_a_suspend() {
+    run_all(0..16, tidewell_lab::sim::run_suspend_in_a_dispute);
+}
+
 /// Each of these seeds has a late cancel and a crash. Relayed readings take seconds, which a needless election would cut short.
 #[test]
 fn no_cancel_is_left_to_an_operator_among_14_machines() {

@@ -72,7 +72,8 @@ pub use self::surge::run_surge;
 pub use self::tenants::run_tenants;
 pub use self::timers::run_timers;
 pub use self::timing::{
-    run_missed_suspend, run_restart_among_few, run_suspend_that_all_copies_missed, run_two_wrong_clocks,
+    run_missed_suspend, run_restart_among_few, run_suspend_in_a_dispute, run_suspend_that_all_copies_missed,
+    run_two_wrong_clocks,
 };
 pub use self::trial::{
     Passed, run_restoring_seed, run_seed, run_seed_with_one_wrong_clock, run_seed_with_wrong_clocks,

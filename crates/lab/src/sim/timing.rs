@@ -174,6 +174,33 @@ pub fn run_missed_suspend(seed: u64) -> Result<Passed> {
     })
 }
 
+/// One of three machines is dead, and the leader's clock is 20 s ahead. It misses a suspend of 8 or 20 s, in which a timer
+/// falls due. The cancel comes as it wakes, or once clocks agree again.
+pub fn run_suspend_in_a_dispute(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let (world, mut machines, client) = found(seed, 3, 0).await?;
+        let (lead, span) = (20_000, if seed.is_multiple_of(2) { 8_000 } else { 20_000 });
+        machines[2].end_process().await;
+        machines[0].conditions().clock_error_ms = lead;
+        sleep(Duration::from_secs(10)).await;
+        post(&client, "arm", json!(["due", span - 2_000, "due"])).await?;
+        machines[0].hardware.set_paused(true);
+        sleep(Duration::from_millis(span)).await;
+        machines[0].conditions().slept += span;
+        machines[0].conditions().clock_error_ms = lead - span as i64;
+        machines[0].hardware.set_paused(false);
+        if seed % 4 > 1 {
+            sleep(Duration::from_secs(5)).await;
+        }
+        post(&client, "cancel", json!("due")).await?;
+        machines[2].start();
+        sleep(Duration::from_secs(30)).await;
+        let (fired, failures) = (rang(&client).await?, client.failures(SPACE).await?);
+        ensure!(fired.len() + failures.len() == 1, "{fired:?} have fired, and {failures:?} failed");
+        Ok(Passed::of(&world, BTreeMap::new()))
+    })
+}
+
 /// Of five machines only two of the space's copies are left. Both restart.
 pub fn run_restart_among_few(seed: u64) -> Result<Passed> {
     run_alone(async move {

@@ -38,6 +38,10 @@ pub struct Now {
     pub set_back: Millis,
     /// How much earlier and how much later it may be, if most clocks are wrong.
     pub rivals: (Millis, Millis),
+    /// How far the latest time is ahead of all other machines' clocks, if only this one's keeps a dispute so wide.
+    pub own_lead: Millis,
+    /// The last [`Moment::ms`] at which another machine's monotonic clock showed that this one's had stood still.
+    pub stood_still_by: Option<Millis>,
 }
 
 impl Now {
@@ -142,6 +146,10 @@ impl Doubt {
     pub const SLACK: Millis = 500;
     /// Two clocks agree while they are no further apart than this.
     pub const TOLERANCE: Millis = 2 * Self::SLACK;
+    /// A node follows its own clock this far from the others. What that leaves of a second is for a missed suspend.
+    pub const LEEWAY: Millis = 400;
+    /// Two readings of a machine's clocks are not quite at once.
+    pub const JITTER: Millis = 50;
 
     /// Whether the reading may be over a second off.
     pub fn is_wide(self) -> bool {

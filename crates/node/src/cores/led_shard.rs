@@ -109,7 +109,8 @@ impl LedShard {
         );
         let needs_referees = std::mem::take(&mut self.out.needs_referees);
         if self.pending.open_bytes() > 0 || self.rules.has_open_edits() {
-            let latest = now.latest() as i64 - (now.moment.ms + now.lag) as i64;
+            // Its own clock checks no entry. Were that claimed, a suspend as long as its lead would pass.
+            let latest = now.latest() as i64 - (now.own_lead + now.moment.ms + now.lag) as i64;
             self.claim = Some(Claim { latest, needs_referees }.and(self.claim));
             self.written_at.get_or_insert(now.mono);
         }

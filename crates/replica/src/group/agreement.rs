@@ -5,7 +5,8 @@
 //! stores them on the echo: if it did so at once, it could crash, be elected again, and commit them unchecked.
 //!
 //! A slow link looks like a slow clock to the follower, but not to the leader, which reads its clock after the echo was
-//! sent. So the follower keeps the append, and the leader has the last word.
+//! sent. So the follower keeps the append, and the leader has the last word. An echo that has waited while the
+//! leader stood still shows too early a time, so it asks for another.
 //!
 //! Where two copies' clocks prove too little, the leader also asks [`Referees`], and its followers wait for its word.
 
@@ -22,7 +23,7 @@ use super::lead::{Follower, Leadership};
 use crate::LogWrite;
 use crate::context::Context;
 use crate::layout::Position;
-use crate::peers::IN_COMPANY;
+use crate::peers::{AT_ONCE, IN_COMPANY};
 use crate::wire::{Append, Check, Echo, Message, RaftMessage};
 
 /// A follower that is further behind is not waited for.
@@ -77,8 +78,9 @@ impl Claim {
     }
 }
 
+/// A claim may fall short of a clock that its leader has heard by [`Doubt::SLACK`], which this must exceed.
 fn agrees(clock: UnixMs, claimed: UnixMs) -> bool {
-    clock <= claimed.saturating_add(Doubt::TOLERANCE)
+    clock <= claimed.saturating_add(Doubt::TOLERANCE - Doubt::LEEWAY)
 }
 
 fn echo(clocks: Clocks, term: u64, append: &Append, waits: bool) -> Message {
@@ -220,8 +222,12 @@ impl<T> Group<T> {
             RaftMessage::Append(ref append) => self.on_agreed(context, from, term, append.last_index()),
             // The echo or its answer may have been lost, or this node's clock may have been set.
             _ => {
-                let again = self.agreement.kept.back().map(|it| echo(context.clocks, term, it, true));
-                again.iter().for_each(|echo| context.peers.send_by(IN_COMPANY, from, self.id, echo));
+                if let Some(append) = self.agreement.kept.back() {
+                    // An echo that waits lets a longer suspend pass, unless referees judge the entry too.
+                    let due =
+                        if append.check.is_some_and(|it| it.awaits_word) { IN_COMPANY } else { AT_ONCE };
+                    context.peers.send_by(due, from, self.id, &echo(context.clocks, term, append, true));
+                }
             }
         }
         self.is_active().then_some(message)
@@ -244,13 +250,24 @@ impl<T> Group<T> {
     /// The sender read its clock when it had heard of that entry, so after all up to there were written.
     pub(super) fn on_echo(&mut self, context: &mut Context<T>, from: NodeId, echo: Echo) {
         let is_own = echo.term == self.raft.term && echo.index <= self.log().last().index;
+        let stored = self.agreed_index();
         let Some(leadership) = self.leadership.as_mut().filter(|_| is_own) else { return };
         let echoes = leadership.echoes.entry(from).or_default();
+        let may_have_waited =
+            self.agreement.unagreed.front().is_some_and(|it| it.proposed_at <= context.woke_at);
+        echoes.awaited = echoes.awaited.max(echo.waits.then_some(echo.index));
+        if echo.waits && may_have_waited && echo.index > stored {
+            mark!("a leader that has stood still asks for a clock again");
+            return context.peers.send(
+                from,
+                self.id,
+                &Message::AskClock { term: echo.term, index: echo.index },
+            );
+        }
         let mut seen = self.agreement.unagreed.iter().take_while(|it| it.index <= echo.index);
         echoes.disputed =
             seen.find(|it| !agrees(echo.clock, it.claim.time(context.clocks))).map(|it| it.index);
         echoes.agreed = echoes.agreed.max(echoes.disputed.map_or(echo.index, |index| index - 1));
-        echoes.awaited = echoes.awaited.max(echo.waits.then_some(echo.index));
         if !self.store_agreed(context, 0) && echo.waits && echo.index <= self.agreed_index() {
             self.give_word(context);
         }

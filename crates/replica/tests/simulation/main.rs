@@ -5,6 +5,7 @@
 
 mod changes;
 mod chaos;
+mod clocks;
 mod cluster;
 mod followers;
 mod fuzz;

@@ -390,6 +390,49 @@ fn a_suspend_during_a_dispute_makes_no_timely_cancel_late_and_no_late_one_timely
     }
 }
 
+/// The leader's clock is ahead, and misses a suspend that is as long as its lead. The cancel is late by 50 s.
+fn cancel_after_a_suspend_as_long_as_the_dispute(world: &mut World, has_another_shown_it: bool) {
+    world.install("a");
+    world.now.doubt = Doubt { later: 59_500, ..Doubt::NONE };
+    world.emit("a", vec![send_later("1", 10_000, Some("k"))]);
+    world.now.stood_still_by = has_another_shown_it.then_some(world.now.moment.ms);
+    (world.now.wall, world.now.doubt) = (world.now.wall + 60_000, Doubt::NONE);
+    world.pass(100);
+    world.emit("a", vec![cancel()]);
+    world.pass(100);
+}
+
+#[test]
+fn a_suspend_that_another_machine_has_shown_is_not_taken_for_a_clock_that_was_behind() {
+    in_every_mode(|world| {
+        cancel_after_a_suspend_as_long_as_the_dispute(world, true);
+        retry_the_undecided_send(world);
+    });
+}
+
+/// The same steps could be a clock that was behind and is set right, and a cancel that is in time.
+#[test]
+#[should_panic(expected = "known issue: the late cancel has counted")]
+fn known_issue_a_suspend_that_is_as_long_as_clocks_were_apart_lets_a_late_cancel_count() {
+    let world = &mut World::new(Mode::Warm);
+    cancel_after_a_suspend_as_long_as_the_dispute(world, false);
+    world.pass(20_000);
+    assert_eq!(sent(world).len() + world.failures("a").len(), 1, "known issue: the late cancel has counted");
+}
+
+#[test]
+fn a_cancel_does_not_count_by_a_doubt_that_may_be_from_before_a_suspend() {
+    in_every_mode(|world| {
+        world.install("a");
+        world.now.doubt = Doubt { later: HOUR, ..Doubt::NONE };
+        world.emit("a", vec![send_later("1", 10_000, Some("k"))]);
+        world.now.doubt.proven = Proven::Earliest;
+        world.emit("a", vec![cancel()]);
+        (world.now.wall, world.now.doubt) = (world.now.wall + 60_000, Doubt::NONE);
+        retry_the_undecided_send(world);
+    });
+}
+
 #[test]
 fn a_late_cancel_does_not_count_because_a_lost_leaders_moments_stood_still() {
     in_every_mode(|world| {

@@ -17,7 +17,7 @@ use super::neighbours::{Neighbours, SILENT_AFTER, Store};
 use super::note::Note;
 use super::rivals::Rivals;
 use super::stragglers::Stragglers;
-use super::verdict::{Reading, Verdict, agree};
+use super::verdict::{Reading, Verdict, agree, trails};
 
 /// How often a driver calls [`Comparison::advance`].
 pub const TICK: Millis = 250;
@@ -224,6 +224,9 @@ impl Comparison {
 
     fn hear(&mut self, Reading { mono, own, .. }: Reading, from: NodeId, answer: &TimeAnswer) {
         let Some(store) = self.neighbours.stores.get_mut(&from) else { return };
+        if store.shows_a_standstill(answer.given, mono) {
+            self.verdict.stood_still_by = Some(self.verdict.lag.moment_at(mono));
+        }
         let Some(sightings) = store.take_answer((answer.asked.ms, answer.given), mono, &answer.sightings)
         else {
             return;
@@ -351,9 +354,11 @@ impl Comparison {
         }
         let (verdict, guess) = (&mut self.verdict, self.agreed.unwrap_or(own));
         let hears_another = self.sightings.all().next().is_some();
+        verdict.others = self.sightings.all().map(|it| it.clock.latest).max();
         verdict.is_unwitnessed &= proof.is_none() && !hears_another;
         if let Some(Proof { bounds, .. }) = proof {
-            let is_right = bounds.is_tight() && agree(bounds.nearest_to(own), own);
+            let is_right =
+                bounds.is_tight() && agree(bounds.nearest_to(own), own) && !trails(own, bounds.earliest);
             let likeliest = bounds.nearest_to(if is_right { own } else { guess });
             self.agreed = if bounds.is_tight() { Some(likeliest) } else { self.agreed };
             if bounds.is_tight() {

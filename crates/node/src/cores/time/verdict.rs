@@ -11,6 +11,11 @@ pub fn agree(one: Origin, other: Origin) -> bool {
     one.abs_diff(other) <= Doubt::TOLERANCE
 }
 
+/// Whether a clock is too far behind that time to be followed.
+pub(super) fn trails(own: Origin, time: Origin) -> bool {
+    own + (Doubt::LEEWAY as Origin) < time
+}
+
 /// The machine's own clocks, however wrong.
 #[derive(Clone, Copy, Debug)]
 pub struct Reading {
@@ -47,6 +52,10 @@ pub struct Verdict {
     pub(super) setback: Setback,
     /// See [`Now::rivals`].
     pub(super) rivals: Option<Bounds>,
+    /// The latest of the other machines' clocks that have been heard.
+    pub(super) others: Option<Origin>,
+    /// See [`Now::stood_still_by`].
+    pub(super) stood_still_by: Option<Millis>,
 }
 
 impl Verdict {
@@ -67,6 +76,8 @@ impl Verdict {
             lapses_at: 0,
             setback: Setback::default(),
             rivals: None,
+            others: None,
+            stood_still_by: None,
         }
     }
 
@@ -106,10 +117,20 @@ impl Reading {
         // Since the verdict, it may have moved by steps that are too small for a jump.
         let is_right = is_unanimous && agree(bounds.nearest_to(own), own)
             || agree(bounds.earliest, own) && agree(bounds.latest, own);
-        let origin = if is_right { own } else { verdict.likeliest };
+        // A step forward may be a short suspend, so some of it is followed even beyond the leeway.
+        let likeliest = verdict.likeliest;
+        let is_followed = is_right && !trails(own, likeliest);
+        let origin = if is_followed { own.min(likeliest + Doubt::LEEWAY as Origin) } else { likeliest };
         let excess = |apart: i64| (apart.max(0) as Millis).saturating_sub(Doubt::SLACK);
-        let (earlier, later) = (excess(origin - bounds.earliest), excess(bounds.latest - origin));
+        // A clock that has left the others gets no slack on that side.
+        let reach = |apart: i64, astray: i64| {
+            let slack = if astray > Doubt::JITTER as i64 { apart.clamp(0, Doubt::SLACK as i64) } else { 0 };
+            excess(apart).max(slack as Millis)
+        };
+        let earlier = reach(origin - bounds.earliest, origin - likeliest);
+        let later = reach(bounds.latest - origin, likeliest - origin);
         let doubt = Doubt { earlier, later, proven, is_unanimous: false };
+        let others = verdict.others.filter(|_| proven == Proven::Both && !is_unanimous);
         let ms = verdict.lag.moment_at(mono);
         let disputed_at = if is_unanimous { verdict.disputed_at } else { Some(mono) };
         Now {
@@ -125,6 +146,8 @@ impl Reading {
             rivals: verdict
                 .rivals
                 .map_or((0, 0), |it| (excess(origin - it.earliest), excess(it.latest - origin))),
+            own_lead: others.map_or(0, |others| (bounds.latest - others).max(0) as Millis),
+            stood_still_by: verdict.stood_still_by,
             set_back: verdict.setback.at(origin, mono),
             passed: verdict.passed.map_or(0, |passed| time(passed.min(bounds.earliest).min(origin))),
         }

@@ -5,7 +5,7 @@
 //! so the send is listed as a failure.
 
 use tidewell_model::event::Event;
-use tidewell_model::{Doubt, Millis, Now, Text, mark};
+use tidewell_model::{Doubt, Millis, Now, Proven, Text, mark};
 
 use crate::format::rows::{Deadline, HELD, NamedTimer, OPEN, Stamp, TIMER_KEYS, TIMERS, Timer, timer_name};
 use crate::problem::{Result, absent_if_malformed};
@@ -40,9 +40,13 @@ impl Stamp {
         let counted = end.moment.zip(self.moment).and_then(|(end, start)| end.since(start));
         let Some(counted) = counted else { return (least, most) };
         let fits = |from: Millis, to: Millis| from.saturating_add(counted).abs_diff(to) <= Doubt::TOLERANCE;
+        // The early end of a doubt that is not proven may be from before such a suspend.
+        let is_comparable = !self.is_suspect
+            && self.reread(now).is_none()
+            && (end.doubt.proven == Proven::Both || !end.doubt.is_disputed());
         if least == most && fits(0, most) {
             (least, most)
-        } else if !self.is_suspect && self.reread(now).is_none() && fits(from.0, to.0) && fits(from.1, to.1) {
+        } else if is_comparable && fits(from.0, to.0) && fits(from.1, to.1) {
             // Whichever end of the doubt is right, it has moved by as much. Moments may have stood still for a slower clock.
             let shown =
                 [(from.0, to.0), (self.at, end.at), (from.1, to.1)].map(|(from, to)| to.saturating_sub(from));

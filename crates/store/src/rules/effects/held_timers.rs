@@ -2,19 +2,16 @@
 //! they go by their space's stopwatch, which may lose time but gains none. They get a date once the time is known from
 //! clocks that were read after they were set, and have not lately gone back.
 
-use tidewell_model::{Millis, Now, UnixMs, mark};
+use tidewell_model::{Doubt, Millis, Now, UnixMs, mark};
 
 use crate::format::rows::{Deadline, HELD, NamedTimer, OPEN, Stamp, TIMER_KEYS, TIMERS, TimerKey};
 use crate::format::{Batch, Stopwatch};
 use crate::problem::Result;
 use crate::rules::Edit;
 
-/// Two readings of a machine's clocks are not quite at once.
-const JITTER: Millis = 50;
-
 /// Keeps timers in the order of their events' times and delays, and under the same ids, unless a clock has moved.
 pub(super) fn unless_moved(expected: UnixMs, measured: UnixMs) -> UnixMs {
-    if expected.abs_diff(measured) <= JITTER { expected } else { measured }
+    if expected.abs_diff(measured) <= Doubt::JITTER { expected } else { measured }
 }
 
 impl Edit<'_> {

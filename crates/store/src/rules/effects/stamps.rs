@@ -130,10 +130,18 @@ impl Stamp {
         let Self { at, doubt, .. } = self;
         let is_disputed = doubt.is_wide() && !doubt.is_unanimous;
         let (earliest, latest) = if is_disputed { (doubt.earliest(at), doubt.latest(at)) } else { (at, at) };
-        let was_shown =
-            |time: UnixMs| time <= earliest + Doubt::SLACK || time.abs_diff(latest) <= Doubt::TOLERANCE;
+        let was_shown = |time: UnixMs| {
+            time <= earliest + Doubt::SLACK
+                || time.abs_diff(at).min(time.abs_diff(latest)) <= Doubt::TOLERANCE
+        };
         match self.reread(now) {
-            Some(time) if time.abs_diff(at) <= Doubt::TOLERANCE => (at, at),
+            // After a suspend it fits a clock only by chance.
+            Some(time) if is_disputed && self.moment.map(|it| it.ms) <= now.stood_still_by => {
+                (earliest.min(time), time)
+            }
+            Some(time) if time.abs_diff(at) <= if is_disputed { Doubt::JITTER } else { Doubt::TOLERANCE } => {
+                (at, at)
+            }
             Some(time) if was_shown(time) => (time, time),
             // No clock showed that time, so the leader has missed a suspend, either before the event or after it.
             Some(time) => (earliest, time),

@@ -266,17 +266,46 @@ fn others_are_asked_in_the_place_of_the_dead() {
 }
 
 #[test]
-fn a_clock_counts_as_right_up_to_a_second_from_the_others() {
-    for (error, shown, beyond_slack) in [(400, 400, 0), (1_000, 1_000, 500), (1_001, 0, 0)] {
-        for sign in [1, -1] {
-            let mut fleet = Fleet::running(3, 0);
-            fleet.machines[0].error = sign * error;
-            fleet.pass_safely(5_000);
+fn a_clock_that_is_under_a_second_off_is_followed_for_400_ms_and_makes_no_timer_early() {
+    let followed = [-400, -300, -100, 100, 400].map(|error| (error, error));
+    for (error, shown) in [(-1_001, 0), (-823, 0), (1_000, 400), (1_001, 0)].into_iter().chain(followed) {
+        let mut fleet = Fleet::running(3, 0);
+        fleet.machines[0].error = error;
+        for span in [0, 5_000].into_iter().skip(usize::from(error.abs() > 1_000)) {
+            fleet.pass_safely(span);
             let now = fleet.now(0).unwrap();
-            assert_eq!(now.wall as i64 - fleet.time as i64, sign * shown);
-            assert_eq!((now.doubt.earlier + now.doubt.later, now.doubt.is_wide()), (beyond_slack, false));
+            assert_eq!(now.wall as i64 - fleet.time as i64, shown, "{error}");
+            assert!(now.floor() <= fleet.time && fleet.time <= now.latest(), "{error}: {now:?}");
+            assert!(!now.doubt.is_wide(), "{error}: {now:?}");
         }
     }
+}
+
+#[test]
+fn beside_a_dead_machine_a_clock_that_steps_by_under_a_second_is_followed_no_further() {
+    for (error, shown) in [(-900, 0), (900, 400)] {
+        let mut fleet = Fleet::running(3, 0);
+        fleet.kill(2..3);
+        fleet.pass(10_000);
+        fleet.machines[0].error = error;
+        fleet.pass_safely(10_000);
+        let errors = Vec::from_iter(fleet.nows().map(|now| now.wall as i64 - fleet.time as i64));
+        assert_eq!(errors, [shown, 0]);
+        assert!(fleet.nows().all(|now| !now.doubt.is_wide()));
+    }
+}
+
+#[test]
+fn only_a_monotonic_clock_that_has_stood_still_is_found_to_have() {
+    let mut fleet = Fleet::running(3, 0);
+    fleet.machines[0].paused_until = fleet.time + 2_000;
+    fleet.machines[1].delay = 900;
+    fleet.pass(10_000);
+    assert!(fleet.nows().all(|now| now.stood_still_by.is_none()));
+    let before = fleet.now(0).unwrap().moment.ms;
+    (1..3).for_each(|node| fleet.run_fast(node, 3_000));
+    fleet.pass(2_000);
+    assert!(fleet.now(0).unwrap().stood_still_by >= Some(before));
 }
 
 #[test]
