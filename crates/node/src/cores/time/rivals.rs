@@ -14,6 +14,8 @@ const REMEMBERED_FOR: Millis = 300_000;
 #[derive(Default)]
 pub(super) struct Rivals {
     outvoted: BTreeMap<Text, (Bounds, Millis)>,
+    /// What those clocks showed before they jumped.
+    former: BTreeMap<Text, (Bounds, Millis)>,
     left: Option<(Bounds, Millis)>,
     last_known: Option<Origin>,
 }
@@ -22,10 +24,15 @@ impl Rivals {
     /// A clock is forgotten as soon as it shows a time that is known.
     pub fn on_sighting(&mut self, machine: &Text, clock: Bounds, verdict: &Verdict, now: Millis) {
         if !clock.may_agree_with(Bounds::at(verdict.likeliest)) {
-            let shown = self.outvoted.get(machine).map_or(clock, |it| it.0.join(clock));
-            self.outvoted.insert(machine.clone(), (shown, now));
+            if let Some((last, _)) = self.outvoted.insert(machine.clone(), (clock, now))
+                && !last.may_agree_with(clock)
+            {
+                let shown = self.former.get(machine).map_or(last, |it| it.0.join(last));
+                self.former.insert(machine.clone(), (shown, now));
+            }
         } else if verdict.is_sure() {
             self.outvoted.remove(machine);
+            self.former.remove(machine);
         }
     }
 
@@ -39,7 +46,13 @@ impl Rivals {
     pub fn span(&mut self, now: Millis) -> Option<Bounds> {
         let is_recent = |it: &(Bounds, Millis)| now < it.1 + REMEMBERED_FOR;
         self.outvoted.retain(|_, it| is_recent(it));
+        self.former.retain(|_, it| is_recent(it));
         self.left = self.left.filter(is_recent);
-        self.outvoted.values().chain(&self.left).map(|it| it.0).reduce(Bounds::join)
+        self.outvoted
+            .values()
+            .chain(self.former.values())
+            .chain(&self.left)
+            .map(|it| it.0)
+            .reduce(Bounds::join)
     }
 }

@@ -219,6 +219,17 @@ fn a_clock_that_is_set_right_leaves_no_rival_time() {
 }
 
 #[test]
+fn a_clock_that_is_set_nearly_right_leaves_its_former_time_a_rival_for_five_minutes() {
+    let mut fleet = Fleet::running(3, 0);
+    fleet.set_hours_ahead(0..1, -2);
+    fleet.pass(5_000);
+    fleet.machines[0].error = -3_000;
+    fleet.all_have_rivals_after(290_000, [2, 0]);
+    fleet.pass(20_000);
+    assert!(fleet.nows().all(|now| now.rivals == (3_000 - Doubt::SLACK, 0)));
+}
+
+#[test]
 fn the_time_of_a_silenced_clock_and_one_that_all_have_left_stay_rivals_for_five_minutes() {
     for (wrong, dead, hours) in [(1, 1, [0, 1]), (3, 0, [1, 0])] {
         let mut fleet = Fleet::running(3, 0);
