@@ -7,7 +7,6 @@ Testers and developers left these, and none has been shown twice. [Others are se
 - `cluster resume` once had to be run twice, although it had succeeded. In 100 simulated losses of power during moves, one run was always enough.
 - Once, `cluster recover` found nothing to do 13 s after two deaths during a move, and a reboot of all then waited for `cluster resume`. None of 100 simulated runs did that.
   One needed a second `recover`, as the manual allows: a takeover applied a split that only its log had, and the new half had the lost members.
-- With a clock corrected from an hour behind to 3 s behind, stale webhooks still got 503. With two clocks wrong and the right machine dead, honest ones got 401 after a restart.
 - The npm package takes a keyed write's `load_failed` as final unless an attempt of its own is open, which a proxy's hidden copy could belie. It also counts a full space's refusal of its bar on an aborted call as success. Both are from reading.
 - In a bundle, a function that one `case` declares and another calls throws a `ReferenceError`. That is esbuild's doing, as in 0.4.0.
 - Once, deleting a sender whose effects had been set aside dropped them with no `_lost` at their target. After a give-up, a timer's greeting was reported as a lost effect. From reading: a set-aside marker of deferred timers fires under the wrong seq, and a bounce within a space counts towards its addressee's cut-off.

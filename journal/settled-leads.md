@@ -8,6 +8,8 @@ Testers of 0.4.0 and of its fixes named these beside the bugs that they showed. 
 |---|---|---|---|
 | **Time and connectors** | | | |
 | A stale webhook is accepted in a doubt | Fixed | `a_signature_that_is_stale_by_another_clock_…` | Run |
+| Stale webhooks get 503 after a clock is set nearly right | Fixed | `a_clock_that_is_set_nearly_right_…` | Run |
+| Honest webhooks get 401 after a restart, with two clocks wrong and the right machine dead | No bug | Most clocks are wrong, and no process is left that has seen another time | Read |
 | A doubt cuts a `Retry-After` short | Fixed | `a_wrong_clock_does_not_end_the_wait_…` | Run |
 | A doubt gives a request up early | Fixed | `a_wait_that_ends_after_the_hour_…`; the hour goes by proven times | Read |
 | A new schedule ticks for a time before its deploy | Fixed | `a_schedule_that_is_deployed_in_a_doubt_…` | Journal |

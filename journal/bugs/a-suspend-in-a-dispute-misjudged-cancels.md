@@ -10,6 +10,6 @@
 
 **Cost.** Such a cancel needs an operator.
 
-**What no rule can see.** A suspend that is within a second as long as the clocks were apart gives the readings of a slow clock that was set right.
+**What no rule can see.** A suspend that is within a second as long as the clocks were apart gives the readings of a slow clock that was set right, unless [another machine has stayed awake](one-jumping-clock-misjudges-a-timer.md).
 
 **Tests.** `a_suspend_during_a_dispute_makes_no_timely_cancel_late_…`, `a_late_cancel_does_not_count_because_a_lost_leaders_moments_…`.

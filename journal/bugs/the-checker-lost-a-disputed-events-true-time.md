@@ -11,3 +11,5 @@
 **Left.** It still raises that alarm if a handler gets a time between the stamp and its latest. In one seed of 60 with `--wrong-clocks`, a handler got the time of its run, 1.7 s after its acceptance, and the store judged the cancel rightly. Why the executor chose that time was not traced.
 
 **Test.** The three seeds, which pass.
+
+**Later.** The true time is now [found by the seq](the-checker-passed-wrong-times.md), which ends that alarm.

@@ -44,7 +44,7 @@ fn deliver(cluster: &mut Cluster, envelopes: Vec<(usize, usize, Bytes)>) {
 }
 
 /// Delivers what is parked on some links, and lets the receivers sync and answer.
-fn pass(cluster: &mut Cluster, links: &[(usize, usize)]) {
+pub fn pass(cluster: &mut Cluster, links: &[(usize, usize)]) {
     for &link in links {
         let envelopes = unpark(cluster, link);
         deliver(cluster, envelopes);
