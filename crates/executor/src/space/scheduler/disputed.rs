@@ -136,6 +136,18 @@ mod tests {
         );
     }
 
+    /// One clock is 2.5 s behind when the event comes, and a second later 2.7 s ahead.
+    #[test]
+    #[should_panic(expected = "known issue: it is earlier")]
+    fn known_issue_a_dispute_as_wide_as_an_events_own_makes_it_earlier() {
+        let at = |wall, doubt| Now { wall, doubt, moment: Moment { line: 0, ms: wall }, ..Now::default() };
+        let mut disputes = Disputes::default();
+        disputes.observe(at(101_000, Doubt { later: 2_200, ..Doubt::NONE }));
+        let doubt = Doubt { earlier: 2_000, ..Doubt::NONE };
+        let time = time_of(100_000, doubt, None, at(103_000, Doubt::NONE), &disputes);
+        assert_eq!(time, 100_000, "known issue: it is earlier");
+    }
+
     #[test]
     #[should_panic(expected = "known issue: it is later")]
     fn known_issue_a_process_that_missed_a_dispute_takes_the_later_time() {
