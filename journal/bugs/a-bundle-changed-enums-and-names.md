@@ -12,9 +12,10 @@ Only esbuild's API takes such stand-ins, so a short script drives it. A page's s
 A tester of the clients then found that such a file lost its `tsconfig.json` after all. The compiler dropped `import { type T }` with that module's top level, and set parameter properties after the fields whatever `useDefineForClassFields` said. Both committed wrong values. Hiding those two from the transformer was not enough. The next tester found seven more: decorators on `declare` fields vanished, so that a validator passed bad data, and so did `@jsx` and `@__PURE__` comments, a JSX factory's alias and needed parentheses.
 
 **The second fix** changes the mechanism. Only a top-level statement with a namespace of values or a computed enum is printed anew, and spliced into the file's own text. `declare` blocks and namespaces of types change nothing. Within such a statement, parameter properties are still left to esbuild, and a decorated `declare` field is refused.
+Its tester found three deploys that it broke: a dotted namespace of types, of which esbuild makes an object, a decorator before `export`, and a JSX factory's alias within a namespace. All three are mended.
 Tests: `a_namespace_does_not_change_what_tsconfig_decides` and `the_rest_of_a_file_with_a_namespace_stays_as_it_is_written`.
 
-**Still open,** within such a statement only. The printer drops the brackets of `[(a < b), (c > (d ?? e))]`, and esbuild, which must read the file as TypeScript, sees a call (`known_issue_two_comparisons_…`). `@__PURE__` is lost, and `<C />` does not find a `C` that another block exports. All three were right in 0.4.0, and were seen to fail with an error. A type that is imported under a namespace's name fails the deploy.
+**Still open,** within such a statement only. The printer drops the brackets of `[(a < b), (c > (d ?? e))]`, and esbuild, which must read the file as TypeScript, sees a call (`known_issue_two_comparisons_…`). `@__PURE__` is lost, and `<C />` does not find a `C` that another block exports. All three were right in 0.4.0, and were seen to fail with an error. A type that is imported under a namespace's name fails the deploy. `declare namespace N` before `namespace N`, and `typeof E` above a computed enum, throw.
 
 **Cost.** Each bundle's hash changes once. Making a named function in a bundle takes one more call.
 

@@ -124,17 +124,20 @@ fn the_rest_of_a_file_with_a_namespace_stays_as_it_is_written() {
         "/** @jsx tag */ import {{ Html }} from './html'; import tag = Html.tag
         namespace Shop {{ export let open = 1 }} const noted = [], note = (_, key) => {{ noted.push(key) }}
         namespace Shop {{ open++ }}
+        export namespace Api.Types {{ export type Id = 1 }} export namespace Api.Client {{ export const one = 1 }}
+        namespace Page {{ import tag = Html.tag; export const title = <h1 /> }}
+        @(it => it) export class Flags {{ all() {{ enum Flag {{ A = 1, B = A << 1 }} return Flag.B }} }}
         {class}
         const unused = /* @__PURE__ */ (() => Date.now())(), early = Size.Large; const enum Size {{ Large = 9 }}
         const check = (n, min, max) => [(n < min), (n > (max ?? 100))];
-        export const run = () => [noted, <b />, check(500, 1), early, Shop.open];"
+        export const run = () => [noted, <b />, check(500, 1), early, Shop.open, Page.title, new Flags().all()];"
     );
     shell.write("m.tsx", text);
     shell.write("html.ts", "export namespace Html { export const tag = (name) => name }");
     shell.write("p.ts", format!("import {{ run }} from './m';\n{}", source("query: { q: run }")));
     shell.prints("deploy p.ts");
     let answer = shell.space.send("POST programs/p/queries/q", "null").is(200);
-    assert_eq!(answer["result"], json!([["email"], "b", [false, true], 9, 2]));
+    assert_eq!(answer["result"], json!([["email"], "b", [false, true], 9, 2, "h1", 2]));
 
     shell.write("m.tsx", format!("namespace Shop {{ {class} }} export const run = () => 1;"));
     assert_contains(stderr(&shell.run("deploy p.ts")), "m.tsx:1:32: a `declare` or `abstract` field cannot");

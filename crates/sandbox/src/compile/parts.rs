@@ -12,11 +12,11 @@ use oxc::ast::ast::{FormalParameter, Statement, TSAccessibility};
 use oxc::ast::builder::AstBuilder;
 use oxc::ast_visit::{VisitMut, walk_mut};
 use oxc::parser::Parser;
-use oxc::span::{GetSpan, SPAN, SourceType, Span};
+use oxc::span::{SPAN, SourceType, Span};
 
 use super::CompileError;
 use super::print::print;
-use super::selection::select;
+use super::selection::{place_of, select};
 use super::spliced::Spliced;
 use super::strip::{first_error, lower, refusal};
 use super::worker::STACK_BYTES;
@@ -49,7 +49,7 @@ fn lowered(path: &Path, source: &str) -> Result<Option<String>, CompileError> {
     let mut modifiers = Modifiers::default();
     // A `debugger` ends what becomes of each statement. The file's own are not chosen.
     lower(&arena, &mut program, source, |program| {
-        for statement in program.body.take_in(ast).into_iter().filter(|it| chosen.contains(&it.span())) {
+        for statement in program.body.take_in(ast).into_iter().filter(|it| chosen.contains(&place_of(it))) {
             program.body.extend([statement, Statement::new_debugger_statement(SPAN, ast)]);
         }
         modifiers.visit_program(program);

@@ -4,8 +4,9 @@ use std::collections::HashSet;
 
 use oxc::ast::AstKind;
 use oxc::ast::ast::{
-    Declaration, Program, PropertyDefinition, PropertyDefinitionType, Statement, TSExternalModuleDeclaration,
-    TSGlobalDeclaration, TSNamespaceDeclaration,
+    Declaration, ExportDefaultDeclarationKind, Program, PropertyDefinition, PropertyDefinitionType,
+    Statement, TSExternalModuleDeclaration, TSGlobalDeclaration, TSNamespaceDeclaration,
+    TSNamespaceDeclarationBody,
 };
 use oxc::ast_visit::{Visit, walk};
 use oxc::span::{GetSpan, Span};
@@ -24,7 +25,20 @@ pub fn select(program: &Program<'_>) -> Result<Vec<Span>, Fault> {
     // The parts of one object are all made in one way.
     let is_a_part = |statement| matches!(declaration(statement), Some(Declaration::TSEnumDeclaration(it)) if names.contains(it.id.name.as_str()));
     let chosen = searches.iter().filter(|(statement, search)| search.has_found || is_a_part(statement));
-    chosen.map(|(statement, search)| search.fault.map_or(Ok(statement.span()), Err)).collect()
+    chosen.map(|(statement, search)| search.fault.map_or(Ok(place_of(statement)), Err)).collect()
+}
+
+/// With the decorators that may come before its `export`.
+pub fn place_of(statement: &Statement<'_>) -> Span {
+    let class = match (statement, declaration(statement)) {
+        (Statement::ExportDefaultDeclaration(it), _) => match &it.declaration {
+            ExportDefaultDeclarationKind::ClassDeclaration(class) => Some(class),
+            _ => None,
+        },
+        (_, Some(Declaration::ClassDeclaration(class))) => Some(class),
+        _ => None,
+    };
+    class.into_iter().flat_map(|it| &it.decorators).fold(statement.span(), |all, it| all.merge(it.span))
 }
 
 pub fn declaration<'s, 'a>(statement: &'s Statement<'a>) -> Option<&'s Declaration<'a>> {
@@ -81,6 +95,8 @@ impl<'a> Visit<'a> for Search {
 
     fn visit_ts_namespace_declaration(&mut self, it: &TSNamespaceDeclaration<'a>) {
         if !it.declare {
+            // The bundler makes an object of `namespace A.B`, even if that has only types.
+            self.has_found |= matches!(it.body, TSNamespaceDeclarationBody::TSNamespaceDeclaration(_));
             walk::walk_ts_namespace_declaration(self, it);
         }
     }

@@ -85,7 +85,9 @@ pub fn lower<'a>(
     let members = MemberUses::find(program, &scoping).map_err(refuse)?;
     let outermost = Outermost::find(program);
     let unknowns = enums::Unknowns::find(program).map_err(refuse)?;
-    let options = TransformOptions { jsx: JsxOptions::disable(), ..TransformOptions::default() };
+    let mut options = TransformOptions { jsx: JsxOptions::disable(), ..TransformOptions::default() };
+    // Only the bundler knows which alias its JSX needs.
+    options.typescript.only_remove_type_imports = program.source_type.is_jsx();
     prepare(program);
     let transformer = Transformer::new(arena, Path::new(SOURCE_NAME), &options);
     first_error(source, &transformer.build_with_scoping(scoping, program).diagnostics)?;
