@@ -9,7 +9,7 @@ use ureq::http::Method;
 
 use super::connection::Connection;
 use super::members::Survey;
-use crate::client::Request;
+use crate::client::{Request, is_refusal};
 use crate::output;
 
 const TIME_TO_BEGIN: Duration = Duration::from_secs(60);
@@ -54,7 +54,11 @@ impl GiveUp {
         let names = Vec::from_iter(left.iter().map(|it| it.group.as_str())).join(", ");
         while self.accept_data_loss && !left.is_empty() {
             ensure!(Instant::now() < deadline, UNFINISHED);
-            left = client.call(&request).context(UNFINISHED)?.parse::<Survey>()?.groups;
+            match client.call(&request) {
+                // While the new shard gains copies, a survey can miss its leader. A refused one changes nothing.
+                Err(error) if is_refusal(&error, "node_needed") && Instant::now() < deadline => {}
+                reply => left = reply.context(UNFINISHED)?.parse::<Survey>()?.groups,
+            }
         }
         if self.accept_data_loss && !names.is_empty() {
             // Whatever is sent sooner may count as sent to a former tenant.

@@ -1,5 +1,7 @@
 //! A shard that has lost all its copies is given up.
 
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
@@ -136,11 +138,58 @@ async fn recover_without_control(client: &Client, lost: &[String]) -> Result<Vec
     let mut groups = Vec::<Value>::new();
     until("the survivors to take over", async || {
         groups = serde_json::from_value(client.call::<Value>(&request).await?["groups"].take())?;
-        Ok(groups.iter().all(|group| group["survivors"] == json!([])))
+        Ok(groups.iter().all(|group| group["survivors"] == json!([]) && group["silent"] == json!([])))
     })
     .await?;
     let id = |it: &Value| it["group"].as_str().and_then(|it| it.strip_prefix("shard ")).map(String::from);
     Ok(groups.iter().map(|it| id(it).unwrap_or("control".into())).collect())
+}
+
+/// A busy store can miss a survey, so that one refusal is met by running the command again.
+async fn give_up(cluster: &LocalCluster, lost: &[String], shards: &[String]) -> Result<()> {
+    let (lost, shards) = (lost.join(","), shards.join(","));
+    let line = format!("cluster give-up --lost {lost} --shards {shards} --accept-data-loss");
+    until("every store to answer `cluster give-up`", async || match command(cluster, &line) {
+        Err(error) if error.to_string().contains("did not answer, and may have a copy") => Ok(false),
+        outcome => outcome.map(|_| true),
+    })
+    .await
+}
+
+#[test]
+fn giving_up_outlasts_surveys_that_miss_the_leader_of_the_new_shard() -> Result<()> {
+    let refusal = |message: &str| {
+        (409, json!({ "error": { "code": "node_needed", "message": message, "retryable": false } }))
+    };
+    let answers = [
+        (200, json!({ "groups": [{ "group": "shard 5", "survivors": [], "silent": [] }] })),
+        refusal("node-3 did not answer, and may have a copy: start them, or name them as lost"),
+        refusal("node-2 has a copy of shard 5: run `tidewell cluster recover`"),
+        (200, json!({ "groups": [] })),
+    ];
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let url = format!("http://{}", listener.local_addr()?);
+    let (count, (asked, questions)) = (answers.len(), std::sync::mpsc::channel());
+    let node = std::thread::spawn(move || -> Result<()> {
+        for (status, body) in answers {
+            let (mut stream, mut length) = (BufReader::new(listener.accept()?.0), 0);
+            for line in stream.by_ref().lines().map_while(Result::ok).take_while(|it| !it.is_empty()) {
+                length = line.strip_prefix("content-length: ").map_or(Ok(length), str::parse)?;
+            }
+            stream.read_exact(&mut vec![0; length])?;
+            asked.send(())?;
+            let head = "content-type: application/json\r\nconnection: close";
+            write!(stream.get_mut(), "HTTP/1.1 {status} -\r\n{head}\r\n\r\n{body}")?;
+        }
+        Ok(())
+    });
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewell"));
+    command.args(["cluster", "give-up", "--shards", "5", "--accept-data-loss"]);
+    let output = command.env("TIDEWELL_URL", url).env("TIDEWELL_TOKEN", "any").output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    ensure!(output.stdout.starts_with(b"Given up, and begun again: shard 5."));
+    ensure!(questions.try_iter().count() == count, "the command did not wait for the shard to begin");
+    node.join().expect("it does not panic")
 }
 
 #[tokio::test]
@@ -148,10 +197,6 @@ async fn a_former_tenants_copy_does_not_come_back_when_the_next_ones_are_lost() 
     let mut cluster = start(7, &[]).await?;
     let mut client = client_of(&cluster, "node-1")?;
     until("the shards to spread", async || Ok(client.cluster().await?.is_settled())).await?;
-    let give_up = |cluster: &LocalCluster, lost: &[String], shards: &[String]| {
-        let (lost, shards) = (lost.join(","), shards.join(","));
-        command(cluster, &format!("cluster give-up --lost {lost} --shards {shards} --accept-data-loss"))
-    };
     let (mut lost, mut shards) = (Vec::new(), Vec::new());
     for is_first in [true, false] {
         until("three copies", async || Ok(client.status("shop").await?.replicas.len() == 3)).await?;
@@ -168,7 +213,7 @@ async fn a_former_tenants_copy_does_not_come_back_when_the_next_ones_are_lost() 
             gone.retain(|it| it == "control");
         }
         if !gone.is_empty() {
-            give_up(&cluster, &lost, &gone)?;
+            give_up(&cluster, &lost, &gone).await?;
         }
     }
     let old = lost.remove(0);
@@ -180,7 +225,7 @@ async fn a_former_tenants_copy_does_not_come_back_when_the_next_ones_are_lost() 
 
     let gone = recover_without_control(&client, &lost).await?;
     if !gone.is_empty() {
-        give_up(&cluster, &lost, &gone)?;
+        give_up(&cluster, &lost, &gone).await?;
     }
     ensure!(client.get("shop", "note").await?.is_null(), "the former tenant's document is back");
     ensure!(status_for_user(&cluster, "shop", &json!(0)).await? == 401);
@@ -244,7 +289,7 @@ async fn a_control_group_that_has_lost_all_its_stores_begins_again() -> Result<(
         .json(&json!({ "lost": lost, "acceptDataLoss": true }));
     until("the survivors to take over", async || {
         groups = serde_json::from_value(client.call::<Value>(&request).await?["groups"].take())?;
-        Ok(groups.iter().all(|group| group["survivors"] == json!([])))
+        Ok(groups.iter().all(|group| group["survivors"] == json!([]) && group["silent"] == json!([])))
     })
     .await?;
     let shards = groups.iter().filter_map(|it| it["group"].as_str()?.strip_prefix("shard "));

@@ -44,18 +44,19 @@ impl Salvage {
             return Ok(stranded);
         }
         let refuse = |reason: String| Err(ApiError::new(ErrorCode::NodeNeeded, reason));
-        if let Some(Stranded { group, survivors, .. }) = stranded.iter().find(|it| !it.survivors.is_empty()) {
-            return refuse(format!(
-                "{} has a copy of {}: run `tidewell cluster recover`",
-                survivors[0],
-                label(*group)
-            ));
-        }
+        // A silent store may lead what the others' copies seem to have lost.
         let silent = self.silent(atlas);
         if !silent.is_empty() {
             let silent = Vec::from_iter(silent.iter().map(|it| it.as_str())).join(", ");
             return refuse(format!(
                 "{silent} did not answer, and may have a copy: start them, or name them as lost"
+            ));
+        }
+        if let Some(Stranded { group, survivors, .. }) = stranded.iter().find(|it| !it.survivors.is_empty()) {
+            return refuse(format!(
+                "{} has a copy of {}: run `tidewell cluster recover`",
+                survivors[0],
+                label(*group)
             ));
         }
         if stranded.iter().any(|it| it.group == CONTROL_GROUP) {
@@ -194,6 +195,18 @@ mod tests {
         assert_eq!(going_on(&unsplit), (vec![lower.shard], vec![vec![lower.shard]]));
         let later = Route { generation: atlas.generation(old.shard), ..old.clone() };
         assert_eq!(going_on(&later), (vec![old.shard], vec![vec![]]));
+    }
+
+    #[test]
+    fn a_new_shard_whose_leader_is_silent_is_not_said_to_need_a_recovery() {
+        let (atlas, _, old) = map();
+        let replicas = vec![store("b").id(), store("c").id()];
+        let grown = Route { generation: atlas.generation(old.shard) + 2, replicas, ..old.clone() };
+        let mut salvage = survey(&atlas, &grown, &["b"]);
+        salvage.lost.clear();
+        let mut orders = Vec::new();
+        let refusal = salvage.plan_giving_up(&atlas, &[old.shard].into(), &mut orders).unwrap_err();
+        assert!(refusal.message.starts_with("c did not answer") && orders.is_empty(), "{refusal:?}");
     }
 
     #[test]
