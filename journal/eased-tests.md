@@ -49,6 +49,11 @@ A planted fault, an edit dropped once its call is answered, fails it over a WebS
 
 Swapping voters by joint consensus made `losses_in_several_teams_…` copy 54 for 26 lost, against its bound of three halves. Without swaps, 5 of 14 choices of stores had passed that bound, and with them 4. The test now sums seven choices, and the bound for each single one is a known issue.
 
+## Two that a second reader found looser
+
+- The tests of a small disk waited 30 s for room, which measured the speed of compactions: on a crowded host they still went on after 77 s. They now fail after 30 s without a change of any file, or after 1,500 changes. A planted stall fails them, but compactions that take minutes would pass.
+- The tests of `cluster give-up` repeat it while it says that a store did not answer, as an operator would. Frequent such refusals would pass.
+
 ## Judges that were looser than the manual
 
 | Judge | What it excused | Now | The planted fault |

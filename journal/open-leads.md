@@ -14,3 +14,8 @@ Testers and developers left these, and none has been shown twice. [Others are se
 - After `cluster give-up` with three of seven stores lost, a group stayed short of a copy for the two minutes that were watched. That may be the usual five minutes' wait.
 - `restore --space` prints a deferred change's whole payload in its "Not run" line, over 1 MB in one run.
 - Beside about twenty busy loops on each core, `a_join_and_a_rolling_restart_…` failed in two runs of two: a restarted node was not ready for two minutes, while leaders changed and copies kept moving.
+- A listing showed a confined derived value at version 132 while it was refused for room, and at 6 once it had its old value again. The owner's values that read it showed `limit_exceeded` too, even if they caught that.
+- Sound confined programs easily fall behind steady writes, and their readers then get 503: a value of 130 ms did, and so did 21 trivial indexes at 7,000 documents a second.
+- With one control follower dead and the other syncing in 600 to 800 ms, up to a fifth of `GET /v1/cluster` failed during moves.
+- Three tests of `stays_away` failed at once on a host with ten runnable threads for each core, while their nodes logged nothing for 15 s and more.
+- `cluster recover` uses the survey in which `give-up` once missed a sound shard's leader, and so may misjudge such a shard too. That is from reading.

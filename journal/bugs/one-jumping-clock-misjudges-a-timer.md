@@ -15,6 +15,7 @@
 - A timer on a machine whose clock is 50 to 400 ms behind is late by that much on that clock.
 - An append that takes over 600 ms to arrive waits for the leader's word. That took a second before.
 - A leader whose clock is ahead in a dispute may step down if another clock then jumps forward.
+- With one store dead, a clock that is ahead and gains over 100 ms a second deposes the leader whose clock is right. A tester of the fix saw 22 and 40 such steps in 35 s, waits of up to 3.8 s, and about 30 timers left to the operator. There were none before, nor at 83 ms a second.
 - After a suspend in a dispute, more cancels are left to an operator.
 - After a suspend of under a second, stamps can be up to 600 ms early until the next comparison.
 

@@ -256,7 +256,7 @@ fn a_saturated_fleet_serves_again_once_its_load_has_fallen() {
 fn a_slow_fleet_of_thirty_stops_moving_shards_after_an_overload() {
     let overload = tidewell_lab::sim::Trouble::Overload(100, Duration::from_secs(60));
     let run = move |seed| tidewell_lab::sim::run_served(seed, 30, 60, overload).unwrap().counts;
-    for run in [0, 1].map(|seed| std::thread::spawn(move || run(seed))) {
+    for run in [0, 1, 2, 3, 4, 5, 6, 7].map(|seed| std::thread::spawn(move || run(seed))) {
         let counts = run.join().unwrap();
         assert!(counts["posts"] >= 600, "{counts:?}");
         assert_eq!((counts["failed"], counts["settled under load"]), (0, 1), "{counts:?}");

@@ -145,7 +145,7 @@ async fn recover_without_control(client: &Client, lost: &[String]) -> Result<Vec
     Ok(groups.iter().map(|it| id(it).unwrap_or("control".into())).collect())
 }
 
-/// A busy store can miss a survey, so that one refusal is met by running the command again.
+/// A busy store can miss a survey. Only that refusal is met by running the command again.
 async fn give_up(cluster: &LocalCluster, lost: &[String], shards: &[String]) -> Result<()> {
     let (lost, shards) = (lost.join(","), shards.join(","));
     let line = format!("cluster give-up --lost {lost} --shards {shards} --accept-data-loss");

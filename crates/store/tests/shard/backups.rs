@@ -592,11 +592,11 @@ fn a_name_that_was_vacant_in_the_backup_takes_no_token_from_before_the_restore()
     old.deliver("b", "a", &letters);
     assert!(old.status("a").seq > 0, "the bounce has left nothing");
     let bounced = steps_for(rows_of(old));
-    for (steps, tenant, is_vacant) in [
-        (Vec::new(), 0, true),
-        (deleted.into(), next, true),
-        (bounced.into(), 0, true),
-        (in_use.into(), 0, false),
+    for (steps, tenant, is_vacant, has_bounced) in [
+        (Vec::new(), 0, true, false),
+        (deleted.into(), next, true, false),
+        (bounced.into(), 0, true, true),
+        (in_use.into(), 0, false, false),
     ] {
         *new = World::new(Mode::Warm);
         new.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
@@ -614,7 +614,7 @@ fn a_name_that_was_vacant_in_the_backup_takes_no_token_from_before_the_restore()
             new.put("a", "doc", "2");
         }
         // A deletion would wait for the bounce's target, which this world lacks.
-        if new.status("a").pending_effects == 0 {
+        if !has_bounced {
             let unheard_of = crate::tokens::pass_name_on(new);
             assert!(crate::tokens::admits(new, unheard_of, 0));
         }
