@@ -233,3 +233,124 @@ fn beyond_its_share_a_confined_run_fails_for_its_result_unless_that_is_very_smal
     assert_eq!(world.status(SPACE).pending_events, 0);
     world.run("p", vec![Op::Pad(1_000)]);
 }
+
+fn customers_total(world: &mut World) -> Option<u64> {
+    let docs = world.try_read(SPACE, Selection::Ids(vec![id("@customer/all")])).ok()?.docs;
+    Some(number(&docs[0].1.clone().unwrap().value.unwrap()))
+}
+
+/// Twenty indexes hold `docs/0` to `docs/9`. Deleting `big/0` to `big/7` gives them room again.
+fn beside_indexes_beyond_their_share() -> World {
+    let mut world = World::new(Setup { space_bytes: 4 << 20, ..Setup::default() });
+    world.finalize();
+    let names = Vec::from_iter((0..20).map(|n| format!("by{n}")));
+    let indexes = Vec::from_iter(names.iter().map(|it| (it.as_str(), "docs/")));
+    let all = vec![Op::Index(name("by0"), Key::default(), Ask::Totals)];
+    world.deploy_indexed("customer", &indexes, vec![("all", all)]);
+    world.confine("customer", 0);
+    world.put_all((0..10).map(|n| (format!("docs/{n}"), Json::of(&100))));
+    world.settle();
+    assert_eq!(customers_total(&mut world), Some(10 * 101));
+    world.put_all((0..8).map(|n| (format!("big/{n}"), Json::of(&"x".repeat(410_000)))));
+    world.run_for(3_000);
+    world
+}
+
+fn make_room_for_the_indexes(world: &mut World) {
+    world.commit(SPACE, (0..8).map(|n| (id(&format!("big/{n}")), None)).collect());
+    world.run_for(70_000);
+}
+
+#[test]
+fn waiting_confined_indexes_leave_the_owner_its_room() {
+    let mut world = beside_indexes_beyond_their_share();
+    for round in 0..40 {
+        let writes = (0..50).map(|n| (id(&format!("docs/{n}/{round:040}")), Some(Json::of(&100))));
+        let call = world.commit(SPACE, writes.collect());
+        assert!(world.answer(call).is_ok(), "the owner is refused in round {round}");
+        world.run_for(2_000);
+    }
+    assert_eq!(customers_total(&mut world), None);
+
+    world.commit(
+        SPACE,
+        (0..50)
+            .flat_map(|n| (1..40).map(move |round| (id(&format!("docs/{n}/{round:040}")), None)))
+            .collect(),
+    );
+    make_room_for_the_indexes(&mut world);
+    assert_eq!(customers_total(&mut world), Some(60 * 101));
+}
+
+#[test]
+fn a_confined_index_that_has_waited_for_room_misses_no_change() {
+    let faults: [fn(&mut World); 4] = [
+        |_| (),
+        World::change_leader,
+        World::evict,
+        |world| (0..world.nodes.len()).for_each(|it| world.restart_executor(it)),
+    ];
+    for (fault, pause) in faults.into_iter().flat_map(|it| [1, 3, 7, 20, 2_000].map(|pause| (it, pause))) {
+        let mut world = beside_indexes_beyond_their_share();
+        world.put("docs/new", 100);
+        world.run_for(5_000);
+        let mut total = 11 * 101;
+        for n in 0..4 {
+            world.put(&format!("docs/{n}"), 200);
+            world.put(&format!("docs/new{n}"), 300);
+            let call = world.commit(SPACE, vec![(id(&format!("docs/{}", 9 - n)), None)]);
+            world.answer(call).unwrap();
+            total += 100 + 301 - 101;
+            world.run_for(pause);
+            fault(&mut world);
+            world.run_for(3_000);
+            assert!(customers_total(&mut world).is_none_or(|it| it == total));
+        }
+        make_room_for_the_indexes(&mut world);
+        assert_eq!(customers_total(&mut world), Some(total));
+        world.finish();
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the notes of a burst refuse the owner")]
+fn known_issue_a_burst_under_confined_indexes_fills_the_space_for_a_while() {
+    let mut world = beside_indexes_beyond_their_share();
+    world.put("docs/new", 100);
+    world.run_for(5_000);
+    let is_accepted = |world: &mut World| {
+        world.run_for(10);
+        let call = world.put("other", 1);
+        world.answer(call).is_ok()
+    };
+    world.put_all((0..2_000).map(|n| (format!("docs/{n:040}"), Json::of(&100))));
+    let refused = (0..300).filter(|_| !is_accepted(&mut world)).count();
+    world.run_for(30_000);
+    assert!(is_accepted(&mut world));
+    assert_eq!(refused, 0, "known issue: the notes of a burst refuse the owner");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the owner's index is built again")]
+fn known_issue_many_confined_indexes_restart_the_owners_index() {
+    let [few, many] = [1, 20].map(|count| {
+        let mut world = World::default();
+        world.finalize();
+        let names = Vec::from_iter((0..count).map(|n| format!("by{n}")));
+        let indexes = Vec::from_iter(names.iter().map(|it| (it.as_str(), "docs/")));
+        world.deploy_indexed("customer", &indexes, Vec::new());
+        world.confine("customer", 0);
+        world.deploy_indexed("p", &[("by", "orders/")], Vec::new());
+        world.run_for(3_000);
+        let messages = world.record(|it| matches!(it, Message::Call { request: Request::Wave(_), .. }));
+        let docs = (0..2_000).map(|n| format!("docs/{n:0500}")).chain(["orders/1".to_owned()]);
+        world.put_all(docs.map(|doc| (doc, Json::of(&100))));
+        world.run_for(3_000);
+        let is_its_state = |it: &tidewell_model::wave::DerivedUpdate| it.id().as_str() == "@#p/#by/s";
+        messages.take().iter().any(
+            |it| matches!(it, Message::Call { request: Request::Wave(wave), .. } if wave.derived.iter().any(is_its_state)),
+        )
+    });
+    assert!(!few);
+    assert!(!many, "known issue: the owner's index is built again");
+}

@@ -236,7 +236,7 @@ impl Space {
     }
 
     /// An index that may not grow still drops the rows of deleted documents, which may be what makes room for the rest.
-    /// Its job fails once none is left.
+    /// Its job fails once none is left. A confined program's gives up its other `t` rows too, which take the owner's room.
     fn next_deletions(
         &mut self,
         cx: &mut Context,
@@ -248,11 +248,17 @@ impl Space {
         let goal = Goal { after: self.scheduler[id].kept_through.clone(), is_demanded: false, ..goal };
         let mut batch = self.read_for(cx, id, |host| pick_batch(host, &rows, &goal)).ok()?;
         let last = batch.docs.last().map(|(id, _)| id.clone());
-        batch.docs.retain(|(_, value)| value.is_none());
+        let written = Vec::from_iter(batch.docs.extract_if(.., |(_, value)| value.is_some()));
         if !batch.docs.is_empty() {
             // A build must begin from these rows.
             self.graph.builds.abandon(index);
             return Some(IndexBatch { is_last: false, is_racing: false, ..batch });
+        }
+        let drops_notes = !written.is_empty() && self.view.is_confined(&self.view.names_of(index).0);
+        if drops_notes && self.graph.rows.bytes >= cx.config.derived_bytes {
+            self.spoil(id);
+            self.stall(id, index);
+            return None;
         }
         if batch.is_last {
             self.fail_for_room(cx, id);
@@ -260,6 +266,14 @@ impl Space {
             self.scheduler[id].kept_through = last;
             self.start_afresh(id, false);
             self.scheduler.line_up_as_long(id);
+        }
+        if drops_notes {
+            // The scan stands in for them, and commits with their removal.
+            self.scan_again(index);
+            for (doc, _) in &written {
+                let bytes = self.graph.set_row(&mut self.view, &rows.row(Section::Todo, doc), None);
+                self.note_batch(index, 0, bytes);
+            }
         }
         None
     }
