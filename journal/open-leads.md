@@ -21,3 +21,4 @@ Testers and developers left these, and none has been shown twice. [Others are se
 - `cluster recover` uses the survey in which `give-up` once missed a sound shard's leader, and so may misjudge such a shard too. That is from reading.
 - A recorder's mock server saw a request's next attempt 1.0 to 1.46 s after one that it had left hanging, under a `timeoutMs` of 1,500, in three runs on a crowded host. In the one that was looked into, the first attempts of a burst had reached that server late.
 - A continuous backup that starts while one clock is 40 s ahead and another store is down dates its points up to 39 s ahead, as its page allows. A recorder flagged that in two runs. If it is killed before it has dated them anew, they stay so.
+- Beside a full test run, only half of 10,000 waiters for one result were answered within 40 s. Two runs under a lighter load answered all.
