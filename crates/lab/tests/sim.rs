@@ -199,6 +199,13 @@ fn one_wrong_clock_fires_no_timer_over_a_second_early_and_misjudges_no_cancel_by
     }
 }
 
+/// Its cause is unknown, so only this seed shows it. Another change may lead the seed elsewhere, and leave the bug.
+#[test]
+#[should_panic(expected = "was cancelled")]
+fn known_issue_a_late_cancel_can_count_under_one_wrong_clock() {
+    run_all([181_000_261].into_iter(), tidewell_lab::sim::run_timers);
+}
+
 #[test]
 fn seeds_with_one_clock_that_keeps_jumping_keep_every_promise() {
     run_all(0..10, tidewell_lab::sim::run_seed_with_one_wrong_clock);

@@ -421,6 +421,37 @@ fn events_that_only_wait_to_run_get_writers_refused_in_the_end_and_cut_no_progra
     }
 }
 
+/// No event runs until the space stores that much. Then each one writes.
+fn work_off_a_backlog_of(bytes: usize) {
+    let world = &mut with_confined_triggers();
+    confine(world, "sound", &["table"]);
+    let mut taken = 0;
+    while stored_bytes(world) < bytes && takes_a_write(world, "table", LIMIT / 30 + taken) {
+        taken += 1;
+    }
+    world.pass(3_000);
+    for count in 0..taken {
+        let (seq, mut wave) = (world.pending("a")[0].seq, world.wave("a"));
+        wave.handled.push(handled(seq, vec![]));
+        wave.writes.push(write(&format!("seen/{count}"), "1"));
+        let verdict = world.judge("a", wave);
+        assert!(verdict == Verdict::Committed, "a run got {verdict:?}");
+        world.pass(100);
+    }
+    assert_eq!((world.pending("a"), world.failures("a")), (vec![], vec![]));
+}
+
+#[test]
+fn a_confined_trigger_that_writes_works_off_a_backlog_that_nearly_fills_the_space() {
+    work_off_a_backlog_of(LIMIT * 285 / 100);
+}
+
+#[test]
+#[should_panic(expected = "a run got Full")]
+fn known_issue_a_backlog_that_fills_the_space_fails_its_own_runs() {
+    work_off_a_backlog_of(4 * LIMIT);
+}
+
 #[test]
 #[should_panic(expected = "known issue: a sound program is cut off")]
 fn known_issue_sound_programs_that_share_changes_are_cut_off_in_the_last_eighth_of_a_space() {

@@ -98,9 +98,10 @@ impl Edit<'_> {
         Ok(fits)
     }
 
-    /// For runs that free room. What they leave takes the owner's, which their events did not.
+    /// For runs that free room. What they leave takes the owner's, which their events did not. No burden counts
+    /// here, however large, since only such runs can make it smaller.
     fn fits_in_place_of_events(&mut self, bytes: u64) -> Result<bool> {
-        let lasting = self.owners_size()?.counted + self.cache.risked_bytes;
+        let lasting = self.size()?.counted.saturating_sub(self.burden()?.bytes()) + self.cache.risked_bytes;
         let fits = bytes == 0 || lasting <= self.share() && lasting + bytes <= self.ceiling();
         self.cache.risked_bytes += if fits { bytes } else { 0 };
         Ok(fits)
