@@ -16,6 +16,8 @@ pub type Version = u8;
 pub const FIRST: Version = 4;
 /// What release 0.5.0 adds to messages and rows is used only from this one on.
 pub const FIFTH: Version = 5;
+/// What release 0.6.0 adds to messages and rows is used only from this one on.
+pub const SIXTH: Version = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions {
