@@ -21,9 +21,9 @@ use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 
-use crate::handshake::{self, Session, Side, shake_hands};
+use crate::handshake::{self, Session, Side, Way, shake_hands};
 use crate::transport::Shared;
-use crate::{Turnstile, connection};
+use crate::{Turnstile, connection, detour};
 
 const MAX_HANDSHAKES: usize = 512;
 const MAX_CONNECTIONS: u64 = 16_384;
@@ -44,6 +44,9 @@ pub async fn serve(shared: Arc<Shared>, listener: TcpListener) {
         tokio::select! {
             biased;
             Some(finished) = handshakes.tasks.join_next() => match finished {
+                Ok(Some(session)) if session.way == Way::Passage => {
+                    shared.spawn(detour::give_passage(shared.clone(), session));
+                }
                 Ok(Some(session)) if shared.counters.open_connections.get() < MAX_CONNECTIONS => {
                     shared.peer(session.peer.id).set_address(&session.peer.address);
                     connection::start(&shared, session);

@@ -3,8 +3,8 @@
 //! Closing in good order loses nothing. A side stops taking from the queue, finishes its write, says so in
 //! TLS, and reads on until the other has done the same.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
 use crate::frame::Frames;
-use crate::handshake::Session;
+use crate::handshake::{Session, Way};
 use crate::leeway::LEEWAY_WHILE_ALL_ARRIVES;
 use crate::peer::Peer;
 use crate::pulse::{Pulse, SILENCE_LIMIT, TICK, Verdict};
@@ -29,6 +29,7 @@ pub struct Connection {
     peer: Arc<Peer>,
     pulse: Arc<Pulse>,
     stream: Stream,
+    pub way: Way,
     /// When it last took messages from the queue.
     written_at: Mutex<Option<Instant>>,
     in_a_hurry: AtomicBool,
@@ -36,13 +37,14 @@ pub struct Connection {
     pub overflowed: Notify,
 }
 
-pub fn start(shared: &Arc<Shared>, session: Session) {
+pub fn start(shared: &Arc<Shared>, session: Session) -> Weak<Connection> {
     let pulse = Arc::<Pulse>::default();
     let connection = Arc::new(Connection {
         shared: shared.clone(),
         peer: shared.peer(session.peer.id),
         stream: Stream::new(session.stream, pulse.clone()),
         pulse,
+        way: session.way,
         written_at: Mutex::default(),
         in_a_hurry: AtomicBool::new(false),
         closing: AtomicBool::new(false),
@@ -51,7 +53,8 @@ pub fn start(shared: &Arc<Shared>, session: Session) {
     shared.counters.connections_made.add(1);
     shared.counters.open_connections.add(1);
     connection.peer.connected(shared, &connection, session.peer.boot);
-    shared.spawn(connection.run(session.handshake_time, session.badge, session.peer.badge));
+    shared.spawn(connection.clone().run(session.handshake_time, session.badge, session.peer.badge));
+    Arc::downgrade(&connection)
 }
 
 impl Connection {
@@ -167,7 +170,10 @@ impl Connection {
         let bears_with = |overdue: Duration| {
             let since_sign = overdue.as_millis() % SILENCE_LIMIT.as_millis();
             if since_sign == TIME_TO_ACKNOWLEDGE.as_millis() {
-                all_arrives = overdue < LEEWAY_WHILE_ALL_ARRIVES && self.stream.has_all_arrived();
+                // On a detour, it is the third node's machine that acknowledges.
+                all_arrives = self.way == Way::Direct
+                    && overdue < LEEWAY_WHILE_ALL_ARRIVES
+                    && self.stream.has_all_arrived();
             }
             let bears = overdue < TIME_TO_ACKNOWLEDGE
                 || all_arrives
@@ -186,6 +192,10 @@ impl Connection {
             tokio::time::sleep(CLOSE_TIMEOUT).await;
         }
         Error::Silent
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.pulse.is_silent()
     }
 
     pub fn close(&self) {

@@ -10,10 +10,10 @@ use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::accept::Standing;
-use crate::handshake::{self, Session, Side, shake_hands};
+use crate::handshake::{self, Session, Side, Way, shake_hands};
 use crate::peer::Peer;
 use crate::transport::Shared;
-use crate::{Error, connection, tls};
+use crate::{Error, connection, detour, tls};
 
 /// TCP repeats a lost SYN after one second and then ever more rarely. Starting afresh after two keeps the
 /// attempts a second apart, however long a partition lasts.
@@ -25,7 +25,7 @@ pub async fn reach(shared: Arc<Shared>, peer: Arc<Peer>) {
     while let Some(not_before) = peer.next_attempt() {
         let attempt = async {
             sleep_until(not_before).await;
-            dial(&shared, &peer.address().ok_or(Error::NoAddress)?, Some(&peer)).await
+            dial(&shared, &peer.address().ok_or(Error::NoAddress)?, Some(&peer), Way::Direct).await
         };
         let lapses = async {
             loop {
@@ -36,7 +36,7 @@ pub async fn reach(shared: Arc<Shared>, peer: Arc<Peer>) {
         tokio::select! {
             biased;
             session = attempt => match session {
-                Ok(session) => connection::start(&shared, session),
+                Ok(session) => drop(connection::start(&shared, session)),
                 Err(error) => peer.fail(&shared, None, &error),
             },
             never = lapses => never,
@@ -46,11 +46,29 @@ pub async fn reach(shared: Arc<Shared>, peer: Arc<Peer>) {
 }
 
 /// Only a seed is dialled without knowing the peer, and it counts as a mate.
-pub async fn dial(shared: &Shared, address: &str, peer: Option<&Peer>) -> Result<Session, Error> {
+pub async fn dial(
+    shared: &Arc<Shared>,
+    address: &str,
+    peer: Option<&Arc<Peer>>,
+    way: Way,
+) -> Result<Session, Error> {
     let standing =
         if peer.is_none_or(|it| it.is_mate.load(Relaxed)) { Standing::Mate } else { Standing::Known };
     let leeway = peer.map_or(Duration::ZERO, |peer| peer.leeway(shared));
-    let side = Side::Dialling { wanted: peer.map(|peer| peer.id), leeway };
+    let side = Side::Dialling { wanted: peer.map(|peer| peer.id), leeway, way };
+    let socket = detour::beside(shared, peer, connect_to(shared, address, standing)).await?;
+    shake_hands(shared, socket, side).await.map_err(|error| match error {
+        Error::Io(_) | Error::Silent => Error::Busy(error.into()),
+        Error::Tls(cause) if tls::is_of_another_secret(&cause) => {
+            shared.handler.on_other_secret(address);
+            Error::Tls(cause)
+        }
+        refusal => refusal,
+    })
+}
+
+/// Connects to the first of the name's addresses that answers.
+pub async fn connect_to(shared: &Shared, address: &str, standing: Standing) -> Result<TcpStream, Error> {
     let own_ip = Some(shared.config.listen.ip()).filter(|ip| !ip.is_unspecified());
     let targets = lookup_host(address).await?;
     let mut failure = Error::Io(io::Error::other(format!("{address} is not of this node's IP version")));
@@ -58,16 +76,7 @@ pub async fn dial(shared: &Shared, address: &str, peer: Option<&Peer>) -> Result
         let ip = target.ip().to_canonical();
         shared.dialled.write().entry(ip).and_modify(|old| *old = standing.min(*old)).or_insert(standing);
         match connect(own_ip, target).await {
-            Ok(socket) => {
-                return shake_hands(shared, socket, side).await.map_err(|error| match error {
-                    Error::Io(_) | Error::Silent => Error::Busy(error.into()),
-                    Error::Tls(cause) if tls::is_of_another_secret(&cause) => {
-                        shared.handler.on_other_secret(address);
-                        Error::Tls(cause)
-                    }
-                    refusal => refusal,
-                });
-            }
+            Ok(socket) => return Ok(socket),
             Err(error) => failure = error,
         }
     }

@@ -30,10 +30,35 @@ pub struct Greeting {
     pub badge: Vec<u8>,
 }
 
+/// What a connection is. See [`crate::detour`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    Direct,
+    /// It runs through a third node.
+    Detour,
+    /// It asks a third node to carry a detour.
+    Passage,
+}
+
+impl Way {
+    pub const ALL: [Self; 3] = [Self::Direct, Self::Detour, Self::Passage];
+
+    /// Its name in TLS, which also names the version of the framing and the greeting.
+    pub fn protocol(self) -> Vec<u8> {
+        match self {
+            Self::Direct => "tidewell/1",
+            Self::Detour => "tidewell-detour/1",
+            Self::Passage => "tidewell-passage/1",
+        }
+        .into()
+    }
+}
+
 /// A connection to a node that has proved to be of this cluster.
 pub struct Session {
     pub stream: Box<TlsStream<Socket>>,
     pub peer: Greeting,
+    pub way: Way,
     /// Has seen the badge that this node showed.
     pub badge: watch::Receiver<Vec<u8>>,
     /// At least one round trip.
@@ -42,7 +67,7 @@ pub struct Session {
 
 #[derive(Clone, Copy)]
 pub enum Side {
-    Dialling { wanted: Option<PeerId>, leeway: Duration },
+    Dialling { wanted: Option<PeerId>, leeway: Duration, way: Way },
     Accepting,
 }
 
@@ -55,7 +80,9 @@ pub async fn shake_hands(shared: &Shared, socket: TcpStream, side: Side) -> Resu
         let mut badge = shared.badge.subscribe();
         let shown = badge.borrow_and_update().clone();
         let peer = greet(shared, &mut stream, side, shown).await?;
-        Ok(Session { stream, peer, badge, handshake_time: started.elapsed() })
+        let protocol = stream.get_ref().1.alpn_protocol();
+        let way = Way::ALL.into_iter().find(|way| protocol == Some(&way.protocol())).unwrap_or(Way::Direct);
+        Ok(Session { stream, peer, way, badge, handshake_time: started.elapsed() })
     });
     let patience =
         if let Side::Dialling { leeway, .. } = side { TIMEOUT + leeway } else { ACCEPTING_TIMEOUT };
@@ -65,13 +92,27 @@ pub async fn shake_hands(shared: &Shared, socket: TcpStream, side: Side) -> Resu
 async fn encrypt(shared: &Shared, socket: TcpStream, side: Side) -> Result<TlsStream<Socket>, Error> {
     let (name, socket) = (socket.peer_addr()?.ip().into(), Socket::new(socket));
     let stream = match side {
-        Side::Dialling { .. } => shared.tls.connector.connect(name, socket).await.map(TlsStream::from),
+        Side::Dialling { way, .. } => shared
+            .tls
+            .connector
+            .with_alpn(vec![way.protocol()])
+            .connect(name, socket)
+            .await
+            .map(TlsStream::from),
         Side::Accepting => shared.tls.acceptor.accept(socket).await.map(TlsStream::from),
     };
     stream.map_err(|error| match error.kind() {
         std::io::ErrorKind::InvalidData => Error::Tls(error),
         _ => Error::Io(error),
     })
+}
+
+/// Leaves TLS. Nothing may be on its way in either direction.
+pub fn socket_of(stream: TlsStream<Socket>) -> TcpStream {
+    match stream {
+        TlsStream::Client(stream) => stream.into_inner().0.tcp,
+        TlsStream::Server(stream) => stream.into_inner().0.tcp,
+    }
 }
 
 /// Both sides speak before they judge, so both can say why a connection was refused.

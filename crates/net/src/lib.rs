@@ -8,6 +8,7 @@
 mod accept;
 mod connection;
 mod counters;
+mod detour;
 mod dial;
 mod frame;
 mod handshake;
@@ -71,6 +72,11 @@ pub trait Handler: Send + Sync + 'static {
     /// False if there was no room for some of it, which resets the connection.
     fn on_frame(&self, from: PeerId, frame: Vec<u8>) -> bool;
 
+    /// Whether every node of the cluster can give a passage, so that a cut link is worth going round.
+    fn knows_detours(&self) -> bool {
+        false
+    }
+
     /// The connection to `peer` broke, is silent or could not be made, so messages may have been lost. Repeated a few
     /// times a second at most while sends keep failing. Closing an idle connection is not reported.
     fn on_link_down(&self, peer: PeerId);
@@ -95,6 +101,8 @@ pub enum Error {
     Listen { address: SocketAddr, cause: std::io::Error },
     #[error("no address is known for the peer")]
     NoAddress,
+    #[error("no third node is at hand, or none is needed any more")]
+    NoDetour,
     #[error("the TLS handshake failed; do both nodes have the same cluster secret? ({0})")]
     Tls(std::io::Error),
     #[error("the peer speaks wire version {theirs}, and this node {ours}")]

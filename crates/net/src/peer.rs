@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::connection::Connection;
+use crate::detour::Detours;
 use crate::frame::Frames;
+use crate::handshake::Way;
 use crate::leeway::leeway;
 use crate::pulse::SILENCE_LIMIT;
 use crate::transport::{FLOWS, Flow, Offer, Shared, Timing};
@@ -36,6 +38,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Peer {
     pub id: PeerId,
     pub is_mate: AtomicBool,
+    pub detours: Detours,
     state: Mutex<State>,
 }
 
@@ -55,6 +58,7 @@ struct State {
 struct Carrier {
     /// Weak, so that the socket closes when its task ends.
     connection: Weak<Connection>,
+    way: Way,
     boot: u64,
     since: Instant,
 }
@@ -75,7 +79,7 @@ pub fn room_for_offer(shared: &Shared, flow: Flow, waiting: usize) -> Option<usi
 
 impl Peer {
     pub fn new(id: PeerId) -> Peer {
-        Peer { id, is_mate: false.into(), state: Mutex::default() }
+        Peer { id, is_mate: false.into(), detours: Detours::default(), state: Mutex::default() }
     }
 
     pub fn leeway(&self, shared: &Shared) -> Duration {
@@ -140,6 +144,15 @@ impl Peer {
         !self.state.lock().queue.is_empty()
     }
 
+    /// That of the connection which carries its messages.
+    pub fn way(&self) -> Option<Way> {
+        self.state.lock().carrier.as_ref().map(|carrier| carrier.way)
+    }
+
+    pub fn is_heard_directly(&self) -> bool {
+        self.carrier().is_some_and(|carrier| carrier.way == Way::Direct && !carrier.is_silent())
+    }
+
     fn carrier(&self) -> Option<Arc<Connection>> {
         self.state.lock().carrier.as_ref()?.connection.upgrade()
     }
@@ -183,18 +196,23 @@ impl Peer {
     }
 
     /// Makes a new connection the carrier, unless both sides have just dialled at once. Otherwise the peer
-    /// has restarted or given the old one up.
+    /// has restarted or given the old one up, or a detour is no longer needed.
     pub fn connected(&self, shared: &Shared, connection: &Arc<Connection>, boot: u64) {
         let mut state = self.state.lock();
         let restarted = state.carrier.as_ref().is_some_and(|old| old.boot != boot);
-        if restarted || state.carrier.as_ref().is_none_or(|old| old.since.elapsed() >= SILENCE_LIMIT) {
+        let way = connection.way;
+        let gives_way = |old: &Carrier| {
+            old.since.elapsed() >= SILENCE_LIMIT || (old.way, way) == (Way::Detour, Way::Direct)
+        };
+        if restarted || state.carrier.as_ref().is_none_or(gives_way) {
             state.carrier =
-                Some(Carrier { connection: Arc::downgrade(connection), boot, since: Instant::now() });
+                Some(Carrier { connection: Arc::downgrade(connection), way, boot, since: Instant::now() });
             connection.wake_writer();
             state.reset_if_overflowed();
         }
         state.outage = None;
         drop(state);
+        self.detours.reset_backoff();
         if restarted {
             shared.handler.on_link_down(self.id);
         }

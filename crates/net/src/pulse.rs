@@ -21,7 +21,7 @@ const TICKS_TO_LEARN: u8 = 10;
 /// A link that is in the middle of a frame or a write at so many ticks in a row is clogged.
 const TICKS_TO_CLOG: u8 = 3;
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(1);
-const IDLE_LIMIT: Duration = Duration::from_secs(120);
+pub const IDLE_LIMIT: Duration = Duration::from_secs(120);
 
 /// The flags belong to the connection's one task, and to a thread that writes in its place.
 #[derive(Default)]

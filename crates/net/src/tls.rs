@@ -23,8 +23,8 @@ use rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-/// Names the version of the framing and the greeting.
-const PROTOCOL: &[u8] = b"tidewell/1";
+use crate::handshake::Way;
+
 /// An Ed25519 key in PKCS #8 is these bytes and then its seed (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
@@ -52,7 +52,6 @@ impl Tls {
             .dangerous()
             .with_custom_certificate_verifier(keys.clone())
             .with_client_cert_resolver(keys.clone());
-        client.alpn_protocols = vec![PROTOCOL.to_vec()];
         client.resumption = Resumption::disabled();
 
         let mut server = ServerConfig::builder_with_provider(provider)
@@ -60,7 +59,7 @@ impl Tls {
             .expect("the cipher suite is one of TLS 1.3")
             .with_client_cert_verifier(keys.clone())
             .with_cert_resolver(keys);
-        server.alpn_protocols = vec![PROTOCOL.to_vec()];
+        server.alpn_protocols = Way::ALL.map(Way::protocol).into();
         server.send_tls13_tickets = 0;
 
         Tls { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }

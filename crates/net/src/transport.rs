@@ -14,9 +14,12 @@ use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use crate::accept::Standing;
 use crate::frame::Frames;
+use crate::handshake::Way;
 use crate::peer::{Peer, room_for_offer};
 use crate::tls::Tls;
-use crate::{Config, Counter, Counters, Error, Handler, MIN_SECRET_BYTES, PeerId, accept, connection, dial};
+use crate::{
+    Config, Counter, Counters, Error, Handler, MIN_SECRET_BYTES, PeerId, accept, connection, detour, dial,
+};
 
 const LISTEN_BACKLOG: u32 = 4096;
 /// A batch hands over this much for one peer early, so that the bounds on the peer's queue hold.
@@ -54,6 +57,7 @@ pub struct Shared {
     pub started_at: Instant,
     /// The addresses that this node has itself wanted to reach. Those at any other are strangers.
     pub dialled: RwLock<HashMap<IpAddr, Standing>>,
+    pub detours: detour::Budget,
     period_nanos: AtomicU64,
     bound: SocketAddr,
     peers: RwLock<HashMap<PeerId, Arc<Peer>>>,
@@ -80,6 +84,7 @@ impl Transport {
             offered_bytes: Default::default(),
             started_at: Instant::now(),
             dialled: RwLock::default(),
+            detours: detour::Budget::default(),
             period_nanos: AtomicU64::new(0),
             bound,
             peers: RwLock::default(),
@@ -141,7 +146,7 @@ impl Transport {
 
     /// Finds out which node listens at `address`, and which start of it. It can be sent to afterwards.
     pub async fn identify(&self, address: &str) -> Result<(PeerId, u64), Error> {
-        let session = dial::dial(&self.0, address, None).await?;
+        let session = dial::dial(&self.0, address, None, Way::Direct).await?;
         let (id, boot) = (session.peer.id, session.peer.boot);
         self.set_address(id, &session.peer.address);
         connection::start(&self.0, session);
@@ -156,6 +161,11 @@ impl Transport {
     /// Closes the connection to `peer` in good order. A later message makes a new one.
     pub fn hang_up(&self, peer: PeerId) {
         self.0.peer(peer).hang_up();
+    }
+
+    /// The peers that this node has found no direct link to, and reaches through a third.
+    pub fn cut_links(&self) -> Vec<PeerId> {
+        self.0.peers.read().values().filter(|peer| peer.detours.is_link_cut()).map(|peer| peer.id).collect()
     }
 
     pub fn local_address(&self) -> SocketAddr {
@@ -252,6 +262,10 @@ impl Shared {
         known.unwrap_or_else(|| {
             self.peers.write().entry(id).or_insert_with(|| Arc::new(Peer::new(id))).clone()
         })
+    }
+
+    pub fn peers(&self) -> Vec<Arc<Peer>> {
+        self.peers.read().values().cloned().collect()
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {

@@ -9,7 +9,7 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
-use tidewell_net::Counters;
+use tidewell_net::Transport;
 
 use crate::cores::store_work::StoreReadings;
 use crate::membership::inbox::Membership;
@@ -30,7 +30,7 @@ type Row = (&'static str, &'static str, u64);
 impl Collector for NodeMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let (parts, out) = (self.0.parts(), &mut encoder);
-        network(out, parts.transport.counters())?;
+        network(out, &parts.transport)?;
         let period = parts.transport.period().as_micros() as u64;
         write_rows(out, "tick", &[], &[("period_microseconds", "The least time between two ticks", period)])?;
         let Duty { role, store: inbox, lanes, .. } = &parts.duty;
@@ -42,7 +42,8 @@ impl Collector for NodeMetrics {
     }
 }
 
-fn network(out: &mut DescriptorEncoder, net: &Counters) -> fmt::Result {
+fn network(out: &mut DescriptorEncoder, transport: &Transport) -> fmt::Result {
+    let net = transport.counters();
     let counters = [
         ("messages_sent", "Messages sent to other nodes", net.messages_sent.get()),
         ("messages_dropped", "Messages dropped at a full queue or a broken link", net.messages_dropped.get()),
@@ -55,6 +56,7 @@ fn network(out: &mut DescriptorEncoder, net: &Counters) -> fmt::Result {
     ];
     let gauges = [
         ("connections", "Open connections to other nodes", net.open_connections.get()),
+        ("cut_links", "Nodes that are reached only through a third", transport.cut_links().len() as u64),
         ("queued_bytes", "Bytes waiting to be sent", net.queued_bytes.get()),
     ];
     write_rows(out, "net", &counters, &gauges)

@@ -6,6 +6,7 @@ use tidewell_control::Activity;
 use tidewell_gateway::{FIRST_LANE, Gateway};
 use tidewell_model::cluster::{MapChange, Role};
 use tidewell_model::message::CallId;
+use tidewell_model::version::SIXTH;
 use tidewell_model::wire::{self, Label, Sealed};
 use tidewell_model::{ApiError, ErrorCode, Message, NodeId, Text};
 use tidewell_net::{Admission, Batch, Flow, Handler, Offer, PeerId, Timing, Transport};
@@ -294,6 +295,10 @@ impl Handler for Switchboard {
         let (from, bytes) = (NodeId(from), frame.len());
         let sealed = wire::split(frame.into()).filter_map(|sealed| wire::understood(from, sealed));
         self.deliver(from, sealed.map(Mail::Sealed), bytes)
+    }
+
+    fn knows_detours(&self) -> bool {
+        self.parts.get().is_some_and(|parts| parts.membership.version() >= SIXTH)
     }
 
     fn on_link_down(&self, peer: PeerId) {

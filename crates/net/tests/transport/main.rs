@@ -1,9 +1,10 @@
 //! The transport on real loopback sockets.
 
 mod crowd;
+mod detours;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -21,6 +22,7 @@ struct Inbox {
     links_down: Mutex<Vec<PeerId>>,
     badge: Mutex<Vec<u8>>,
     absent: Mutex<Vec<PeerId>>,
+    knows_detours: AtomicBool,
 }
 
 impl Handler for Inbox {
@@ -37,6 +39,10 @@ impl Handler for Inbox {
         self.senders.lock().push(from);
         self.bytes.lock().extend(&frame);
         frame != NO_ROOM
+    }
+
+    fn knows_detours(&self) -> bool {
+        self.knows_detours.load(SeqCst)
     }
 
     fn on_link_down(&self, peer: PeerId) {
