@@ -10,6 +10,7 @@ mod auth;
 mod backend;
 mod calls;
 mod compiler;
+mod departure;
 mod floods;
 mod http;
 mod latencies;
@@ -24,7 +25,6 @@ mod socket;
 mod turns;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::future::join3;
@@ -40,8 +40,10 @@ use tidewell_model::watch::Push;
 use tidewell_model::{BootId, NodeId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio::sync::Notify;
+use tokio::time::{sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
+
+use crate::departure::{Departure, Phase};
 
 pub use auth::{Claims, Rights, TokenKey};
 pub use backend::{Backend, CompileError, TrafficSurvey};
@@ -53,6 +55,10 @@ pub use rest::rest_after_refusals;
 
 /// Callers from this lane up are the gateway's. Replies to them go to [`Gateway::on_reply`].
 pub const FIRST_LANE: u16 = 0x8000;
+
+/// How long a node that closes goes on answering the clients that are still connected.
+const LAST_ANSWERS: Duration = Duration::from_millis(1_500);
+const LAST_WORDS: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -73,8 +79,7 @@ pub struct Gateway {
     metrics: metrics::Metrics,
     origins: http::Origins,
     watches: Arc<live::Watches>,
-    closing: Notify,
-    is_closing: AtomicBool,
+    departure: Departure,
 }
 
 impl Gateway {
@@ -91,8 +96,7 @@ impl Gateway {
             metrics: metrics::Metrics::new(registry, watches.clone()),
             origins: http::Origins(config.allowed_origins),
             watches,
-            closing: Notify::new(),
-            is_closing: false.into(),
+            departure: Departure::default(),
             backend,
         })
     }
@@ -116,13 +120,22 @@ impl Gateway {
         join3(self.calls.keep_time(), live::keep_up(self.clone()), conversations).await;
     }
 
-    /// Takes no more connections, and closes each of the others with its next answer, so that no client
-    /// has a request cut off. Returns once none is left.
+    /// Makes `/readyz` answer 503 from now on.
+    pub fn give_notice(&self) {
+        self.departure.give_notice();
+    }
+
+    /// Ends all connections in good order, once the balancers have noticed. It takes at most 9 s from the notice.
     pub async fn close(&self) {
-        self.is_closing.store(true, Ordering::Relaxed);
-        self.closing.notify_one();
-        while self.metrics.connections.get() > 0 {
-            tokio::time::sleep(Duration::from_millis(20)).await;
+        sleep_until(self.departure.give_notice()).await;
+        for (phase, patience) in [(Phase::Closing, LAST_ANSWERS), (Phase::Ending, LAST_WORDS)] {
+            self.departure.advance_to(phase);
+            let all_have_ended = async {
+                while self.metrics.connections.get() > 0 {
+                    sleep(Duration::from_millis(20)).await;
+                }
+            };
+            let _ = timeout(patience, all_have_ended).await;
         }
     }
 

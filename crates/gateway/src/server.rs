@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
+use crate::departure::Phase;
 use crate::{Gateway, api, live, socket};
 
 const HEAD_BYTES: usize = 32 * 1024;
@@ -43,7 +44,7 @@ pub async fn accept(
         let accepted = tokio::select! {
             biased;
             accepted = listener.accept() => accepted,
-            () = gateway.closing.notified() => return,
+            () = gateway.departure.reaches(Phase::Closing) => return,
         };
         match accepted {
             Ok((stream, _)) => {
@@ -89,21 +90,29 @@ pub async fn converse(
         let mut reply = api::answer(gateway, request).await;
         // After its Back button a browser reuses any answer that it has stored, whoever has signed in since.
         reply.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
-        if gateway.is_closing.load(Ordering::Relaxed) {
+        if gateway.departure.has_reached(Phase::Closing) {
             reply.headers_mut().entry(CONNECTION).or_insert(HeaderValue::from_static("close"));
         }
         is_socket.store(reply.status() == StatusCode::SWITCHING_PROTOCOLS, Ordering::Relaxed);
         Ok::<_, Infallible>(reply)
     });
     // After a handshake hyper just stops, and leaves the stream open. Clients send nothing until then.
-    let ended = Box::pin(
+    let mut connection = Box::pin(
         http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(HEAD_TIMEOUT)
             .max_buf_size(HEAD_BYTES)
             .serve_connection(TokioIo::new(stream.as_mut()), service),
-    )
-    .await;
+    );
+    let ended = tokio::select! {
+        biased;
+        ended = &mut connection => ended,
+        () = gateway.departure.reaches(Phase::Ending) => {
+            connection.as_mut().graceful_shutdown();
+            connection.as_mut().await
+        }
+    };
+    drop(connection);
     if ended.is_ok() && is_socket.into_inner() {
         Box::pin(socket::converse(gateway, stream.as_mut())).await;
     }

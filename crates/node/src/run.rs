@@ -43,8 +43,6 @@ use crate::{Options, https, lanes, marker, store};
 const PAUSES_FIRST: &str = "TIDEWELL_PAUSES_FIRST";
 const PAUSE_FOR_ROOM: Duration = Duration::from_secs(5);
 const HANDOVER_POLL: Duration = Duration::from_millis(100);
-/// How long a node that has handed over goes on answering the clients that are still connected.
-const LAST_ANSWERS: Duration = Duration::from_secs(2);
 const LAST_REPORTS: Duration = Duration::from_millis(500);
 const BYTES_PER_CONNECTION: u64 = 16 << 10;
 const MIN_CONNECTIONS: u64 = 4_096;
@@ -183,8 +181,9 @@ impl Node {
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }
+        gateway.give_notice();
         self.hand_over().await;
-        let _ = tokio::time::timeout(LAST_ANSWERS, gateway.close()).await;
+        gateway.close().await;
         let _ = tokio::time::timeout(LAST_REPORTS, self.report_usage()).await;
         Ok(())
     }

@@ -59,6 +59,7 @@ mod secrets;
 mod shell;
 mod socket;
 mod spaces;
+mod stops;
 mod support;
 mod suspends;
 mod tenants;

@@ -72,30 +72,37 @@ pub async fn answer(gateway: &Arc<Gateway>, request: hyper::Request<Incoming>) -
     }
     let plain =
         |reply: Answer| reply.unwrap_or_else(|e| error_reply(&e)).map(|body| Either::Left(body.into()));
-    let mut reply = match route {
-        Some(Route::Watch(space)) => match Box::pin(watch(gateway, space, &Head::of(&head), body)).await {
-            Ok(events) => events.map(|events| Either::Right(StreamBody::new(events))),
-            Err(error) => plain(Err(error)),
-        },
-        Some(Route::Watches) => match Box::pin(watches::serve_many(gateway, &Head::of(&head), body)).await {
-            Ok(events) => events.map(|events| Either::Right(StreamBody::new(events))),
-            Err(error) => plain(Err(error)),
-        },
-        Some(Route::Hook(address)) => {
-            plain(Ok(Box::pin(hooks::receive(gateway, address, &head.headers, body)).await))
-        }
-        Some(Route::Connect) => plain(handshake::handshake(gateway, &head)),
-        None if is_preflight(&head) => plain(Ok(Reply::default())),
-        Some(_) if let Some(upload) = head.headers.get(uploads::UPLOAD) => {
-            match Box::pin(respond_to_upload(gateway, route, &Head::of(&head), upload, body)).await {
-                Ok(reply) => reply.map(|body| Either::Left(body.into())),
-                Err(error) => plain(Err(error)),
+    let answered = async {
+        match route {
+            Some(Route::Watch(space)) => {
+                match Box::pin(watch(gateway, space, &Head::of(&head), body)).await {
+                    Ok(events) => events.map(|events| Either::Right(StreamBody::new(events))),
+                    Err(error) => plain(Err(error)),
+                }
             }
+            Some(Route::Watches) => {
+                match Box::pin(watches::serve_many(gateway, &Head::of(&head), body)).await {
+                    Ok(events) => events.map(|events| Either::Right(StreamBody::new(events))),
+                    Err(error) => plain(Err(error)),
+                }
+            }
+            Some(Route::Hook(address)) => {
+                plain(Ok(Box::pin(hooks::receive(gateway, address, &head.headers, body)).await))
+            }
+            Some(Route::Connect) => plain(handshake::handshake(gateway, &head)),
+            None if is_preflight(&head) => plain(Ok(Reply::default())),
+            Some(_) if let Some(upload) = head.headers.get(uploads::UPLOAD) => {
+                match Box::pin(respond_to_upload(gateway, route, &Head::of(&head), upload, body)).await {
+                    Ok(reply) => reply.map(|body| Either::Left(body.into())),
+                    Err(error) => plain(Err(error)),
+                }
+            }
+            _ => respond(gateway, route, &Head::of(&head), Source::Arriving(body), |_| {})
+                .await
+                .map(|body| Either::Left(body.into())),
         }
-        _ => respond(gateway, route, &Head::of(&head), Source::Arriving(body), |_| {})
-            .await
-            .map(|body| Either::Left(body.into())),
     };
+    let mut reply = gateway.departure.unless_ending(answered).await.unwrap_or_else(|error| plain(Err(error)));
     gateway.origins.share(&head, reply.headers_mut());
     gateway.metrics.record(route.map_or("unknown", Route::label), reply.status(), started.elapsed());
     reply

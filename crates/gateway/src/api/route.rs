@@ -115,8 +115,8 @@ impl<'a> Route<'a> {
         }
         Some(match (method, path) {
             ("GET", "/console") => Self::Console(""),
-            ("GET", "/healthz") => Self::Health,
-            ("GET", "/readyz") => Self::Readiness,
+            ("GET" | "HEAD" | "OPTIONS", "/healthz") => Self::Health,
+            ("GET" | "HEAD" | "OPTIONS", "/readyz") => Self::Readiness,
             ("GET", "/metrics") => Self::Metrics,
             ("GET", "/v1/cluster/traffic") => Self::Traffic,
             ("GET", "/v1/cluster") => Self::Cluster,

@@ -52,6 +52,7 @@ async fn names_of(gateway: &Gateway, nodes: Vec<NodeId>) -> Result<HashMap<NodeI
 }
 
 pub fn readiness(gateway: &Gateway) -> Answer {
+    gateway.departure.check()?;
     gateway.backend.readiness().map_err(unavailable)?;
     Ok(ok(&json!({ "status": "ready" })))
 }

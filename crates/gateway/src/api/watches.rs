@@ -95,7 +95,8 @@ impl Watch {
     /// The next update or heartbeat.
     async fn next(&self) -> Result<Bytes, ApiError> {
         let wait = self.claims.time_left(self.gateway.backend.now().wall).min(HEARTBEAT);
-        let update = timeout(wait, self.watcher.next(Framing::Event)).await;
+        let update =
+            self.gateway.departure.unless_ending(timeout(wait, self.watcher.next(Framing::Event))).await?;
         self.claims.check_time(self.gateway.backend.now())?;
         update.unwrap_or(Ok(Bytes::from_static(b":\n\n")))
     }

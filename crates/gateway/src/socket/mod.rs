@@ -16,13 +16,15 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{SinkExt, StreamExt};
+use futures_util::future::FusedFuture;
+use futures_util::{FutureExt, SinkExt, StreamExt};
 use tidewell_model::{ApiError, ErrorCode, limits};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_websockets::{CloseCode, Config, Limits, Message, ServerBuilder, WebSocketStream};
 
 use crate::Gateway;
+use crate::departure::{Phase, stopping};
 use crate::http::READ_TIMEOUT;
 use crate::live::HEARTBEAT;
 use metered::Metered;
@@ -126,11 +128,18 @@ pub async fn converse(gateway: &Arc<Gateway>, stream: impl AsyncRead + AsyncWrit
         lull: None,
     };
     let mut alarm = pin!(sleep(TOKEN_TIMEOUT));
-    let end = poll_fn(|context| match connection.advance(context, alarm.as_mut()) {
-        Ok(()) => Poll::Pending,
-        Err(end) => Poll::Ready(end),
+    let mut closing = pin!(gateway.departure.reaches(Phase::Closing).fuse());
+    let end = poll_fn(|context| {
+        let _ = closing.as_mut().poll(context);
+        connection
+            .advance(context, alarm.as_mut(), closing.is_terminated())
+            .map_or_else(Poll::Ready, |()| Poll::Pending)
     });
-    let end = end.await;
+    let end = tokio::select! {
+        biased;
+        end = end => end,
+        () = gateway.departure.reaches(Phase::Ending) => End::Refused(stopping()),
+    };
     let Connection { mut socket, session, .. } = connection;
     drop(session);
     let close = async {
@@ -145,9 +154,13 @@ pub async fn converse(gateway: &Arc<Gateway>, stream: impl AsyncRead + AsyncWrit
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     /// Does what can be done now, and arranges to be woken for the rest.
-    fn advance(&mut self, context: &mut Context<'_>, mut alarm: Pin<&mut Sleep>) -> Result<(), End> {
+    fn advance(
+        &mut self,
+        context: &mut Context<'_>,
+        mut alarm: Pin<&mut Sleep>,
+        is_stopping: bool,
+    ) -> Result<(), End> {
         self.session.check_token()?;
-        let is_stopping = self.session.is_node_stopping();
         if (!is_stopping || self.is_lull_over(context)) && self.read(context)? {
             alarm.as_mut().reset(Instant::now());
         }

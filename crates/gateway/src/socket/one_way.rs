@@ -42,7 +42,8 @@ pub fn events(
     }
     let (sender, mut messages) = mpsc::channel(1);
     let work = async move {
-        if let Err(error) = relay(&gateway, claims, watches, once, patience, &sender).await {
+        let relayed = relay(&gateway, claims, watches, once, patience, &sender);
+        if let Err(error) = gateway.departure.unless_ending(relayed).await.flatten() {
             let _ = sender.send(wire::refusal(OWN_ID, &error)).await;
         }
     };

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -169,10 +168,6 @@ impl<'a> Session<'a> {
 
     pub fn has_answered_all(&self) -> bool {
         self.answers.is_empty() && self.requests.by_id.is_empty()
-    }
-
-    pub fn is_node_stopping(&self) -> bool {
-        self.gateway.is_closing.load(Ordering::Relaxed)
     }
 
     pub fn is_backed_up(&self) -> bool {

@@ -1,5 +1,6 @@
 //! Clients that are slow or many, on a clock that jumps ahead whenever nothing else can happen.
 
+mod departure;
 mod memory;
 mod parties;
 mod silent_leader;

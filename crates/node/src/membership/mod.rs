@@ -164,7 +164,10 @@ impl MembershipTask {
                     asker.answer(answer);
                 }
             }
-            MemberAction::Drain => switchboard.parts().duty.begin_stopping(),
+            MemberAction::Drain => {
+                switchboard.parts().gateway.give_notice();
+                switchboard.parts().duty.begin_stopping();
+            }
             MemberAction::Retired => {
                 tracing::warn!("{} {RETIRED}", self.info.name);
                 return Ok(ControlFlow::Break(()));

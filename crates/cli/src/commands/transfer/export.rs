@@ -15,7 +15,10 @@ use crate::commands::connection::InSpace;
 use crate::commands::docs::{Page, each_page};
 use crate::output;
 
-const ATTEMPTS: usize = 3;
+/// An attempt that loses its snapshot half way has met a change of leader, and a rolling restart has several for each copy.
+const RESTARTS: usize = 30;
+/// In a row, of those that get no page at all.
+const FRUITLESS_ATTEMPTS: usize = 3;
 
 #[derive(clap::Args)]
 #[command(after_help = "Example: tidewell export --space demo > demo.jsonl")]
@@ -39,24 +42,29 @@ impl Export {
         if self.no_snapshot {
             return self.each_page(None, |page| lines(page).try_for_each(output::line));
         }
-        let mut attempts = 1;
+        let (mut restarts, mut fruitless) = (0, 0);
         let file = loop {
-            match self.snapshot() {
-                Err(error)
-                    if attempts < ATTEMPTS && (error.is::<NoAnswer>() || is_refusal(&error, "not_found")) =>
-                {
-                    attempts += 1
-                }
+            let mut has_begun = false;
+            let error = match self.snapshot(&mut has_begun) {
+                Err(error) if error.is::<NoAnswer>() || is_refusal(&error, "not_found") => error,
                 file => break file?,
+            };
+            (restarts, fruitless) = if has_begun { (restarts + 1, 0) } else { (restarts, fruitless + 1) };
+            if restarts > RESTARTS || fruitless == FRUITLESS_ATTEMPTS {
+                return Err(error);
+            }
+            if has_begun {
+                eprintln!("Starting again with a new snapshot: {error:#}");
             }
         };
         BufReader::new(file).lines().try_for_each(|line| output::line(line?))
     }
 
-    fn snapshot(&self) -> Result<File> {
+    fn snapshot(&self, has_begun: &mut bool) -> Result<File> {
         const NO_ROOM: &str = "cannot write a temporary file; TMPDIR chooses its folder";
         let mut file = BufWriter::new(tempfile::tempfile().context(NO_ROOM)?);
         self.each_page(Some("new".into()), |page| {
+            *has_begun |= !page.docs.is_empty();
             lines(page).try_for_each(|line| writeln!(file, "{line}")).context(NO_ROOM)
         })?;
         let mut file = file.into_inner().context(NO_ROOM)?;
