@@ -52,6 +52,18 @@ fn idle_spaces_outlast_a_restart_and_more_can_be_added() {
 }
 
 #[test]
+fn nodes_can_have_cores_of_their_own() {
+    let allowed = tidewell_lab::local::process::cores(std::process::id()).unwrap();
+    let words = ["bench", "counter", "--own-cores", "--server-cores", &allowed[0].to_string()];
+    let refusal = Command::parse_from(words).args.measure().unwrap_err();
+    assert!(format!("{refusal:#}").contains("each of the 5 nodes"), "{refusal:#}");
+    let words =
+        format!("counter --scale 0.001 --rate 50 --stores 1 --executors 0 --server-cores {}", allowed[0]);
+    let report = bench(&words, &["--own-cores"]);
+    assert!(report.is_checked && report.stages[0].nodes.iter().all(|node| (0.0..1.5).contains(&node.stolen)));
+}
+
+#[test]
 fn watchers_see_every_post() {
     let report = bench("tidewell --scale 0.001 --rate 200 --watchers 180 --watch-connections 7", &[]);
     let stage = &report.stages[0];

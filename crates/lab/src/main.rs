@@ -13,7 +13,7 @@ static ALLOCATOR: tidewell_node::Allocator = tidewell_node::Allocator;
 #[command(name = "tidewell-lab", version)]
 enum Command {
     /// Runs a workload in an open loop, checks every answer, and reports its speed
-    Bench(bench::Args),
+    Bench(Box<bench::Args>),
     /// Injects faults into a cluster under load, records what its clients see, and checks the record
     Chaos(chaos::Args),
     /// Tests a record that `chaos` wrote against the promises

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::stage::NodeUsage;
-use crate::local::Node;
+use crate::local::{Node, process};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cores(BTreeSet<usize>);
@@ -66,12 +66,21 @@ pub struct Meter<'a> {
     own_start: f64,
     starts: Vec<Option<Duration>>,
     peaks: Vec<u64>,
+    began: Instant,
+    stolen_before: Vec<Duration>,
 }
 
 impl<'a> Meter<'a> {
     pub fn start(nodes: &'a [Node]) -> Self {
         let starts = nodes.iter().map(Node::cpu_time).collect();
-        Self { nodes, own_start: own_cpu_seconds(), starts, peaks: vec![0; nodes.len()] }
+        Self {
+            nodes,
+            own_start: own_cpu_seconds(),
+            starts,
+            peaks: vec![0; nodes.len()],
+            began: Instant::now(),
+            stolen_before: process::stolen_by_core(),
+        }
     }
 
     pub fn sample_memory(&mut self) {
@@ -83,12 +92,23 @@ impl<'a> Meter<'a> {
     /// This process's CPU seconds, and what each node used.
     pub fn read(&mut self) -> (f64, Vec<NodeUsage>) {
         self.sample_memory();
+        let stolen = Vec::from_iter(
+            process::stolen_by_core()
+                .into_iter()
+                .zip(&self.stolen_before)
+                .map(|(now, before)| now.abs_diff(*before)),
+        );
+        let stolen_from = |cores: Vec<usize>| {
+            let time: Duration = cores.iter().filter_map(|&core| stolen.get(core)).sum();
+            time.div_duration_f64(self.began.elapsed()) / cores.len() as f64
+        };
         let usage = |(index, node): (usize, &Node)| NodeUsage {
             name: node.name.clone(),
             cpu_seconds: node
                 .cpu_time()
                 .zip(self.starts[index])
                 .map(|(now, start)| now.abs_diff(start).as_secs_f64()),
+            stolen: node.pid.and_then(process::cores).map_or(0.0, stolen_from),
             peak_bytes: self.peaks[index],
         };
         (own_cpu_seconds() - self.own_start, self.nodes.iter().enumerate().map(usage).collect())

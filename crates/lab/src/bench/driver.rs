@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand_distr::Exp1;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use super::cores::Meter;
 use super::costs::Spent;
@@ -26,6 +26,8 @@ const UNDER_WAY: u32 = 200_000;
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const SECOND: Duration = Duration::from_secs(1);
 const REFUSED_AT_ONCE: usize = 512;
+/// Well within any retention of keys that a cluster is measured with.
+const SETTLE_DOUBTS_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
@@ -76,6 +78,8 @@ pub(super) struct Tally {
     pub last_answer: Option<Instant>,
     /// Refused as overload. Repeating them now would add to it, so they wait for the stage's end.
     pub refused: Vec<Op>,
+    /// Refused so late that they may have taken effect. They must be repeated while the cluster still knows their keys.
+    pub in_doubt: Vec<Op>,
     pub error: Option<anyhow::Error>,
 }
 
@@ -96,12 +100,28 @@ impl Run {
             let (run, flight) = (self.clone(), flight.clone());
             move || run.pace(&flight, start)
         });
-        flight.observe(pacer, &progress, self.client.apart()).await?;
-
-        let refused = std::mem::take(&mut flight.tally.lock().refused);
-        let any_refused = !refused.is_empty();
         let at_once = REFUSED_AT_ONCE.min(flight.plan.slots().div_ceil(4) as usize);
-        self.for_each(refused, at_once, |run, op| async move { run.resolve(&op).await }).await?;
+        let resolve = |ops| self.for_each(ops, at_once, |run, op| async move { run.resolve(&op).await });
+        let landed = Notify::new();
+        let observed = async {
+            flight.observe(pacer, &progress, self.client.apart()).await.inspect(|()| landed.notify_one())
+        };
+        let doubts_settled = async {
+            while tokio::time::timeout(SETTLE_DOUBTS_EVERY, landed.notified()).await.is_err() {
+                let in_doubt = std::mem::take(&mut flight.tally.lock().in_doubt);
+                resolve(in_doubt).await?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(observed, doubts_settled)
+            .inspect_err(|_| flight.plan.stop.store(true, Ordering::Relaxed))?;
+
+        let refused = {
+            let Tally { in_doubt, refused, .. } = &mut *flight.tally.lock();
+            [std::mem::take(in_doubt), std::mem::take(refused)].concat()
+        };
+        let any_refused = !refused.is_empty();
+        resolve(refused).await?;
         progress.finish();
 
         let mut tally = std::mem::take(&mut *flight.tally.lock());

@@ -37,7 +37,9 @@ impl Run {
             FirstAttempt::Answered(response) => (response, false),
             FirstAttempt::Overloaded => {
                 flight.refused(op, due);
-                if !flight.plan.gives_up || sent.elapsed() >= BEFORE_ANY_RESEND {
+                if sent.elapsed() >= BEFORE_ANY_RESEND {
+                    flight.tally.lock().in_doubt.push(op);
+                } else if !flight.plan.gives_up {
                     flight.tally.lock().refused.push(op);
                 }
                 return Ok(());

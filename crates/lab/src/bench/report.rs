@@ -1,4 +1,4 @@
-//! The figures of a run whose answers were all right.
+//! The figures of a run.
 
 use std::fmt::{self, Formatter};
 
@@ -17,6 +17,9 @@ const GENERATOR_BUSY: f64 = 0.85;
 #[derive(Debug, Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Report {
+    /// The run came to its end, and all of its answers were right.
+    #[serde(rename = "checked")]
+    pub is_checked: bool,
     pub workload: String,
     pub seed: u64,
     pub client: Carrier,
@@ -133,7 +136,9 @@ pub(crate) fn row(f: &mut Formatter<'_>, name: &str, value: impl fmt::Display) -
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Self { workload, seed, shape, size, .. } = self;
-        writeln!(f, "{workload}, seed {seed}: every answer was right")?;
+        let verdict =
+            if self.is_checked { "every answer was right" } else { "UNCHECKED, since the run failed" };
+        writeln!(f, "{workload}, seed {seed}: {verdict}")?;
         let [spaces, programs, documents] =
             [size.spaces.into(), size.programs, size.documents].map(HumanCount);
         row(f, "size", format_args!("spaces {spaces}, programs {programs}, documents {documents}"))?;
@@ -154,7 +159,8 @@ impl fmt::Display for Report {
                 let cpu = node.cpu_seconds.map_or("ended".to_owned(), |seconds| {
                     format!("{seconds:.2} CPU s, {:.1}% of a core", 100.0 * seconds / stage.seconds)
                 });
-                row(f, &node.name, format_args!("{cpu}, peak {}", HumanBytes(node.peak_bytes)))?;
+                let (peak, stolen) = (HumanBytes(node.peak_bytes), 100.0 * node.stolen);
+                row(f, &node.name, format_args!("{cpu}, peak {peak}, {stolen:.1}% stolen"))?;
             }
         }
         Ok(())

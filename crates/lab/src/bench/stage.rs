@@ -79,6 +79,9 @@ pub struct NodeUsage {
     pub name: String,
     /// `None` if its process ended.
     pub cpu_seconds: Option<f64>,
+    /// The share of the time in which the host withheld its cores.
+    #[serde(default)]
+    pub stolen: f64,
     /// The most resident memory, read once a second.
     pub peak_bytes: u64,
 }

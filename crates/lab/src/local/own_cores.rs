@@ -1,16 +1,15 @@
 //! Cores for each node alone, as on separate machines, and neighbours to take them away.
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal};
-use rustix::thread::{CpuSet, sched_getaffinity};
+use rustix::process::Signal;
 
-use super::LocalCluster;
+use super::{LocalCluster, process};
 
 impl LocalCluster {
     fn cores_of(&self, name: &str) -> Result<Vec<String>> {
-        let pid = self.node(name).pid.with_context(|| format!("{name} does not run"))?;
-        let allowed = sched_getaffinity(Pid::from_raw(pid as i32))?;
-        Ok((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).map(|core| core.to_string()).collect())
+        let cores =
+            self.node(name).pid.and_then(process::cores).with_context(|| format!("{name} does not run"))?;
+        Ok(cores.iter().map(usize::to_string).collect())
     }
 
     /// Restarts each node on an equal share of the cluster's cores, if there is one for each. A last share may be kept for a node that is added.

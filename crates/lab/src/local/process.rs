@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getpgid, kill_process, prlimit};
+use rustix::thread::{CpuSet, sched_getaffinity};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -96,6 +97,21 @@ pub fn duration_of(ticks: u64) -> Duration {
 
 pub fn resident_bytes(pid: u32) -> Option<u64> {
     Some(stat(pid)?[21].parse::<u64>().ok()? * rustix::param::page_size() as u64)
+}
+
+/// Those that it may run on.
+pub fn cores(pid: u32) -> Option<Vec<usize>> {
+    let allowed = sched_getaffinity(Pid::from_raw(pid as i32)).ok()?;
+    Some((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect())
+}
+
+/// How long the host of this virtual machine has withheld each core so far.
+pub fn stolen_by_core() -> Vec<Duration> {
+    let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+    let cores = stat.lines().skip(1).take_while(|line| line.starts_with("cpu"));
+    cores
+        .map(|line| duration_of(line.split(' ').nth(8).and_then(|it| it.parse().ok()).unwrap_or(0)))
+        .collect()
 }
 
 /// What it has had written to disks so far, in whole pages.

@@ -7,9 +7,9 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::runtime::Handle;
 
-use super::Args;
 use super::choice::Choice;
 use super::rig::Rig;
+use super::{Args, Unchecked};
 use crate::bench::cores::Cores;
 use crate::bench::costs::wait_for_quiet;
 use crate::bench::trouble::beside_runaways;
@@ -48,24 +48,28 @@ impl Args {
         }
 
         let mut stages = Vec::new();
-        if let Choice::Cold { single, .. } = choice {
-            let cold = Run::new(Arc::new(Cold::new(&self.shape)), client.apart(), seed);
-            cold.prepare().await?;
-            wait_for_quiet(&nodes).await;
-            size = cold.workload.size();
-            let events = if single { 1 } else { EVENTS_PER_COLD_PROGRAM * size.programs };
-            for plan in plans {
-                stages.extend(cold_stages(&run, &cold, plan, events, &burst_threads).await?);
-                run.settle().await?;
+        let checked = async {
+            if let Choice::Cold { single, .. } = choice {
+                let cold = Run::new(Arc::new(Cold::new(&self.shape)), client.apart(), seed);
+                cold.prepare().await?;
+                wait_for_quiet(&nodes).await;
+                size = cold.workload.size();
+                let events = if single { 1 } else { EVENTS_PER_COLD_PROGRAM * size.programs };
+                for plan in plans {
+                    stages.extend(cold_stages(&run, &cold, plan, events, &burst_threads).await?);
+                    run.settle().await?;
+                }
+                cold.check().await?;
+            } else {
+                wait_for_quiet(&nodes).await;
+                self.stages(&run, plans, cluster, &mut stages).await?;
             }
-            cold.check().await?;
-        } else {
-            wait_for_quiet(&nodes).await;
-            stages = self.stages(&run, plans, cluster).await?;
+            run.check().await
         }
-        run.check().await?;
+        .await;
 
-        Ok(Report {
+        let report = Report {
+            is_checked: checked.is_ok(),
             workload: choice.name(),
             seed,
             client: self.client,
@@ -78,7 +82,12 @@ impl Args {
             watch_connections: self.watchers.div_ceil(self.watchers.div_ceil(self.watch_connections).max(1)),
             uncached_share: service.map(|service| service.uncached_share()),
             stages,
-        })
+        };
+        match checked {
+            Ok(()) => Ok(report),
+            Err(error) if report.stages.is_empty() => Err(error),
+            Err(error) => Err(error.context(Unchecked(report))),
+        }
     }
 
     async fn stages(
@@ -86,9 +95,9 @@ impl Args {
         run: &Arc<Run>,
         mut plans: Vec<Plan>,
         cluster: Option<&mut LocalCluster>,
-    ) -> Result<Vec<Stage>> {
+        stages: &mut Vec<Stage>,
+    ) -> Result<()> {
         let last = plans.pop().expect("there is always a rate");
-        let mut stages = Vec::new();
         for plan in plans {
             stages.push(run.stage(plan).await?);
             run.settle().await?;
@@ -97,7 +106,7 @@ impl Args {
             Some(fault) => fault.measure(run, last, cluster, self.shape.scale).await?,
             None => beside_runaways(run, last, &self.runaways).await?,
         });
-        Ok(stages)
+        Ok(())
     }
 
     fn plans(&self, choice: Choice, nodes: &[Node]) -> Vec<Plan> {

@@ -4,6 +4,7 @@ mod choice;
 mod course;
 mod rig;
 
+use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -78,6 +79,9 @@ pub struct Args {
     /// Pins the started cluster to these cores, such as 0-11
     #[arg(long, global = true)]
     server_cores: Option<Cores>,
+    /// Gives each node an equal share of those for itself, as on separate machines
+    #[arg(long, global = true, requires = "server_cores")]
+    own_cores: bool,
     /// The `tidewell` to start [default: the one beside this program]
     #[arg(long, global = true)]
     binary: Option<PathBuf>,
@@ -105,7 +109,17 @@ enum Subject {
     Tenant(tenant::Options),
 }
 
-/// Runs the benchmark and prints its report, unless an answer was wrong.
+/// Accompanies the error of a run that had finished some stages.
+#[derive(Debug)]
+struct Unchecked(Report);
+
+impl fmt::Display for Unchecked {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} of its stages had finished, and are unchecked", self.0.stages.len())
+    }
+}
+
+/// Runs the benchmark and prints its report. After a failure that has the finished stages, marked as unchecked.
 pub fn run(args: &Args) -> Result<()> {
     if let Subject::Shapes(_) = args.subject {
         let table = args.time_shapes()?;
@@ -117,13 +131,13 @@ pub fn run(args: &Args) -> Result<()> {
         print!("{}", if args.json { format!("{}\n", json!(report)) } else { report.to_string() });
         return Ok(());
     }
-    let report = args.measure()?;
-    if args.json {
-        println!("{}", report.to_json());
-    } else {
-        print!("{report}{}", if args.timeline { report.timeline() } else { String::new() });
-    }
-    Ok(())
+    let print = |report: &Report| match args.json {
+        true => println!("{}", report.to_json()),
+        false => print!("{report}{}", if args.timeline { report.timeline() } else { String::new() }),
+    };
+    args.measure().map(|report| print(&report)).inspect_err(|error| {
+        error.downcast_ref().inspect(|Unchecked(report)| print(report));
+    })
 }
 
 impl Args {
@@ -138,7 +152,7 @@ impl Args {
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         eprintln!("{}, seed {seed}", choice.name());
         let report = self.with_rig(async |rig| self.drive(choice, rig, seed).await);
-        report.with_context(|| format!("the run with seed {seed} has no figures"))
+        report.with_context(|| format!("the run with seed {seed} has failed"))
     }
 
     /// As [`Self::measure`], for `tenant`.

@@ -1,6 +1,6 @@
 //! Starts the cluster under test, and the generator's client and threads.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Handle;
 
@@ -65,6 +65,11 @@ impl Args {
     }
 
     fn start_cluster(&self) -> Result<LocalCluster> {
+        let nodes = self.stores + self.executors;
+        ensure!(
+            !self.own_cores || self.server_cores.as_ref().is_some_and(|cores| cores.count() >= nodes),
+            "--own-cores needs one of --server-cores for each of the {nodes} nodes"
+        );
         let injects = matches!(self.subject, Subject::Workload(Choice::Cold { .. }) | Subject::Shapes(_))
             || self.fault == Some(Fault::Loads);
         let memory = self.memory.iter().map(|size| format!("--memory={size}"));
@@ -79,10 +84,12 @@ impl Args {
             flags: memory.chain(hosts).chain(injects.then(|| "--allow-faults".to_owned())).collect(),
             cores: self.server_cores.as_ref().map(Cores::list),
         })?;
-        if matches!(
-            self.fault,
-            Some(Fault::Neighbours | Fault::Throttle | Fault::Rolling | Fault::Secret | Fault::Move)
-        ) {
+        if self.own_cores
+            || matches!(
+                self.fault,
+                Some(Fault::Neighbours | Fault::Throttle | Fault::Rolling | Fault::Secret | Fault::Move)
+            )
+        {
             cluster.divide_cores(self.fault == Some(Fault::Move))?;
         }
         Ok(cluster)
