@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: tidewell
-  version: 0.5.0
+  version: 0.6.0
   description: |
     Every node serves the whole API. `http-api.md` has the rules that a schema cannot state, and `live.md` the
     messages of watches and of the WebSocket. Integers in values may exceed 2^53. An answer about a space that

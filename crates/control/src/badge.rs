@@ -89,7 +89,9 @@ impl Badge {
         }
         let (ours, other) = (self.versions, theirs.versions);
         let cluster = self.cluster_version.max(theirs.cluster_version);
-        if cluster.max(ours.oldest).max(other.oldest) > ours.newest.min(other.newest) {
+        if cluster.max(ours.oldest).max(other.oldest) > ours.newest.min(other.newest)
+            || self.is_too_new_for(theirs)
+        {
             return Some(Objection::Versions { ours, theirs: other, cluster });
         }
         let fence = self.fence_around(peer, theirs).or_else(|| theirs.fence_around(me, self));
@@ -99,8 +101,17 @@ impl Badge {
     /// The cluster's version, if `peer` shows one that this node lacks. An executor's may have outlived a restore.
     pub fn is_outdated_by(&self, me: NodeId, peer: NodeId, theirs: &Self) -> Option<Version> {
         let is_ours = !matches!(self.objection_to(me, peer, theirs), Some(Objection::OtherCluster { .. }));
-        Some(theirs.cluster_version)
-            .filter(|&version| is_ours && theirs.is_store && version > self.versions.newest)
+        Some(theirs.cluster_version).filter(|&version| {
+            is_ours && theirs.is_store && (version > self.versions.newest || self.is_too_new_for(theirs))
+        })
+    }
+
+    /// Whether an earlier release still runs the cluster at a version that this build opens, but cannot write.
+    fn is_too_new_for(&self, theirs: &Self) -> bool {
+        // A map that was redrawn from the seeds names no cluster, and knows nothing of its version.
+        theirs.cluster.is_some()
+            && theirs.versions.newest < self.versions.newest
+            && self.cluster_version.max(theirs.cluster_version) < self.versions.oldest
     }
 
     /// Whether `me` must stop for good, on the word of `peer`. One that is itself kept out is believed only if
@@ -200,6 +211,10 @@ mod tests {
         let (old, new, finalized, too_new) = (build(4, 4, 4), build(4, 5, 4), build(4, 5, 5), build(5, 6, 4));
         assert!(links(&old, &new) && links(&new, &finalized) && links(&finalized, &too_new));
         assert!(!links(&old, &finalized) && !links(&old, &too_new));
+
+        let stops_too_new = |other: &Badge| too_new.is_outdated_by(store().id(), NodeId(2), other);
+        assert_eq!([&old, &new, &finalized, &too_new].map(stops_too_new), [Some(4), Some(4), None, None]);
+        assert!(too_new.objection_to(store().id(), NodeId(2), &new).is_some());
 
         let stops_old = |other: &Badge| old.is_outdated_by(store().id(), NodeId(2), other);
         assert_eq!(stops_old(&finalized), Some(5));

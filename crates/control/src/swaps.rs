@@ -1,21 +1,18 @@
 //! Which voter each new copy of a moving group replaces. One in its own zone keeps the votes spread at every step.
 
 use tidewell_model::cluster::MapChange;
-use tidewell_model::version::FIFTH;
 use tidewell_model::{HashMap, NodeId, Text};
 
 use crate::protocol::ShardReport;
 
 #[derive(Debug, Default)]
 pub(crate) struct Swaps {
-    are_allowed: bool,
     /// Each store's zone and machine.
     sites: HashMap<NodeId, (Option<Text>, Text)>,
 }
 
 impl Swaps {
     pub fn on_map(&mut self, change: &MapChange) {
-        self.are_allowed = change.cluster_version.map_or(self.are_allowed, |version| version >= FIFTH);
         let stores = change.nodes.iter().filter(|node| node.role.stores());
         self.sites.extend(stores.map(|it| (it.id(), (it.zone.clone(), it.machine.clone()))));
         change.retired.iter().for_each(|node| _ = self.sites.remove(node));
@@ -31,7 +28,7 @@ impl Swaps {
         let mut old =
             Vec::from_iter(state.route.replicas.iter().copied().filter(|it| !state.learners.contains(it)));
         // Other groups promote their learners by themselves.
-        if !self.are_allowed || !matches!(old.len(), 3 | 5) {
+        if !matches!(old.len(), 3 | 5) {
             return None;
         }
         old.retain(|voter| !wanted.contains(voter));

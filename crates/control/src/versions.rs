@@ -17,7 +17,10 @@ pub(crate) fn own_build() -> Build {
 pub fn why_unsupported(version: Version) -> String {
     let advice = match version > VERSIONS.newest {
         true => "its upgrade has been finalized, so start this node with the later release",
-        false => "first upgrade to the release before this one, and run `tidewell cluster finalize`",
+        false => {
+            "first upgrade to the release before this one and run `tidewell cluster finalize`, \
+             or stop all nodes before any starts with this release"
+        }
     };
     let release = own_build().release;
     format!("the cluster has version {version}, and tidewell {release} supports only {VERSIONS}: {advice}")

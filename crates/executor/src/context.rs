@@ -9,7 +9,7 @@ use tidewell_model::near::Near;
 use tidewell_model::program::Code;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::run::{Runner, Seed};
-use tidewell_model::version::{FIRST, Version};
+use tidewell_model::version::{Version, Versions};
 use tidewell_model::{CodeHash, Message, Millis, Name, NodeId, Now, Seq};
 
 use crate::cache::Chunk;
@@ -90,7 +90,7 @@ impl Context {
 
     pub fn new(config: Config, seed_of_cluster: Seed) -> Self {
         Self {
-            cluster_version: FIRST,
+            cluster_version: Versions::OF_THIS_RELEASE.oldest,
             seed_of_cluster,
             now: 0,
             time: Now::default(),

@@ -108,6 +108,10 @@ impl Controller {
             let entries = entries.chain(Entry::founded_at(genesis.cluster_version));
             entries.for_each(|entry| controller.store(txn, entry));
         }
+        // No node of an earlier release is linked to such a cluster.
+        if controller.atlas.cluster_version() < crate::VERSIONS.oldest {
+            controller.store(txn, Entry::ClusterVersion(crate::VERSIONS.oldest));
+        }
         if let Some(Census { copies, fences, .. }) = census {
             mark!("a controller takes in what every store knows");
             let routes = copies.news_for(&controller.atlas).into_iter().map(Entry::Shard);

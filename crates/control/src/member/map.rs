@@ -71,8 +71,7 @@ impl Member {
     /// Says whether it does. Such a map is neither saved nor used.
     pub(super) fn stop_if_unsupported(&mut self) -> bool {
         let version = self.atlas.cluster_version();
-        // A map that was redrawn from the seeds knows nothing of it.
-        let must_stop = !VERSIONS.contains(version) && self.atlas.cluster().is_some();
+        let must_stop = version > VERSIONS.newest;
         self.actions.extend(must_stop.then(|| MemberAction::Stop(why_unsupported(version))));
         must_stop
     }

@@ -40,7 +40,6 @@ use serde_json::json;
 use tidewell_model::backup::PinnedRead;
 use tidewell_model::load::Page;
 use tidewell_model::seniority::Ticket;
-use tidewell_model::version::FIFTH;
 use tidewell_model::{ApiError, ErrorCode, Json, Name, Now};
 use tokio::time::Instant;
 
@@ -186,7 +185,7 @@ async fn respond_to_upload(
     own_body: Incoming,
 ) -> Result<hyper::Response<Bytes>, ApiError> {
     let claims = match authenticate(gateway, head) {
-        Err(error) if leaves_key_open(gateway, head, &error) => {
+        Err(error) if leaves_key_open(head, &error) => {
             return Ok(open_error_reply(&error).map(Bytes::from));
         }
         claims => claims?,
@@ -198,13 +197,11 @@ async fn respond_to_upload(
     Ok(respond(gateway, route, head, Source::Whole(body), |_| {}).await)
 }
 
-/// A token may have been good for an earlier attempt under the key. The npm package of 0.4.0 would repeat such a
-/// request until its time is up.
-fn leaves_key_open(gateway: &Gateway, head: &Head<'_>, error: &ApiError) -> bool {
+/// A token may have been good for an earlier attempt under the key.
+fn leaves_key_open(head: &Head<'_>, error: &ApiError) -> bool {
     error.code == ErrorCode::Unauthorized
         && !head.method.is_safe()
         && matches!(head.headers.key.get(), Ok(Some(_)))
-        && gateway.backend.version() >= FIFTH
 }
 
 fn authenticate(gateway: &Gateway, head: &Head<'_>) -> Result<Arc<Claims>, ApiError> {
@@ -303,7 +300,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Hook(_) => Err(bad_request("a webhook is delivered over HTTP, and not on a WebSocket")),
         Route::Space(space, route) => {
             let claims = match admit() {
-                Err(error) if leaves_key_open(gateway, head, &error) => return Ok(open_error_reply(&error)),
+                Err(error) if leaves_key_open(head, &error) => return Ok(open_error_reply(&error)),
                 claims => claims?,
             };
             let space = name(space)?;

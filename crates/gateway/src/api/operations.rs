@@ -4,7 +4,6 @@ use hyper::StatusCode;
 use serde::Serialize;
 use tidewell_model::event::{ListedFailure, LogLevel};
 use tidewell_model::request::{LogEntry, Request, Response};
-use tidewell_model::version::FIFTH;
 use tidewell_model::{ApiError, Json, Name, ShownCause, Text, UnixMs};
 
 use super::events::{event_status, status_reply};
@@ -85,9 +84,7 @@ pub async fn dismiss(scope: &Scope<'_>, id: &str) -> Answer {
     scope.claims.require_any(Right::Operate)?;
     let id = decode(id)?;
     let [force] = query_params(scope.query, ["force"])?;
-    // No earlier version sets rows aside.
-    let is_forced = parse_param("force", force, "true or false")? == Some(true)
-        && scope.gateway.backend.version() >= FIFTH;
+    let is_forced = parse_param("force", force, "true or false")? == Some(true);
     let dismiss = if is_forced { Request::ForceDismissal } else { Request::DismissFailure };
     scope.change(dismiss(id.parse()?), None).await
 }

@@ -9,7 +9,6 @@ use serde_json::json;
 use tidewell_model::caller::Call;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::roster::{Figures, Filter, Listed, Surveyed};
-use tidewell_model::version::FIFTH;
 use tidewell_model::wire::LaneId;
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, SpaceHash};
 
@@ -125,8 +124,7 @@ pub async fn delete(scope: &Scope<'_>) -> Answer {
     let ask = |request| scope.gateway.calls.ask(&scope.space, request);
     let now = || scope.gateway.backend.now().mono;
     let until = now() + DELETION_WAIT;
-    if parse_param("force", force, "true or false")? == Some(true) && scope.gateway.backend.version() >= FIFTH
-    {
+    if parse_param("force", force, "true or false")? == Some(true) {
         ask(Request::DeleteIfMalformed).await?;
     }
     let Response::Status(status) = ask(Request::Status).await? else { return Err(wrong_response()) };

@@ -7,7 +7,6 @@ use hyper::header::{HeaderName, HeaderValue};
 use serde_json::json;
 use tidewell_model::backup::PinnedRead;
 use tidewell_model::request::{Request, Response};
-use tidewell_model::version::FIFTH;
 use tidewell_model::{ApiError, ErrorCode, Name, limits};
 
 use super::{Answer, ok};
@@ -65,8 +64,5 @@ async fn name_of(gateway: &Gateway, claims: &Claims, hash: blake3::Hash) -> Resu
     let space = claims.space().map_or("", |space| space.as_str());
     let name = blake3::keyed_hash(hash.as_bytes(), space.as_bytes()).to_hex();
     // All gateways must give it the same name. The store tells its owner by what follows the dash.
-    if gateway.backend.version() < FIFTH {
-        return Name::new(&name);
-    }
     Name::new(&format!("{name}-{:.16}", blake3::hash(space.as_bytes()).to_hex().as_str()))
 }

@@ -1,10 +1,8 @@
 //! Runs that wait for loads, and what that costs the others: in memory, in turns and in refusals.
 
 use tidewell_executor::Config;
-use tidewell_model::cluster::MapChange;
 use tidewell_model::load::{Load, Loaded};
 use tidewell_model::request::{LoadFault, Request, Response};
-use tidewell_model::version::{FIFTH, FIRST, Version};
 use tidewell_model::{EventErrorCode, Message};
 
 use crate::language::{Op, get, id, padded};
@@ -85,13 +83,8 @@ fn runs_that_each_read_much_take_turns_once_memory_has_run_out() {
 }
 
 /// The most that an executor holds while 300 spaces each have a run under way that reads 1.5 MiB in so many documents.
-fn peak_of_many_small_runs(count: usize, at_once: bool, version: Version) -> usize {
+fn peak_of_many_small_runs(count: usize, at_once: bool) -> usize {
     let mut world = with_budget(MIB);
-    if version >= FIFTH {
-        world.finalize();
-    }
-    let map = MapChange { cluster_version: Some(version), ..MapChange::default() };
-    world.nodes.iter_mut().for_each(|node| node.executor.on_map(&map));
     let (docs, value) =
         (Vec::from_iter((0..count).map(|n| id(&format!("doc/{n}")))), padded(1, 3 * MIB / 2 / count));
     let spaces = Vec::from_iter((0..300).map(|n| format!("s{n}")));
@@ -116,19 +109,19 @@ fn peak_of_many_small_runs(count: usize, at_once: bool, version: Version) -> usi
 
 #[test]
 fn many_runs_that_each_read_little_take_turns_once_memory_has_run_out() {
-    let peak = peak_of_many_small_runs(12, false, FIRST);
+    let peak = peak_of_many_small_runs(12, false);
     assert!(peak < 80, "{peak} MiB were held, of the 225 that each executor read");
 }
 
 #[test]
 fn replies_to_loads_that_many_spaces_send_at_once_are_kept_small() {
-    let peak = peak_of_many_small_runs(12, true, FIRST);
+    let peak = peak_of_many_small_runs(12, true);
     assert!(peak < 80, "{peak} MiB were held, of the 225 that each executor read");
 }
 
 #[test]
 fn large_documents_that_many_spaces_load_at_once_come_in_turns() {
-    let peak = peak_of_many_small_runs(2, true, FIFTH);
+    let peak = peak_of_many_small_runs(2, true);
     assert!(peak < 80, "{peak} MiB were held, of the 225 that each executor read");
 }
 

@@ -6,7 +6,7 @@ use std::cell::Cell;
 use tidewell_executor::Config;
 use tidewell_model::cluster::MapChange;
 use tidewell_model::request::{CodeRef, Request};
-use tidewell_model::version::FIFTH;
+use tidewell_model::version::SIXTH;
 
 use crate::language::{Op, get, id, increment, list, name, number, padded};
 use crate::user::{SPACE, code};
@@ -145,7 +145,7 @@ fn peak_of_builds(doc_bytes: usize) -> usize {
     let executor = Config { memory_budget: BUDGET, ..Config::new(0, 0) };
     let mut world = World::new(Setup { executor, ..Setup::default() });
     world.finalize();
-    let map = MapChange { cluster_version: Some(FIFTH), ..MapChange::default() };
+    let map = MapChange { cluster_version: Some(SIXTH), ..MapChange::default() };
     world.nodes.iter_mut().for_each(|node| node.executor.on_map(&map));
     world.put_all((0..4).map(|doc| (format!("docs/{doc}"), padded(2, doc_bytes))));
     let indexes = Vec::from_iter((0..64).map(|index| format!("i{index}")));

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use tidewell_model::cluster::MapChange;
 use tidewell_model::request::{Request, Response};
-use tidewell_model::version::FIFTH;
+use tidewell_model::version::SIXTH;
 use tidewell_model::{EventErrorCode, Message, Millis, limits};
 
 use crate::language::{Op, increment};
@@ -257,7 +257,7 @@ fn a_holder_that_finds_the_outbox_full_fails_only_the_program_that_has_filled_it
             world.restart_executor(index);
             world.nodes[index]
                 .executor
-                .on_map(&MapChange { cluster_version: Some(FIFTH), ..MapChange::default() });
+                .on_map(&MapChange { cluster_version: Some(SIXTH), ..MapChange::default() });
         }
         // Together they are more than a tenth of the other's, but they arrive.
         let sends = vec![world.send_op("away:p", increment("got")); 20];

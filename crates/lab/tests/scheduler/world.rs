@@ -239,7 +239,7 @@ impl World {
     }
 
     pub fn finalize(&mut self) {
-        self.with_shard(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
+        self.with_shard(|shard, context| shard.raise_version(context, tidewell_model::version::SIXTH));
     }
 
     pub fn change_leader(&mut self) {

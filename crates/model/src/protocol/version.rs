@@ -12,10 +12,8 @@ use crate::Text;
 /// Also the format in a data folder's label, and the first byte of the rows whose layout it brought.
 pub type Version = u8;
 
-/// That of a map or shard which names none.
+/// That of a map or shard which names none. A cluster that has it is raised as soon as it runs on this release.
 pub const FIRST: Version = 4;
-/// What release 0.5.0 adds to messages and rows is used only from this one on.
-pub const FIFTH: Version = 5;
 /// What release 0.6.0 adds to messages and rows is used only from this one on.
 pub const SIXTH: Version = 6;
 
@@ -26,7 +24,7 @@ pub struct Versions {
 }
 
 impl Versions {
-    pub const OF_THIS_RELEASE: Self = Self { oldest: FIRST, newest: FIFTH };
+    pub const OF_THIS_RELEASE: Self = Self { oldest: SIXTH - 1, newest: SIXTH };
 
     /// Those of the release that brings the next version.
     pub const fn next(self) -> Self {

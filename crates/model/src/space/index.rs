@@ -6,7 +6,6 @@ use std::fmt::Write;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use crate::version::{FIFTH, Version};
 use crate::{DocId, Json, Name, Text, limits};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -102,13 +101,13 @@ pub enum IndexEntry {
 const UNESCAPED: (&[u8], &[u8]) = (br#"{"unescaped":"#, b"}");
 
 impl IndexEntry {
-    /// As it is stored. Up to version 4, U+0000 and U+0001 count twice towards a key's size, and numbers keep their digits.
-    pub fn stored(mut json: Json, version: Version) -> Json {
-        if version >= FIFTH && json.byte_len() > KEY_JSON_BYTES {
+    /// As it is stored.
+    pub fn stored(mut json: Json) -> Json {
+        if json.byte_len() > KEY_JSON_BYTES {
             json = respelt(&json).unwrap_or(json);
         }
         let bytes = json.as_bytes();
-        if version >= FIFTH && bytes.starts_with(b"[") && bytes.contains(&b'\\') {
+        if bytes.starts_with(b"[") && bytes.contains(&b'\\') {
             Json::from_compact([UNESCAPED.0, bytes, UNESCAPED.1].concat())
         } else {
             json
@@ -187,28 +186,31 @@ mod tests {
     #[test]
     fn control_characters_count_once_except_in_entries_of_version_4() {
         for escape in ["\\u0000", "\\u0001"] {
-            let fits = |count, version| {
+            let fits = |count, store: fn(Json) -> Json| {
                 let entry = Json::from_compact(format!(r#"[["{}"],0]"#, escape.repeat(count)));
-                matches!(IndexEntry::parse(&IndexEntry::stored(entry, version)), IndexEntry::Keyed { .. })
+                matches!(IndexEntry::parse(&store(entry)), IndexEntry::Keyed { .. })
             };
-            assert!(fits(510, FIFTH) && !fits(511, FIFTH) && fits(255, 4) && !fits(256, 4));
+            assert!(fits(510, IndexEntry::stored) && !fits(511, IndexEntry::stored));
+            assert!(fits(255, |as_made| as_made) && !fits(256, |as_made| as_made));
         }
     }
 
     #[test]
     fn a_number_with_thousands_of_digits_is_a_key_except_in_entries_of_version_4() {
         let digits = "1".repeat(5_000);
-        let entry = |parts: &str, version| {
-            IndexEntry::parse(&IndexEntry::stored(
-                Json::from_compact(format!("[[1.50],[{parts}],2]")),
-                version,
-            ))
+        let entry = |parts: &str, store: fn(Json) -> Json| {
+            IndexEntry::parse(&store(Json::from_compact(format!("[[1.50],[{parts}],2]"))))
         };
         let long = format!(r#""inf",1.{digits},-{digits},null"#);
-        assert_eq!(entry(&long, FIFTH), entry(r#""inf",1.1111111111111112e0,-1e999,null"#, FIFTH));
-        let IndexEntry::Keyed { keys, .. } = entry(&long, FIFTH) else { panic!("it has failed") };
+        assert_eq!(
+            entry(&long, IndexEntry::stored),
+            entry(r#""inf",1.1111111111111112e0,-1e999,null"#, IndexEntry::stored)
+        );
+        let IndexEntry::Keyed { keys, .. } = entry(&long, IndexEntry::stored) else {
+            panic!("it has failed")
+        };
         assert!(keys.contains_key(&Key::parse(format!("[{long}]").as_bytes()).unwrap()));
-        assert_eq!(entry(&long, 4), IndexEntry::Failed(too_large()));
+        assert_eq!(entry(&long, |as_made| as_made), IndexEntry::Failed(too_large()));
     }
 
     #[test]

@@ -15,7 +15,7 @@ use tidewell_model::request::Request;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
-use tidewell_model::version::{FIFTH, FIRST, Version};
+use tidewell_model::version::{Version, Versions};
 use tidewell_model::wave::Wave;
 use tidewell_model::{BootId, DocId, Message, Millis, Name, NodeId, Now, SpaceHash, Text};
 use tidewell_replica::Frozen;
@@ -111,7 +111,7 @@ impl<S: View> Leaders<S> {
             past_counters: Counters::default(),
             is_behind: false,
             first_to_tick: 0,
-            cluster_version: FIRST,
+            cluster_version: Versions::OF_THIS_RELEASE.oldest,
             tells_usual_at: 0,
             outgoing: Vec::new(),
             addressees: Vec::new(),
@@ -129,7 +129,7 @@ impl<S: View> Leaders<S> {
         self.around.executors.on_map(change);
         self.courier.on_map(change);
         if let Some(version) = change.cluster_version {
-            self.cluster_version = version;
+            self.cluster_version = version.max(Versions::OF_THIS_RELEASE.oldest);
             self.led.values_mut().for_each(|led| led.raise_version(&mut self.around, version));
         }
     }
@@ -393,7 +393,7 @@ impl<S: View> Leaders<S> {
             let counters = shards.iter().fold(self.past_counters, |sum, (_, stats)| sum + stats.counters);
             self.reports.push(Report::Readings(self.around.lane, LaneReadings { shards, counters }));
         }
-        if now >= self.tells_usual_at && self.cluster_version >= FIFTH {
+        if now >= self.tells_usual_at {
             self.tell_usual_rates(now);
         }
     }

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use atomic_write_file::AtomicWriteFile;
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tidewell_model::version::{Version, Versions};
+use tidewell_model::version::{FIRST, Version, Versions};
 use walkdir::WalkDir;
 
 use super::blame::{Unread, blames_the_disk, outlasting};
@@ -287,7 +287,7 @@ impl DataFolder {
 
     /// Keeps out the releases that this one cannot run beside. It comes before any other write, since they would open the log and cut it.
     pub(super) fn raise_format(&self) -> Result<(), OpenError> {
-        self.raise_format_to(self.versions.oldest)
+        self.raise_format_to(FIRST)
     }
 
     /// Keeps out all that lack this version.

@@ -1,6 +1,6 @@
 //! The text that says whose a data folder is, and in which format.
 
-use tidewell_model::version::{FIFTH, FIRST, Versions};
+use tidewell_model::version::{FIRST, Versions};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::OpenError;
@@ -30,9 +30,7 @@ impl Label {
     pub fn parse(text: &str, supported: Versions) -> Result<Self, OpenError> {
         let field = |prefix| text.lines().find_map(|line| line.strip_prefix(prefix));
         let format = field(FORMAT_PREFIX).and_then(|format| format.parse().ok());
-        // A folder that has joined no cluster is bound to no earlier version.
-        let oldest = field(ALLEGIANCE_PREFIX).map_or(FIRST, |_| supported.oldest);
-        let supported = Versions { oldest, ..supported };
+        let supported = Versions { oldest: FIRST, ..supported };
         let is_known = |&format: &u32| {
             EARLY_FORMATS.contains(&format) || format.try_into().is_ok_and(|it| supported.contains(it))
         };
@@ -71,7 +69,7 @@ impl Label {
         let more = allegiance.as_ref().map(|it| format!("\n{ALLEGIANCE_PREFIX}{it}")).unwrap_or_default();
         let checked = format!("{owner}{more}");
         let checksum =
-            xxh3_64_with_seed(checked.as_bytes(), if *format < FIFTH.into() { 0 } else { (*format).into() });
+            xxh3_64_with_seed(checked.as_bytes(), if *format <= FIRST.into() { 0 } else { (*format).into() });
         format!("{FORMAT_PREFIX}{format}\n{OWNER_PREFIX}{checked}\nchecksum {checksum:016x}\n")
     }
 }

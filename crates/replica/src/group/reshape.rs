@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::era::Era;
 use tidewell_model::storage::HashRange;
-use tidewell_model::version::FIFTH;
+use tidewell_model::version::FIRST;
 use tidewell_model::{Millis, NodeId, ShardId, SpaceHash, mark};
 
 use super::Group;
@@ -63,7 +63,7 @@ impl<T> Group<T> {
         {
             return Err(Refused::Invalid("a swap needs a follower and a learner"));
         }
-        if context.version < FIFTH || !self.are_children_in_map(context, SPLITS_KEPT) {
+        if context.version == FIRST || !self.are_children_in_map(context, SPLITS_KEPT) {
             return Err(Refused::Busy);
         }
         let joint = layout.with_both(swap, Standing::Outgoing, Standing::Incoming);
@@ -241,7 +241,7 @@ impl<T> Group<T> {
     fn awaits_swap(&self, context: &Context<T>) -> bool {
         let layout = &self.record.layout;
         let enough = if self.id == CONTROL_GROUP && layout.members.len() >= 5 { 5 } else { 3 };
-        context.version >= FIFTH && layout.voters().count() == enough
+        context.version > FIRST && layout.voters().count() == enough
     }
 
     /// Where three sound voters are to get more, those wait for each other, and get their votes in quick succession.

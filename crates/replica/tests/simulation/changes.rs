@@ -78,7 +78,7 @@ fn any_zone_may_be_lost_at_any_moment_of_a_move() {
     for (seed, zone) in (0..450).zip([&[2, 3][..], &[0], &[1]].into_iter().cycle()) {
         let mut cluster = Cluster::new(seed, 4, 1, usual);
         (cluster.has_power, cluster.weather.max_sync_ms) = (true, 20);
-        cluster.set_version(tidewell_model::version::FIFTH);
+        cluster.set_version(tidewell_model::version::SIXTH);
         cluster.write(0);
         cluster.core(0).add_copy(1, id(3)).unwrap();
         for _ in 0..seed / 3 {

@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewell_model::storage::{Table, View};
-use tidewell_model::version::{FIFTH, FIRST};
+use tidewell_model::version::{FIRST, SIXTH};
 use tidewell_model::{BootId, Millis, ShardId};
 use tidewell_replica::{Claim, Config, Marker, Ousted};
 
@@ -92,7 +92,7 @@ fn storm(seed: u64, extra: Extra) -> u64 {
         woken: None,
         swaps: extra == Extra::Finalized,
     };
-    chaos.cluster.set_version(if chaos.swaps { FIFTH } else { FIRST });
+    chaos.cluster.set_version(if chaos.swaps { SIXTH } else { FIRST });
     let mean_gap_ms = *[100.0, 300.0, 1_000.0].choose(&mut chaos.cluster.rng).unwrap();
     for _ in 0..STORM_MS / STEP_MS {
         if extra == Extra::Clocks {

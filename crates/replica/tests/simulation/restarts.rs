@@ -528,7 +528,7 @@ fn a_store_without_its_state_or_records_goes_on_beside_a_dead_voter_whatever_the
     for seed in 0..96 {
         let mut cluster = Cluster::new(seed, 4, 1, usual);
         (cluster.has_power, cluster.weather.max_sync_ms) = (true, seed % 3 * 10);
-        cluster.set_version(tidewell_model::version::FIFTH);
+        cluster.set_version(tidewell_model::version::SIXTH);
         cluster.write_everywhere();
         cluster.run(200);
         cluster.isolate(2);

@@ -9,7 +9,6 @@ use tidewell_model::event::{Event, EventId};
 use tidewell_model::message::Issued;
 use tidewell_model::outbox::{Letter, Parcel};
 use tidewell_model::storage::{Scan, Table};
-use tidewell_model::version::FIFTH;
 use tidewell_model::{ErrorCode, HashSet, Name, Seq, Tenant, Text, mark};
 
 use super::effects::outbox::target_and_number;
@@ -121,7 +120,7 @@ impl Edit<'_> {
             is_cut = rows.len() >= ROWS_PER_STEP || bytes >= BYTES_PER_STEP;
             !is_cut
         });
-        if stop != Some(&outbox.end) || self.setting.version < FIFTH {
+        if stop != Some(&outbox.end) {
             scanned?;
         }
         let mut farewells = 0;

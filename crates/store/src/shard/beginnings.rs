@@ -5,7 +5,6 @@
 
 use tidewell_model::era::Era;
 use tidewell_model::storage::{ReadError, Scan, Table, View};
-use tidewell_model::version::FIFTH;
 use tidewell_model::{SpaceHash, UnixMs};
 
 use super::{Shard, age};
@@ -47,9 +46,6 @@ pub(super) fn saved(
 impl Shard {
     /// A time that is ahead would lock new tenants out, and one that is behind would let former ones in.
     pub(super) fn note_restore(&mut self, context: &mut Context<'_>) -> Result<(), Problem> {
-        if self.version < FIFTH {
-            return Ok(());
-        }
         if context.now.doubt.is_wide() {
             return Err(Problem::time_in_doubt());
         }

@@ -13,12 +13,6 @@ const STEPS_PER_TICK: usize = 8;
 pub(super) type Greetings = Vec<(Name, Option<TimerKey>)>;
 
 impl Shard {
-    /// The spaces whose headers have yet to be read are added then.
-    pub(super) fn begin_greetings(&mut self) {
-        let spaces = self.timers.iter().chain(self.held_timers.due.iter());
-        self.greetings = Some(spaces.map(|(_, space)| (space.clone(), None)).collect());
-    }
-
     pub(super) fn greet(&mut self, context: &mut Context<'_>) {
         for _ in 0..STEPS_PER_TICK {
             let Some((space, after)) = self.greetings.as_mut().and_then(Vec::pop) else { return };

@@ -48,7 +48,7 @@ use tidewell_model::caller::STILL_READING;
 use tidewell_model::request::Refusal;
 use tidewell_model::storage::{HashRange, Period, View};
 use tidewell_model::succession::WorkingSet;
-use tidewell_model::version::{FIFTH, FIRST, Version};
+use tidewell_model::version::{FIRST, Version};
 use tidewell_model::wire::LaneId;
 use tidewell_model::{ApiError, ErrorCode, Leadership, Message, Millis, Name, NodeId, Now, SpaceHash, mark};
 
@@ -250,7 +250,7 @@ impl Shard {
             }
             // These concern all spaces. The caller asks again.
             Message::Cut { id, step: CutStep::Survey, .. } | Message::Survey { id, .. }
-                if self.intake.gets_on() && self.version >= FIFTH =>
+                if self.intake.gets_on() =>
             {
                 let error = ApiError::new(ErrorCode::Unavailable, STILL_READING);
                 context.out.immediate.push(Asker { node: from, id }.reply(Err(error.into())));

@@ -4,7 +4,7 @@
 //! if its own map is behind, and one whose build lacks it does not lead.
 
 use tidewell_model::storage::ReadError;
-use tidewell_model::version::{FIFTH, Version};
+use tidewell_model::version::{FIRST, Version};
 
 use super::Shard;
 use crate::Context;
@@ -23,8 +23,7 @@ impl Shard {
     }
 
     pub fn raise_version(&mut self, context: &mut Context<'_>, version: Version) {
-        if self.version < FIFTH && version >= FIFTH {
-            self.begin_greetings();
+        if self.version == FIRST {
             self.note_giving_up(context);
         }
         self.version = self.version.max(version);

@@ -152,7 +152,7 @@ fn a_space_is_closed_until_its_restore_ends_whoever_leads_and_late_steps_change_
 fn a_late_step_does_not_close_a_restored_name_that_has_only_keys() {
     let [old, new] = &mut [Mode::Uncached, Mode::Warm].map(|mode| {
         let mut world = World::new(mode);
-        world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
+        world.drive(|shard, context| shard.raise_version(context, 5));
         world
     });
     assert_eq!(code_of(old.call("a", post("1", Some("k"), 0))), ErrorCode::NotFound);
@@ -237,13 +237,14 @@ fn a_key_of_format_1_begins_its_retention_anew_in_an_older_cluster() {
 fn a_backup_from_after_finalizing_goes_only_into_a_finalized_cluster() {
     let [old, new] = &mut [Mode::Warm; 2].map(World::new);
     let finalize = |world: &mut World| {
-        world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH))
+        world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::SIXTH))
     };
+    new.drive(|shard, context| shard.raise_version(context, 5));
     finalize(old);
     old.put("a", "doc", "1");
     for step in [RestoreStep::Check(rows_of(old)), RestoreStep::Write(rows_of(old))] {
         let refusal = format!("{:?}", new.call("a", Request::Restore(7, step)));
-        assert!(refusal.contains("was saved at version 5, and this cluster has 4"), "{refusal}");
+        assert!(refusal.contains("was saved at version 6, and this cluster has 5"), "{refusal}");
     }
     finalize(new);
     steps_for(rows_of(old)).into_iter().for_each(|step| _ = new.ok("a", Request::Restore(7, step)));
@@ -599,7 +600,7 @@ fn a_name_that_was_vacant_in_the_backup_takes_no_token_from_before_the_restore()
         (in_use.into(), 0, false, false),
     ] {
         *new = World::new(Mode::Warm);
-        new.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
+        new.drive(|shard, context| shard.raise_version(context, 5));
         let (begin, at) = (CutStep::ReachEra(tidewell_model::era::Era::SECOND), new.now.wall);
         take(new, begin).or_else(|_| take(new, begin)).unwrap();
         steps.into_iter().for_each(|step| _ = new.ok("a", Request::Restore(7, step)));
@@ -624,7 +625,7 @@ fn a_name_that_was_vacant_in_the_backup_takes_no_token_from_before_the_restore()
 /// Whether a name that the backup lacks takes a token which is signed a minute after the restore, by the right time.
 fn admits_after_a_restore(lead_of_clocks: u64) -> bool {
     let world = &mut World::new(Mode::Warm);
-    world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
+    world.drive(|shard, context| shard.raise_version(context, 5));
     let begin = CutStep::ReachEra(tidewell_model::era::Era::SECOND);
     world.now.wall += lead_of_clocks;
     take(world, begin).or_else(|_| take(world, begin)).unwrap();

@@ -360,9 +360,6 @@ fn a_longer_retention_does_not_let_a_forgotten_key_run_again() {
 #[test]
 fn nor_does_a_backup_that_lost_the_spaces_first_keys_to_their_expiry_while_it_was_read() {
     let [old, new] = &mut [Mode::Warm; 2].map(World::new);
-    for world in [&mut *old, &mut *new] {
-        world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
-    }
     old.install("a");
     let key = uuid_v7(old.now.wall);
     seq_of(old, &key);

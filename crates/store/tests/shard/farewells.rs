@@ -7,7 +7,6 @@ use tidewell_model::event::Event;
 use tidewell_model::outbox::{Effect, Letter, Parcel};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
-use tidewell_model::version::FIFTH;
 use tidewell_model::{Doubt, ErrorCode, EventErrorCode};
 
 use crate::backups::put_back;
@@ -27,7 +26,7 @@ fn install(world: &mut World, space: &str) {
 
 fn with_two_spaces(scenario: impl Fn(&mut World)) {
     in_every_mode(|world| {
-        world.drive(|shard, context| shard.raise_version(context, FIFTH));
+        world.drive(|shard, context| shard.raise_version(context, 5));
         ["a", "b"].into_iter().for_each(|space| install(world, space));
         scenario(world);
     });
@@ -91,7 +90,7 @@ fn so_does_one_from_before_version_5() {
     ["a", "b"].into_iter().for_each(|space| install(world, space));
     let own = Effect::Send { target: name("a"), letter: letter("p", "0"), delay_ms: 29_000, key: None };
     world.emit("a", [vec![own; 200], vec![send_later("1", 30_000, None)]].concat());
-    world.drive(|shard, context| shard.raise_version(context, FIFTH));
+    world.drive(|shard, context| shard.raise_version(context, 5));
     carry_all(world);
     delete(world, "b", "key");
     carry_all(world);
@@ -108,7 +107,7 @@ fn so_does_one_from_before_version_5() {
 fn long_lists_of_senders_are_told_a_few_at_a_time_and_none_is_left_out() {
     for changes_leader in [false, true] {
         let world = &mut World::new(Mode::Warm);
-        world.drive(|shard, context| shard.raise_version(context, FIFTH));
+        world.drive(|shard, context| shard.raise_version(context, 5));
         for (program, senders) in [("p", 0..10_000), ("q", 9_000..12_000)] {
             let mut request = deploy(program, code("plain", &[], &[]));
             if let Request::Deploy { accept_from, .. } = &mut request {
@@ -345,7 +344,7 @@ fn so_does_a_timer_from_before_version_5_that_no_leader_has_made_known() {
     in_every_mode(|world| {
         ["a", "b"].into_iter().for_each(|space| install(world, space));
         world.emit("a", vec![send_later("1", 30_000, None)]);
-        world.drive(|shard, context| shard.raise_version(context, FIFTH));
+        world.drive(|shard, context| shard.raise_version(context, 5));
         world.change_leader();
         while !delete(world, "b", "key") {
             carry_all(world);
@@ -364,7 +363,7 @@ fn so_do_the_sends_that_outlast_the_giving_up_of_their_targets_shard() {
         let (sender, rows) = (name("a").space_hash().to_be_bytes(), std::mem::take(&mut world.disk.tables.0));
         world.route.generation = tidewell_model::era::Era::default().after_giving_up().unwrap().start();
         world.change_leader();
-        world.drive(|shard, context| shard.raise_version(context, FIFTH));
+        world.drive(|shard, context| shard.raise_version(context, 5));
         world.pass(tidewell_store::CLEAR_GAP);
         world.disk.tables.0.extend(rows.into_iter().filter(|((_, key), _)| key.starts_with(&sender)));
         world.change_leader();
@@ -380,7 +379,7 @@ fn so_do_those_for_a_shard_that_was_given_up_before_its_cluster_was_restored() {
         // The backup has only the sender.
         let (sender, rows) = (name("a").space_hash().to_be_bytes(), std::mem::take(&mut world.disk.tables.0));
         world.change_leader();
-        world.drive(|shard, context| shard.raise_version(context, FIFTH));
+        world.drive(|shard, context| shard.raise_version(context, 5));
         world.pass(tidewell_store::CLEAR_GAP);
         let era = tidewell_model::era::Era::default().after_giving_up().unwrap();
         world.route.generation = era.start();
@@ -423,7 +422,7 @@ fn known_issue_a_timer_whose_target_was_deleted_before_version_5_reaches_the_nex
     world.emit("a", vec![send_later("1", 30_000, None)]);
     delete_alone(world);
     install(world, "b");
-    world.drive(|shard, context| shard.raise_version(context, FIFTH));
+    world.drive(|shard, context| shard.raise_version(context, 5));
     world.pass(30_000);
     carry_all(world);
     assert_eq!(world.pending("b"), [], "known issue: it reaches the next tenant");

@@ -7,7 +7,6 @@ use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::roster::Filter;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
-use tidewell_model::version::FIFTH;
 use tidewell_model::{Message, NodeId, SpaceHash};
 
 use crate::expect;
@@ -80,7 +79,6 @@ fn a_list_or_a_backup_waits_for_the_headers_while_their_reading_gets_on() {
             let (mut world, spaces) = crowded();
             world.disk.unreadable = (!is_readable).then_some(spaces[SPACES / 2]);
             world.change_leader();
-            world.drive(|shard, context| shard.raise_version(context, FIFTH));
             let (mut caller, replicas) = (Caller::new(7, 0), [NodeId(1)].into());
             caller.learn(&Route {
                 shard: 1,

@@ -3,7 +3,6 @@
 use tidewell_model::backup::RestoreStep;
 use tidewell_model::bounds::BoundsChange;
 use tidewell_model::request::{CodeRef, Commit, Guard, Request};
-use tidewell_model::version::FIFTH;
 use tidewell_model::{CodeHash, ErrorCode};
 
 use crate::shorthand::*;
@@ -18,7 +17,6 @@ fn change(program: &str, code: Option<CodeRef>, is_paused: Option<bool>) -> Requ
 #[test]
 fn a_deploy_or_upgrade_that_was_refused_for_the_spaces_state_never_commits_under_its_key() {
     in_every_mode(|world| {
-        world.drive(|shard, context| shard.raise_version(context, FIFTH));
         world.install("a");
         let attempts = |world: &mut World| {
             [
@@ -41,7 +39,6 @@ fn a_deploy_or_upgrade_that_was_refused_for_the_spaces_state_never_commits_under
 #[test]
 fn a_write_that_found_no_space_never_commits_under_its_key() {
     in_every_mode(|world| {
-        world.drive(|shard, context| shard.raise_version(context, FIFTH));
         let guard = Guard { user: "ann".into(), key: Some("pause".into()), expect: None };
         let writes = [post("1", Some("k"), 0), Request::Guarded(change("p", None, Some(true)).into(), guard)];
         let first = writes.clone().map(|write| code_of(world.call("a", write)));
@@ -53,7 +50,6 @@ fn a_write_that_found_no_space_never_commits_under_its_key() {
 #[test]
 fn a_space_that_has_only_refused_can_be_restored() {
     in_every_mode(|world| {
-        world.drive(|shard, context| shard.raise_version(context, FIFTH));
         assert_eq!(code_of(world.call("a", post("1", Some("k"), 0))), ErrorCode::NotFound);
         world.ok("a", Request::Restore(1, RestoreStep::Begin));
     });
@@ -62,7 +58,6 @@ fn a_space_that_has_only_refused_can_be_restored() {
 #[test]
 fn a_commit_that_had_too_many_triggers_never_commits_under_its_key() {
     in_every_mode(|world| {
-        world.drive(|shard, context| shard.raise_version(context, FIFTH));
         world.trigger_bytes = 1 << 10;
         world.reopen();
         world.ok("a", deploy("p", code("p", &[], &["x"])));

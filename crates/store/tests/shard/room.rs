@@ -196,7 +196,6 @@ fn a_space_far_over_its_limit_is_listed_with_its_size_as_it_shrinks() {
 #[test]
 fn a_new_leader_grants_a_full_space_no_new_allowance_but_room_does() {
     let world = &mut limited(Mode::Warm);
-    world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
     let mut keys = 0..;
     let mut answers_kept = |world: &mut World| {
         let keyed = |key: usize| Request::Commit(Commit { key: Some(key.to_string().into()), ..commit(&[]) });
@@ -214,7 +213,6 @@ fn a_new_leader_grants_a_full_space_no_new_allowance_but_room_does() {
 #[test]
 fn the_lines_that_confined_programs_push_aside_stay_within_their_share() {
     let world = &mut limited(Mode::Warm);
-    world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
     let mut seqs = Vec::new();
     for program in (0..30).map(|number| format!("p{number}")) {
         let (mut deploy, mut post) = (deploy(&program, code("plain", &[], &[])), post("1", None, 0));
@@ -252,7 +250,6 @@ fn an_index_of_a_full_space_may_always_lower_its_totals() {
 
 fn with_confined_triggers() -> World {
     let mut world = limited(Mode::Warm);
-    world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
     confine(&mut world, "q", &["d", "do", "doc"]);
     world
 }

@@ -6,7 +6,6 @@ use tidewell_model::outbox::{Effect, Letter, Parcel};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
 use tidewell_model::time::Moment;
-use tidewell_model::version::FIFTH;
 use tidewell_model::{Doubt, Millis, Proven};
 
 use crate::shorthand::*;
@@ -501,7 +500,6 @@ fn a_cancel_that_referees_agreed_with_counts_after_an_outage_in_which_one_clock_
 #[test]
 fn a_removed_programs_successor_gets_the_reply_to_its_own_retried_timer() {
     let world = &mut World::new(Mode::Warm);
-    world.drive(|shard, context| shard.raise_version(context, FIFTH));
     world.install("a");
     world.ok("a", Request::RemoveProgram(name("p")));
     world.install("a");

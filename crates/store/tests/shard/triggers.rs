@@ -2,7 +2,6 @@ use tidewell_model::bounds::{Bounds, BoundsChange, Can, Deployer};
 use tidewell_model::outbox::Effect;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
-use tidewell_model::version::FIFTH;
 use tidewell_model::wave::{Verdict, Write};
 use tidewell_model::{ErrorCode, EventErrorCode, limits};
 
@@ -188,7 +187,6 @@ fn a_deferred_change_goes_to_the_triggers_of_its_commit_and_to_no_later_one() {
 #[test]
 fn a_deferred_change_for_a_removed_program_does_not_reach_its_successor() {
     in_every_mode(|world| {
-        world.drive(|shard, context| shard.raise_version(context, FIFTH));
         defer_a_change(world, "a");
         world.ok("a", Request::RemoveProgram(name("heavy")));
         confine(world, "a", "heavy", &[], &["a"]);
@@ -244,7 +242,6 @@ fn a_first_value_that_is_deferred_for_another_program_does_not_fire_its_own() {
 fn a_deferred_event_cancels_a_send_only_if_its_commit_was_in_time() {
     for (written_after, is_in_time) in [(1_000, true), (4_000, false)] {
         in_every_mode(|world| {
-            world.drive(|shard, context| shard.raise_version(context, FIFTH));
             world.ok("a", deploy("heavy", code("first", &[], &["arm"])));
             world.put("a", "arm", "1");
             world.handle_next("a", Ok(json("1")), vec![send_later("1", 3_000, Some("k"))]);

@@ -12,7 +12,6 @@ use crate::world::*;
 
 fn with_a_question() -> World {
     let mut world = World::new(Mode::Warm);
-    world.drive(|shard, context| shard.raise_version(context, tidewell_model::version::FIFTH));
     world.install("a");
     world.install("b");
     world.emit("a", vec![send("b", Letter { reply_to: reply_to(), ..letter("p", "1") })]);

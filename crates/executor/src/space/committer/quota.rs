@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::outbox::Effect;
 use tidewell_model::run::RunOutput;
-use tidewell_model::version::FIFTH;
 use tidewell_model::wave::{Wave, needs_room, needs_share};
 use tidewell_model::{EventError, EventErrorCode, Millis, Name, Seq, limits, mark};
 
@@ -96,7 +95,7 @@ impl Space {
         }
         if !std::mem::replace(&mut self.scheduler[id].counted_outbox, true) {
             self.spoil(id);
-            let asks_whose = cx.cluster_version >= FIFTH && cx.now >= self.committer.quota.recount_senders_at;
+            let asks_whose = cx.now >= self.committer.quota.recount_senders_at;
             self.wait_for_loads(id, vec![if asks_whose { Want::Senders } else { Want::OutboxCount }]);
             return false;
         }

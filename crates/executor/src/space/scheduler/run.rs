@@ -299,7 +299,7 @@ impl Space {
         hash: CodeHash,
     ) -> Option<Arc<Code>> {
         let job = self.scheduler.jobs.get_mut(&id).expect("the job has not ended");
-        let mut loads = Vec::from_iter(job.find_seed(cx));
+        let mut loads = Vec::from_iter(job.find_seed());
         job.code = job.code.take().filter(|code| code.hash == hash).or_else(|| cx.code(runner, &hash));
         if job.code.is_none() {
             loads.push(Want::Code(hash));
@@ -405,7 +405,7 @@ impl Space {
 
     pub(super) fn finish(&mut self, cx: &mut Context, id: JobId, output: RunOutput) {
         if let Some(index) = self.index_of(id) {
-            return self.on_entries(cx, id, index, output.outcome);
+            return self.on_entries(id, index, output.outcome);
         }
         match self.scheduler[id].task {
             Task::Handle(_) => {

@@ -3,7 +3,6 @@
 
 use tidewell_model::outbox::Effect;
 use tidewell_model::run::{Seed, Seeding};
-use tidewell_model::version::FIFTH;
 
 use super::job::{Job, Task};
 use crate::context::Context;
@@ -12,10 +11,9 @@ use crate::space::Space;
 
 impl Job {
     /// Comes before a run, and gives the load that it needs.
-    pub(super) fn find_seed(&mut self, cx: &Context) -> Option<Want> {
+    pub(super) fn find_seed(&mut self) -> Option<Want> {
         let (Task::Handle(event), None) = (&self.task, self.seeding) else { return None };
         self.seeding = Some(match event.attempt {
-            _ if cx.cluster_version < FIFTH => Seeding::Cluster,
             2.. => return Some(Want::Seed(Box::new(event.id.clone()))),
             _ => Seeding::New,
         });

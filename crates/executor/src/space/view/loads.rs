@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded, Page, Versioned};
 use tidewell_model::request::{Request, Response};
-use tidewell_model::version::FIFTH;
 use tidewell_model::wave::WaveFate;
 use tidewell_model::{EventError, EventErrorCode, Seq, limits, mark};
 
@@ -144,7 +143,7 @@ impl Space {
         let mut loads = Vec::from_iter(batch.wants.iter().map(|want| self.view.load_of(want)));
         let max_bytes = cx.room_for_a_reply();
         let is_tight = 2 * (max_bytes as usize) < limits::DOC_BYTES && batch.large_place.is_none();
-        loads.extend((is_tight && cx.cluster_version >= FIFTH).then_some(Load::NothingLarge));
+        loads.extend(is_tight.then_some(Load::NothingLarge));
         let request = LoadBatch { epoch: self.epoch, min_seq: self.view.seq, loads, max_bytes };
         self.call(cx, Request::Load(request), Purpose::Load(batch));
     }

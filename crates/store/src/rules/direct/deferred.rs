@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::version::FIFTH;
 use tidewell_model::{Name, Seq, Text, mark};
 
 use super::triggers::Triggers;
@@ -68,7 +67,7 @@ impl Edit<'_> {
     /// The seq that a program's due timers wait under, if their marker has to follow deferred events.
     pub(in crate::rules) fn defer_marker(&mut self, program: &Name) -> Result<Option<Seq>> {
         let mut owed = self.owed_events()?;
-        let Some(events) = owed.get_mut(program).filter(|_| self.setting.version >= FIFTH) else {
+        let Some(events) = owed.get_mut(program) else {
             return Ok(None);
         };
         *events += 1;
@@ -82,9 +81,7 @@ impl Edit<'_> {
         let number = deferral.commits;
         deferral.commits += 1;
         self.put(&OWED_EVENTS, &(), owed);
-        if self.setting.version >= FIFTH {
-            self.put(&DEFERRED_TURNS, &number, turn);
-        }
+        self.put(&DEFERRED_TURNS, &number, turn);
         number
     }
 

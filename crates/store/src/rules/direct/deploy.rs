@@ -8,7 +8,6 @@ use tidewell_model::feed::Change;
 use tidewell_model::marks::{Field, Marks};
 use tidewell_model::program::{Code, Manifest, PREDECESSOR_LINGERS, Program};
 use tidewell_model::request::CodeRef;
-use tidewell_model::version::FIFTH;
 use tidewell_model::{CodeHash, ErrorCode, Json, Name, Seq, Text};
 
 use super::commit::KEY_ROW_BYTES;
@@ -259,17 +258,11 @@ impl Edit<'_> {
         let old = absent_if_malformed(self.existing_program(&name).map(Some))?;
         self.cancel_timers_of(&name)?;
         self.arm(&name, &[], false)?;
-        if self.setting.version >= FIFTH {
-            let bounds = old.as_ref().map_or_else(without_rights, |old| old.program.bounds.clone());
-            self.write(&REMOVED_CONFINED, &name, (bounds != *Bounds::NONE).then_some(&bounds));
-            self.put(
-                &REMOVED,
-                &name,
-                &old.as_ref().map_or(Vec::new(), |old| old.program.accept_from.clone()),
-            );
-            self.cache.has_removed_programs = Some(true);
-            self.forget_spared_lines(&name)?;
-        }
+        let bounds = old.as_ref().map_or_else(without_rights, |old| old.program.bounds.clone());
+        self.write(&REMOVED_CONFINED, &name, (bounds != *Bounds::NONE).then_some(&bounds));
+        self.put(&REMOVED, &name, &old.as_ref().map_or(Vec::new(), |old| old.program.accept_from.clone()));
+        self.cache.has_removed_programs = Some(true);
+        self.forget_spared_lines(&name)?;
         self.replace_program(name, old, None, Deployer::Owner)
     }
 

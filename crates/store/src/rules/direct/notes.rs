@@ -8,7 +8,6 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::program::Manifest;
-use tidewell_model::version::FIFTH;
 use tidewell_model::wave::{ALL_STALE, DerivedUpdate, GraphNode, IdRange, Input, Wave};
 use tidewell_model::{DocId, Name, Seq};
 
@@ -52,9 +51,6 @@ impl Edit<'_> {
     }
 
     pub(super) fn note_deploy(&mut self, name: &Name, old: Option<&Manifest>, new: Option<&Manifest>) {
-        if self.setting.version < FIFTH {
-            return;
-        }
         let (seq, had_notes) = (self.header.seq, self.takes_notes());
         let followed = |it: Option<&Manifest>| {
             BTreeSet::from_iter(it.iter().flat_map(|it| it.own_followed_values(name)))

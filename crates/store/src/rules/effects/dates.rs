@@ -2,7 +2,6 @@
 //! heard from, and all those for a shard that was given up. Only clocks can order these, so each letter has a date.
 
 use tidewell_model::outbox::Parcel;
-use tidewell_model::version::FIFTH;
 use tidewell_model::{Doubt, Millis, Name, UnixMs};
 
 use crate::format::rows::{VACATED, Vacated};
@@ -25,10 +24,8 @@ impl Edit<'_> {
     }
 
     pub(in crate::rules) fn set_vacated_at(&mut self, time: UnixMs) {
-        if self.setting.version >= FIFTH {
-            self.put(&VACATED, &(), &Vacated(time));
-            self.cache.vacated_at = Some(time);
-        }
+        self.put(&VACATED, &(), &Vacated(time));
+        self.cache.vacated_at = Some(time);
     }
 
     /// Makes the deletion last until all that was sent before it is clearly older than its end.

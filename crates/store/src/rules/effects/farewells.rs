@@ -6,7 +6,6 @@
 
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Parcel;
-use tidewell_model::version::FIFTH;
 use tidewell_model::{Cause, EventError, EventErrorCode, Name, Tenant, mark};
 
 use crate::format::rows::{FAREWELLS, Farewell, OUTBOX, TIMERS, Timer, TimerKey};
@@ -18,7 +17,7 @@ const TIMERS_PER_STEP: usize = 64;
 
 impl Edit<'_> {
     pub(in crate::rules) fn tells_tenants_to(&self, partner: &Name) -> bool {
-        self.setting.version >= FIFTH && partner != self.space()
+        partner != self.space()
     }
 
     /// For the target of a delayed send, whose deletion must know of this space before any letter has come.

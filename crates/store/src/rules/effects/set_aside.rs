@@ -8,7 +8,6 @@ use std::ops::Range;
 use tidewell_model::bounds::Access;
 use tidewell_model::event::{EventId, Failure};
 use tidewell_model::outbox::{Mark, OutboxRow, Parcel};
-use tidewell_model::version::FIFTH;
 use tidewell_model::{ErrorCode, Name, mark};
 
 use crate::format::rows::{IN_DOUBT, MARKS, OUTBOX, OUTBOX_ENDS, OUTBOX_FLOORS};
@@ -20,11 +19,9 @@ use crate::rules::events::set_aside::{dismissed_unread, read_for_dismissal};
 const ROWS_AT_ONCE: u64 = 1_024;
 
 impl Edit<'_> {
-    /// For the rows that cannot follow `mark`. None before version 5.
+    /// For the rows that cannot follow `mark`.
     pub fn fillers(&mut self, target: &Name, above: u64, mark: &Mark) -> Result<Vec<OutboxRow>> {
-        let Some(first) =
-            self.stored.first_outbox_row(target, above)?.filter(|_| self.setting.version >= FIFTH)
-        else {
+        let Some(first) = self.stored.first_outbox_row(target, above)? else {
             return Ok(Vec::new());
         };
         let last = self.outbox_ends(target)?.unwrap_or_default().last.number;
@@ -108,7 +105,7 @@ impl Edit<'_> {
 
     /// Nothing else tells which of the source's rows have arrived, so it is to set all of them aside.
     pub fn give_up_mark(&mut self, source: &Name) {
-        if self.setting.version >= FIFTH && self.mark_of(source).is_err_and(|it| it.is_damage()) {
+        if self.mark_of(source).is_err_and(|it| it.is_damage()) {
             let lost = Mark::lost(self.setting.leadership);
             self.put(&MARKS, source, &lost);
             self.cache.marks.set(source, lost);

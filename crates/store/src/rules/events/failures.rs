@@ -7,7 +7,6 @@ use tidewell_model::bounds::Access;
 use tidewell_model::event::{Event, EventId, EventStatus, Failure, Outcome, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, Parcel, RowPlace};
-use tidewell_model::version::FIFTH;
 use tidewell_model::{Cause, ErrorCode, EventError, EventErrorCode, Json, Millis, Name, Seq, Text};
 
 use super::outcomes::is_foreign;
@@ -78,7 +77,7 @@ impl Edit<'_> {
     fn list_timer(&mut self, timer: Timer, error: EventError, can_be_retried: bool) -> Result<()> {
         let Timer { target, letter: Letter { program, stream, payload, .. }, cause, .. } = timer.clone();
         let again = if can_be_retried { Again::Timer(Box::new(timer)) } else { Again::Never };
-        let id = if can_be_retried && self.setting.version >= FIFTH {
+        let id = if can_be_retried {
             self.effect_id(&target, None)?.0
         } else {
             let (seq, leadership) = (self.next_seq(), self.setting.leadership);
@@ -263,15 +262,11 @@ impl Edit<'_> {
 
     /// For an event whose first run will be a retry.
     pub(in crate::rules) fn give_seed(&mut self, id: &EventId) {
-        if self.setting.version >= FIFTH {
-            self.put(&SEEDS, id, &KeptSeed(self.setting.keyring.seed_for(id)));
-        }
+        self.put(&SEEDS, id, &KeptSeed(self.setting.keyring.seed_for(id)));
     }
 
     pub(super) fn forget_seed(&mut self, id: &EventId) {
-        if self.setting.version >= FIFTH {
-            self.delete(&SEEDS, id);
-        }
+        self.delete(&SEEDS, id);
     }
 
     pub fn dismiss_failure(&mut self, id: &EventId, is_forced: bool) -> Result<Seq> {

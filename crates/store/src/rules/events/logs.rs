@@ -8,7 +8,6 @@ use std::fmt::Display;
 use tidewell_model::Name;
 use tidewell_model::event::LogLine;
 use tidewell_model::request::LogEntry;
-use tidewell_model::version::FIFTH;
 
 use crate::format::encoded_size;
 use crate::format::rows::{LOG_LINES, LOGS, SPARED_LOGS, SPARED_NUMBERS};
@@ -26,7 +25,7 @@ impl Edit<'_> {
         origin: &impl Display,
         lines: &[LogLine],
     ) -> Result<()> {
-        let spares = !lines.is_empty() && self.setting.version >= FIFTH && self.is_confined(program)?;
+        let spares = !lines.is_empty() && self.is_confined(program)?;
         let overwritten = lines.len().saturating_sub(LOG_LINES as usize);
         let mut last_kept = self.header.last_log;
         self.header.last_log += overwritten as u64;

@@ -9,7 +9,6 @@
 
 use smallvec::SmallVec;
 use tidewell_model::storage::{Period, Table};
-use tidewell_model::version::FIFTH;
 use tidewell_model::{Millis, mark};
 
 use super::sweep::Sweep;
@@ -116,13 +115,7 @@ impl Edit<'_> {
                 self.header.cold.expiry.marked_after = Some(0.into());
             }
             // An expiry also takes rows from the snapshot of a backup under way, whose header must allow for that.
-            if self.setting.version >= FIFTH {
-                self.header
-                    .cold
-                    .expiry
-                    .keys_forgotten
-                    .get_or_insert((self.setting.age, self.setting.retention));
-            }
+            self.header.cold.expiry.keys_forgotten.get_or_insert((self.setting.age, self.setting.retention));
             let (oldest, newest) = self.header.cold.expiry.periods.unwrap_or((period, period));
             self.header.cold.expiry.periods = Some((oldest.min(period), newest.max(period)));
             self.cache.periods.add(period);

@@ -2,7 +2,6 @@
 //!
 //! A full space's refusal is not, since its client is to repeat the request once there is room.
 
-use tidewell_model::version::FIFTH;
 use tidewell_model::{ApiError, ErrorCode};
 
 use super::idempotency::Claim;
@@ -28,8 +27,7 @@ impl Edit<'_> {
     /// any write to a full space does, which leaves the key open.
     pub fn keep_refusal(&mut self, claim: Claim, error: &ApiError) {
         let label = LABELS.iter().find(|(code, _)| *code == error.code && !error.leaves_key_open());
-        // Release 0.4.0 knows no labels, and would answer a repeat with 412.
-        if let Some((_, label)) = label.filter(|_| self.setting.version >= FIFTH) {
+        if let Some((_, label)) = label {
             self.keep_first_answer(Some(claim), FirstAnswer::Mismatch(format!("{label}{}", error.message)));
         }
     }

@@ -4,7 +4,6 @@
 //! again. A retry then queues the event itself.
 
 use tidewell_model::event::{Event, EventId, Failure, Source};
-use tidewell_model::version::FIFTH;
 use tidewell_model::{ErrorCode, EventError, EventErrorCode, Seq, mark};
 
 use super::queue::{is_for_a_row, stand_in};
@@ -116,10 +115,6 @@ pub struct Survey {
 impl Edit<'_> {
     /// Once they are the oldest. Readable events among them fail first, since the queue has one floor. True if any event has failed.
     pub fn set_unreadable_events_aside(&mut self) -> Result<bool> {
-        // A retry under release 0.4.0 would queue the stand-in, and lose the event.
-        if self.setting.version < FIFTH {
-            return Ok(false);
-        }
         let Survey { lost, readable, oldest } = self.stored.survey_queue(&self.header)?;
         let (Some(&first), Some(&last)) = (lost.first(), lost.last()) else { return Ok(false) };
         match oldest {
@@ -156,8 +151,7 @@ impl Edit<'_> {
 
     /// Deletes an event that was set aside, and tells its sender and whoever asks after its own id.
     pub(super) fn give_up_event(&mut self, seq: Seq, is_forced: bool) -> Result<()> {
-        let event =
-            read_for_dismissal(self.stored.get(&EVENTS, &seq), is_forced || self.setting.version < FIFTH)?;
+        let event = read_for_dismissal(self.stored.get(&EVENTS, &seq), is_forced)?;
         self.delete(&EVENTS, &seq);
         let Some(event) = event else { return Ok(()) };
         let (outcome, commit_seq) = (Err(Box::new(dismissed_unread())), self.next_seq());

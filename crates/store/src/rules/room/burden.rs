@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::event::Event;
 use tidewell_model::storage::Table;
-use tidewell_model::version::FIFTH;
 use tidewell_model::{DocId, Name, mark};
 
 use crate::format::decode;
@@ -61,7 +60,7 @@ impl Edit<'_> {
     }
 
     fn keeps_burden(&mut self) -> Result<bool> {
-        Ok(self.setting.version >= FIFTH && self.size()?.counted > self.share())
+        Ok(self.size()?.counted > self.share())
     }
 
     /// Removing a program must not make its space full.

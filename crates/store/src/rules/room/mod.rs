@@ -8,7 +8,6 @@ mod share;
 mod size;
 mod waves;
 
-use tidewell_model::version::FIFTH;
 use tidewell_model::wave::Lack;
 use tidewell_model::{ErrorCode, Millis, limits};
 
@@ -78,9 +77,7 @@ impl Edit<'_> {
         let size = self.owners_size()?;
         let is_far_over = size.counted / 2 > limit;
         let allowance = if is_far_over { LEAST_ALLOWANCE } else { allowance };
-        let is_kept = is_full
-            && self.setting.version >= FIFTH
-            && matches!(growth, Growth::Answer(_) | Growth::Derived(_));
+        let is_kept = is_full && matches!(growth, Growth::Answer(_) | Growth::Derived(_));
         let before = match is_kept {
             true => absent_if_malformed(self.get(&OVERDRAWN, &()))?.unwrap_or_default(),
             false => self.overdraft.spent,

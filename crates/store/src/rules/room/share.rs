@@ -3,7 +3,6 @@
 //! No document records its writer, so it is the whole space's size that counts.
 
 use tidewell_model::limits::{CONFINED_SHARE, SPACE_IS_FULL};
-use tidewell_model::version::FIFTH;
 use tidewell_model::wave::{DerivedUpdate, Verdict, Wave, needs_share};
 use tidewell_model::{ErrorCode, Name, limits, mark};
 
@@ -29,9 +28,7 @@ impl Edit<'_> {
 
     /// Whether it is confined, and may add nothing more.
     pub(in crate::rules) fn is_over_share(&mut self, program: &Name) -> Result<bool> {
-        let is_over = self.setting.version >= FIFTH
-            && self.size()?.counted > self.share()
-            && self.is_confined(program)?;
+        let is_over = self.size()?.counted > self.share() && self.is_confined(program)?;
         self.ask_for_count(CountFor::Room, is_over);
         Ok(is_over)
     }
@@ -49,9 +46,6 @@ impl Edit<'_> {
 
     /// Beyond the ceiling, a change is stored once for all confined programs' triggers.
     pub(in crate::rules) fn is_over_ceiling(&mut self) -> Result<bool> {
-        if self.setting.version < FIFTH {
-            return Ok(false);
-        }
         let Size { counted, written, .. } = self.size()?;
         let is_due =
             counted + written > self.ceiling() && written > self.setting.space_bytes - self.ceiling();
@@ -71,14 +65,14 @@ impl Edit<'_> {
     /// Nothing waits but for rows that the owner can delete.
     fn must_wait_beyond(&mut self, bytes: u64) -> Result<bool> {
         let Size { counted, outbox, .. } = self.size()?;
-        let must_wait = self.setting.version >= FIFTH && counted - outbox > bytes;
+        let must_wait = counted - outbox > bytes;
         self.ask_for_count(CountFor::Room, must_wait);
         Ok(must_wait)
     }
 
     /// Else a confined program would be refused by a count from before the owner made room.
     pub(super) fn recount_if_over_share(&mut self) -> Result<()> {
-        let is_over = self.setting.version >= FIFTH && self.size()?.counted > self.share();
+        let is_over = self.size()?.counted > self.share();
         // Each wave deletes its events.
         let is_worth_it = self.taken.is_empty() || self.overdraft.refused_share.is_some();
         self.ask_for_count(CountFor::Listing, is_over && is_worth_it);
@@ -110,7 +104,7 @@ impl Edit<'_> {
     /// See [`Self::room_for_wave`].
     pub(super) fn share_for_wave(&mut self, wave: &Wave, fired: usize) -> Result<Option<Verdict>> {
         let Size { counted, written, .. } = self.size()?;
-        if self.setting.version < FIFTH || counted + written + limits::EDIT_BYTES as u64 <= self.share() {
+        if counted + written + limits::EDIT_BYTES as u64 <= self.share() {
             return Ok(None);
         }
         let runs = self.confined_runs_that_add(wave)?;

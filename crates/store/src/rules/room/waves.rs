@@ -1,6 +1,5 @@
 //! What a wave adds to its space. That takes a read of each row that it replaces, so it is measured only near the limits.
 
-use tidewell_model::version::FIFTH;
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Input, Verdict, Wave, growth_of_value, value_bytes};
 use tidewell_model::{DocId, ErrorCode, Json, Millis, mark};
 
@@ -19,7 +18,8 @@ impl Edit<'_> {
     pub(in crate::rules) fn room_for_wave(&mut self, wave: &Wave, fired: usize) -> Result<Option<Verdict>> {
         self.needing_no_room();
         if wave.handled.iter().any(|run| run.lacked_room) && !self.is_full()? {
-            return if self.setting.lacks_disk { self.make_runs_wait() } else { Ok(Some(Verdict::HasRoom)) };
+            let waits = Verdict::LacksDisk { for_derived: false };
+            return Ok(Some(if self.setting.lacks_disk { waits } else { Verdict::HasRoom }));
         }
         if !self.is_full()?
             && let Some(verdict) = self.share_for_wave(wave, fired)?
@@ -31,14 +31,12 @@ impl Edit<'_> {
             return Ok(None);
         }
         let (mut by_runs, derived) = (0, self.growth_of_derived(&wave.derived));
-        // An executor of version 4 fails only runs that succeed.
-        let can_fail = self.setting.version >= FIFTH || wave.handled.iter().any(|run| run.outcome.is_ok());
-        if wave.has_runs_that_add() && can_fail {
+        if wave.has_runs_that_add() {
             let (added, events) = self.growth_of_runs(wave, |_| true)?;
             by_runs = added - events + fired as i64;
             match self.lack(Growth::Runs(by_runs))? {
                 Some(Lack::Size | Lack::Share) => return Ok(Some(Verdict::Full)),
-                Some(Lack::Disk) => return self.make_runs_wait(),
+                Some(Lack::Disk) => return Ok(Some(Verdict::LacksDisk { for_derived: false })),
                 None => {}
             }
         }
@@ -47,7 +45,7 @@ impl Edit<'_> {
             self.pace_reopening()?;
             self.overdraft.has_stopped_derived = true;
             return Ok(Some(match lack {
-                Lack::Disk if self.setting.version >= FIFTH => Verdict::LacksDisk { for_derived: true },
+                Lack::Disk => Verdict::LacksDisk { for_derived: true },
                 _ => Verdict::ValueTooLarge { at: 0 },
             }));
         }
@@ -68,14 +66,6 @@ impl Edit<'_> {
         }
         self.overdraft.reopens_from = now + REOPEN_EVERY;
         Ok(())
-    }
-
-    /// At version 4 the whole wave waits, and the reads behind it.
-    fn make_runs_wait(&self) -> Result<Option<Verdict>> {
-        match self.setting.version >= FIFTH {
-            true => Ok(Some(Verdict::LacksDisk { for_derived: false })),
-            false => Err(self.refusal(Lack::Disk, Growth::New)),
-        }
     }
 
     /// What cannot be read counts as large, so that it can be replaced.

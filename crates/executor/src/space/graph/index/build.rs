@@ -220,7 +220,7 @@ impl Space {
             self.graph.pipeline(index).next_errand(cx.errands_away < MOST_ERRANDS, room)
         {
             let (sender, name, maker) = (Sender { index, claim }, name.clone(), maker.clone());
-            let errand = BuildErrand { sender, name, maker, version: cx.cluster_version, items };
+            let errand = BuildErrand { sender, name, maker, items };
             self.send_errand(cx, program.clone(), Work::Build(errand));
         }
         Ok(())

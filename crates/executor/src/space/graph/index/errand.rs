@@ -7,7 +7,6 @@ use bytes::Bytes;
 use tidewell_model::index::IndexQuery;
 use tidewell_model::program::{Code, Program};
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunSpec, Runner, Step};
-use tidewell_model::version::Version;
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, EventError, EventErrorCode, Json, Name};
 
@@ -43,7 +42,6 @@ pub struct BuildErrand {
     /// `None` for an index that is gone, which has no documents.
     pub(super) maker: Option<(Program, Arc<Code>)>,
     /// The cluster's.
-    pub(super) version: Version,
     /// In order.
     pub(super) items: Vec<Item>,
 }
@@ -125,7 +123,7 @@ impl BuildErrand {
             }
         };
         *cpu = runner.last_run_cpu();
-        entries_in(outcome, ids.len(), self.version)
+        entries_in(outcome, ids.len())
     }
 }
 

@@ -12,7 +12,6 @@ use tidewell_model::hops::Hops;
 use tidewell_model::index::IndexEntry;
 use tidewell_model::program::Program;
 use tidewell_model::run::{Blocked, Host, Runner};
-use tidewell_model::version::Version;
 use tidewell_model::wave::{DerivedValue, IdRange};
 use tidewell_model::{DocId, Json, Name, Text, mark};
 
@@ -311,16 +310,10 @@ impl Space {
     }
 
     /// Takes the result of a run of an index's functions. One that has failed is split, down to its culprit.
-    pub(in crate::space) fn on_entries(
-        &mut self,
-        cx: &Context,
-        id: JobId,
-        index: CellIx,
-        outcome: DerivedValue,
-    ) {
+    pub(in crate::space) fn on_entries(&mut self, id: JobId, index: CellIx, outcome: DerivedValue) {
         let docs = std::mem::take(&mut self.scheduler[id].to_index);
         let (owner, batch) = (self.scheduler[id].owner(id), self.view.node(index).batch);
-        if let Some(entries) = entries_in(outcome, docs.len(), cx.cluster_version) {
+        if let Some(entries) = entries_in(outcome, docs.len()) {
             let fitting = BATCH_BYTES * docs.len() / docs.size().max(1);
             self.view.node(index).batch = fitting.clamp(1, MOST_BATCH.min(2 * batch).into()) as u16;
             let keys = docs.into_iter().map(|(id, value)| (index, id, value));
@@ -417,13 +410,13 @@ impl Space {
 }
 
 /// The entries that a run has made for so many documents. `None` if it has failed, and one of several is the culprit.
-pub fn entries_in(outcome: DerivedValue, count: usize, version: Version) -> Option<Vec<Option<Json>>> {
+pub fn entries_in(outcome: DerivedValue, count: usize) -> Option<Vec<Option<Json>>> {
     let entries = outcome.map_err(|error| error.message).and_then(|result| {
         IndexEntry::split(&result, count).ok_or_else(|| "the module has changed built-ins".to_owned())
     });
     match entries {
         Err(why) if count == 1 => Some(vec![Some(Json::of(&&why[..why.floor_char_boundary(MESSAGE_BYTES)]))]),
-        entries => Some(entries.ok()?.into_iter().map(|it| Some(IndexEntry::stored(it?, version))).collect()),
+        entries => Some(entries.ok()?.into_iter().map(|it| Some(IndexEntry::stored(it?))).collect()),
     }
 }
 
