@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_model::cluster::MapChange;
+use tidewell_model::feed::Feed;
 use tidewell_model::near::NearLeader;
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
@@ -30,8 +31,9 @@ const FLOOR_HOLDS_FOR: Millis = 1_000;
 const DOCS_PER_COMMIT: usize = 2;
 /// How often a space shows unasked that it lives, while its link is clogged.
 const SIGNS_EVERY: Millis = 500;
-const QUICK_STINTS: usize = 16;
-const QUICK_RUNS: Duration = Duration::from_millis(1);
+/// A visit has a stint and so much time for each item that it brings, and for this many more unless the space is behind.
+const RUNS_PER_ITEM: Duration = Duration::from_micros(100);
+const SPARE_ITEMS: u32 = 12;
 
 struct Slot {
     space: Space,
@@ -44,6 +46,17 @@ struct Slot {
     next_sign_at: Millis,
     /// A lease from another leadership, which it takes up if its own has ended.
     successor: Option<Epoch>,
+}
+
+impl Slot {
+    /// Gives whether there may be more to do, and what its runs took.
+    fn take_stint<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> (bool, Duration) {
+        let before = engine.runner.time_spent();
+        let has_work = self.space.work(cx, engine);
+        let runs_took = engine.runner.time_spent() - before;
+        self.appetite.record(runs_took);
+        (has_work, runs_took)
+    }
 }
 
 /// The spaces of one executor thread.
@@ -101,11 +114,9 @@ impl<R: Runner> Executor<R> {
         self.cx.set_time(now);
         match message {
             Message::Feed(feed) => {
-                let Some(id) = self.leased(&feed.space, feed.holder, feed.epoch) else { return };
-                if feed.nudge {
-                    self.cx.send(from, Message::Alive { space: feed.space.clone(), epoch: feed.epoch });
+                if let Some(id) = self.addressee_of(from, &feed) {
+                    self.wake(id, |space, cx| space.on_feed(cx, feed));
                 }
-                self.wake(id, |space, cx| space.on_feed(cx, feed));
             }
             Message::Query { id: call, space, holder, selection, patience } => {
                 let Some(id) = self.leased(&space, holder.boot, holder.epoch) else {
@@ -135,6 +146,36 @@ impl<R: Runner> Executor<R> {
             }
             _ => {}
         }
+    }
+
+    fn addressee_of(&mut self, from: NodeId, feed: &Feed) -> Option<SpaceId> {
+        let id = self.leased(&feed.space, feed.holder, feed.epoch)?;
+        if feed.nudge {
+            self.cx.send(from, Message::Alive { space: feed.space.clone(), epoch: feed.epoch });
+        }
+        Some(id)
+    }
+
+    /// Takes a feed, and lets its space work at once, ahead of the rota, unless its runs are long.
+    pub fn visit(&mut self, now: Now, from: NodeId, feed: Feed) {
+        self.cx.set_time(now);
+        let Some(id) = self.addressee_of(from, &feed) else { return };
+        let slot = &mut **self.slots.get_mut(&id).expect("it has been opened");
+        let items = feed.items.len() as u32 + if slot.in_rota { 0 } else { SPARE_ITEMS };
+        let until = self.engine.runner.time_spent() + RUNS_PER_ITEM * items;
+        slot.space.on_feed(&mut self.cx, feed);
+        let (mut stints, mut has_work) = (0, true);
+        while has_work
+            && stints < items
+            && self.engine.runner.time_spent() < until
+            && slot.space.standing(slot.appetite).is_quick()
+        {
+            (stints, has_work) = (stints + 1, slot.take_stint(&mut self.cx, &mut self.engine).0);
+        }
+        if has_work && !std::mem::replace(&mut slot.in_rota, true) {
+            self.rota.join(id, slot.space.standing(slot.appetite), now.mono);
+        }
+        self.account(id);
     }
 
     /// Work for other threads. Each must come back through [`Self::on_errand`], in any order.
@@ -233,30 +274,20 @@ impl<R: Runner> Executor<R> {
         let Some(id) = self.rota.next() else { return self.cx.litter.pop().is_some() };
         if let Some(slot) = self.slots.get_mut(&id) {
             trail::follow(slot.space.name());
-            let before = self.engine.runner.time_spent();
-            slot.in_rota = slot.space.work(&mut self.cx, &mut self.engine);
-            let runs_took = self.engine.runner.time_spent() - before;
-            slot.appetite.record(runs_took);
+            let runs_took;
+            (slot.in_rota, runs_took) = slot.take_stint(&mut self.cx, &mut self.engine);
             self.rota.charge(runs_took);
             if slot.in_rota {
-                self.rota.join(id, slot.space.standing(slot.appetite));
+                self.rota.join(id, slot.space.standing(slot.appetite), self.cx.now);
             }
             self.account(id);
         }
         true
     }
 
-    /// Works until nothing is left, which gives true, or until that has proved to be more than a few short runs.
-    pub fn finish_quickly(&mut self, now: Now) -> bool {
-        let until = self.engine.runner.time_spent() + QUICK_RUNS;
-        for _ in 0..QUICK_STINTS {
-            if !self.work(now) {
-                return true;
-            } else if self.engine.runner.time_spent() >= until {
-                break;
-            }
-        }
-        false
+    /// Whether the next stint is due however late the round is.
+    pub fn is_owed_time(&self) -> bool {
+        self.rota.is_owed_time()
     }
 
     /// Batches loads and deliveries, and gives the messages to send.
@@ -305,7 +336,9 @@ impl<R: Runner> Executor<R> {
     }
 
     pub fn stats(&self) -> Stats {
-        Stats { spaces: self.slots.len() as u64, cache_bytes: self.cx.bytes_used() as u64, ..self.cx.stats }
+        let queue_wait = self.cx.stats.queue_wait.max(self.rota.longest_wait(self.cx.now));
+        let (spaces, cache_bytes) = (self.slots.len() as u64, self.cx.bytes_used() as u64);
+        Stats { spaces, cache_bytes, queue_wait, ..self.cx.stats }
     }
 
     /// The space that a message is for, opened if the epoch is new. `None` if the lease is not ours.
@@ -380,7 +413,7 @@ impl<R: Runner> Executor<R> {
         trail::follow(slot.space.name());
         tell(&mut slot.space, &mut self.cx);
         if !std::mem::replace(&mut slot.in_rota, true) {
-            self.rota.join(id, slot.space.standing(slot.appetite));
+            self.rota.wake(id, slot.space.standing(slot.appetite), self.cx.now);
         }
         self.account(id);
     }
@@ -452,7 +485,7 @@ impl<R: Runner> Executor<R> {
             let finished = slot.space.evict(&mut self.cx, wanted, &mut visits);
             self.hand = id + u64::from(finished);
             if slot.space.can_work(&self.cx) && !std::mem::replace(&mut slot.in_rota, true) {
-                self.rota.join(id, slot.space.standing(slot.appetite));
+                self.rota.join(id, slot.space.standing(slot.appetite), self.cx.now);
                 // The thread may be about to sleep, until its next tick.
                 self.short_evictions = self.short_evictions.max(1);
             }

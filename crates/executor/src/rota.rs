@@ -6,10 +6,15 @@
 //!
 //! A space with a backlog keeps the thread for further stints. The backlogs share a fixed time in each pass, by their lengths.
 //! So a busy space keeps up with its neighbours, and floods delay those by no more than that time.
+//!
+//! Whatever wakes a quick space also earns the line time for it, which is *owed* even if the round is late. So a thread
+//! cannot take in work without finishing about as much.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
+
+use tidewell_model::Millis;
 
 use crate::context::SpaceId;
 
@@ -45,6 +50,12 @@ pub struct Standing {
     pub backlog: usize,
 }
 
+impl Standing {
+    pub fn is_quick(&self) -> bool {
+        self.appetite.0 < STINT_PER_PASS
+    }
+}
+
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Stint {
     /// `None` if its space keeps the thread.
@@ -52,6 +63,7 @@ struct Stint {
     space: SpaceId,
     length: Duration,
     backlog: u32,
+    since: Millis,
 }
 
 #[derive(Default)]
@@ -64,10 +76,19 @@ pub struct Rota {
     backlog: u32,
     /// Which space has the thread, and since when.
     present: (SpaceId, Duration),
+    owed: Duration,
 }
 
 impl Rota {
-    pub fn join(&mut self, space: SpaceId, Standing { appetite, backlog }: Standing) {
+    /// For a space that has been told something. An event may need one stint to run, and one for its wave.
+    pub fn wake(&mut self, space: SpaceId, standing: Standing, now: Millis) {
+        if standing.is_quick() {
+            self.owed += standing.appetite.0.max(SHORTEST_STINT) * if standing.backlog > 0 { 2 } else { 1 };
+        }
+        self.join(space, standing, now);
+    }
+
+    pub fn join(&mut self, space: SpaceId, Standing { appetite, backlog }: Standing, now: Millis) {
         let (length, backlog) =
             (appetite.0.max(SHORTEST_STINT), backlog.saturating_sub(1).min(LONGEST_BACKLOG) as u32);
         (self.pass, self.backlog) = (self.pass + length, self.backlog + backlog);
@@ -77,12 +98,17 @@ impl Rota {
         let passes = length.min(LONG_STINT).div_duration_f64(STINT_PER_PASS)
             + length.saturating_sub(LONG_STINT).div_duration_f64(mean.max(STINT_PER_PASS));
         let due = (!stays).then(|| self.clock + self.pass.mul_f64(passes));
-        self.line.push(Reverse(Stint { due, space, length, backlog }));
+        self.line.push(Reverse(Stint { due, space, length, backlog, since: now }));
     }
 
     pub fn next(&mut self) -> Option<SpaceId> {
-        let Reverse(stint) = self.line.pop()?;
+        let Some(Reverse(stint)) = self.line.pop() else {
+            self.owed = Duration::ZERO;
+            return None;
+        };
         (self.pass, self.backlog) = (self.pass - stint.length, self.backlog - stint.backlog);
+        // Not by what it takes, or one that the kernel interrupts would use up the time of many.
+        self.owed = self.owed.saturating_sub(stint.length);
         if stint.due.is_some() {
             self.present = (stint.space, self.clock);
         }
@@ -91,6 +117,16 @@ impl Rota {
 
     pub fn charge(&mut self, runs_took: Duration) {
         self.clock += runs_took.max(SHORTEST_STINT);
+    }
+
+    pub fn is_owed_time(&self) -> bool {
+        !self.owed.is_zero()
+    }
+
+    /// Of the quick spaces. The others are set back on purpose.
+    pub fn longest_wait(&self, now: Millis) -> Millis {
+        let quick = self.line.iter().filter(|it| it.0.length < STINT_PER_PASS);
+        quick.map(|it| now.saturating_sub(it.0.since)).max().unwrap_or(0)
     }
 }
 
@@ -112,11 +148,13 @@ mod tests {
     /// of which at most 500 wait. Gives the longest wait of those, and what each of the first got. Times are in microseconds.
     fn contest(hungry: &[(u64, usize)], gap: u64) -> (u64, Vec<u64>) {
         let (mut rota, mut arrivals, mut got) = (Rota::default(), BTreeMap::new(), vec![0; hungry.len()]);
-        (0..).zip(hungry).for_each(|(space, &(stint, backlog))| rota.join(space, standing(stint, backlog)));
+        (0..)
+            .zip(hungry)
+            .for_each(|(space, &(stint, backlog))| rota.join(space, standing(stint, backlog), 0));
         let (mut now, mut next_arrival, mut longest_wait) = (0, SPAN / 10, 0);
         while now < SPAN {
             while next_arrival <= now && arrivals.len() < 500 {
-                rota.join(next_arrival, standing(EVENT, 1));
+                rota.join(next_arrival, standing(EVENT, 1), 0);
                 arrivals.insert(next_arrival, next_arrival);
                 next_arrival += gap;
             }
@@ -128,7 +166,7 @@ mod tests {
                 longest_wait = longest_wait.max(now - arrival);
             } else {
                 got[space as usize] += if now > SPAN / 10 { stint } else { 0 };
-                rota.join(space, standing(stint, backlog));
+                rota.join(space, standing(stint, backlog), 0);
             }
         }
         (longest_wait, got)

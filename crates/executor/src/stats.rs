@@ -12,7 +12,7 @@ pub struct Stats {
     pub cache_bytes: u64,
     /// Spaces whose backlog runs on spare capacity.
     pub yielding_spaces: u64,
-    /// How long runnable events have lately waited for the thread.
+    /// How long runnable events have lately waited for the thread, or the oldest quick one has if that is longer.
     pub queue_wait: Millis,
 
     // Totals since the start.

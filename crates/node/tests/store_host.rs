@@ -66,6 +66,8 @@ struct Store {
     loads: Vec<leaders::Load<MemorySnapshot>>,
     errands: Vec<Errand>,
     steps_per_round: usize,
+    /// If set, the first lane sits rounds out for what it has run beyond its steps, while its inputs gather.
+    overtime: Option<(u64, Vec<LaneInput<MemorySnapshot>>)>,
 }
 
 impl Store {
@@ -124,20 +126,37 @@ impl Store {
             loads,
             errands: Vec::new(),
             steps_per_round: 100,
+            overtime: None,
         };
         store.run();
         store
     }
 
     fn round(&mut self, lane: usize, input: impl IntoIterator<Item = LaneInput<MemorySnapshot>>) {
+        let mut input = Vec::from_iter(input);
+        if let Some((runs, inbox)) = self.overtime.as_mut().filter(|_| lane == 0) {
+            *runs = runs.saturating_sub(self.steps_per_round as u64 + 1);
+            inbox.append(&mut input);
+            if *runs > self.steps_per_round as u64 {
+                return;
+            }
+            std::mem::swap(inbox, &mut input);
+        }
+        let runs_before = self.runs(lane);
         self.lanes[lane].take_in(self.now, input.into_iter());
         let mut steps = 0..self.steps_per_round;
         self.lanes[lane].work(self.now, |_| steps.next().is_some());
+        let new_runs = self.runs(lane) - runs_before;
+        self.overtime.iter_mut().for_each(|(runs, _)| *runs += new_runs);
         let work = self.lanes[lane].end_round(Duration::from_millis(self.now.mono), false);
         self.sent.extend(work.messages);
         self.loads.extend(work.loads);
         self.errands.extend(work.errands);
         work.reports.into_iter().for_each(|report| self.host.on_report(report));
+    }
+
+    fn runs(&self, lane: usize) -> u64 {
+        self.lanes[lane].executor.as_ref().map_or(0, |it| it.stats().runs)
     }
 
     /// Lets a second pass, and returns the replies.

@@ -185,15 +185,16 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
         self.leaders()?.seals_at()
     }
 
-    /// Takes one step, and more for as long as `may_go_on`, which is told when the lane's next proposal is due.
+    /// Runs what the round has brought, takes one step, and more for as long as `may_go_on`, which is told when the
+    /// lane's next proposal is due.
     pub fn work(&mut self, now: Now, mut may_go_on: impl FnMut(Option<Duration>) -> bool) {
-        self.visit_spaces(now, &mut may_go_on);
+        self.visit_spaces(now);
         self.exchange(now);
         loop {
             let seals_at = self.seals_at();
             let Some(executor) = &mut self.executor else { return };
             self.has_work = executor.work(now);
-            while self.has_work && may_go_on(seals_at) {
+            while self.has_work && (may_go_on(seals_at) || executor.is_owed_time()) {
                 self.has_work = executor.work(now);
             }
             let was_cut_short = self.has_work;
@@ -204,21 +205,17 @@ impl<R: Runner, S: View + Send + Sync + 'static> Lane<R, S> {
         }
     }
 
-    /// Takes one space after another from its calls to its verdict, while it is in the processor's caches. Once the lane
-    /// does not keep up, the rest are only accepted, and the rota has them run.
-    fn visit_spaces(&mut self, now: Now, mut may_go_on: impl FnMut(Option<Duration>) -> bool) {
+    /// Takes one space after another from its calls to its verdict, while it is in the processor's caches. A late lane does
+    /// so too: only to accept an event would make it dearer, and the lane later still.
+    fn visit_spaces(&mut self, now: Now) {
         let (Some(near), Some(executor)) = (&self.near, &mut self.executor) else { return };
-        let (mut keeps_up, mut complete) = (!self.has_work, Vec::new());
+        let (mut complete, mut feeds) = (Vec::new(), Vec::new());
         while self
             .arrivals
             .take_visit(&mut complete, |from, call| near.leaders.borrow_mut().receive(from, call))
         {
-            if keeps_up {
-                complete.iter().for_each(|space| near.take_feeds(self.me, space, &mut self.passing));
-                self.passing.drain(..).for_each(|(from, feed)| executor.receive(now, from, feed));
-                keeps_up = executor.finish_quickly(now) && may_go_on(near.leaders.borrow().seals_at());
-            }
-            complete.clear();
+            complete.drain(..).for_each(|space| near.take_feeds(self.me, &space, &mut feeds));
+            feeds.drain(..).for_each(|feed| executor.visit(now, self.me, feed));
         }
     }
 

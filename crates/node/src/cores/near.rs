@@ -31,13 +31,14 @@ pub(super) struct NearLeaders<S> {
 
 impl<S: View> NearLeaders<S> {
     /// Those of other spaces stay, since more may yet arrive for them.
-    pub fn take_feeds(&self, me: NodeId, space: &Name, feeds: &mut Vec<(NodeId, Message)>) {
+    pub fn take_feeds(&self, me: NodeId, space: &Name, feeds: &mut Vec<Feed>) {
         let is_its_own = |it: &mut Action| matches!(it, Action::Send(to, Message::Feed(feed)) if *to == me && feed.space == *space);
         let mut leaders = self.leaders.borrow_mut();
         for action in leaders.immediate_of(space).into_iter().flat_map(|all| all.extract_if(.., is_its_own)) {
-            let Action::Send(_, feed) = action else { continue };
-            self.tap.get().inspect(|tap| tap(&feed));
-            feeds.push((me, feed));
+            let Action::Send(_, message) = action else { continue };
+            self.tap.get().inspect(|tap| tap(&message));
+            let Message::Feed(feed) = message else { continue };
+            feeds.push(feed);
         }
     }
 }

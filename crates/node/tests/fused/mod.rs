@@ -158,6 +158,25 @@ fn a_slow_engine_parks_the_run_and_holds_back_neither_its_acceptance_nor_another
 }
 
 #[test]
+fn a_round_that_has_no_time_left_still_runs_the_events_that_it_accepts_or_whose_loads_it_brings() {
+    let (mut store, spaces) = store_and_spaces::<60>();
+    store.steps_per_round = 0;
+    let before = store.runs(0);
+    store.post_all(&Vec::from_iter(spaces.iter().map(|space| (space, "warm", 0))));
+    // The kernel may interrupt a few.
+    assert!(store.runs(0) - before > 45);
+    store.run();
+
+    store.is_engine_quick.set(false);
+    store.post_all(&Vec::from_iter(spaces.iter().map(|space| (space, "cold", 0))));
+    let served = store.loads.drain(..).map(|(view, job)| tidewell_store::serve(job, &view, store.now));
+    let answers = Vec::from_iter(served.map(|it| LaneInput::Message(store_id(), it.message)));
+    let before = store.runs(0);
+    store.round(0, answers);
+    assert!(store.runs(0) - before > 45);
+}
+
+#[test]
 fn an_injected_fault_is_met_although_the_engine_is_quick() {
     let (mut store, [a, _]) = store_and_spaces();
     let fault = InjectedFault::Load { prefix: "cold".into(), mode: LoadFault::Fail };

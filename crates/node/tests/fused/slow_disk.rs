@@ -10,7 +10,7 @@ const STEPS: usize = 49;
 fn play(posts: impl Fn(Millis) -> usize) -> [[usize; 40]; 2] {
     let (mut store, spaces) =
         store_and_spaces_with::<9_000>(tidewell_replica::Config::new(store_id(), 0, 0).pending_bytes);
-    (store.sync_time, store.steps_per_round) = (SLOW_SYNC, STEPS);
+    (store.sync_time, store.steps_per_round, store.overtime) = (SLOW_SYNC, STEPS, Some(Default::default()));
     let (mut spaces, [mut done, mut refused]) = (spaces.iter().cycle(), [[0; 40]; 2]);
     for now in (0..40_000).step_by(10) {
         store
