@@ -154,6 +154,8 @@ pub struct CopyStatus {
     pub caught_up: bool,
     /// How long its node has not been heard from. A copy that stays silent wants replacing.
     pub silent_ms: Millis,
+    /// How long it has been behind without getting on. A wait for its own disk counts only if that stands still.
+    pub stuck_ms: Millis,
 }
 
 /// Why a process must no longer speak for its store. Its next start recovers as from an old disk.

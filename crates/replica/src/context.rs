@@ -16,6 +16,7 @@ use crate::pace::Pace;
 use crate::peers::{AT_ONCE, Peers};
 use crate::refetch::{LoggedRecords, RECORDS};
 use crate::starts::{STARTS, Start, Starts};
+use crate::strain::Strain;
 use crate::tickets::{TICKETS, Ticket, Tickets};
 use crate::window::Window;
 use crate::wire::Message;
@@ -82,10 +83,7 @@ pub(crate) struct Context<T> {
     /// The operator has had these fenced, and attests that this start's disk was not restored.
     pub excused: BTreeSet<NodeId>,
     pub engine: EngineQueue,
-    /// As [`crate::Engine::is_full`] last said.
-    pub engine_is_full: bool,
-    /// When that last changed.
-    pub engine_changed_at: Millis,
+    pub strain: Strain,
     pub pace: Pace,
     /// For another thread to read.
     pub fetches: Vec<(Fetch, StoredEntries)>,
@@ -142,8 +140,7 @@ impl<T> Context<T> {
             records: LoggedRecords::default(),
             excused: BTreeSet::new(),
             engine: EngineQueue::default(),
-            engine_is_full: false,
-            engine_changed_at: 0,
+            strain: Strain::default(),
             pace: Pace::default(),
             fetches: Vec::new(),
             events: Vec::new(),
@@ -197,7 +194,7 @@ impl<T> Context<T> {
 
     pub fn reluctance(&self) -> Reluctance {
         // In a bulk load the engines are full in turn, and must not pass the leaderships around.
-        let was_full = self.engine_is_full || self.now < self.engine_changed_at + self.config.stall_ms();
+        let was_full = self.strain.was_full_within(self.config.stall_ms(), self.now);
         let reasons = [
             (self.draining || self.is_stalled).then_some(Reluctance::Unable),
             was_full.then_some(Reluctance::Full),
@@ -208,7 +205,7 @@ impl<T> Context<T> {
     }
 
     pub fn is_engine_stuck(&self) -> bool {
-        self.engine_is_full && self.now > self.engine_changed_at + self.config.stall_ms()
+        self.strain.is_stuck_for(self.config.stall_ms(), self.now)
     }
 
     pub fn rumour(&self, group: ShardId) -> Rumour {

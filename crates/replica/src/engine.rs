@@ -61,8 +61,18 @@ pub trait Engine: View {
         false
     }
 
-    /// Whether it has used up its memory. It still takes a little before `write` makes the caller wait.
+    /// Whether writes that can wait should do so. It keeps a little memory for the others.
     fn is_full(&self) -> bool;
+
+    /// Whether that is used up too. `write` never waits, so only its caller bounds the memory.
+    fn is_brimming(&self) -> bool {
+        self.is_full()
+    }
+
+    /// Changes for as long as it works off what it has taken.
+    fn progress(&self) -> u64 {
+        0
+    }
 
     /// Whether it knows of damage, whichever groups' rows that may be in.
     fn has_bad_file(&self) -> bool {

@@ -33,6 +33,7 @@ mod replicas;
 mod sources;
 mod spoilt;
 mod starts;
+mod strain;
 mod tickets;
 mod turns;
 mod waiting;

@@ -219,6 +219,7 @@ struct EngineDisk {
     flushed: MemorySnapshot,
     full: bool,
     is_clogged: bool,
+    progress: u64,
     has_bad_file: bool,
     readable_copies: BTreeSet<ShardId>,
 }
@@ -294,6 +295,11 @@ impl MemoryEngine {
     pub fn clog(&self, is_clogged: bool) {
         self.0.lock().is_clogged = is_clogged;
     }
+
+    /// As when a long compaction gets on. A clogged engine is otherwise stuck.
+    pub fn work(&self) {
+        self.0.lock().progress += 1;
+    }
 }
 
 impl View for MemoryEngine {
@@ -336,6 +342,10 @@ impl Engine for MemoryEngine {
 
     fn is_full(&self) -> bool {
         self.0.lock().is_clogged
+    }
+
+    fn progress(&self) -> u64 {
+        self.0.lock().progress
     }
 
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {

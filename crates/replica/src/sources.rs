@@ -95,6 +95,12 @@ impl Sources {
         }
     }
 
+    /// The recipient waits for its own disk.
+    pub fn keep(&mut self, node: NodeId, group: ShardId, now: Millis) {
+        let kept = self.transfers.iter_mut().filter(|it| (it.to.node, it.to.group) == (node, group));
+        kept.for_each(|transfer| transfer.asked_at = now);
+    }
+
     pub fn end(&mut self, node: NodeId, nonce: u64) {
         self.end_where(|transfer| (transfer.to.node, transfer.to.nonce) == (node, nonce));
     }

@@ -85,7 +85,7 @@ pub(crate) enum Message {
     PullEnded {
         nonce: u64,
     },
-    /// The sender is pulling a snapshot from another copy, and may then need the entries or the rows of this one.
+    /// The sender pulls from another copy or waits for its own disk, and may then need the entries or the rows of this one.
     KeepLog(Window),
     /// The sender will not be able to keep its log for a copy that goes on at this pace.
     Hurry,

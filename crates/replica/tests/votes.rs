@@ -327,3 +327,13 @@ fn a_harmless_reboot_looks_the_same_as_an_old_disk_that_has_gone_on_with_a_demot
     let go_on = [(S, Step::Recover(Some(B))), (B, Step::Win(S)), (B, commit(S))];
     assert_eq!([harmless, harmful].map(|world| world.play(ANY_TWO, &go_on).has_lost), [false, true]);
 }
+
+/// The search above lets a leader propose this at any moment, whatever the learner holds, and loses nothing.
+#[test]
+fn a_vote_that_is_given_back_before_its_copy_has_caught_up_outlasts_the_partner() {
+    let promotion = [(S, Step::Propose(Layout::AllVote)), (S, commit(B))];
+    let start = World { may_save: false, ..after_demotion(TODAY).play(TODAY, &promotion) };
+    assert_eq!(start.disks[A].log.last, 0);
+    assert!(start.can_reach(TODAY, &[S, A], |world| world.acknowledged.last > start.acknowledged.last));
+    assert!(!World { may_save: true, ..start }.can_reach(TODAY, &[S, B, A], |world| world.has_lost));
+}

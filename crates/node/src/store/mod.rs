@@ -59,6 +59,7 @@ pub(crate) fn start(
     let compaction = Some(CompactionGauge::of(&disk));
     let wiper = Wiper::of(&disk, tidewell_store::holds_plain_secret)?;
     disk.engine.divide_among(config.lanes);
+    disk.engine.stagger_compactions();
     let is_copied = config.replica.is_copied;
     let mut host = StoreHost::open(config, disk.log.clone(), disk.engine, clock.elapsed())?;
     let held_copies = host.replicas().holds_copies();
@@ -207,7 +208,7 @@ impl Driver {
                     .replicas()
                     .set_stalled(awaits_reads || self.switchboard.parts().duty.lanes.is_stuck());
                 (measured_since, busy) = (ended, Duration::ZERO);
-                self.host.replicas().engine_mut().retire_written()?;
+                self.host.replicas().engine_mut().retire_buffers()?;
                 if self.measure_room() == Some(0) {
                     patience = Duration::ZERO;
                 }

@@ -65,7 +65,7 @@ impl Reserve {
         Volume::of(&self.folder).map(|volume| volume.free.saturating_sub(self.least_on(volume)))
     }
 
-    /// The free bytes beyond the reserve and the engine's claims. A disk that cannot be measured is left to fail a write.
+    /// The free bytes beyond the reserve and the engine's lasting claims. A disk that cannot be measured is left to fail a write.
     pub fn room(&mut self, engine: &DiskEngine) -> Option<u64> {
         self.room_on(engine, Volume::of)
     }
@@ -73,6 +73,7 @@ impl Reserve {
     fn room_on(&mut self, engine: &DiskEngine, measure: impl FnOnce(&Path) -> Option<Volume>) -> Option<u64> {
         // In this order, so that rows which reach the disk meanwhile are not missed.
         let (buffered, for_compactions) = (engine.buffered_bytes(), engine.room_to_compact());
+        let for_compactions = for_compactions.saturating_sub(engine.passing_claim());
         let Some(volume) = measure(&self.folder) else { return self.is_touched.then_some(0) };
         let (free, reserve) = (volume.free, self.bytes_on(volume));
         engine.note_free_disk(free);

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
@@ -15,6 +16,7 @@ use super::buffer::{Buffer, Moment, Pool, Times};
 use super::layers::{Below, DiskSnapshot, Layer};
 use super::reclaim::{self, Reclaimer};
 use super::rocks::{Rocks, RocksSnapshot, Shrinkage};
+use super::throttle::Throttle;
 use super::tuning::Budget;
 use super::worker::{Worker, giving_way};
 use super::write_back::{self, Job, Written};
@@ -35,6 +37,9 @@ const SHARE_WHEN_FULL: f64 = 0.95;
 const FILL_FOR_FLUSH: f64 = 0.96;
 /// A read may ask them all. Only flushes make a third.
 const MOST_BUFFERS: usize = 3;
+/// How far writes may be ahead of the [`Throttle`]. Followers pause first, since no event need wait for them.
+const FOLLOWERS_GRACE: Duration = Duration::from_millis(50);
+const LEADERS_GRACE: Duration = Duration::from_millis(100);
 
 pub struct DiskEngine {
     top: Arc<Layer>,
@@ -45,6 +50,7 @@ pub struct DiskEngine {
     budget: Budget,
     /// The share of the buffers' memory at which the newest ends.
     ends_at: f64,
+    throttle: Throttle,
     now: Arc<Moment>,
     /// The newest buffer's earlier moments that snapshots may be of, oldest first.
     shown: VecDeque<Arc<Moment>>,
@@ -88,6 +94,7 @@ impl DiskEngine {
             pool,
             budget,
             ends_at: next_end(0.0),
+            throttle: Throttle::default(),
             now: Arc::default(),
             shown: VecDeque::new(),
             write_back,
@@ -108,6 +115,11 @@ impl DiskEngine {
         assert!(*self.now == 0, "the engine has been written to");
         self.buffers[0].0 = Arc::new(Buffer::new(lanes, &self.pool));
         self.top = Layer::new(self.newest().clone(), self.top.below());
+    }
+
+    /// The copies of a shard take the same writes, and would otherwise all compact at the same moments.
+    pub fn stagger_compactions(&self) {
+        self.rocks.compact_first_at(rand::random());
     }
 
     /// Does not wait for the disk. Another thread calls `done` when all that was written before is there.
@@ -135,6 +147,11 @@ impl DiskEngine {
     /// The most that compactions of what is on the disk may yet add to it.
     pub fn room_to_compact(&self) -> u64 {
         self.rocks.room_to_compact()
+    }
+
+    /// The part of that which they will work off, or have written already. Writes wait for it, and need not be refused.
+    pub fn passing_claim(&self) -> u64 {
+        self.rocks.passing_claim()
     }
 
     /// Compactions are kept small enough for this much free disk.
@@ -172,6 +189,10 @@ impl DiskEngine {
         unwritten.len() > MOST_BUFFERS || (unwritten.len() > 1 && self.share_of(unwritten) > share)
     }
 
+    fn pause(&self) -> Duration {
+        self.rocks.backlog().map_or(Duration::ZERO, |backlog| self.throttle.pause(backlog))
+    }
+
     /// A buffer should be in RocksDB before the next needs its memory.
     fn pace_write_back(&self) {
         let has_backlog = self.buffers.len() >= MOST_BUFFERS || self.is_beyond(SHARE_WHEN_BEHIND);
@@ -189,19 +210,12 @@ impl DiskEngine {
         Times { now, oldest_read }
     }
 
-    /// Lets go of the buffers that RocksDB has taken. Waits only if it is so far behind that memory would grow.
+    /// Lets go of the buffers that RocksDB has taken. A store that writes nothing hears of a failed write-back only here.
     pub fn retire_buffers(&mut self) -> Result<(), WriteError> {
-        self.retire(true)
-    }
-
-    /// The same without waiting, for a store that may write nothing. It would not hear of a failed write-back.
-    pub fn retire_written(&mut self) -> Result<(), WriteError> {
-        self.retire(false)
-    }
-
-    fn retire(&mut self, may_wait: bool) -> Result<(), WriteError> {
-        while self.failure.is_none() && (may_wait && self.is_beyond(1.0) || !self.written.is_empty()) {
-            match self.written.recv().expect("the write-back thread has panicked") {
+        while self.failure.is_none()
+            && let Ok(written) = self.written.try_recv()
+        {
+            match written {
                 Ok((base, shrunk)) => {
                     let (oldest, _) = self.buffers.pop().expect("a written buffer is among the layers");
                     let base = Arc::new(base);
@@ -268,13 +282,17 @@ impl Engine for DiskEngine {
                 self.waiting = Waiting::decode(record).expect("the core has encoded it");
             }
         }
-        self.buffers[0].1 = self.newest().bytes();
+        let bytes = self.newest().bytes();
+        let added = bytes.saturating_sub(std::mem::replace(&mut self.buffers[0].1, bytes));
+        let in_memory =
+            (SHARE_WHEN_BEHIND - self.share_of(self.unwritten())).max(0.0) * self.budget.buffers_bytes as f64;
+        self.throttle.charge(Instant::now(), added, self.rocks.backlog(), in_memory);
         self.pace_write_back();
         Ok(())
     }
 
     fn is_behind(&self) -> bool {
-        self.is_beyond(SHARE_WHEN_BEHIND) || self.rocks.is_crowded()
+        self.is_beyond(SHARE_WHEN_BEHIND) || self.rocks.is_crowded() || self.pause() > LEADERS_GRACE
     }
 
     fn is_ready_for_flush(&self) -> bool {
@@ -290,7 +308,15 @@ impl Engine for DiskEngine {
     }
 
     fn is_full(&self) -> bool {
-        self.is_beyond(SHARE_WHEN_FULL)
+        self.is_beyond(SHARE_WHEN_FULL) || self.pause() > FOLLOWERS_GRACE
+    }
+
+    fn is_brimming(&self) -> bool {
+        self.is_beyond(1.0)
+    }
+
+    fn progress(&self) -> u64 {
+        self.rocks.leisure.stints()
     }
 
     fn has_room_to_flush(&self) -> bool {

@@ -133,7 +133,8 @@ mod tests {
         let beside_a_dead_voter = GroupStatus { others: Others::Away, ..sound.clone() };
         let beside_a_repair = GroupStatus { others: Others::Lacking, ..sound.clone() };
         let leaderless = GroupStatus { route: route(None), ..sound.clone() };
-        let behind = crate::CopyStatus { node: NodeId(2), voter: true, caught_up: false, silent_ms: 0 };
+        let behind =
+            crate::CopyStatus { node: NodeId(2), voter: true, caught_up: false, silent_ms: 0, stuck_ms: 0 };
         let leading_a_repair = GroupStatus { copies: vec![behind], ..sound.clone() };
         for (room, copies, is_given_up) in [
             (Some(1), [sound.clone(), leading_a_repair], false),

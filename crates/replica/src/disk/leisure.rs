@@ -3,11 +3,15 @@
 //! Both come in bursts, on all copies of a shard at once. At full speed a burst takes cores from requests, and
 //! fills the disk's queue ahead of the log's syncs, although nothing needs its result for seconds. So they work in
 //! short stints with rests between. Together they take a little more CPU time than they have needed on average:
-//! write-back what gets it done in time, and compaction the rest. See `journal/even-background-work.md`.
+//! write-back what gets it done in time, and compaction the rest.
+//!
+//! Within a stint they offer their core to any thread that waits for it, unless they are behind. That does what `SCHED_IDLE`
+//! would, which a thread cannot leave again without privileges, and under which it could starve with a lock in hand.
+//! See `journal/even-background-work.md`.
 
 use std::ffi::CStr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -17,11 +21,15 @@ use rustix::time::{ClockId, clock_gettime};
 
 const STINT: Duration = Duration::from_millis(1);
 const LONGEST_REST: Duration = Duration::from_millis(50);
-/// The clock is read once for this much work, in which a row counts for `ROW_BYTES` beside its value.
+/// The clock is read, and the core offered, once for this much work, in which a row counts for `ROW_BYTES` beside its value.
 const BYTES_PER_LOOK: usize = 32 << 10;
 const ROW_BYTES: usize = 256;
 const LEAST_CORES: f64 = 0.4;
 const LEAST_CORES_TO_WRITE_BACK: f64 = 0.17;
+/// The share of its time below which write-back keeps its core.
+const LEAST_TIME_TO_YIELD: f64 = 0.25;
+/// So does any work that has had less than this, as beside a neighbour that never rests.
+const LEAST_CORES_TO_YIELD: f64 = 0.1;
 /// Work is planned as if it cost this many times what it did.
 const MARGIN: f64 = 1.15;
 /// What a byte costs is a mean over several compactions of the first level. The rate of bytes follows the load.
@@ -37,6 +45,9 @@ pub struct Leisure(Arc<Shared>);
 struct Shared {
     /// The bits of a float. The thread that sets it must not wait for one that gives way.
     time_left: AtomicU64,
+    /// Compaction has a backlog.
+    is_behind: AtomicBool,
+    stints: AtomicU64,
     plan: Mutex<Plan>,
 }
 
@@ -102,6 +113,20 @@ impl Leisure {
         self.0.time_left.store(share.to_bits(), Relaxed);
     }
 
+    /// While it is, compaction neither rests nor gives way.
+    pub fn set_behind(&self, is_behind: bool) {
+        self.0.is_behind.store(is_behind, Relaxed);
+    }
+
+    /// How many there have been.
+    pub fn stints(&self) -> u64 {
+        self.0.stints.load(Relaxed)
+    }
+
+    fn time_left(&self) -> f64 {
+        f64::from_bits(self.0.time_left.load(Relaxed))
+    }
+
     /// Compaction hurries as its `lag` rises from 0, and from 1 on it does not rest.
     pub fn end_write_back(&self, stints: Stints, lag: f64) {
         self.0.plan.lock().on_file(Instant::now(), stints.bytes as f64, lag);
@@ -113,8 +138,8 @@ impl Leisure {
     }
 
     fn start(&self, write_back: Option<WriteBack>) -> Stints {
-        let (leisure, began_at) = (self.clone(), Instant::now());
-        Stints { leisure, write_back, began_at, cpu_time: cpu_time(), bytes: 0, looked_at_bytes: 0 }
+        let (leisure, start @ (began_at, cpu_time)) = (self.clone(), (Instant::now(), cpu_time()));
+        Stints { leisure, write_back, start, began_at, cpu_time, bytes: 0, looked_at_bytes: 0 }
     }
 
     /// What both kinds of work may take together.
@@ -145,6 +170,8 @@ impl WriteBack {
 pub struct Stints {
     leisure: Leisure,
     write_back: Option<WriteBack>,
+    /// Of all the work, with the thread's CPU time then. The next two are of the present stint.
+    start: (Instant, Duration),
     began_at: Instant,
     cpu_time: Duration,
     bytes: usize,
@@ -163,17 +190,35 @@ impl Stints {
             std::thread::sleep(self.end_stint(Instant::now()));
             self.began_at = Instant::now();
         }
+        if self.has_time() && !self.is_starving() {
+            std::thread::yield_now();
+        }
+    }
+
+    fn has_time(&self) -> bool {
+        match self.write_back {
+            Some(_) => self.leisure.time_left() > LEAST_TIME_TO_YIELD,
+            None => !self.leisure.0.is_behind.load(Relaxed),
+        }
+    }
+
+    fn is_starving(&self) -> bool {
+        let (started_at, cpu_time_then) = self.start;
+        (self.cpu_time - cpu_time_then + STINT).div_f64(LEAST_CORES_TO_YIELD) < self.began_at - started_at
     }
 
     fn end_stint(&mut self, now: Instant) -> Duration {
         let before = std::mem::replace(&mut self.cpu_time, cpu_time());
         let (cost, mut plan) = (self.cpu_time.saturating_sub(before), self.leisure.0.plan.lock());
         let rest = plan.charge(now, cost);
-        let Some(work) = &mut self.write_back else { return rest };
+        self.leisure.0.stints.fetch_add(1, Relaxed);
+        let Some(work) = &mut self.write_back else {
+            return if self.has_time() { rest } else { Duration::ZERO };
+        };
         work.spent += cost;
         // A flush may end a buffer that is far from full.
         plan.cost_of_a_file = work.spent.max(work.expected * 3 / 4);
-        let cores = work.cores(now, f64::from_bits(self.leisure.0.time_left.load(Relaxed)));
+        let cores = work.cores(now, self.leisure.time_left());
         cost.div_f64(cores).saturating_sub(now - self.began_at).min(5 * STINT)
     }
 }
@@ -280,6 +325,30 @@ mod tests {
                 stints.write_back.as_ref().map(|_| began_at + (2 * STINT).div_f64(LEAST_CORES_TO_WRITE_BACK));
             assert!(stints.began_at >= before + rest || paid_at.is_some_and(|at| stints.began_at >= at));
         }
+    }
+
+    #[test]
+    fn work_that_is_behind_neither_gives_way_nor_rests() {
+        let leisure = Leisure::default();
+        leisure.0.plan.lock().cores = 1e-3;
+        let (mut compaction, write_back) = (leisure.start(None), leisure.start_write_back());
+        leisure.set_time_left(1.0);
+        assert!(compaction.has_time() && write_back.has_time());
+        leisure.set_time_left(0.1);
+        leisure.set_behind(true);
+        assert!(!compaction.has_time() && !write_back.has_time());
+        while cpu_time() < compaction.cpu_time + STINT {}
+        assert_eq!(compaction.end_stint(Instant::now()), Duration::ZERO);
+    }
+
+    #[test]
+    fn work_that_gets_next_to_no_core_stops_giving_way() {
+        let mut stints = Leisure::default().start(None);
+        assert!(!stints.is_starving());
+        (stints.began_at, stints.cpu_time) = (stints.began_at + 1_000 * STINT, stints.cpu_time + 50 * STINT);
+        assert!(stints.is_starving());
+        stints.cpu_time += 100 * STINT;
+        assert!(!stints.is_starving());
     }
 
     #[test]

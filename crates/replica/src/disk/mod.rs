@@ -27,6 +27,7 @@ mod reclaim;
 mod rocks;
 mod salvage;
 mod scrub;
+mod throttle;
 mod tombstones;
 mod tuning;
 mod unread_copies;

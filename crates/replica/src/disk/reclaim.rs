@@ -34,7 +34,7 @@ pub struct Reclaimer {
 }
 
 impl Reclaimer {
-    /// `on_look` runs on its thread every few seconds, and returns the free disk.
+    /// `on_look` runs on its thread every few seconds, and more often while files grow. It returns the free disk.
     /// Little of that cannot wait, so then no file is held.
     pub fn start(
         folder: PathBuf,
@@ -59,7 +59,11 @@ impl Drop for Reclaimer {
 fn run(folder: PathBuf, linger: Duration, stopped: &Receiver<()>, on_look: impl Fn() -> u64) {
     let (mut files, mut free) = (Files { folder, ..Files::default() }, 0);
     let rests = |span| stopped.recv_timeout(span) == Err(RecvTimeoutError::Timeout);
-    while rests(if files.deleted.is_empty() { LOOK_EVERY } else { LOOK_WHILE_LINGERING }) {
+    while rests(if files.deleted.is_empty() && !files.are_changing {
+        LOOK_EVERY
+    } else {
+        LOOK_WHILE_LINGERING
+    }) {
         // A failure only means that a file is freed at once.
         files.look().ok();
         let linger = if free < LEAST_FREE_TO_LINGER { Duration::ZERO } else { linger };
@@ -85,17 +89,21 @@ struct Files {
     deleted: VecDeque<(File, u64, Instant)>,
     /// By how much the held files have grown, beyond what has been given back for it.
     owed_bytes: u64,
+    /// What the folder held at the last look, and whether that was news.
+    bytes: u64,
+    are_changing: bool,
 }
 
 impl Files {
     fn look(&mut self) -> io::Result<()> {
-        let mut gone = std::mem::take(&mut self.held);
+        let (mut gone, before) = (std::mem::take(&mut self.held), std::mem::take(&mut self.bytes));
         for entry in fs::read_dir(&self.folder)?.flatten() {
             // A new file has two names for a moment.
             if self.held.contains_key(&entry.ino()) {
                 continue;
             }
             let bytes = entry.metadata().map_or(0, |about| about.len());
+            self.bytes += bytes;
             let open =
                 || (bytes > STEP_BYTES).then(|| File::options().write(true).open(entry.path()).ok())?;
             if let Some((file, before)) = gone.remove(&entry.ino()).or_else(|| Some((open()?, 0))) {
@@ -103,6 +111,7 @@ impl Files {
                 self.held.insert(entry.ino(), (file, bytes));
             }
         }
+        self.are_changing = self.bytes != before;
         self.owed_bytes = self.owed_bytes.min(self.waiting_bytes());
         if !gone.is_empty() {
             // A power loss must not bring back the name of a shortened file, which would pass for damage.

@@ -37,6 +37,8 @@ pub const FULL_FIRST_LEVEL_FILES: u64 = 16;
 const HURRIED_FILLS: Range<f64> = 1.75..2.25;
 /// In the limits below, a file that is larger than this counts for more than one.
 pub const USUAL_FILE_BYTES: u64 = 96 << 20;
+/// From this many on, writes are slowed.
+pub const HURRIED_FIRST_LEVEL_FILES: u64 = 32;
 /// A read may search every file of the first level, so at this many, leaders take no new work.
 pub const CROWDED_FIRST_LEVEL_FILES: u64 = 40;
 /// Other nodes' leaders go on meanwhile. Only at this many does the engine, and with it the whole store, wait.

@@ -47,6 +47,15 @@ impl<T> Group<T> {
         self.can_apply(context)
     }
 
+    /// Events wait for a leader, so it gets the engine's last room. It has long since stopped taking new work.
+    pub(super) fn has_room_to_apply(&self, context: &Context<T>) -> bool {
+        match self.leadership {
+            _ if self.id == CONTROL_GROUP => true,
+            Some(_) => !context.strain.is_brimming,
+            None => !context.strain.is_full,
+        }
+    }
+
     fn can_apply(&self, context: &Context<T>) -> bool {
         let (log, applied) = (&self.raft.raft_log, self.record.applied.index);
         self.record.has_state()

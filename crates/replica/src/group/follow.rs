@@ -77,7 +77,7 @@ impl<T> Group<T> {
                 mark!("a follower is behind the leader's oldest entry");
                 return self.start_catching_up(context, from, term);
             }
-            RaftMessage::Oldest(oldest) if is_current => self.retention.held_by_voters = oldest.index,
+            RaftMessage::Oldest(oldest) if is_current => self.retention.held_by_members = oldest.index,
             RaftMessage::Heartbeat { commit, .. } if is_current && *commit > self.log().last().index => {
                 mark!("a follower has less than it acknowledged");
                 self.start_recovery(context);
@@ -86,9 +86,15 @@ impl<T> Group<T> {
             }
             RaftMessage::Heartbeat { commit, round, beat, .. } => {
                 heartbeat = Some((*round, *beat));
-                // If a voter lags, `Oldest` follows.
-                if is_current && *beat != Beat::Confirm {
-                    self.retention.held_by_voters = *commit;
+                // If a member lags, `Oldest` follows, unless that would end the quiet.
+                let is_one_away = || {
+                    self.record
+                        .layout
+                        .nodes()
+                        .any(|node| context.peers.is_silent(node) && node != context.me())
+                };
+                if is_current && (*beat == Beat::Periodic || *beat == Beat::Quiet && !is_one_away()) {
+                    self.retention.held_by_members = *commit;
                 }
             }
             RaftMessage::TakeOver if context.draining || !self.may_campaign(context) => return,
@@ -146,7 +152,7 @@ impl<T> Group<T> {
     /// Bounds the entries that wait in memory for a stuck disk, or for the engine.
     pub(super) fn is_swamped(&self, context: &Context<T>) -> bool {
         let (cached, most) = (self.log().cache_bytes(), context.config.pending_bytes);
-        (cached > 8 * most && !self.is_synced(context)) || (cached > most && context.engine_is_full)
+        (cached > 8 * most && !self.is_synced(context)) || (cached > most && context.strain.is_full)
     }
 
     fn has_reached(&self, committed: Position) -> bool {

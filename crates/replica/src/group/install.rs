@@ -43,6 +43,12 @@ pub(super) struct Rewrite {
     then: Then,
 }
 
+impl Rewrite {
+    pub fn goal(&self) -> Option<&Goal> {
+        if let Then::Fetch(goal) = &self.then { Some(goal) } else { None }
+    }
+}
+
 /// How recovery goes on after a rewrite.
 pub(super) enum Then {
     Probe,
@@ -87,6 +93,13 @@ impl<T> Group<T> {
             && theirs.layout.generation >= self.record.layout.generation
     }
 
+    /// Whether it has taken in some of a snapshot's rows.
+    pub(super) fn has_begun_install(&self) -> bool {
+        let Phase::Recovering(recovery) = &self.phase else { return false };
+        let Step::Installing(_, Install { pull, .. }) = &recovery.step else { return false };
+        !pull.rehearsal && pull.from != Cursor::default()
+    }
+
     /// Whether the snapshot's next chunk must wait for the disk. The first need not: it replaces all the rows that
     /// the copy has, which may be what fills the disk. Entries never wait, since they may hold a deletion.
     pub(super) fn awaits_room(&self, context: &Context<T>) -> bool {
@@ -97,10 +110,9 @@ impl<T> Group<T> {
         }
         let is_new = self.is_learner(context) && self.record.applied == Position::default();
         let lacks_room = context.is_nearly_full && is_new || self.is_out_of_room(context);
-        let has_begun = !pull.rehearsal && pull.from != Cursor::default();
         let yields =
             context.fetches_scarce_rows && self.id != CONTROL_GROUP && self.sound_sources(context) >= 2;
-        (lacks_room || yields) && (has_begun || context.now < self.drop_at)
+        (lacks_room || yields) && (self.has_begun_install() || context.now < self.drop_at)
     }
 
     /// Whether a source has a bad file, and has not vouched for its copy. Such rows get the disk's room first, since

@@ -9,9 +9,11 @@ mod birth;
 mod clogging;
 mod fetch;
 mod follow;
+mod headway;
 mod install;
 mod lead;
 mod older_rows;
+mod own_wait;
 mod persist;
 mod readiness;
 mod recover;
@@ -169,6 +171,9 @@ impl<T> Group<T> {
     /// Takes any message but those of a snapshot's transfer.
     pub fn receive(&mut self, context: &mut Context<T>, from: NodeId, message: Message) {
         self.mark_dirty(context);
+        if let Message::Raft { message: RaftMessage::Heartbeat { .. }, .. } = message {
+            self.recovery().into_iter().for_each(|recovery| recovery.leader = Some(from));
+        }
         match message {
             Message::Raft { term, message } if self.is_active() => {
                 if let Some(message) = self.screen(context, from, term, message) {
@@ -208,7 +213,7 @@ impl<T> Group<T> {
 
     pub fn tick(&mut self, context: &mut Context<T>, is_beat: bool) {
         match self.quiet_until {
-            Some(until) if context.now < until && !(self.leadership.is_some() && context.engine_is_full) => {
+            Some(until) if context.now < until && !(self.leadership.is_some() && context.strain.is_full) => {
                 return;
             }
             _ => self.wake(context),
@@ -228,8 +233,7 @@ impl<T> Group<T> {
         // A split's child joins the round unmarked, and must not queue itself for the next at every turn.
         self.dirty = true;
         self.propose_writes(context, false);
-        // Waiting for the engine would silence the whole node. A leader has long since stopped taking new work.
-        let has_more = (self.leadership.is_some() || !context.engine_is_full) && self.apply(context);
+        let has_more = self.has_room_to_apply(context) && self.apply(context);
         self.advance_leadership(context);
         self.advance_recovery(context);
         self.advance_readiness(context.me());

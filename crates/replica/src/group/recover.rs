@@ -61,7 +61,11 @@ pub(super) struct Recovery {
     pub probes_sent: u32,
     pub resend_at: Millis,
     pub window: Window,
-    asked_at: Millis,
+    pub asked_at: Millis,
+    /// When it last told the others that it waits for its own disk.
+    pub kept_at: Millis,
+    /// Whose heartbeat it has last got.
+    pub leader: Option<NodeId>,
     /// Without progress until then, the attempt is given up for a new one.
     pub stalls_at: Millis,
 }
@@ -127,6 +131,8 @@ impl<T> Group<T> {
             resend_at: context.now,
             window: Window::default(),
             asked_at: context.now,
+            kept_at: 0,
+            leader: None,
             stalls_at: context.now + context.config.stall_ms(),
         }));
         self.quiet_until = None;
@@ -256,6 +262,9 @@ impl<T> Group<T> {
     }
 
     pub(super) fn tick_recovery(&mut self, context: &mut Context<T>) {
+        if self.wait_for_own_disk(context) {
+            return;
+        }
         let is_blank = self.claim().is_none();
         let Some(recovery) = self.recovery() else { return };
         match recovery.step {
@@ -285,7 +294,7 @@ impl<T> Group<T> {
             Step::Finishing if is_synced => self.finish_recovery(context),
             _ => {}
         }
-        let may_take_more = !context.engine_is_full
+        let may_take_more = !context.strain.is_full
             && !self.awaits_room(context)
             && (context.pace.has_room() || !self.is_learner(context));
         let is_due = |recovery: &mut Recovery| {
@@ -355,18 +364,21 @@ impl<T> Group<T> {
                 self.seek_later_copies(context);
                 wait = context.config.heartbeat_ms;
             }
-            Step::Installing(goal, install) => {
+            Step::Installing(_, install) => {
                 self.send(context, install.source, Message::Pull(install.pull.clone()));
                 let others = self.bystanders(recovery, install.source).filter(|(_, it)| it.may_be_old);
-                for node in others.map(|it| it.0).chain([goal.source]).filter(|&it| it != install.source) {
+                let mut keepers = recovery.keepers(context.me());
+                keepers.extend(others.map(|it| it.0));
+                for node in keepers.into_iter().filter(|&it| it != install.source) {
                     self.send(context, node, Message::KeepLog(recovery.window));
                 }
             }
-            Step::Fetching { goal, after } => self.send(
-                context,
-                goal.source,
-                Message::Fetch { nonce, after: *after, window: recovery.window },
-            ),
+            Step::Fetching { goal, after } => {
+                let window = recovery.window;
+                self.send(context, goal.source, Message::Fetch { nonce, after: *after, window });
+                let leader = recovery.leader.filter(|&it| it != goal.source);
+                leader.into_iter().for_each(|leader| self.send(context, leader, Message::KeepLog(window)));
+            }
             Step::Rewriting(_) | Step::Finishing => {}
         }
         if let Some(recovery) = self.recovery() {

@@ -232,9 +232,12 @@ impl<T> Group<T> {
     fn is_fit_to_vote(&self, context: &Context<T>, learner: &Follower) -> bool {
         let is_briefed = self.leadership.as_ref().is_some_and(|it| learner.round >= it.briefing_round);
         let follows = learner.keeps_up || learner.kept_up_at + context.config.heartbeat_ms > context.now;
+        // A third voter leaves the quorum at two, and must have its vote before one of the others fails.
+        let is_needed = self.record.layout.voters().count() == MIN_VOTERS
+            && context.now - learner.heard.max(learner.excused_at) < context.config.election_ms;
         // A damaged leader cannot repair others, so it treats them as sound.
         let needs_repair = learner.damaged && self.record.contents != Contents::Damaged;
-        follows && is_briefed && !needs_repair && self.is_in_map(context, learner)
+        (follows || is_needed) && is_briefed && !needs_repair && self.is_in_map(context, learner)
     }
 
     /// Of four voters two share a zone, whose loss would stop the group. Only the control group may be meant to have five.
@@ -369,6 +372,10 @@ impl<T> Group<T> {
             } else {
                 0
             },
+            stuck_ms: self
+                .follower(node)
+                .filter(|it| !it.keeps_up)
+                .map_or(0, |it| it.headway.stuck_for(context.now)),
         };
         self.record.layout.nodes().filter(|_| self.leadership.is_some()).map(status).collect()
     }

@@ -17,10 +17,12 @@ use crate::{AppliedLog, LogWrite};
 
 /// How many flushes' worth of log is kept for a member that lags...
 const FLUSHES_KEPT_FOR_LAG: usize = 8;
-/// ...and for one that is catching up.
+/// ...and for one that is catching up, or has lately been heard from.
 const FLUSHES_KEPT_FOR_TRANSFER: usize = 32;
 /// It gets more, up to this many times the group's size: during another snapshot it would only fall as far behind.
 const SIZES_KEPT_FOR_TRANSFER: u64 = 4;
+/// Lately is within this many of [`Config::quiet_ms`](crate::Config::quiet_ms): time for a machine to reboot.
+const ABSENCE_IN_QUIETS: u64 = 4;
 /// A backup gets as much as a member that lags, or this many times the group's size: beyond that the rows are less to read.
 const SIZES_KEPT_FOR_BACKUP: u64 = 2;
 
@@ -46,8 +48,8 @@ pub(super) struct Retention {
     /// How much it needs, in percent of the log that may be kept for it.
     pub needed_percent: u64,
     held_at_last_flush: u64,
-    /// All voters have the entries up to here, as far as its leader has said.
-    pub held_by_voters: u64,
+    /// All members have the entries up to here, as far as its leader has said.
+    pub held_by_members: u64,
     pub followers: Followers,
 }
 
@@ -66,12 +68,14 @@ impl Retention {
 
     /// Where the log may be cut after a flush. `held` is the last entry that all members have, and raft-rs may
     /// still read those after `told`, as a backup may those after `followed`. `size` measures the group, if it has rows.
+    /// `is_awaited` says that those who lack entries are likely to come for them.
     fn after_flush<T>(
         &mut self,
         context: &Context<T>,
         held: u64,
         told: u64,
         followed: Option<u64>,
+        is_awaited: bool,
         size: impl FnOnce() -> Option<u64>,
     ) -> Position {
         let is_in_use = self.is_in_use(context.now);
@@ -82,7 +86,7 @@ impl Retention {
         let kept_for_lag = if context.is_nearly_full { 0 } else { FLUSHES_KEPT_FOR_LAG };
         let most_kept = if is_in_use { FLUSHES_KEPT_FOR_TRANSFER } else { kept_for_lag };
         let unneeded = if is_in_use { 0 } else { held };
-        let size = (is_in_use || followed.is_some()).then(size).flatten();
+        let size = (is_in_use || is_awaited || followed.is_some()).then(size).flatten();
         let bytes_kept = size.filter(|_| is_in_use).map(|size| SIZES_KEPT_FOR_TRANSFER * size);
         let mut base = Position::default();
         while self.checkpoints.len() > 1 {
@@ -92,8 +96,11 @@ impl Retention {
                 && (self.checkpoints.len() <= FLUSHES_KEPT_FOR_LAG
                     || size.is_some_and(|size| bytes <= SIZES_KEPT_FOR_BACKUP * size));
             let is_small = bytes_kept.is_some_and(|most| bytes <= most);
-            let is_needed =
-                oldest.applied.index > unneeded && (self.checkpoints.len() <= most_kept || is_small);
+            let spares_a_snapshot = is_awaited
+                && self.checkpoints.len() <= FLUSHES_KEPT_FOR_TRANSFER
+                && size.is_some_and(|size| bytes <= SIZES_KEPT_FOR_TRANSFER * size);
+            let is_needed = oldest.applied.index > unneeded
+                && (self.checkpoints.len() <= most_kept || is_small || spares_a_snapshot);
             if is_needed || is_followed || oldest.applied.index > told {
                 break;
             }
@@ -132,6 +139,14 @@ impl Retention {
         )
     }
 
+    /// A follower that its own disk holds back counts as a copy that catches up, unless another does.
+    pub fn keep_for_slow_disk<T>(&mut self, context: &Context<T>, follower: NodeId, matched: u64) {
+        if !self.is_in_use(context.now) || self.copy.is_none() {
+            self.keep_log(context);
+            (self.copy, self.needed_after) = (Some(follower), matched);
+        }
+    }
+
     pub fn is_in_use(&self, now: Millis) -> bool {
         now < self.needed_until
     }
@@ -159,13 +174,24 @@ impl<T> Group<T> {
         let cut = self.log().base().index;
         let followed =
             self.retention.followers.want_after(cut, context.now).filter(|_| !context.is_nearly_full);
-        let base = self.retention.after_flush(context, held, told, followed, || claim.map(size_of));
+        let is_awaited = self.awaits_all_members(context);
+        let base =
+            self.retention.after_flush(context, held, told, followed, is_awaited, || claim.map(size_of));
         if base > self.log().base() {
             mark!("the log is cut");
             self.raft.mut_store().cut(base);
             context.log.push(self.id, LogWrite::CutBefore(base.index + 1));
             self.touch_log(context);
         }
+    }
+
+    /// The longer log must not be what fills the disk.
+    fn awaits_all_members(&self, context: &Context<T>) -> bool {
+        let absence = ABSENCE_IN_QUIETS * context.config.quiet_ms;
+        let is_gone = |node| node != context.me() && context.now > context.peers.last_heard(node) + absence;
+        !context.is_nearly_full
+            && context.room_to_fetch > FLUSHES_KEPT_FOR_LAG as u64 * context.config.flush_bytes as u64
+            && !self.record.layout.nodes().any(is_gone)
     }
 
     pub fn keep_log_for(&mut self, context: &Context<T>, claim: LogClaim) {
@@ -176,18 +202,18 @@ impl<T> Group<T> {
         self.is_active().then(|| self.log().applied(self.record.applied.index, &self.record.layout))
     }
 
-    /// Should the leader fail, a voter that lags has only the other voters to catch up from, and their rows may be damaged.
+    /// Should the leader fail, a member that lags has only the voters to catch up from, and their rows may be damaged.
     fn index_held_by_all(&self, me: NodeId) -> u64 {
         let by_hearsay =
-            if self.record.layout.is_voter(me) { self.retention.held_by_voters } else { u64::MAX };
+            if self.record.layout.is_voter(me) { self.retention.held_by_members } else { u64::MAX };
         let matched = self.raft.prs().iter().map(|(_, progress)| progress.matched);
         matched.min().filter(|_| self.leadership.is_some()).unwrap_or(by_hearsay)
     }
 
-    /// Where this leader's log must begin for the voters that lag, if any do.
+    /// Where this leader's log must begin for the members that lag, if any do.
     pub(super) fn start_of_needed_log(&self) -> Option<Position> {
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
-        let lagging = followers.filter(|it| !it.keeps_up && self.record.layout.is_voter(it.node));
+        let lagging = followers.filter(|it| !it.keeps_up);
         let held = lagging.map(|it| self.matched(it.node)).min()?;
         let places = self.retention.checkpoints.iter().map(|it| it.applied).filter(|it| it.index <= held);
         Some(places.fold(self.log().oldest(), Position::max))
@@ -210,6 +236,12 @@ impl<T> Group<T> {
             mark!("a copy is told to hurry");
             self.send(context, copy, Message::Hurry);
         }
-        self.leadership.iter_mut().for_each(|it| it.brake.on_request(&context.config, window, context.now));
+        if let Some(leadership) = &mut self.leadership {
+            leadership.brake.on_request(&context.config, window, context.now);
+            leadership
+                .follower_mut(copy)
+                .into_iter()
+                .for_each(|it| it.headway.on_request(&context.config, context.now));
+        }
     }
 }

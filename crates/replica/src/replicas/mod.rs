@@ -164,6 +164,9 @@ impl<E: Engine, T> Replicas<E, T> {
         if let Message::PullEnded { nonce } = message {
             self.sources.end(from, nonce);
         }
+        if let Message::KeepLog(_) = message {
+            self.sources.keep(from, id, self.context.now);
+        }
         let context = &mut self.context;
         // Also without a copy, since this node may have yet to apply the split that gives it one.
         if let Message::Probe(probe) = &message {
@@ -240,10 +243,8 @@ impl<E: Engine, T> Replicas<E, T> {
 
     fn watch_engine(&mut self) {
         let context = &mut self.context;
-        let was_full = std::mem::replace(&mut context.engine_is_full, self.engine.is_full());
-        if was_full != context.engine_is_full {
+        if context.strain.observe(&self.engine, context.now) {
             mark!("the engine becomes full, or has room again");
-            context.engine_changed_at = context.now;
             self.groups.values_mut().for_each(|group| group.mark_dirty(context));
         }
     }

@@ -73,6 +73,11 @@ impl<E: Engine, T> Replicas<E, T> {
         self.context.log.unsynced_for > self.context.config.stall_ms()
     }
 
+    /// Whether writes have waited for the engine in about the last minute.
+    pub fn stalls(&self) -> bool {
+        self.context.strain.was_full_within(2 * self.context.config.quiet_ms, self.context.now)
+    }
+
     /// For how long the log has waited for a sync to end.
     pub fn sync_wait(&self) -> Millis {
         self.context.log.unsynced_for

@@ -65,7 +65,7 @@ fn a_state_opens_after_a_sync_of_its_list_of_files_that_reported_an_error_and_to
         write_rows(&mut disk, 2, 1).unwrap();
         kernel::misreport_sync(&file_in(folder.path().join("state"), "MANIFEST"), after);
         write_rows(&mut disk, 1, 2).unwrap_err();
-        disk.engine.retire_written().unwrap_err();
+        disk.engine.retire_buffers().unwrap_err();
         drop(disk);
         for _ in 0..2 {
             let row = open(folder.path()).engine.get(Table::Data, &[7, 1].map(u64::to_be_bytes).concat());

@@ -96,6 +96,7 @@ pub struct Cluster {
     pub bytes_sent: usize,
     pub messages_sent: usize,
     pub log_batches: usize,
+    pub flushes: usize,
     /// The processes that had to stop. Each was started again at once.
     pub ousted: Vec<(usize, Ousted)>,
     /// While set, a process may be ousted only if another of its node has had as high a start number.
@@ -148,6 +149,7 @@ impl Cluster {
             bytes_sent: 0,
             messages_sent: 0,
             log_batches: 0,
+            flushes: 0,
             ousted: Vec::new(),
             knows_all_starts: false,
             start_numbers: BTreeMap::new(),
@@ -406,6 +408,7 @@ impl Cluster {
                 .filter_map(|job| job.run())
                 .for_each(|read| core.chunk_read(read));
             if output.flush_engine {
+                self.flushes += 1;
                 node.flush_ends = Some(now + self.rng.random_range(0..=5 * self.weather.max_sync_ms));
             }
         }

@@ -184,13 +184,16 @@ fn idle_groups_send_and_sync_next_to_nothing() {
 fn the_log_stays_bounded_even_with_a_member_down() {
     let mut cluster = Cluster::new(1, 3, 2, tiny);
     cluster.crash(2);
-    let mut longest = 0;
-    for n in 0..5_000 {
-        cluster.offer_write(n % SPACES);
-        cluster.step();
-        longest = longest.max(cluster.nodes[0].disk.log.entry_count());
-    }
-    assert!(cluster.history.released > 4_500 && longest < 150, "{longest} entries");
+    // More is kept in the first 40 s, since it may yet come back.
+    let longest = [4_200, 5_000].map(|steps| {
+        let entries_after = |n| {
+            cluster.offer_write(n % SPACES);
+            cluster.step();
+            cluster.nodes[0].disk.log.entry_count()
+        };
+        (0..steps).map(entries_after).max().unwrap()
+    });
+    assert!(cluster.history.released > 8_500 && longest[0] < 600 && longest[1] < 150, "{longest:?} entries");
     cluster.start(2);
     cluster.check();
 }

@@ -19,6 +19,10 @@ impl CompactionGauge {
         self.0.count(properties::ESTIMATE_PENDING_COMPACTION_BYTES)
     }
 
+    pub fn claimed_bytes(&self) -> u64 {
+        self.0.room_to_compact()
+    }
+
     pub fn waiting_files(&self) -> u64 {
         self.0.first_level_files()
     }

@@ -159,11 +159,12 @@ impl Rocks {
         }
         // The writer drops its file from the page cache, but these are the rows most likely to be read.
         read_into_page_cache(&path, &mut stints).ok();
-        self.wait_for_compaction();
+        let file_bytes = fs::metadata(&path).map_err(io_error)?.len();
+        self.wait_for_compaction(file_bytes);
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         let errors = self.count(properties::BACKGROUND_ERRORS);
-        if is_obstructed || self.would_sink_too_deep(fs::metadata(&path).map_err(io_error)?.len()) {
+        if is_obstructed || self.would_sink_too_deep(file_bytes) {
             self.shield_from_search().map_err(write_error)?;
         }
         self.db.ingest_external_file_opts(&options, vec![path]).map_err(|error| {
@@ -233,12 +234,12 @@ impl Rocks {
     }
 
     /// RocksDB holds back only the writes that go to its memtables.
-    fn wait_for_compaction(&self) {
+    fn wait_for_compaction(&self, file_bytes: u64) {
         let began = std::time::Instant::now();
         while self.awaits_compaction(tuning::MAX_FIRST_LEVEL_FILES)
-            || self.is_working_off_its_claim(began.elapsed())
+            || self.is_working_off_its_claim(file_bytes, began.elapsed())
         {
-            std::thread::sleep(COMPACTION_POLL);
+            std::thread::sleep((began.elapsed() / 8).clamp(COMPACTION_POLL, 20 * COMPACTION_POLL));
         }
     }
 

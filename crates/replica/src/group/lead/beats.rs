@@ -3,8 +3,10 @@
 use tidewell_model::{Millis, NodeId, mark};
 
 use super::Follower;
+use crate::Reluctance;
 use crate::context::Context;
 use crate::group::Group;
+use crate::group::headway::Headway;
 use crate::group::slow_disk::Indexes;
 use crate::layout::raft_id;
 use crate::pace::BRAKE_AT_PERCENT;
@@ -60,6 +62,12 @@ impl<T> Group<T> {
             let is_near = leadership.beats.front().is_some_and(|&(_, commit, _)| matched >= commit);
             let before = std::mem::replace(&mut follower.matched, matched);
             let advances = before < matched;
+            if advances || follower.keeps_up {
+                follower.headway = Headway::new(context.now);
+            }
+            if advances && !follower.keeps_up && follower.reluctance == Reluctance::Full {
+                self.retention.keep_for_slow_disk(context, follower.node, matched);
+            }
             if advances
                 && !follower.keeps_up
                 && self.retention.copy == Some(follower.node)
@@ -136,7 +144,7 @@ impl<T> Group<T> {
         }
         let (round, oldest) = (leadership.round, self.log().oldest());
         let needed = self.start_of_needed_log();
-        self.retention.held_by_voters = needed.map_or(u64::MAX, |it| it.index);
+        self.retention.held_by_members = needed.map_or(u64::MAX, |it| it.index);
         for node in self.record.layout.nodes() {
             let is_wanted =
                 node != context.me() && (beat != Beat::Confirm || self.record.layout.is_voter(node));
@@ -151,7 +159,7 @@ impl<T> Group<T> {
             );
             if beat == Beat::Periodic && progress.next_idx <= oldest.index {
                 self.send_raft(context, node, RaftMessage::Oldest(oldest));
-            } else if let Some(needed) = needed.filter(|it| beat != Beat::Confirm && it.index < commit) {
+            } else if let Some(needed) = needed.filter(|it| beat == Beat::Periodic && it.index < commit) {
                 self.send_raft(context, node, RaftMessage::Oldest(needed));
             }
         }

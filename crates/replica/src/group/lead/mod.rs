@@ -14,6 +14,7 @@ use tidewell_model::{Millis, NodeId, mark};
 
 use self::in_flight::InFlight;
 use super::agreement::{Claim, Echoes};
+use super::headway::Headway;
 use super::slow_disk::DiskWatch;
 use super::spare::Deadline;
 use super::{Election, Group, MAX_APPENDS_IN_FLIGHT};
@@ -56,6 +57,7 @@ pub(super) struct Follower {
     pub lag: Millis,
     /// The last beat at which it kept up, or advanced within that distance. A far or busy one never gets nearer.
     pub kept_up_at: Millis,
+    pub headway: Headway,
     /// When it became this leader's follower.
     since: Millis,
     /// A map of this generation or a later one names it, unless it has retired.
@@ -137,6 +139,7 @@ impl<T> Leadership<T> {
                     matched: 0,
                     lag: 0,
                     kept_up_at: 0,
+                    headway: Headway::new(context.now),
                     since: context.now,
                     mapped_from: if layout.contenders().any(|it| it == node) { 0 } else { layout.generation },
                     in_flight: InFlight::default(),
@@ -422,6 +425,7 @@ impl<T> Group<T> {
             && let Some(progress) = self.raft.mut_prs().get_mut(raft_id(node))
         {
             (follower.keeps_up, follower.kept_up_at) = (false, 0);
+            follower.headway.on_new_attempt();
             *progress = Progress::new(next, MAX_APPENDS_IN_FLIGHT);
             // Or each of its probes would put another large entry on the link, ahead of the answer.
             progress.paused = follower.in_flight.is_narrow();

@@ -1,0 +1,40 @@
+//! How this node's engine copes with its writes. One that only makes them wait is slow, and has not failed.
+
+use tidewell_model::Millis;
+
+use crate::Engine;
+
+#[derive(Default)]
+pub(crate) struct Strain {
+    /// See [`Engine::is_full`] and [`Engine::is_brimming`].
+    pub is_full: bool,
+    pub is_brimming: bool,
+    full_at: Millis,
+    progress: u64,
+    /// When it last had room, or got on with its work.
+    moved_at: Millis,
+}
+
+impl Strain {
+    /// Says whether other writes may go ahead than before.
+    pub fn observe(&mut self, engine: &impl Engine, now: Millis) -> bool {
+        let (before, progress) = ((self.is_full, self.is_brimming), engine.progress());
+        (self.is_full, self.is_brimming) = (engine.is_full(), engine.is_brimming());
+        if std::mem::replace(&mut self.progress, progress) != progress || !(before.0 && self.is_full) {
+            self.moved_at = now;
+        }
+        if self.is_full {
+            self.full_at = now;
+        }
+        before != (self.is_full, self.is_brimming)
+    }
+
+    pub fn was_full_within(&self, span: Millis, now: Millis) -> bool {
+        now < self.full_at + span
+    }
+
+    /// Whether it has been full for so long, and has worked off nothing meanwhile.
+    pub fn is_stuck_for(&self, span: Millis, now: Millis) -> bool {
+        self.is_full && now > self.moved_at + span
+    }
+}

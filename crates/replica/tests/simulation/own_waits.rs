@@ -1,0 +1,127 @@
+//! A store that waits for its own disk, or is away for a while, keeps what it has.
+
+use tidewell_model::Millis;
+use tidewell_model::storage::HashRange;
+use tidewell_replica::{Config, CopyStatus, Engine, Role};
+
+use crate::chaos::tiny;
+use crate::cluster::{Cluster, STEP_MS, id};
+
+fn slow_snapshots(config: &mut Config) {
+    tiny(config);
+    config.snapshot_bytes_per_s = 20_000;
+}
+
+fn rows_on(cluster: &Cluster, node: usize) -> u64 {
+    cluster.nodes[node].disk.engine.size(HashRange::ALL)
+}
+
+fn copy_on(cluster: &mut Cluster, node: usize) -> CopyStatus {
+    let leader = cluster.leader(1).unwrap();
+    cluster.core(leader).copies(1).into_iter().find(|copy| copy.node == id(node)).unwrap()
+}
+
+/// Writes go on meanwhile.
+fn compact(cluster: &mut Cluster, node: usize, span: Millis, write_every: Millis) {
+    cluster.nodes[node].disk.engine.clog(true);
+    for _ in 0..span / STEP_MS {
+        cluster.nodes[node].disk.engine.work();
+        cluster.step();
+        if cluster.now.is_multiple_of(write_every) {
+            cluster.offer_write(0);
+        }
+    }
+    cluster.nodes[node].disk.engine.clog(false);
+}
+
+fn with_half_a_new_copy() -> Cluster {
+    let mut cluster = Cluster::new(1, 4, 1, slow_snapshots);
+    (0..100).for_each(|_| cluster.write_everywhere());
+    cluster.core(0).add_copy(1, id(3)).unwrap();
+    cluster.await_that("half the rows", |cluster| rows_on(cluster, 3) > rows_on(cluster, 0) / 2);
+    cluster
+}
+
+/// Panics if the copy drops rows first.
+fn await_without_a_snapshot(cluster: &mut Cluster, node: usize) {
+    let least = rows_on(cluster, node) * 9 / 10;
+    cluster.await_that("the copy", |cluster| {
+        assert!(rows_on(cluster, node) >= least, "it has dropped its rows");
+        copy_on(cluster, node).caught_up
+    });
+    cluster.check();
+}
+
+#[test]
+fn a_snapshot_goes_on_where_it_was_after_a_long_compaction() {
+    let mut cluster = with_half_a_new_copy();
+    compact(&mut cluster, 3, 60_000, 100);
+    assert!(copy_on(&mut cluster, 3).stuck_ms < 1_000);
+    await_without_a_snapshot(&mut cluster, 3);
+}
+
+#[test]
+fn a_snapshot_goes_on_where_it_was_after_a_moment_without_room() {
+    let mut cluster = with_half_a_new_copy();
+    cluster.core(3).set_room_to_fetch(0);
+    cluster.run(8_000);
+    cluster.core(3).set_room_to_fetch(u64::MAX);
+    await_without_a_snapshot(&mut cluster, 3);
+}
+
+#[test]
+fn a_copy_whose_engine_stands_still_is_reported_as_stuck() {
+    let mut cluster = with_half_a_new_copy();
+    cluster.nodes[3].disk.engine.clog(true);
+    cluster.run(80_000);
+    let copy = copy_on(&mut cluster, 3);
+    assert!(copy.stuck_ms > 60_000 && copy.silent_ms == 0, "{copy:?}");
+    assert!(cluster.core(3).stalls() && !cluster.core(0).stalls());
+    assert_eq!(copy_on(&mut cluster, 1).stuck_ms, 0);
+    cluster.nodes[3].disk.engine.clog(false);
+    cluster.check();
+}
+
+#[test]
+fn a_leader_that_waits_for_a_long_compaction_keeps_its_group_and_fills_no_memory() {
+    let mut cluster = Cluster::new(1, 3, 1, tiny);
+    let (route, rows) = (cluster.core(0).route(1), rows_on(&cluster, 0));
+    assert!(cluster.begin(0, 0, true));
+    compact(&mut cluster, 0, 20_000, 100);
+    assert_eq!((cluster.core(0).route(1), rows_on(&cluster, 0)), (route, rows));
+    cluster.check();
+    assert_eq!(cluster.history.dropped, 0);
+}
+
+/// It misses about twenty flushes.
+#[test]
+fn a_demoted_store_gets_only_what_it_has_missed_even_from_a_new_leader() {
+    let mut cluster = Cluster::new(1, 3, 1, slow_snapshots);
+    (0..100).for_each(|_| cluster.write_everywhere());
+    cluster.isolate(2);
+    cluster.run(5_000);
+    assert!(!copy_on(&mut cluster, 2).voter);
+    let before = cluster.flushes;
+    while cluster.flushes < before + 2 * 20 {
+        cluster.write(0);
+    }
+    cluster.await_that("the handover", |cluster| cluster.core(0).transfer(1, id(1)).is_ok());
+    cluster.await_that("the new leader", |cluster| cluster.leader(1) == Some(1));
+    cluster.cuts.clear();
+    await_without_a_snapshot(&mut cluster, 2);
+}
+
+#[test]
+fn a_demoted_copy_votes_again_before_it_has_caught_up_so_that_another_may_fail() {
+    let mut cluster = Cluster::new(1, 3, 1, slow_snapshots);
+    cluster.isolate(2);
+    cluster.run(60_000);
+    (0..100).for_each(|_| cluster.write_everywhere());
+    cluster.cuts.clear();
+    cluster.run(1_000);
+    assert_eq!(cluster.role(2, 1), Some(Role::Recovering));
+    cluster.crash(1);
+    cluster.write_everywhere();
+    cluster.start(1);
+    cluster.check();
+}
