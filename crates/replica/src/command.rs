@@ -20,7 +20,7 @@ pub(crate) const TABLES: [Table; 5] =
     [Table::Spaces, Table::Data, Table::Queues, Table::History, Table::Control];
 
 /// The number of all periods' tables. In an entry, a row's period comes before its key.
-const PERIOD_TABLE: u8 = 7;
+pub(crate) const PERIOD_TABLE: u8 = 7;
 
 pub(crate) fn table_number(table: Table) -> u8 {
     TABLES.iter().position(|&known| known == table).map_or(PERIOD_TABLE, |number| number as u8)

@@ -7,6 +7,8 @@ use librocksdb_sys as ffi;
 use rocksdb::DBCompressionType::{Lz4, None as Uncompressed};
 use rocksdb::{AsRawPtr, BlockBasedIndexType, BlockBasedOptions, Cache, ChecksumType, DB, LogLevel, Options};
 
+use super::rocks::families;
+
 const MIB: usize = 1 << 20;
 /// A later RocksDB may default to one that the release before cannot read.
 const FILE_FORMAT: i32 = 7;
@@ -142,6 +144,7 @@ pub fn database(budget: &Budget, create: bool) -> Options {
     let mut options = Options::default();
     options.create_if_missing(create);
     options.set_block_based_table_factory(&blocks);
+    options.set_prefix_extractor(families());
     // Each compaction of the first level rewrites all of the next, since every file spans all keys.
     options.set_level_zero_file_num_compaction_trigger(FULL_FIRST_LEVEL_FILES as i32);
     // The first two levels are soon rewritten, so compressing them saves little.
@@ -160,6 +163,7 @@ pub fn database(budget: &Budget, create: bool) -> Options {
 pub fn new_file() -> Options {
     let mut options = Options::default();
     options.set_block_based_table_factory(&blocks());
+    options.set_prefix_extractor(families());
     options.set_compression_type(Uncompressed);
     options
 }

@@ -4,16 +4,19 @@
 //! The periods come last, and the newest first. So one that has ended lies beyond the range of every new
 //! file: a read of it searches none of those, and their compaction leaves its files alone.
 
-use rocksdb::ReadOptions;
+use rocksdb::{ReadOptions, SliceTransform};
 use smallvec::SmallVec;
-use tidewell_model::storage::Table;
+use tidewell_model::SpaceHash;
+use tidewell_model::storage::{Period, Table};
 
-use crate::command::{TABLES, table_number};
+use crate::command::{PERIOD_TABLE, TABLES, table_number};
 
 pub const RECORDS: u8 = TABLES.len() as u8;
 pub const PERIOD_LIST: u8 = RECORDS + 1;
 /// Sorts just before the records.
 pub const NO_ROW: &[u8] = &[RECORDS];
+
+const FAMILIES: &str = "tidewell.families.1";
 
 type StoredKey = SmallVec<[u8; 96]>;
 
@@ -43,8 +46,40 @@ pub fn end_key(table: Table, end: Option<&[u8]>) -> StoredKey {
     stored
 }
 
+/// The start of a stored key that all rows of its family share: its table, its space's hash and name, and its tag.
+///
+/// Each file's filter lists the families in it. Files record the name `FAMILIES`, so another rule needs another name.
+fn family_of(key: &[u8]) -> Option<&[u8]> {
+    let name_at = match *key.first()? {
+        PERIOD_TABLE => 1 + size_of::<Period>() + size_of::<SpaceHash>(),
+        section if section < RECORDS => 1 + size_of::<SpaceHash>(),
+        _ => return None,
+    };
+    let name_end = name_at + key.get(name_at..)?.iter().position(|&byte| byte == 0)?;
+    key.get(..name_end + 2)
+}
+
+pub fn families() -> SliceTransform {
+    SliceTransform::create(
+        FAMILIES,
+        |key| family_of(key).unwrap_or(key),
+        Some(|key| family_of(key).is_some()),
+    )
+}
+
+/// Whether every key from `start` up to `end` is of one family.
+pub fn is_within_a_family(start: &[u8], end: &[u8]) -> bool {
+    family_of(start).is_some_and(|family| {
+        let (&tag, space) = family.split_last().expect("a family ends with its tag");
+        end.starts_with(family)
+            || tag.checked_add(1).is_some_and(|next| end.split_last() == Some((&next, space)))
+    })
+}
+
+/// For an iterator that may pass from one family to the next, and so asks no filter.
 pub fn bounded(mut options: ReadOptions, start: &[u8], end: &[u8]) -> ReadOptions {
     options.set_iterate_lower_bound(start);
     options.set_iterate_upper_bound(end);
+    options.set_total_order_seek(true);
     options
 }

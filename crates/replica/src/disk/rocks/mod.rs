@@ -2,6 +2,8 @@
 
 mod bad_files;
 mod emptied;
+#[cfg(test)]
+mod filter_tests;
 mod frozen;
 mod gauge;
 mod headroom;
@@ -36,7 +38,8 @@ use self::bad_files::BadFileList;
 pub use self::bad_files::is_failed_read;
 pub use self::emptied::Shrinkage;
 pub use self::gauge::CompactionGauge;
-use self::keys::{NO_ROW, RECORDS, bounded, end_key, row_key};
+pub use self::keys::families;
+use self::keys::{NO_ROW, RECORDS, bounded, end_key, is_within_a_family, row_key};
 use self::new_file::{is_empty_range, read_into_page_cache, write_file};
 use self::opening::open_error;
 pub use self::opening::{check_at_start, is_sound};
@@ -360,7 +363,10 @@ impl View for RocksSnapshot {
         }
         let (section, mut visited) = (start.len() - scan.start.len(), 0);
         self.read(|| {
-            let mut rows = self.borrow_owner().db.raw_iterator_opt(bounded(self.options(), &start, &end));
+            let mut options = bounded(self.options(), &start, &end);
+            // It then leaves out the files whose filters lack the family. A reverse seek starts in the next family.
+            options.set_total_order_seek(scan.reverse || !is_within_a_family(&start, &end));
+            let mut rows = self.borrow_owner().db.raw_iterator_opt(options);
             if scan.reverse {
                 rows.seek_to_last()
             } else {
