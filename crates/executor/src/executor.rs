@@ -369,6 +369,7 @@ impl<R: Runner> Executor<R> {
 
     fn open(&mut self, name: Name, epoch: Epoch, start: Start) -> SpaceId {
         self.next_id += 1;
+        self.cx.stats.spaces_opened += 1;
         let id = self.next_id;
         let space = Space::new(id, name.clone(), epoch, start, &self.cx);
         let slot = Slot {

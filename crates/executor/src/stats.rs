@@ -16,6 +16,8 @@ pub struct Stats {
     pub queue_wait: Millis,
 
     // Totals since the start.
+    /// Each began with an empty cache.
+    pub spaces_opened: u64,
     /// Handlers run to their end, those withdrawn later included.
     pub runs: u64,
     /// Derived values evaluated to their end.

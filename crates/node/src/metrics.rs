@@ -155,6 +155,7 @@ fn scrub(out: &mut DescriptorEncoder, inbox: &StoreInbox) -> fmt::Result {
 fn executor(out: &mut DescriptorEncoder, threads: &[tidewell_executor::Stats]) -> fmt::Result {
     let sum = |of: fn(&tidewell_executor::Stats) -> u64| threads.iter().map(of).sum();
     let counters = [
+        ("spaces_opened", "Spaces opened with an empty cache", sum(|it| it.spaces_opened)),
         ("runs", "Handlers run to their end", sum(|it| it.runs)),
         ("recomputes", "Derived values evaluated", sum(|it| it.recomputes)),
         ("withdrawn_runs", "Runs undone, to be run again", sum(|it| it.withdrawn_runs)),

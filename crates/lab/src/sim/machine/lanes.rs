@@ -17,6 +17,7 @@ use tidewell_node::cores::near::IfQuick;
 use tidewell_node::cores::vitals::{Vitals, Watchdog};
 use tidewell_replica::memory::MemorySnapshot;
 
+use super::cold_spaces::ColdSpaces;
 use super::port::Port;
 use super::runner::SeededRunner;
 use super::store::{RETENTION, SimStore};
@@ -35,6 +36,7 @@ struct Thread {
     checks_at: Millis,
     has_reported: bool,
     rests_until: Duration,
+    cold_spaces: ColdSpaces,
 }
 
 pub struct SimLanes {
@@ -112,6 +114,7 @@ impl SimLanes {
                 checks_at: 0,
                 has_reported: false,
                 rests_until: Duration::ZERO,
+                cold_spaces: ColdSpaces::default(),
             }
         };
         let threads = (0..knobs.lanes).map(thread).collect();
@@ -170,6 +173,10 @@ impl SimLanes {
                 patience = Duration::ZERO;
                 continue;
             }
+            if at < thread.cold_spaces.done_at() {
+                patience = patience.min(thread.cold_spaces.done_at() - at);
+                continue;
+            }
             for (_, errand) in thread.errands.extract_if(.., |(done_at, _)| *done_at <= now.mono) {
                 thread
                     .inbox
@@ -190,7 +197,12 @@ impl SimLanes {
             let work = thread.lane.end_round(at, false);
             // Its rounds take no time, so its lanes would always have some to spare.
             let took = TICK.mul_f32(world.knobs.executor_busy);
-            thread.lane.time_round(2 * took, took);
+            let stats = thread.lane.executor.as_ref().map(Executor::stats).unwrap_or_default();
+            let opening = thread.cold_spaces.charge(at, stats.spaces_opened, world.knobs.cold_space_cost);
+            thread.lane.time_round(2 * took + opening, took + opening);
+            if let Some(hosts) = world.network().hosts.as_mut().filter(|_| !opening.is_zero()) {
+                hosts.work(world.elapsed(), self.port.me, opening);
+            }
             if now.mono >= thread.checks_at {
                 thread.checks_at = now.mono + CHECK_INTERVAL;
                 thread.lane.check_invariants();
@@ -206,9 +218,13 @@ impl SimLanes {
             if let Some(store) = &mut store {
                 store.take_from_lane(work.reports, work.loads);
             }
-            let executor = thread.lane.executor.as_ref();
-            let queue_wait = executor.map_or(0, |executor| executor.stats().queue_wait);
-            thread.vitals = thread.vitals.next(now.mono, [busy, 0.0], self.port.delay(), queue_wait);
+            let (cold, delay) = (thread.cold_spaces.busy_share(), thread.cold_spaces.delay());
+            thread.vitals = thread.vitals.next(
+                now.mono,
+                [busy + cold, cold],
+                self.port.delay() + delay,
+                stats.queue_wait,
+            );
             let rest = thread.lane.rest(at);
             assert!(rest <= Some(TICK), "no rest holds up a lane's timeouts");
             thread.rests_until = at + rest.unwrap_or_default();

@@ -94,6 +94,10 @@ impl Hosts {
         self.charge(now, node, SYNC)
     }
 
+    pub fn work(&mut self, now: Millis, node: NodeId, cost: Duration) {
+        self.charge(now, node, cost.as_micros() as Micros);
+    }
+
     pub fn break_links(&mut self, node: NodeId) {
         self.links.retain(|ends, _| !ends.contains(&node));
         self.dialled.retain(|&(dialler, _)| dialler != node);

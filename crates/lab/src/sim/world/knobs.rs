@@ -13,6 +13,8 @@ use crate::chaos::Deadline;
 
 /// Requests a second. The slowest simulated spaces handle about as many.
 const BUSY_SPACE_RATE: usize = 20;
+/// As measured on real nodes, for the leader and the executor together. See `journal/cold-spaces.md`.
+const COLD_SPACE_COST: Duration = Duration::from_millis(2);
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 const TINY_WAVE: usize = 4 * KIB;
@@ -77,6 +79,8 @@ pub struct Knobs {
     pub topics_for_errands: usize,
     /// What a sync is taken to cost, by which the tick is sized.
     pub sync_cost: Duration,
+    /// For how long a lane does nothing else after it has opened a space.
+    pub cold_space_cost: Duration,
     /// What a node's lanes report as their busy share.
     pub executor_busy: f32,
     /// In place of that, a third of all starts report a saturated machine, and the rest a calm one.
@@ -138,6 +142,7 @@ impl Knobs {
             quick_loads_percent: one_of(rng, [0, 50, 100]),
             topics_for_errands: one_of(rng, [1, 1, 3, 100]),
             sync_cost: Duration::from_micros(one_of(rng, [0, 100, 2_000])),
+            cold_space_cost: COLD_SPACE_COST,
             executor_busy: one_of(rng, [0.0, 0.1, 0.25]),
             has_weak_machines: rng.random_ratio(1, 4),
             delivery_deadline: one_of(rng, [800, 5_000]),
