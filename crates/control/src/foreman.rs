@@ -188,6 +188,11 @@ impl Foreman {
     }
 }
 
+/// The controller's order to a store, for a simulation that splits more often than any planner would.
+pub fn order_to_split(shard: ShardId, at: SpaceHash) -> Message {
+    ToForeman::Order(shard, Order::Split(vec![at])).into()
+}
+
 fn next_step(order: &Order, state: &ShardReport, swaps: &Swaps) -> Option<Step> {
     let route = &state.route;
     let passed_on = || Box::new(ToForeman::Order(route.shard, order.clone()).into());

@@ -106,6 +106,19 @@ fn seeds_in_which_no_trigger_follows_a_derived_value_keep_every_promise() {
 }
 
 #[test]
+fn a_half_of_a_split_keeps_its_leadership_only_if_nothing_has_come_between() {
+    let summary = run_all(0..40, tidewell_lab::sim::run_splitting_seed);
+    for mark in [
+        "node: the lower half of a split keeps its leadership",
+        "node: the upper half of a split keeps its leadership",
+        "node: an election has come between a shard's last proposals and its split",
+        "node: a lane is too late with its last proposal",
+    ] {
+        assert!(summary.marks[mark] > 0, "{summary}");
+    }
+}
+
+#[test]
 fn no_write_or_token_of_one_tenant_acts_on_another() {
     let summary = run_all(0..20, tidewell_lab::sim::run_tenants);
     assert!(summary.counts["deletions"] > 100 && summary.counts["refusals"] > 1_000, "{summary}");

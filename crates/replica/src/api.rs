@@ -98,8 +98,11 @@ pub struct Output<T> {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event<T> {
+    /// This node has won an election, and serves the group once its first entry has committed.
+    Elected { range: HashRange, group: ShardId },
     /// This node now serves the group. Everything it held for the group earlier has come back.
-    Leading { group: ShardId, range: HashRange, term: u64 },
+    /// It `is_first` if the group's log holds only the entry that opened this term, so that nobody has served it before.
+    Leading { group: ShardId, range: HashRange, term: u64, is_first: bool },
     /// It no longer does, as after an election, and before a handover or a split. What it still holds comes back
     /// later, either way.
     SteppedDown { group: ShardId },

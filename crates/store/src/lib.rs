@@ -45,5 +45,5 @@ pub use pinned::Pinned;
 pub use places::{HttpSlot, HttpSlots};
 pub use rules::CLEAR_GAP;
 pub use serve::{Pins, Served, rehearse, serve};
-pub use shard::{AgeClock, CannotLead, Outlook, Shard};
+pub use shard::{AgeClock, CannotLead, Heirloom, Outlook, Shard};
 pub use stats::{Counters, Stats};

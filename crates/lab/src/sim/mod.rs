@@ -77,7 +77,7 @@ pub use self::timing::{
 };
 pub use self::trial::{
     Passed, run_restoring_seed, run_seed, run_seed_with_one_wrong_clock, run_seed_with_wrong_clocks,
-    run_strained_seed,
+    run_splitting_seed, run_strained_seed,
 };
 pub use self::troubled_recovery::run_troubled_recovery;
 pub use self::twins::run_twins;
@@ -109,6 +109,9 @@ pub struct Args {
     /// Has every seed restore all stores from snapshots, again and again, with moves and splits between them
     #[arg(long, group = "scenario")]
     restoring: bool,
+    /// Has every seed split its busy shards again and again, with faults at each step
+    #[arg(long, group = "scenario")]
+    splitting: bool,
     /// Has clocks jump and miss suspends in every seed
     #[arg(long, group = "scenario")]
     wrong_clocks: bool,
@@ -186,6 +189,7 @@ fn simulate(args: &Args) -> Result<Summary> {
     let run_seed = match (args.strained, args.restoring) {
         (true, _) => run_strained_seed,
         (_, true) => run_restoring_seed,
+        _ if args.splitting => run_splitting_seed,
         _ if args.wrong_clocks => run_seed_with_wrong_clocks,
         _ if args.one_wrong_clock => run_seed_with_one_wrong_clock,
         _ if args.crowded => run_crowded,

@@ -80,6 +80,10 @@ pub fn run_restoring_seed(seed: u64) -> Result<Passed> {
     run_alone(simulate(seed, World::new(seed, Knobs::restoring)))
 }
 
+pub fn run_splitting_seed(seed: u64) -> Result<Passed> {
+    run_alone(simulate(seed, World::new(seed, Knobs::splitting)))
+}
+
 pub fn run_seed_with_wrong_clocks(seed: u64) -> Result<Passed> {
     run_alone(simulate(seed, World::new(seed, Knobs::with_wrong_clocks)))
 }

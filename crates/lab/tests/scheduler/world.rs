@@ -248,7 +248,7 @@ impl World {
         self.courier.abandon(HashRange::ALL);
         let old =
             std::mem::replace(&mut self.shard, open_shard(&self.setup, &self.tables, self.term, self.now));
-        old.close().into_iter().for_each(|(to, message)| self.send(STORE, to, message, 0));
+        old.close().0.into_iter().for_each(|(to, message)| self.send(STORE, to, message, 0));
         self.with_shard(Shard::end_inherited_leases);
     }
 

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use tidewell_model::message::CallId;
 use tidewell_model::routing::Route;
-use tidewell_model::storage::ReadError;
+use tidewell_model::storage::{HashRange, ReadError};
 use tidewell_model::succession::WorkingSet;
 use tidewell_model::{Leadership, Millis, Name, NodeId, ShardId, SpaceHash};
 use tidewell_replica::{Claim, Part};
 use tidewell_store::{Action, AgeClock, Counters, HttpAnswer, Stats};
 
 /// One spell for which this node serves a shard without a break. An election, a handover and a split each end one.
+/// The halves of a split may keep its leadership: see `lineage`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Session {
     pub group: ShardId,
@@ -31,9 +32,10 @@ impl<S> News<S> {
     pub fn is_urgent(&self) -> bool {
         self.items.iter().any(|item| match item {
             Item::Applied { is_awaited, .. } => *is_awaited,
-            Item::Route(_) | Item::Usual(_) | Item::Tick { .. } => false,
+            Item::Elected(_) | Item::Route(_) | Item::Usual(_) | Item::Tick { .. } => false,
             Item::Begin(..)
             | Item::End(_)
+            | Item::Succeeded(_)
             | Item::Survey(_)
             | Item::WindDown(_)
             | Item::MoveIsDue(_)
@@ -47,9 +49,13 @@ impl<S> News<S> {
 
 #[derive(Debug)]
 pub enum Item {
+    /// A session is about to begin.
+    Elected(HashRange),
     Begin(Session, Route, AgeClock),
     /// The lane is to hand in its last proposal.
     End(Session),
+    /// Another node leads what such a session served.
+    Succeeded(HashRange),
     /// The lane is to name what the shard's busy spaces use.
     Survey(Session),
     /// The lane is to start no attempt at a request for a while, and to say when those under way have ended.

@@ -3,7 +3,7 @@
 //! Spaces share no row, so the lanes of a shard need no order among them. Each reads the applied state under its own
 //! pending writes, and hands these to the Raft thread at each tick.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,23 +13,27 @@ use tidewell_model::message::{CallId, ReadJob};
 use tidewell_model::near::{Snapshot, Standpoint};
 use tidewell_model::request::Request;
 use tidewell_model::routing::Route;
-use tidewell_model::storage::View;
+use tidewell_model::storage::{HashRange, View};
 use tidewell_model::time::TICK;
 use tidewell_model::version::{Version, Versions};
 use tidewell_model::wave::Wave;
 use tidewell_model::{BootId, DocId, Message, Millis, Name, NodeId, Now, SpaceHash, Text};
 use tidewell_replica::Frozen;
 use tidewell_store::{
-    Action, Admission, AgeClock, Arrival, CannotLead, Counters, Courier, Executors, HttpAnswer, Outlook,
-    Shard, Stats,
+    Action, Admission, AgeClock, Arrival, CannotLead, Counters, Courier, Executors, Heirloom, HttpAnswer,
+    Outlook, Shard, Stats,
 };
 
 use super::delegation::{Item, LaneReadings, Layer, News, Proposal, Report, Session};
 use super::led_shard::{LedShard, Surroundings};
+use super::lobby::Lobby;
 use super::succession::WINDING_DOWN;
 use super::tick::Cadence;
 
 const READINGS_INTERVAL: Millis = 200;
+/// After this, what an ended session remembered is freed, a few spaces at each tick.
+const KEEPS_HEIRLOOMS_FOR: Millis = 2_000;
+const SPACES_FORGOTTEN_PER_TICK: usize = 16;
 const REOPEN_AFTER: Millis = 3_000;
 /// A shard that is still here this long after its move was due makes requests again.
 const PAUSE_FOR_A_MOVE: Millis = 1_000;
@@ -64,6 +68,9 @@ pub struct Leaders<S> {
     /// By their first hashes.
     led: BTreeMap<SpaceHash, LedShard>,
     unopened: Vec<Unopened>,
+    lobby: Lobby,
+    /// Oldest first, each with when its session ended.
+    heirlooms: VecDeque<(Millis, Heirloom)>,
     courier: Courier,
     pub(super) cadence: Cadence,
     readings_at: Millis,
@@ -105,6 +112,8 @@ impl<S: View> Leaders<S> {
             },
             led: BTreeMap::new(),
             unopened: Vec::new(),
+            lobby: Lobby::default(),
+            heirlooms: VecDeque::new(),
             courier: Courier::new(boot, &shard),
             cadence: Cadence::default(),
             readings_at: 0,
@@ -151,8 +160,14 @@ impl<S: View> Leaders<S> {
         self.around.admission.unpark();
         for item in items {
             match item {
-                Item::Begin(session, route, age_clock) => self.begin(session, route, age_clock),
+                Item::Elected(range) => self.lobby.await_leader(range, self.around.now.mono),
+                Item::Begin(session, route, age_clock) => {
+                    let range = route.range;
+                    self.begin(session, route, age_clock);
+                    self.end_wait_for(range);
+                }
                 Item::End(session) => self.end(session),
+                Item::Succeeded(range) => self.end_wait_for(range),
                 Item::Survey(session) => {
                     let (now, most) = (self.around.now.mono, WARMED_SPACES / self.config.lane.count);
                     let sets = self.of(session).map(|led| led.rules.working_sets(now, most));
@@ -228,7 +243,8 @@ impl<S: View> Leaders<S> {
         let applied = self.around.applied.as_deref().expect("it came with this news");
         match Shard::open(self.config, session.leadership, &age_clock, route.range, applied, self.around.now)
         {
-            Ok(rules) => {
+            Ok(mut rules) => {
+                self.heirlooms.iter_mut().for_each(|(_, heirloom)| rules.inherit(heirloom));
                 self.around.admission.on_new_shard();
                 let mut led = LedShard::new(session, rules, route);
                 led.raise_version(&mut self.around, self.cluster_version);
@@ -246,6 +262,10 @@ impl<S: View> Leaders<S> {
                 self.end_unopened(session);
             }
         }
+    }
+
+    fn end_wait_for(&mut self, range: HashRange) {
+        self.lobby.on_leader(range).into_iter().for_each(|(from, call)| self.receive(from, call));
     }
 
     fn end_unopened(&mut self, session: Session) {
@@ -273,12 +293,18 @@ impl<S: View> Leaders<S> {
         led.rules.answer_waiters(&mut led.out);
         led.propose(&mut self.around, true);
         self.past_counters = self.past_counters + led.rules.stats().counters;
-        self.outgoing.extend(led.rules.close());
+        let (messages, heirloom) = led.rules.close();
+        self.outgoing.extend(messages);
+        self.heirlooms.push_back((self.around.now.mono, heirloom));
+        self.lobby.await_leader(led.route.range, self.around.now.mono);
     }
 
     pub(super) fn receive(&mut self, from: NodeId, message: Message) {
         self.cadence.on_mail();
         match message {
+            Message::Call { ref space, .. } if self.must_wait(space.space_hash()) => {
+                self.lobby.hold(from, message)
+            }
             Message::Call { id, space, request, issued } => {
                 let is_congested = is_congested(&self.led, space.space_hash(), self.around.pending_bytes);
                 let mut seems_forged = false;
@@ -311,10 +337,17 @@ impl<S: View> Leaders<S> {
         self.pass_to_shard(hash, from, Message::Call { id, space, request, issued });
     }
 
+    fn must_wait(&mut self, hash: SpaceHash) -> bool {
+        self.lobby.has_place_for(hash) && serving(&mut self.led, hash).is_none()
+    }
+
     fn pass_to_shard(&mut self, hash: SpaceHash, from: NodeId, message: Message) {
         match (serving(&mut self.led, hash), message) {
             (Some(led), message) => {
                 led.run(&mut self.around, |rules, context| rules.handle(context, from, message))
+            }
+            (None, call @ Message::Call { .. }) if self.lobby.has_place_for(hash) => {
+                self.lobby.hold(from, call)
             }
             (
                 None,
@@ -373,6 +406,10 @@ impl<S: View> Leaders<S> {
         for due in Vec::from_iter(self.unopened.extract_if(.., |it| it.again_at <= now)) {
             self.begin(due.session, due.route, due.age_clock);
         }
+        self.lobby.tick(now).into_iter().for_each(|(from, call)| self.receive(from, call));
+        self.heirlooms.pop_front_if(|(ended_at, heirloom)| {
+            now >= *ended_at + KEEPS_HEIRLOOMS_FOR && heirloom.forget(SPACES_FORGOTTEN_PER_TICK)
+        });
         let cache_bytes = self.config.cache_bytes / self.led.len().max(1);
         // They share the lane's spare time, so each is first in its turn.
         let mut shards = Vec::from_iter(self.led.values_mut());
@@ -526,7 +563,12 @@ impl<S: View> Leaders<S> {
         };
         let calls_can_wait =
             self.courier.next_tick().is_none_or(|at| at > now.mono + longest.as_millis() as Millis);
-        let rest = if self.around.admission.is_empty() && calls_can_wait && self.led.values().all(is_free) {
+        let is_settled = self.lobby.is_idle() && self.heirlooms.is_empty();
+        let rest = if is_settled
+            && self.around.admission.is_empty()
+            && calls_can_wait
+            && self.led.values().all(is_free)
+        {
             longest.max(TICK)
         } else {
             TICK

@@ -13,6 +13,8 @@ mod health;
 pub mod lane;
 pub mod leaders;
 mod led_shard;
+mod lineage;
+mod lobby;
 pub mod near;
 pub mod routing;
 mod steering;

@@ -209,7 +209,9 @@ impl Steering {
                 Step::Add(node) => groups.add_copy(group, node),
                 Step::Remove(node) => groups.remove_copy(group, node),
                 Step::Swap { old, new } => groups.swap(group, old, new),
-                Step::Split { .. } if !succession.is_ready(now, group, self.me) => Err(Refused::Busy),
+                Step::Split { .. } if !succession.is_ready_to_split(now, group, self.me) => {
+                    Err(Refused::Busy)
+                }
                 Step::Transfer(to, _) if !succession.is_ready(now, group, to) => Err(Refused::Busy),
                 Step::Split { at, new_shard } => {
                     groups.split(group, at, new_shard).inspect(|()| self.splits.push((group, at)))

@@ -24,6 +24,8 @@ use tidewell_store::{Action, AgeClock, Counters, HttpAnswer, Stats};
 
 use super::backups::{WithLog, concerns_log, notice_of};
 use super::delegation::{Held, Item, LaneReadings, Layer, News, Proposal, Report, Session};
+use super::lineage::{Lineage, Reign};
+use super::lobby::LONGEST_WAIT;
 use super::steering::Steering;
 use super::store_work::{StoreReadings, Work};
 use super::succession::Succession;
@@ -50,6 +52,9 @@ impl Config {
 /// A shard that the lanes serve, and what they were last told of it.
 struct Delegated {
     session: Session,
+    age_clock: AgeClock,
+    /// The one in which it began.
+    term: u64,
     route: Route,
     is_congested: bool,
     /// Those that have yet to hand in their last proposal.
@@ -66,6 +71,9 @@ pub struct StoreHost<E: Engine> {
     node: NodeId,
     boot: BootId,
     sessions: u64,
+    lineage: Lineage,
+    /// The shards whose sessions have ended, and until when the lanes keep their calls for the next leader.
+    vacated: BTreeMap<ShardId, Millis>,
     rollbacks_noticed: u64,
     /// They wait for the tick.
     proposals: Vec<Proposal>,
@@ -102,6 +110,8 @@ impl<E: Engine> StoreHost<E> {
             },
             delegated: BTreeMap::new(),
             sessions: 0,
+            lineage: Lineage::default(),
+            vacated: BTreeMap::new(),
             rollbacks_noticed: 0,
             proposals: Vec::new(),
             tick: Tick::default(),
@@ -257,6 +267,7 @@ impl<E: Engine> StoreHost<E> {
                 break;
             }
         }
+        self.name_successors();
         self.start_reads();
         self.pass_on_succession();
         self.gather_news();
@@ -339,7 +350,8 @@ impl<E: Engine> StoreHost<E> {
         }
         let mut last = BTreeMap::new();
         for Proposal { layer, .. } in &self.proposals {
-            let earlier = last.insert((layer.session.leadership, layer.lane), layer.number);
+            let earlier =
+                last.insert((layer.session.group, layer.session.leadership, layer.lane), layer.number);
             assert!(earlier.is_none_or(|it| it + 1 == layer.number), "a lane's layers come in order");
         }
     }
@@ -352,6 +364,7 @@ impl<E: Engine> StoreHost<E> {
         self.tick_succession();
         self.steering.tick(&mut self.replicas, &mut self.succession, now);
         for (group, at) in self.steering.splits.drain(..) {
+            mark!("a leader stops serving for a split");
             let shard = self.delegated.get(&group).filter(|shard| shard.route.range.contains(at));
             shard.into_iter().for_each(|shard| tell_all(&mut self.news, || Item::Split(shard.session, at)));
         }
@@ -440,10 +453,32 @@ impl<E: Engine> StoreHost<E> {
             let has_ended = shard.open_lanes == 0;
             self.replicas.hand_in(group, rows, claim, held).unwrap_or_else(|held| self.abandon(held));
             if has_ended {
-                self.delegated.remove(&group);
-                self.replicas.end_delegation(group);
+                self.complete_session(group);
             }
         }
+    }
+
+    /// Every lane has handed in its last proposal.
+    fn complete_session(&mut self, group: ShardId) {
+        let Some(Delegated { session, age_clock, term, route, .. }) = self.delegated.remove(&group) else {
+            return;
+        };
+        mark!("every lane has handed in its last proposal");
+        self.replicas.end_delegation(group);
+        if let Some(present) = self.replicas.route(group) {
+            let reign = Reign { leadership: session.leadership, age_clock };
+            self.lineage.on_last_proposal(reign, Route { term, range: route.range, ..present });
+        }
+    }
+
+    fn name_successors(&mut self) {
+        let now = self.millis();
+        self.vacated.retain(|&group, until| {
+            let route =
+                self.replicas.route(group).filter(|it| it.leader.is_some_and(|leader| leader != self.node));
+            route.iter().for_each(|route| tell_all(&mut self.news, || Item::Succeeded(route.range)));
+            route.is_none() && now < *until
+        });
     }
 
     fn redirect(&mut self, asker: NodeId, id: CallId, hash: SpaceHash) {
@@ -459,7 +494,9 @@ impl<E: Engine> StoreHost<E> {
             Event::Leading { group: CONTROL_GROUP, .. } | Event::SteppedDown { group: CONTROL_GROUP } => {
                 self.steering.close_controller();
             }
-            Event::Leading { group, term, .. } => self.begin_session(group, term),
+            Event::Elected { group: CONTROL_GROUP, .. } => {}
+            Event::Elected { range, .. } => tell_all(&mut self.news, || Item::Elected(range)),
+            Event::Leading { group, term, is_first, .. } => self.begin_session(group, term, is_first),
             Event::SteppedDown { group } => self.end_session(group),
         }
     }
@@ -488,29 +525,34 @@ impl<E: Engine> StoreHost<E> {
         self.work.messages.extend(held.actions.into_iter().filter_map(Action::abandon));
     }
 
-    fn begin_session(&mut self, group: ShardId, term: u64) {
+    fn begin_session(&mut self, group: ShardId, term: u64, is_first: bool) {
         let Some(route) = self.replicas.route(group) else { return };
         let Some(mut leader) = self.replicas.leader(group) else { return };
         leader.delegate();
         self.sessions += 1;
-        let leadership = Leadership::draw(&[self.boot, self.sessions]);
+        let route = Route { range: leader.range(), ..route };
+        let Reign { leadership, age_clock } =
+            self.lineage.inherit(&route, is_first).unwrap_or_else(|| Reign {
+                leadership: Leadership::draw(&[self.boot, self.sessions]),
+                age_clock: AgeClock::default(),
+            });
         tracing::info!(shard = group, term, %leadership, "leading");
-        let (session, route) = (Session { group, leadership }, Route { range: leader.range(), ..route });
+        let (session, open_lanes) = (Session { group, leadership }, self.news.len());
         self.succession.on_begin(self.millis(), session);
-        let age_clock = AgeClock::default();
         tell_all(&mut self.news, || Item::Begin(session, route.clone(), age_clock.clone()));
         let shard =
-            Delegated { session, route, is_congested: false, open_lanes: self.news.len(), ends_at: None };
+            Delegated { session, age_clock, term, route, is_congested: false, open_lanes, ends_at: None };
         self.delegated.insert(group, shard);
     }
 
     fn end_session(&mut self, group: ShardId) {
-        let ends_at = self.millis() + LAST_PROPOSALS;
+        let now = self.millis();
         let Some(shard) = self.delegated.get_mut(&group).filter(|shard| shard.ends_at.is_none()) else {
             return;
         };
         tracing::info!(shard = group, "no longer leading");
-        shard.ends_at = Some(ends_at);
+        shard.ends_at = Some(now + LAST_PROPOSALS);
+        self.vacated.insert(group, now + LONGEST_WAIT);
         self.succession.on_end(group);
         tell_all(&mut self.news, || Item::End(shard.session));
     }

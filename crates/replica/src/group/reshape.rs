@@ -93,7 +93,7 @@ impl<T> Group<T> {
         Ok(())
     }
 
-    /// Stops serving until the split is applied. Both halves are then served afresh.
+    /// Stops serving until the split is applied. This copy then serves the lower half, and stands for the upper.
     pub fn split(&mut self, context: &mut Context<T>, at: SpaceHash, child: ShardId) -> Result<(), Refused> {
         self.check_ready()?;
         let whole = &self.record.layout;

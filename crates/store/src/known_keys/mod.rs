@@ -10,7 +10,7 @@ mod filter;
 
 use std::collections::VecDeque;
 
-use tidewell_model::storage::{Period, ReadError, View};
+use tidewell_model::storage::{HashRange, Period, ReadError, View};
 use tidewell_model::{HashMap, Millis, Name, Now, UnixMs, mark};
 
 use self::by_period::PeriodKeys;
@@ -87,6 +87,30 @@ pub struct KnownKeys {
 impl KnownKeys {
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Takes the spaces in the range, of which it must have none.
+    pub fn take_from(&mut self, other: &mut Self, range: HashRange) {
+        let is_taken = |space: &Name| range.contains(space.space_hash());
+        let taken: VecDeque<_>;
+        (taken, other.to_tidy) = other.to_tidy.drain(..).partition(is_taken);
+        for space in taken {
+            let keys = other.spaces.remove(&space).expect("only known spaces are tidied");
+            (self.bytes, other.bytes) = (self.bytes + keys.bytes(), other.bytes - keys.bytes());
+            self.spaces.insert(space.clone(), keys);
+            self.to_tidy.push_back(space);
+        }
+        self.to_fill.extend(other.to_fill.iter().filter(|(space, _)| is_taken(space)).cloned());
+        // So that a lower bound takes effect.
+        self.max_bytes = self.max_bytes.max(self.bytes);
+    }
+
+    /// True if no space is left.
+    pub fn forget(&mut self, most: usize) -> bool {
+        for space in Vec::from_iter(self.to_tidy.drain(..most.min(self.to_tidy.len()))) {
+            self.remove(&space);
+        }
+        self.to_tidy.is_empty()
     }
 
     pub fn set_max_bytes(&mut self, max_bytes: usize) {

@@ -95,7 +95,7 @@ impl Shard {
 
     /// For a new leader, so that no lease outlasts its leadership for want of a request.
     pub fn end_inherited_leases(&mut self, context: &mut Context<'_>) {
-        for space in self.leases.leased() {
+        for space in self.leases.granted_before(self.leadership) {
             self.chore(context, &space, |_| Ok(()));
         }
     }

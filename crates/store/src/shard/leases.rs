@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tidewell_model::succession::WorkingSet;
 use tidewell_model::trail::Needed;
 use tidewell_model::wave::Verdict;
-use tidewell_model::{Epoch, HashMap, Millis, Name};
+use tidewell_model::{Epoch, HashMap, Leadership, Millis, Name};
 
 use crate::executors::{Crowding, Executors, Lessee};
 use crate::format::Header;
@@ -287,6 +287,11 @@ impl Leases {
 
     pub fn leased(&self) -> Vec<Name> {
         self.by_holder.values().flatten().cloned().collect()
+    }
+
+    pub fn granted_before(&self, present: Leadership) -> Vec<Name> {
+        let leased = self.by_holder.values().flatten();
+        leased.filter(|&space| self.watches[space].epoch.leadership != present).cloned().collect()
     }
 
     /// The busiest spaces go first, since each move costs a cold cache. But one that makes much of its

@@ -18,6 +18,7 @@ mod drain;
 mod editing;
 mod feeds;
 mod greetings;
+mod heirloom;
 mod held_timers;
 mod inquiries;
 mod intake;
@@ -60,6 +61,7 @@ use self::counts::Counts;
 use self::cuts::Holds;
 use self::deletions::Deletions;
 use self::drain::Drain;
+pub use self::heirloom::Heirloom;
 use self::held_timers::HeldTimers;
 use self::intake::{Intake, Slice, read_slice};
 use self::leases::Leases;
@@ -283,12 +285,14 @@ impl Shard {
         self.waiters.time_out(Millis::MAX, &mut out.held);
     }
 
-    /// Ends the leadership. Returns what to send, at once, to those who were still waiting.
-    pub fn close(self) -> Vec<(NodeId, Message)> {
+    /// Returns what to send, at once, to those who were still waiting.
+    pub fn close(self) -> (Vec<(NodeId, Message)>, Heirloom) {
         let queued = self.barrier.into_askers().map(|asker| (asker, Refusal::Elsewhere(None)));
         let waiting = self.waiters.into_askers().map(|asker| (asker, Refusal::Unsure));
         let reply = |(Asker { node, id }, refusal)| (node, Message::Reply { id, result: Err(refusal) });
-        queued.chain(waiting).map(reply).chain(self.channels.last_pushes()).collect()
+        let Self { leadership, residents, known_keys, .. } = self;
+        let messages = queued.chain(waiting).map(reply).chain(self.channels.last_pushes()).collect();
+        (messages, Heirloom { leadership, residents, known_keys })
     }
 
     /// Panics unless what it keeps in memory agrees with `view`, which has its pending writes.

@@ -12,7 +12,7 @@ use super::agenda::Agenda;
 use super::chores::RETRY_AFTER;
 use crate::format::rows::RequestKey;
 use crate::http::is_worth_repeating;
-use crate::rules::{Due, SHORT_BACKOFF};
+use crate::rules::{Due, SHORT_BACKOFF, Takeover};
 use crate::{Action, Context, Host, HttpAnswer, HttpResult, HttpSlot, HttpSlots};
 
 const IN_FLIGHT_FOR_A_LANE: usize = 16;
@@ -173,15 +173,16 @@ impl Shard {
             let Some(space) = self.outbound.agenda.first_due(context.now.mono) else { break };
             self.line_up_requests(context, &space);
         }
-        let led_for = context.now.mono.saturating_sub(self.opened_at);
+        let ago = context.now.mono.saturating_sub(self.opened_at);
         let full_at = self.written_bytes + WRITTEN_PER_TICK;
         for _ in 0..TURNS_PER_TICK {
             if self.written_bytes >= full_at {
                 break;
             }
             let Some((space, host, keys)) = self.outbound.next_turn(context.now.mono) else { break };
+            let takeover = Takeover { ago, seq: self.intake.inherited.get(&space).copied().unwrap_or(0) };
             let (jobs, moved) =
-                self.chore(context, &space, |edit| edit.start_requests(host, &keys, led_for)).unzip();
+                self.chore(context, &space, |edit| edit.start_requests(host, &keys, takeover)).unzip();
             self.outbound
                 .with_lane(&space, host, |_, known, _| keys.iter().for_each(|key| _ = known.remove(key)));
             self.outbound.line_up(&space, moved.unwrap_or_default());

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
-use tidewell_model::storage::View;
+use tidewell_model::storage::{HashRange, View};
 use tidewell_model::trail::Needed;
 use tidewell_model::{HashMap, Name};
 
@@ -43,6 +43,30 @@ impl Residents {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Takes the spaces in the range, of which it must have none.
+    pub fn take_from(&mut self, other: &mut Self, range: HashRange) {
+        for space in std::mem::take(&mut other.queue) {
+            if !range.contains(space.space_hash()) {
+                other.queue.push_back(space);
+                continue;
+            }
+            let mut resident = other.remove(&space).expect("every queued space is resident");
+            // Both count within one session's output and layers.
+            (resident.feed, resident.horizon) = Default::default();
+            self.bytes += RESIDENT_BYTES + resident.cache.bytes();
+            self.by_name.insert(space.clone(), resident);
+            self.queue.push_back(space);
+        }
+    }
+
+    /// True if none is left.
+    pub fn forget(&mut self, most: usize) -> bool {
+        for space in Vec::from_iter(self.queue.drain(..most.min(self.queue.len()))) {
+            self.remove(&space);
+        }
+        self.queue.is_empty()
     }
 
     pub fn set_max_bytes(&mut self, max_bytes: usize) {
@@ -116,10 +140,8 @@ impl Residents {
         }
     }
 
-    fn remove(&mut self, space: &Name) {
-        if let Some(resident) = self.by_name.remove(space) {
-            self.bytes -= RESIDENT_BYTES + resident.cache.bytes();
-        }
+    fn remove(&mut self, space: &Name) -> Option<Box<Resident>> {
+        self.by_name.remove(space).inspect(|resident| self.bytes -= RESIDENT_BYTES + resident.cache.bytes())
     }
 
     pub fn check_invariants(&self, view: &dyn View) {

@@ -231,7 +231,7 @@ impl World {
             self.now,
         )
         .unwrap();
-        for (to, message) in std::mem::replace(&mut self.shard, shard).close() {
+        for (to, message) in std::mem::replace(&mut self.shard, shard).close().0 {
             self.route_message(to, message);
         }
     }

@@ -49,7 +49,10 @@ impl Injector {
             Cure::Start(node) => self.machines[node].start(),
             Cure::Restart(node) => self.machines[node].restart().await,
             Cure::Resume(node) => self.machines[node].hardware.set_paused(false),
-            Cure::Unstall(node) => self.machines[node].conditions().thread_stalled = false,
+            Cure::Unstall(node) => {
+                let conditions = &mut *self.machines[node].conditions();
+                (conditions.thread_stalled, conditions.stalls_at_a_split) = (false, false);
+            }
             Cure::Reconnect(links) => self.world.network().cuts.retain(|link| !links.contains(link)),
             Cure::CalmWeather => {
                 let weather = std::mem::take(&mut self.world.network().weather);

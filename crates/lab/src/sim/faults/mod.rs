@@ -11,6 +11,7 @@ mod outage;
 mod placement;
 mod restore;
 mod revival;
+mod splits;
 mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -150,6 +151,7 @@ impl Injector {
             Kind::LoseStore => self.lose_store(store).await,
             Kind::StopControlGroup => self.stop_control_group().await,
             Kind::Age => self.age(),
+            Kind::Split => self.split(),
             Kind::Reunion => self.reunite_former_members().await?,
         }
         Ok(())

@@ -8,6 +8,7 @@ use tidewell_gateway::Backend;
 use tidewell_model::cluster::{MapChange, NodeInfo, Role};
 use tidewell_model::wire::Label;
 use tidewell_model::{Message, Millis};
+use tidewell_node::cores::delegation::Item;
 use tidewell_node::cores::lane::LaneInput;
 use tidewell_replica::WriteError;
 
@@ -71,6 +72,10 @@ impl Duty {
         self.lanes.watchdog.is_resting = store.note_vitals(&self.lanes.vitals());
         self.lanes.draining = store.has_let_go();
         news.iter().for_each(|(_, news)| self.port.world.network().audit.read_news(&news.items));
+        if news.iter().flat_map(|(_, news)| &news.items).any(|item| matches!(item, Item::Split(..))) {
+            let conditions = &mut *self.port.hardware.conditions.lock();
+            conditions.thread_stalled |= conditions.stalls_at_a_split;
+        }
         let is_urgent = news.iter().any(|(_, news)| news.is_urgent());
         news.into_iter().for_each(|(lane, news)| self.lanes.tell(lane, LaneInput::News(news)));
         Ok(store_wakes_at.min(after(if is_urgent { Duration::ZERO } else { patience })))

@@ -24,6 +24,8 @@ pub struct Conditions {
     pub must_be_emptied: bool,
     /// One lane stands still.
     pub thread_stalled: bool,
+    /// It will as soon as it is to hand in its last proposal before a split.
+    pub stalls_at_a_split: bool,
     /// It gets too little CPU time.
     pub is_starved: bool,
     pub clock_error_ms: i64,

@@ -29,6 +29,8 @@ pub enum Kind {
     StopControlGroup,
     Reunion,
     Age,
+    /// Only [`Knobs::splitting`](super::knobs::Knobs::splitting) has it.
+    Split,
 }
 
 impl Kind {

@@ -190,6 +190,14 @@ impl Knobs {
         }
     }
 
+    /// Busy shards split again and again, with faults at each step, among warm spaces.
+    pub fn splitting(rng: &mut impl Rng) -> Self {
+        let drawn = Self::draw(rng);
+        let faults = [&drawn.faults[..], &[(Kind::Split, one_of(rng, [30, 100])), (Kind::Stop, 3)]].concat();
+        let (rate, length) = (drawn.rate.max(20), drawn.length.max(10_000));
+        Self { faults, rate, length, shard_cache_bytes: 64 * MIB, idle_after: 30_000, ..drawn }
+    }
+
     /// Clocks that jump and miss suspends all the time, often among enough machines for two to be wrong.
     pub fn with_wrong_clocks(rng: &mut impl Rng) -> Self {
         let drawn = Self::draw(rng);

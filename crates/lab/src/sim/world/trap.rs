@@ -20,6 +20,8 @@ pub enum Moment {
     SentToCopy,
     /// Any of the marks whose text hashes to a multiple of four with this seed.
     Marks(u64),
+    /// The mark with this text.
+    Mark(&'static str),
 }
 
 #[derive(Debug)]
@@ -37,6 +39,10 @@ impl Trap {
             [SentWave, SentEffects, SentFate, SentEvent, Acknowledged, SentToCopy, marks, marks, marks];
         let moment = *moments.choose(rng).expect("there are moments");
         Self { moment, spared: rng.random_range(0..if matches!(moment, SentToCopy) { 50 } else { 4 }) }
+    }
+
+    pub fn at_mark(text: &'static str) -> Self {
+        Self { moment: Moment::Mark(text), spared: 0 }
     }
 
     pub fn springs_on_message(&mut self, message: &Message) -> bool {
@@ -62,7 +68,12 @@ impl Trap {
 
     pub fn springs_on_mark(&mut self, mark: &Mark) -> bool {
         let hash = |seed| xxhash_rust::xxh3::xxh3_64_with_seed(mark.text.as_bytes(), seed);
-        matches!(self.moment, Moment::Marks(seed) if hash(seed).is_multiple_of(4)) && self.spare_or_spring()
+        let fits = match self.moment {
+            Moment::Marks(seed) => hash(seed).is_multiple_of(4),
+            Moment::Mark(text) => text == mark.text,
+            _ => false,
+        };
+        fits && self.spare_or_spring()
     }
 
     fn spare_or_spring(&mut self) -> bool {

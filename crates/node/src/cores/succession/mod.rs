@@ -64,7 +64,7 @@ impl Led {
 }
 
 struct Move {
-    /// This node itself before a split, which also ends the leadership.
+    /// This node itself before a split, which also ends the session.
     to: NodeId,
     /// Otherwise the foreman takes the last step.
     is_own: bool,
@@ -237,6 +237,22 @@ impl Succession {
                 false
             }
         }
+    }
+
+    /// The halves stay warm, so a split waits only for the attempts at requests.
+    pub fn is_ready_to_split(&mut self, now: Millis, group: ShardId, me: NodeId) -> bool {
+        if let Some(led) = self.led.get_mut(&group) {
+            let (deadline, spaces) = (now + WINDING_DOWN, Vec::new());
+            led.moving.get_or_insert(Move {
+                to: me,
+                is_own: false,
+                ready_at: now,
+                deadline,
+                lanes_to_hear: 0,
+                spaces,
+            });
+        }
+        self.is_ready(now, group, me)
     }
 
     pub fn begin_stopping(&mut self, now: Millis) {

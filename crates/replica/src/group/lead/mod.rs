@@ -21,7 +21,7 @@ use super::{Election, Group, MAX_APPENDS_IN_FLIGHT};
 use crate::command::Reshape;
 use crate::context::Context;
 use crate::holds::Holds;
-use crate::layout::{Layout, raft_id};
+use crate::layout::{Layout, Position, raft_id};
 use crate::pace::Brake;
 use crate::peers::Peers;
 use crate::pending::Pending;
@@ -225,6 +225,7 @@ impl<T> Group<T> {
         if leads && self.leadership.is_none() {
             tracing::debug!(group = self.id, term, "elected");
             mark!("a leader is elected");
+            context.events.push(Event::Elected { group: self.id, range: self.record.layout.range });
             let leadership = self.leadership.insert(Leadership {
                 term,
                 serving: None,
@@ -379,7 +380,8 @@ impl<T> Group<T> {
                 Some(_) => {}
                 None => {
                     let range = *leadership.serving.insert(self.record.layout.range);
-                    context.events.push(Event::Leading { group, range, term: leadership.term });
+                    let is_first = last.index == Position::BIRTH.index + 1;
+                    context.events.push(Event::Leading { group, range, term: leadership.term, is_first });
                     self.settle_members(context);
                 }
             }
