@@ -70,19 +70,34 @@ fn find_in(
         },
         (None, EventId::Effect { .. }) => None,
     };
-    let visible = found.filter(|(_, user, ..)| only_for.is_none() || only_for == user.as_ref());
-    Ok(visible.map(|(seq, user, finished, cause)| EventStatus {
+    Ok(found.and_then(|found| status_of(id, found, only_for)))
+}
+
+/// An event's seq, poster, outcome and cause.
+type Found = (Seq, Option<Text>, Option<(Outcome, Seq)>, Cause);
+
+fn status_of(
+    id: &EventId,
+    (seq, user, finished, cause): Found,
+    only_for: Option<&Text>,
+) -> Option<EventStatus> {
+    (only_for.is_none() || only_for == user.as_ref()).then(|| EventStatus {
         id: id.clone(),
         seq,
         finished,
         // A post without a trace has no cause, and is shown just as it was answered.
         cause: if cause == Cause::NONE { cause } else { cause.by(user) },
-    }))
+    })
 }
 
 impl Edit<'_> {
-    /// Like [`find_event`], but with no scan, since every client of a backlog asks.
+    /// Like [`find_event`], but with no scan and mostly with no read, since every client of a backlog asks again and again.
     pub fn find_event(&mut self, id: &EventId, only_for: Option<&Text>) -> Result<Option<EventStatus>> {
+        if let EventId::Local { seq, .. } = id
+            && let Some(event) = self.cache.event(*seq).filter(|event| event.id == *id)
+        {
+            return Ok(status_of(id, (event.seq, event.poster(), None, event.cause.clone()), only_for));
+        }
         let periods = self.periods()?;
         find_in(self.stored, self.before, &periods, id, only_for)
     }
