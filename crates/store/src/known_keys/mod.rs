@@ -19,8 +19,9 @@ pub use self::filter::Digest;
 use crate::format::{Header, SpacePrefix};
 use crate::rules::Periods;
 
-/// A filter is filled by one step for this many reads that it would have saved, so the busiest are whole first.
-const READS_PER_STEP: usize = 2;
+/// A filter is filled by one step for this many reads that it would have saved, which cost about as much as the step.
+/// So the busiest are whole first, and a quiet space's is never filled.
+const READS_PER_STEP: usize = 16;
 const STEP_INTERVAL: Millis = 10;
 const SPACES_TIDIED_PER_STEP: usize = 4;
 /// With its places in the map and the queues.

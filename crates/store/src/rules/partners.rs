@@ -13,8 +13,11 @@ const MOST_ROWS: usize = 16_384;
 const ROW_BYTES: usize = 112;
 const MOST_LISTED: usize = 1 << 18;
 const LISTED_BYTES: usize = 8;
-/// Each read that finds no row pays for listing this many, so no space stops its lane to list thousands.
-const LISTED_PER_MISS: usize = 64;
+/// So no space stops its lane to list thousands.
+const LISTED_PER_STEP: usize = 64;
+/// A step costs about as much as this many reads that find no row, so those pay for it. A new leader's spaces then list
+/// their partners over time, and those that meet few new ones never do.
+const MISSES_PER_STEP: u8 = 16;
 /// A part of less than this is not given up for lack of memory.
 const SMALL_BYTES: usize = 4 << 10;
 
@@ -24,6 +27,8 @@ pub(super) struct Partners<T> {
     /// Two names with one hash only cost a read.
     listed: HashSet<u32>,
     listing: Listing,
+    /// Since the last step.
+    misses: u8,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -90,15 +95,20 @@ impl Edit<'_> {
         }
         let row = self.get(family, partner)?;
         let known = part(self.cache);
+        known.misses += u8::from(row.is_none());
+        if known.misses < MISSES_PER_STEP {
+            return Ok(row);
+        }
+        known.misses = 0;
         let after = match &known.listing {
-            Listing::NotBegun if row.is_none() => None,
-            Listing::Through(last) if row.is_none() => Some(last),
-            _ => return Ok(row),
+            Listing::NotBegun => None,
+            Listing::Through(last) => Some(last),
+            Listing::Whole | Listing::GivenUp => return Ok(None),
         };
         let mut names = Vec::new();
         let scanned = self.stored.scan(family, &Span::all().after(after), |key, _| {
             names.extend(name_in(key));
-            Ok(names.len() < LISTED_PER_MISS)
+            Ok(names.len() < LISTED_PER_STEP)
         });
         // Another partner's bad block must not keep this one out.
         if scanned.is_err() {
@@ -106,7 +116,7 @@ impl Edit<'_> {
             return Ok(None);
         }
         known.listed.extend(names.iter().map(short_hash));
-        known.listing = names.get(LISTED_PER_MISS - 1).cloned().map_or(Listing::Whole, Listing::Through);
+        known.listing = names.get(LISTED_PER_STEP - 1).cloned().map_or(Listing::Whole, Listing::Through);
         Ok(None)
     }
 }

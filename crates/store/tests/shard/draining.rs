@@ -174,15 +174,15 @@ fn new_partners_cost_no_read_and_no_old_one_is_taken_for_new() {
     };
     for first in [0, 200] {
         world.change_leader();
-        assert!(meet(world, first..first + 5) > 0);
-        assert_eq!(meet(world, first + 5..first + 200), 0);
+        assert!(meet(world, first..first + 70) > 0);
+        assert_eq!(meet(world, first + 70..first + 200), 0);
     }
     world.change_leader();
-    for new in 400..410 {
-        meet(world, new..new + 1);
-        meet(world, (new - 400) * 40..(new - 399) * 40);
+    for step in 0..10 {
+        meet(world, 400 + step * 16..400 + (step + 1) * 16);
+        meet(world, step * 40..(step + 1) * 40);
     }
-    assert_eq!(stored_rows(world, "a"), 1 + 410);
+    assert_eq!(stored_rows(world, "a"), 1 + 560);
     emit(world, "a", &["s99"]);
     assert_eq!(stored_rows(world, "a"), 1 + 410 + 1);
 }
@@ -281,14 +281,20 @@ fn a_bad_block_where_a_target_has_no_rows_left_holds_up_none_of_its_new_ones() {
 #[test]
 fn a_bad_block_in_one_partners_counter_or_mark_keeps_no_new_one_out() {
     for row in ["a\0sold", "a\0mold"] {
-        let (world, courier) = &mut with_spaces(&["a", "old", "new"]);
-        for (partner, unreadable) in [("old", None), ("new", Some(row))] {
+        let (world, courier) = &mut with_spaces(&["a", "old"]);
+        // Enough of them for the space to list its partners.
+        let new = Vec::from_iter((0..20).map(|number| format!("new{number}")));
+        new.iter().for_each(|space| world.install(space));
+        for (partners, unreadable) in [(&["old".into()][..], None), (&new, Some(row))] {
             world.disk.unreadable = unreadable;
             world.change_leader();
-            emit(world, partner, &["a"]);
-            emit(world, "a", &[partner]);
+            for partner in partners {
+                emit(world, partner, &["a"]);
+                emit(world, "a", &[partner]);
+            }
             while carry_all(world, courier) > 0 {}
         }
-        assert_eq!((world.keys(Table::Data, "a", 'm').len(), world.pending("new").len()), (2, 1));
+        assert_eq!(world.keys(Table::Data, "a", 'm').len(), 21);
+        assert!(new.iter().all(|space| world.pending(space).len() == 1));
     }
 }

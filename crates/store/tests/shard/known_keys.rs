@@ -84,7 +84,7 @@ fn a_read_error_never_completes_a_filter() {
     let world = &mut World::new(Mode::Warm);
     use_keys(world, &named("old", 1_000));
     world.change_leader();
-    use_keys(world, &named("new", 2));
+    use_keys(world, &named("new", 16));
     world.disk.unreadable = Some("a\0k");
     world.pass(10);
     assert_eq!((world.read_errors, world.disk.unreadable.take().is_some()), (1, true));
