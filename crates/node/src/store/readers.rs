@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidewell_gateway::FIRST_LANE;
-use tidewell_model::load::{self, Load::Doc, Load::LikelyReads};
+use tidewell_model::load::{self, Load::Doc};
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::Request;
 use tidewell_model::storage::{SharedView as Snapshot, View};
@@ -135,7 +135,7 @@ pub(super) fn start(
 }
 
 fn is_small_load(job: &ReadJob) -> bool {
-    let is_one_row = |load: &load::Load| matches!(load, Doc(_) | LikelyReads);
+    let is_one_row = |load: &load::Load| matches!(load, Doc(_));
     matches!(&job.request, Request::Load(it) if it.loads.len() <= SMALL_LOAD && it.loads.iter().all(is_one_row))
 }
 

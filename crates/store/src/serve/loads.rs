@@ -52,9 +52,9 @@ impl Snapshot<'_> {
                 // It must not hold back the loads that it shares a batch with.
                 Injected::Delay(own) if own > delay => Ok(Loaded::Unavailable),
                 Injected::Delay(_) if matches!(load, Load::Range { .. }) => {
-                    Self { page_bytes, ..*self }.load(load)
+                    Self { page_bytes, ..*self }.load(load, &loaded)
                 }
-                Injected::Delay(_) => self.load(load),
+                Injected::Delay(_) => self.load(load, &loaded),
             };
             let item = match (item.inspect_err(|problem| notes.note(problem)), load) {
                 (Err(problem @ Problem::Disk(_)), &Load::Events { after, limit }) => self
@@ -93,7 +93,7 @@ impl Snapshot<'_> {
         })))
     }
 
-    fn load(&self, load: &Load) -> Result<Loaded> {
+    fn load(&self, load: &Load, earlier: &[Loaded]) -> Result<Loaded> {
         match load {
             Load::Doc(id) => self.rows.value_or_row(id).map(Loaded::Doc),
             Load::Range { range, reverse, limit } => self.range(range, *reverse, *limit).map(Loaded::Range),
@@ -103,32 +103,36 @@ impl Snapshot<'_> {
             Load::Graph { after } => self.graph(after.as_ref(), u32::MAX).map(Loaded::Graph),
             Load::Changes { after } => self.changes(*after).map(Loaded::Changes),
             Load::Events { after, limit } => self.events(*after, *limit).map(Loaded::Events),
-            Load::LikelyReads => self.likely_reads().map(Loaded::LikelyReads),
+            Load::LikelyReads => self.likely_reads(earlier).map(Loaded::LikelyReads),
             Load::NothingLarge => Ok(Loaded::Unavailable),
             Load::Senders => Ok(Loaded::Senders(self.rows.senders(self.header))),
         }
     }
 
     /// What the derived values of the first pending event's program last read. Its handler mostly works on the same,
-    /// and they will need it next.
-    fn likely_reads(&self) -> Result<Vec<(DocId, Option<Versioned>)>> {
+    /// and they will need it next. It goes by the pages that come `earlier` in its batch, and scans nothing.
+    fn likely_reads(&self, earlier: &[Loaded]) -> Result<Vec<(DocId, Option<Versioned>)>> {
         let (mut docs, mut bytes) = (Vec::new(), 0);
-        let program = self.events(0, 1)?.items.pop().map(|event| event.program);
+        let first = earlier
+            .iter()
+            .find_map(|it| if let Loaded::Events(page) = it { page.items.first() } else { None });
+        let graph =
+            earlier.iter().flat_map(|it| if let Loaded::Graph(page) = it { &page.items[..] } else { &[] });
         // A guess must not get round an injected fault.
-        let Some(program) = program.filter(|_| !self.header.cold.setup.has_faults) else { return Ok(docs) };
-        let span = Span::under(&IdRange::under(format!("@{program}/")).prefix);
-        let nodes = self.page(&GRAPH, &span, LIKELY_READS as u32, |_, row| Ok(decode::<GraphRow>(row)))?;
-        for input in nodes.items.into_iter().flat_map(|row| row.node.inputs).take(LIKELY_READS) {
+        let Some(event) = first.filter(|_| !self.header.cold.setup.has_faults) else { return Ok(docs) };
+        let prefix = format!("@{}/", event.program);
+        let nodes = graph.filter(|(id, _)| id.starts_with(&prefix));
+        for input in nodes.flat_map(|(_, node)| &node.inputs).take(LIKELY_READS) {
             let Input::Doc(id) = input else { continue };
-            if id.is_derived() || docs.iter().any(|(other, _)| *other == id) {
+            if id.is_derived() || docs.iter().any(|(other, _)| other == id) {
                 continue;
             }
-            let doc = self.rows.get(&DOCS, &id)?;
+            let doc = self.rows.get(&DOCS, id)?;
             bytes += encoded_size(&doc);
             if bytes > LIKELY_BYTES {
                 break;
             }
-            docs.push((id, doc));
+            docs.push((id.clone(), doc));
         }
         Ok(docs)
     }
