@@ -81,6 +81,10 @@ impl Shard {
             return;
         }
         self.intake.inherited.insert(space.clone(), header.seq);
+        if self.has_former_lease(header) {
+            // The lease is ended next.
+            self.residents.keep(space, header);
+        }
         if header.outbox_rows > 0 {
             self.drain.unlisted.add(space, 0);
         }
@@ -92,6 +96,10 @@ impl Shard {
         let blank = Header::default();
         self.track(space, &blank, header);
         self.leases.track(space, &blank, header, 0, now);
+    }
+
+    fn has_former_lease(&self, header: &Header) -> bool {
+        header.lease.is_some() && header.epoch.leadership != self.leadership
     }
 
     /// Must come before anything else is done with a space.
@@ -116,7 +124,7 @@ impl Shard {
         };
         for (space, header) in &headers {
             self.take_in(space, header, context.now.mono);
-            if header.lease.is_some() && header.epoch.leadership != self.leadership {
+            if self.has_former_lease(header) {
                 self.chore(context, space, |_| Ok(()));
             }
         }

@@ -45,7 +45,7 @@ impl Residents {
         self.bytes
     }
 
-    /// Takes the spaces in the range, of which it must have none.
+    /// Takes the spaces in the range.
     pub fn take_from(&mut self, other: &mut Self, range: HashRange) {
         for space in std::mem::take(&mut other.queue) {
             if !range.contains(space.space_hash()) {
@@ -53,6 +53,9 @@ impl Residents {
                 continue;
             }
             let mut resident = other.remove(&space).expect("every queued space is resident");
+            if self.by_name.contains_key(&space) {
+                continue;
+            }
             // Both count within one session's output and layers.
             (resident.feed, resident.horizon) = Default::default();
             self.bytes += RESIDENT_BYTES + resident.cache.bytes();
@@ -90,6 +93,19 @@ impl Residents {
     }
 
     pub fn load(&mut self, view: &dyn View, space: &Name) -> Result<&mut Resident> {
+        self.get_or_add(space, |prefix| Reader { view, space, prefix }.header())
+    }
+
+    /// For a header that has just been read.
+    pub fn keep(&mut self, space: &Name, header: &Header) {
+        self.get_or_add(space, |_| Ok(header.clone())).ok();
+    }
+
+    fn get_or_add(
+        &mut self,
+        space: &Name,
+        header: impl FnOnce(&SpacePrefix) -> Result<Header>,
+    ) -> Result<&mut Resident> {
         match self.by_name.entry(space.clone()) {
             Entry::Occupied(entry) => {
                 let resident = entry.into_mut();
@@ -98,7 +114,7 @@ impl Residents {
             }
             Entry::Vacant(entry) => {
                 let prefix = SpacePrefix::of(space);
-                let header = Reader { view, space, prefix: &prefix }.header()?;
+                let header = header(&prefix)?;
                 self.bytes += RESIDENT_BYTES;
                 self.queue.push_back(space.clone());
                 let (cache, open, feed, horizon) = Default::default();
