@@ -260,3 +260,50 @@ fn a_layer_that_fills_up_within_an_open_edit_holds_each_event_that_it_confirms()
     assert!((1..90).contains(&confirmed), "the layer ends among the posts, not after {confirmed}");
     assert_eq!(format!("{:?}", layer.rows).matches(PAYLOAD).count(), confirmed);
 }
+
+#[test]
+fn a_split_ends_no_lease_and_the_posts_that_meet_it_wait_and_then_load_nothing() {
+    let (mut store, mut spaces) = store_and_spaces::<6>();
+    spaces.sort_by_key(Name::space_hash);
+    let epochs = |store: &mut Store| {
+        spaces.each_ref().map(|space| match store.call(space, Request::Status) {
+            Ok(Response::Status(status)) => (status.executor.unwrap(), status.epoch),
+            other => panic!("{other:?}"),
+        })
+    };
+    let before = epochs(&mut store);
+    store.sync_time = 20;
+    store.host.replicas().split(SHARD, spaces[3].space_hash(), 2).unwrap();
+    store.pass(10);
+    store.post_now(&spaces.each_ref().map(|space| (space, "warm", 9_000)));
+    let outcomes = Vec::from_iter(store.outcomes().into_iter().map(|it| it.unwrap().0));
+    assert_eq!((outcomes, store.loads.len()), (vec![Ok(Json::of(&2)); 6], 0));
+    assert_eq!((epochs(&mut store), store.host.readings().shards.len()), (before, 2));
+}
+
+#[test]
+fn a_lane_that_misses_a_split_loses_its_last_writes_and_both_halves_start_cold() {
+    let (mut store, mut spaces) = store_and_spaces::<2>();
+    spaces.sort_by_key(Name::space_hash);
+    store.host.replicas().split(SHARD, spaces[1].space_hash(), 2).unwrap();
+    let mut late = Vec::new();
+    for _ in 0..40 {
+        store.now.mono += 10;
+        store.host.set_time(Duration::from_millis(store.now.mono), Duration::ZERO);
+        let work = store.host.flush().unwrap();
+        for batch in work.log {
+            store.unsynced.push((batch.token, store.now.mono));
+            store.log.write(batch);
+        }
+        late.extend(work.news);
+    }
+    store.post_now(&spaces.each_ref().map(|space| (space, "warm", 0)));
+    late.into_iter().for_each(|(lane, news)| store.round(lane, Some(LaneInput::News(news))));
+    assert_eq!(store.run(), [Err(Refusal::Unsure), Err(Refusal::Unsure)]);
+    store.post_now(&spaces.each_ref().map(|space| (space, "warm", 9_000)));
+    store.serve(500);
+    assert_eq!(
+        Vec::from_iter(store.outcomes().into_iter().map(|it| it.unwrap().0)),
+        vec![Ok(Json::of(&2)); 2]
+    );
+}

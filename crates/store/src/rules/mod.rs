@@ -24,7 +24,7 @@ pub use direct::barrier::{can_stop_a_program, values_are_behind};
 pub use direct::deploy::no_such_program;
 pub use edit::{Edit, MAX_WRITTEN_BYTES, Setting};
 pub use effects::dates::CLEAR_GAP;
-pub use effects::http::{Due, SHORT_BACKOFF, Takeover};
+pub use effects::http::{Due, SHORT_BACKOFF};
 pub use effects::outbox::Trim;
 pub use effects::secrets::Reencryption;
 pub use events::hooks::hook_and_digest;

@@ -6,6 +6,7 @@
 use tidewell_model::Leadership;
 
 use super::Shard;
+use super::outbound::Attempts;
 use super::residents::Residents;
 use crate::known_keys::KnownKeys;
 
@@ -14,6 +15,7 @@ pub struct Heirloom {
     pub(super) leadership: Leadership,
     pub(super) residents: Residents,
     pub(super) known_keys: KnownKeys,
+    pub(super) attempts: Attempts,
 }
 
 impl Heirloom {
@@ -29,6 +31,9 @@ impl Shard {
         if heirloom.leadership == self.leadership {
             self.residents.take_from(&mut heirloom.residents, self.range);
             self.known_keys.take_from(&mut heirloom.known_keys, self.range);
+            let attempts =
+                heirloom.attempts.extract_if(.., |space, _| self.range.contains(space.space_hash()));
+            self.outbound.interrupted.extend(attempts);
             self.set_cache_bytes(self.config.cache_bytes);
         }
     }

@@ -292,7 +292,7 @@ impl Shard {
         let reply = |(Asker { node, id }, refusal)| (node, Message::Reply { id, result: Err(refusal) });
         let Self { leadership, residents, known_keys, .. } = self;
         let messages = queued.chain(waiting).map(reply).chain(self.channels.last_pushes()).collect();
-        (messages, Heirloom { leadership, residents, known_keys })
+        (messages, Heirloom { leadership, residents, known_keys, attempts: self.outbound.attempts() })
     }
 
     /// Panics unless what it keeps in memory agrees with `view`, which has its pending writes.

@@ -12,7 +12,7 @@ use super::agenda::Agenda;
 use super::chores::RETRY_AFTER;
 use crate::format::rows::RequestKey;
 use crate::http::is_worth_repeating;
-use crate::rules::{Due, SHORT_BACKOFF, Takeover};
+use crate::rules::{Due, SHORT_BACKOFF};
 use crate::{Action, Context, Host, HttpAnswer, HttpResult, HttpSlot, HttpSlots};
 
 const IN_FLIGHT_FOR_A_LANE: usize = 16;
@@ -36,7 +36,11 @@ pub struct Outbound {
     dozing: BTreeMap<Name, BTreeMap<Host, BTreeMap<RequestKey, Millis>>>,
     /// No attempt starts before this, since the shard is about to get another leader.
     paused_until: Millis,
+    /// The attempts that were under way when the shard split. They count as failed, as after a takeover.
+    pub interrupted: Attempts,
 }
+
+pub type Attempts = BTreeMap<Name, BTreeSet<RequestKey>>;
 
 #[derive(Debug, Default)]
 struct Lanes {
@@ -56,8 +60,17 @@ struct Lane {
 
 impl Default for Outbound {
     fn default() -> Self {
-        let (agenda, spaces, ready, hosts, dozing) = Default::default();
-        Self { agenda, spaces, ready, hosts, places: HttpSlots::new(PLACES), dozing, paused_until: 0 }
+        let (agenda, spaces, ready, hosts, dozing, interrupted) = Default::default();
+        Self {
+            agenda,
+            spaces,
+            ready,
+            hosts,
+            places: HttpSlots::new(PLACES),
+            dozing,
+            paused_until: 0,
+            interrupted,
+        }
     }
 }
 
@@ -88,6 +101,12 @@ impl Outbound {
     /// One with a request that is due or in flight.
     pub fn any_space(&self) -> Option<&Name> {
         self.spaces.keys().next()
+    }
+
+    pub fn attempts(&self) -> Attempts {
+        let keys =
+            |lanes: &Lanes| lanes.by_host.values().flat_map(|it| it.in_flight.keys().copied()).collect();
+        self.spaces.iter().map(|(space, lanes)| (space.clone(), keys(lanes))).collect()
     }
 
     pub fn has_any_of(&self, space: &Name) -> bool {
@@ -173,16 +192,17 @@ impl Shard {
             let Some(space) = self.outbound.agenda.first_due(context.now.mono) else { break };
             self.line_up_requests(context, &space);
         }
-        let ago = context.now.mono.saturating_sub(self.opened_at);
+        let led_for = context.now.mono.saturating_sub(self.opened_at);
         let full_at = self.written_bytes + WRITTEN_PER_TICK;
         for _ in 0..TURNS_PER_TICK {
             if self.written_bytes >= full_at {
                 break;
             }
             let Some((space, host, keys)) = self.outbound.next_turn(context.now.mono) else { break };
-            let takeover = Takeover { ago, seq: self.intake.inherited.get(&space).copied().unwrap_or(0) };
-            let (jobs, moved) =
-                self.chore(context, &space, |edit| edit.start_requests(host, &keys, takeover)).unzip();
+            let interrupted = self.outbound.interrupted.get(&space).cloned().unwrap_or_default();
+            let (jobs, moved) = self
+                .chore(context, &space, |edit| edit.start_requests(host, &keys, led_for, &interrupted))
+                .unzip();
             self.outbound
                 .with_lane(&space, host, |_, known, _| keys.iter().for_each(|key| _ = known.remove(key)));
             self.outbound.line_up(&space, moved.unwrap_or_default());

@@ -184,7 +184,7 @@ fn new_partners_cost_no_read_and_no_old_one_is_taken_for_new() {
     }
     assert_eq!(stored_rows(world, "a"), 1 + 560);
     emit(world, "a", &["s99"]);
-    assert_eq!(stored_rows(world, "a"), 1 + 410 + 1);
+    assert_eq!(stored_rows(world, "a"), 1 + 560 + 1);
 }
 
 #[test]

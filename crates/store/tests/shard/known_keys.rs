@@ -152,3 +152,15 @@ fn no_mix_of_clocks_leaders_and_budgets_makes_a_used_key_new() {
         }
     }
 }
+
+#[test]
+fn the_half_of_a_split_keeps_its_filters_and_a_next_leader_gets_none() {
+    let world = &mut World::new(Mode::Warm);
+    use_keys(world, &named("old", 1_000));
+    world.split_down_to(tidewell_model::storage::HashRange { first: 0, last: name("a").space_hash() });
+    assert!(matches!(use_keys(world, &named("new", 1_000)), (1_000, ..50)));
+    assert_eq!(use_keys(world, &named("old", 1_000)).0, 0);
+    world.route.term += 1;
+    world.split_down_to(world.route.range);
+    assert_eq!(use_keys(world, &named("later", 10)), (10, 10));
+}

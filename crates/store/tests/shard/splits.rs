@@ -8,7 +8,7 @@ use crate::http::{answer, request, requesting};
 use crate::shorthand::*;
 use crate::world::*;
 
-/// A split ends the leadership, and the next one has only a part.
+/// As a half that starts cold.
 fn lead_only(world: &mut World, first: SpaceHash, last: SpaceHash) {
     world.route.range = HashRange { first, last };
     world.change_leader();
@@ -54,4 +54,14 @@ fn attempts_that_leave_with_a_split_take_no_room_from_the_spaces_that_stay() {
     lead_only(world, 0, name(&spaces[1]).space_hash() - 1);
     make_requests(world, &spaces[0]);
     assert_eq!(world.http.len(), 16);
+}
+
+#[test]
+fn an_attempt_that_a_split_interrupts_is_repeated_only_after_a_wait_although_the_leadership_goes_on() {
+    let world = &mut requesting(1);
+    world.split_down_to(HashRange { first: name("a").space_hash(), last: SpaceHash::MAX });
+    world.pass(100);
+    assert_eq!(world.http.len(), 1);
+    world.pass(200);
+    assert_eq!(world.http.len(), 2);
 }

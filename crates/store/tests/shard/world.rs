@@ -216,6 +216,18 @@ impl World {
 
     /// The same leadership, with nothing left in its memory.
     pub fn reopen(&mut self) {
+        self.replace_shard();
+    }
+
+    /// As the half of a split that keeps its leadership.
+    pub fn split_down_to(&mut self, range: HashRange) {
+        self.route.range = range;
+        let mut heirloom = self.replace_shard();
+        self.shard.inherit(&mut heirloom);
+        self.drive(Shard::end_inherited_leases);
+    }
+
+    fn replace_shard(&mut self) -> tidewell_store::Heirloom {
         self.under_way.clear();
         let shard = Shard::open(
             Config {
@@ -231,9 +243,9 @@ impl World {
             self.now,
         )
         .unwrap();
-        for (to, message) in std::mem::replace(&mut self.shard, shard).close().0 {
-            self.route_message(to, message);
-        }
+        let (messages, heirloom) = std::mem::replace(&mut self.shard, shard).close();
+        messages.into_iter().for_each(|(to, message)| self.route_message(to, message));
+        heirloom
     }
 
     /// Runs one batch on the shard, and carries out all that it asks for.

@@ -48,13 +48,6 @@ pub struct Due {
 type Permitted<T> = std::result::Result<T, EventError>;
 type Moved = Vec<(RequestKey, Host)>;
 
-/// When a leader began to serve a space, after an election or a split, and the seq that it found.
-#[derive(Clone, Copy)]
-pub struct Takeover {
-    pub ago: Millis,
-    pub seq: Seq,
-}
-
 impl Edit<'_> {
     /// The seq and leadership name the request for good: they are in its idempotency key, and in the id of its failure.
     pub(in crate::rules) fn add_request(
@@ -191,7 +184,8 @@ impl Edit<'_> {
         &mut self,
         host: Host,
         keys: &[RequestKey],
-        takeover: Takeover,
+        led_for: Millis,
+        interrupted: &BTreeSet<RequestKey>,
     ) -> Result<(Vec<HttpJob>, Moved)> {
         let (mut jobs, mut moved) = (Vec::new(), Vec::new());
         if self.header.is_being_deleted() {
@@ -207,7 +201,8 @@ impl Edit<'_> {
                 row => row?,
             };
             let Some(pending) = pending else { continue };
-            if let wait @ 1.. = self.wait_after_takeover(key, &pending, takeover) {
+            let may_have_begun = pending.leadership != self.setting.leadership || interrupted.contains(&key);
+            if may_have_begun && let wait @ 1.. = self.wait_after_takeover(key, &pending, led_for) {
                 self.delete(&REQUESTS, &key);
                 self.schedule_request((self.setting.now.wall + wait, key.1), &pending);
                 continue;
@@ -239,14 +234,9 @@ impl Edit<'_> {
     }
 
     /// One that was due under the former leader may have had an attempt, which counts as failed at the takeover.
-    fn wait_after_takeover(
-        &self,
-        (due, seq): RequestKey,
-        pending: &PendingRequest,
-        takeover: Takeover,
-    ) -> Millis {
-        let is_inherited = seq <= takeover.seq && due + takeover.ago <= self.setting.now.wall;
-        if is_inherited { backoff(pending).min(SHORT_BACKOFF).saturating_sub(takeover.ago) } else { 0 }
+    fn wait_after_takeover(&self, (due, _): RequestKey, pending: &PendingRequest, led_for: Millis) -> Millis {
+        let is_inherited = due + led_for <= self.setting.now.wall;
+        if is_inherited { backoff(pending).min(SHORT_BACKOFF).saturating_sub(led_for) } else { 0 }
     }
 
     fn prepare(
