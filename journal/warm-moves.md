@@ -15,7 +15,7 @@ The method is that of [a node that lacks CPU](health.md#method), with `--fault r
 | The successor opens the spaces early, and follows the log to keep them current. | Not built. Followers apply bytes, so this needs a second feed, and a mistake in it is a stale read. Filters of keys have the same catch: a missed key doubles an event. |
 | The leader sends names. The successor compiles the code, and reads the rows only to fill its engine's cache. | **Built.** Code is named by its hash and all else is thrown away, so there is nothing that could be stale. |
 
-A split ends the leadership too, so there the leader warms itself.
+A split ended the leadership too, so there the leader warmed itself. It now [stays warm](splits.md).
 
 ## What each step gained
 

@@ -48,6 +48,10 @@ pub struct Audit {
     subscriptions: BTreeMap<SubscriptionId, (Name, Leadership)>,
     /// By shard and term.
     leaderships: BTreeMap<((ShardId, u64), Leadership), AgeClock>,
+    /// The shard that each leadership began in.
+    cradles: BTreeMap<Leadership, ShardId>,
+    /// By shard and generation: the first term in which it was served.
+    first_terms: BTreeMap<(ShardId, u64), u64>,
     pub hotspot: Option<Hotspot>,
 }
 
@@ -92,6 +96,14 @@ impl Audit {
     pub fn read_news(&mut self, items: &[Item]) {
         for item in items {
             let Item::Begin(session, route, clock) = item else { continue };
+            let cradle = *self.cradles.entry(session.leadership).or_insert(session.group);
+            let first_term = *self.first_terms.entry((session.group, route.generation)).or_insert(route.term);
+            let is_new_here =
+                !self.leaderships.contains_key(&((session.group, route.term), session.leadership));
+            assert!(
+                cradle == session.group || !is_new_here || first_term == route.term,
+                "the upper half of a split goes back to its leadership after another has served it"
+            );
             let first = self.leaderships.entry(((session.group, route.term), session.leadership));
             assert!(
                 first.or_insert_with(|| clock.clone()).is(clock),
@@ -109,6 +121,7 @@ impl Audit {
         self.seqs.clear();
         self.fed.clear();
         self.makers.clear();
+        self.first_terms.clear();
     }
 
     fn read_feed(&mut self, from: NodeId, to: NodeId, feed: &Feed) {
