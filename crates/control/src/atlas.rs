@@ -260,6 +260,11 @@ impl Atlas {
         matches!(self.get(Key::Node(node)), Some(Entry::Node { draining: true, .. }))
     }
 
+    /// The version at which the node's entry was last changed.
+    pub(crate) fn version_of_node(&self, node: NodeId) -> Option<u64> {
+        self.entries.get(&Key::Node(node)).map(|&(version, _)| version)
+    }
+
     pub(crate) fn is_retired(&self, node: NodeId) -> bool {
         matches!(self.get(Key::Node(node)), Some(Entry::Retired(_)))
     }

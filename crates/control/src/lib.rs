@@ -32,7 +32,7 @@ pub use badge::{Allegiance, Badge, Objection};
 pub use census::Census;
 pub use controller::{Controller, call_roll, redirect};
 pub use foreman::{Errand, Foreman, Step, order_to_split};
-pub use member::{Member, MemberAction};
+pub use member::{Member, MemberAction, Seed};
 pub use pinned::Pinned;
 pub use planner::Policy;
 pub use protocol::{Activity, Bequest, Holding, ShardReport};

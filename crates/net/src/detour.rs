@@ -183,7 +183,7 @@ pub async fn give_passage(shared: Arc<Shared>, session: Session) {
         let mut asker = session.stream;
         let wanted = timeout(handshake::TIMEOUT, asker.read_u64()).await??;
         let address = shared.peer(wanted).address().ok_or(Error::NoAddress)?;
-        let far = dial::connect_to(&shared, &address, Standing::Known).await?;
+        let far = dial::connect_to(&shared, &address, Standing::Known, &[]).await?;
         far.set_nodelay(true)?;
         // Neither end sends anything more until the asker has read this, so no byte is left behind in TLS.
         asker.write_u8(PASSAGE_IS_OPEN).await?;

@@ -56,8 +56,22 @@ pub async fn dial(
         if peer.is_none_or(|it| it.is_mate.load(Relaxed)) { Standing::Mate } else { Standing::Known };
     let leeway = peer.map_or(Duration::ZERO, |peer| peer.leeway(shared));
     let side = Side::Dialling { wanted: peer.map(|peer| peer.id), leeway, way };
-    let socket = detour::beside(shared, peer, connect_to(shared, address, standing)).await?;
-    shake_hands(shared, socket, side).await.map_err(|error| match error {
+    let mut socket = detour::beside(shared, peer, connect_to(shared, address, standing, &[])).await?;
+    // Several nodes may advertise one name.
+    let mut of_others = Vec::new();
+    let outcome = loop {
+        of_others.extend(socket.peer_addr());
+        match shake_hands(shared, socket, side).await {
+            Err(error @ Error::WrongPeer { .. }) => {
+                match connect_to(shared, address, standing, &of_others).await {
+                    Ok(next) => socket = next,
+                    Err(_) => break Err(error),
+                }
+            }
+            outcome => break outcome,
+        }
+    };
+    outcome.map_err(|error| match error {
         Error::Io(_) | Error::Silent => Error::Busy(error.into()),
         Error::Tls(cause) if tls::is_of_another_secret(&cause) => {
             shared.handler.on_other_secret(address);
@@ -67,10 +81,15 @@ pub async fn dial(
     })
 }
 
-/// Connects to the first of the name's addresses that answers.
-pub async fn connect_to(shared: &Shared, address: &str, standing: Standing) -> Result<TcpStream, Error> {
+/// Connects to the first of the name's addresses that answers, apart from those `passed`.
+pub async fn connect_to(
+    shared: &Shared,
+    address: &str,
+    standing: Standing,
+    passed: &[SocketAddr],
+) -> Result<TcpStream, Error> {
     let own_ip = Some(shared.config.listen.ip()).filter(|ip| !ip.is_unspecified());
-    let targets = lookup_host(address).await?;
+    let targets = lookup_host(address).await?.filter(|target| !passed.contains(target));
     let mut failure = Error::Io(io::Error::other(format!("{address} is not of this node's IP version")));
     for target in targets.filter(|target| own_ip.is_none_or(|ip| ip.is_ipv4() == target.is_ipv4())) {
         let ip = target.ip().to_canonical();

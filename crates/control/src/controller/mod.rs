@@ -16,7 +16,7 @@ use tidewell_model::cluster::{
 use tidewell_model::era::Era;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{ReadError, Scan, Table, Txn};
-use tidewell_model::{BootId, Message, Millis, NodeId, mark};
+use tidewell_model::{BootId, HashMap, Message, Millis, NodeId, mark};
 
 use self::finalize::Builds;
 use crate::atlas::{self, Atlas, Entry};
@@ -50,6 +50,8 @@ pub struct Controller {
     era: Era,
     roll: Roll,
     builds: Builds,
+    /// Of each node's map, unless that is of a lost history.
+    reported_versions: HashMap<NodeId, u64>,
     planner: Planner,
     plan_at: Millis,
     send_at: Millis,
@@ -94,6 +96,7 @@ impl Controller {
             era: Era::of(term),
             roll: Roll::new(now, atlas.node_count()),
             builds: Builds::default(),
+            reported_versions: HashMap::default(),
             atlas,
             planner: Planner::new(policy),
             plan_at: now,
@@ -273,6 +276,8 @@ impl Controller {
         let node = info.id();
         let path = [vec![node], relays].concat();
         self.next_version = self.next_version.max(map_version.saturating_add(1));
+        self.reported_versions
+            .insert(node, if map_version <= self.atlas.version() { map_version } else { 0 });
         if let Some(reason) = self.objection_to(&info) {
             return self.post(path, ToMember::Denied(reason));
         }
@@ -353,7 +358,7 @@ impl Controller {
     }
 
     fn status(&self, now: Millis) -> ClusterStatus {
-        let mut leads = tidewell_model::HashMap::<NodeId, u64>::default();
+        let mut leads = HashMap::<NodeId, u64>::default();
         self.atlas
             .routes()
             .filter_map(|route| route.leader)

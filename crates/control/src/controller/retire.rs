@@ -9,6 +9,7 @@ use tidewell_model::{ApiError, ErrorCode, Millis, Name, NodeId};
 use super::Controller;
 use crate::COPIES;
 use crate::atlas::Entry;
+use crate::member::FAREWELLS;
 
 /// Stores take a draining executor's leases well within this, but do not tell it of those that were idle.
 const LEASE_HANDOVER: Millis = 2_000;
@@ -17,7 +18,7 @@ impl Controller {
     pub(super) fn drain(&mut self, now: Millis, txn: &mut dyn Txn, name: &Name) -> Result<Answer, ApiError> {
         let node = NodeId::of(name);
         if self.atlas.is_retired(node) {
-            return Ok(Answer::Retired);
+            return Ok(if self.is_retirement_saved(node) { Answer::Retired } else { Answer::Draining });
         }
         let unknown = || ApiError::new(ErrorCode::NotFound, format!("the cluster has no node {name}"));
         let info = self.atlas.node(node).ok_or_else(unknown)?.clone();
@@ -26,6 +27,15 @@ impl Controller {
             self.store(txn, Entry::Node { info, draining: true });
         }
         Ok(Answer::Draining)
+    }
+
+    /// After a loss of power, the stores wait for every store that their saved maps still list.
+    fn is_retirement_saved(&self, node: NodeId) -> bool {
+        let version = self.atlas.version_of_node(node);
+        let stores = Vec::from_iter(self.atlas.stores().filter(|&store| !self.roll.is_down(store)));
+        // A store saves a map with a retirement before it reports that map's version.
+        let has_saved = |store: &&NodeId| self.reported_versions.get(*store).copied() >= version;
+        stores.iter().filter(has_saved).count() >= FAREWELLS.min(stores.len())
     }
 
     /// The stores that are down, and that copies wait for.
@@ -86,6 +96,7 @@ impl Controller {
         for node in draining.into_iter().filter(is_empty).map(NodeInfo::id).collect::<Vec<_>>() {
             self.roll.forget(node);
             self.builds.forget(node);
+            self.reported_versions.remove(&node);
             self.store(txn, Entry::Retired(node));
         }
     }

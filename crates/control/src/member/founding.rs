@@ -37,7 +37,7 @@ impl Member {
 
     pub(super) fn conclude_canvass(&mut self, now: Millis) {
         let Some(Canvass { number, deadline }) = self.canvass else { return };
-        let doubles = self.seeds.values().filter(|seed| self.is_doubled(seed)).count();
+        let doubles = self.seed_nodes().filter(|seed| self.is_doubled(seed)).count();
         let answer = match self.unmapped_seeds() {
             _ if self.has_map() => Err(self.already_founded()),
             Some(seeds) => self.found(&seeds),
@@ -48,9 +48,16 @@ impl Member {
                     format!("{doubles} of the seeds share a name: give each node a --name of its own");
                 Err(ApiError::new(ErrorCode::BadRequest, message))
             }
+            None if self.seeds.values().any(|seed| !seed.is_whole) => {
+                let message = "a seed's name has several addresses, and founding needs a node to answer at each: \
+                    start them all, or give --seed the founders' own addresses";
+                Err(ApiError::new(ErrorCode::Unavailable, message))
+            }
             None => {
-                let (heard, all) = (self.seeds_without_map.len(), self.seed_addresses);
-                let reached = if self.all_seeds().is_some() { heard } else { self.seeds.len() };
+                let (reached, all) = match self.all_seeds() {
+                    Some(seeds) => (self.seeds_without_map.len(), seeds.len()),
+                    None => (self.seeds.len(), self.seed_addresses),
+                };
                 let message =
                     format!("only {reached} of the {all} seeds answer, and founding needs them all");
                 Err(ApiError::new(ErrorCode::Unavailable, message))
@@ -125,9 +132,9 @@ impl Member {
     }
 
     pub(super) fn all_seeds(&self) -> Option<BTreeSet<NodeId>> {
-        let are_known =
-            self.seeds.len() == self.seed_addresses && !self.seeds.values().any(|it| self.is_doubled(it));
-        are_known.then(|| self.seeds.values().map(|&(seed, _)| seed).collect())
+        let are_known = self.seeds.values().filter(|seed| seed.is_whole).count() == self.seed_addresses
+            && !self.seed_nodes().any(|it| self.is_doubled(it));
+        are_known.then(|| self.seed_nodes().map(|&(seed, _)| seed).collect())
     }
 
     /// `None` unless every seed has said that it has no map.

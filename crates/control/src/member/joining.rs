@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use rand::Rng;
+use rand::seq::IndexedRandom;
 use tidewell_model::cluster::{NodeInfo, Role};
 use tidewell_model::{BootId, Millis, NodeId, mark};
 
@@ -21,6 +22,15 @@ const MIN_BACKOFF: Millis = 50;
 const MAX_BACKOFF: Millis = 30_000;
 /// With full jitter, a crowd of any size then comes back at 100 a second.
 const PAUSE_PER_NEWCOMER: Millis = 20;
+
+/// The nodes behind one seed address, whose name may stand for several.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Seed {
+    /// Each with its start. This node may be among them.
+    pub nodes: Vec<(NodeId, BootId)>,
+    /// The name has no address at which a further node may be. Founding needs that.
+    pub is_whole: bool,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Greetings {
@@ -41,13 +51,22 @@ pub(super) struct Greetings {
 }
 
 impl Member {
-    /// Tells which node listens at one of the seed addresses. It may be this one.
+    /// For a seed address that stands for one node.
     pub fn seed_found(&mut self, address_index: usize, node: NodeId, boot: BootId) {
-        self.seeds.insert(address_index, (node, boot));
+        self.seeds_found(address_index, Seed { nodes: vec![(node, boot)], is_whole: true });
+    }
+
+    /// Tells which nodes listen at one of the seed addresses.
+    pub fn seeds_found(&mut self, address_index: usize, seed: Seed) {
         self.greetings.finding.remove(&address_index);
         if !self.has_map() {
-            self.send(node, ToMember::Hello(self.info.role));
+            seed.nodes.iter().for_each(|&(node, _)| self.send(node, ToMember::Hello(self.info.role)));
         }
+        self.seeds.insert(address_index, seed);
+    }
+
+    pub(super) fn seed_nodes(&self) -> impl Iterator<Item = &(NodeId, BootId)> {
+        self.seeds.values().flat_map(|seed| &seed.nodes)
     }
 
     /// `is_absent` says that nothing listens there, so that the attempt has kept no process busy.
@@ -74,12 +93,12 @@ impl Member {
     }
 
     pub(super) fn is_seed(&self) -> bool {
-        self.seeds.values().any(|&(seed, _)| seed == self.info.id())
+        self.seed_nodes().any(|&(seed, _)| seed == self.info.id())
     }
 
     /// Whether different processes have answered under its name.
     pub(super) fn is_doubled(&self, &(seed, boot): &(NodeId, BootId)) -> bool {
-        self.seeds.values().any(|other| other.0 == seed && other.1 != boot)
+        self.seed_nodes().any(|other| other.0 == seed && other.1 != boot)
     }
 
     pub(super) fn is_finding_seeds(&self) -> bool {
@@ -105,7 +124,8 @@ impl Member {
         *next_at = now + ANSWER_TIME + self.rng.random_range(0..=(2 * ANSWER_TIME).max(*backoff));
         let next = turn.map_or_else(|| self.rng.random_range(0..self.seed_addresses), |last| last + 1);
         let index = *turn.insert(next % self.seed_addresses);
-        match self.seeds.get(&index) {
+        let nodes = self.seeds.get(&index).map_or(&[][..], |seed| &seed.nodes);
+        match if nodes.len() > 1 { nodes.choose(&mut self.rng) } else { nodes.first() } {
             Some(&(seed, _)) => self.greet(seed),
             None => self.find_seed(index),
         }
@@ -128,7 +148,7 @@ impl Member {
 
     pub(super) fn greet_seeds(&mut self) {
         self.find_seeds();
-        for (seed, _) in self.seeds.values().copied().collect::<Vec<_>>() {
+        for (seed, _) in self.seed_nodes().copied().collect::<Vec<_>>() {
             self.greetings.unanswered.extend((seed != self.info.id()).then_some(seed));
             self.greet(seed);
         }
@@ -147,7 +167,8 @@ impl Member {
         let is_in_doubt = |seed: &(NodeId, BootId)| {
             self.greetings.unanswered.contains(&seed.0) || !self.has_map() && self.is_doubled(seed)
         };
-        if self.seeds.get(&index).is_none_or(is_in_doubt) && self.greetings.finding.insert(index) {
+        let is_unsure = |seed: &Seed| !seed.is_whole && !self.has_map() || seed.nodes.iter().any(is_in_doubt);
+        if self.seeds.get(&index).is_none_or(is_unsure) && self.greetings.finding.insert(index) {
             self.actions.push(MemberAction::FindSeed(index));
         }
     }

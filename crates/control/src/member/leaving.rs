@@ -13,7 +13,7 @@ use crate::protocol::ToMember;
 
 const WARN_EVERY: Millis = 10_000;
 /// So many stores must have saved the retirement, since one of them may lose its disk.
-const FAREWELLS: usize = 2;
+pub(crate) const FAREWELLS: usize = 2;
 
 #[derive(Debug)]
 pub(super) struct Leaving {
@@ -40,7 +40,7 @@ impl Member {
             tracing::warn!("this store is retired, and exits once two stores of the running cluster know it");
         }
         self.find_seeds();
-        let seeds = Vec::from_iter(self.seeds.values().map(|&(seed, _)| seed));
+        let seeds = Vec::from_iter(self.seed_nodes().map(|&(seed, _)| seed));
         seeds.iter().for_each(|&seed| self.ask_whereabouts(seed));
         for node in BTreeSet::from_iter(self.atlas.control().iter().copied().chain(seeds)) {
             self.send(node, ToMember::Leaving { version: self.atlas.version() });

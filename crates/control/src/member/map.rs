@@ -49,6 +49,7 @@ impl Member {
             return self.actions.push(MemberAction::Forked);
         }
         let begins_era = news.entries.iter().any(|it| it.0 > known && matches!(it.1, Entry::Era(_)));
+        let retires = news.entries.iter().any(|it| it.0 > known && matches!(it.1, Entry::Retired(_)));
         let replaces =
             !self.info.role.stores() && known > GENESIS_VERSION && news.since == 0 && news.version() >= known;
         if !(if replaces { self.atlas.replace(news) } else { self.atlas.apply(news) }) {
@@ -61,7 +62,9 @@ impl Member {
         self.atlas.fences.retain(|fence| badge.is_within(fence));
         self.show_badge();
         // A founder must never forget that it has founded a cluster, and the folder's label must precede a version's rows.
-        if known <= GENESIS_VERSION || cluster_version != self.atlas.cluster_version() || self.is_small() {
+        let is_urgent =
+            known <= GENESIS_VERSION || cluster_version != self.atlas.cluster_version() || retires;
+        if is_urgent || self.is_small() {
             self.save();
         }
         // An executor may have outlived a restore.

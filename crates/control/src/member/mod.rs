@@ -24,6 +24,8 @@ use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, NodeId};
 use self::fencing::Fencing;
 use self::founding::Canvass;
 use self::joining::Greetings;
+pub use self::joining::Seed;
+pub(crate) use self::leaving::FAREWELLS;
 use self::leaving::{Leaving, concerns_the_retired};
 use self::relaying::Watch;
 use self::reporting::Uplink;
@@ -41,7 +43,7 @@ pub enum MemberAction {
     Send(NodeId, Message),
     /// Messages are about to go to this node, which the map may lack, or have at another address.
     Meet(NodeInfo),
-    /// The driver dials the seed address with this index once, and calls `seed_found` or `seed_missed`.
+    /// The driver dials the seed address with this index once, and calls `seeds_found` or `seed_missed`.
     FindSeed(usize),
     /// The link to this node is no longer needed.
     HangUp(NodeId),
@@ -72,8 +74,8 @@ pub struct Member {
     atlas: Atlas,
     rng: ChaCha8Rng,
     seed_addresses: usize,
-    /// The node at each seed address that has been reached, and its start.
-    seeds: BTreeMap<usize, (NodeId, BootId)>,
+    /// What has been reached at each seed address.
+    seeds: BTreeMap<usize, Seed>,
     seeds_without_map: BTreeMap<NodeId, Unmapped>,
     /// Its disk had copies of groups at the start.
     holds_copies: bool,

@@ -78,6 +78,30 @@ fn nothing_is_founded_beside_a_seed_that_has_lost_its_map_and_kept_its_copies() 
 }
 
 #[test]
+fn one_name_for_all_seeds_founds_a_cluster_of_all_or_none() {
+    for is_whole in [true, false] {
+        let (mut cluster, seeds) = empty_seeds();
+        for (boot, seed) in (1..).zip(&seeds) {
+            let mut member = Member::new(seed.clone(), 1, Atlas::default(), false, boot);
+            let found = if is_whole { &seeds[..] } else { &seeds[..1] };
+            member.seeds_found(
+                0,
+                tidewell_control::Seed { nodes: found.iter().map(|it| (it.id(), 0)).collect(), is_whole },
+            );
+            cluster.members.insert(seed.id(), member);
+        }
+        cluster.seeds_stay_found = true;
+        cluster.init(seeds[0].id());
+        cluster.run(3_000);
+        if is_whole {
+            assert!(cluster.shards().count() > 0 && cluster.shards().all(|shard| shard.replicas.len() == 3));
+        } else {
+            assert!(has_no_map(&cluster) && refusal(&mut cluster).contains("several addresses"));
+        }
+    }
+}
+
+#[test]
 fn a_node_that_knows_one_of_three_seeds_founds_no_cluster_of_one() {
     let (mut cluster, seeds) = empty_seeds();
     let executor = info("executor-1", "a");

@@ -51,6 +51,8 @@ pub struct Snapshot {
 
 #[derive(Default)]
 pub struct Cluster {
+    /// The test has told each member what is behind its seeds' names.
+    pub seeds_stay_found: bool,
     pub now: Millis,
     pub infos: BTreeMap<NodeId, NodeInfo>,
     pub members: BTreeMap<NodeId, Member>,
@@ -340,6 +342,7 @@ impl Cluster {
             MemberAction::Answer { answer, .. } => self.answer = Some(answer),
             MemberAction::Drain => drop(self.draining.insert(node)),
             MemberAction::Retired | MemberAction::Fenced | MemberAction::Forked => self.kill(node),
+            MemberAction::FindSeed(_) if self.seeds_stay_found => {}
             MemberAction::FindSeed(index) => {
                 self.members.get_mut(&node).unwrap().seed_found(index, self.seeds[index].id(), 0);
             }

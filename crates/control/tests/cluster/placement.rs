@@ -233,6 +233,21 @@ fn a_node_is_retired_only_if_the_cluster_can_do_without_it() {
 }
 
 #[test]
+fn a_removal_is_done_only_once_two_of_the_stores_that_stay_have_saved_it() {
+    let mut cluster = grown_to(4);
+    for _ in 0..2_000 {
+        if cluster.ask(Question::Retire(store(3).name)) == Ok(Answer::Retired) {
+            // A small cluster's stores save each map as they get it.
+            let knows =
+                |number: &_| cluster.members[&store(*number).id()].atlas().node(store(3).id()).is_none();
+            return assert!((0..3).filter(knows).count() >= 2);
+        }
+        cluster.run(50);
+    }
+    panic!("the store was not retired");
+}
+
+#[test]
 fn a_store_that_is_retired_just_after_it_joined_stops_only_once_no_group_has_it() {
     for delay in (0..1_000).step_by(50) {
         let mut cluster = Cluster::founded(&["machine-0", "machine-1", "machine-2"]);

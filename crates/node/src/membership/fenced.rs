@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 
 use super::FENCED;
 use super::saved::Saved;
+use super::seeds::{identify_each, targets_of};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 const DIAL_EVERY: Duration = Duration::from_millis(250);
@@ -60,7 +61,10 @@ pub(crate) async fn stop_if_fenced(
     let transport = start_transport(ours.to_bytes(), Arc::new(Doorkeeper(sender)))?;
     let dial = async {
         loop {
-            join_all(seeds.iter().map(|seed| transport.identify(seed))).await;
+            let dial_one = async |seed: &String| {
+                identify_each(&transport, targets_of(seed).await.unwrap_or_default()).await
+            };
+            join_all(seeds.iter().map(dial_one)).await;
             tokio::time::sleep(DIAL_EVERY).await;
         }
     };

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use tidewell_control::Badge;
+use tidewell_control::{Badge, Seed};
 use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question};
 use tidewell_model::version::{FIRST, Version};
-use tidewell_model::{ApiError, BootId, ErrorCode, HashMap, Name, NodeId, Text};
+use tidewell_model::{ApiError, ErrorCode, HashMap, Name, NodeId, Text};
 use tidewell_net::Admission;
 use tokio::sync::{mpsc, oneshot};
 
@@ -41,7 +41,7 @@ pub(super) enum Input {
     Shown(NodeId, Badge),
     /// A store has shown that the cluster has this version.
     Outdated(Version),
-    Seed(usize, Result<(NodeId, BootId), tidewell_net::Error>),
+    Seed(usize, Result<Seed, tidewell_net::Error>),
     Ask(Question, Asker),
 }
 

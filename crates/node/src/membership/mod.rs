@@ -11,14 +11,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tidewell_control::{Activity, Member, MemberAction};
+use tidewell_control::{Activity, Member, MemberAction, Seed};
 use tidewell_model::cluster::{MapChange, NodeInfo, Question};
-use tidewell_model::{BootId, Millis, NodeId, Now};
+use tidewell_model::{BootId, Millis, Now};
 use tokio::sync::mpsc;
 
 use self::inbox::{Asker, Input, Membership};
 use self::saved::Saved;
-use self::seeds::Seeds;
+use self::seeds::{Seeds, identify_each, targets_of};
 use crate::clock::Clock;
 use crate::crowding::Crowding;
 use crate::switchboard::Switchboard;
@@ -65,9 +65,10 @@ impl MembershipTask {
             saved.write_version(member.atlas().cluster_version())?;
         }
         anyhow::ensure!(!member.is_fenced(), FENCED);
-        let own = seeds.iter().enumerate().filter(|(_, address)| **address == info.address);
-        own.for_each(|(index, _)| member.seed_found(index, info.id(), boot));
-        let seeds = Seeds::new(seeds);
+        let seeds = Seeds::new(seeds, &info.address, (info.id(), boot));
+        // Other nodes may advertise the same name.
+        let own = Seed { nodes: vec![(info.id(), boot)], is_whole: false };
+        seeds.own().for_each(|index| member.seeds_found(index, own.clone()));
         let (shared, inbox) = Membership::new(member.badge());
         // Numbered from the boot id, so that no answer to an earlier start can match.
         let (questions, next_question) = (BTreeMap::new(), boot / 2);
@@ -80,6 +81,7 @@ impl MembershipTask {
     /// Ends when the node has been retired, or must stop.
     pub async fn run(mut self, switchboard: Arc<Switchboard>, clock: Clock) -> anyhow::Result<()> {
         let mut ticks = switchboard.parts().transport.ticks();
+        self.seeds.own().for_each(|index| self.seeds.find(&switchboard, index));
         let mut crowding = Crowding::over(Duration::from_secs(1));
         loop {
             for action in self.member.take_actions() {
@@ -95,7 +97,7 @@ impl MembershipTask {
             self.member.note_wall_time(wall);
             match input {
                 Some(Input::Message(from, bytes)) => self.member.receive(now, from, &bytes),
-                Some(Input::Seed(index, Ok((node, boot)))) => self.member.seed_found(index, node, boot),
+                Some(Input::Seed(index, Ok(seed))) => self.member.seeds_found(index, seed),
                 Some(Input::Seed(index, Err(error))) => {
                     self.seeds.note_failure(now, index, &error);
                     self.member.seed_missed(now, index, error.is_absence());
@@ -109,6 +111,9 @@ impl MembershipTask {
             let busy = (1e3 * crowding.at(Duration::from_millis(now))) as u16;
             self.member.tick(now, || Activity { busy, ..switchboard.parts().duty.activity() });
             self.shared.is_cut_off.store(self.member.is_cut_off(now), Ordering::Relaxed);
+            if !self.shared.has_map() || self.shared.is_cut_off() {
+                self.seeds.follow_names(now, &switchboard);
+            }
         }
     }
 
@@ -185,9 +190,9 @@ impl MembershipTask {
         let NodeInfo { name, address, .. } = &self.info;
         let may_be_another = |known: &&NodeInfo| known.address != *address || !self.shared.has_map();
         if let Some(other) = change.nodes.iter().find(|known| known.name == *name).filter(may_be_another)
-            && let Ok((node, boot)) = switchboard.parts().transport.identify(&other.address).await
-            && NodeId(node) == self.info.id()
-            && boot != self.boot
+            && let Ok(targets) = targets_of(&other.address).await
+            && let answers = identify_each(&switchboard.parts().transport, targets).await
+            && answers.into_iter().flat_map(|it| it.1).any(|it| it.0 == self.info.id() && it.1 != self.boot)
         {
             anyhow::bail!(
                 "a node named {name} is already running at {}; give this one another --name",
