@@ -83,6 +83,11 @@ Held against the sources of tokio-websockets 0.13.3 and of the HTTP/1 server in 
 The first two have tests. In hyper nothing differed: the timeout for a head also runs while a connection is idle, the
 buffer's limit bounds the head, and a client that leaves drops its request, unless it has sent further bytes already.
 
+That last rule also hit clients that only end their own side, as `nc -N` does: of 20 such writes none was answered, and 19 were
+stored. hyper's `half_close` would answer them, but would never notice a client that leaves an hour's wait. Now a wrapper hides the
+end of the input from hyper until the answer is written, for at most 4 s. So the request of a client that has left runs on for
+that long, unless its connection was reset. A watch still ends at once. With 15 s, a test found that webhooks whose senders had left still held their room.
+
 ## Two tests that failed now and then
 
 - **A name that was not there.** A watch's test failed in 2 of 48 runs, because a space's status gave its executor as

@@ -12,6 +12,7 @@ mod calls;
 mod compiler;
 mod departure;
 mod floods;
+mod half_close;
 mod http;
 mod latencies;
 mod live;

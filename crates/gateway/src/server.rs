@@ -19,6 +19,7 @@ use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
 use crate::departure::Phase;
+use crate::half_close::HalfClosing;
 use crate::{Gateway, api, live, socket};
 
 const HEAD_BYTES: usize = 32 * 1024;
@@ -85,9 +86,10 @@ pub async fn converse(
     let mut stream = TimeoutStream::new(stream);
     stream.set_write_timeout(Some(WRITE_TIMEOUT));
     let mut stream = pin!(stream);
-    let is_socket = AtomicBool::new(false);
-    let service = service_fn(|request| async {
+    let (is_socket, is_answering) = (AtomicBool::new(false), AtomicBool::new(false));
+    let answer = |request| async {
         let mut reply = api::answer(gateway, request).await;
+        is_answering.store(false, Ordering::Relaxed);
         // After its Back button a browser reuses any answer that it has stored, whoever has signed in since.
         reply.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
         if gateway.departure.has_reached(Phase::Closing) {
@@ -95,6 +97,10 @@ pub async fn converse(
         }
         is_socket.store(reply.status() == StatusCode::SWITCHING_PROTOCOLS, Ordering::Relaxed);
         Ok::<_, Infallible>(reply)
+    };
+    let service = service_fn(|request| {
+        is_answering.store(true, Ordering::Relaxed);
+        answer(request)
     });
     // After a handshake hyper just stops, and leaves the stream open. Clients send nothing until then.
     let mut connection = Box::pin(
@@ -102,7 +108,7 @@ pub async fn converse(
             .timer(TokioTimer::new())
             .header_read_timeout(HEAD_TIMEOUT)
             .max_buf_size(HEAD_BYTES)
-            .serve_connection(TokioIo::new(stream.as_mut()), service),
+            .serve_connection(TokioIo::new(HalfClosing::new(stream.as_mut(), &is_answering)), service),
     );
     let ended = tokio::select! {
         biased;

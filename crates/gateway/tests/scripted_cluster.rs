@@ -342,3 +342,19 @@ async fn traffic_counts_a_503_as_an_error_and_leaves_monitoring_out() {
     let tally = rig.cluster.gateway.get().unwrap().upgrade().unwrap().tally();
     assert_eq!((tally.requests, tally.errors), (2, 1));
 }
+
+#[tokio::test]
+async fn a_client_that_ends_its_side_after_its_request_gets_the_answer() {
+    for (script, status) in [(vec![event(None)], "202 Accepted"), (vec![], "503")] {
+        let rig = Rig::new(false, []).await;
+        rig.cluster.script.lock().extend(script);
+        let mut stream = TcpStream::connect(rig.address).await.unwrap();
+        let request =
+            format!("{POST} HTTP/1.1\r\nAuthorization: Bearer {}\r\nContent-Length: 1\r\n\r\n1", rig.token);
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.shutdown().await.unwrap();
+        let mut reply = String::new();
+        stream.read_to_string(&mut reply).await.unwrap();
+        assert_has(&reply, &[status]);
+    }
+}
