@@ -318,6 +318,38 @@ fn a_backup_that_cannot_read_its_manifest_back_does_not_deny_that_it_was_made() 
 }
 
 #[test]
+fn a_bucket_that_demands_a_checksum_takes_a_backup() {
+    let bucket = Server::answering(|requests| {
+        let request = requests.last().unwrap().to_lowercase();
+        let status = match request.split(' ').next().unwrap() {
+            "put" if request.contains("\nx-amz-checksum-") => "200 OK\r\netag: \"1\"",
+            "put" => "400 Bad Request",
+            _ => "404 Not Found",
+        };
+        Some(response(status, ""))
+    });
+    warnings_of(begin_backup_of_two_files(&new_space(), &bucket, &[]));
+}
+
+#[test]
+fn a_follower_clears_up_after_a_failed_point_without_listing_its_earlier_layers() {
+    let (s3, space) = (S3::start(), new_space());
+    let (sender, listings) = std::sync::mpsc::channel();
+    let mut refusal = Some(response("403 Forbidden", ""));
+    let url = in_front_of(&s3, move |line, answer| {
+        if line.contains("list-type") && line.contains("prefix=live%2Flayers%2F") {
+            _ = sender.send(line.to_owned());
+        }
+        refusal.take_if(|_| line.starts_with("PUT") && line.contains("/layers/")).unwrap_or(answer)
+    });
+    space.put("a", 1);
+    let line = format!("{FOLLOW} --to s3://bucket/live");
+    let _follower = Follower::spawn(&mut command_with_bucket(&url, &space, &line, "secret"));
+    let first = listings.recv_timeout(std::time::Duration::from_secs(60)).unwrap();
+    assert_contains(first, "start-after=live%2Flayers%2F0000000001");
+}
+
+#[test]
 fn a_follower_whose_listing_fails_after_its_first_point_does_not_take_itself_for_a_rival() {
     let (s3, space, mut has_point) = (S3::start(), new_space(), false);
     let mut refusal = Some(response("403 Forbidden", ""));

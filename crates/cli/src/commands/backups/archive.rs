@@ -246,10 +246,23 @@ impl Archive {
         }
     }
 
-    pub fn folders(&self, parent: &str) -> Result<BTreeSet<String>> {
-        let files = self.list(parent)?;
-        let listed = files.keys().filter_map(|file| Some(file.split('/').nth(1)?.to_owned()));
-        Ok(listed.chain(self.folders_on_disk(parent)?).collect())
+    /// Those whose names sort from `first` on. A bucket lists no others, however many it has.
+    pub fn folders_from(&self, parent: &str, first: &str) -> Result<BTreeSet<String>> {
+        let folders = self.ask(async || {
+            let files =
+                self.store.list_with_offset(Some(&parent.into()), &format!("{parent}/{first}").into());
+            let folder_of =
+                |file: object_store::ObjectMeta| Some(file.location.parts().nth(1)?.as_ref().to_owned());
+            files.map_ok(folder_of).try_collect::<BTreeSet<_>>().await
+        });
+        let listed =
+            folders.with_context(|| format!("cannot list {}", self.path(parent)))?.into_iter().flatten();
+        Ok(listed.chain(self.folders_on_disk(parent)?).filter(|name| name.as_str() >= first).collect())
+    }
+
+    pub fn has_folder(&self, parent: &str, name: &str) -> Result<bool> {
+        Ok(!self.list(&format!("{parent}/{name}"))?.is_empty()
+            || self.folders_on_disk(parent)?.iter().any(|it| it == name))
     }
 
     /// No listing shows the half-written files that a crash has left on a disk.
@@ -266,11 +279,21 @@ impl Archive {
         self.put(name, Vec::new(), PutMode::Overwrite)
     }
 
+    /// Lists nothing else, unlike [`Self::delete_folders`].
+    pub fn delete_folder(&self, parent: &str, name: &str) -> Result<()> {
+        self.list(&format!("{parent}/{name}"))?.keys().try_for_each(|file| self.delete(file))?;
+        self.delete_folders_on_disk(parent, |it| it == name)
+    }
+
     /// Deletes the folders in `parent` whose names are chosen, with all that they hold.
     pub fn delete_folders(&self, parent: &str, is_chosen: impl Fn(&str) -> bool) -> Result<()> {
         for file in self.list(parent)?.keys().filter(|file| file.split('/').nth(1).is_some_and(&is_chosen)) {
             self.delete(file)?;
         }
+        self.delete_folders_on_disk(parent, is_chosen)
+    }
+
+    fn delete_folders_on_disk(&self, parent: &str, is_chosen: impl Fn(&str) -> bool) -> Result<()> {
         for folder in self.folders_on_disk(parent)?.iter().filter(|it| is_chosen(it)) {
             fs::remove_dir_all(Folder::new(&self.place).join(parent).join(folder))?;
         }

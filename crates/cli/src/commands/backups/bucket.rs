@@ -34,6 +34,11 @@ fn configure(builder: AmazonS3Builder, setting: impl Fn(&str) -> Option<String>)
     let backoff = BackoffConfig { max_backoff: LONGEST_PAUSE, base: 3.0, ..BackoffConfig::default() };
     Ok(builder
         .with_config(TIMEOUT_KEY, setting("AWS_TIMEOUT").unwrap_or(TIMEOUT.into()))
+        // A bucket with Object Lock takes no upload without one.
+        .with_config(
+            AmazonS3ConfigKey::Checksum,
+            setting("AWS_CHECKSUM_ALGORITHM").unwrap_or("sha256".into()),
+        )
         .with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout })
         // Files are deleted one at a time, and not every provider has `DeleteObjects`.
         .with_config(AmazonS3ConfigKey::DisableBulkDelete, "true")

@@ -181,16 +181,17 @@ impl<'a> Follower<'a> {
                 self.claim_place(&client, false)?;
             }
         }
-        let cut: MarkedCut = fetch(&client, post("/v1/backup/follow", &self.id)?.impatient())?;
-        let (cut_at, shards) = (Instant::now(), &cut.shards);
-        // Before anything is written, since the place may be full.
-        let passed = timestamp(cut.doubt.floor(cut.ended_at))?;
-        self.begin_upkeep(passed);
+        // Before the cut, whose snapshots are not renewed meanwhile.
         if self.has_failed
             && let Err(error) = self.clear_leftovers(&client)
         {
             eprintln!("Unfinished files could not be deleted: {error:#}");
         }
+        let cut: MarkedCut = fetch(&client, post("/v1/backup/follow", &self.id)?.impatient())?;
+        let (cut_at, shards) = (Instant::now(), &cut.shards);
+        // Before anything is written, since the place may be full.
+        let passed = timestamp(cut.doubt.floor(cut.ended_at))?;
+        self.begin_upkeep(passed);
         self.has_failed = true;
         let (point, bytes, whole) =
             self.make_point(&client, &cut, cut_at).inspect_err(|_| self.sweep_without_base(passed))?;

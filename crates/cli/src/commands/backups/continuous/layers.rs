@@ -50,7 +50,12 @@ pub struct RunFile {
 
 /// Begins with the number of the first point that may list the layer.
 pub fn name_for(point: u64) -> String {
-    format!("{point:010}-{:08x}", rand::random::<u32>())
+    format!("{}-{:08x}", start_of_names(point), rand::random::<u32>())
+}
+
+/// The layers of this point and later ones sort after it, and earlier ones before.
+pub fn start_of_names(point: u64) -> String {
+    format!("{point:010}")
 }
 
 /// The number in a layer's name.

@@ -35,10 +35,14 @@ impl Notes {
         base: Option<&Point>,
         own: Option<&str>,
     ) -> Result<()> {
-        let merging = base.and_then(|it| it.merging.as_ref());
         let is_listed = |name: &str| base.is_some_and(|it| it.layers.iter().any(|layer| layer.name == name));
-        let mut left = archive.folders(layers::FOLDER)?;
-        left.retain(|name| layers::first_point_of(name) > Some(last) || merging == Some(name));
+        let mut left = archive.folders_from(layers::FOLDER, &layers::start_of_names(last + 1))?;
+        left.retain(|name| layers::first_point_of(name) > Some(last));
+        if let Some(merging) = base.and_then(|it| it.merging.as_ref())
+            && archive.has_folder(layers::FOLDER, merging)?
+        {
+            left.insert(merging.clone());
+        }
         left.retain(|name| own != Some(name) && !is_listed(name));
         let is_overtaken = || anyhow::Ok(points::numbers(archive)?.last() > Some(&last));
         if left.is_empty() || is_overtaken()? {
@@ -50,6 +54,6 @@ impl Notes {
         if is_overtaken()? {
             return Ok(());
         }
-        archive.delete_folders(layers::FOLDER, |name| left.contains(name))
+        left.iter().try_for_each(|name| archive.delete_folder(layers::FOLDER, name))
     }
 }

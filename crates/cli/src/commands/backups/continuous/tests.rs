@@ -172,7 +172,7 @@ fn an_interrupted_commands_layer_goes_unless_its_point_came_first_and_that_comma
             };
             assert!(!is_finished || point.write(archive).unwrap());
             next.clear(archive, 0, None, Some(&own.name)).unwrap();
-            let kept = archive.folders(layers::FOLDER).unwrap();
+            let kept = archive.folders_from(layers::FOLDER, "").unwrap();
             assert_eq!([&own, &left].map(|it| kept.contains(&it.name)), [true, is_finished]);
             assert_eq!([paused, next].map(|it| it.show_a_rival(archive).unwrap()), [!is_finished, false]);
         });
