@@ -26,6 +26,7 @@ mod pacing;
 mod run;
 mod salvage;
 mod secrets;
+mod space_limit;
 mod stop;
 mod store;
 mod switchboard;

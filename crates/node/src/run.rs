@@ -32,6 +32,7 @@ use crate::membership::saved::Saved;
 use crate::metrics::NodeMetrics;
 use crate::pacing::keep_pace;
 use crate::secrets::Secrets;
+use crate::space_limit::SpaceLimit;
 use crate::stop::{Stop, abort_on_panic};
 use crate::switchboard::{Duty, Parts, Switchboard};
 use crate::test_engine::Fakes;
@@ -93,8 +94,13 @@ pub(crate) fn run_with(options: Options, secrets: Secrets, fakes: Option<Fakes>)
 
 /// Only a new process reads what the disk really holds, and is rid of this one's threads and sockets.
 fn start_again(cause: anyhow::Error, pauses: bool) -> anyhow::Result<()> {
-    let mut command = Command::new(std::env::current_exe()?);
-    let failure = command.args(std::env::args_os().skip(1)).env(PAUSES_FIRST, pauses.to_string()).exec();
+    // An upgrade may have replaced the file. Its own path is tried first, since that names the process.
+    let file = Some(std::env::current_exe()?).filter(|it| it.exists()).unwrap_or("/proc/self/exe".into());
+    let (mut command, mut words) = (Command::new(file), std::env::args_os());
+    command.arg0(words.next().unwrap_or_default()).args(words).env(PAUSES_FIRST, pauses.to_string());
+    // raft-engine opens its files without this flag, and those that are deleted would keep their disk.
+    close_fds::set_fds_cloexec_threadsafe(3, &[]);
+    let failure = command.exec();
     Err(cause.context(format!("cannot start again ({failure})")))
 }
 
@@ -337,9 +343,8 @@ impl Node {
     }
 
     fn shard_config(&self, data: &Path) -> anyhow::Result<tidewell_store::Config> {
-        let volume = rustix::fs::statvfs(data).with_context(|| data.display().to_string())?;
-        let space_bytes =
-            self.options.space_size.map_or(volume.f_blocks * volume.f_frsize / 5, |it| it.as_u64());
+        let space_bytes = SpaceLimit::new(&self.options, data).measure();
+        let space_bytes = space_bytes.with_context(|| data.display().to_string())?;
         let retention = self.options.retention.as_millis() as u64;
         let keyring = self.secrets.keyring();
         let config = tidewell_store::Config::new(self.info.id(), retention, self.memory().0 / 4, keyring);

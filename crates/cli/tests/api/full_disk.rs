@@ -49,7 +49,26 @@ fn a_nearly_full_leader_or_follower_refuses_new_data_and_serves_all_else() {
 fn a_store_whose_log_has_found_no_room_comes_back_by_itself() {
     let space =
         Space::once_ready(LocalCluster::start(Options { stores: 1, ..options("") }).unwrap(), "tenant");
+    // Its file is gone, as in the middle of an upgrade.
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (node, binary) = (space.cluster.nodes[0].name.clone(), folder.path().join("tidewell"));
+    let space = restart_with(space, &node, |command| {
+        std::fs::hard_link(&command[0], &binary).unwrap();
+        command[0] = binary.to_str().unwrap().into();
+    });
+    std::fs::remove_file(binary).unwrap();
     space.put("kept", 1);
+    // A process that it starts must not hold its log.
+    space.deploy("p", COUNTER);
+    let holds_the_log = |process: &std::path::Path| {
+        let files = std::fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
+        let log = space.cluster.nodes[0].data.join("log");
+        files.flat_map(|file| std::fs::read_link(file.path())).any(|file| file.starts_with(&log))
+    };
+    assert_eq!(
+        std::fs::read_dir("/proc").unwrap().flatten().filter(|it| holds_the_log(&it.path())).count(),
+        1
+    );
     let next_file = space.cluster.nodes[0].data.join("log/0000000000000002.raftlog");
     std::os::unix::fs::symlink("/dev/full", &next_file).unwrap();
     let (url, token) =

@@ -32,7 +32,9 @@ impl<S> News<S> {
     pub fn is_urgent(&self) -> bool {
         self.items.iter().any(|item| match item {
             Item::Applied { is_awaited, .. } => *is_awaited,
-            Item::Elected(_) | Item::Route(_) | Item::Usual(_) | Item::Tick { .. } => false,
+            Item::Elected(_) | Item::Route(_) | Item::Usual(_) | Item::SpaceBytes(_) | Item::Tick { .. } => {
+                false
+            }
             Item::Begin(..)
             | Item::End(_)
             | Item::Succeeded(_)
@@ -71,6 +73,8 @@ pub enum Item {
     Congested(Session, bool),
     /// The disk of one of the shard's copies is nearly full.
     NearlyFull(Session),
+    /// What one space may store from now on.
+    SpaceBytes(u64),
     Applied {
         session: Session,
         layer: u64,

@@ -207,6 +207,10 @@ impl<S: View> Leaders<S> {
                 Item::Congested(session, is_congested) => {
                     self.of(session).into_iter().for_each(|led| led.is_group_congested = is_congested);
                 }
+                Item::SpaceBytes(bytes) => {
+                    self.config.space_bytes = bytes;
+                    self.led.values_mut().for_each(|led| led.rules.set_space_bytes(bytes));
+                }
                 Item::NearlyFull(session) => {
                     let now = self.around.now.mono;
                     self.of(session).into_iter().for_each(|led| led.rules.on_nearly_full_disk(now));

@@ -169,6 +169,11 @@ impl<E: Engine> StoreHost<E> {
         self.succession.health.is_resting()
     }
 
+    /// What one space may store from now on.
+    pub fn set_space_bytes(&mut self, bytes: u64) {
+        tell_all(&mut self.news, || Item::SpaceBytes(bytes));
+    }
+
     pub fn on_warmed(&mut self, shard: ShardId) {
         self.succession.warming.on_done(shard);
     }

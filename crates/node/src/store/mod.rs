@@ -35,6 +35,7 @@ use crate::cores::store_host::{Config, StoreHost};
 use crate::cores::store_work::StoreReadings;
 use crate::cores::vitals;
 use crate::mailbox::{Mailbox, Room, Urgency};
+use crate::space_limit::SpaceLimit;
 use crate::stop::Stop;
 use crate::switchboard::Switchboard;
 use crate::test_engine::Fakes;
@@ -89,6 +90,8 @@ pub(crate) fn start(
         requester: Requester::new(options.allowed_hosts.clone(), fakes, clock)?,
         warmers: warmers::start(warmers, &inbox, options.role.executes().then_some(sandbox))?,
         reserve: reserve.clone(),
+        space_limit: SpaceLimit::new(options, disk.log.folder().path()),
+        space_bytes: None,
         bad_files: bad_files.clone(),
         has_map: false,
         is_copied,
@@ -156,6 +159,9 @@ struct Driver {
     requester: Arc<Requester>,
     warmers: Warmers,
     reserve: Reserve,
+    space_limit: SpaceLimit,
+    /// As the lanes were last told.
+    space_bytes: Option<u64>,
     bad_files: BadFiles,
     has_map: bool,
     is_copied: bool,
@@ -225,6 +231,11 @@ impl Driver {
         let has_asked_for_flush = self.reserve.awaits_flush();
         let room = self.reserve.room(self.host.replicas().engine_mut());
         self.host.set_room(room);
+        if let Ok(bytes) = self.space_limit.measure()
+            && self.space_bytes.replace(bytes) != Some(bytes)
+        {
+            self.host.set_space_bytes(bytes);
+        }
         self.host.replicas().set_room_to_fetch(self.reserve.room_to_fetch());
         if self.reserve.awaits_flush() && !has_asked_for_flush {
             self.host.replicas().want_engine_flush();

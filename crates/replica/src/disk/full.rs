@@ -13,7 +13,8 @@ pub(super) fn free_bytes(folder: &std::path::Path) -> u64 {
 
 /// It goes by the text: the system's, or the kind that raft-engine keeps in its errors and its panics.
 pub fn is_lack_of_room(error: &str) -> bool {
-    ["No space left on device", "no storage space", "StorageFull"].iter().any(|it| error.contains(it))
+    let of_a_disk = ["No space left on device", "no storage space", "StorageFull", "nospace"];
+    of_a_disk.iter().chain(&["uota exceeded", "QuotaExceeded"]).any(|it| error.contains(it))
 }
 
 /// `write` must begin a new file each time, since a failed sync leaves the old one in doubt.
@@ -36,6 +37,18 @@ mod tests {
 
     use super::*;
     use crate::WriteError;
+
+    #[test]
+    fn a_full_disk_and_a_spent_quota_are_known_in_each_of_their_texts() {
+        for error in [rustix::io::Errno::NOSPC, rustix::io::Errno::DQUOT].map(io::Error::from) {
+            for text in [error.to_string(), error.kind().to_string(), format!("{:?}", error.kind())] {
+                assert!(is_lack_of_room(&text), "{text}");
+            }
+        }
+        // As raft-engine says it once a new file has not helped an append.
+        let append = raft_engine::Error::Io(io::Error::new(io::ErrorKind::StorageFull, "nospace"));
+        assert!(is_lack_of_room(&raft_engine::Error::TryAgain(format!("err: {append}")).to_string()));
+    }
 
     #[test]
     fn only_a_lack_of_room_is_waited_out() {

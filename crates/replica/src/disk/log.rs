@@ -221,15 +221,18 @@ impl Log for DiskLog {
         }
         // raft-engine adds up the sizes in 32 bits.
         let max_bytes = Some(max_bytes.min(1 << 30));
-        let mut entries = Vec::new();
-        let fetch =
-            || self.files.engine.fetch_entries_to::<Entries>(group, start, end, max_bytes, &mut entries);
-        match panics::catch(fetch) {
-            Ok(Ok(0)) => Err(Error::EntryNotFound),
-            Ok(result) => result,
-            Err(panic) => Err(Error::Corruption(panic)),
-        }
-        .map_err(|error| ReadError(format!("entries {start}..{end} of group {group}: {error}")))?;
+        let fetch = || {
+            let (engine, mut entries) = (&self.files.engine, Vec::new());
+            match panics::catch(|| {
+                engine.fetch_entries_to::<Entries>(group, start, end, max_bytes, &mut entries)
+            }) {
+                Ok(Ok(0)) => Err(Error::EntryNotFound),
+                Ok(result) => result.map(|_| entries),
+                Err(panic) => Err(Error::Corruption(panic)),
+            }
+        };
+        let entries = outlasting_a_purge(fetch)
+            .map_err(|error| ReadError(format!("entries {start}..{end} of group {group}: {error}")))?;
         Ok(entries
             .into_iter()
             .map(|entry| Entry { index: entry.index, term: entry.term, data: entry.data })
@@ -397,6 +400,18 @@ fn encode(record: &mut raft_engine::LogBatch, group: ShardId, write: &LogWrite) 
     Ok(())
 }
 
+/// raft-engine fails a read if a purge moves its entries meanwhile, and the next finds their new place. A purge can move
+/// them twice. What the disk has failed has been repeated already.
+fn outlasting_a_purge<T>(mut read: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+    for _ in 0..2 {
+        match read() {
+            Err(error) if !error.to_string().contains(FAILED_READ) => {}
+            result => return result,
+        }
+    }
+    read()
+}
+
 /// raft-engine's text for an I/O error names the call, but not what went wrong.
 fn describe(error: &Error) -> String {
     match error {
@@ -427,5 +442,20 @@ fn open_error(error: Error) -> OpenError {
             OpenError::Corrupt(format!("log: {error}"))
         }
         _ => OpenError::Io(io::Error::other(error)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_outlasts_two_moves_of_its_entries_but_no_lasting_error() {
+        let after = |failures: usize, text: &str| {
+            let mut errors = (0..failures).map(|_| Err(Error::Corruption(text.into())));
+            outlasting_a_purge(|| errors.next().unwrap_or(Ok(()))).is_ok()
+        };
+        assert!(after(2, "file seqno out of range"));
+        assert!(!after(3, "checksum") && !after(1, FAILED_READ));
     }
 }

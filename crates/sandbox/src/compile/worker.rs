@@ -134,6 +134,8 @@ fn divert_if_worker() {
 
 /// Returns when a source has cost too much, and fails when the node has gone.
 fn serve() -> io::Result<()> {
+    // SAFETY: before `main` nothing in this process owns a descriptor. Those that are open are the node's, such as its log's.
+    unsafe { close_fds::close_open_fds(3, &[]) };
     setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
     let (sources, inbox) = mpsc::channel::<Vec<u8>>();
     let (outbox, results) = mpsc::channel();

@@ -1,9 +1,12 @@
 //! Counts the rows of spaces, a step in each tick. Spaces take turns, and what the limit needs goes before what listings do.
 
+use std::collections::VecDeque;
+
+use tidewell_model::request::Request;
 use tidewell_model::{HashMap, Millis, Name};
 
-use super::Shard;
 use super::agenda::Agenda;
+use super::{Asker, Shard};
 use crate::Context;
 use crate::rules::{Count, CountFor};
 
@@ -12,6 +15,9 @@ const BYTES_PER_TICK: usize = 2 << 20;
 const LEAST_REST: Millis = 1_000;
 /// Listings get one step in this while.
 const LISTINGS_PACE: Millis = 30;
+/// How long a listing waits for a count. It then shows what is known.
+const LISTINGS_PATIENCE: Millis = 3_000;
+const MOST_WAITING_LISTINGS: usize = 1_000;
 
 #[derive(Debug, Default)]
 struct Tally {
@@ -37,6 +43,10 @@ pub struct Counts {
     for_listings: Agenda,
     resting: Agenda,
     next_listing_at: Millis,
+    /// The requests for figures that wait for a count, each with its deadline, oldest first.
+    listings: VecDeque<(Millis, Name, Asker)>,
+    /// Those are being answered, and wait no longer.
+    is_releasing: bool,
 }
 
 impl Counts {
@@ -53,6 +63,14 @@ impl Counts {
         }
     }
 
+    /// Says whether a request for the space's figures now waits for its count.
+    pub fn keep_waiting(&mut self, space: &Name, asker: Asker, now: Millis) -> bool {
+        let is_coming = self.spaces.get(space).is_some_and(|it| it.purpose().is_some() && !it.has_failed);
+        let waits = is_coming && !self.is_releasing && self.listings.len() < MOST_WAITING_LISTINGS;
+        self.listings.extend(waits.then(|| (now + LISTINGS_PATIENCE, space.clone(), asker)));
+        waits
+    }
+
     /// Whether a count that may find the space full is going to end.
     pub fn is_checking(&self, space: &Name) -> bool {
         self.spaces.get(space).is_some_and(|it| it.purpose() == Some(CountFor::Limit) && !it.has_failed)
@@ -63,7 +81,7 @@ impl Counts {
     }
 
     pub fn any_is_due_by(&self, time: Millis) -> bool {
-        self.for_limits.first_due(time).is_some()
+        self.for_limits.first_due(time).is_some() || !self.listings.is_empty()
     }
 
     fn line_up(&mut self, space: &Name, now: Millis) {
@@ -92,6 +110,17 @@ impl Shard {
             self.counts.next_listing_at = now + LISTINGS_PACE;
             self.count_on(context, &space);
         }
+        self.answer_listings(context, |deadline, _| deadline <= now);
+    }
+
+    fn answer_listings(&mut self, context: &mut Context<'_>, is_due: impl Fn(Millis, &Name) -> bool) {
+        let waiting = std::mem::take(&mut self.counts.listings);
+        let (due, rest): (VecDeque<_>, _) = waiting.into_iter().partition(|it| is_due(it.0, &it.1));
+        (self.counts.listings, self.counts.is_releasing) = (rest, true);
+        for (_, space, asker) in due {
+            self.call(context, asker, &space, Request::Figures, None);
+        }
+        self.counts.is_releasing = false;
     }
 
     fn count_on(&mut self, context: &mut Context<'_>, space: &Name) {
@@ -99,6 +128,7 @@ impl Shard {
         let (count, purpose, began) = (tally.under_way.take())
             .unwrap_or_else(|| (Count::default(), tally.next.take().unwrap_or(CountFor::Listing), now));
         let stepped = self.chore(context, space, |edit| edit.count(count, BYTES_PER_TICK));
+        let has_ended = !matches!(stepped, Some(Some(_)));
         let tally = self.counts.spaces.entry(space.clone()).or_default();
         match stepped {
             Some(Some(unfinished)) => tally.under_way = Some((unfinished, purpose, began)),
@@ -108,5 +138,8 @@ impl Shard {
         }
         self.counts.line_up(space, now + 1);
         self.end_overdraft_if_room(context, space);
+        if has_ended {
+            self.answer_listings(context, |_, listed| listed == space);
+        }
     }
 }

@@ -323,6 +323,10 @@ impl Shard {
         self.leases.working_sets(now, most)
     }
 
+    pub fn set_space_bytes(&mut self, bytes: u64) {
+        self.config.space_bytes = bytes;
+    }
+
     pub fn on_nearly_full_disk(&mut self, now: Millis) {
         self.lacks_disk_until = now + DISK_WARNING_LASTS;
     }

@@ -173,10 +173,31 @@ fn a_listing_of_many_spaces_delays_no_count_that_the_limit_needs() {
     let world = &mut limited(Mode::Warm);
     for space in (0..200).map(|number| format!("s{number}")) {
         world.put(&space, "doc", &text(20_000));
-        world.ok(&space, Request::Figures);
+        world.send(&space, Request::Figures);
     }
     fill(world, "a");
     assert!(!takes_a_write(world, "doc", 1));
+}
+
+#[test]
+fn the_first_listing_of_a_large_space_shows_what_it_holds_and_not_all_that_it_has_written() {
+    let world = &mut World::new(Mode::Warm);
+    for round in 0..30 {
+        world.put("a", &(round % 3).to_string(), &text(1_000_000 + round));
+    }
+    let listing = world.send("a", Request::Figures);
+    world.pass(1_000);
+    let figures = crate::expect!(Response::Figures, world.replies.remove(&listing).unwrap().unwrap());
+    assert_eq!(figures.bytes / 1_000_000, 3);
+}
+
+#[test]
+fn a_full_space_has_room_as_soon_as_its_limit_is_raised() {
+    let world = &mut limited(Mode::Warm);
+    fill(world, "a");
+    assert!(!takes_a_write(world, "doc", 1));
+    world.drive(|shard, _| shard.set_space_bytes(10 * LIMIT as u64));
+    assert!(takes_a_write(world, "doc", 1));
 }
 
 #[test]

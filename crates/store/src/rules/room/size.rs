@@ -112,6 +112,12 @@ impl Edit<'_> {
         Ok(())
     }
 
+    /// Whether most of what the space has written came after its last count, so that this says little.
+    pub fn has_outgrown_its_count(&mut self) -> Result<bool> {
+        let Size { counted, written, .. } = self.size()?;
+        Ok(written > counted && !self.header.is_being_deleted())
+    }
+
     /// Comes after every rule.
     pub(in crate::rules) fn note_growth(&mut self) -> Result<()> {
         if self.header.is_erasing() {

@@ -127,7 +127,13 @@ impl Shard {
                 self.restore(call.context, call.space, backup, step).map(|it| Some(Response::Restored(it)))
             }
             Request::Figures => {
-                self.edit_in_any_state(call.context, call.space, |edit| edit.refresh_figures())?;
+                let needs_a_count = self.edit_in_any_state(call.context, call.space, |edit| {
+                    edit.refresh_figures()?;
+                    edit.has_outgrown_its_count()
+                })?;
+                if needs_a_count && self.counts.keep_waiting(call.space, call.asker, call.context.now.mono) {
+                    return Ok(None);
+                }
                 self.pass_to_reader(call, request)
             }
             Request::Delete { tenant, seen, key } => {
