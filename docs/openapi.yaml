@@ -31,26 +31,26 @@ paths:
                 type: object
                 required: [seq, tenant, executor, epoch, leader, replicas, pendingEvents, pendingEffects, oldestPendingMs]
                 properties:
-                  seq: &count { type: integer, minimum: 0 }
-                  tenant: *count
+                  seq: { $ref: "#/components/schemas/Count" }
+                  tenant: { $ref: "#/components/schemas/Count" }
                   executor: { type: [string, "null"] }
-                  epoch: *count
-                  leader: &text { type: string }
-                  replicas: &texts { type: array, items: *text }
-                  pendingEvents: *count
-                  pendingEffects: *count
-                  oldestPendingMs: *count
+                  epoch: { $ref: "#/components/schemas/Count" }
+                  leader: { type: string }
+                  replicas: { type: array, items: { type: string } }
+                  pendingEvents: { $ref: "#/components/schemas/Count" }
+                  pendingEffects: { $ref: "#/components/schemas/Count" }
+                  oldestPendingMs: { $ref: "#/components/schemas/Count" }
                   stuck: { type: boolean }
                   deleting: { type: boolean }
                   unreadable: { type: [string, "null"] }
                   overloaded: { type: boolean }
-                  rollbackNoticedAt: { type: [integer, "null"] }
+                  rollbackNoticedAt: { type: [integer, "null"], format: int64 }
                   restoring: { type: boolean }
-                  derivedErrors: *count
+                  derivedErrors: { $ref: "#/components/schemas/Count" }
                   brokenIndexes:
                     type: array
-                    items: { type: object, properties: { program: *text, index: *text, document: *text } }
-        default: &error { $ref: "#/components/responses/Error" }
+                    items: { type: object, properties: { program: { type: string }, index: { type: string }, document: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteSpace
       summary: Erase the space, for the admin. After a 202, repeat it under the same key
@@ -60,37 +60,37 @@ paths:
       parameters:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/tenant"
-        - { name: seen, in: query, description: A deletion since this seq counts as the one that is asked for, schema: *count }
+        - { name: seen, in: query, description: A deletion since this seq counts as the one that is asked for, schema: { $ref: "#/components/schemas/Count" } }
         - { name: force, in: query, description: "If the space's header is malformed, erase it whoever its tenant is", schema: { type: boolean, default: false } }
       responses:
         "200":
           description: The deletion has completed. `tenant` is the name's next
           content: &deletion
-            application/json: { schema: { type: object, required: [status, tenant], properties: { status: { enum: [deleted, deleting] }, tenant: *count } } }
+            application/json: { schema: { type: object, required: [status, tenant], properties: { status: { enum: [deleted, deleting] }, tenant: { $ref: "#/components/schemas/Count" } } } }
         "202": { description: It goes on by itself, content: *deletion }
-        default: *error
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/programs/{program}/streams/{stream}:
     parameters:
       - $ref: "#/components/parameters/space"
       - $ref: "#/components/parameters/program"
-      - { name: stream, in: path, required: true, schema: &name { $ref: "#/components/schemas/Name" } }
+      - { name: stream, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
     post:
       operationId: postEvent
       summary: Post an event
       parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/tenant", $ref: "#/components/parameters/wait", $ref: "#/components/parameters/traceparent"]
-      requestBody: { description: The payload; none means null, content: &any { application/json: { schema: {} } } }
+      requestBody: { description: The payload; none means null, content: { application/json: { schema: {} } } }
       responses:
-        "200": &event { $ref: "#/components/responses/Event" }
-        "202": *event
-        "422": *event
-        default: *error
+        "200": { $ref: "#/components/responses/Event" }
+        "202": { $ref: "#/components/responses/Event" }
+        "422": { $ref: "#/components/responses/Event" }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/hooks/{program}/{stream}:
     parameters:
       - $ref: "#/components/parameters/space"
       - $ref: "#/components/parameters/program"
-      - { name: stream, in: path, required: true, schema: *name }
+      - { name: stream, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
     post:
       operationId: deliverWebhook
       summary: Deliver a webhook, with the headers that the hook's scheme signs it by
@@ -99,18 +99,18 @@ paths:
       requestBody: { description: At most 256 KiB, content: { "*/*": { schema: {} } } }
       responses:
         "200": { description: "For the scheme `slack`: no body, or `{ challenge }` for a `url_verification`" }
-        "202": *event
-        default: *error
+        "202": { $ref: "#/components/responses/Event" }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/programs/{program}/queries/{name}:
     parameters:
       - $ref: "#/components/parameters/space"
       - $ref: "#/components/parameters/program"
-      - { name: name, in: path, required: true, schema: *name }
+      - { name: name, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
     post:
       operationId: query
       summary: Ask a program's query
-      requestBody: { description: The arguments; none means null, content: *any }
+      requestBody: { description: The arguments; none means null, content: { application/json: { schema: {} } } }
       responses:
         "200": &answer
           description: What the query gave at `seq`
@@ -119,9 +119,9 @@ paths:
               schema:
                 type: object
                 required: [status, seq]
-                properties: { status: { enum: [done, failed] }, seq: { type: integer }, result: {}, error: { type: object } }
+                properties: { status: { enum: [done, failed] }, seq: { type: integer, format: int64 }, result: {}, error: { type: object } }
         "422": *answer
-        default: *error
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/events/{id}:
     parameters: &eventPath [$ref: "#/components/parameters/space", $ref: "#/components/parameters/id"]
@@ -129,7 +129,7 @@ paths:
       operationId: getEvent
       summary: An event's status
       parameters: [$ref: "#/components/parameters/wait"]
-      responses: { "200": *event, default: *error }
+      responses: { "200": { $ref: "#/components/responses/Event" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/spaces/{space}/docs:
     parameters: [$ref: "#/components/parameters/space"]
@@ -137,12 +137,12 @@ paths:
       operationId: listDocuments
       summary: A page of documents, in byte order of id
       parameters:
-        - { name: prefix, in: query, schema: *text }
+        - { name: prefix, in: query, schema: { type: string } }
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
-        - { name: snapshot, in: query, description: "`new`, or the `snapshot` of the page before", schema: *text }
+        - { name: snapshot, in: query, description: "`new`, or the `snapshot` of the page before", schema: { type: string } }
         - { name: mustExist, in: query, description: Gives 404 for a space that is deleted or has never been written, schema: { type: boolean } }
-      responses: { "200": &docs { $ref: "#/components/responses/Documents" }, default: *error }
+      responses: { "200": { $ref: "#/components/responses/Documents" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/spaces/{space}/docs/{id}:
     parameters: *eventPath
@@ -151,9 +151,9 @@ paths:
       summary: A document or a derived value
       parameters: [$ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/ifNoneMatch"]
       responses: &value
-        "200": { description: The value, headers: &etag { ETag: { description: Its version, schema: *text } }, content: *any }
+        "200": { description: The value, headers: { ETag: { description: Its version, schema: { type: string } } }, content: { application/json: { schema: {} } } }
         "304": { description: "`If-None-Match` names the current version" }
-        default: *error
+        default: { $ref: "#/components/responses/Error" }
     put:
       operationId: putDocument
       summary: Write a document
@@ -162,13 +162,13 @@ paths:
         - $ref: "#/components/parameters/tenant"
         - $ref: "#/components/parameters/ifMatch"
         - $ref: "#/components/parameters/ifNoneMatch"
-      requestBody: { required: true, content: *any }
-      responses: &committed { "200": { $ref: "#/components/responses/Committed" }, default: *error }
-    delete: { operationId: deleteDocument, summary: Delete a document, parameters: *write, responses: *committed }
+      requestBody: { required: true, content: { application/json: { schema: {} } } }
+      responses: { "200": { $ref: "#/components/responses/Committed" }, default: { $ref: "#/components/responses/Error" } }
+    delete: { operationId: deleteDocument, summary: Delete a document, parameters: *write, responses: { "200": { $ref: "#/components/responses/Committed" }, default: { $ref: "#/components/responses/Error" } } }
 
   /v1/spaces/{space}/doc:
     description: The same as `docs/{id}`, and right for ids with `.` or `..` segments too
-    parameters: [$ref: "#/components/parameters/space", { name: id, in: query, required: true, schema: *text }]
+    parameters: [$ref: "#/components/parameters/space", { name: id, in: query, required: true, schema: { type: string } }]
     get:
       operationId: getDocumentByQuery
       summary: A document or a derived value
@@ -178,9 +178,9 @@ paths:
       operationId: putDocumentByQuery
       summary: Write a document
       parameters: *write
-      requestBody: { required: true, content: *any }
-      responses: *committed
-    delete: { operationId: deleteDocumentByQuery, summary: Delete a document, parameters: *write, responses: *committed }
+      requestBody: { required: true, content: { application/json: { schema: {} } } }
+      responses: { "200": { $ref: "#/components/responses/Committed" }, default: { $ref: "#/components/responses/Error" } }
+    delete: { operationId: deleteDocumentByQuery, summary: Delete a document, parameters: *write, responses: { "200": { $ref: "#/components/responses/Committed" }, default: { $ref: "#/components/responses/Error" } } }
 
   /v1/spaces/{space}/read:
     parameters: [$ref: "#/components/parameters/space"]
@@ -191,8 +191,8 @@ paths:
         required: true
         content: &ids
           application/json:
-            schema: { type: object, required: [ids], additionalProperties: false, properties: { ids: *texts } }
-      responses: { "200": *docs, default: *error }
+            schema: { type: object, required: [ids], additionalProperties: false, properties: { ids: { type: array, items: { type: string } } } }
+      responses: { "200": { $ref: "#/components/responses/Documents" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/spaces/{space}/commit:
     parameters: [$ref: "#/components/parameters/space"]
@@ -208,11 +208,11 @@ paths:
               type: object
               additionalProperties: false
               properties:
-                expect: { type: object, additionalProperties: *count, description: Versions by id; 0 expects absence }
+                expect: { type: object, additionalProperties: { $ref: "#/components/schemas/Count" }, description: Versions by id; 0 expects absence }
                 set: { type: object, description: Values by id }
-                delete: *texts
+                delete: { type: array, items: { type: string } }
                 triggers: { enum: [run, skip], default: run }
-      responses: *committed
+      responses: { "200": { $ref: "#/components/responses/Committed" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/spaces/{space}/triggers:
     parameters: [$ref: "#/components/parameters/space"]
@@ -222,19 +222,19 @@ paths:
       description: >-
         That is all of them if a program has one on a derived value. It needs the right `write` for each id.
       requestBody: { required: true, content: *ids }
-      responses: { "200": { description: Their ids, content: *ids }, default: *error }
+      responses: { "200": { description: Their ids, content: *ids }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/spaces/{space}/watch:
     parameters: [$ref: "#/components/parameters/space"]
     get:
       operationId: watch
       summary: Follow documents and derived values
-      parameters: [{ name: id, in: query, schema: *texts }, { name: prefix, in: query, schema: *texts }]
+      parameters: [{ name: id, in: query, schema: { type: array, items: { type: string } } }, { name: prefix, in: query, schema: { type: array, items: { type: string } } }]
       responses: &updates
         "200":
           description: Server-sent events, each `{ seq, reset, tenant, docs }`
-          content: { text/event-stream: { schema: *text } }
-        default: *error
+          content: { text/event-stream: { schema: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
     post:
       operationId: watchByForm
       summary: The same, for more ids and prefixes than fit a URL, which must then have no query
@@ -242,7 +242,7 @@ paths:
         required: true
         content:
           application/x-www-form-urlencoded:
-            schema: { type: object, properties: { id: *texts, prefix: *texts } }
+            schema: { type: object, properties: { id: { type: array, items: { type: string } }, prefix: { type: array, items: { type: string } } } }
       responses: *updates
 
   /v1/spaces/{space}/programs:
@@ -260,9 +260,9 @@ paths:
                 type: object
                 required: [programs, next]
                 properties:
-                  programs: { type: array, items: &program { $ref: "#/components/schemas/Program" } }
-                  next: &next { description: "The next page's `after`, or null", type: [string, integer, "null"] }
-        default: *error
+                  programs: { type: array, items: { $ref: "#/components/schemas/Program" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/programs/{program}:
     parameters: [$ref: "#/components/parameters/space", $ref: "#/components/parameters/program"]
@@ -271,9 +271,9 @@ paths:
       summary: A program, with its source
       parameters: [$ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/ifNoneMatch"]
       responses:
-        "200": { description: The program, headers: *etag, content: { application/json: { schema: *program } } }
+        "200": { description: The program, headers: { ETag: { description: Its version, schema: { type: string } } }, content: { application/json: { schema: { $ref: "#/components/schemas/Program" } } } }
         "304": { description: "`If-None-Match` names the current version" }
-        default: *error
+        default: { $ref: "#/components/responses/Error" }
     put:
       operationId: deploy
       summary: Install or change a program; fields left out keep their values
@@ -290,23 +290,23 @@ paths:
               type: object
               additionalProperties: false
               properties:
-                source: *text
+                source: { type: string }
                 code: { type: string, description: "A source's hash, or `previous` for the source and config before the last change of either" }
                 config: {}
-                acceptFrom: *texts
-                annotation: *text
+                acceptFrom: { type: array, items: { type: string } }
+                annotation: { type: string }
                 can:
                   description: Confines the program to these rights; `null` sets it free
                   type: [array, "null"]
-                  items: *text
+                  items: { type: string }
                   maxItems: 256
                 limits: &limits
                   type: object
                   additionalProperties: false
-                  properties: { cpuMs: { type: integer, minimum: 1, maximum: 1000 } }
+                  properties: { cpuMs: { type: integer, format: int64, minimum: 1, maximum: 1000 } }
                 paused: { type: boolean }
-      responses: &deployed { "200": { $ref: "#/components/responses/Deployed" }, default: *error }
-    delete: { operationId: removeProgram, summary: Remove a program, parameters: *write, responses: *committed }
+      responses: { "200": { $ref: "#/components/responses/Deployed" }, default: { $ref: "#/components/responses/Error" } }
+    delete: { operationId: removeProgram, summary: Remove a program, parameters: *write, responses: { "200": { $ref: "#/components/responses/Committed" }, default: { $ref: "#/components/responses/Error" } } }
 
   /v1/spaces/{space}/upgrade:
     parameters: [$ref: "#/components/parameters/space"]
@@ -322,8 +322,8 @@ paths:
               type: object
               required: [from, source]
               additionalProperties: false
-              properties: { from: *text, source: *text }
-      responses: *deployed
+              properties: { from: { type: string }, source: { type: string } }
+      responses: { "200": { $ref: "#/components/responses/Deployed" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/spaces/{space}/secrets/{name}:
     parameters: [$ref: "#/components/parameters/space", $ref: "#/components/parameters/name"]
@@ -331,9 +331,9 @@ paths:
       operationId: putSecret
       summary: Store a secret for programs' HTTP requests
       parameters: *write
-      requestBody: { required: true, content: { application/json: { schema: *text } } }
-      responses: *committed
-    delete: { operationId: deleteSecret, summary: Delete a secret, parameters: *write, responses: *committed }
+      requestBody: { required: true, content: { application/json: { schema: { type: string } } } }
+      responses: { "200": { $ref: "#/components/responses/Committed" }, default: { $ref: "#/components/responses/Error" } }
+    delete: { operationId: deleteSecret, summary: Delete a secret, parameters: *write, responses: { "200": { $ref: "#/components/responses/Committed" }, default: { $ref: "#/components/responses/Error" } } }
 
   /v1/spaces/{space}/failures:
     parameters: [$ref: "#/components/parameters/space"]
@@ -352,26 +352,26 @@ paths:
                 type: object
                 required: [failures, next]
                 properties:
-                  next: *next
+                  next: { $ref: "#/components/schemas/Next" }
                   failures:
                     type: array
                     items:
                       type: object
                       required: [id, program, stream, payload, attempt, failedAt, error, replied, cause]
                       properties:
-                        id: *text
-                        target: *text
-                        program: *text
-                        stream: *text
+                        id: { type: string }
+                        target: { type: string }
+                        program: { type: string }
+                        stream: { type: string }
                         payload: {}
-                        attempt: *count
-                        failedAt: *count
+                        attempt: { $ref: "#/components/schemas/Count" }
+                        failedAt: { $ref: "#/components/schemas/Count" }
                         replied:
                           type: boolean
                           description: Its sender has had the error as its reply, so a retry gets 409 `already_replied`
                         cause: { $ref: "#/components/schemas/Cause" }
-                        error: &cause { $ref: "#/components/schemas/Error" }
-        default: *error
+                        error: { $ref: "#/components/schemas/Error" }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/failures/{id}:
     parameters: *eventPath
@@ -382,7 +382,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/tenant"
         - { name: force, in: query, description: "Also if its row cannot be read, so that its sender gets no reply", schema: { type: boolean, default: false } }
-      responses: *committed
+      responses: { "200": { $ref: "#/components/responses/Committed" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/spaces/{space}/failures/{id}/retry:
     parameters: *eventPath
@@ -396,7 +396,7 @@ paths:
           in: query
           description: Also if it failed under 0.1.0, which did not record whether its sender had a reply
           schema: { type: boolean, default: false }
-      responses: { "202": *event, default: *error }
+      responses: { "202": { $ref: "#/components/responses/Event" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/spaces/{space}/logs:
     parameters: [$ref: "#/components/parameters/space"]
@@ -415,20 +415,20 @@ paths:
                 type: object
                 required: [logs, next]
                 properties:
-                  next: *next
+                  next: { $ref: "#/components/schemas/Next" }
                   logs:
                     type: array
                     items:
                       type: object
                       required: [number, at, program, origin, level, text]
                       properties:
-                        number: *count
-                        at: *count
-                        program: *text
-                        origin: *text
+                        number: { $ref: "#/components/schemas/Count" }
+                        at: { $ref: "#/components/schemas/Count" }
+                        program: { type: string }
+                        origin: { type: string }
                         level: { enum: [debug, info, warn, error] }
-                        text: *text
-        default: *error
+                        text: { type: string }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/graph:
     parameters: [$ref: "#/components/parameters/space"]
@@ -448,27 +448,27 @@ paths:
                 type: object
                 required: [nodes, next]
                 properties:
-                  next: *next
+                  next: { $ref: "#/components/schemas/Next" }
                   nodes:
                     type: array
                     items:
                       type: object
                       required: [id, stale, inputs]
                       properties:
-                        id: *text
+                        id: { type: string }
                         stale: { type: boolean }
                         inputs:
                           type: array
                           items:
                             oneOf:
-                              - { type: object, required: [id], properties: { id: *text } }
+                              - { type: object, required: [id], properties: { id: { type: string } } }
                               - type: object
                                 required: [prefix, above, below]
                                 properties:
-                                  prefix: *text
-                                  above: &bound { type: [string, "null"] }
-                                  below: *bound
-        default: *error
+                                  prefix: { type: string }
+                                  above: { type: [string, "null"] }
+                                  below: { type: [string, "null"] }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/queue:
     parameters: [$ref: "#/components/parameters/space"]
@@ -494,18 +494,18 @@ paths:
                     items:
                       type: object
                       properties:
-                        program: *text
-                        pending: *count
-                        oldest: { type: object, properties: { id: *text, stream: *text, waitedMs: *count } }
-                        waitingFor: *text
+                        program: { type: string }
+                        pending: { $ref: "#/components/schemas/Count" }
+                        oldest: { type: object, properties: { id: { type: string }, stream: { type: string }, waitedMs: { $ref: "#/components/schemas/Count" } } }
+                        waitingFor: { type: string }
                   targets:
                     type: array
-                    items: { type: object, properties: { space: *text, pending: *count, delivered: *count, waitingFor: *text } }
-                  delayedSends: *count
-                  httpRequests: *count
+                    items: { type: object, properties: { space: { type: string }, pending: { $ref: "#/components/schemas/Count" }, delivered: { $ref: "#/components/schemas/Count" }, waitingFor: { type: string } } }
+                  delayedSends: { $ref: "#/components/schemas/Count" }
+                  httpRequests: { $ref: "#/components/schemas/Count" }
                   stuck: { type: boolean }
-                  unreadable: { type: array, items: *text }
-        default: *error
+                  unreadable: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/timers:
     parameters: [$ref: "#/components/parameters/space"]
@@ -522,25 +522,25 @@ paths:
                 type: object
                 required: [timers, next]
                 properties:
-                  next: *next
+                  next: { $ref: "#/components/schemas/Next" }
                   timers:
                     type: array
                     items:
                       type: object
                       required: [id, dueAt, program, key, to, payload]
                       properties:
-                        id: *text
-                        dueAt: *count
-                        program: *text
+                        id: { type: string }
+                        dueAt: { $ref: "#/components/schemas/Count" }
+                        program: { type: string }
                         key: { type: [string, "null"] }
-                        to: *text
+                        to: { type: string }
                         payload: {}
                         cancelInDoubt: { type: boolean }
-        default: *error
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/timers/{id}:
     parameters: *eventPath
-    delete: { operationId: cancelTimer, summary: Cancel a delayed send, parameters: *keyed, responses: *committed }
+    delete: { operationId: cancelTimer, summary: Cancel a delayed send, parameters: *keyed, responses: { "200": { $ref: "#/components/responses/Committed" }, default: { $ref: "#/components/responses/Error" } } }
 
   /v1/spaces/{space}/schedules:
     parameters: [$ref: "#/components/parameters/space"]
@@ -557,14 +557,14 @@ paths:
                 type: object
                 required: [schedules, next]
                 properties:
-                  next: *next
+                  next: { $ref: "#/components/schemas/Next" }
                   schedules:
                     type: array
                     items:
                       type: object
                       required: [dueAt, program, stream, cron, timeZone]
-                      properties: { dueAt: *count, program: *text, stream: *text, cron: *text, timeZone: *text }
-        default: *error
+                      properties: { dueAt: { $ref: "#/components/schemas/Count" }, program: { type: string }, stream: { type: string }, cron: { type: string }, timeZone: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/requests:
     parameters: [$ref: "#/components/parameters/space"]
@@ -581,31 +581,34 @@ paths:
                 type: object
                 required: [requests, next]
                 properties:
-                  next: *next
+                  next: { $ref: "#/components/schemas/Next" }
                   requests:
                     type: array
                     items:
                       type: object
                       required: [id, dueAt, program, method, url, tries]
                       properties:
-                        id: *text
-                        dueAt: *count
-                        program: *text
-                        method: *text
-                        url: *text
-                        tries: *count
-        default: *error
+                        id: { type: string }
+                        dueAt: { $ref: "#/components/schemas/Count" }
+                        program: { type: string }
+                        method: { type: string }
+                        url: { type: string }
+                        tries: { $ref: "#/components/schemas/Count" }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/requests/{id}:
     parameters: *eventPath
-    delete: { operationId: cancelRequest, summary: Cancel an HTTP request, parameters: *keyed, responses: *committed }
+    delete: { operationId: cancelRequest, summary: Cancel an HTTP request, parameters: *keyed, responses: { "200": { $ref: "#/components/responses/Committed" }, default: { $ref: "#/components/responses/Error" } } }
 
   /v1/spaces:
     get:
       operationId: listSpaces
       summary: A page of spaces, for the admin. The figures may be seconds old
+      description: >-
+        A large space's `bytes` are those of its last count. If it has written more than that since, the listing waits
+        up to 3 s for a new count. Until a space's first count has ended, `bytes` is an upper bound.
       parameters:
-        - { name: prefix, in: query, schema: *text }
+        - { name: prefix, in: query, schema: { type: string } }
         - { name: failing, in: query, schema: { type: boolean } }
         - { name: order, in: query, description: "`attention` gives one page: failing spaces, then the busiest", schema: { enum: [name, attention] } }
         - $ref: "#/components/parameters/after"
@@ -619,31 +622,31 @@ paths:
                 type: object
                 required: [spaces, next]
                 properties:
-                  next: *next
+                  next: { $ref: "#/components/schemas/Next" }
                   spaces:
                     type: array
                     items:
                       type: object
                       required: [name, bytes, failures, failedQueries, pendingEvents, eventsPerSecond, deleting]
                       properties:
-                        name: *text
-                        bytes: *count
-                        failures: *count
-                        failedQueries: *count
-                        pendingEvents: *count
+                        name: { type: string }
+                        bytes: { $ref: "#/components/schemas/Count" }
+                        failures: { $ref: "#/components/schemas/Count" }
+                        failedQueries: { $ref: "#/components/schemas/Count" }
+                        pendingEvents: { $ref: "#/components/schemas/Count" }
                         eventsPerSecond: { type: number }
                         deleting: { type: boolean }
-        default: *error
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/usage:
     get:
       operationId: listUsage
       summary: A page of all spaces' usage, former tenants' too, for the admin. It may be empty though more follow
       parameters:
-        - { name: prefix, in: query, schema: *text }
-        - &usageFrom { name: from, in: query, description: "Begins with the hour of this time, in milliseconds since 1970", schema: *count }
-        - &usageTo { name: to, in: query, description: Ends before the hour of this time, schema: *count }
-        - &usageOf { name: programPrefix, in: query, schema: *text }
+        - { name: prefix, in: query, schema: { type: string } }
+        - &usageFrom { name: from, in: query, description: "Begins with the hour of this time, in milliseconds since 1970", schema: { $ref: "#/components/schemas/Count" } }
+        - &usageTo { name: to, in: query, description: Ends before the hour of this time, schema: { $ref: "#/components/schemas/Count" } }
+        - &usageOf { name: programPrefix, in: query, schema: { type: string } }
         - &usageBy { name: by, in: query, description: "`program` sums the hours up, and `space` the programs too", schema: { enum: [hour, program, space] } }
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
@@ -656,25 +659,25 @@ paths:
                 type: object
                 required: [usage, next]
                 properties:
-                  next: *next
+                  next: { $ref: "#/components/schemas/Next" }
                   usage:
                     type: array
                     items:
                       type: object
                       required: [space, tenant, runs, failed, queries, failedQueries, cpuMs, requests, bytesWritten]
                       properties:
-                        space: *text
-                        tenant: *count
-                        program: *text
-                        hour: { type: integer, description: "Its start, in milliseconds since 1970" }
-                        runs: *count
-                        failed: *count
-                        queries: *count
-                        failedQueries: *count
+                        space: { type: string }
+                        tenant: { $ref: "#/components/schemas/Count" }
+                        program: { type: string }
+                        hour: { type: integer, format: int64, description: "Its start, in milliseconds since 1970" }
+                        runs: { $ref: "#/components/schemas/Count" }
+                        failed: { $ref: "#/components/schemas/Count" }
+                        queries: { $ref: "#/components/schemas/Count" }
+                        failedQueries: { $ref: "#/components/schemas/Count" }
                         cpuMs: { type: number }
-                        requests: *count
-                        bytesWritten: *count
-        default: *error
+                        requests: { $ref: "#/components/schemas/Count" }
+                        bytesWritten: { $ref: "#/components/schemas/Count" }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/usage:
     parameters: [$ref: "#/components/parameters/space"]
@@ -689,7 +692,7 @@ paths:
       operationId: connect
       summary: A WebSocket for many requests and watches; its first message holds the token
       security: []
-      responses: { "101": { description: The WebSocket is open }, default: *error }
+      responses: { "101": { description: The WebSocket is open }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/watch:
     post:
@@ -709,17 +712,17 @@ paths:
                 type: object
                 required: [id, watch]
                 properties:
-                  id: { type: integer, minimum: 1 }
+                  id: { type: integer, format: int64, minimum: 1 }
                   watch:
                     description: Either `ids` and `prefixes`, or `program`, `query` and `args`
                     type: object
                     required: [space]
-                    properties: { space: *text, ids: *texts, prefixes: *texts, program: *text, query: *text, args: {} }
+                    properties: { space: { type: string }, ids: { type: array, items: { type: string } }, prefixes: { type: array, items: { type: string } }, program: { type: string }, query: { type: string }, args: {} }
       responses:
         "200":
           description: Server-sent events, each `{ id, seq, reset, tenant, docs }`, `{ id, status, body }` or `{}`
-          content: { text/event-stream: { schema: *text } }
-        default: *error
+          content: { text/event-stream: { schema: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/cluster:
     get:
@@ -740,39 +743,39 @@ paths:
                 required: [id, version, nodes, shards, groups, underReplicated, short, unreported, changing, secret]
                 properties:
                   id: { type: [string, "null"], description: Null for a moment after the founding or an upgrade }
-                  version: { type: integer, description: That of the messages and rows in use }
+                  version: { type: integer, format: int64, description: That of the messages and rows in use }
                   nodes:
                     type: array
                     items:
                       type: object
                       properties:
-                        name: *text
+                        name: { type: string }
                         role: { enum: [both, store, executor] }
-                        machine: *text
+                        machine: { type: string }
                         zone: { type: [string, "null"] }
-                        url: *text
+                        url: { type: string }
                         up: { type: boolean }
                         liveness: { enum: [up, down, unknown] }
                         release: { type: [string, "null"], description: Null if the control group's leader has not heard from it }
-                        versions: { type: [object, "null"], properties: { oldest: *count, newest: *count } }
+                        versions: { type: [object, "null"], properties: { oldest: { $ref: "#/components/schemas/Count" }, newest: { $ref: "#/components/schemas/Count" } } }
                         draining: { type: boolean }
                         awaited: { type: boolean }
                         control: { type: boolean }
-                        shards: *count
-                        leads: *count
-                        spaces: *count
-                        secrets: { type: array, items: *text, description: "The ids of its secrets, its own first" }
-                  shards: *count
-                  groups: *count
-                  underReplicated: *count
-                  short: *count
-                  unreported: *count
-                  changing: *count
+                        shards: { $ref: "#/components/schemas/Count" }
+                        leads: { $ref: "#/components/schemas/Count" }
+                        spaces: { $ref: "#/components/schemas/Count" }
+                        secrets: { type: array, items: { type: string }, description: "The ids of its secrets, its own first" }
+                  shards: { $ref: "#/components/schemas/Count" }
+                  groups: { $ref: "#/components/schemas/Count" }
+                  underReplicated: { $ref: "#/components/schemas/Count" }
+                  short: { $ref: "#/components/schemas/Count" }
+                  unreported: { $ref: "#/components/schemas/Count" }
+                  changing: { $ref: "#/components/schemas/Count" }
                   secret:
                     type: object
                     description: How far a change of the cluster's secret has got
-                    properties: { state: { enum: [one, both, mixed, apart, waiting] }, message: *text }
-        default: *error
+                    properties: { state: { enum: [one, both, mixed, apart, waiting] }, message: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/cluster/nodes/{name}:
     parameters: [$ref: "#/components/parameters/name"]
@@ -782,9 +785,9 @@ paths:
       description: >-
         Gives `{ name, status }`, which is `draining` and then `retired`. 409 if the cluster needs the node, or waits for it.
       responses:
-        "200": &object { description: A JSON object, content: { application/json: { schema: { type: object } } } }
-        "202": *object
-        default: *error
+        "200": { $ref: "#/components/responses/Object" }
+        "202": { $ref: "#/components/responses/Object" }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/cluster/init:
     post:
@@ -792,13 +795,13 @@ paths:
       summary: Found the cluster, once, if every seed is empty
       description: >-
         Gives `{ status: "founded" }`. 503 while a seed is silent, 409 if one is not empty, and 400 if their lists of seeds differ.
-      responses: { "200": *object, default: *error }
+      responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/cluster/finalize:
     post:
       operationId: finalizeCluster
       summary: End a rolling upgrade, and give the cluster's `version`; 409 if a node is down or has the earlier release
-      responses: { "200": *object, default: *error }
+      responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/cluster/resume:
     post:
@@ -815,8 +818,8 @@ paths:
               type: object
               required: [without]
               additionalProperties: false
-              properties: { without: *texts, noDiskWasRestored: { type: boolean } }
-      responses: { "200": *object, default: *error }
+              properties: { without: { type: array, items: { type: string } }, noDiskWasRestored: { type: boolean } }
+      responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/cluster/recover:
     post:
@@ -833,8 +836,8 @@ paths:
               type: object
               required: [lost]
               additionalProperties: false
-              properties: { lost: *texts, acceptDataLoss: { type: boolean } }
-      responses: { "200": *object, default: *error }
+              properties: { lost: { type: array, items: { type: string } }, acceptDataLoss: { type: boolean } }
+      responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/cluster/give-up:
     post:
@@ -852,8 +855,8 @@ paths:
               type: object
               required: [shards, lost]
               additionalProperties: false
-              properties: { shards: *texts, lost: *texts, acceptDataLoss: { type: boolean } }
-      responses: { "200": *object, default: *error }
+              properties: { shards: { type: array, items: { type: string } }, lost: { type: array, items: { type: string } }, acceptDataLoss: { type: boolean } }
+      responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/backup:
     description: For `tidewell backup` of the same version, like the next seven paths. Their encoding may change.
@@ -861,62 +864,62 @@ paths:
       operationId: cutBackup
       summary: Pin one state of all shards, and give a cursor for each
       responses: &rows
-        "200": { description: Binary, content: &binary { application/octet-stream: {} } }
-        default: *error
+        "200": { description: Binary, content: { application/octet-stream: { schema: { type: string, format: binary } } } }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/backup/rows:
     post:
       operationId: readBackupRows
       summary: The page of rows at a cursor
-      requestBody: { required: true, content: *binary }
+      requestBody: { required: true, content: { application/octet-stream: { schema: { type: string, format: binary } } } }
       responses: *rows
 
   /v1/backup/renew:
     post:
       operationId: renewBackup
       summary: Keep the snapshots of a cursor's store from lapsing
-      requestBody: { required: true, content: *binary }
+      requestBody: { required: true, content: { application/octet-stream: { schema: { type: string, format: binary } } } }
       responses: *rows
 
   /v1/backup/follow:
     post:
       operationId: cutFollowedBackup
       summary: Pin one state of all shards, and give its place in each one's log
-      requestBody: { required: true, content: *binary }
+      requestBody: { required: true, content: { application/octet-stream: { schema: { type: string, format: binary } } } }
       responses: *rows
 
   /v1/backup/entries:
     post:
       operationId: readBackupEntries
       summary: A page of one copy's log
-      requestBody: { required: true, content: *binary }
+      requestBody: { required: true, content: { application/octet-stream: { schema: { type: string, format: binary } } } }
       responses: *rows
 
   /v1/backup/saved:
     post:
       operationId: endBackup
       summary: Say that a cut is saved, which frees its snapshots and the logs before it
-      requestBody: { required: true, content: *binary }
+      requestBody: { required: true, content: { application/octet-stream: { schema: { type: string, format: binary } } } }
       responses: *rows
 
   /v1/restore:
     get:
       operationId: countSpacesInTheWay
       summary: How many spaces stand in the way of a restore
-      responses: { "200": *object, default: *error }
+      responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
     post:
       operationId: restoreRows
       summary: Take a step of a restore in some spaces
       parameters: [$ref: "#/components/parameters/tenant"]
-      requestBody: { required: true, content: *binary }
-      responses: { "200": *object, default: *error }
+      requestBody: { required: true, content: { application/octet-stream: { schema: { type: string, format: binary } } } }
+      responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/restore/begin:
     post:
       operationId: beginRestore
       summary: Make the seqs of all new spaces leap, and then count the spaces in the way
       requestBody: { description: The manifest's `givenUp`, content: { application/json: { schema: { type: array } } } }
-      responses: { "200": *object, default: *error }
+      responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/uploads/{hash}:
     put:
@@ -925,9 +928,9 @@ paths:
       description: Needs the right `deploy`. One request with the header `Tidewell-Upload`, whose value is the hash, then has that body.
       parameters:
         - { name: hash, in: path, required: true, description: BLAKE3 of the whole body, schema: { type: string, pattern: "^[0-9a-f]{64}$" } }
-        - { name: offset, in: query, schema: { type: integer, minimum: 0, default: 0 } }
-      requestBody: { required: true, content: *binary }
-      responses: { "200": *object, default: *error }
+        - { name: offset, in: query, schema: { type: integer, format: int64, minimum: 0, default: 0 } }
+      requestBody: { required: true, content: { application/octet-stream: { schema: { type: string, format: binary } } } }
+      responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
 
   /v1/faults:
     post:
@@ -947,30 +950,30 @@ paths:
               required: [kind, space]
               properties:
                 kind: { enum: [load, evict] }
-                space: *name
-                prefix: *text
+                space: { $ref: "#/components/schemas/Name" }
+                prefix: { type: string }
                 mode: { enum: [delay, flaky, fail] }
-                ms: *count
-      responses: &plain { "200": *object, default: *error }
-    delete: { operationId: clearFaults, summary: End all injected faults, responses: *plain }
+                ms: { $ref: "#/components/schemas/Count" }
+      responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } }
+    delete: { operationId: clearFaults, summary: End all injected faults, responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } } }
 
   /healthz:
-    get: { operationId: health, summary: "Whether the process runs, and its version", security: [], responses: *plain }
+    get: { operationId: health, summary: "Whether the process runs, and its version", security: [], responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } } }
   /readyz:
-    get: { operationId: readiness, summary: Whether the node should get requests, security: [], responses: *plain }
+    get: { operationId: readiness, summary: Whether the node should get requests, security: [], responses: { "200": { $ref: "#/components/responses/Object" }, default: { $ref: "#/components/responses/Error" } } }
   /console:
     get:
       operationId: console
       summary: The console's page
       security: []
-      responses: { "200": { description: The page, content: { text/html: { schema: *text } } } }
+      responses: { "200": { description: The page, content: { text/html: { schema: { type: string } } } } }
   /console/{file}:
-    parameters: [{ name: file, in: path, required: true, schema: *text }]
+    parameters: [{ name: file, in: path, required: true, schema: { type: string } }]
     get:
       operationId: consoleFile
       summary: A script, style sheet or image of the console
       security: []
-      responses: { "200": { description: The file, content: { "*/*": { schema: *text } } }, default: *error }
+      responses: { "200": { description: The file, content: { "*/*": { schema: { type: string } } } }, default: { $ref: "#/components/responses/Error" } }
   /v1/cluster/traffic:
     get:
       operationId: getTraffic
@@ -985,10 +988,10 @@ paths:
                 required: [node, nodes, unreachable, unasked, stepMs, boundsMs, steps]
                 properties:
                   node: { type: [string, "null"], description: The node that has asked the others. Null while it joins }
-                  nodes: { type: integer }
-                  unreachable: { type: array, items: *text, description: They gave no answer within 1.5 s }
-                  unasked: { type: array, items: *text, description: No node was found to pass the question on to them }
-                  stepMs: { type: integer }
+                  nodes: { type: integer, format: int64 }
+                  unreachable: { type: array, items: { type: string }, description: They gave no answer within 1.5 s }
+                  unasked: { type: array, items: { type: string }, description: No node was found to pass the question on to them }
+                  stepMs: { type: integer, format: int64 }
                   boundsMs: { type: array, items: { type: number }, description: Where each bucket of `latencies` ends. One more has no end }
                   steps:
                     type: array
@@ -997,29 +1000,29 @@ paths:
                       type: object
                       required: [requests, errors, events, cpuMs, latencies]
                       properties:
-                        requests: { type: integer, description: Without those for monitoring }
-                        errors: { type: integer, description: Requests that got 429 or a 5xx }
-                        events: { type: integer, description: Events that their handlers completed or rejected }
-                        cpuMs: { type: integer }
-                        latencies: { type: array, items: { type: integer }, description: The requests in each bucket. A 429 is in none }
-        default: *error
+                        requests: { type: integer, format: int64, description: Without those for monitoring }
+                        errors: { type: integer, format: int64, description: Requests that got 429 or a 5xx }
+                        events: { type: integer, format: int64, description: Events that their handlers completed or rejected }
+                        cpuMs: { type: integer, format: int64 }
+                        latencies: { type: array, items: { type: integer, format: int64 }, description: The requests in each bucket. A 429 is in none }
+        default: { $ref: "#/components/responses/Error" }
 
   /metrics:
     get:
       operationId: metrics
       summary: This node's metrics
       responses:
-        "200": { description: For Prometheus, content: { application/openmetrics-text: { schema: *text } } }
-        default: *error
+        "200": { description: For Prometheus, content: { application/openmetrics-text: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
 
 components:
   securitySchemes:
     token: { type: http, scheme: bearer, bearerFormat: JWT }
 
   parameters:
-    space: { name: space, in: path, required: true, schema: *name }
-    program: { name: program, in: path, required: true, schema: *name }
-    name: { name: name, in: path, required: true, schema: *name }
+    space: { name: space, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
+    program: { name: program, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
+    name: { name: name, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
     id: { name: id, in: path, required: true, schema: { type: string, minLength: 1 } }
     key:
       name: Idempotency-Key
@@ -1030,75 +1033,78 @@ components:
       name: Tidewell-Tenant
       in: header
       description: With the admin token, the tenant that the request is for. Any other answers 409 `wrong_tenant`
-      schema: { type: integer, minimum: 0 }
-    traceparent: { name: traceparent, in: header, description: W3C Trace Context. One that is not valid is ignored, schema: *text }
-    ifMatch: { name: If-Match, in: header, schema: *text }
-    ifNoneMatch: { name: If-None-Match, in: header, schema: *text }
+      schema: { type: integer, format: int64, minimum: 0 }
+    traceparent: { name: traceparent, in: header, description: W3C Trace Context. One that is not valid is ignored, schema: { type: string } }
+    ifMatch: { name: If-Match, in: header, schema: { type: string } }
+    ifNoneMatch: { name: If-None-Match, in: header, schema: { type: string } }
     wait: { name: wait, in: query, description: Seconds to wait for the outcome, schema: { type: number, minimum: 0, maximum: 3600 } }
-    after: { name: after, in: query, description: The `next` of the page before, schema: *text }
-    limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 } }
+    after: { name: after, in: query, description: The `next` of the page before, schema: { type: string } }
+    limit: { name: limit, in: query, schema: { type: integer, format: int64, minimum: 1, maximum: 10000, default: 1000 } }
 
   schemas:
+    Next: { description: "The next page's `after`, or null", oneOf: [{ type: string }, { type: integer, format: int64 }, { type: "null" }] }
+    Count: { type: integer, format: int64, minimum: 0 }
     Name: { type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$" }
     Cause:
       description: What has led to an event, as far as that is known
       type: object
       required: [root]
-      properties: { parent: *text, root: *text, user: *text, traceparent: *text }
+      properties: { parent: { type: string }, root: { type: string }, user: { type: string }, traceparent: { type: string } }
     Error:
       type: object
       required: [code, message, retryable]
       properties:
-        code: *text
-        message: *text
+        code: { type: string }
+        message: { type: string }
         retryable: { type: boolean }
-        stack: *text
-        reason: *text
+        stack: { type: string }
+        reason: { type: string }
         data: {}
-        line: *count
-        column: *count
+        line: { $ref: "#/components/schemas/Count" }
+        column: { $ref: "#/components/schemas/Count" }
         cause: { type: object, description: "Of a `derived_error`, the value's own error" }
         file: { type: string, description: Of a compile error in a source with a source map }
     Program:
       type: object
       required: [name, code, config, acceptFrom, streams, derived, onChange]
       properties:
-        name: *text
-        code: *text
+        name: { type: string }
+        code: { type: string }
         config: {}
-        acceptFrom: *texts
-        can: *texts
+        acceptFrom: { type: array, items: { type: string } }
+        can: { type: array, items: { type: string } }
         limits: *limits
         paused: { type: boolean }
-        streams: *texts
-        derived: *texts
-        onChange: *texts
-        queries: *texts
+        streams: { type: array, items: { type: string } }
+        derived: { type: array, items: { type: string } }
+        onChange: { type: array, items: { type: string } }
+        queries: { type: array, items: { type: string } }
         hooks: { type: array, items: { type: object } }
         schedules:
           type: array
           items:
             type: object
             required: [stream, cron, timeZone]
-            properties: { stream: *text, cron: *text, timeZone: *text }
+            properties: { stream: { type: string }, cron: { type: string }, timeZone: { type: string } }
         indexes:
           type: array
-          items: { type: object, required: [name, prefix], properties: { name: *text, prefix: *text, version: *text } }
-        source: *text
-        annotation: *text
-        previous: { type: object, required: [code, config], properties: { code: *text, config: {} } }
+          items: { type: object, required: [name, prefix], properties: { name: { type: string }, prefix: { type: string }, version: { type: string } } }
+        source: { type: string }
+        annotation: { type: string }
+        previous: { type: object, required: [code, config], properties: { code: { type: string }, config: {} } }
 
   responses:
+    Object: { description: A JSON object, content: { application/json: { schema: { type: object } } } }
     Error:
       description: An error. 429, 503, a full space's 413 and a keyed write's 500, or its 401 for an invalid or expired token, are retryable, and leave open whether the request took effect
-      content: { application/json: { schema: { type: object, required: [error], properties: { error: *cause } } } }
+      content: { application/json: { schema: { type: object, required: [error], properties: { error: { $ref: "#/components/schemas/Error" } } } } }
     Committed:
       description: The seq of the commit
-      content: { application/json: { schema: { type: object, required: [seq], properties: { seq: *count } } } }
+      content: { application/json: { schema: { type: object, required: [seq], properties: { seq: { $ref: "#/components/schemas/Count" } } } } }
     Deployed:
       description: The source's hash, and the seq of the commit
       content:
-        application/json: { schema: { type: object, required: [code, seq], properties: { code: *text, seq: *count } } }
+        application/json: { schema: { type: object, required: [code, seq], properties: { code: { type: string }, seq: { $ref: "#/components/schemas/Count" } } } }
     Event:
       description: An event that is accepted, done or failed
       content:
@@ -1107,12 +1113,12 @@ components:
             type: object
             required: [id, seq, status]
             properties:
-              id: *text
-              seq: *count
+              id: { type: string }
+              seq: { $ref: "#/components/schemas/Count" }
               status: { enum: [accepted, done, failed] }
               result: {}
-              commitSeq: *count
-              error: *cause
+              commitSeq: { $ref: "#/components/schemas/Count" }
+              error: { $ref: "#/components/schemas/Error" }
               cause: { $ref: "#/components/schemas/Cause", description: Only in a look-up by id of an event that has one }
     Documents:
       description: Documents at one seq. An absent one has version 0 and no value
@@ -1122,12 +1128,12 @@ components:
             type: object
             required: [seq, docs]
             properties:
-              seq: *count
-              next: *next
+              seq: { $ref: "#/components/schemas/Count" }
+              next: { $ref: "#/components/schemas/Next" }
               snapshot: { type: string, description: For the next page of the same state }
               docs:
                 type: array
                 items:
                   type: object
                   required: [id, version]
-                  properties: { id: *text, version: *count, value: {}, error: *cause }
+                  properties: { id: { type: string }, version: { $ref: "#/components/schemas/Count" }, value: {}, error: { $ref: "#/components/schemas/Error" } }

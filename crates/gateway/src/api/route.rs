@@ -323,6 +323,16 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn the_openapi_description_suits_generators_of_clients() {
+        let text = include_str!("../../../../docs/openapi.yaml");
+        // OpenAPI Generator reads no file with more aliases, and gives an integer without a format 32 bits.
+        assert!(text.matches(" *").count() <= 50);
+        for line in text.lines().filter(|line| line.contains("type: ")) {
+            assert_eq!(line.matches("integer").count(), line.matches("format: int64").count(), "{line}");
+        }
+    }
+
     /// Tries every method on every path that can be made of the words in this file's string literals.
     #[test]
     fn the_openapi_description_has_every_route_and_no_other() {
