@@ -84,6 +84,8 @@ spec:
             - --secret-file=/etc/tidewell/secrets/1
             - --tls-cert=/etc/tidewell/tls/tls.crt
             - --tls-key=/etc/tidewell/tls/tls.key
+            # Programs may send requests to the public hosts that their `can` names. Add a line for each other host.
+            - --allow-host=public
           ports:
             - { name: https, containerPort: 7400 }
             - { name: nodes, containerPort: 7401 }
@@ -115,9 +117,13 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: data, mountPath: /data }
+            # For `tidewell backup` and the other commands, when they are run in a pod.
+            - { name: tmp, mountPath: /tmp }
             - { name: secrets, mountPath: /etc/tidewell/secrets, readOnly: true }
             - { name: tls, mountPath: /etc/tidewell/tls, readOnly: true }
       volumes:
+        - name: tmp
+          emptyDir: {}
         - name: secrets
           secret: { secretName: tidewell }
         - name: tls

@@ -22,6 +22,15 @@ pub fn require_utf_8(path: &Path) -> Result<()> {
     decoded(path, decode).map(drop)
 }
 
+/// How such a file starts, what it is, and how to get its text.
+const PACKED: [(&[u8], &str, &str); 5] = [
+    (b"\x1f\x8b", "compressed with gzip", "unpack it with `gunzip`"),
+    (b"\x28\xb5\x2f\xfd", "compressed with zstd", "unpack it with `unzstd`"),
+    (b"\xfd7zXZ", "compressed with xz", "unpack it with `unxz`"),
+    (b"BZh", "compressed with bzip2", "unpack it with `bunzip2`"),
+    (b"PK\x03\x04", "a ZIP archive or a spreadsheet", "unpack it, or save it as CSV"),
+];
+
 type Decode = fn(&[u8]) -> (Cow<'_, str>, &'static Encoding, bool);
 
 fn decoded(path: &Path, decode: Decode) -> Result<String> {
@@ -33,6 +42,9 @@ fn decoded(path: &Path, decode: Decode) -> Result<String> {
     }
     let (text, encoding, malformed) = decode(&bytes);
     if malformed {
+        if let Some((_, kind, remedy)) = PACKED.iter().find(|(start, ..)| bytes.starts_with(start)) {
+            bail!("{}: this is {kind}, and not text; {remedy}", path.display());
+        }
         let line = text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default().split('\n').count();
         bail!("{}, line {line}: this is not {}; save the file as UTF-8", path.display(), encoding.name());
     }

@@ -19,6 +19,7 @@ mod signing;
 mod test_engine;
 
 use std::io::{self, IsTerminal};
+use std::path::Path;
 
 use anyhow::Result;
 use clap::error::ErrorKind;
@@ -138,7 +139,7 @@ fn main() {
     unsafe { libc::_exit(code) }
 }
 
-/// In a project's folder, the project's space is the default wherever `TIDEWELL_SPACE` would be.
+/// Within a project, its space is the default wherever `TIDEWELL_SPACE` would be.
 fn parse() -> Result<Command> {
     let project = Project::find();
     let mut syntax = Command::command();
@@ -149,6 +150,11 @@ fn parse() -> Result<Command> {
             false => option,
         };
         syntax = syntax.mut_subcommands(|command| command.mut_args(with_default));
+        if let Some(folder) =
+            project.folder_above.as_ref().filter(|_| !Path::new(local::DEFAULT_DIR).exists())
+        {
+            syntax = with_default_dir(syntax, Box::leak(folder.join(local::DEFAULT_DIR).into_boxed_path()));
+        }
     }
     match syntax
         .try_get_matches()
@@ -164,6 +170,15 @@ fn parse() -> Result<Command> {
             error.exit()
         }
     }
+}
+
+/// In a subfolder, the local cluster is the project's.
+fn with_default_dir(command: clap::Command, dir: &'static Path) -> clap::Command {
+    let with_default = |option: Arg| match option.get_default_values() == [local::DEFAULT_DIR] {
+        true => option.default_value(dir.as_os_str()),
+        false => option,
+    };
+    command.mut_args(with_default).mut_subcommands(|inner| with_default_dir(inner, dir))
 }
 
 /// A prefix of spaces replaces a default space, but must not widen one that was typed.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tidewell_model::{Name, UnixMs};
@@ -66,9 +66,29 @@ impl Failures {
     pub fn run(self) -> Result<()> {
         let client = self.place.connection.open()?;
         match self.action {
-            Some(action) => self.ids.iter().try_for_each(|id| self.act(&client, action, id)),
+            Some(action) => self.act_on_all(&client, action),
             None => self.list(&client),
         }
+    }
+
+    /// The refusal of one says nothing of the others.
+    fn act_on_all(&self, client: &Client, action: Action) -> Result<()> {
+        if let [id] = &self.ids[..] {
+            return self.act(client, action, id);
+        }
+        let (all, mut refused) = (self.ids.len(), 0);
+        for (tried, id) in (1..).zip(&self.ids) {
+            match self.act(client, action, id) {
+                Err(error) if error.downcast_ref().is_some_and(concerns_one_failure) => {
+                    eprintln!("{}", output::printable(&format!("{error:#}")));
+                    refused += 1;
+                }
+                result => result
+                    .with_context(|| format!("stopped, with the last {} of {all} not tried", all - tried))?,
+            }
+        }
+        ensure!(refused == 0, "{refused} of {all} failures were refused, and the others done");
+        Ok(())
     }
 
     fn act(&self, client: &Client, action: Action, id: &str) -> Result<()> {
@@ -98,6 +118,10 @@ impl Failures {
         }
         Ok(())
     }
+}
+
+fn concerns_one_failure(refusal: &Refusal) -> bool {
+    !["unauthorized", "unavailable", "overloaded"].contains(&refusal.code.as_str())
 }
 
 fn read_page(client: &Client, space: &Name, after: u64) -> Result<Page> {

@@ -12,6 +12,8 @@ use crate::client::{Reply, Request};
 use crate::output;
 
 const POLL: Duration = Duration::from_millis(500);
+/// While lines come. A space keeps only its last thousand.
+const BUSY_POLL: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
 pub struct Logs {
@@ -54,8 +56,13 @@ impl Logs {
             return Ok(());
         }
         loop {
-            std::thread::sleep(POLL);
+            let before = reader.last.as_ref().map(|it| it.number);
             reader.read(|request| client.call_through_outages(request), space, print)?;
+            std::thread::sleep(if reader.last.as_ref().map(|it| it.number) == before {
+                POLL
+            } else {
+                BUSY_POLL
+            });
         }
     }
 }
@@ -64,6 +71,7 @@ impl Logs {
 #[derive(Default)]
 pub struct Reader {
     last: Option<Line>,
+    has_read: bool,
 }
 
 impl Reader {
@@ -81,6 +89,9 @@ impl Reader {
         // The last line is asked for again. If it is gone or another, the numbers may have started over.
         let mut page = page_after(self.last.as_ref().map_or(0, |last| last.number.saturating_sub(1)))?;
         let mut shown = None;
+        // Before the first read nobody was following.
+        let has_read = std::mem::replace(&mut self.has_read, true);
+        let mut expected = has_read.then(|| self.last.as_ref().map_or(1, |last| last.number + 1));
         if let Some(last) = &self.last {
             if page.logs.first() == Some(last) {
                 page.logs.remove(0);
@@ -94,6 +105,11 @@ impl Reader {
                 let line = self.last.insert(line);
                 // Some lines outlast later ones.
                 if shown.as_ref().is_none_or(|shown| line.number >= shown.number || line.at > shown.at) {
+                    let missed =
+                        expected.replace(line.number + 1).map_or(0, |it| line.number.saturating_sub(it));
+                    if missed > 0 {
+                        eprintln!("{missed} of {space}'s lines were overwritten before they could be read");
+                    }
                     visit(line)?;
                 }
             }

@@ -134,29 +134,40 @@ impl Rollback {
     }
 
     fn go_back(&self, client: &Client, space: &str, program: &str, tally: &mut Tally) -> Result<()> {
-        let (path, mut version) = (format!("/v1/spaces/{space}/programs/{program}"), None);
-        if let Some(from) = &self.from {
-            let reply = match client.call(&Request::new(Method::GET, &path)) {
-                Err(error) if is_refusal(&error, "not_found") => return Ok(()),
-                reply => reply?,
+        let path = format!("/v1/spaces/{space}/programs/{program}");
+        let (Item { code: before, previous, .. }, version) =
+            match client.call(&Request::new(Method::GET, &path)) {
+                Ok(reply) => (reply.parse()?, reply.version),
+                Err(error) if self.from.is_some() && is_refusal(&error, "not_found") => return Ok(()),
+                // A token may be allowed to change a program that it may not read.
+                Err(error) if self.from.is_none() && is_refusal(&error, "forbidden") => Default::default(),
+                Err(error) => return Err(error),
             };
-            let Item { code, previous, .. } = reply.parse()?;
-            if !code.starts_with(from) {
+        if let Some(from) = &self.from {
+            if !before.starts_with(from) {
                 return Ok(());
-            } else if previous.is_some_and(|it| it.code == code) {
+            } else if previous.is_some_and(|it| it.code == before) {
                 let reason = "its config has changed since it got that code, so deploy the old source";
                 tally.refuse(&format!("{space}/{program}"), reason);
                 return Ok(());
             }
-            version = reply.version;
         }
         let request = Request::new(Method::PUT, &path).key(fresh_key()).if_match(version);
         let Item { code, .. } =
             client.call(&request.body(json!({ "code": "previous" }).to_string()))?.parse()?;
         tally.done += 1;
-        match self.connection.json {
-            true => output::line(json!({ "space": space, "program": program, "code": code })),
-            false => output::line(format!("Rolled {space}/{program} back to code {code:.12}")),
-        }
+        output::line(match (self.connection.json, (!before.is_empty()).then(|| code == before)) {
+            (true, is_same) => {
+                json!({ "space": space, "program": program, "code": code, "sameCode": is_same }).to_string()
+            }
+            (false, None) => format!(
+                "Undid the last change of {space}/{program}'s source or config. It runs code {code:.12}"
+            ),
+            (false, Some(false)) => format!("Rolled {space}/{program} back to code {code:.12}"),
+            (false, Some(true)) => format!(
+                "Rolled back only the config of {space}/{program}, which was its last change. It still runs code \
+                 {code:.12}: for earlier code, deploy its source"
+            ),
+        })
     }
 }

@@ -64,16 +64,16 @@ impl Dev {
     }
 
     fn serve(&self, stopped: &dyn Fn() -> bool) -> Result<()> {
-        let project = Project::load()?;
+        let (project, dir) = (Project::load()?, &std::path::absolute(&self.dir)?);
+        project.folder_above.iter().try_for_each(std::env::set_current_dir)?;
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, self.port))
             .with_context(|| format!("cannot use port {}; --port chooses another", self.port))?;
         let mut origins = page::own_origins(self.port).to_vec();
         origins.extend(self.allow_origin.clone());
-        let setup =
-            Setup { dir: &self.dir, first_port: self.port + 1, origins: &origins, hosts: &self.allow_host };
+        let setup = Setup { dir, first_port: self.port + 1, origins: &origins, hosts: &self.allow_host };
         let (mut cluster, access) = Cluster::start(setup, stopped)?;
-        let key = read_key(&Folder::new(&self.dir)?.secret_path())?;
-        let mut files = Files::scan(&self.dir, project.page.as_deref())?;
+        let key = read_key(&Folder::new(dir)?.secret_path())?;
+        let mut files = Files::scan(dir, project.page.as_deref())?;
         let page = Page::serve(listener, origins.clone(), access.urls(), key, project)?;
 
         let mut session = Session::new(Client::new(access.urls(), &access.token)?, self.json);

@@ -51,38 +51,50 @@ pub struct Project {
     pub space: Name,
     /// The folder that `tidewell dev` serves.
     pub page: Option<PathBuf>,
+    /// Where its paths start, unless that is the current folder.
+    pub folder_above: Option<PathBuf>,
     programs: Vec<(Text, Entry)>,
     /// What messages call its text.
     label: &'static str,
 }
 
 impl Project {
-    /// That of the current folder, if it has one.
+    /// That of the current folder, or else of the nearest folder above it that has one.
     pub fn find() -> Result<Option<Self>> {
-        Path::new(FILE).exists().then(Self::load).transpose()
+        if Path::new(FILE).exists() {
+            return Self::parse(&input::text(Path::new(FILE))?, FILE).map(Some);
+        }
+        let Ok(here) = std::env::current_dir() else { return Ok(None) };
+        let Some(folder) = here.ancestors().find(|it| it.join(FILE).exists()) else { return Ok(None) };
+        let project = Self::parse(&input::text(&folder.join(FILE))?, FILE)?;
+        Ok(Some(Self { folder_above: Some(folder.into()), ..project }))
     }
 
     pub fn load() -> Result<Self> {
-        let path = Path::new(FILE);
-        ensure!(
-            path.exists(),
-            "this folder has no {FILE}: go to a project, or make one with `tidewell init`"
-        );
-        Self::parse(&input::text(path)?, FILE)
+        Self::find()?.with_context(|| {
+            format!("this folder has no {FILE}: go to a project, or make one with `tidewell init`")
+        })
     }
 
     pub fn parse(text: &str, label: &'static str) -> Result<Self> {
         let ProjectFile { space, page, programs: Pairs(mut programs) } =
             serde_json::from_str(text).context(label)?;
         programs.sort_by(|a, b| a.0.as_str().cmp(b.0.as_str()));
-        Ok(Self { space: Name::new(&space).context("`space`").context(label)?, page, programs, label })
+        Ok(Self {
+            space: Name::new(&space).context("`space`").context(label)?,
+            page,
+            folder_above: None,
+            programs,
+            label,
+        })
     }
 
-    /// How it spells that file's path, if that is a program's source.
-    fn path_of(self, file: &Path) -> Option<PathBuf> {
-        let real = file.canonicalize().ok()?;
-        let sources = self.programs.into_iter().map(|(_, entry)| entry.source);
-        sources.filter(|it| it.canonicalize().is_ok_and(|it| it == real)).min_by_key(|it| it != file)
+    /// That file as it spells its path, if that is a program's source.
+    fn source_of(&self, file: &Path) -> Option<Source> {
+        let (real, folder) = (file.canonicalize().ok()?, self.folder_above.clone().unwrap_or_default());
+        let sources = self.programs.iter().map(|(_, entry)| &entry.source);
+        let same = sources.filter(|it| folder.join(it).canonicalize().is_ok_and(|it| it == real));
+        Some(Source::in_project(self, same.min_by_key(|it| *it != file)?))
     }
 
     /// Without the programs that name a space of their own.
@@ -100,7 +112,7 @@ impl Project {
             anyhow::Ok(Program {
                 space: Name::new(space)?,
                 name: Name::new(name)?,
-                source: Source::in_project(&entry.source),
+                source: Source::in_project(self, &entry.source),
                 config: Some(Json::parse(config.as_bytes(), "the config", limits::PAYLOAD_BYTES)?),
                 accept_from: Some(entry.accept_from.clone()),
                 bounds: Bounds::new(entry.can.clone(), entry.limits)?,

@@ -16,25 +16,30 @@ pub struct Source {
     path: PathBuf,
     /// Whether the source is to name its file, for stacks and for its language. Its path is then part of the code.
     is_named: bool,
+    /// Where `path` starts, unless that is the current folder.
+    folder: Option<PathBuf>,
 }
 
 impl Source {
     /// A file of the folder's project is named as there, so that it has the same code however it is deployed.
     pub fn alone(path: &Path) -> Result<Self> {
-        if let Some(listed) = Project::find()?.and_then(|project| project.path_of(path)) {
-            return Ok(Self::in_project(&listed));
+        if let Some(listed) = Project::find()?.and_then(|project| project.source_of(path)) {
+            return Ok(listed);
         }
         let is_javascript = path.extension().is_some_and(|it| it == "js" || it == "mjs");
-        Ok(Self { path: path.into(), is_named: is_javascript })
+        Ok(Self { path: path.into(), is_named: is_javascript, folder: None })
     }
 
-    pub fn in_project(path: &Path) -> Self {
-        Self { path: path.into(), is_named: true }
+    pub fn in_project(project: &Project, path: &Path) -> Self {
+        Self { path: path.into(), is_named: true, folder: project.folder_above.clone() }
     }
 
     /// Sends the file as it is, and a bundle if the cluster finds that it imports others. So a file
     /// that stands alone needs no Node.js, and has the same code whatever is installed.
+    ///
+    /// The process goes to the project's folder and stays there, since the files' paths are part of the code.
     pub fn install<T>(&self, mut send: impl FnMut(String) -> Result<T>) -> Result<T> {
+        self.folder.iter().try_for_each(std::env::set_current_dir)?;
         let refused = match send(self.text()?) {
             Err(error) if is_import_refusal(&error) => locate(error, &self.path.to_string_lossy()),
             sent => return sent.map_err(|error| locate(error, &self.path.to_string_lossy())),

@@ -327,3 +327,24 @@ fn enums_disturb_neither_jsx_nor_a_cycle_of_imports() {
     shell.prints("deploy p.ts");
     assert_eq!(shell.json("post p/go")["result"], json!(["b", 2]));
 }
+
+#[test]
+fn a_subfolder_finds_its_project_and_deploys_the_same_code() {
+    let shell = shell_with_esbuild();
+    let inner = shell.folder.path().join("programs");
+    std::fs::create_dir(&inner).unwrap();
+    shell.write("programs/word.ts", "export const word = 'found';");
+    shell.write(
+        "programs/p.ts",
+        format!("import {{ word }} from './word';\n{}", source("on: { go: () => word }")),
+    );
+    shell.write(
+        "tidewell.json",
+        json!({ "space": "s", "programs": { "p": { "source": "programs/p.ts" } } }).to_string(),
+    );
+    let code = shell.json("deploy")["code"].take();
+    for line in [&["deploy", "--json"][..], &["deploy", "p.ts", "--json"]] {
+        let said = stdout(&shell.space.command(line).current_dir(&inner).output().unwrap());
+        assert_eq!(serde_json::from_str::<Value>(&said).unwrap()["code"], code);
+    }
+}

@@ -89,6 +89,22 @@ fn followed_logs_go_on_after_a_rollback() {
 }
 
 #[test]
+fn followed_logs_say_how_many_lines_were_overwritten() {
+    let space = Space::new();
+    let burst = "on: { say(_, count) { for (let n = 0; n < count; n++) console.log('entry') } }";
+    space.deploy("p", burst);
+    space.run("say", "1");
+    let mut follower = Follower::start(&space, &[]);
+    follower.wait_for("out", "entry\n");
+    let signal =
+        |it| rustix::process::kill_process(rustix::process::Pid::from_child(&follower.process), it).unwrap();
+    signal(rustix::process::Signal::STOP);
+    (0..15).for_each(|_| _ = space.run("say", "100"));
+    signal(rustix::process::Signal::CONT);
+    follower.wait_for("err", "500 of ");
+}
+
+#[test]
 fn followed_logs_end_when_the_token_expires() {
     let space = Space::new();
     let mut follower = Follower::start(&space, &["--token", &space.token(&["--admin", "--expires", "3s"])]);

@@ -294,3 +294,10 @@ fn a_resumed_import_does_not_count_documents_that_are_gone() {
     assert_contains(stderr(&shell.run(&resume)), "1 documents from before the stop have been deleted");
     assert_eq!(shell.prints("export").lines().count(), 4_000);
 }
+
+#[test]
+fn a_compressed_file_is_refused_as_such() {
+    let shell = Shell::new();
+    shell.write("rows.csv.gz", b"\x1f\x8b\x08\0\0\0\0\0\0\x03\x03\0\0\0\0\0\0\0\0\0");
+    assert_contains(stderr(&shell.run("import rows.csv.gz")), "compressed with gzip");
+}

@@ -91,6 +91,16 @@ fn the_command_takes_a_canary_back_in_many_spaces_and_can_be_repeated() {
 }
 
 #[test]
+fn the_command_says_so_if_only_the_config_has_gone_back() {
+    let space = Space::new();
+    (1..=2).for_each(|number| _ = deploy(&space, json!({ "source": version(number), "config": "a" })));
+    deploy(&space, json!({ "config": "b" }));
+    let said = stdout(&space.command(&["rollback", "p"]).output().unwrap());
+    assert!(said.contains("only the config") && said.contains("still runs"), "{said}");
+    assert_eq!(space.run("go", ""), json!([2, "a"]));
+}
+
+#[test]
 fn a_customer_gets_no_config_back_that_the_owner_has_taken_away() {
     let space = Space::new();
     deploy(&space, json!({ "source": version(1), "config": "the owner's" }));

@@ -53,3 +53,17 @@ fn an_accepted_post_is_not_called_a_failure_when_the_wait_breaks_off() {
     let (output, _) = run("post p/add 1 --wait 600", &[(202, r#"{"id":"s~1","seq":1}"#), EXPIRED]);
     assert_eq!(stdout(&output), "Accepted as s~1\n");
 }
+
+#[test]
+fn a_refused_retry_stops_no_other_and_an_end_says_how_many_are_left() {
+    const DONE: (u16, &str) = (200, r#"{"id":"s~1","seq":1}"#);
+    const FINAL: (u16, &str) =
+        (409, r#"{"error":{"code":"conflict","message":"replied","retryable":false}}"#);
+    const EXPIRED: (u16, &str) =
+        (401, r#"{"error":{"code":"unauthorized","message":"no","retryable":false}}"#);
+    let (output, _) = run("failures retry a b c --tenant 0", &[DONE, FINAL, DONE]);
+    assert_eq!(output.stdout, b"Queued again: a\nQueued again: c\n");
+    crate::support::assert_contains(crate::support::stderr(&output), "1 of 3 failures were refused");
+    let (output, _) = run("failures retry a b c --tenant 0", &[EXPIRED]);
+    crate::support::assert_contains(crate::support::stderr(&output), "the last 2 of 3 not tried");
+}

@@ -128,6 +128,7 @@ impl Pods {
         for mount in items(&self.container()["volumeMounts"]) {
             let mut volumes = items(&self.set["template"]["spec"]["volumes"]).iter();
             let folder = match volumes.find(|volume| volume["name"] == mount["name"]) {
+                Some(volume) if !volume["emptyDir"].is_badvalue() => continue,
                 Some(volume) => self.path(text(&volume["secret"]["secretName"])),
                 None => {
                     ensure!(self.set["volumeClaimTemplates"][0]["metadata"]["name"] == mount["name"]);
